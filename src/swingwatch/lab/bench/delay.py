@@ -63,7 +63,7 @@ def _measure(stage: Stage, options: argparse.Namespace) -> int:
             urls if options.fail_every else [urls[n % len(urls)]] for n in range(options.clients)
         ]
         time.sleep(WINDOW_S)
-        first = cost.measure(context)  # it takes seconds at 1,000 areas
+        readings = [cost.measure(context)]  # it takes seconds at 1,000 areas
         from_s = time.time() + SETTLE_S
         until_s = from_s + options.duration
         with audience.listening(clients, until_s + DEADLINE_S) as deliveries:
@@ -71,8 +71,10 @@ def _measure(stage: Stage, options: argparse.Namespace) -> int:
                 within_s = 0.4 if options.stragglers else 0.1
                 failing = stage.fail_leaders_machine(options.fail_every, until_s, within_s)
                 print(f"the leader's machine failed {asyncio.run(failing)} times")
+            else:
+                readings += cost.follow(context, until_s)
         if not options.fail_every:
-            print(cost.describe(first, cost.measure(context), options.areas))
+            print(cost.describe([*readings, cost.measure(context)], options.areas))
     return _report(stage, list(deliveries.values()), window_ends(from_s, until_s), options.clients)
 
 

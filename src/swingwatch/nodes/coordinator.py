@@ -118,10 +118,13 @@ class CoordinatorNode:
                 message = _from_area(payload)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 return link.expel(f"a malformed message: {error!s:.200}")
-            self._coordinator.from_area(self._area_of[link.peer], message, time.monotonic())
+            self.from_area(self._area_of[link.peer], message)
         elif link.role == "coordinator":
             self._coordinator.from_peer(link.peer, _from_peer(payload), time.monotonic())
         return self._poller.wake()
+
+    def from_area(self, area: int, message: FromArea) -> None:
+        self._coordinator.from_area(area, message, time.monotonic())
 
     async def _use_ledger(self, ledger: Ledger) -> None:
         while True:

@@ -16,7 +16,7 @@ from swingwatch.cluster.survey import gateway_urls
 from swingwatch.errors import UserError
 from swingwatch.gateway.overdue import has_deadline
 from swingwatch.lab.accuracy.judge import judge_records
-from swingwatch.lab.delay import audience, cost, synchronous
+from swingwatch.lab.delay import audience, cost, synchronous, timeline
 from swingwatch.lab.delay.stage import SOLVERS, Stage
 from swingwatch.lab.history import window_ends
 from swingwatch.record import Record
@@ -32,7 +32,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--scenario", default="hostile")
     add("--seed", type=int, default=1000)
     add("--stragglers", action="store_true", help="delay the areas' messages; some slow, some dead")
-    add("--solver", choices=SOLVERS, default=SOLVERS[0])
+    leader = parser.add_mutually_exclusive_group().add_argument
+    leader("--solver", choices=SOLVERS, default=SOLVERS[0])
+    leader("--timeline", action="store_true", help="also say where the delay goes")
     add("--fail-every", type=float, metavar="S", help="fail the leader's machine, during a solve")
     add("--dir", type=Path, help="keep the cluster's folder here, with delays.txt")
 
@@ -43,6 +45,8 @@ def run(options: argparse.Namespace) -> int:
         if options.stragglers:
             stage.add_stragglers()
         stage.use_solver(options.solver)
+        if options.timeline:
+            stage.keep_timeline()
         if options.solver != "synchronous":
             return _measure(stage, options)
         with stage.running():
@@ -75,10 +79,13 @@ def _measure(stage: Stage, options: argparse.Namespace) -> int:
                 readings += cost.follow(context, until_s)
         if not options.fail_every:
             print(cost.describe([*readings, cost.measure(context)], options.areas))
-    return _report(stage, list(deliveries.values()), window_ends(from_s, until_s), options.clients)
+    return _report(stage, list(deliveries.values()), window_ends(from_s, until_s), options)
 
 
-def _report(stage: Stage, deliveries: list[audience.Delivery], ends: range, clients: int) -> int:
+def _report(
+    stage: Stage, deliveries: list[audience.Delivery], ends: range, options: argparse.Namespace
+) -> int:
+    clients = options.clients
     decoded = [(msgspec.json.decode(min(d.bodies), type=Record), d) for d in deliveries]
     windows = [(r, d) for r, d in decoded if has_deadline(r) and r.window.end in ends]
     answered = [(record, delivery) for record, delivery in windows if record.modes]
@@ -99,6 +106,8 @@ def _report(stage: Stage, deliveries: list[audience.Delivery], ends: range, clie
         f"{sum(solver.resumed_from_round is not None for solver in solvers)} solves resumed; "
         f"median {np.median(decided_s):.3f} s to the verdict"
     )
+    if options.timeline:
+        print(timeline.describe(stage.context.root, {r.window.end: d for r, d in answered}))
     delays_s = [delivery.last_at_s - record.window.end for record, delivery in answered]
     np.savetxt(stage.context.root / "delays.txt", delays_s, "%.4f")
     _print_delays(delays_s)

@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import aclosing, contextmanager, suppress
 from dataclasses import dataclass, field
+from math import inf
 
 import aiohttp
 import uvloop
@@ -22,12 +23,15 @@ class Delivery:
     """Of one record."""
 
     clients: int = 0
+    first_at_s: float = inf
     last_at_s: float = 0.0
     bodies: set[bytes] = field(default_factory=set)
 
-    def add(self, clients: int, at_s: float, bodies: set[bytes]) -> None:
-        self.clients, self.last_at_s = self.clients + clients, max(self.last_at_s, at_s)
-        self.bodies |= bodies
+    def add(self, other: "Delivery") -> None:
+        self.clients += other.clients
+        self.first_at_s = min(self.first_at_s, other.first_at_s)
+        self.last_at_s = max(self.last_at_s, other.last_at_s)
+        self.bodies |= other.bodies
 
 
 @contextmanager
@@ -42,7 +46,7 @@ def listening(clients: Sequence[Sequence[str]], until_s: float) -> Iterator[dict
         yield merged
         for part in parts:
             for sequence, got in part.result().items():
-                merged[sequence].add(got.clients, got.last_at_s, got.bodies)
+                merged[sequence].add(got)
 
 
 def _listen_as(clients: Sequence[Sequence[str]], until_s: float) -> dict[int, Delivery]:
@@ -68,8 +72,8 @@ async def _client(urls: Sequence[str], deliveries: dict[int, Delivery]) -> None:
                 async with aclosing(read_stream(session, url, newest)) as events:
                     async for event in events:
                         if event.id is not None and event.id > (newest or 0):
-                            newest = event.id
-                            deliveries[event.id].add(1, time.time(), {event.data})
+                            newest, now_s = event.id, time.time()
+                            deliveries[event.id].add(Delivery(1, now_s, now_s, {event.data}))
             await asyncio.sleep(RECONNECT_S)
 
     async with open_session() as session:

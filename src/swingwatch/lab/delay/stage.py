@@ -20,7 +20,7 @@ from swingwatch.cluster.survey import coordinator_statuses, leading_coordinator,
 from swingwatch.config import Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.lab import lying_area
-from swingwatch.lab.delay import stragglers, synchronous
+from swingwatch.lab.delay import stragglers, synchronous, timeline
 from swingwatch.lab.live import READY_S, free_port
 from swingwatch.lab.scripted_faults import signal_all
 from swingwatch.nodes.coordinator import CoordinatorNode
@@ -59,6 +59,10 @@ class Stage:
             self._absent.update(others)
         elif runner := {"wait-for-all": _wait_for_all, "flat": _flat}.get(solver):
             self._runners |= dict.fromkeys((first, *others), runner)
+
+    def keep_timeline(self) -> None:
+        for node in self.context.config.with_role("coordinator"):
+            self._runners[node.name] = timeline.run
 
     @contextmanager
     def running(self) -> Iterator[None]:

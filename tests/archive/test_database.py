@@ -2,11 +2,13 @@
 
 import re
 import sqlite3
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from swingwatch.archive import store
+from swingwatch.archive.store.promises import Promises
 from swingwatch.archive.store.shelf import Shelf, SlotDamaged
 
 SLOT = 7
@@ -46,6 +48,38 @@ def test_a_damaged_schema_is_still_damage(shelf, good, bad):
     path.write_bytes(path.read_bytes().replace(good, bad))
     with pytest.raises(SlotDamaged):
         shelf.add(SLOT, [])
+
+
+def flip_write_version(path):
+    content = bytearray(path.read_bytes())
+    content[18] ^= 1
+    path.write_bytes(content)
+
+
+def test_an_index_whose_header_forbids_writing_is_replaced(shelf):
+    flip_write_version(shelf.path(SLOT))
+    with pytest.raises(SlotDamaged):
+        shelf.add(SLOT, [], {b"peer": 6})
+    shelf.add(SLOT, [], {b"peer": 6})
+    assert shelf.state(SLOT).cursors == {b"peer": 6}
+
+
+def test_promises_whose_header_forbids_writing_are_replaced(tmp_path):
+    with closing(Promises(tmp_path / "promises.sqlite", 86_400)) as promises:
+        promises.add([(0, 0, 1, 2)])
+        promises.close()
+        flip_write_version(tmp_path / "promises.sqlite")
+        with pytest.raises(OSError, match="readonly"):
+            promises.add([(0, 0, 3, 4)])
+        promises.add([(0, 0, 3, 4)])
+        assert promises.within(0, (3, 4)) == [(0, 3, 4)]
+
+
+def test_a_sound_index_that_cannot_be_written_is_kept(shelf):
+    read_only = sqlite3.connect(f"{shelf.path(SLOT).as_uri()}?mode=ro", uri=True)
+    with closing(read_only), pytest.raises(OSError, match="readonly"), shelf.using(SLOT):
+        read_only.execute("DELETE FROM cursors")
+    assert shelf.state(SLOT).cursors == {b"peer": 5}
 
 
 def test_every_upsert_names_its_target_as_sqlite_before_3_35_requires():

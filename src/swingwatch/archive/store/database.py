@@ -13,6 +13,7 @@ DAMAGE_CODES = {sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CO
 DAMAGE_MESSAGES = re.compile(
     r"no such (table|column)|has \d+ columns|does not match any PRIMARY KEY|unsupported file format"
 )
+WRITE_VERSION_AT, NEWEST_WRITE_VERSION = 18, 2  # in a SQLite file's header
 
 
 def connect(path: Path, schema: str) -> sqlite3.Connection:
@@ -36,14 +37,23 @@ def connect(path: Path, schema: str) -> sqlite3.Connection:
     return connection
 
 
-def is_damage(error: Exception) -> bool:
+def is_damage(error: Exception, path: Path) -> bool:
     """False for a full or failing disk or an SQL error, which rebuilding would only make worse."""
     if not isinstance(error, sqlite3.Error):
         return isinstance(error, (TypeError, ValueError))  # a value of the wrong type in a row
     code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
     if code == sqlite3.SQLITE_ERROR:
         return DAMAGE_MESSAGES.search(str(error)) is not None
+    if code == sqlite3.SQLITE_READONLY:
+        return _header_forbids_writing(path)
     return code in DAMAGE_CODES
+
+
+def _header_forbids_writing(path: Path) -> bool:
+    """SQLite reports this just as it does a disk that is mounted read-only."""
+    with path.open("rb") as file:
+        file.seek(WRITE_VERSION_AT)
+        return int.from_bytes(file.read(1)) > NEWEST_WRITE_VERSION
 
 
 def parts_of(path: Path) -> list[Path]:

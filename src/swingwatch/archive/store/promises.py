@@ -116,7 +116,7 @@ class Promises:
             yield self._db
         except (sqlite3.Error, TypeError, ValueError) as error:
             self._forget_counts()
-            if is_damage(error):
+            if is_damage(error, self._path):
                 self.close()
                 log.error("%s is damaged, and will be copied afresh: %s", self._path, error)
                 self.incarnation = secrets.token_hex(8)

@@ -110,5 +110,5 @@ def _structural_fault(path: Path) -> str:
         with _read_only(path) as db:
             verdict: bytes = db.execute("PRAGMA integrity_check(1)").fetchone()[0]
     except (sqlite3.Error, ValueError) as error:
-        return str(error) if is_damage(error) else ""
+        return str(error) if is_damage(error, path) else ""
     return "" if verdict == b"ok" else verdict.decode(errors="replace")

@@ -71,7 +71,7 @@ class Shelf:
                 self.usage += self.states[slot].usage
             yield file
         except (sqlite3.Error, TypeError, ValueError) as error:
-            if not is_damage(error):
+            if not is_damage(error, self.path(slot)):
                 raise OSError(f"{self.path(slot)}: {error}") from error
             self.set_aside(slot, str(error))
             raise SlotDamaged(str(error)) from error

@@ -29,7 +29,8 @@ class AreaNode:
         self._coordinators = context.config.with_role("coordinator")
         self._samples = AreaSamples(context, self.respondent)
         names = [node.name for node in self._coordinators]
-        self._area = Area(names, context.config.estimator.sample_wait_s, self._samples, self.send)
+        wait_s = context.config.estimator.sample_wait_s
+        self._area = Area(names, wait_s, self._samples, self.send, time.time)
         self._poller = Poller(self._area.poll)
         self._told_time = asyncio.Event()
 

@@ -52,10 +52,11 @@ class Area:
         sample_wait_s: float,
         samples: Samples,
         send: Callable[[str, FromArea], None],
+        read_wall_s: Callable[[], float],
     ) -> None:
         self.clock = AreaClock()
         self._coordinators, self._sample_wait_s = coordinators, sample_wait_s
-        self._samples, self._send = samples, send
+        self._samples, self._send, self._read_wall_s = samples, send, read_wall_s
         self._closed_end: int | None = None
         self._windows: dict[Subject, Respondent] = {}
         self._asked: dict[Subject, Fitted | None] = {}
@@ -72,7 +73,7 @@ class Area:
             left_s = end + self._sample_wait_s - now_s
             if not complete and left_s > 0:
                 return steady_s + min(left_s, max(LOOK_AGAIN_S, (now_s - end) / 4))
-            self._close(end, complete, now_s, wall_s)
+            self._close(end, complete, now_s)
         return steady_s + end + STEP_S - FIRST_LOOK_S - now_s
 
     def received(self, coordinator: str, message: ToArea, steady_s: float, wall_s: float) -> None:
@@ -87,7 +88,7 @@ class Area:
         else:
             self._reply(coordinator, message)
 
-    def _close(self, end: int, complete: bool, now_s: float, wall_s: float) -> None:
+    def _close(self, end: int, complete: bool, now_s: float) -> None:
         self._closed_end, subject, samples = end, Subject("window", end), self._samples
         if subject in self._windows:  # the clock stepped back, and a window has one opening
             return
@@ -97,8 +98,9 @@ class Area:
             del self._windows[next(iter(self._windows))]
         newest_s = samples.newest_s() if complete else None
         late_span_s, health = samples.take_late_span_s(), samples.health()
+        opening = fitted.respondent.opening if fitted else b""
         for coordinator in self._coordinators:
-            opening = fitted.respondent.opening if fitted else b""
+            wall_s = self._read_wall_s()  # as it leaves, or the fit's time would read as an offset
             self._send(
                 coordinator, WindowClosed(end, opening, wall_s, newest_s, late_span_s, health)
             )

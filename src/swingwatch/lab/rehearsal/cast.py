@@ -133,7 +133,9 @@ class SimulatedArea(Process):
 
     def start(self) -> None:
         wait_s = self._cast.config.estimator.sample_wait_s
-        self.machine = Area(list(self._cast.coordinators), wait_s, self, self._send)
+        self.machine = Area(
+            list(self._cast.coordinators), wait_s, self, self._send, lambda: self.wall_s
+        )
         super().start()
 
     def poll(self) -> float:

@@ -11,7 +11,7 @@ from typing import TypeVar
 from swingwatch.archive import messages
 from swingwatch.archive.messages import Reply, Request
 from swingwatch.config import Node, NodeContext
-from swingwatch.net.links import Limits, Link, dial, keep_linked
+from swingwatch.net.links import Limits, Link, keep_linked
 
 GRACE_S = 0.05  # how long the remaining stores are waited for, once enough have answered
 HANDSHAKES_PER_S = 100  # that a returning store gets from areas that can do without it
@@ -40,10 +40,11 @@ class StoreLinks:
     def dial(self, stores: Iterable[Node]) -> None:
         for node in stores:
             if node.name not in self._dialling:
-                self._dialling[node.name] = asyncio.create_task(self._keep_linked(node))
+                linking = keep_linked(self._context, node, self, self._limits, pause=self._pause)
+                self._dialling[node.name] = asyncio.create_task(linking)
 
-    async def _keep_linked(self, node: Node) -> None:
-        await keep_linked(self._context, node, self, self._limits)
+    async def _pause(self, least_s: float) -> None:
+        await asyncio.sleep(least_s)
 
     async def close(self) -> None:
         for task in self._dialling.values():
@@ -133,17 +134,9 @@ class AreaLinks(StoreLinks):
 
     urgent = True
 
-    async def _keep_linked(self, node: Node) -> None:
+    async def _pause(self, least_s: float) -> None:
         spread_s = 2 * len(self._context.config.area_ids()) / HANDSHAKES_PER_S
-        while True:
-            with contextlib.suppress(OSError):
-                link = await dial(self._context, node, self, self._limits)
-                try:
-                    await link.wait_closed()
-                finally:
-                    link.close()
-            due_s = time.monotonic() + random.uniform(0, spread_s)
-            while True:
-                await asyncio.sleep(random.uniform(0.2, 1) * LOOK_AGAIN_S)
-                if self.urgent or time.monotonic() >= due_s:
-                    break
+        due_s = time.monotonic() + random.uniform(0, spread_s)
+        await asyncio.sleep(least_s)
+        while not self.urgent and time.monotonic() < due_s:
+            await asyncio.sleep(random.uniform(0.2, 1) * LOOK_AGAIN_S)

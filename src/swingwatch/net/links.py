@@ -6,7 +6,7 @@ import random
 import socket
 import struct
 import time
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from math import inf
 from typing import Protocol, cast
@@ -207,9 +207,17 @@ async def dial(
 
 
 async def keep_linked(
-    context: NodeContext, node: Node, handler: Handler, limits: Limits, port: int | None = None
+    context: NodeContext,
+    node: Node,
+    handler: Handler,
+    limits: Limits,
+    port: int | None = None,
+    pause: Callable[[float], Awaitable[None]] = asyncio.sleep,
 ) -> None:
-    """Dials `node` again whenever the link drops, until cancelled."""
+    """Dials `node` again whenever the link drops, until cancelled.
+
+    `pause` is given the seconds to wait before each redial, and may take longer.
+    """
     pause_s = REDIAL_S[0]
     while True:
         started_s = time.monotonic()
@@ -224,4 +232,4 @@ async def keep_linked(
                 link.close()
         lasted = time.monotonic() - started_s > REDIAL_S[1]
         pause_s = REDIAL_S[0] if lasted else min(2 * pause_s, REDIAL_S[1])
-        await asyncio.sleep(pause_s * random.uniform(0.5, 1.5))
+        await pause(pause_s * random.uniform(0.5, 1.5))

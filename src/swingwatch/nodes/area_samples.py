@@ -35,13 +35,15 @@ class AreaSamples:
         self._respondent = respondent
         self._fitted_until_s = self._collected_at_s = self._assessed_at_s = 0.0
         self._health = Health()
+        self._all_decoded = False  # true just after a fit, when assessing the sensors costs least
         self._late_span_s: tuple[float, float] | None = None
 
     def between_windows(self, now_s: float) -> None:
         """Work that must not add to a window's delay."""
-        self._collect(now_s)
-        if not 0 <= now_s - self._assessed_at_s < ASSESS_EVERY_S:
+        if self._all_decoded and not 0 <= now_s - self._assessed_at_s < ASSESS_EVERY_S:
             self._health, self._assessed_at_s = self._assess(), now_s
+        self._all_decoded = False
+        self._collect(now_s)
         self._ambient.tend(now_s)
 
     def _collect(self, now_s: float) -> None:
@@ -50,7 +52,7 @@ class AreaSamples:
         for run in self.reader.drain(self._collected_at_s):
             self._buffer.add(run)
             self.shipper.add(run)
-            if not run.quarantined:
+            if not run.quarantined and min(run.times_s) < self._fitted_until_s:
                 self._note_late([t for t in run.times_s if t < self._fitted_until_s])
 
     async def reload(self, now_s: float) -> None:
@@ -65,6 +67,7 @@ class AreaSamples:
         if subject.series == "ambient":
             return self._fit_ambient(subject.end)
         self._fitted_until_s = max(self._fitted_until_s, subject.end - 1e-3)
+        self._all_decoded = True
         self.shipper.mark(subject.end, subject.version, self._collected_at_s)
         fit = fit_window(self._buffer.samples(subject.end - FIT_SPAN_S, subject.end))
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S)
@@ -91,6 +94,5 @@ class AreaSamples:
         return Health(sensors, usable, [p[:MAX_PROBLEM_CHARS] for p in problems[:MAX_PROBLEMS]])
 
     def _note_late(self, times_s: list[float]) -> None:
-        if times_s:
-            times_s += self._late_span_s or ()
-            self._late_span_s = (min(times_s), max(times_s))
+        times_s += self._late_span_s or ()
+        self._late_span_s = (min(times_s), max(times_s))

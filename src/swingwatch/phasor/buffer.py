@@ -46,7 +46,7 @@ class SampleBuffer:
         if run.quarantined or not run.frames:
             return
         layout = layout_of(run.configuration)
-        feed = self._feeds.setdefault(run.stream, _Feed(layout))
+        feed = self._feeds.get(run.stream) or self._feeds.setdefault(run.stream, _Feed(layout))
         newest_s = max(run.times_s)
         was_ahead = feed.newest_s > max(newest_s, run.arrival_s) + AGREEMENT_S
         if was_ahead and run.arrival_s > feed.arrival_s:  # its clock has been put right
@@ -89,7 +89,7 @@ class SampleBuffer:
 
     def frames_in(self, start_s: float, end_s: float) -> int:
         tracks = (track for feed in self._feeds.values() for track in feed.tracks.values())
-        return sum(len(track.held(start_s, end_s)) for track in tracks)
+        return sum(track.frames_in(start_s, end_s) for track in tracks)
 
     def quality(self) -> tuple[int, int, list[str]]:
         """How many sensors there are, how many are usable now, and what ails the rest."""
@@ -119,7 +119,7 @@ class SampleBuffer:
             (stream, feed.tracks[configuration])
             for stream, feed in sorted(self._feeds.items())
             for configuration in sorted(feed.tracks)
-            if len(feed.tracks[configuration].held(start_s, end_s))
+            if feed.tracks[configuration].has_frames_in(start_s, end_s)
         ]
 
     def _live(self) -> list[_Feed]:
@@ -151,10 +151,11 @@ def _assess(feed: _Feed, newest_s: float) -> tuple[int, list[str]]:
     end_s = math.floor(feed.newest_s) + 1
     start_s = end_s - QUALITY_S - 1
     known = np.isfinite(track.deviations(start_s, end_s)).sum(axis=1)
-    usable = 2 * known > len(track.held(start_s, end_s))
+    usable = 2 * known > track.frames_in(start_s, end_s)
     names = defaultdict(list)
-    for index in np.flatnonzero(~usable):
-        names[Fault(track.last_faults[index])].append(configuration.stations[index].name)
+    if len(unusable := np.flatnonzero(~usable)):
+        for index, fault in zip(unusable, track.newest_faults()[unusable], strict=True):
+            names[Fault(fault)].append(configuration.stations[index].name)
     troubles = [f"{FAULT_WORDS[fault]}: {_some(ailing)}" for fault, ailing in names.items()]
     if track.off_grid_at_s >= start_s:
         troubles.append(f"clock fault: timestamps are not evenly spaced at {track.rate} a second")

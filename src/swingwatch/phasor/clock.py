@@ -5,7 +5,7 @@ from itertools import groupby
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats
+from swingwatch.arrays import Flags
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun
 
@@ -36,9 +36,9 @@ class ClockCheck:
             (stream, configuration, b"".join(batch[2] for batch in alike))
             for (stream, configuration), alike in groupby(batches, lambda batch: batch[:2])
         ]
-        times = [layout_of(configuration).times_s(frames) for _, configuration, frames in joined]
+        times = [layout_of(configuration).stamps_s(frames) for _, configuration, frames in joined]
         for (stream, *_), times_s in zip(joined, times, strict=True):
-            self._offsets_s[stream] = float(times_s[-1]) - now_s
+            self._offsets_s[stream] = times_s[-1] - now_s
             if abs(self._offsets_s[stream]) <= AGREEMENT_S:
                 self._vouched_at_s = now_s
         return [
@@ -61,14 +61,21 @@ class ClockCheck:
         ]
 
     def _runs(
-        self, stream: str, configuration: bytes, frames: bytes, times_s: Floats
+        self, stream: str, configuration: bytes, frames: bytes, stamps_s: list[float]
     ) -> list[RawRun]:
-        absurd = self._absurd(stream, times_s)
+        earliest_s, latest_s = self._plausible_span_s()
+        if earliest_s <= min(stamps_s) and max(stamps_s) <= latest_s:
+            self._accepted_s[stream] = stamps_s[-1]
+            return [RawRun(stream, configuration, self._now_s, frames, stamps_s)]
+        times_s = np.array(stamps_s)
+        absurd = (times_s < earliest_s) | (times_s > latest_s)
+        if not any(abs(offset_s) < AGREEMENT_S / 2 for offset_s in self._offsets_s.values()):
+            steps_s = np.diff(times_s, prepend=self._accepted_s.get(stream, math.inf))
+            absurd &= ~np.logical_and.accumulate(np.abs(steps_s) < AGREEMENT_S)
         if not absurd.all():
             self._accepted_s[stream] = float(times_s[~absurd][-1])
-        if not absurd.any():
-            return [RawRun(stream, configuration, self._now_s, frames, times_s.tolist())]
-        self._quarantines[stream] = self._now_s, float(times_s[absurd][-1]) - self._now_s
+        if absurd.any():
+            self._quarantines[stream] = self._now_s, float(times_s[absurd][-1]) - self._now_s
         rows = np.frombuffer(frames, np.uint8).reshape(len(times_s), -1)
 
         def run(chosen: Flags, quarantined: bool) -> RawRun:
@@ -77,14 +84,9 @@ class ClockCheck:
 
         return [part for part in (run(~absurd, False), run(absurd, True)) if part.frames]
 
-    def _absurd(self, stream: str, times_s: Floats) -> Flags:
+    def _plausible_span_s(self) -> tuple[float, float]:
         vouched = 0 <= self._now_s - self._vouched_at_s < MEMORY_S
-        offsets_s = times_s - self._now_s
-        absurd = (offsets_s < -ABSURD_S) | (offsets_s > (AGREEMENT_S if vouched else ABSURD_S))
-        if absurd.any() and not any(abs(s) < AGREEMENT_S / 2 for s in self._offsets_s.values()):
-            steps_s = np.diff(times_s, prepend=self._accepted_s.get(stream, math.inf))
-            absurd &= ~np.logical_and.accumulate(np.abs(steps_s) < AGREEMENT_S)
-        return absurd
+        return self._now_s - ABSURD_S, self._now_s + (AGREEMENT_S if vouched else ABSURD_S)
 
 
 def _describe(offset_s: float) -> str:

@@ -3,9 +3,6 @@
 from collections import deque
 from itertools import groupby
 
-import numpy as np
-
-from swingwatch.arrays import Flags
 from swingwatch.phasor.codec.configuration import (
     FIRST_FRAGMENT,
     LAST_FRAGMENT,
@@ -13,7 +10,7 @@ from swingwatch.phasor.codec.configuration import (
     fragment_index,
 )
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, Layout, layout_of
-from swingwatch.phasor.codec.framing import FrameError, Kind, kind_of
+from swingwatch.phasor.codec.framing import FrameError, Kind, head_of, kind_of
 
 MAX_HELD_BYTES = 2 << 20  # of data frames that wait for their configuration
 MAX_FRAGMENTS = 32
@@ -47,8 +44,8 @@ class StreamDecoder:
 
     def feed(self, frames: list[bytes]) -> list[tuple[bytes, bytes]]:
         """Returns (configuration, data frames) pairs, oldest first."""
-        for (kind, _), alike in groupby(frames, lambda frame: (kind_of(frame), len(frame))):
-            if kind == Kind.DATA:
+        for head, alike in groupby(frames, head_of):
+            if (kind := kind_of(head)) == Kind.DATA:
                 self._on_data(list(alike))
             elif kind in (Kind.CFG2, Kind.CFG3):
                 for frame in alike:
@@ -61,8 +58,9 @@ class StreamDecoder:
         sure = 0
         if layout and not self.wants_configuration and size == layout.frame_bytes:
             content = b"".join(frames)
-            edges = np.flatnonzero(_change_bits(layout, content) != self._change_bit)
-            sure = int(edges[0]) if len(edges) and self._heeds_change_bit else len(frames)
+            bits = _change_bits(layout, content) if self._heeds_change_bit else []
+            edge = not self._change_bit
+            sure = bits.index(edge) if edge in bits else len(frames)
             if sure:
                 self._batches.append((self._configuration, content[: sure * size]))
         if sure < len(frames):
@@ -106,14 +104,18 @@ class StreamDecoder:
             return
         content = b"".join(held)
         bits = _change_bits(layout, content)
-        self._change_bit = bool(bits[-1])
-        earlier = np.flatnonzero(bits != self._change_bit)
-        doubtful = int(earlier[-1]) + 1 if changed and len(earlier) else 0
+        self._change_bit = bits[-1]
+        earlier = [place for place, bit in enumerate(bits) if bit != self._change_bit]
+        doubtful = earlier[-1] + 1 if changed and earlier else 0
         self.undecodable_frames += doubtful
         self._batches.append((self._configuration, content[doubtful * layout.frame_bytes :]))
 
 
-def _change_bits(layout: Layout, frames: bytes) -> Flags:
-    status = layout.status(frames)
-    raised = (status & STAT_CONFIGURATION_CHANGE != 0) & (status != ABSENT_STATION)
-    return np.asarray(raised.any(axis=0))
+def _change_bits(layout: Layout, frames: bytes) -> list[bool]:
+    rows = layout.status_rows(frames)
+    raised = {row for row in set(rows) if any(map(_announces_change, set(row)))}
+    return [row in raised for row in rows] if raised else [False] * len(rows)
+
+
+def _announces_change(status: int) -> bool:
+    return status & STAT_CONFIGURATION_CHANGE != 0 and status != ABSENT_STATION

@@ -155,9 +155,9 @@ class _Link:
             requests = [Command.SEND_CFG3, Command.SEND_CFG2, Command.START]
 
     async def _wait(self, longest_s: float) -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(longest_s):
-                await self._attention.wait()
+        timer = asyncio.get_running_loop().call_later(longest_s, self._attention.set)
+        await self._attention.wait()
+        timer.cancel()
         if self._port or time.monotonic() - self._heard_at > longest_s:
             self.read()
         self._attention.clear()

@@ -2,26 +2,33 @@
 
 import math
 import time
+from array import array
 from collections import Counter
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from swingwatch.arrays import Flags, Floats, Ints
-from swingwatch.phasor.codec.data import LEAP_OCCURRED, LEAP_PENDING, Layout
-from swingwatch.phasor.frequency import believable, snap
+from swingwatch.arrays import Flags, Floats
+from swingwatch.phasor.codec.data import LEAP_OCCURRED, LEAP_PENDING, TIME_QUALITY_AT, Layout
+from swingwatch.phasor.frequency import SNAP_TOLERANCE, believable
 from swingwatch.phasor.resample import columns_of, first_index, resample
 from swingwatch.phasor.validity import faults
 
 DAY_S = 86400
 LEAP_MARGIN_S = 2  # devices disagree about which second repeats
 EMPTY = np.iinfo(np.int64).min
+MAX_UNDECODED_BYTES = 256 << 10
+LEAP_FLAGS = LEAP_PENDING | LEAP_OCCURRED
 
 SensorKey = tuple[int, str, int, int, int]
 
 
 class Track:
-    """A ring of samples. What it holds does not depend on the order in which frames come."""
+    """A ring of samples. What it holds does not depend on the order in which frames come.
+
+    Frames are decoded only once their values are wanted, as 60 cost little more than one.
+    """
 
     def __init__(self, layout: Layout, keep_s: float) -> None:
         self.layout = layout
@@ -29,50 +36,53 @@ class Track:
         self.keys = _sensor_keys(layout)
         self.newest_s = -math.inf
         self.off_grid_at_s = self.clash_at_s = -math.inf
-        self.last_faults = np.zeros(len(self.keys), np.uint8)
+        self._newest_frame = b""
         self._slots = math.ceil(keep_s * self.rate) + 1
-        self._index = np.full(self._slots, EMPTY)
-        self._checksum = np.zeros(self._slots, np.uint16)
-        self._clashed = np.zeros(self._slots, np.bool_)  # different frames claim this time
-        self._leap_flag = np.zeros(self._slots, np.bool_)
-        self._deviation_hz, self._angle_rad = np.zeros((2, len(self.keys), self._slots), np.float32)
+        self._index = array("q", [EMPTY]) * self._slots
+        self._checksum = array("H", [0]) * self._slots
+        self._clashed = array("B", [False]) * self._slots  # different frames claim this time
+        self._leap_flag = array("B", [False]) * self._slots
+        self._undecoded: dict[int, bytes] = {}  # by slot
+        self._values = np.zeros((2, len(self.keys), self._slots), np.float32)  # Hz, and rad
 
     def add(self, frames: bytes) -> None:
-        layout = self.layout
-        times_s, measured = layout.times_s(frames), layout.decode(frames)
-        time_quality = layout.time_quality(frames)
-        found = faults(measured, time_quality)
-        deviation_hz = measured.frequency_hz - layout.nominal_hz[:, None]
-        deviation_hz[found != 0] = np.nan
-        measured.angle_rad[np.isinf(measured.angle_rad)] = np.nan
+        size, times_s = self.layout.frame_bytes, self.layout.stamps_s(frames)
+        for at, time_s in zip(range(0, len(frames), size), times_s, strict=True):
+            self._claim(frames[at : at + size], time_s)
         if times_s[-1] >= self.newest_s:
-            self.newest_s, self.last_faults = float(times_s[-1]), found[:, -1].copy()
-        indexes, on_grid = snap(times_s, self.rate)
-        if not on_grid.all():
-            self.off_grid_at_s = float(times_s[-1])
-        chosen = self._claim(indexes, on_grid, layout.checksums(frames))
-        slots = indexes[chosen] % self._slots
-        self._deviation_hz[:, slots] = deviation_hz[:, chosen]
-        self._angle_rad[:, slots] = measured.angle_rad[:, chosen]
-        self._leap_flag[slots] = time_quality[chosen] & (LEAP_PENDING | LEAP_OCCURRED)
+            self.newest_s, self._newest_frame = times_s[-1], frames[-size:]
+        if len(self._undecoded) * size > MAX_UNDECODED_BYTES:
+            self._decode()
 
-    def held(self, start_s: float, end_s: float) -> Ints:
-        """The sample indexes in the span for which a frame has come, in no order."""
+    def newest_faults(self) -> NDArray[np.uint8]:
+        layout, frame = self.layout, self._newest_frame
+        return faults(layout.decode(frame), layout.time_quality(frame))[:, 0]
+
+    def frames_in(self, start_s: float, end_s: float) -> int:
         first, end = first_index(start_s, self.rate), first_index(end_s, self.rate)
-        return self._index[(self._index >= first) & (self._index < end)]
+        held = np.frombuffer(self._index, np.int64)
+        return int(np.count_nonzero((held >= first) & (held < end)))
+
+    def has_frames_in(self, start_s: float, end_s: float) -> bool:
+        first, end = first_index(start_s, self.rate), first_index(end_s, self.rate)
+        has_the_last = first < end and self._index[(end - 1) % self._slots] == end - 1
+        return has_the_last or self.frames_in(start_s, end_s) > 0
 
     def deviations(self, start_s: float, end_s: float) -> Floats:
         """[station, sample] at the stream's rate, over the whole seconds that cover the span."""
-        indexes = np.arange(math.floor(start_s) * self.rate, math.ceil(end_s) * self.rate)
-        slots = indexes % self._slots
-        present = self._index[slots] == indexes
-        present &= indexes >= first_index(start_s, self.rate)
-        present &= indexes < first_index(end_s, self.rate)
-        clashed = present & self._clashed[slots]
-        usable = present & ~clashed & (indexes >= self._continuous_from(indexes, present, clashed))
-        deviation_hz = self._deviation_hz.take(slots, axis=1)
-        deviation_hz[:, ~usable] = np.nan
-        angle_rad = self._angle_rad.take(slots, axis=1)
+        self._decode()
+        span = range(math.floor(start_s) * self.rate, math.ceil(end_s) * self.rate)
+        usable = _along(np.frombuffer(self._index, np.int64), span) == np.arange(
+            span.start, span.stop
+        )
+        usable[: max(first_index(start_s, self.rate) - span.start, 0)] = False
+        usable[first_index(end_s, self.rate) - span.start :] = False
+        clashed = usable & _along(np.frombuffer(self._clashed, np.bool_), span)
+        usable ^= clashed
+        usable[: self._continuous_from(span, usable, clashed)] = False
+        deviation_hz, angle_rad = _along(self._values, span)
+        if np.count_nonzero(usable) < len(span):
+            deviation_hz[:, ~usable] = np.nan
         return believable(deviation_hz, angle_rad, self.rate, self.layout.nominal_hz)
 
     def samples(self, start_s: float, end_s: float) -> Floats:
@@ -81,31 +91,51 @@ class Track:
         values += self.layout.nominal_hz[:, None]
         return values[:, columns_of(start_s, end_s)]
 
-    def _claim(self, indexes: Ints, on_grid: Flags, checksums: NDArray[np.uint16]) -> Ints:
-        """Gives each slot to its newest frame, and returns which frames have one."""
-        candidates = np.flatnonzero(on_grid)
-        slots = indexes[candidates] % self._slots
-        before = self._index[slots]
-        np.maximum.at(self._index, slots, indexes[candidates])
-        winning = self._index[slots] == indexes[candidates]
-        fresh = winning & (before != indexes[candidates])
-        self._checksum[slots[fresh]] = checksums[candidates[fresh]]
-        self._clashed[slots[fresh]] = False
-        clashing = winning & (self._checksum[slots] != checksums[candidates])
-        if clashing.any():
-            self._clashed[slots[clashing]] = True
-            self.clash_at_s = int(indexes[candidates[clashing]].max()) / self.rate
-        return candidates.compress(fresh)
+    def _claim(self, frame: bytes, time_s: float) -> None:
+        """Gives the frame its slot, unless one as new has it."""
+        index = round(place := time_s * self.rate)
+        slot, checksum = index % self._slots, frame[-2] << 8 | frame[-1]
+        if abs(place - index) > SNAP_TOLERANCE:
+            self.off_grid_at_s = time_s
+        elif index > self._index[slot]:
+            self._index[slot], self._checksum[slot], self._clashed[slot] = index, checksum, False
+            self._leap_flag[slot] = frame[TIME_QUALITY_AT] & LEAP_FLAGS
+            self._undecoded[slot] = frame
+        elif index == self._index[slot] and checksum != self._checksum[slot]:
+            self._clashed[slot], self.clash_at_s = True, index / self.rate
 
-    def _continuous_from(self, indexes: Ints, present: Flags, clashed: Flags) -> int:
+    def _decode(self) -> None:
+        if not self._undecoded:
+            return
+        layout, frames = self.layout, b"".join(self._undecoded.values())
+        measured = layout.decode(frames)
+        deviation_hz, angle_rad = (
+            measured.frequency_hz - layout.nominal_hz[:, None],
+            measured.angle_rad,
+        )
+        deviation_hz[faults(measured, layout.time_quality(frames)) != 0] = np.nan
+        angle_rad[np.isinf(angle_rad)] = np.nan
+        self._values[:, :, list(self._undecoded)] = deviation_hz, angle_rad
+        self._undecoded.clear()
+
+    def _continuous_from(self, span: range, usable: Flags, clashed: Flags) -> int:
         """Samples on the two sides of a leap second or a clock's step back do not fit together."""
-        start = int(indexes[clashed][-1]) if 2 * np.count_nonzero(clashed) >= self.rate else 0
-        midnight_s = (int(indexes[-1]) // self.rate + LEAP_MARGIN_S) // DAY_S * DAY_S
-        after_leap = (midnight_s + LEAP_MARGIN_S) * self.rate
-        if indexes[0] < after_leap and time.gmtime(midnight_s).tm_mday == 1:
-            flagged = self._leap_flag[indexes % self._slots] & present & ~clashed
-            start = max(start, after_leap) if flagged.any() else start
-        return start
+        stepped_back = 2 * np.count_nonzero(clashed) >= self.rate
+        place = int(np.flatnonzero(clashed)[-1]) if stepped_back else 0
+        midnight_s = (span[-1] // self.rate + LEAP_MARGIN_S) // DAY_S * DAY_S
+        after_leap = (midnight_s + LEAP_MARGIN_S) * self.rate - span.start
+        if after_leap > 0 and time.gmtime(midnight_s).tm_mday == 1:
+            flagged = _along(np.frombuffer(self._leap_flag, np.uint8), span)[usable]
+            place = max(place, after_leap) if flagged.any() else place
+        return place
+
+
+def _along(ring: NDArray[Any], span: range) -> NDArray[Any]:
+    """A copy of the slots of these sample indexes. Slices are several times as fast as `take`."""
+    slots = ring.shape[-1]
+    laps = range(span.start - span.start % slots, span.stop, slots)
+    parts = [ring[..., max(span.start - lap, 0) : span.stop - lap] for lap in laps]
+    return np.concatenate(parts, axis=-1)
 
 
 def _sensor_keys(layout: Layout) -> list[SensorKey]:

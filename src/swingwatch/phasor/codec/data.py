@@ -1,6 +1,7 @@
 """Data frames, many at a time. Arrays of values are [station, frame]."""
 
 import re
+import struct
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import lru_cache
@@ -39,7 +40,8 @@ STAT_CONFIGURATION_CHANGE = 0x0400
 STAT_MODIFIED = 0x0200
 STAT_TIME_ERROR = 0x01C0  # all three set: over 10 ms, or unknown
 
-# Bits of a frame's time-quality byte.
+# A frame's time-quality byte, and its bits.
+TIME_QUALITY_AT = 10
 LEAP_DELETES = 0x40
 LEAP_OCCURRED = 0x20
 LEAP_PENDING = 0x10
@@ -91,6 +93,9 @@ class Layout:
             for shape, indexes in members.items()
         ]
         self.nominal_hz = np.array([float(station.nominal_hz) for station in stations])
+        self._stamp_fields = struct.Struct(f">6xII{self.frame_bytes - HEADER.size}x")
+        gaps = "".join(f"H{size - _WORD_BYTES}x" for size in sizes.tolist())
+        self._status_fields = struct.Struct(f">{HEADER.size}x{gaps}{CHECKSUM_BYTES}x")
         self._header = np.dtype(
             {
                 "names": ["sync", "size", "idcode", "second", "fraction", "checksum"],
@@ -99,21 +104,20 @@ class Layout:
             }
         )
 
+    def stamps_s(self, frames: bytes) -> list[float]:
+        """Without numpy, whose first calls after a sleep cost more than a second of frames."""
+        time_base, fields = self.configuration.time_base, self._stamp_fields.iter_unpack(frames)
+        return [second + (fraction & 0xFFFFFF) / time_base for second, fraction in fields]
+
     def times_s(self, frames: bytes) -> Floats:
-        headers = np.frombuffer(frames, self._header)
-        fraction_s = (headers["fraction"] & 0xFFFFFF) / self.configuration.time_base
-        return np.asarray(headers["second"] + fraction_s)
+        return np.array(self.stamps_s(frames))
 
     def time_quality(self, frames: bytes) -> NDArray[np.uint8]:
-        return np.frombuffer(frames, np.uint8)[10 :: self.frame_bytes]
+        return np.frombuffer(frames, np.uint8)[TIME_QUALITY_AT :: self.frame_bytes]
 
-    def status(self, frames: bytes) -> NDArray[np.uint16]:
-        words = np.frombuffer(frames, ">u2").reshape(-1, self.frame_bytes // _WORD_BYTES)
-        return np.array(words.take(self._status_words, axis=1).T, np.uint16)
-
-    def checksums(self, frames: bytes) -> NDArray[np.uint16]:
-        words = np.frombuffer(frames, np.uint16).reshape(-1, self.frame_bytes // _WORD_BYTES)
-        return words[:, -1]
+    def status_rows(self, frames: bytes) -> list[tuple[int, ...]]:
+        """Each frame's STAT words."""
+        return list(self._status_fields.iter_unpack(frames))
 
     def decode(self, frames: bytes) -> "Measurements":
         """Each station's status, frequency and main voltage phasor. Missing values are NaN."""
@@ -127,7 +131,8 @@ class Layout:
                 if group.voltage is not None:
                     voltage = _phasor(group, blocks, group.voltage)
                     magnitude_v[group.members], angle_rad[group.members] = voltage
-        return Measurements(self.status(frames), frequency_hz, magnitude_v, angle_rad)
+        status = words.take(self._status_words, axis=1).view(">u2").T.astype(np.uint16)
+        return Measurements(status, frequency_hz, magnitude_v, angle_rad)
 
     def encode(
         self,

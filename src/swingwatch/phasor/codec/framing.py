@@ -3,6 +3,7 @@
 import struct
 from binascii import crc_hqx
 from enum import IntEnum
+from operator import itemgetter
 
 SYNC = 0xAA
 VERSION_2005, VERSION_2011 = 1, 2
@@ -35,6 +36,9 @@ class Command(IntEnum):
 
 
 _SECOND_BYTES = frozenset(kind << 4 | version for kind in Kind for version in (1, 2))
+
+HEAD_BYTES = 6  # a frame's kind, size and idcode, which are the same in all of a stream's data
+head_of = itemgetter(slice(HEAD_BYTES))
 
 
 def checksum(content: bytes | memoryview) -> int:
@@ -95,8 +99,8 @@ class FrameSplitter:
             size = _declared_size(content, at)
             frame = content[at : at + size]
             if size and len(frame) == size and checksum(frame) == 0:
-                frames.append(frame)
-                at += size
+                frames += (alike := [frame, *_frames_like(frame, content, at + size)])
+                at += size * len(alike)
                 if kind_of(frame) == Kind.DATA:
                     self._last_size = size
             elif len(frame) < size and (size == self._last_size or not _holds_frames(frame)):
@@ -118,6 +122,17 @@ class FrameSplitter:
             self.skipped_bytes += 1
             frames += self.feed(rest)
         return frames
+
+
+def _frames_like(first: bytes, content: bytes, start: int) -> list[bytes]:
+    """The intact frames with the same head as `first` that lie back to back from `start`."""
+    size, head, frames = len(first), head_of(first), []
+    for at in range(start, len(content) - size + 1, size):
+        frame = content[at : at + size]
+        if not frame.startswith(head) or checksum(frame):
+            break
+        frames.append(frame)
+    return frames
 
 
 def _declared_size(content: bytes, at: int) -> int:

@@ -113,6 +113,22 @@ def test_a_tone_in_resonance_hides_its_mode_only_while_it_lasts():
     assert_finds(fit_trace(simple_trace(4) + tone(0.55, 20, 400, 600)))
 
 
+@pytest.mark.parametrize("spans_s", [[(500, 800)], [(100, 250), (450, 600), (800, 950)]])
+def test_a_faint_tone_that_came_and_went_does_not_sharpen_its_mode(spans_s):
+    bursts = sum(tone(0.55, 2, *span_s) for span_s in spans_s)
+    votes = [vote_near(fit_trace(simple_trace(seed) + bursts), 0.55) for seed in range(10)]
+    scores = [(vote[DAMPING_PCT] - 5) / vote[ERROR_PCT] for vote in votes if vote is not None]
+    assert len(scores) == 10
+    assert max(map(abs, scores)) < 3
+
+
+def test_a_faint_tone_that_still_sounds_is_a_notice_and_hides_its_mode():
+    fit = fit_trace(simple_trace(4) + tone(0.55, 3, 900))
+    assert vote_near(fit, 0.55) is None
+    assert fit.notices[0, [HZ, AMPLITUDE_MHZ]] == pytest.approx([0.55, 3], rel=0.2)
+    assert_finds(fit, (0, 2))
+
+
 def test_old_calm_does_not_speak_for_a_grid_that_has_been_loud_since():
     trace = simple_trace(5)
     trace[-600:] = 30 * np.random.default_rng(5).standard_normal(600)

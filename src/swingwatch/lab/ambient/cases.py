@@ -53,6 +53,9 @@ TROUBLES: dict[str, dict[str, Any]] = {
     "faint resonant tone": _tone(1, mode=1),
     "faint tone for 5 minutes": _tone(1.5, at_s=500, for_s=300),
     "faint resonant tone for 5 minutes": _tone(1.5, mode=1, at_s=500, for_s=300),
+    "fainter resonant tone for 5 minutes": _tone(1, mode=1, at_s=500, for_s=300),
+    "faint resonant tone for the last 5 minutes": _tone(1.5, mode=1, at_s=900),
+    "faint resonant tone for 2 minutes in 6": _tone(1.5, mode=1, at_s=100, for_s=120, every_s=360),
 }
 
 

@@ -5,15 +5,9 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from swingwatch.arrays import Complexes, Floats
-from swingwatch.modal.ambient.calm import NOTCH_HZ, Calm, Tone, find_calm, transform
-from swingwatch.modal.ambient.trace import TICK_HZ, gain
-from swingwatch.modal.ambient.whittle import (
-    BINS_HZ,
-    EDGES_HZ,
-    LOG_RATIO,
-    SKEW,
-    fit_spectrum,
-)
+from swingwatch.modal.ambient.calm import Tone, find_calm
+from swingwatch.modal.ambient.resonances import TONE_SHADOW_HZ, measure
+from swingwatch.modal.ambient.trace import TICK_HZ
 from swingwatch.modal.fit import (
     AMPLITUDE_MHZ,
     BAND_HZ,
@@ -32,7 +26,6 @@ from swingwatch.modal.fit import (
 LEAST_CALM_S = 100.0
 MAX_DAMPING_PCT, MAX_ERROR_PCT, MAX_RELATIVE_ERROR = 30.0, 5.0, 0.6
 WORTH_A_DOUBT_PCT = 1.0  # a peak this sharp votes however rough it is, so that it is listed
-TONE_SHADOW_HZ = 0.035
 SAME_MODE_HZ = 0.06
 PHASE_WINDOW = np.hanning(round(30 * TICK_HZ) + 2)[1:-1]
 
@@ -63,10 +56,10 @@ def fit_trace(trace: Floats) -> LocalFit:
         return LocalFit("disturbance_in_progress" if drowned else "too_uncertain", notices=notices)
     try:
         with np.errstate(all="ignore"):  # a step that overflows is not taken
-            entries = _entries(calm)
+            entries, tones = measure(calm)
     except np.linalg.LinAlgError:
         return LocalFit("too_uncertain", notices=notices)
-    votes = _votes(entries, calm.tones)
+    votes, notices = _votes(entries, tones), _notices(tones)
     return LocalFit("too_uncertain", votes, notices, MeasuredPoles(votes) if len(votes) else None)
 
 
@@ -83,37 +76,14 @@ def with_phases(fit: LocalFit, trace: Floats) -> LocalFit:
     return replace(fit, ballot=ballot)
 
 
-def _density(calm: Calm) -> Floats:
-    """[bin] of frequency, in mHz²/Hz."""
-    hz, spectrum = transform(calm.signal)
-    below = np.interp(EDGES_HZ, hz + hz[1] / 2, (abs(spectrum) ** 2).cumsum() * hz[1])
-    scale = 2 / (calm.known_s * TICK_HZ**2)
-    return np.asarray(scale * np.diff(below) / np.diff(EDGES_HZ) / gain(BINS_HZ) ** 2 + 1e-30)
-
-
-def _entries(calm: Calm) -> Floats:
-    density, counts = _density(calm), np.diff(EDGES_HZ) * calm.known_s
-    for tone in calm.tones:
-        counts[abs(BINS_HZ - tone.hz) < NOTCH_HZ[1]] = 0
-    model, trend = fit_spectrum(density, counts)
-    hz, blurred, height = np.exp(model.resonances[:, :SKEW].T)
-    ratio = blurred - calm.blur_per_s / (2 * np.pi * hz)
-    entries = np.zeros((len(hz), COLUMNS))
-    entries[:, HZ], entries[:, DAMPING_PCT] = hz * np.sqrt(1 - ratio**2), 100 * ratio
-    entries[:, ERROR_PCT] = 100 * blurred * model.deviations[:, LOG_RATIO]
-    height *= np.interp(hz, BINS_HZ, trend * model.colour)
-    entries[:, AMPLITUDE_MHZ] = np.sqrt(2 * np.pi * height * blurred * hz)
-    return entries
-
-
 def _votes(entries: Floats, tones: list[Tone]) -> Floats:
     hz, pct, error_pct = entries[:, HZ], entries[:, DAMPING_PCT], entries[:, ERROR_PCT]
     useful = (hz >= BAND_HZ[0]) & (hz <= BAND_HZ[1]) & (pct < MAX_DAMPING_PCT)
     useful &= error_pct < np.minimum(
         MAX_ERROR_PCT, np.maximum(MAX_RELATIVE_ERROR * pct, WORTH_A_DOUBT_PCT)
     )
-    for tone in tones:
-        useful &= abs(hz - tone.hz) > TONE_SHADOW_HZ
+    for tone in tones:  # a wide peak that reaches a tone may be the skirts of the mode beneath it
+        useful &= abs(hz - tone.hz) > np.maximum(TONE_SHADOW_HZ, hz * pct / 100)
     votes = entries[useful]
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_BALLOT_ENTRIES]]
     return votes[votes[:, HZ].argsort()]

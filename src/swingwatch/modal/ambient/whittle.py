@@ -96,6 +96,9 @@ class Model:
             )
         return model
 
+    def refitted(self, density: Floats) -> "Model":
+        return Model(replace(self._observed, density=density), self.unknowns).refined(5, 0.3)
+
     def extended(self) -> "Model | None":
         """With the resonance that a score test favours most, if that is significant."""
         weights = self._observed.counts / self._density**2

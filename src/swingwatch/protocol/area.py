@@ -98,8 +98,8 @@ class Area:
             del self._windows[next(iter(self._windows))]
         newest_s = samples.newest_s() if complete else None
         late_span_s, health = samples.take_late_span_s(), samples.health()
-        opening = fitted.respondent.opening if fitted else b""
         for coordinator in self._coordinators:
+            opening = fitted.respondent.opening if fitted else b""  # a liar's differ each time
             wall_s = self._read_wall_s()  # as it leaves, or the fit's time would read as an offset
             self._send(
                 coordinator, WindowClosed(end, opening, wall_s, newest_s, late_span_s, health)

@@ -1,15 +1,19 @@
 import asyncio
 import ssl
+from contextlib import suppress
+from random import Random
 
 import pytest
 from cryptography import x509
+from msgspec.structs import replace
 
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
-from swingwatch.net.links import Limits, dial, serve
+from swingwatch.net.links import Limits, Link, dial, serve
 
 SMALL = Limits(message_bytes=1000, bytes_per_s=1000, unsent_bytes=1000)
 LARGE = Limits(message_bytes=1 << 20, bytes_per_s=1e9, unsent_bytes=1 << 20)
+HUGE = Limits(message_bytes=1 << 24, bytes_per_s=1e9, unsent_bytes=1 << 24)
 
 
 class Inbox:
@@ -105,3 +109,62 @@ async def test_another_clusters_certificates_are_refused(scene, tmp_path):
 async def test_a_link_knows_its_round_trip_while_it_is_open(scene):
     link = await scene.dial("area-0")
     assert 0 < link.round_trip_s() < 1
+
+
+async def test_a_burst_reaches_each_link_whole_and_in_order_even_when_the_kernel_is_full(scene):
+    scene.server.close()
+    context = NodeContext(scene.root, scene.config, "coordinator-0")
+    scene.server = await serve(context, context.node.port, scene.inbox, {"store": HUGE})
+    inboxes = [Inbox() for _ in range(70)]
+    store = NodeContext(scene.root, scene.config, "store-0")
+    for inbox in inboxes:
+        await dial(store, context.node, inbox, HUGE)
+    links = [await scene.inbox.links.get() for _ in inboxes]
+    large = Random(0).randbytes(12 << 20)
+    Link.send_each((link, large if link is links[0] else b"first") for link in links)
+    assert links[0]._transport.get_write_buffer_size() > 0
+    Link.send_each((link, b"second") for link in links)
+    got = [[(await inbox.messages.get())[1] for _ in range(2)] for inbox in inboxes]
+    assert got == [[large, b"second"]] + 69 * [[b"first", b"second"]]
+
+
+async def test_a_server_under_another_name_is_refused(scene):
+    ours = scene.config.named("coordinator-0")
+    context = NodeContext(scene.root, scene.config, "area-0")
+    with pytest.raises(ssl.SSLCertVerificationError):
+        await dial(context, replace(ours, name="coordinator-1"), Inbox(), LARGE)
+
+
+@pytest.mark.parametrize("greeting", [b"", b"GET / HTTP/1.0\r\n\r\n"], ids=["mute", "not TLS"])
+async def test_a_caller_that_proves_no_name_is_hung_up_on(scene, monkeypatch, greeting):
+    monkeypatch.setattr("swingwatch.net.links.DIAL_TIMEOUT_S", 60 if greeting else 0.05)
+    node = scene.config.named("coordinator-0")
+    reader, writer = await asyncio.open_connection(node.host, node.port)
+    writer.write(greeting)
+    with suppress(ConnectionResetError):
+        await asyncio.wait_for(reader.read(), 30)
+    writer.close()
+    assert scene.inbox.links.empty()
+
+
+async def test_a_caller_without_a_certificate_gets_no_link(scene):
+    node = scene.config.named("coordinator-0")
+    anonymous = ssl.create_default_context(
+        cafile=NodeContext(scene.root, scene.config, "area-0").credentials().authority
+    )
+    reader, writer = await asyncio.open_connection(
+        node.host, node.port, ssl=anonymous, server_hostname=node.name
+    )
+    with suppress(OSError):
+        await reader.read()
+    writer.close()
+    assert scene.inbox.links.empty()
+
+
+async def test_bytes_that_were_changed_on_the_way_end_the_link(scene):
+    link = await scene.dial("area-0")
+    sealed = bytearray(link._seal(b"pay 10"))
+    sealed[-20] ^= 1
+    link._transport.write(sealed)
+    await link.wait_closed()
+    assert scene.inbox.messages.empty()

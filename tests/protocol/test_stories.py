@@ -2,9 +2,13 @@
 
 import pytest
 
+from swingwatch.lab.liars import make_liar
 from swingwatch.lab.rehearsal import faults
+from swingwatch.lab.rehearsal.network import Weather
 from swingwatch.lab.rehearsal.play import scenes, warmed_up
 from swingwatch.modal.solve import Solve
+from swingwatch.modal.survey import survey
+from swingwatch.protocol.area import FIRST_LOOK_S, Area, Fitted
 from swingwatch.protocol.timing import latest_end
 
 
@@ -144,3 +148,50 @@ def test_a_standby_that_stalls_while_it_relays_costs_no_area_its_say(cast):
     [record] = versions(cast, end)
     assert record.status == "estimate"
     assert {area.weight > 0 for area in leader.machine.status(leader.steady_s).areas} == {True}
+
+
+def window_with_a_slow_opener(cast):
+    """Area 0 opens 10 ms after the rest. Returns the record, and if a target went out before."""
+    cast.network.weather = Weather(mean_delay_s=0.0001)
+    end, slow = latest_end(cast.network.now_s) + 2, cast.areas[0]
+    cast.network.run_until(end - 0.1)
+    slow.paused_until_s = end - FIRST_LOOK_S + 0.01
+    cast.network.run_until(slow.paused_until_s)
+    began_early = cast.leader().last_target_s > end - 0.1
+    assert versions(cast, end) == []
+    cast.network.run_until(end + 0.1)
+    [record] = versions(cast, end)
+    return record, began_early
+
+
+def test_the_first_round_begins_before_the_last_opening_which_still_counts(cast):
+    record, began_early = window_with_a_slow_opener(cast)
+    unbroken = scenes()[cast.scene(record.window.end)][1]
+    assert began_early
+    assert (record.silent, record.solver.rounds) == ([], unbroken.rounds)
+    assert [m.witnesses for m in record.modes] == [m.witnesses for m in unbroken.modes]
+    assert [m.damping_pct for m in record.modes] == pytest.approx(
+        [m.damping_pct for m in unbroken.modes], abs=0.02
+    )
+
+
+def test_a_mode_that_needs_the_last_opening_is_not_lost_by_an_early_start(cast, monkeypatch):
+    def survey_with_a_marginal_mode(ballots, *rest):
+        return survey(ballots, *rest)[1 if ballots.silent else 0 :]
+
+    monkeypatch.setattr("swingwatch.modal.solve.survey", survey_with_a_marginal_mode)
+    record, began_early = window_with_a_slow_opener(cast)
+    unbroken = scenes()[cast.scene(record.window.end)][1]
+    assert began_early
+    assert (record.modes, record.excluded) == (unbroken.modes, unbroken.excluded)
+
+
+def test_an_area_that_equivocates_tells_each_coordinator_something_else(cast):
+    honest = cast.respondent(0, 0)
+    liar = make_liar("equivocation", None, 0, [0], seed=0)(honest._fit)
+    samples, sent = cast.areas[0], []
+    samples.fit = lambda subject, now_s: Fitted(liar, 20)
+    area = Area(["a", "b", "c"], 0.0, samples, lambda _, said: sent.append(said), lambda: 0.0)
+    for now_s in (10.5, 12.5):
+        area.poll(now_s, now_s)
+    assert len({said.opening for said in sent}) == 3

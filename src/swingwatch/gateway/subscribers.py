@@ -6,6 +6,7 @@ import time
 from dataclasses import dataclass
 
 from swingwatch.gateway.events import record_event
+from swingwatch.net.burst import Write, write_together
 
 MOST_SUBSCRIBERS = 4096
 MOST_UNSENT_BYTES = 256 << 10
@@ -16,6 +17,7 @@ class Subscriber:
     transport: asyncio.Transport
     chunked: bool  # HTTP/1.0 has no chunks
     sequence: int | None  # the last record that it has. None: it wants whatever comes next
+    descriptor: int | None  # of its socket. None under TLS, where only the transport may write
 
 
 class Subscribers:
@@ -42,12 +44,16 @@ class Subscribers:
 
     def _write(self, subscribers: list[Subscriber], event: bytes) -> None:
         chunk = b"%x\r\n%b\r\n" % (len(event), event)
+        writes: list[Write] = []
         for subscriber in subscribers:
-            transport = subscriber.transport
+            transport, data = subscriber.transport, chunk if subscriber.chunked else event
             if transport.is_closing():
                 continue
             if transport.get_write_buffer_size() > MOST_UNSENT_BYTES:
                 self.dropped += 1
                 transport.abort()  # it resumes by Last-Event-ID, and loses nothing
+            elif subscriber.descriptor is None:
+                transport.write(data)
             else:
-                transport.write(chunk if subscriber.chunked else event)
+                writes.append((transport, subscriber.descriptor, data))
+        write_together(writes)

@@ -4,15 +4,17 @@ import asyncio
 import logging
 import random
 import socket
+import ssl
 import struct
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
-from typing import Protocol, cast
+from typing import Any, Protocol, cast
 
 from swingwatch.config import Node, NodeContext
-from swingwatch.net.tls import tls_context
+from swingwatch.net.burst import write_together
+from swingwatch.net.tls import Session, tls_context
 
 log = logging.getLogger(__name__)
 
@@ -74,11 +76,13 @@ class Gate:
 class Link(asyncio.Protocol):
     """One connection. `peer` is the name in its certificate, never one that it claims."""
 
-    def __init__(self, gate: Gate, handler: Handler) -> None:
+    def __init__(self, gate: Gate, handler: Handler, session: Session) -> None:
         self.peer = self.role = ""
         self.is_open = False
         self.spent_bytes = 0.0
-        self._gate, self._handler = gate, handler
+        self._gate, self._handler, self._session = gate, handler, session
+        self._greeted = asyncio.Event()
+        self._failure: OSError = ConnectionResetError("it closed the connection")
         self._unread = bytearray()
         self._charged_at_s = time.monotonic()
         self._closed, self._writable = asyncio.Event(), asyncio.Event()
@@ -86,10 +90,21 @@ class Link(asyncio.Protocol):
 
     def send(self, payload: bytes) -> bool:
         """Never waits. Drops the message, and says so, if the peer is not reading."""
-        if not self.is_open or not self._writable.is_set() or self._transport.is_closing():
+        if not self._has_room():
             return False
-        self._transport.write(len(payload).to_bytes(HEADER_BYTES) + payload)
+        self._transport.write(self._seal(payload))
         return True
+
+    @staticmethod
+    def send_each(messages: Iterable[tuple["Link", bytes]]) -> None:
+        """As `send` on each of these links, which must differ, but sooner."""
+        write_together(
+            [
+                (link._transport, link._descriptor, link._seal(payload))
+                for link, payload in messages
+                if link._has_room()
+            ]
+        )
 
     async def send_when_ready(self, payload: bytes) -> bool:
         """Waits for room, for bulk transfers. False if the link closed first."""
@@ -118,9 +133,44 @@ class Link(asyncio.Protocol):
     async def wait_closed(self) -> None:
         await self._closed.wait()
 
+    async def wait_greeted(self) -> None:
+        """Raises OSError unless the peer proves its name."""
+        await self._greeted.wait()
+        if self._session.certificate is None:
+            raise self._failure
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        certificate = transport.get_extra_info("peercert")
+        self._descriptor: int = transport.get_extra_info("socket").fileno()
+        self._impatience = asyncio.get_running_loop().call_later(DIAL_TIMEOUT_S, self.close)
+        self._greet(b"")
+
+    def data_received(self, data: bytes) -> None:
+        if not self.is_open:
+            return self._greet(data)
+        try:
+            self._session.unseal(data, self._unread)
+        except ssl.SSLError:
+            return self.close()
+        return self._deliver()
+
+    def _greet(self, data: bytes) -> None:
+        if self._closed.is_set():
+            return
+        try:
+            self._session.shake_hands(data)
+        except ssl.SSLError as error:
+            self._failure = error
+            self._transport.write(self._session.take_output())
+            self.close()
+            return
+        self._transport.write(self._session.take_output())
+        if self._session.certificate is not None:
+            self._impatience.cancel()
+            self._greeted.set()
+            self._open(self._session.certificate)
+
+    def _open(self, certificate: dict[str, Any]) -> None:
         self.peer = dict(part[0] for part in certificate["subject"]).get("commonName", "")
         limits = self._gate.admit(self, int(certificate["serialNumber"], 16))
         if limits is None:
@@ -128,13 +178,13 @@ class Link(asyncio.Protocol):
             return
         self._limits = limits
         self._transport.set_write_buffer_limits(limits.unsent_bytes)
-        _notice_dead_peers(transport.get_extra_info("socket"))
+        _notice_dead_peers(self._transport.get_extra_info("socket"))
         self.is_open = True
         self._handler.link_up(self)
+        self.data_received(b"")  # messages may have come with the handshake's end
 
-    def data_received(self, data: bytes) -> None:
+    def _deliver(self) -> None:
         unread = self._unread
-        unread += data
         while self.is_open and len(unread) >= HEADER_BYTES:
             size = int.from_bytes(unread[:HEADER_BYTES])
             if size > self._limits.message_bytes:
@@ -150,6 +200,8 @@ class Link(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         was_open, self.is_open = self.is_open, False
+        self._impatience.cancel()
+        self._greeted.set()
         self._closed.set()
         self._writable.set()
         if was_open:
@@ -160,6 +212,12 @@ class Link(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self._writable.set()
+
+    def _has_room(self) -> bool:
+        return self.is_open and self._writable.is_set() and not self._transport.is_closing()
+
+    def _seal(self, payload: bytes) -> bytes:
+        return self._session.seal(len(payload).to_bytes(HEADER_BYTES) + payload)
 
     def _within_allowance(self, size: int) -> bool:
         now_s, rate = time.monotonic(), self._limits.bytes_per_s
@@ -180,14 +238,9 @@ async def serve(
     context: NodeContext, port: int, handler: Handler, limits_by_role: Mapping[str, Limits]
 ) -> asyncio.Server:
     """Accepts the listed roles only. Commands have the role `operator`."""
-    gate = Gate(context, limits_by_role)
+    gate, tls = Gate(context, limits_by_role), tls_context(context.credentials(), server=True)
     return await asyncio.get_running_loop().create_server(
-        lambda: Link(gate, handler),
-        context.node.host,
-        port,
-        ssl=tls_context(context.credentials(), server=True),
-        ssl_handshake_timeout=DIAL_TIMEOUT_S,
-        backlog=2048,
+        lambda: Link(gate, handler, Session(tls, None)), context.node.host, port, backlog=2048
     )
 
 
@@ -195,14 +248,16 @@ async def dial(
     context: NodeContext, node: Node, handler: Handler, limits: Limits, port: int | None = None
 ) -> Link:
     """Raises OSError (TimeoutError is one) if `node` cannot be reached."""
+    gate, tls = Gate(context, {node.role: limits}), tls_context(context.credentials(), server=False)
     async with asyncio.timeout(DIAL_TIMEOUT_S):
         _, link = await asyncio.get_running_loop().create_connection(
-            lambda: Link(Gate(context, {node.role: limits}), handler),
-            node.host,
-            port or node.port,
-            ssl=tls_context(context.credentials(), server=False),
-            server_hostname=node.name,
+            lambda: Link(gate, handler, Session(tls, node.name)), node.host, port or node.port
         )
+        try:
+            await link.wait_greeted()
+        except BaseException:
+            link.close()
+            raise
     return link
 
 

@@ -1,9 +1,13 @@
-"""TLS contexts in which both ends prove a name."""
+"""TLS in which both ends prove a name."""
 
 import ssl
+from contextlib import suppress
 from functools import cache
+from typing import Any
 
 from swingwatch.config import Credentials
+
+RECORD_BYTES = 1 << 14  # the most that TLS puts in one
 
 
 @cache
@@ -16,3 +20,47 @@ def tls_context(credentials: Credentials, *, server: bool) -> ssl.SSLContext:
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.num_tickets = 0  # a resumed session would skip the certificate check
     return context
+
+
+class Session:
+    """One connection's TLS, with no socket.
+
+    The event loop's own keeps 256 KiB a connection, and cannot hand its bytes to `write_together`.
+    """
+
+    def __init__(self, context: ssl.SSLContext, server_name: str | None) -> None:
+        """`server_name` is whom a client expects, and None in a server."""
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(
+            self._incoming, self._outgoing, server_name is None, server_name
+        )
+        self.certificate: dict[str, Any] | None = None  # the peer's, once it has proved it
+
+    def shake_hands(self, received: bytes) -> None:
+        """Raises SSLError. Afterwards `take_output` has the answer, or the reason."""
+        self._incoming.write(received)
+        with suppress(ssl.SSLWantReadError):
+            self._tls.do_handshake()
+            self.certificate = self._tls.getpeercert()
+
+    def take_output(self) -> bytes:
+        return self._outgoing.read()
+
+    def seal(self, plain: bytes) -> bytes:
+        if len(plain) > RECORD_BYTES:  # in pieces, as OpenSSL's buffer never shrinks
+            starts = range(0, len(plain), RECORD_BYTES)
+            return b"".join(self.seal(plain[at : at + RECORD_BYTES]) for at in starts)
+        self._tls.write(plain)
+        return self._outgoing.read()
+
+    def unseal(self, received: bytes, plain: bytearray) -> None:
+        """Appends what is complete. Raises SSLError, also if the peer has said goodbye."""
+        incoming = self._incoming
+        incoming.write(received)
+        try:
+            while incoming.pending:
+                if not (record := self._tls.read(RECORD_BYTES)):
+                    raise ssl.SSLZeroReturnError
+                plain += record
+        except ssl.SSLWantReadError:
+            pass  # `suppress` would double the cost of a small message

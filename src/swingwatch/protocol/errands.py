@@ -88,5 +88,4 @@ class Errands:
         register = self._desk.register
         gathering = register.gather(ERRAND_PACE, now_s)
         self.current = Errand(subject, gathering, now_s + GIVE_UP_S, replaces)
-        for area in register.linked:
-            self._desk.outbox.to_area(area, Ask(self._epoch, subject))
+        self._desk.outbox.to_areas(dict.fromkeys(register.linked, Ask(self._epoch, subject)))

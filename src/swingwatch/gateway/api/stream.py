@@ -31,7 +31,8 @@ async def stream(request: web.Request) -> web.StreamResponse:
     headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
     response = web.StreamResponse(headers=headers)
     await response.prepare(request)
-    subscriber = Subscriber(transport, request.version >= HttpVersion11, after)
+    descriptor = None if transport.get_extra_info("sslcontext") else connection.fileno()
+    subscriber = Subscriber(transport, request.version >= HttpVersion11, after, descriptor)
     try:
         late = feed.late()
         await response.write(heartbeat(feed.clock.now_s()) + (overdue_event(late) if late else b""))

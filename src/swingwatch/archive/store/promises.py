@@ -16,6 +16,7 @@ from swingwatch.archive.store.database import connect, is_damage, parts_of
 log = logging.getLogger(__name__)
 
 Row = tuple[int, int, int, int]  # an area and a claim
+StoredRow = tuple[int, int, int, int, int]  # its change number first
 SCHEMA = """
 CREATE TABLE promises (change INTEGER PRIMARY KEY AUTOINCREMENT, area, lane, from_ms, to_ms, crc);
 CREATE INDEX by_end ON promises (area, lane, to_ms);
@@ -36,13 +37,14 @@ class Promises:
         self._most_rows = ROWS_PER_DAY * (1 + retention_s // 86_400)
         self._rows: Counter[tuple[int, bool]] = Counter()
         self._counted: set[int] = set()
+        self._latest: dict[tuple[int, int], StoredRow] = {}  # of each area's own lane
         self._db: sqlite3.Connection | None = None
 
     def close(self) -> None:
         if self._db:
             self._db.close()
         self._db = None
-        self._forget_counts()
+        self._forget_what_was_read()
 
     def add(self, rows: Iterable[Row]) -> None:
         """One synced transaction."""
@@ -65,7 +67,7 @@ class Promises:
     def expire(self, before_ms: int) -> None:
         with self._using() as db, db:
             db.execute("DELETE FROM promises WHERE to_ms <= ?", (before_ms,))
-        self._forget_counts()
+        self._forget_what_was_read()
 
     def verify(self) -> None:
         with self._using() as db:
@@ -76,12 +78,11 @@ class Promises:
                 pass
 
     def _merge(self, db: sqlite3.Connection, area: int, lane: int, start: int, end: int) -> None:
-        touching = []
-        query = f"SELECT {COLUMNS} FROM promises WHERE area = ? AND lane = ? AND to_ms >= ?"
-        for row in db.execute(f"{query} ORDER BY to_ms", (area, lane, start)):
-            if _checked([row])[0][3] > end:
-                break
-            touching.append(row)
+        latest = self._latest.get((area, lane))
+        if latest and latest[3] <= start <= latest[4]:  # nearly every promise, so it is not read
+            touching, is_latest = [latest], True
+        else:
+            touching, is_latest = _touching(db, area, lane, (start, end))
         if touching and touching[0][3] <= start and end <= touching[0][4]:
             return
         if len(touching) != 1 and not self._count(db, area, lane, 1 - len(touching)):
@@ -90,7 +91,9 @@ class Promises:
             start, end = min(start, touching[0][3]), max(end, touching[-1][4])
         db.executemany("DELETE FROM promises WHERE change = ?", (row[:1] for row in touching))
         row = (area, lane, start, end)
-        db.execute("INSERT INTO promises VALUES (NULL, ?, ?, ?, ?, ?)", (*row, _crc(row)))
+        added = db.execute("INSERT INTO promises VALUES (NULL, ?, ?, ?, ?, ?)", (*row, _crc(row)))
+        if is_latest and lane == AREA_LANE and added.lastrowid:
+            self._latest[area, lane] = added.lastrowid, *row
 
     def _count(self, db: sqlite3.Connection, area: int, lane: int, more_rows: int) -> bool:
         """False for a new row of an area that has shattered its ranges to fill the disk."""
@@ -104,9 +107,10 @@ class Promises:
         self._rows[key] += more_rows
         return True
 
-    def _forget_counts(self) -> None:
+    def _forget_what_was_read(self) -> None:
         self._rows.clear()
         self._counted.clear()
+        self._latest.clear()
 
     @contextlib.contextmanager
     def _using(self) -> Iterator[sqlite3.Connection]:
@@ -115,7 +119,7 @@ class Promises:
             self._db = self._db or connect(self._path, SCHEMA)
             yield self._db
         except (sqlite3.Error, TypeError, ValueError) as error:
-            self._forget_counts()
+            self._forget_what_was_read()
             if is_damage(error, self._path):
                 self.close()
                 log.error("%s is damaged, and will be copied afresh: %s", self._path, error)
@@ -123,6 +127,19 @@ class Promises:
                 for part in parts_of(self._path):
                     part.unlink(missing_ok=True)
             raise OSError(f"{self._path}: {error}") from error
+
+
+def _touching(
+    db: sqlite3.Connection, area: int, lane: int, span: Span
+) -> tuple[list[StoredRow], bool]:
+    """The lane's rows that the span overlaps or adjoins, and whether none lies beyond it."""
+    touching: list[StoredRow] = []
+    query = f"SELECT {COLUMNS} FROM promises WHERE area = ? AND lane = ? AND to_ms >= ?"
+    for row in db.execute(f"{query} ORDER BY to_ms", (area, lane, span[0])):
+        if _checked([row])[0][3] > span[1]:
+            return touching, False
+        touching.append(row[:5])
+    return touching, True
 
 
 def _crc(row: Row) -> int:

@@ -105,7 +105,7 @@ class Repairer:
             return
         wanted = [n for n in names if n.area in self._areas and self._disk.may_repair(n.area)]
         with self._disk.shelf.using(slot) as file:
-            wanted = [name for name in wanted if not file.has(name)]
+            wanted = file.missing(wanted)
         share = max(NAMES_PER_FETCH // 8, math.ceil(len(wanted) / FETCHES_AT_ONCE))
         parts = [wanted[first : first + share] for first in range(0, len(wanted), share)]
         fetches = [self._fetch(peer, slot, part) for part in parts]

@@ -19,7 +19,7 @@ log = logging.getLogger(__name__)
 STEP_BYTES = 1 << 20
 NAMES_PER_STEP = 64
 CYCLE_S = 6 * 3600  # the disk is reread this often, or sooner while it holds little
-SLOWEST_BYTES_PER_S = 2_000_000
+SLOWEST_BYTES_PER_S = 500_000
 REST_S = 30.0
 
 

@@ -260,6 +260,7 @@ class Store:
             try:
                 disk.measure()
                 disk.shelf.notice_removals()
+                disk.shelf.close_idle()
                 await disk.expire()
                 for slot in sorted(disk.shelf.slots - disk.shelf.states.keys(), reverse=True):
                     if slot in disk.shelf.slots:

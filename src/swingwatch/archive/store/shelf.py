@@ -6,6 +6,7 @@ import logging
 import os
 import secrets
 import sqlite3
+import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
@@ -21,6 +22,7 @@ from swingwatch.archive.store.slot import Cursors, SlotFile
 log = logging.getLogger(__name__)
 
 OPEN_FILES = 16  # more than the slots that areas may write to at any moment
+IDLE_S = 10.0  # then a file is closed, as SQLite caches 2 MiB of each that is open
 
 
 class SlotDamaged(OSError):
@@ -49,10 +51,17 @@ class Shelf:
         self.damaged_batches = 0
         self.losses = 0  # counts the times that something was dropped, which repair must make good
         self._open: dict[int, SlotFile] = {}  # least recently used first
+        self._used_at_s: dict[int, float] = {}
 
     def close(self) -> None:
         while self._open:
             self._open.popitem()[1].close()
+
+    def close_idle(self) -> None:
+        since_s = time.monotonic() - IDLE_S
+        self._used_at_s = {slot: at_s for slot, at_s in self._used_at_s.items() if at_s > since_s}
+        for slot in self._open.keys() - self._used_at_s.keys():
+            self._open.pop(slot).close()
 
     def path(self, slot: int) -> Path:
         return self.folder / f"{slot}.sqlite"
@@ -62,7 +71,7 @@ class Shelf:
         """Creates the slot if need be. Raises OSError, whatever goes wrong with its file."""
         try:
             file = self._open.pop(slot) if slot in self._open else SlotFile(self.path(slot))
-            self._open[slot] = file
+            self._open[slot], self._used_at_s[slot] = file, time.monotonic()
             self.slots.add(slot)
             if len(self._open) > OPEN_FILES:
                 self._open.pop(next(iter(self._open))).close()

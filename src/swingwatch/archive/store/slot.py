@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -53,7 +53,8 @@ class SlotFile:
 
     def add(self, batches: Sequence[Batch], cursors: Cursors) -> Counter[int]:
         """Syncs the log and then the index. Returns the bytes that each area has gained."""
-        new = [batch for name, batch in {b.name: b for b in batches}.items() if not self.has(name)]
+        by_name = {batch.name: batch for batch in batches}
+        new = [by_name[name] for name in self.missing(by_name)]
         offsets = self._log.append([batch.blob for batch in new])
         # Numbering from the clock means that a disk that was rolled back never reuses a number.
         first = max(self.tip() + 1, time.time_ns() // 1000)
@@ -78,8 +79,11 @@ class SlotFile:
             self._db.executemany("DELETE FROM batches WHERE sequence = ?", zip(sequences))
             self._db.execute("DELETE FROM cursors")
 
-    def has(self, name: BatchName) -> bool:
-        return bool(self._db.execute(f"SELECT 1 FROM batches WHERE {NAMED}", _key(name)).fetchone())
+    def missing(self, names: Iterable[BatchName]) -> list[BatchName]:
+        query = f"SELECT 1 FROM batches WHERE {NAMED}"
+        with self._db:
+            self._db.execute("BEGIN")  # or each query would lock and unlock the file
+            return [name for name in names if not self._db.execute(query, _key(name)).fetchone()]
 
     def get(self, name: BatchName) -> tuple[int, bytes] | None:
         query = f"SELECT sequence, at, size FROM batches WHERE {NAMED}"

@@ -1,4 +1,4 @@
-"""The supervisor, with stand-in nodes that only start a child and wait."""
+"""The supervisor, with one real area, and stand-in nodes that only start a child and wait."""
 
 import os
 import signal
@@ -24,9 +24,9 @@ async def idle(context):
     await asyncio.Event().wait()
 
 supervisor.RESTART_S = 0.2
-supervisor.AREAS_PER_SUPERVISOR = 1  # so that area-1 is a deputy's
+supervisor.AREAS_PER_DEPUTY = supervisor.FEWEST_FOR_A_DEPUTY = 1
 config = lay_out(2, "127.9.9", 1)
-runners = {node.name: idle for node in config.nodes}
+runners = {node.name: idle for node in config.nodes if node.name != "area-1"}
 sys.exit(supervisor.Supervisor(Path(sys.argv[1]), config, config.nodes, runners).run())
 """
 
@@ -55,22 +55,33 @@ def test_a_dead_node_is_restarted_and_what_it_started_dies(tmp_path, start):
     wait_until(lambda: is_gone(child))
 
 
-def test_a_deputy_restarts_its_areas_and_is_restarted_itself(tmp_path, start):
+@pytest.mark.parametrize("name", ["area-0", "area-1"])
+def test_a_deputy_restarts_its_areas_and_is_restarted_itself(tmp_path, start, name):
     supervisor = start()
-    area = psutil.Process(holder(tmp_path, "area-1"))
+    area = psutil.Process(holder(tmp_path, name))
     deputy = area.parent()
     assert deputy.ppid() == supervisor.pid
     for victim in (area, deputy):
-        before = holder(tmp_path, "area-1")
+        before = holder(tmp_path, name)
         victim.kill()
-        wait_until(lambda old=before: holder(tmp_path, "area-1") not in (None, old))
+        wait_until(lambda old=before: holder(tmp_path, name) not in (None, old))
+
+
+def test_a_plain_area_carries_none_of_what_the_supervisor_has_loaded(tmp_path, start):
+    def has_cryptography(name):
+        maps = psutil.Process(holder(tmp_path, name)).memory_maps()
+        return any("cryptography" in region.path for region in maps)
+
+    start()
+    assert has_cryptography("area-0")
+    assert not has_cryptography("area-1")
 
 
 @pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_nothing_outlives_the_supervisor_even_a_stopped_node(tmp_path, start, how):
     supervisor = start()
     nodes = psutil.Process(supervisor.pid).children(recursive=True)
-    assert len(nodes) == 16
+    assert len(nodes) == 17
     for name in ("area-0", "area-1"):
         os.kill(holder(tmp_path, name), signal.SIGSTOP)
     supervisor.send_signal(how)

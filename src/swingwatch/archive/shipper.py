@@ -1,7 +1,6 @@
 """The area's side: sends each batch to three stores, and acknowledges it once two have synced."""
 
 import asyncio
-import concurrent.futures.thread  # noqa: F401 (the spool needs it, and areas fork after imports)
 import contextlib
 import math
 import time

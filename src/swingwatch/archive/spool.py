@@ -22,7 +22,7 @@ class Spool:
         self.problem = ""
         self._folder, self._settings = folder, settings
         self.sizes: dict[BatchName, int] = {}  # oldest first
-        for path in sorted(folder.glob("*.batch")):
+        for path in sorted(folder.glob("*.batch")) if folder.exists() else []:
             try:
                 start, end, area, digest = path.stem.split("-")
                 name = BatchName(int(area), int(start), int(end), bytes.fromhex(digest))

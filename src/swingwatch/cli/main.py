@@ -1,13 +1,13 @@
 """Finds the command's module and reports its errors."""
 
 import argparse
-import logging
 import os
 import sys
 from collections.abc import Sequence
 from importlib import import_module
 from typing import NoReturn
 
+from swingwatch.cluster import logs
 from swingwatch.errors import UserError
 
 COMMANDS = {
@@ -44,7 +44,7 @@ def dispatch(arguments: Sequence[str]) -> int:
 
 
 def main() -> None:
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    logs.configure()
     try:
         sys.exit(dispatch(sys.argv[1:]))
     except BrokenPipeError:

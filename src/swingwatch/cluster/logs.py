@@ -1,10 +1,15 @@
 """One bounded log a node. The supervisor trims them, so they also bound what etcd prints."""
 
+import logging
 import os
 from contextlib import suppress
 from pathlib import Path
 
 LOG_BYTES = 1 << 20
+
+
+def configure() -> None:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
 
 
 def log_path(root: Path, name: str) -> Path:

@@ -1,23 +1,24 @@
 """Forks nodes from one preloaded process, restarts those that die, and outlives none."""
 
 import asyncio
-import gc
 import logging
 import math
 import os
 import signal
 import sys
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
 from typing import NoReturn
 
+import msgspec
 import uvloop
 
 from swingwatch.cluster import linux, logs
 from swingwatch.cluster.presence import claim
+from swingwatch.cluster.sharing import prepare_to_fork
 from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.errors import UserError
 
@@ -30,9 +31,18 @@ STOP_GRACE_S = 4.0
 STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
 SIGNALS = STOP_SIGNALS | {signal.SIGCHLD}
 STOPPED_LAST = {"ledger", "store", "gateway"}  # the others may have something to hand to these
-AREAS_PER_SUPERVISOR = 250  # a fork takes about 10 ms, so deputies share them out
+AREAS_PER_DEPUTY = 250  # a fork takes up to 10 ms, so deputies share them out
+FEWEST_FOR_A_DEPUTY = 32  # with fewer areas, a deputy takes more memory than it saves
 FORKS_PER_TURN = 20  # between looks at signals
 COMPANION = "operator"
+
+
+class Orders(msgspec.Struct):
+    """For a deputy that starts afresh."""
+
+    name: str
+    config: ClusterConfig
+    areas: set[str]
 
 
 def role_runner(role: str) -> Runner:
@@ -49,16 +59,16 @@ class Supervisor:
         config: ClusterConfig,
         nodes: Sequence[Node],
         runners: Mapping[str, Runner] | None = None,
+        delegates: bool = True,
     ) -> None:
         """`runners` replaces the `run` of the nodes that it names."""
         self._root, self._config = root.resolve(), config
-        self._runners = {
-            node.name: (runners or {}).get(node.name) or role_runner(node.role) for node in nodes
-        }
-        areas = [node for node in nodes if node.role == "area"]
-        shares = math.ceil(len(areas) / AREAS_PER_SUPERVISOR)
-        self._deputies = {f"areas-{n}": areas[n::shares] for n in range(1, shares)}
-        own = [node for node in nodes if node.role != "area"] + areas[:: shares or 1]
+        self._replaced = runners or {}
+        self._deputies = _share_out(nodes, self._replaced) if delegates else {}
+        delegated = {node.name for share in self._deputies.values() for node in share}
+        own = [node for node in nodes if node.name not in delegated]
+        own.sort(key=lambda node: node.role == "area")
+        self._runners = {n.name: self._replaced.get(n.name) or role_runner(n.role) for n in own}
         self._roles = {node.name: node.role for node in own}
         self._start_at_s = dict.fromkeys([*self._deputies, *self._roles], 0.0)
         self._running: dict[int, str] = {}
@@ -72,8 +82,8 @@ class Supervisor:
         signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         linux.adopt_orphans()
-        gc.collect()
-        gc.freeze()  # a child's collector would otherwise copy every page of ours
+        area = next((name for name, role in self._roles.items() if role == "area"), None)
+        prepare_to_fork(NodeContext(self._root, self._config, area) if area else None)
         try:
             if companion:
                 self._runners[COMPANION] = companion
@@ -163,10 +173,36 @@ class Supervisor:
         try:
             linux.die_with(parent_pid)
             os.setpgid(0, 0)  # Ctrl-C is for the supervisor, which passes it on
+            areas = self._deputies[name]
+            if areas[0].name not in self._replaced:
+                _start_afresh(self._root, Orders(name, self._config, {a.name for a in areas}))
             linux.name_process(name)
-            Supervisor(self._root, self._config, self._deputies[name], self._runners).run()
+            Supervisor(self._root, self._config, areas, self._replaced, delegates=False).run()
+        except Exception:
+            log.exception("%s failed", name)
         finally:
             os._exit(0)
+
+
+def _share_out(nodes: Sequence[Node], replaced: Container[str]) -> dict[str, list[Node]]:
+    """Each deputy's areas. Those whose `run` is replaced need what this process has loaded."""
+    shares: list[list[Node]] = []
+    for is_replaced in (False, True):
+        areas = [n for n in nodes if n.role == "area" and (n.name in replaced) == is_replaced]
+        if len(areas) >= FEWEST_FOR_A_DEPUTY:
+            count = math.ceil(len(areas) / AREAS_PER_DEPUTY)
+            shares += [areas[first::count] for first in range(count)]
+    return {f"areas-{number}": share for number, share in enumerate(shares, 1)}
+
+
+def _start_afresh(root: Path, orders: Orders) -> NoReturn:
+    """The blocked signals and the tie to our parent both last through `exec`."""
+    with open(os.memfd_create("orders", flags=0), "r+b", closefd=False) as file:
+        file.write(msgspec.msgpack.encode(orders))
+        file.seek(0)
+        arguments = ["-P", "-m", "swingwatch.cluster.deputy", str(file.fileno()), str(root)]
+    same_modules = {"PYTHONPATH": os.pathsep.join(sys.path)}
+    os.execve(sys.executable, [sys.executable, *arguments], os.environ | same_modules)
 
 
 def _wait_for_signal(until_s: float) -> bool:

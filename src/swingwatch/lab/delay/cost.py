@@ -69,12 +69,17 @@ def describe(readings: Sequence[Usage], areas: int) -> str:
 
 def _processes(context: NodeContext) -> list[tuple[str, psutil.Process]]:
     found: list[tuple[str, psutil.Process]] = []
+    parents: set[int] = set()
     for node in context.config.nodes:
         if pid := holder(context.root, node.name):
             with suppress(psutil.Error):
                 found.append((node.role, process := psutil.Process(pid)))
                 if node.role == "ledger":
                     found += [("etcd", child) for child in process.children()]
+                parents.add(process.ppid())
+    for pid in parents:
+        with suppress(psutil.Error):
+            found.append(("supervisor", psutil.Process(pid)))
     return found
 
 

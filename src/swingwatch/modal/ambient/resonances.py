@@ -13,8 +13,8 @@ from swingwatch.modal.fit import AMPLITUDE_MHZ, COLUMNS, DAMPING_PCT, ERROR_PCT,
 
 TONE_SHADOW_HZ = 0.035
 WIDEST_SUSPECT_HZ = 0.025  # half-width: a burst that matters leaves a narrower peak
-# In log likelihood. The search gains about 9 from noise alone, and about 7 for each further burst.
-FIRST_BURST_GAIN, NEXT_BURST_GAIN = 14.0, 8.0
+# In log likelihood. From noise alone the search gains about 9, and 16 once in a hundred times.
+FIRST_BURST_GAIN, NEXT_BURST_GAIN = 16.0, 7.0
 DOUBT_GAIN = 8.0  # each this much more makes the reading without bursts e times surer
 
 

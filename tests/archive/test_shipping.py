@@ -6,6 +6,7 @@ from support import pmu
 from support.archive import SENSORS, eventually
 
 from swingwatch.archive.batch import Mark
+from swingwatch.archive.reader import PageReader
 from swingwatch.errors import UserError
 
 
@@ -108,14 +109,36 @@ async def test_the_spool_keeps_to_its_bound_and_says_what_it_dropped(rig):
     assert 45_000 < sum(path.stat().st_size for path in spool.iterdir()) <= 50_000
 
 
+async def reloaded(rig, start_s, end_s):
+    reloading = rig.shipper().reload(rig.origin_s + start_s, rig.origin_s + end_s)
+    return b"".join([run.frames async for runs in reloading for run in runs])
+
+
 async def test_a_replacement_with_an_empty_disk_reloads_its_window(rig):
     rig.start()
     await rig.store(0, 30, step_s=3)
     await rig.wipe("area-0")
     await rig.stop(rig.homes()[0])
-    runs = await rig.shipper().reload(rig.origin_s + 2, rig.origin_s + 30)
-    assert b"".join(run.frames for run in runs) == rig.frames(2, 30)
+    assert await reloaded(rig, 2, 30) == rig.frames(2, 30)
     assert await rig.ranges() == [(0, 30)]
+
+
+async def test_an_area_that_returns_before_its_stores_still_reloads_its_window(rig, monkeypatch):
+    monkeypatch.setattr("swingwatch.archive.shipper.RELOAD_PAUSE_S", 0.01)
+    rig.start()
+    await rig.store(0, 30, step_s=3)
+    await rig.stop()
+    read = PageReader.read
+
+    async def read_in_vain_once(reader, *arguments):
+        with monkeypatch.context() as patch:
+            patch.setattr("swingwatch.archive.reader.FIND_S", 0.01)
+            await read(reader, *arguments)
+        monkeypatch.setattr(PageReader, "read", read)
+        rig.start()
+
+    monkeypatch.setattr(PageReader, "read", read_in_vain_once)
+    assert await reloaded(rig, 2, 30) == rig.frames(2, 30)
 
 
 async def test_frames_shipped_by_an_area_and_its_replacement_replay_once(rig):

@@ -5,7 +5,7 @@ import contextlib
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass, field
 
 from swingwatch.archive.batch import (
@@ -34,7 +34,7 @@ SPOOL_AFTER_S = 1.5
 IN_FLIGHT = 20  # batches at once, and so a second while catching up
 IN_MEMORY_BYTES = 2 << 20
 INBOX_BYTES = 32 << 20
-RELOAD_S = 1.5
+RELOAD_PAUSE_S = 0.7  # keeps within what a store lets an area ask of it
 HAND_OVER_S = 1.0
 PROMISES_REPEATED = 2 * IN_FLIGHT
 CLAIMS_PROMISED = 128  # in one message, which keeps within what a store lets an area ask of it
@@ -142,20 +142,29 @@ class Shipper:
             problems.append(f"about {self._dropped} s of unacknowledged samples have been dropped")
         return problems
 
-    async def reload(self, start_s: float, end_s: float) -> list[RawRun]:
-        """Whatever the spool and the stores can give promptly. `run` must have been started."""
+    async def reload(self, start_s: float, end_s: float) -> AsyncIterator[list[RawRun]]:
+        """What the spool has, and then the stores. `run` must have been started.
+
+        After a blackout the stores may return last, so it asks until enough have answered, or for
+        as long as the span lasts, by when no window needs it.
+        """
         span = (max(0, math.floor(start_s * 1000)), math.ceil(end_s * 1000))
+        give_up_s = time.monotonic() + end_s - start_s
         self._links.dial(self._links.stores[name] for name in self._homes)
-        reader = PageReader(self._links, self._area)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(RELOAD_S):
-                await reader.read(span, lambda replies: len(replies) >= COPIES_TO_ACKNOWLEDGE)
-        runs = reader.contents().runs
         spooled = [name for name in self._spool.sizes if name.end_ms > span[0]]
         for batch in await self._spool.load(spooled):
             with contextlib.suppress(DamagedBatch):
-                runs += contents_of(batch).runs
-        return in_time_order(runs, start_s, end_s)
+                yield in_time_order(contents_of(batch).runs, start_s, end_s)
+        reader = PageReader(self._links, self._area)
+        needed = min(COPIES_TO_ACKNOWLEDGE, len(self._homes))
+        while True:
+            had = len(reader.batches)
+            await reader.read(span, lambda replies: len(replies) >= needed)
+            if len(reader.batches) > had:
+                yield in_time_order(reader.contents().runs, start_s, end_s)
+            if len(reader.heard) >= needed or time.monotonic() > give_up_s:
+                return
+            await asyncio.sleep(RELOAD_PAUSE_S)
 
     async def _hand_over(self) -> None:
         """On an orderly stop, what is in memory goes to the stores. The spool takes the rest."""

@@ -56,8 +56,9 @@ class AreaSamples:
                 self._note_late([t for t in run.times_s if t < self._fitted_until_s])
 
     async def reload(self, now_s: float) -> None:
-        for run in await self.shipper.reload(now_s - FIT_SPAN_S, now_s):
-            self._buffer.add(run)
+        async for runs in self.shipper.reload(now_s - FIT_SPAN_S, now_s):
+            for run in runs:
+                self._buffer.add(run)
 
     def complete_until(self, end: int, now_s: float) -> bool:
         self._collect(now_s)

@@ -124,3 +124,13 @@ def test_an_adversary_that_searches_finds_little(goal):
 def test_an_unknown_attack_is_named():
     with pytest.raises(UserError, match="no attack named 'nope'"):
         make_liar("nope", None, 0, [0], 0)
+
+
+@pytest.mark.parametrize(("garblers", "published"), [(HOSTILE, 1), (HOSTILE + 1, 0)])
+def test_malformed_openings_cost_no_more_than_absence_while_the_budget_explains_them(
+    garblers, published
+):
+    fits = {area: fit_of([(0.4, 8 + area / 7, 0.3)]) for area in range(20, AREAS)}
+    fits |= {area: fit_of([]) for area in range(20)}
+    verdict = verdict_of(fits, HOSTILE, liars=liars("malformed_openings", count=garblers))
+    assert len(verdict.modes) == published

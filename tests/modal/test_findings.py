@@ -14,12 +14,15 @@ def everyone(fit, count=AREAS):
     return dict.fromkeys(range(count), fit)
 
 
-def tone(pct, amplitude_of=lambda area: 10.0):
+def tone(pct, amplitude_of=lambda area: 10.0, error=0.05, lag_rad=1.0):
+    """The phase lags by `lag_rad` from the first area to the last. At 0 it is a standing wave."""
     rng = np.random.default_rng(0)
-    return {
-        area: fit_of([(0.7, pct + rng.normal(0, 0.03), 0.05, amplitude_of(area), 0, pct == 0)])
-        for area in range(AREAS)
-    }
+
+    def entry(area):
+        phase = -lag_rad * area / AREAS
+        return 0.7, pct + rng.normal(0, 0.03), error, amplitude_of(area), phase, pct == 0
+
+    return {area: fit_of([entry(area)]) for area in range(AREAS)}
 
 
 def test_a_steady_tone_is_forced_and_its_source_is_not_branded_hostile():
@@ -41,12 +44,36 @@ def test_growing_and_lightly_damped_modes_are_natural(pct):
     assert mode.damping_pct == pytest.approx(pct, abs=0.05)
 
 
-def test_liars_cannot_flip_the_kind():
+@pytest.mark.parametrize(
+    ("pct", "lag_rad", "kinds"),
+    [(-0.3, 0, ["natural"]), (-0.3, 1, []), (-0.7, 1, []), (-0.1, 0, []), (-0.1, 1, ["forced"])],
+)
+def test_near_zero_a_standing_wave_is_no_tone_and_a_travelling_one_no_mode(pct, lag_rad, kinds):
+    verdict = verdict_of(tone(pct, error=0.2, lag_rad=lag_rad), HOSTILE)
+    assert [mode.kind for mode in verdict.modes] == kinds
+    doubts = [(w.reason, w.may_be_poorly_damped) for w in verdict.withheld]
+    assert doubts == ([] if kinds else [("forced_or_undamped", True)])
+
+
+def test_a_standing_wave_that_neither_grows_nor_decays_at_all_is_forced():
+    assert [mode.kind for mode in verdict_of(tone(0, lag_rad=0), HOSTILE).modes] == ["forced"]
+
+
+@pytest.mark.parametrize("lag_rad", [0, 1])
+def test_liars_cannot_make_a_wave_travel_or_stand(lag_rad):
+    lies = everyone(fit_of([(0.7, -0.1, 0.2, 9000 * (1 - lag_rad), np.pi / 2)]), HOSTILE)
+    verdict = verdict_of(tone(-0.1, error=0.2, lag_rad=lag_rad) | lies, HOSTILE)
+    assert [mode.kind for mode in verdict.modes] == ["forced"] * lag_rad
+
+
+@pytest.mark.parametrize("lag_rad", [0.17, 1])  # on the edge of standing, and well beyond it
+def test_liars_cannot_flip_the_kind(lag_rad):
     kinds = set()
-    for pct in np.arange(0, 0.8, 0.02):
-        honest = {area: fit for area, fit in tone(pct).items() if area >= HOSTILE}
-        lies = [everyone(fit_of([(0.7, lie, 0.01, 10, 0, lie == 0)]), HOSTILE) for lie in (0, 3)]
-        told = {m.kind for lie in ({}, *lies) for m in verdict_of(honest | lie, HOSTILE).modes}
+    lies = [(0.7, -3, 0.01, 10, 0), (0.7, 0, 0.01, 10, np.pi / 2, 1), (0.7, 3, 0.01, 10, 0)]
+    for pct in np.arange(-0.6, 0.8, 0.03):
+        honest = {a: fit for a, fit in tone(pct, lag_rad=lag_rad).items() if a >= HOSTILE}
+        attacks = [{}, *(everyone(fit_of([lie]), HOSTILE) for lie in lies)]
+        told = {m.kind for attack in attacks for m in verdict_of(honest | attack, HOSTILE).modes}
         assert len(told) <= 1
         kinds |= told
     assert kinds == {"forced", "natural"}
@@ -75,7 +102,7 @@ def test_the_shape_shows_who_swings_against_whom_whatever_a_few_areas_claim():
     assert shape[HOSTILE:] == [[255, 0]] * 25 + [[128, 128]] * 19 + [[0, 0]]
 
 
-def scattered(pct, span=6, error=0.3):
+def scattered(pct, span=7, error=0.3):
     return {a: fit_of([(0.4, pct + span * (a / AREAS - 0.5), error)]) for a in range(AREAS)}
 
 

@@ -101,3 +101,20 @@ def test_the_hostile_budget_alone_certifies_nothing():
 def test_silent_areas_could_have_moved_the_frequency():
     heard = [[(0.5 + offset, 3)] for offset in np.linspace(-0.015, 0.015, 30)]
     assert check_theorem(heard, [[(0.517, 3)]] * 8, [], hostile=0) == 1
+
+
+def test_no_lie_about_damping_breaks_the_promise_where_the_votes_barely_agree():
+    """Lumpy votes, so that both runs' boxes are as wide and as far apart as the rule lets them."""
+    rng, certified = np.random.default_rng(4), 0
+    for _ in range(1500):
+        hostile, silent = int(rng.integers(1, 4)), int(rng.integers(0, 3))
+        dampings = rng.exponential(0.5, rng.integers(2, 5) * hostile + silent + 1).cumsum()
+        honest = [[(0.5 + rng.choice([0, 0.002, 0.021]), pct)] for pct in dampings]
+        unheard, lies = ([[(0.5, rng.choice([-9, 30]))]] * count for count in (silent, hostile))
+        certified += check_theorem(honest, unheard, lies, hostile)
+    assert certified > 150
+
+
+def test_votes_that_scatter_over_the_whole_tolerance_are_certified():
+    honest = [[(0.5, pct)] for pct in np.linspace(0, 14, 81)]
+    assert check_theorem(honest, [], [[(0.5, 30)]] * 9, hostile=9) == 1

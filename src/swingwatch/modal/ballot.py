@@ -93,10 +93,10 @@ class Ballots:
         states = np.where(valid, table["state"].astype(np.int64), -1)
         return cls(valid, heard & ~valid, states, entries, notices)
 
-    @property
-    def silent(self) -> int:
-        """Areas whose vote is unknown."""
-        return int((~self.valid).sum())
+    def unknown(self, hostile: int) -> int:
+        """Honest votes that may be missing. No honest area sends a malformed opening."""
+        malformed = int(self.malformed.sum())
+        return int((~self.valid).sum()) - (malformed if malformed <= hostile else 0)
 
     def in_state(self, *states: str) -> int:
         return sum(int((self.states == STATES.index(state)).sum()) for state in states)

@@ -10,13 +10,14 @@ import numpy as np
 from swingwatch.arrays import Ints
 from swingwatch.modal.ballot import Ballots
 from swingwatch.modal.fit import BAND_HZ, DAMPING_PCT
+from swingwatch.modal.kind import FORCED_PCT
 from swingwatch.modal.shape import (
     amplitude_mhz,
     encode_shape,
     likeliest_sources_first,
     loudest_first,
 )
-from swingwatch.modal.survey import FORCED_WITHIN_PCT, Candidate, quorum
+from swingwatch.modal.survey import Candidate, quorum
 from swingwatch.modal.witness import TOLERANCE_HZ, Poll
 from swingwatch.record import REFUSALS, Mode, Notice, Series, Withheld
 
@@ -78,7 +79,7 @@ def list_notices(
         stray = len(peak.areas) == 1 and len(roster) >= LARGE_ROSTER and peak.hz < BAND_HZ[1]
         if _is_new(peak.hz, told_hz) and not (outvoted or stray) and len(notices) < MAX_NOTICES:
             told_hz.append(peak.hz)
-            steady = abs(peak.median_pct) <= FORCED_WITHIN_PCT
+            steady = FORCED_PCT[0] <= peak.median_pct <= FORCED_PCT[1]
             growing = peak.median_pct < 0
             notices.append(
                 Notice(
@@ -96,7 +97,7 @@ def refusal_reason(ballots: Ballots, candidates: list[Candidate], hostile: int) 
     heard, objections = int(ballots.valid.sum()), [c.objection for c in candidates]
     if "second_camp" in objections:
         return "second_camp"
-    if heard < quorum(len(ballots.valid), hostile) or heard <= ballots.silent + hostile:
+    if heard < quorum(len(ballots.valid), hostile) or heard <= ballots.unknown(hostile) + hostile:
         return "too_few_areas"
     if None in objections or "too_few_areas" in objections:
         return "too_few_areas"  # a mode lacked only votes, or only replies

@@ -7,6 +7,8 @@ from swingwatch.arrays import Ints
 from swingwatch.modal.fit import AMPLITUDE_MHZ, ERROR_PCT, PHASE_RAD
 from swingwatch.modal.witness import Peak
 
+_LINES_RAD = np.linspace(0, np.pi, 120, endpoint=False)
+
 
 def amplitude_mhz(peak: Peak, hostile: int) -> float:
     """At most the upper quartile of the honest witnesses, if there are any."""
@@ -27,6 +29,22 @@ def encode_shape(peak: Peak, roster_size: int, hostile: int) -> bytes:
     shape[peak.areas, 0] = np.rint(255 * amplitudes / full_mhz).clip(1, 255)
     shape[peak.areas, 1] = np.rint(np.angle(phasors) * 128 / np.pi) % 256
     return shape.tobytes()
+
+
+def quadrature(peak: Peak, hostile: int) -> float:
+    """How far the phasors lie from one line, as a share of the amplitude: 0 for a standing wave.
+
+    The furthest `hostile` and a tenth of the rest are left out, so liars cannot raise it at will.
+    """
+    amplitudes, phases = peak.votes[:, AMPLITUDE_MHZ], peak.votes[:, PHASE_RAD]
+    off_mhz = abs(
+        np.outer(np.cos(_LINES_RAD), amplitudes * np.sin(phases))
+        - np.outer(np.sin(_LINES_RAD), amplitudes * np.cos(phases))
+    )
+    surely_honest = len(amplitudes) - hostile
+    rank = surely_honest - 1 - surely_honest // 10
+    least_mhz = float(np.partition(off_mhz, rank)[:, rank].min())
+    return least_mhz / max(amplitude_mhz(peak, hostile), 1e-9)
 
 
 def loudest_first(peak: Peak) -> Ints:

@@ -7,6 +7,7 @@ import numpy as np
 from swingwatch.modal.ballot import Ballots
 from swingwatch.modal.camps import second_camp
 from swingwatch.modal.fit import DAMPING_PCT, ERROR_PCT
+from swingwatch.modal.kind import is_forced
 from swingwatch.modal.witness import TOLERANCE_HZ, Certificate, Peak, Poll
 from swingwatch.record import Series
 
@@ -15,7 +16,6 @@ MAX_ERROR_PCT, MAX_ERROR_SHARE = 1.5, 0.125
 MAX_AMBIENT_ERROR_SHARE = 0.35  # a peak's width is known only to some share of itself
 SHARED_ERROR_FACTOR, MISFIT_SHARE, LEAST_ERROR_PCT = 1.1, 0.35, 0.05
 UNDAMPED_PCT = 2.0
-FORCED_WITHIN_PCT = 0.25  # a tone that neither decays nor grows by more than this is forced
 
 
 @dataclass(frozen=True)
@@ -64,8 +64,9 @@ def _examine(poll: Poll, peak: Peak, ballots: Ballots, hostile: int, series: Ser
     if len(peak.areas) < quorum(len(ballots.valid), hostile):
         return Candidate(peak, None, _standard_error(peak, 0), False, "too_few_witnesses")
     error_pct = _standard_error(peak, hostile)
-    certificate = poll.certify(peak, hostile, ballots.silent)
-    forced = None if certificate is None else _is_forced(certificate, error_pct)
+    silent = ballots.unknown(hostile)
+    certificate = poll.certify(peak, hostile, silent)
+    forced = None if certificate is None else is_forced(peak, certificate, error_pct, hostile)
     limit_pct = max(MAX_ERROR_PCT, MAX_ERROR_SHARE * peak.median_pct)
     if series == "ambient":  # areas keep tones off these ballots
         forced, limit_pct = False, MAX_AMBIENT_ERROR_SHARE * peak.median_pct
@@ -77,7 +78,7 @@ def _examine(poll: Poll, peak: Peak, ballots: Ballots, hostile: int, series: Ser
     elif error_pct > limit_pct:
         objection = "too_uncertain"
     elif certificate is None:
-        for_want_of_votes = ballots.silent and poll.certify(peak, hostile, 0)
+        for_want_of_votes = silent and poll.certify(peak, hostile, 0)
         objection = "too_few_areas" if for_want_of_votes else "witnesses_disagree"
     else:
         near_zero = abs(peak.median_pct) < UNDAMPED_PCT
@@ -98,14 +99,3 @@ def _standard_error(peak: Peak, hostile: int) -> float:
     scatter = (pct[-1 - quartile] - pct[quartile]) / 1.35
     unshared = scatter**2 * (1 / surely_honest + MISFIT_SHARE**2)
     return float(np.sqrt(shared**2 + unshared + LEAST_ERROR_PCT**2))
-
-
-def _is_forced(certificate: Certificate, error_pct: float) -> bool | None:
-    """None unless the answer is the same for every value that the honest median could have."""
-    low, high = certificate.pct
-    if low >= -FORCED_WITHIN_PCT and high <= FORCED_WITHIN_PCT:
-        return True
-    # A tone that is blurred with a mode seems to decay, so decay needs the more evidence.
-    decays = low > max(FORCED_WITHIN_PCT, 3 * error_pct)
-    grows = high < -max(FORCED_WITHIN_PCT, 2 * error_pct)
-    return False if decays or grows else None

@@ -17,9 +17,9 @@ REACH_TICKS, LONGEST_REACH_TICKS = 100, 300
 REACH_BY_DAMPING, REACH_BY_ERROR = 0.4, 4.0
 GUARD_TICKS = 30  # peaks this close together are one mode
 TOLERANCE_HZ, TOLERANCE_PCT = 0.02, 1.0
-# A root may be this share of the tolerance from the median of all votes, and the rest of the
-# tolerance from any value that the honest votes' median could have.
-OWN_SHARE = 0.25
+# Every root stays this near the median of its own votes, so others know where to expect it.
+OWN_HZ, OWN_PCT = 0.005, 0.25
+RANGE_PCT = 0.9  # and this near any value that the honest votes' median could have
 
 _UNUSED = 10**6  # the tick of an empty slot: out of every frequency's reach
 _MARGIN = LONGEST_REACH_TICKS + GUARD_TICKS + 1  # tallies extend this far beyond the highest entry
@@ -108,22 +108,22 @@ class Poll:
         trap = self._trap(peak.tick, hostile + silent)
         if trap is None:
             return None
-        low, high = trap
-        steady = (self._first <= low) & (self._beyond > high)
-        touched = ((self._first <= high) & (self._beyond > low)).any(1)
-        pct = np.sort(self._entries[steady][:, DAMPING_PCT])
-        unknown = silent + int(touched.sum()) - len(pct)
-        rank = (len(pct) + hostile + unknown) // 2
-        if len(pct) <= 2 * hostile or rank >= len(pct):
+        votes = self._dampings(*trap)
+        if votes.turnout.min() <= max(2 * hostile, hostile + silent):
             return None
-        median_range = float(pct[-1 - rank]), float(pct[rank])
-        box = Box(
-            _allowed(peak.hz, (low * TICK_HZ, high * TICK_HZ), TOLERANCE_HZ),
-            _allowed(peak.median_pct, median_range, TOLERANCE_PCT),
-        )
+        median_range = votes.spread((votes.turnout + hostile + silent) // 2)
+        range_ends = votes.spread((votes.turnout + silent - 1) // 2)
+        box = Box(_allowed_hz(peak, trap), _allowed_pct(peak, median_range, range_ends))
         if box.hz[0] > box.hz[1] or box.pct[0] > box.pct[1]:
             return None
         return Certificate(trap, median_range, box)
+
+    def _dampings(self, low: int, high: int) -> "_Dampings":
+        touched = (self._first <= high) & (self._beyond > low)
+        first, beyond = self._first[touched], self._beyond[touched]
+        changes = np.unique(np.r_[low, first[first > low], beyond[beyond <= high]])[:, None]
+        cast = (first <= changes) & (beyond > changes)
+        return _Dampings(self._entries[touched][:, DAMPING_PCT], cast)
 
     def _peak(self, tick: int) -> Peak:
         cast = (self._first <= tick) & (self._beyond > tick)
@@ -143,6 +143,38 @@ def _first_run(flags: Flags, length: int) -> int | None:
     return None if start < 0 else start
 
 
-def _allowed(median: float, honest: tuple[float, float], tolerance: float) -> tuple[float, float]:
-    near, far = OWN_SHARE * tolerance, (1 - OWN_SHARE) * tolerance
-    return max(median - near, honest[1] - far), min(median + near, honest[0] + far)
+class _Dampings:
+    """The votes on damping at each tick of a trap. `cast` is [tick, entry]."""
+
+    def __init__(self, pct: Floats, cast: Flags) -> None:
+        order = np.argsort(pct)
+        self._pct, self._counted = pct[order], cast[:, order].cumsum(1)
+        self.turnout = cast.sum(1)
+
+    def spread(self, ranks: Ints) -> tuple[float, float]:
+        """Over the ticks, the least vote of this rank from the top and the most from the bottom."""
+        return float(self._at(self.turnout - 1 - ranks).min()), float(self._at(ranks).max())
+
+    def _at(self, ranks: Ints) -> Floats:
+        return np.asarray(self._pct[(self._counted <= ranks[:, None]).sum(1)])
+
+
+def _allowed_hz(peak: Peak, trap: tuple[int, int]) -> tuple[float, float]:
+    lowest_root, highest_root = trap[0] * TICK_HZ - OWN_HZ, trap[1] * TICK_HZ + OWN_HZ
+    return (
+        max(peak.hz - OWN_HZ, highest_root - TOLERANCE_HZ),
+        min(peak.hz + OWN_HZ, lowest_root + TOLERANCE_HZ),
+    )
+
+
+def _allowed_pct(
+    peak: Peak, median_range: tuple[float, float], range_ends: tuple[float, float]
+) -> tuple[float, float]:
+    """`range_ends`: how low the top of the honest run's own range can be, and its foot how high."""
+    low, high = median_range
+    lowest_root = max(low - OWN_PCT, range_ends[0] - RANGE_PCT)
+    highest_root = min(high + OWN_PCT, range_ends[1] + RANGE_PCT)
+    return (
+        max(peak.median_pct - OWN_PCT, high - RANGE_PCT, highest_root - TOLERANCE_PCT),
+        min(peak.median_pct + OWN_PCT, low + RANGE_PCT, lowest_root + TOLERANCE_PCT),
+    )

@@ -108,9 +108,21 @@ def test_a_second_camp_is_refused(camp):
     assert verdict.withheld[1].may_be_poorly_damped
 
 
-def test_liars_cannot_make_a_second_camp_with_one_honest_outlier():
-    astray = dict.fromkeys(range(HOSTILE + 1), fit_of([(hz, pct + 5, 0.2) for hz, pct in MODES]))
-    assert len(verdict_of(FITS | astray, HOSTILE).modes) == len(MODES)
+def test_liars_cannot_make_a_second_camp_with_one_honest_outlier_on_each_mode():
+    lies = dict.fromkeys(range(HOSTILE), fit_of([(hz, pct + 5, 0.2) for hz, pct in MODES]))
+    astray = {
+        HOSTILE + wrong: fit_of(
+            [(hz, pct + 5 * (n == wrong), 0.2) for n, (hz, pct) in enumerate(MODES)]
+        )
+        for wrong in range(len(MODES))
+    }
+    assert len(verdict_of(FITS | lies | astray, HOSTILE).modes) == len(MODES)
+
+
+def test_one_area_over_the_budget_is_refused_if_the_camp_shows_on_two_modes():
+    forged = fit_of([(hz, pct + 5 * (n > 0), 0.2) for n, (hz, pct) in enumerate(MODES)])
+    verdict = verdict_of(FITS | dict.fromkeys(range(HOSTILE + 1), forged), HOSTILE)
+    assert verdict.reason == "second_camp"
 
 
 @pytest.mark.parametrize("goal", ["shift", "refusals"])
@@ -134,3 +146,12 @@ def test_malformed_openings_cost_no_more_than_absence_while_the_budget_explains_
     fits |= {area: fit_of([]) for area in range(20)}
     verdict = verdict_of(fits, HOSTILE, liars=liars("malformed_openings", count=garblers))
     assert len(verdict.modes) == published
+
+
+@pytest.mark.parametrize("voting", [True, False])
+def test_a_poisoner_that_pulls_further_than_it_voted_is_named_among_rough_votes(voting):
+    fits = honest_fits(AREAS, scatter_pct=1.0)
+    poison = make_liar("informed_poisoning", 1.5, 0, range(HOSTILE), 0)
+    poisoners = {a: poison(fits[a] if voting else fit_of([])) for a in range(HOSTILE)}
+    verdict = verdict_of(fits, HOSTILE, liars=poisoners)
+    assert named(verdict) == dict.fromkeys(range(HOSTILE), "outlying_pull")

@@ -177,7 +177,7 @@ def test_the_first_round_begins_before_the_last_opening_which_still_counts(cast)
 
 def test_a_mode_that_needs_the_last_opening_is_not_lost_by_an_early_start(cast, monkeypatch):
     def survey_with_a_marginal_mode(ballots, *rest):
-        return survey(ballots, *rest)[1 if ballots.silent else 0 :]
+        return survey(ballots, *rest)[0 if ballots.valid.all() else 1 :]
 
     monkeypatch.setattr("swingwatch.modal.solve.survey", survey_with_a_marginal_mode)
     record, began_early = window_with_a_slow_opener(cast)

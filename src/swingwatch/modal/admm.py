@@ -9,8 +9,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats, Ints
-from swingwatch.modal.resilience import Reciprocity, judge_pulls
+from swingwatch.arrays import Floats, Ints
+from swingwatch.modal.resilience import Reciprocity, beyond_votes, judge_pulls
 
 
 @dataclass(frozen=True)
@@ -35,7 +35,7 @@ class Consensus:
         self.penalty = penalty
         self.vector = np.zeros(len(penalty))
         self.weights = np.zeros(areas)
-        self.scores = np.zeros(areas)
+        self.scores, self.excess_scores = np.zeros((2, areas))
         self.inconsistent = np.zeros(areas, dtype=bool)
         self.moved_pct = np.inf
         self._method = method
@@ -69,15 +69,17 @@ class Consensus:
         self._proposals[areas] = vector + duals + self._method.relaxation * (replies - vector)
         self._answered[areas] = round_
 
-    def close(self, trust: Floats, voters: Flags, constrain: Callable[[Floats], Floats]) -> None:
-        """The z-update and the dual update. `voters` is [area, mode]."""
+    def close(self, trust: Floats, votes: Floats, constrain: Callable[[Floats], Floats]) -> None:
+        """The z-update and the dual update. `votes` is as in `Agenda`."""
         fresh = self._answered >= max(self.round - self._method.stale_rounds, 0)
         pulls = np.where(fresh[:, None], self._proposals - self.vector, 0)
         self.weights = fresh.astype(float)
         if self._method.resilient:
             self.weights *= trust * ~self.inconsistent
-            peers = voters & (self.weights > 0)[:, None]
-            judgement = judge_pulls(pulls * self.penalty, self.penalty, peers)
+            peers = ~np.isnan(votes) & (self.weights > 0)[:, None]
+            slopes = self._reciprocity.slopes_at(self.vector) * fresh[:, None]
+            self.excess_scores = beyond_votes(slopes, self.vector[: votes.shape[1]] - votes)
+            judgement = judge_pulls(pulls * self.penalty, self.penalty, peers, self.excess_scores)
             self.weights *= judgement.restraint * judgement.say
             self.scores = judgement.scores
             pulls *= judgement.clip[:, None]

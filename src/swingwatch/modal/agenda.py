@@ -5,7 +5,7 @@ import numpy as np
 from swingwatch.arrays import Floats
 from swingwatch.modal.admm import Method
 from swingwatch.modal.ballot import Ballots
-from swingwatch.modal.fit import ERROR_PCT, hz_and_pct, poles_of
+from swingwatch.modal.fit import DAMPING_PCT, ERROR_PCT, hz_and_pct, poles_of
 from swingwatch.modal.participant import BEST_ERROR_PCT
 from swingwatch.modal.plan import MAX_MODES, Plan
 from swingwatch.modal.survey import Candidate
@@ -27,7 +27,8 @@ class Agenda:
                 chosen.append(candidate)
         chosen.sort(key=lambda candidate: candidate.peak.tick)
         self._planned_hz = np.array([c.peak.hz for c in chosen])
-        self.plan = Plan(poles_of(self._planned_hz, np.array([c.peak.median_pct for c in chosen])))
+        self._planned_pct = np.array([c.peak.median_pct for c in chosen])
+        self.plan = Plan(poles_of(self._planned_hz, self._planned_pct))
         self.penalty = np.tile([self._penalty(c, int(ballots.valid.sum())) for c in chosen], 2)
         self.follow(candidates)
         if not self._slots and any(c.objection == "second_camp" for c in candidates):
@@ -36,12 +37,14 @@ class Agenda:
     def follow(self, candidates: list[Candidate]) -> None:
         """Pairs each planned pole with the candidate that it stands for, if that is certified."""
         self._slots: dict[int, Candidate] = {}
-        self.voters = np.zeros((self._roster_size, len(self._planned_hz)), dtype=bool)
+        # [area, mode]: each vote on damping in the solver's coordinates, or NaN
+        self.votes = np.full((self._roster_size, len(self._planned_hz)), np.nan)
         for slot, hz in enumerate(self._planned_hz):
             near = [c for c in candidates if abs(c.peak.hz - hz) <= TOLERANCE_HZ / 2]
             if near:
                 candidate = min(near, key=lambda c: abs(c.peak.hz - hz))
-                self.voters[candidate.peak.areas, slot] = True
+                voted_pct = candidate.peak.votes[:, DAMPING_PCT]
+                self.votes[candidate.peak.areas, slot] = self._planned_pct[slot] - voted_pct
                 if candidate.objection is None or not self._method.certified:
                     self._slots[slot] = candidate
         if self._method.certified and any(c.objection == "second_camp" for c in candidates):

@@ -14,6 +14,8 @@ FULL_SAY_SCORE, NO_SAY_SCORE, CLIP_SCORE = 4.0, 7.0, 14.0
 # No area's weighted proposal is further than this from the consensus, so a tenth of the areas
 # can move a root by about a tenth of it.
 LONGEST_REACH_PCT = 1.5
+# An honest area pulls no further than it voted. These excesses score 1, with a vote and without.
+USUAL_EXCESS_PULL, USUAL_UNVOTED_PULL = 0.1, 0.2
 ROUNDING = 1e-9
 
 
@@ -26,7 +28,9 @@ class Judgement(NamedTuple):
     clip: Floats  # of its dual, so that one wild reply does not linger
 
 
-def judge_pulls(pulls: Floats, penalty: Floats, peers: Flags) -> Judgement:
+def judge_pulls(
+    pulls: Floats, penalty: Floats, peers: Flags, least_scores: Floats | float = 0
+) -> Judgement:
     """`peers` is [area, mode]: those whose pulls on each mode set what is usual."""
     on_damping, on_frequency = np.split(pulls, 2, axis=1)
     sizes = np.hypot(on_damping, FREQUENCY_SHARE * on_frequency)
@@ -35,6 +39,7 @@ def judge_pulls(pulls: Floats, penalty: Floats, peers: Flags) -> Judgement:
         for size, among in zip(sizes.T, peers.T, strict=True)
     ]
     scores = (sizes / np.clip(usual, LEAST_USUAL_PULL, MOST_USUAL_PULL)).max(1)
+    scores = np.maximum(scores, least_scores)
     reaches_pct = (sizes / penalty[: sizes.shape[1]]).max(1)
     return Judgement(
         scores=scores,
@@ -42,6 +47,18 @@ def judge_pulls(pulls: Floats, penalty: Floats, peers: Flags) -> Judgement:
         say=((NO_SAY_SCORE - scores) / (NO_SAY_SCORE - FULL_SAY_SCORE)).clip(0, 1),
         clip=CLIP_SCORE / np.maximum(scores, CLIP_SCORE),
     )
+
+
+def beyond_votes(slopes: Floats, voted: Floats) -> Floats:
+    """Scores each area's pull on damping by what its own ballot does not account for.
+
+    `voted` is [area, mode]: the consensus less the area's vote, or NaN. With a curvature from 0 to
+    1, the slope lies between zero and that.
+    """
+    slopes, most = slopes[:, : voted.shape[1]], np.nan_to_num(voted)
+    excess = abs(slopes - slopes.clip(np.minimum(most, 0), np.maximum(most, 0)))
+    usual = np.where(np.isnan(voted), USUAL_UNVOTED_PULL, USUAL_EXCESS_PULL)
+    return np.asarray((excess / usual).max(1))
 
 
 def outlying(scores: Floats, largest_plot: int) -> Flags:
@@ -71,3 +88,13 @@ class Reciprocity:
         # Where a reply is still missing the faults are NaN, which exceeds nothing.
         faults = np.vstack([too_stiff, abs(work[0, 1] - work[1, 0])])
         return np.asarray((faults > ROUNDING * scale).any(0))
+
+    def slopes_at(self, vector: Floats) -> Floats:
+        """Each area's gradient there, by the curvature between its last two replies.
+
+        A pull gets there too, but only after many rounds if the penalty is small.
+        """
+        step, change = self._replies[0] - self._replies[1], self._gradients[0] - self._gradients[1]
+        curvatures = (step * change).sum(1) / ((step**2).sum(1) + ROUNDING**2)
+        ahead = np.nan_to_num(curvatures).clip(0, 1)[:, None] * (vector - self._replies[0])
+        return np.asarray(np.nan_to_num(self._gradients[0] + ahead))

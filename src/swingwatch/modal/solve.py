@@ -12,15 +12,16 @@ from swingwatch.modal import reputation as standing
 from swingwatch.modal.admm import Consensus, Method
 from swingwatch.modal.agenda import Agenda
 from swingwatch.modal.ballot import OPENING, Ballots
+from swingwatch.modal.camps import largest_plot
 from swingwatch.modal.memory import Memory, decode_memory
 from swingwatch.modal.plan import TAG_BYTES, reply_tag
 from swingwatch.modal.resilience import outlying
-from swingwatch.modal.survey import largest_plot, survey
+from swingwatch.modal.survey import survey
 from swingwatch.modal.tones import carried_over, tones_heard, without_blurs
 from swingwatch.modal.verdict import OwnEstimate, Verdict
 from swingwatch.record import Exclusion, Series
 
-CHECKPOINT_FORMAT = 1
+CHECKPOINT_FORMAT = 2  # it changes with the rounds, since a replay must reach the same targets
 LARGEST_REPLY = 1e6
 
 
@@ -146,7 +147,7 @@ class Solve:
         self._events.append(_Closed(self._pending))
         self._pending = {}
         trust = standing.trust(self._suspicion) * (self._ballots.valid & ~self._garbled)
-        self._consensus.close(trust, self._agenda.voters, self._agenda.constrain)
+        self._consensus.close(trust, self._agenda.votes, self._agenda.constrain)
         self._sent.append(self._encode_targets())
 
     def checkpoint(self) -> bytes:
@@ -236,7 +237,8 @@ class Solve:
 
     def _exclusions(self) -> dict[int, str]:
         """Where several reasons hold, the last stands."""
-        far_out = outlying(self._consensus.scores, largest_plot(len(self._roster), self._hostile))
+        plot, consensus = largest_plot(len(self._roster), self._hostile), self._consensus
+        far_out = outlying(consensus.scores, plot) | outlying(consensus.excess_scores, plot)
         grounds = {
             "poor_reputation": self._ballots.valid & (standing.trust(self._suspicion) == 0),
             "outlying_pull": self._ballots.valid & far_out & ~self._sources,

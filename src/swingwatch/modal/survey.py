@@ -1,11 +1,12 @@
 """What the ballots alone say: candidate modes, and which of them may be published."""
 
 from dataclasses import dataclass, replace
+from itertools import compress
 
 import numpy as np
 
 from swingwatch.modal.ballot import Ballots
-from swingwatch.modal.camps import second_camp
+from swingwatch.modal.camps import divided
 from swingwatch.modal.fit import DAMPING_PCT, ERROR_PCT
 from swingwatch.modal.kind import is_forced
 from swingwatch.modal.witness import TOLERANCE_HZ, Certificate, Peak, Poll
@@ -16,6 +17,7 @@ MAX_ERROR_PCT, MAX_ERROR_SHARE = 1.5, 0.125
 MAX_AMBIENT_ERROR_SHARE = 0.35  # a peak's width is known only to some share of itself
 SHARED_ERROR_FACTOR, MISFIT_SHARE, LEAST_ERROR_PCT = 1.1, 0.35, 0.05
 UNDAMPED_PCT = 2.0
+_BEFORE_CAMPS = ("too_few_witnesses", "disturbance_in_progress")  # such votes prove no plot
 
 
 @dataclass(frozen=True)
@@ -32,15 +34,15 @@ def quorum(roster_size: int, hostile: int) -> int:
     return max(2 * hostile + 1, min(2, roster_size), roster_size // 8)
 
 
-def largest_plot(roster_size: int, hostile: int) -> int:
-    """The most dissenters that liars explain: they can join a few honest areas that erred."""
-    return max(hostile + hostile // 4, hostile + 1, roster_size // 8)
-
-
 def survey(ballots: Ballots, hostile: int, series: Series = "window") -> list[Candidate]:
     """Every peak that the hostile areas could not have made alone, best attended first."""
     poll = Poll(ballots.entries)
     candidates = [_examine(poll, peak, ballots, hostile, series) for peak in poll.peaks(hostile)]
+    sound = [c.peak for c in candidates if c.objection not in _BEFORE_CAMPS]
+    split = {peak.tick for peak in compress(sound, divided(sound, len(ballots.valid), hostile))}
+    candidates = [
+        replace(c, objection="second_camp") if c.peak.tick in split else c for c in candidates
+    ]
     return [
         replace(c, objection="modes_too_close") if _has_rival(c, candidates) else c
         for c in candidates
@@ -73,8 +75,6 @@ def _examine(poll: Poll, peak: Peak, ballots: Ballots, hostile: int, series: Ser
     objection: str | None
     if ballots.in_state("disturbance_in_progress") >= quorum(len(ballots.valid), hostile):
         objection = "disturbance_in_progress"  # the areas that missed its onset fit across it
-    elif second_camp(peak.votes) > largest_plot(len(ballots.valid), hostile):
-        objection = "second_camp"
     elif error_pct > limit_pct:
         objection = "too_uncertain"
     elif certificate is None:

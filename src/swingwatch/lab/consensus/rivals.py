@@ -57,7 +57,9 @@ def one_shot(areas: Mapping[int, Participant], hostile: int) -> Outcome:
     curvatures, slopes = (np.array(part) for part in zip(*quadratics, strict=True))
     vector = np.zeros(size)
     for _ in range(REWEIGHINGS):
-        judgement = judge_pulls(slopes - curvatures @ vector, agenda.penalty, agenda.voters)
+        judgement = judge_pulls(
+            slopes - curvatures @ vector, agenda.penalty, ~np.isnan(agenda.votes)
+        )
         weights = judgement.restraint * judgement.say
         total = np.tensordot(weights, curvatures, 1) + 1e-9 * np.eye(size)
         vector = agenda.constrain(np.linalg.solve(total, weights @ slopes))

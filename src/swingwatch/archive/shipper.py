@@ -26,7 +26,7 @@ from swingwatch.archive.spool import Spool
 from swingwatch.config import NodeContext
 from swingwatch.phasor.raw import RawRun
 
-PHASES_S = (0.35, 0.8)  # when in each second areas ship: after the solve, and done before the next
+PHASES_S = (0.5, 0.8)  # when in each second areas ship: after the solve, and done before the next
 GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 SPARE_AFTER_S = 1.5  # a batch that is still waiting is then offered to every store
 RESEND_S = 5.0

@@ -85,3 +85,30 @@ def test_a_sound_index_that_cannot_be_written_is_kept(shelf):
 def test_every_upsert_names_its_target_as_sqlite_before_3_35_requires():
     source = "".join(path.read_text() for path in Path(store.__file__).parent.glob("*.py"))
     assert set(re.findall(r"ON CONFLICT\s*(\S)", source)) == {"("}
+
+
+def test_an_idle_file_is_closed_and_opens_again_whole(shelf, monkeypatch):
+    journal = Path(f"{shelf.path(SLOT)}-wal")  # there for as long as the file is open
+    shelf.add(SLOT, [], {b"peer": 6})
+    shelf.close_idle()
+    assert journal.exists()
+    monkeypatch.setattr("swingwatch.archive.store.shelf.IDLE_S", 0)
+    shelf.close_idle()
+    assert not journal.exists()
+    with shelf.using(SLOT) as file:
+        assert file.cursors() == {b"peer": 6}
+
+
+def test_a_promise_whose_write_failed_is_not_taken_for_stored(tmp_path):
+    def failing():
+        yield 3, 0, 10, 20
+        error = sqlite3.OperationalError("the disk is full")
+        error.sqlite_errorcode = sqlite3.SQLITE_FULL
+        raise error
+
+    with closing(Promises(tmp_path / "promises.sqlite", 3600)) as promises:
+        promises.add([(3, 0, 0, 10)])
+        with pytest.raises(OSError, match="full"):
+            promises.add(failing())
+        promises.add([(3, 0, 10, 20)])
+        assert promises.within(3, (0, 100)) == [(0, 0, 20)]

@@ -30,6 +30,7 @@ def prepare_to_fork(area: NodeContext | None) -> None:
         _rehearse_handshake(area)
     gc.collect()
     gc.freeze()  # a child's collector would otherwise copy every page of ours
+    gc.collect()  # or it would put off full collections as if it still had all those to scan
     if area:
         _clear_method_cache()
         _plug_holes(ctypes.pythonapi["PyObject_Malloc"], OBJECT_SIZES)

@@ -23,7 +23,7 @@ from swingwatch.ledger.client import Entry, Head, Ledger, Unavailable
 from swingwatch.protocol.timing import latest_end
 from swingwatch.record import Series
 
-KEPT_RECORDS = 1024
+KEPT_RECORDS = 256  # about seven minutes. A client that is further behind reads the ledger
 PAGE_RECORDS = 64
 READ_TIMEOUT_S = 1.0  # outlasts a ledger election
 RETRY_S = 0.1

@@ -12,9 +12,39 @@ certified peaks of tones, and 52 of answerable, slowly growing modes.
 | ±0.2 | 193 | 0 |
 | ±0.3 | 215 | 3 |
 
-±0.25 was chosen. Asking 2 standard errors for `natural` let 7 tones through as decaying and 1 as
+±0.25 was chosen at first. Asking 2 standard errors for `natural` let 7 tones through as decaying and 1 as
 growing; asking 3 let none through, but withheld 18 of the 52 growing modes. So decay needs 3, and
 growth 2.
+
+## The phases
+
+Damping alone was not enough. On 244 tuning grids, 24 more than usual of them unstable, it published
+243 slowly growing modes as forced and withheld 242 answerable ones. Three kinds of evidence were weighed.
+
+- **A source whose phasor stands alone** overlaps too much: 0.07 to 0.7 of the amplitude for growing
+  modes, and 0.1 to 2.2 for tones. One liar could also fake it.
+- **What was there before the blow** would score well only because the benchmark's tones are old and
+  its unstable modes new. A real tone can start at any time. Dropped on paper.
+- **A standing wave** parts them well. The table is for 2,564 certified peaks of tones and 995 of
+  answerable modes, all between −1 and 0.7 point.
+
+| Distance of the phasors from a line | Tones, 3rd percentile | 10th | Modes, 75th | 90th |
+|---|---|---|---|---|
+| **Over the amplitude, without the worst `f` and a tenth** | 0.057 | 0.081 | 0.044 | 0.059 |
+| The same, without `f` and a quarter | 0.031 | 0.052 | 0.034 | 0.051 |
+| As an angle, without `f` and a tenth | 0.086 | 0.142 | 0.076 | 0.089 |
+| Root mean square, without `f` | 0.039 | 0.060 | 0.032 | 0.045 |
+
+The tones that stand are mostly resonances, which take the mode's own shape. The simulator makes a mode
+unstable without changing its shape, whereas one bad exciter would feed it from one place, like a tone.
+So real growing modes will stand less well, and then need 3.5 standard errors within a point of zero.
+
+Letting the phases choose the kind in a shared range of damping would answer a little more, but liars
+could tip a marginal case either way. The ranges stay apart, and the phases only withhold.
+
+The first version refused every standing tone, even a clean sine at 0.00%. An existing test of `analyze`
+caught that. A root within 0.27 point of zero, error included, is now forced whatever its phases; at
+0.33, false forced modes rose from 5 to 32.
 
 ## A tone on a ringing mode
 

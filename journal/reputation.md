@@ -37,6 +37,20 @@ cast no vote, and none more at +2. It was left out: the test of pulls already na
 | **No weighted proposal further than 1.5 points** | 0.04 point. |
 | Scoring frequency and damping alike | 2.8% of honest pulls exceed 1.4, against 1.1% for damping alone. Frequency now counts at 0.4. |
 
+Informed poisoners at 2 points were named in their first window only 72 to 77% of the time. A pull
+creeps towards the area's slope at a rate set by the penalty, and the solve stops first. More rounds
+would cost delay. The slope can be extrapolated from two replies instead, and compared with the area's
+own ballot. On 90 tuning grids of 40 areas, the largest over an area's modes was, in points:
+
+| Statistic | Honest, 99th percentile | 99.9th | Poisoners, 10th percentile |
+|---|---|---|---|
+| The extrapolated slope | 0.84 | 1.78 | 1.97 |
+| Its excess over the vote, no vote counting as zero | 0.41 | 1.30 | 1.90 |
+| The same, on voted modes only | 0.20 | 0.46 | 1.18 |
+
+The last two are used, with limits of 1.4 and 0.7. That named 93%, and honest exclusions went from
+0.40% to 0.46%. A poisoner who votes as it pulls escapes this test, and is left to the test of votes.
+
 The first reciprocity test compared each reply with the area's opening fit. Capping curvature at 1
 gives a second test for free, and neither needs the opening. A checksum pairs each reply with its
 target, so restarts and failovers cannot make an honest area fail.

@@ -26,5 +26,17 @@ it. With 30% forgers at +10, `bench accuracy` found no misleading mode among tho
 
 ## The margin
 
-With a limit of exactly `f`, the liars need only join one honest outlier to force a refusal. The
-limit is `1.25 f`, so a camp of 41 to 50 in 400 is not refused. It is outvoted instead, without proof.
+With a limit of exactly `f`, the liars need only join one honest outlier to force a refusal. The first
+limit was `1.25 f`, so a camp of 41 to 50 in 400 was not refused. Forgers usually shift several modes,
+whereas an honest area seldom errs with them on two. These are the shares of 154 answerable windows
+refused, on tuning grids of 100 areas. The camps add 5 points to every mode that they vote on.
+
+| Limit | Camp of 11 | 12 | 15 | 10 liars at +3 | 10 liars who see all ballots and join outliers |
+|---|---|---|---|---|---|
+| `1.25 f` | 1% | 0% | 78% | 0.6% | 4.5% |
+| `f` | 53% | 75% | 85% | 3.2% | 17.5% |
+| **`1.25 f`, or `f` on two modes** | 23% | 40% | 79% | 0.6% | 5.2% |
+
+None of the three refused a window without attack, or under the benchmark's own attacks. A limit of
+`f` would let liars within the budget silence one window in six, which is worse than outvoting a camp
+just over it. No limit refuses every camp, because some of its areas cast no vote or an unsure one.

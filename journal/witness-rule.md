@@ -42,6 +42,28 @@ silent. A split of 0.15 and 0.85 gained 0.1 to 0.2 more, but leaves the fit too 
 | By error only | 89.0% | 88.4% | 85.3% |
 | By both, near what was chosen | 89.2% | 88.5% | 85.5% |
 
+## Taking out the slack
+
+The first proof gave away three things that it did not need.
+
+- **Areas that change their vote inside the trap** counted as unknown, though their votes are known at
+  every tick. The range is now taken tick by tick.
+- **The honest run's root** was allowed 0.25 point beyond either end of the range. But it must also stay
+  near its own range, whose foot is never above the attacked run's middle vote. Using that lets the
+  range be 1.8 points wide instead of 1.5, and no box became smaller.
+- **A malformed opening** counted as a silent honest area, on top of `f` liars. It now counts as
+  absent. Taking it off `f` as well would be sound too, but then a bug that garbles openings would
+  quietly use up the budget.
+
+On the stored fits of 244 tuning grids (16,282 answerable modes, with and without attack), the modes
+lost as `witnesses_disagree` or `too_few_areas` fell from 193 to 104. About a third of those gained
+were then more than a point from the truth, since wide ranges belong to hard modes. The furthest shift
+from the honest-only run rose from 0.75 to 0.89. Letting the root go 0.4 from its median, and not
+0.25, gained 6 modes and lost 6.
+
+Areas that forge NaN still count as silent. To an area they look like a dead link, and the case
+against ignoring silent areas holds for those too.
+
 ## What failed
 
 - **Expecting the rule to be the bottleneck.** Liars cost about 1 point of answered share. Of the
@@ -59,4 +81,5 @@ silent. A split of 0.15 and 0.85 gained 0.1 to 0.2 more, but leaves the fit too 
 
 Eight weakenings of the rule were tried one at a time, such as leaving `f` out of the rank, or the guard
 out of the trap. The random ballots caught seven. The eighth, leaving silent areas out of the trap,
-got a test of its own.
+got a test of its own. Eight more were tried on the tick-by-tick rule, such as a rank that is one too
+low or a missing side of the box, and all were caught.

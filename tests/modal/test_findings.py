@@ -187,3 +187,13 @@ def test_modes_are_published_only_if_they_cannot_be_taken_for_each_other(apart_h
     verdict = verdict_of(honest_fits(AREAS, [(0.3, 3), (0.3 + apart_hz, 6)], 0.1), HOSTILE)
     assert len(verdict.modes) == published
     assert [w.reason for w in verdict.withheld] == ([] if published else ["modes_too_close"])
+
+
+@pytest.mark.parametrize(
+    ("dampings", "warned"),
+    [([3, 9, 9, 9, 9, 9], False), ([3, 3, 3, 9, 9, 9, 30, 30, 30, 30], True)],
+)
+def test_one_low_vote_on_a_faint_mode_is_no_warning_but_half_the_honest_ones_are(dampings, warned):
+    votes = {area: fit_of([(0.4, pct, 1)]) for area, pct in enumerate(dampings)}
+    (withheld,) = verdict_of(everyone(LocalFit("quiet")) | votes, HOSTILE).withheld
+    assert (withheld.reason, withheld.may_be_poorly_damped) == ("too_few_witnesses", warned)

@@ -117,10 +117,14 @@ def _is_new(hz: float, told_hz: list[float]) -> bool:
 
 
 def _may_be_poorly_damped(candidate: Candidate, hostile: int) -> bool:
-    """Liars who call the mode calm cannot lift this rank above the honest votes' median."""
+    """Liars who call the mode calm cannot lift this rank above the honest votes' median.
+
+    That holds if more than `hostile` honest areas vote, as they must to list the peak alone.
+    """
     lowest = np.sort(candidate.peak.votes[:, DAMPING_PCT])
+    surely_honest = max(len(lowest) - hostile, hostile + 1)
     either_camp = candidate.objection == "second_camp"
-    rank = hostile if either_camp else (len(lowest) - hostile - 1) // 2
+    rank = hostile if either_camp else (surely_honest - 1) // 2
     return bool(lowest[rank] < POORLY_DAMPED_PCT)
 
 

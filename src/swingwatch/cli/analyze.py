@@ -11,6 +11,7 @@ from tqdm import tqdm
 from swingwatch.arrays import WINDOW_S
 from swingwatch.cli.arguments import between
 from swingwatch.cluster.layout import default_hostile_budget
+from swingwatch.cluster.linux import worker_pool
 from swingwatch.errors import UserError
 from swingwatch.gateway.lines import describe
 from swingwatch.modal.verdict import Verdict
@@ -20,6 +21,8 @@ from swingwatch.phasor.readers.source import MAX_SENSORS
 from swingwatch.phasor.readers.timeline import moment
 from swingwatch.phasor.recording import Recording, open_recording
 from swingwatch.record import Record
+
+MOST_PARSERS = 8  # more would only wait for the process that feeds them
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -43,17 +46,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(options: argparse.Namespace) -> None:
     if options.plot:
         _check_picture(options.plot)
-    recording = open_recording(options.files, options.area_map)
+    processes = options.jobs or len(os.sched_getaffinity(0))
+    with worker_pool(min(processes, MOST_PARSERS)) as pool:
+        recording = open_recording(options.files, options.area_map, pool if processes > 1 else None)
     if options.list_areas:
         for area in recording.area_ids:
             name = recording.area_names[area]
             line = f"{area}\t{name if name.isprintable() else ascii(name)}\n"
             sys.stdout.buffer.write(line.encode())
     else:
-        _analyze(recording, options)
+        _analyze(recording, options, processes)
 
 
-def _analyze(recording: Recording, options: argparse.Namespace) -> None:
+def _analyze(recording: Recording, options: argparse.Namespace, processes: int) -> None:
     roster = _roster(recording, options.without)
     hostile_budget = _hostile_budget(options.max_hostile, len(recording.area_ids))
     jobs = plan_jobs(recording)
@@ -68,7 +73,6 @@ def _analyze(recording: Recording, options: argparse.Namespace) -> None:
         f" {hostile_budget}, {span}",
         file=sys.stderr,
     )
-    processes = options.jobs or len(os.sched_getaffinity(0))
     results = analyze(recording, jobs, roster, hostile_budget, processes)
     shows_progress = sys.stderr.isatty() and not sys.stdout.isatty()
     trend = Trend()

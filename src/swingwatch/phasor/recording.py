@@ -6,8 +6,10 @@ import re
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import BrokenExecutor, Executor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from zipfile import BadZipFile
 
@@ -84,8 +86,10 @@ class Recording:
         return np.full((self._sizes[area], count), np.nan) if merged is None else merged
 
 
-def open_recording(paths: Sequence[Path], area_map: Path | None = None) -> Recording:
-    """Without a map, each station is an area. Raises UserError."""
+def open_recording(
+    paths: Sequence[Path], area_map: Path | None = None, pool: Executor | None = None
+) -> Recording:
+    """Without a map, each station is an area. `pool` parses large CSVs. Raises UserError."""
     mapping = None
     if area_map:
         with _reading(area_map):
@@ -94,7 +98,7 @@ def open_recording(paths: Sequence[Path], area_map: Path | None = None) -> Recor
     roll = _Roll()
     for path in dict.fromkeys(_main_file(Path(path)) for path in paths):
         with _reading(path):
-            for source in _reader_for(path)(path, scratch):
+            for source in _reader_for(path, pool)(path, scratch):
                 roll.add(path, source)
     areas = _group(roll.rows, mapping)
     recording = Recording(areas, _area_ids(list(areas)))
@@ -114,6 +118,8 @@ def _reading(path: Path) -> Iterator[None]:
         raise UserError(f"{path}: {error}") from None
     except (EOFError, zlib.error, gzip.BadGzipFile, BadZipFile, NotImplementedError) as error:
         raise UserError(f"{path}: it is damaged or cut short ({error})") from None
+    except BrokenExecutor:
+        raise UserError(f"{path}: a process that was reading it died") from None
     except OSError as error:
         raise UserError(f"{path}: {error.strerror or error}") from None
 
@@ -125,7 +131,7 @@ def _main_file(path: Path) -> Path:
     return path
 
 
-def _reader_for(path: Path) -> Callable[[Path, Scratch], list[Source]]:
+def _reader_for(path: Path, pool: Executor | None) -> Callable[[Path, Scratch], list[Source]]:
     if path.stat().st_size > MAX_FILE_BYTES:
         raise BadFile(TOO_LARGE)
     if not path.is_file():
@@ -139,7 +145,7 @@ def _reader_for(path: Path) -> Callable[[Path, Scratch], list[Source]]:
         return read_npz
     if magic[:1] == b"\xaa" or suffix == ".c37":
         return read_raw_frames
-    return read_comtrade if suffix in (".cfg", ".cff") else read_csv
+    return read_comtrade if suffix in (".cfg", ".cff") else partial(read_csv, pool=pool)
 
 
 class _Roll:
@@ -202,10 +208,7 @@ def _group(rows: list[_Row], mapping: dict[str, str] | None) -> dict[str, list[_
     areas: dict[str, list[_Row]] = defaultdict(list)
     unmapped = []
     for row in rows:
-        column = row.sensor.channel.rpartition(" ")[0]
-        names = row.station, column, row.path.name, plain_name(row.path).stem
-        found = (mapping.get(folded(name)) for name in names if mapping)
-        if area := next(filter(None, found), None) if mapping else row.station:
+        if area := _mapped(row, mapping) if mapping else row.station:
             areas[area].append(row)
         else:
             unmapped.append(row.station)
@@ -215,6 +218,14 @@ def _group(rows: list[_Row], mapping: dict[str, str] | None) -> dict[str, list[_
         names_shown = ", ".join(map(shown, unmapped[:3]))
         log.warning("left out %d sensors that the area map lacks: %s", len(unmapped), names_shown)
     return dict(areas)
+
+
+def _mapped(row: _Row, mapping: dict[str, str]) -> str | None:
+    def first_of(*names: str) -> str | None:
+        return next(filter(None, (mapping.get(folded(name)) for name in names)), None)
+
+    column = row.sensor.channel.rpartition(" ")[0]
+    return first_of(row.station, column) or first_of(row.path.name, plain_name(row.path).stem)
 
 
 def _area_ids(names: list[str]) -> list[int]:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Floats, Ints
 from swingwatch.phasor.readers.labels import Label
 from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Sensor, shown
 
@@ -55,26 +55,40 @@ class Survey:
     def __init__(self, width: int) -> None:
         self.nonzero, self.near_nominal, self.near_one, self.small = np.zeros((4, width))
         self.lowest, self.highest = np.full(width, np.inf), np.full(width, -np.inf)
-        self.digests = [hashlib.blake2b(digest_size=12) for _ in range(width)]
+        self.digests = [hashlib.sha256() for _ in range(width)]
         self.rows = self.repeats = 0
         self.first_repeat_s = 0.0
 
     def add(self, times_s: Floats, values: Floats) -> None:
-        size = np.abs(values)
-        self.nonzero += (size > 0).sum(axis=1)
-        self.near_nominal += (np.abs(np.abs(values - 55) - 5) < NEAR_NOMINAL_HZ).sum(axis=1)
-        self.near_one += (np.abs(values - 1) < 0.02).sum(axis=1)
-        self.small += ((size > 0) & (size < NEAR_NOMINAL_HZ)).sum(axis=1)
-        self.lowest = np.fmin(self.lowest, np.fmin.reduce(values, axis=1))
-        self.highest = np.fmax(self.highest, np.fmax.reduce(values, axis=1))
+        """Makes absurd values NaN, in place."""
+        lowest, highest = values.min(axis=1), values.max(axis=1)
+        # A live frequency, as most columns are, needs no count of its values.
+        nominal = np.where(lowest > 55, 60, 50)
+        usual = (lowest > nominal - NEAR_NOMINAL_HZ) & (highest < nominal + NEAR_NOMINAL_HZ)
+        self.nonzero[usual] += len(times_s)
+        self.near_nominal[usual] += len(times_s)
+        other = np.flatnonzero(~usual)
+        lowest[other], highest[other] = self._count(other, values)
+        self.lowest, self.highest = np.fmin(self.lowest, lowest), np.fmax(self.highest, highest)
         for digest, row in zip(self.digests, values, strict=True):
-            digest.update(row.tobytes())
+            digest.update(row)
         order = np.argsort(times_s, kind="stable")
         same = np.flatnonzero(np.diff(times_s[order]) == 0)
         clashes = same[(np.abs(values[:, order[same]] - values[:, order[same + 1]]) > 0).any(0)]
         if len(clashes) and not self.repeats:
             self.first_repeat_s = times_s[order[clashes[0]]]
         self.rows, self.repeats = self.rows + len(times_s), self.repeats + len(clashes)
+
+    def _count(self, columns: Ints, all_values: Floats) -> tuple[Floats, Floats]:
+        """Returns their lowest and highest values."""
+        values = all_values[columns]
+        values[np.abs(values) > 1e30] = np.nan
+        all_values[columns], size = values, np.abs(values)
+        self.nonzero[columns] += (size > 0).sum(axis=1)
+        self.near_nominal[columns] += (abs(abs(values - 55) - 5) < NEAR_NOMINAL_HZ).sum(axis=1)
+        self.near_one[columns] += (np.abs(values - 1) < 0.02).sum(axis=1)
+        self.small[columns] += ((size > 0) & (size < NEAR_NOMINAL_HZ)).sum(axis=1)
+        return np.fmin.reduce(values, axis=1), np.fmax.reduce(values, axis=1)
 
     def mostly(self, counts: Floats, column: int) -> bool:
         return bool(2 * counts[column] > self.nonzero[column])

@@ -3,7 +3,8 @@
 import csv
 import io
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from itertools import chain, islice
 from pathlib import Path
 
@@ -12,11 +13,18 @@ from swingwatch.phasor.readers.source import MAX_FILE_BYTES, TOO_LARGE, BadFile,
 MAX_LINE_CHARACTERS = 8 << 20
 HEAD_LINES = 64
 
-Row = tuple[int, list[str]]  # its line number, and its cells
+Text = tuple[int, str]  # a row's last line's number, and the row as it is written
+Row = tuple[int, list[str]]  # that number, and its cells
 
 
 def read_rows(path: Path) -> Iterator[Row]:
-    """Skips empty rows. A byte that is not UTF-8, as in a name, is kept as its escape."""
+    with open_texts(path) as (texts, delimiter):
+        yield from split_rows(texts, delimiter)
+
+
+@contextmanager
+def open_texts(path: Path) -> Iterator[tuple[Iterator[Text], str]]:
+    """With the delimiter. A byte that is not UTF-8, as in a name, is kept as its escape."""
     with io.TextIOWrapper(open_binary(path), "utf-8-sig", "backslashreplace") as file:
         lines = _bounded_lines(file)
         head = list(islice(lines, HEAD_LINES))
@@ -24,13 +32,36 @@ def read_rows(path: Path) -> Iterator[Row]:
             raise BadFile("it is not UTF-8 text; if it is a table, save it as CSV UTF-8")
         delimiter = _delimiter(head)
         trimmed = (line.strip(" \n\x1a") for line in chain(head, lines))
-        reader = csv.reader(trimmed, delimiter=delimiter, skipinitialspace=True)
-        try:
-            for cells in reader:
-                if any(cells):
-                    yield reader.line_num, cells
-        except csv.Error as error:
-            raise BadFile(f"line {reader.line_num}: {error}; is a quote left open?") from None
+        yield _whole_rows(enumerate(trimmed, 1), delimiter), delimiter
+
+
+def split_rows(texts: Iterable[Text], delimiter: str) -> Iterator[Row]:
+    """Skips empty rows."""
+    for line, text in texts:
+        if any(cells := _cells([text], delimiter, line)):
+            yield line, cells
+
+
+def _whole_rows(lines: Iterator[Text], delimiter: str) -> Iterator[Text]:
+    """Only a quote can carry a row on to further lines, so other rows need no splitting here."""
+    for line, text in lines:
+        taken = [text]
+        if '"' in text:
+            _cells(chain([text], _noting(lines, taken)), delimiter, line)
+        yield line + len(taken) - 1, "".join(taken)
+
+
+def _noting(lines: Iterator[Text], taken: list[str]) -> Iterator[str]:
+    for _, text in lines:
+        taken.append(text)
+        yield text
+
+
+def _cells(lines: Iterable[str], delimiter: str, line: int) -> list[str]:
+    try:
+        return next(csv.reader(lines, delimiter=delimiter, skipinitialspace=True))
+    except csv.Error as error:
+        raise BadFile(f"line {line}: {error}; is a quote left open?") from None
 
 
 def _bounded_lines(file: io.TextIOBase) -> Iterator[str]:

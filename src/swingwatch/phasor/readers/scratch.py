@@ -4,13 +4,15 @@ import mmap
 import os
 import tempfile
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from swingwatch.arrays import Floats
+
+TIME_BYTES = 8
 
 
 class Scratch:
@@ -19,7 +21,7 @@ class Scratch:
         self._file = tempfile.TemporaryFile()  # noqa: SIM115  (it lives as long as this object)
         weakref.finalize(self, self._file.close)
 
-    def append(self, content: bytes) -> int:
+    def append(self, content: bytes | memoryview) -> int:
         offset = self.size
         self.size += self._file.write(content)
         self._file.flush()
@@ -46,31 +48,44 @@ class Spool:
     def __init__(self, scratch: Scratch, channels: int, dtype: type = np.float64) -> None:
         self._scratch = scratch
         self._channels = channels
-        self._dtype = dtype
+        self._dtype: np.dtype[Any] = np.dtype(dtype)
         self._chunks: list[_Chunk] = []
 
     def append(self, times_s: Floats, values: NDArray[Any]) -> None:
         offset = self._scratch.append(times_s.tobytes())
-        self._scratch.append(values.tobytes())
+        self._scratch.append(np.ascontiguousarray(values).data)
         self._chunks.append(_Chunk(times_s.min(), times_s.max(), offset, len(times_s)))
 
     def read(
         self, channels: Sequence[int] | slice, start_s: float, end_s: float
     ) -> tuple[Floats, NDArray[Any]]:
         """The times in the span, in the order of appending, and these channels' values."""
-        view = self._scratch.view()
-        times = [np.empty(0)]
-        parts: list[NDArray[Any]] = [np.empty((self._channels, 0), self._dtype)[channels]]
-        for earliest_s, latest_s, offset, count in self._chunks:
-            if earliest_s < end_s and latest_s >= start_s:
-                times_s = np.frombuffer(view, np.float64, count, offset)
-                shape = self._channels, count
-                values = np.ndarray(shape, self._dtype, view, offset + times_s.nbytes)
-                wanted = (times_s >= start_s) & (times_s < end_s)
-                times.append(times_s[wanted])
-                parts.append(values[channels][:, wanted])
-        return np.concatenate(times), np.concatenate(parts, axis=1)
+        chunks = [c for c in self._chunks if c.earliest_s < end_s and c.latest_s >= start_s]
+        picked = range(self._channels)[channels] if isinstance(channels, slice) else channels
+        runs = _runs(picked)
+        times_s = np.concatenate([np.empty(0), *map(self._times, chunks)])
+        parts = [np.empty((len(picked), 0), self._dtype), *(self._values(c, runs) for c in chunks)]
+        wanted = (times_s >= start_s) & (times_s < end_s)
+        return times_s[wanted], np.concatenate(parts, axis=1).compress(wanted, axis=1)
 
     def times(self) -> Iterator[Floats]:
-        for *_, offset, count in self._chunks:
-            yield np.frombuffer(self._scratch.view(), np.float64, count, offset).copy()
+        return map(self._times, self._chunks)
+
+    def _times(self, chunk: _Chunk) -> Floats:
+        return np.frombuffer(self._scratch.read(chunk.offset, TIME_BYTES * chunk.rows))
+
+    def _values(self, chunk: _Chunk, runs: list[list[int]]) -> NDArray[Any]:
+        first, size = chunk.offset + TIME_BYTES * chunk.rows, self._dtype.itemsize * chunk.rows
+        content = b"".join(self._scratch.read(first + at * size, n * size) for at, n in runs)
+        return np.frombuffer(content, self._dtype).reshape(-1, chunk.rows)
+
+
+def _runs(channels: Iterable[int]) -> list[list[int]]:
+    """The first channel and the length of each run of neighbours, which one read can fetch."""
+    runs: list[list[int]] = []
+    for channel in channels:
+        if runs and sum(runs[-1]) == channel:
+            runs[-1][1] += 1
+        else:
+            runs.append([channel, 1])
+    return runs

@@ -33,7 +33,7 @@ def _gathered(chunks: Iterable[tuple[Floats, Floats]]) -> Iterator[tuple[Floats,
         width = len(first[1])
         count = min(SPOOL_CELLS // width, CHUNK_ROWS) // rows_in_chunk(width)
         times, values = zip(first, *islice(remaining, max(count - 1, 0)), strict=True)
-        yield np.concatenate(times), np.concatenate(values, axis=1)
+        yield np.concatenate(times), np.ascontiguousarray(np.concatenate(values, axis=1))
 
 
 class Table:
@@ -49,7 +49,6 @@ class Table:
         self._spool = Spool(scratch, len(labels))
         survey = Survey(len(labels))
         for times_s, values in _gathered(chunks):
-            values[np.abs(values) > 1e30] = np.nan
             survey.add(times_s, values)
             self._spool.append(times_s, values)
         self._first_s, self._last_s = main_span(name, self._spool)
@@ -70,17 +69,19 @@ class Table:
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         wirings = [self._wirings[row] for row in rows]
-        columns = [column for w in wirings for column in (w.frequency, w.angle, w.status)]
-        values = self._on_grid(columns, math.floor(start_s), math.ceil(end_s))
-        frequency_hz = values[0::3] * [[wiring.hz_per_unit] for wiring in wirings]
-        angle_rad = values[1::3] * [[wiring.rad_per_unit] for wiring in wirings]
-        if bare := [row for row, wiring in enumerate(wirings) if wiring.frequency is None]:
-            frequency_hz[bare] = 60 + deviation_from_angle(angle_rad[bare], self._rate)
+        span_s = math.floor(start_s), math.ceil(end_s)
+        frequency_hz = self._on_grid([wiring.frequency for wiring in wirings], *span_s)
+        frequency_hz *= [[wiring.hz_per_unit] for wiring in wirings]
+        angle_rad = None
+        if any(wiring.angle is not None for wiring in wirings):
+            angle_rad = self._on_grid([wiring.angle for wiring in wirings], *span_s)
+            angle_rad *= [[wiring.rad_per_unit] for wiring in wirings]
+            if bare := [row for row, wiring in enumerate(wirings) if wiring.frequency is None]:
+                frequency_hz[bare] = 60 + deviation_from_angle(angle_rad[bare], self._rate)
         if any(wiring.status is not None for wiring in wirings):
-            status = np.nan_to_num(values[2::3]) % 65536
+            status = np.nan_to_num(self._on_grid([w.status for w in wirings], *span_s)) % 65536
             frequency_hz[status_faults(status.astype(np.uint16)) != 0] = np.nan
-        has_angles = any(wiring.angle is not None for wiring in wirings)
-        absolute_hz = in_absolute_hz(frequency_hz, angle_rad if has_angles else None, self._rate)
+        absolute_hz = in_absolute_hz(frequency_hz, angle_rad, self._rate)
         return absolute_hz[:, columns_of(start_s, end_s)]
 
     def _on_grid(self, columns: list[int | None], start_s: int, end_s: int) -> Floats:
@@ -92,10 +93,13 @@ class Table:
         indexes -= start_s * self._rate
         count = (end_s - start_s) * self._rate
         wanted = on_grid & (indexes >= 0) & (indexes < count)
-        indexes, values = indexes[wanted], values[:, wanted]
+        indexes, values = indexes[wanted], values.compress(wanted, axis=1)
+        in_order = (np.diff(indexes) > 0).all()
+        if in_order and values.shape == (len(columns), count):
+            return values
         found = np.full((len(present), count), np.nan)
         found[:, indexes] = values
-        if not (np.diff(indexes) > 0).all():
+        if not in_order:
             np.fmax.at(found.T, indexes, values.T)
             rows, others = np.nonzero(found[:, indexes] > values)
             found[rows, indexes[others]] = np.nan

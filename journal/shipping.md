@@ -29,6 +29,23 @@ once, and a pause of another store 9 s after the first one's return gave a p99 o
 Handshakes also slow the repair of a wiped store, taking a quarter of its time. Replies of 4 MB in place
 of 1 MB, which need fewer syncs, raised it from 17 to 22 MB/s at 1,000 areas.
 
+## Reloading after a blackout
+
+A restarted area asked the stores for its window once, for 1.5 s. That is ample when one area restarts.
+When everything does, the stores are still starting or busy with handshakes, and the areas gave up. They
+now ask until two stores have answered in full. There is no overall timeout on an attempt, as one would
+throw away fetches just when the stores are slowest.
+
+`drill blackout --areas 100 --faults 6 --seed 1` on four cores, one run of each:
+
+| | Windows with over 10 areas silent, after each blackout | Published modes, revisions included |
+|---|---|---|
+| Ask once | 8, 9, 9, 8, 8 | 77 |
+| **Ask until answered** | 4, 4, 3, 5, 5 | 142 |
+
+About three of those windows end while the areas are down. The first blackout is left out, as it falls
+in the start-up. At 200 areas on the same cores the restart itself takes over 10 s, and no reload helps.
+
 ## Measuring the wait
 
 Timing it at the area would leave out the second message, without which no user sees the range. Polling

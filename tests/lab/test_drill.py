@@ -1,15 +1,17 @@
 import json
 import subprocess
 from collections import Counter
+from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pytest
 
 from swingwatch.cli.main import dispatch
 from swingwatch.errors import UserError
 from swingwatch.lab.drill.conduct import schedule
 from swingwatch.lab.drill.faults import KINDS
-from swingwatch.lab.drill.judge import Grade, Judgement
+from swingwatch.lab.drill.judge import Grade, Judgement, _samples
 from swingwatch.lab.drill.report import summarize
 from swingwatch.lab.history import Seen
 from swingwatch.lab.live import SWINGWATCH
@@ -61,3 +63,12 @@ def test_it_never_runs_in_a_folder_that_holds_something(tmp_path):
     (tmp_path / "precious").touch()
     with pytest.raises(UserError, match="not empty"):
         dispatch(["drill", f"--dir={tmp_path}"])
+
+
+@pytest.mark.parametrize(("version", "missing_s"), [(1, 0), (2, 4)])
+def test_a_revision_is_judged_without_the_samples_that_a_restart_cost(version, missing_s):
+    world = SimpleNamespace(samples=lambda _, start, end: np.zeros((1, 30 * (end - start))))
+    record = SimpleNamespace(window=Window(80, 100), version=version, decided_at=110.0)
+    held = {0: [(0.0, 95.999), (105.0, 120.0)]}
+    samples = _samples(SimpleNamespace(world=world, origin_s=0), held, 0, record)
+    assert np.isnan(samples).sum() == 30 * missing_s

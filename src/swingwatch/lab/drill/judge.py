@@ -98,19 +98,24 @@ def _honest_only(simulation: Simulation, held: Held, record: Record) -> Verdict:
     """The estimator on the honest areas alone, of which the same ones are silent."""
     roster = sorted(set(range(simulation.areas)) - simulation.world.hostile)
     heard = sorted(set(roster) - set(record.silent))
-    fits = {area: fit_window(_samples(simulation, held, area, record.window.end)) for area in heard}
+    fits = {area: fit_window(_samples(simulation, held, area, record)) for area in heard}
     respondents = {area: Participant(fit) for area, fit in fits.items() if fit}
     return solve_in_process("window", roster, record.hostile_budget, respondents)
 
 
-def _samples(simulation: Simulation, held: Held, area: int, end: int) -> Floats:
-    """What the sensors sent, less what they sent while the area was down."""
+def _samples(simulation: Simulation, held: Held, area: int, record: Record) -> Floats:
+    """What the sensors sent, less what they sent while the area was down.
+
+    A revision may come from an area that was still down at the window's end, and is back since.
+    """
+    end = record.window.end
+    fitted_s = end if record.version == 1 else record.decided_at or end
     start, origin_s = end - WINDOW_S - LEAD_S, simulation.origin_s
     samples = simulation.world.samples(area, start - origin_s, end - origin_s)
     times_s = start + np.arange(samples.shape[1]) / RATE_HZ
     down_from_s = -np.inf
     for from_s, to_s in held.get(area, []):
-        if from_s < end:
+        if from_s < fitted_s:
             samples[:, (times_s >= down_from_s) & (times_s < from_s)] = np.nan
         down_from_s = to_s
     return samples

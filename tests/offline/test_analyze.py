@@ -168,7 +168,7 @@ def test_the_picture_shows_the_fit_and_keeps_names_as_text(analyze, tmp_path, am
     assert words in picture and r"area 0: $\bad$" in picture
 
 
-def test_a_long_quiet_recording_gets_the_ambient_series(tmp_path):
+def test_a_long_quiet_recording_gets_the_ambient_series(tmp_path, monkeypatch):
     z = np.exp(2 * np.pi * 0.6 * (1j - 0.05) / 30)
     loads = np.random.default_rng(1).normal(0, 1e-4, 30 * 610)
     swing_hz = lfilter([1, -1], np.poly([z, z.conjugate()]).real, loads)
@@ -176,7 +176,9 @@ def test_a_long_quiet_recording_gets_the_ambient_series(tmp_path):
     recording = open_recording([path])
     jobs = [job for job in analysis.plan_jobs(recording) if job.series == "ambient"]
     assert [job.window.end for job in jobs] == [*range(120, 601, 60), 610]
-    *_, (_, verdict) = analysis.analyze(recording, jobs, recording.area_ids, 0)
-    (mode,) = verdict.modes
+    results = list(analysis.analyze(recording, jobs, recording.area_ids, 0))
+    monkeypatch.setattr(analysis, "FITS_WORTH_A_PROCESS", 1)
+    assert list(analysis.analyze(recording, jobs, recording.area_ids, 0, processes=3)) == results
+    (mode,) = results[-1][1].modes
     assert mode.frequency_hz == pytest.approx(0.6, abs=0.01)
     assert mode.damping_interval_pct[0] < 5 < mode.damping_interval_pct[1] < 9

@@ -16,8 +16,9 @@ from support.recordings import (
     table,
 )
 
+from swingwatch.cluster.linux import worker_pool
 from swingwatch.errors import UserError
-from swingwatch.phasor.readers import csv_text
+from swingwatch.phasor.readers import csv_table, csv_text
 from swingwatch.phasor.readers import table as table_module
 from swingwatch.phasor.recording import open_recording
 
@@ -164,6 +165,19 @@ def test_absent_rows_zeros_marks_and_clashing_rows_are_missing(tmp_path, caplog)
     expected[:, 30:40] = expected[1, 100:107] = expected[0, 150] = np.nan
     assert_reads_as([path], expected)
     assert "line 98 has '6o.01' for 'Süd'" in caplog.text
+
+
+def test_a_pool_reads_the_same_samples_and_names_the_same_lines(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(csv_table, "BYTES_WORTH_A_POOL", 0)
+    monkeypatch.setattr(csv_table, "CHUNKS_AHEAD", 3)
+    lines = [f"{HEAD},remark", *(f"{line},fine" for line in LINES[1:])]
+    lines[70] = lines[70].replace("fine", '"a remark on\n3,60,60,60,two lines"')
+    lines[150:150] = ["", "soon,60,60,60,fine"]
+    with worker_pool(2) as pool:
+        recording = open_recording([save(tmp_path / "a.csv", text(*lines))], pool=pool)
+    clean = open_recording([save(tmp_path / "clean.csv", CLEAN)])
+    assert np.array_equal(all_samples(recording), all_samples(clean))
+    assert "left out 1 rows; line 153 has 'soon' for its time" in caplog.text
 
 
 def test_a_station_may_be_named_like_a_quantity(tmp_path):

@@ -3,8 +3,10 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
+from itertools import product
 
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
 from swingwatch.config import EstimatorSettings
@@ -27,23 +29,21 @@ AMBIENT_EVERY_S, AMBIENT_FROM_S = 60, 120
 
 @dataclass(frozen=True)
 class Job:
-    """One record to work out. A series is a list of these, with its own way of fitting an area."""
+    """One record to work out."""
 
     series: Series
     window: Window
-    fit: Callable[[Recording, int, Window], LocalFit | None]
 
 
 def plan_jobs(recording: Recording) -> list[Job]:
     """Every record of the recording, in the order of printing."""
     windows, jobs = windows_in(recording, WINDOW_S, STEP_S), []
-    fit_ambient = partial(_fit_ambient, defaultdict(lambda: History(AMBIENT_SPAN_S)))
     for window in windows:
-        jobs.append(Job("window", window, _fit_window))
+        jobs.append(Job("window", window))
         span = Window(max(window.end - AMBIENT_SPAN_S, windows[0].start), window.end)
         is_due = window.end % AMBIENT_EVERY_S == 0 or window is windows[-1]
         if is_due and span.end - span.start >= AMBIENT_FROM_S:
-            jobs.append(Job("ambient", span, fit_ambient))
+            jobs.append(Job("ambient", span))
     return jobs
 
 
@@ -63,32 +63,61 @@ def analyze(
     """Fits run ahead in parallel. Solves take turns, as each needs the last one's reputation."""
     reputations: dict[Series, bytes] = {}
     processes = min(processes, len(jobs), len(jobs) * len(roster) // FITS_WORTH_A_PROCESS)
-    prepare = partial(_prepare, recording, roster, hostile_budget)
-    with in_turn(jobs, prepare, processes) as finish:
+    windows = [job.window for job in jobs if job.series == "window"]
+    spans = [job.window for job in jobs if job.series == "ambient"]
+    prepare = partial(_prepare_window, recording, roster, hostile_budget)
+    with (
+        in_turn(windows, prepare, processes) as solve_window,
+        _ambient_solver(recording, spans, roster, hostile_budget, processes) as solve_ambient,
+    ):
         for job in jobs:
-            verdict = finish(reputations.get(job.series, b""))
+            solve = solve_window if job.series == "window" else solve_ambient
+            verdict = solve(reputations.get(job.series, b""))
             reputations[job.series] = verdict.reputation
             yield job, verdict
+
+
+@contextmanager
+def _ambient_solver(
+    recording: Recording,
+    spans: Sequence[Window],
+    roster: Sequence[int],
+    hostile_budget: int,
+    processes: int,
+) -> Iterator[Callable[[bytes], Verdict]]:
+    """Spans overlap, so each worker keeps to its own areas and makes their traces only once."""
+    shares = max(processes, 1) if spans else 1
+    histories: dict[int, History] = defaultdict(lambda: History(AMBIENT_SPAN_S))
+
+    def fit_share(task: tuple[Window, int]) -> Callable[[bytes], list[tuple[int, LocalFit | None]]]:
+        span, share = task
+        fits = [
+            (a, histories[a].fit_samples(partial(recording.samples, a), span.start, span.end))
+            for a in roster[share::shares]
+        ]
+        return lambda _: fits
+
+    def solve(reputation: bytes) -> Verdict:
+        fits = dict(pair for _ in range(shares) for pair in next_fits(b""))
+        participants = {area: Participant(fit) for area in roster if (fit := fits[area])}
+        return solve_in_process("ambient", roster, hostile_budget, participants, reputation)
+
+    with in_turn(list(product(spans, range(shares))), fit_share, shares) as next_fits:
+        yield solve
 
 
 def _fit_window(recording: Recording, area: int, window: Window) -> LocalFit | None:
     return fit_window(recording.samples(area, window.start - LEAD_S, window.end))
 
 
-def _fit_ambient(
-    histories: dict[int, History], recording: Recording, area: int, window: Window
-) -> LocalFit | None:
-    return histories[area].fit_samples(partial(recording.samples, area), window.start, window.end)
-
-
-def _prepare(
-    recording: Recording, roster: Sequence[int], hostile_budget: int, job: Job
+def _prepare_window(
+    recording: Recording, roster: Sequence[int], hostile_budget: int, window: Window
 ) -> Callable[[bytes], Verdict]:
-    fits = ((area, job.fit(recording, area, job.window)) for area in roster)
+    fits = ((area, _fit_window(recording, area, window)) for area in roster)
     participants = {area: Participant(fit) for area, fit in fits if fit is not None}
     # The plan follows from the openings, so the areas' costly part need not wait its turn.
     openings = {area: participant.opening for area, participant in participants.items()}
-    if plan := Solve(job.series, roster, hostile_budget, openings).plan:
+    if plan := Solve("window", roster, hostile_budget, openings).plan:
         for participant in participants.values():
             participant.quadratic(plan)
-    return partial(solve_in_process, job.series, roster, hostile_budget, participants)
+    return partial(solve_in_process, "window", roster, hostile_budget, participants)

@@ -71,7 +71,40 @@ The best subspace variant, on one channel with 30 lags and shift invariance, sta
   against a hope of 0.3. Two thirds are the interpreter's pages, copied as more code is touched. Warming
   the parent up, and smaller matrix products, each saved under a tenth.
 
-## Not solved
+## Tones that come and go
 
-A faint resonant tone that comes and goes is fitted as a sharper mode. In 5 minutes a 2% mode gives only
-about five independent amplitudes, too few to show that its power was not steady.
+A resonant tone of 1.5 mHz for 5 minutes made modes of 4.0 and 4.7% read 2.3 and 1.5%. It was too weak to
+be cut out and too brief to make a line. We had thought the data could not show it, as a 2% mode gives only
+five independent amplitudes in 5 minutes. That looked at power alone, and at the sharp mode that the tone
+had itself produced. Fitting the model again without the strongest gated sine gains a median of 28 in log
+likelihood there, against 9 on undisturbed grids (99th percentile 13 to 21, the highest for a 1% mode).
+
+Misleading modes on 24 grids a row that were used for nothing else, with 110 modes seen:
+
+| Resonant tone | Before | After | Published, before and after |
+|---|---|---|---|
+| None | 1 | 1 | 75%, 75% |
+| 1.5 mHz for 5 minutes | 6 | 1 | 55%, 67% |
+| 1.5 mHz for the last 5 minutes | 8 | 1 | 56%, 60% |
+| 1.5 mHz for 2 minutes in 6 | 20 | 0 | 76%, 75% |
+| 1 mHz for 5 minutes | 9 | 3 | 55%, 67% |
+
+- **Repeated bursts fooled the first search.** Their phases line up at some frequency, so one long faint
+  burst explained more than any true one, and left the rest unexplainable. A second search allows only
+  bursts under 192 s. In one area's trace with three bursts, wrong readings fell from 10 of 20 to 1.
+- **A mode that loses its damping gains as much as a tone**, 9 to 28. Subtracting that "tone" doubled
+  the reading, which is the dangerous way to be wrong. So a burst must leave its stretch, and all that
+  follows, under 1.6 times the power elsewhere. Bursts may not touch. A current one hides its mode rather
+  than correct it. The price: of 24 modes at 0.5% for the last 5 minutes, 8 are published, where 18 were
+  (at 1.0 to 5.1%).
+- **The threshold is a trade.** On the tuning grids, 96 with a mode at 1 or 2% and 176 with a tone:
+
+| Gain needed | The 1 and 2% modes published | Misleading with a tone |
+|---|---|---|
+| No search | 92 | 103 |
+| 14 | 77 | 3 |
+| **16** | 85 | 5 |
+| 18 | 87 | 11 |
+
+Those runs asked 8 of each further burst. It is now 7, so that three need what they did at 14. One true 1%
+mode in 48 still passes for a tone, and reads 2.8 ± 0.8%. Without the wider error it was misleading.

@@ -165,3 +165,21 @@ def test_an_area_declines_a_plan_or_target_that_makes_no_sense():
     for plan, target_ in ((b"", b""), (b"\xff" * 48, target), (solve.plan, target[:-8])):
         assert respondents[0].respond(plan, target_) is None
     assert respondents[0].respond(solve.plan, bytes(len(target))) is None
+
+
+def test_rounds_after_the_third_need_no_area_and_end_where_asking_would():
+    def solved(**changes):
+        class Varied(Solve):
+            method = Method(scalar_penalty=3.0, settled_pct=1e-4, **changes)  # slow to settle
+
+        solve, asked = start(respondents, solver=Varied), 0
+        while not solve.done:
+            play_round(solve, respondents)
+            asked += 1
+        return asked, np.array([mode.damping_pct for mode in solve.conclude().modes])
+
+    respondents = participants(honest_fits(40))
+    (asked, foreseen), (all_asked, exact) = solved(), solved(foresees=False)
+    _, cut_short = solved(max_rounds=3)
+    assert asked == 3 < all_asked
+    assert abs(foreseen - exact).max() < abs(cut_short - exact).max() / 3

@@ -21,6 +21,7 @@ class Method:
     relaxation: float = 1.5
     min_rounds: int = 3  # reciprocity needs three replies
     max_rounds: int = 8
+    foresees: bool = True  # after `min_rounds`, replies are worked out and not asked for
     settled_pct: float = 0.03
     stale_rounds: int = 3  # how long a late area's last reply stands in
     resilient: bool = True
@@ -62,10 +63,23 @@ class Consensus:
         """Replies to one round, which may be an earlier one."""
         news = self._answered[areas] < round_
         areas, replies = areas[news], replies[news]
-        vector, duals = self._vectors[round_], self._duals[round_][areas]
         if self._method.resilient:
-            gradients = self.penalty * (vector - duals - replies)
+            gradients = self.penalty * (self.targets(round_)[areas] - replies)
             self.inconsistent[areas] |= self._reciprocity.broken(areas, replies, gradients)
+        self._propose(round_, areas, replies)
+
+    def foresee(self) -> bool:
+        """Takes the replies that the areas would give. False if they must be asked, or need not."""
+        method = self._method
+        if self.settled or self.round < method.min_rounds or not method.foresees:
+            return False
+        replies = self._reciprocity.replies_to(self.targets(self.round), self.penalty)
+        areas = np.flatnonzero(~np.isnan(replies).any(1))
+        self._propose(self.round, areas, replies[areas])
+        return True
+
+    def _propose(self, round_: int, areas: Ints, replies: Floats) -> None:
+        vector, duals = self._vectors[round_], self._duals[round_][areas]
         self._proposals[areas] = vector + duals + self._method.relaxation * (replies - vector)
         self._answered[areas] = round_
 

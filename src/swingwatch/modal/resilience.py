@@ -98,3 +98,15 @@ class Reciprocity:
         curvatures = (step * change).sum(1) / ((step**2).sum(1) + ROUNDING**2)
         ahead = np.nan_to_num(curvatures).clip(0, 1)[:, None] * (vector - self._replies[0])
         return np.asarray(np.nan_to_num(self._gradients[0] + ahead))
+
+    def replies_to(self, targets: Floats, penalty: Floats) -> Floats:
+        """What each area would reply, by each mode's curvature between its last two replies.
+
+        The row of an area that has not replied twice is NaN.
+        """
+        step, change = self._replies[0] - self._replies[1], self._gradients[0] - self._gradients[1]
+        modes = len(penalty) // 2
+        work, length = (both[:, :modes] + both[:, modes:] for both in (step * change, step**2))
+        curvatures = np.tile((work / (length + ROUNDING**2)).clip(0, 1), 2)
+        slopes_at_zero = self._gradients[0] - curvatures * self._replies[0]
+        return np.asarray((penalty * targets - slopes_at_zero) / (penalty + curvatures))

@@ -123,7 +123,7 @@ class Solve:
 
     def accept(self, area: int, round: int, reply: bytes) -> bool:
         """Keeps an area's first reply to a target of this solve. False if it answers none."""
-        if area not in self._openings or not 0 <= round <= self.round:
+        if self.done or area not in self._openings or not 0 <= round <= self.round:
             return False
         tag = reply_tag(self._openings[area], self.plan, self._target(area, round))
         if reply[:TAG_BYTES] != tag:
@@ -148,6 +148,8 @@ class Solve:
         self._pending = {}
         trust = standing.trust(self._suspicion) * (self._ballots.valid & ~self._garbled)
         self._consensus.close(trust, self._agenda.votes, self._agenda.constrain)
+        while self._consensus.foresee():
+            self._consensus.close(trust, self._agenda.votes, self._agenda.constrain)
         self._sent.append(self._encode_targets())
 
     def checkpoint(self) -> bytes:

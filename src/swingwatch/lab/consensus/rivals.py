@@ -24,7 +24,7 @@ REWEIGHINGS = 5
 @dataclass(frozen=True)
 class Outcome:
     modes: list[tuple[float, float]]  # Hz and percent
-    rounds: int
+    rounds: int  # over the network
     bytes_an_area: int  # sent by each area after its opening
 
 
@@ -35,7 +35,9 @@ def iterating(solver: type[Solve]) -> Rival:
     def run(areas: Mapping[int, Participant], hostile: int) -> Outcome:
         verdict = solve_in_process("window", sorted(areas), hostile, areas, solver=solver)
         modes = [(mode.frequency_hz, mode.damping_pct) for mode in verdict.modes]
-        return Outcome(modes, verdict.rounds, verdict.rounds * (TAG_BYTES + 16 * len(modes)))
+        method = solver.method
+        asked = min(verdict.rounds, method.min_rounds) if method.foresees else verdict.rounds
+        return Outcome(modes, asked, asked * (TAG_BYTES + 16 * len(modes)))
 
     return run
 
@@ -84,9 +86,11 @@ def _roots(agenda: Agenda, vector: Floats) -> list[tuple[float, float]]:
 CONVERGED = "Fixed 50 rounds"
 RIVALS: dict[str, Rival] = {
     "**Product**: matrix penalty, stops once settled": iterating(Solve),
+    "Every round asked of the areas": varied(foresees=False),
     "No over-relaxation": varied(relaxation=1.0),
     **{f"Scalar penalty {rho:g}": varied(scalar_penalty=rho) for rho in (0.05, 0.5, 5)},
     "Fixed 1 round": varied(min_rounds=1, max_rounds=1),
+    "Fixed 3 rounds": varied(max_rounds=3),
     "Fixed 12 rounds": varied(min_rounds=12, max_rounds=12),
     CONVERGED: varied(min_rounds=50, max_rounds=50),
     "One-shot Gram matrices": one_shot,

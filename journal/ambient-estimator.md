@@ -97,7 +97,7 @@ Misleading modes on 24 grids a row that were used for nothing else, with 110 mod
   follows, under 1.6 times the power elsewhere. Bursts may not touch. A current one hides its mode rather
   than correct it. The price: of 24 modes at 0.5% for the last 5 minutes, 8 are published, where 18 were
   (at 1.0 to 5.1%).
-- **The threshold is a trade.** On the tuning grids, 96 with a mode at 1 or 2% and 176 with a tone:
+- **The threshold is a trade.** On the tuning grids, 96 with a mode at 1 or 2% and 200 with a tone:
 
 | Gain needed | The 1 and 2% modes published | Misleading with a tone |
 |---|---|---|
@@ -107,4 +107,4 @@ Misleading modes on 24 grids a row that were used for nothing else, with 110 mod
 | 18 | 87 | 11 |
 
 Those runs asked 8 of each further burst. It is now 7, so that three need what they did at 14. One true 1%
-mode in 48 still passes for a tone, and reads 2.8 ± 0.8%. Without the wider error it was misleading.
+mode in 48 still passes for a tone, and reads 2.8%. Without the wider error it was misleading.

@@ -113,7 +113,8 @@ class Solve:
     def targets(self) -> dict[int, bytes]:
         if self.done:
             return {}
-        return {area: self._target(area, self.round) for area in self._openings}
+        current = self.round
+        return {area: self._target(area, current) for area in self._openings}
 
     def admit(self, area: int, opening: bytes) -> None:
         """Counts a late opening. The plan stays, and so does an area's first opening."""
@@ -123,7 +124,7 @@ class Solve:
 
     def accept(self, area: int, round: int, reply: bytes) -> bool:
         """Keeps an area's first reply to a target of this solve. False if it answers none."""
-        if self.done or area not in self._openings or not 0 <= round <= self.round:
+        if area not in self._openings or not 0 <= round < len(self._sent):
             return False
         tag = reply_tag(self._openings[area], self.plan, self._target(area, round))
         if reply[:TAG_BYTES] != tag:
@@ -150,7 +151,8 @@ class Solve:
         self._consensus.close(trust, self._agenda.votes, self._agenda.constrain)
         while self._consensus.foresee():
             self._consensus.close(trust, self._agenda.votes, self._agenda.constrain)
-        self._sent.append(self._encode_targets())
+        if not self.done:
+            self._sent.append(self._encode_targets())
 
     def checkpoint(self) -> bytes:
         """What has changed since the last call, or since `resume`."""

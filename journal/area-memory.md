@@ -1,35 +1,61 @@
-# An area's memory: a target missed
+# An area's memory: from 15 MiB to 11, against a target of 10
 
 ## The problem
 
-The target is 10 MiB an area. A forked area took 14 to 15 MiB, of which 9.6 were there five seconds
-after the fork, before it held a window. Its memory map showed why: about 3.4 MiB of the parent's C
-heap and 6 MiB of the parent's object arenas had been copied, a few pages in each. Python 3.11
-writes a reference count into every function, constant and name that it touches.
+A forked area took 15.4 MiB at 400 areas and 18.5 at 60. Comparing its private pages with the
+parent's, word by word, showed what they were (mean of 20 areas, 18 MiB):
+
+| Pages | MiB |
+|---|---|
+| Copies of the parent's, with at most 8 words changed | 8.3 |
+| Copies with more changed | 5.7 |
+| New: the samples, the fit's arrays, TLS, the area's objects | 3.8 |
+
+Python 3.11 writes a reference count into every function, constant and name that it touches, and
+those lie thinly spread. Of 10.8 MiB in today's area, 8.6 are private two seconds after the fork,
+before it has fitted anything.
 
 ## What was tried
 
-Private dirty memory, mean of 40 areas after 36 s:
+Private memory in MiB, mean of the same 12 areas after 55 s. Repeats differ by about 0.1.
 
-| Before the fork | Parent as `up` has it | Parent with only the area's imports |
+| The parent | Loaded as `bench delay` has it | With only the area's imports |
 |---|---|---|
-| Nothing but `gc.freeze` | 13.7 MiB | 13.5 |
-| Clear the type cache | 13.7 | |
-| Fill the holes in the arenas | 13.4 | |
-| and in the C heap | 13.1 | |
-| Make one TLS handshake and run the estimator | 12.9 | 11.4 |
-| All of these | 11.8 | 10.8 |
-| and have malloc return memory eagerly | 10.4 | 9.9 |
-| `PYTHONMALLOC=malloc`, with the handshake and estimator | | 12.9 |
+| `gc.freeze`, and the type cache cleared | 17.1 | 14.0 |
+| and a TLS handshake and a fit rehearsed | | 11.8 |
+| and the holes in both heaps plugged | 12.0 | 10.7 |
+| the same without the rehearsed fit | | 10.8 |
+| the same with the type cache left full | | 11.2 |
 
-The first guess, that children scatter new objects into the parent's half-empty pages, was wrong:
-filling those pages gained 4%.
+The fourth row was built, and gives 10.6. On top of it:
+
+| Change | MiB | Why it was left out |
+|---|---|---|
+| Import the libraries first, and plug between | 10.5 | No gain to speak of |
+| No collector during imports | 10.5 | The same |
+| No `scipy.spatial` | 10.5 | The same: pages that nobody touches are free |
+| Run a whole area for 14 s before forking | 10.3 | Little gain for a rehearsal that needs a cluster |
+| Intern the area's 2,400 names side by side | 10.2 | It needs the list of names before the imports |
+| Have malloc return memory at once | 9.9 | Each fit would fault its arrays in again, on the delay's critical path |
+| Python 3.13 | 9.8 | The project runs on 3.11 |
+| 3.13, with every object made immortal | 7.9 | It writes into the interpreter's objects with `ctypes`, and 3.11 has no such state |
 
 ## The choice
 
-None was kept. Only everything together came near 10 MiB, and that was before the 88 s sample buffer
-had filled and before the ambient series added 0.8 MiB. It needs a second parent process, a rehearsed
-fit, and filler allocations that depend on the allocator's internals. Eager trimming also makes each
-fit fault its pages in again, on the delay's critical path, where there are now none (0.1 faults a
-window). In a real deployment each area has a machine of its own or shares one with a few others,
-where 5 MiB is nothing. Python 3.12's immortal objects are the likeliest real cure, and are untried.
+From 32 areas up, areas fork from a deputy that is a fresh interpreter (`cluster/deputy.py`). It is
+about 40 MiB by itself, so a machine with a few areas forks them from the supervisor. Either parent
+is prepared by `cluster/sharing.py`. None of its steps can change what a node does, and an allocator
+that works differently would only lose the saving. At 400 areas an area takes 11.1 MiB, where it
+took 15.4. Lying areas need the lab's code, and fork from the supervisor's own image.
+
+The rest is the price of reference counts. A supported way to make objects immortal would meet the
+target with room to spare.
+
+## Wrong guesses
+
+- We first dropped plugging the holes, as it gained 4% alone. It gains 9% once OpenSSL's tables and
+  the other imports are out of the way, and the steps are only worth having together.
+- Python 3.12's immortal objects were to be the cure. Only names and small constants are immortal
+  there, which in 3.13 saves 0.8 MiB.
+- A parent with no scipy at all made areas 3 MiB *larger*. scipy had been loading `numpy.ma`, which
+  numpy otherwise loads on first use, in each child. Such modules are now loaded by name.

@@ -2,9 +2,9 @@
 
 ## Once a second, at a moment of the area's own
 
-Samples must be acknowledged within 1.5 s, and the solve wants the first 0.3 s of every other second to
+Samples must be acknowledged within 1.5 s, and the solve wants the first 0.3 to 0.5 s of every other second to
 itself. Shipping what was read at the window's close would leave only 0.3 to 0.4 s for all areas. So
-the shipper reads the sensors itself just before it ships, at a phase between 0.35 and 0.8 s. That is
+the shipper reads the sensors itself just before it ships, at a phase between 0.5 and 0.8 s. That is
 three reads in two seconds instead of two, and the wait is 1 s plus two commits.
 
 A store gathers writes for 60 ms and syncs on its event loop, with no writer thread. A store with a

@@ -53,7 +53,8 @@ all were linked after 22.8 s with one supervisor and 13.1 s with four.
 
 An area takes 12 MiB as it starts and 14.7 MiB once it fits windows, against a target of 10. We guessed
 that children were copying pages by filling the holes in the parent's heap, and plugged the holes before
-forking. That saved 0.7 MiB, too little for such a trick, and was not kept.
+forking. That saved 0.7 MiB, too little for such a trick by itself. It came back with others: see
+[an area's memory](area-memory.md).
 
 Two 20-area clusters started at the same instant on two cores produced no record in 25 to 90 s, three
 times out of three. Started 15 s apart, they ran on 1.2 cores. etcd had half the processor, in TLS

@@ -4,10 +4,13 @@ import ctypes
 import os
 import signal
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from multiprocessing import get_context
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+KEPT_FREE_BYTES = 32 << 20
 
 
 def system_call(name: str, *arguments: int | bytes) -> None:
@@ -30,6 +33,13 @@ def worker_pool(workers: int) -> ProcessPoolExecutor:
 
 def name_process(name: str) -> None:
     system_call("prctl", _PR_SET_NAME, name.encode())
+
+
+def keep_freed_memory() -> None:
+    """glibc would hand a fit's arrays back to the kernel, and fault them in again for the next."""
+    with suppress(AttributeError):  # another C library
+        for threshold in (_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD):
+            _libc.mallopt(threshold, KEPT_FREE_BYTES)
 
 
 def adopt_orphans() -> None:

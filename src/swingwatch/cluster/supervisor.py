@@ -237,6 +237,8 @@ def _become_node(context: NodeContext) -> None:
     logs.redirect_output(logs.log_path(context.root, context.name))
     if not claim(context.root, context.name):
         raise UserError(f"{context.name} is already running")
+    if context.node.role == "area":
+        linux.keep_freed_memory()
 
 
 async def _run_until_told(context: NodeContext, runner: Runner) -> None:

@@ -13,7 +13,7 @@ certified peaks of tones, and 52 of answerable, slowly growing modes.
 | ±0.3 | 215 | 3 |
 
 ±0.25 was chosen at first. Asking 2 standard errors for `natural` let 7 tones through as decaying and 1 as
-growing; asking 3 let none through, but withheld 18 of the 52 growing modes. So decay needs 3, and
+growing; asking 3 let none through, but withheld 18 of the 52 growing modes. So decay needed 3, and
 growth 2.
 
 ## The phases
@@ -41,6 +41,11 @@ So real growing modes will stand less well, and then need 3.5 standard errors wi
 
 Letting the phases choose the kind in a shared range of damping would answer a little more, but liars
 could tip a marginal case either way. The ranges stay apart, and the phases only withhold.
+
+The forced range now runs from −0.15 to 0.35 point. Ending it at −0.2 instead answered 0.1 point less,
+and published 1.2% more of the tones. The tones that are not published as forced are nearly all on or
+beside a ringing mode, where the areas fit one blurred root. Calling that root forced would put a wrong
+damping in the record.
 
 The first version refused every standing tone, even a clean sine at 0.00%. An existing test of `analyze`
 caught that. A root within 0.27 point of zero, error included, is now forced whatever its phases; at

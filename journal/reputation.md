@@ -23,8 +23,25 @@ or votes too rough to show 2 points. Excusing a vote that also errs in frequency
 modes does, was in all the best settings at the strict end.
 
 A setting near the loose end was tried first. It named about 90% on `bench accuracy`, but excluded
-1.2 to 1.8% of honest areas, and a third of the default demo's windows listed an exclusion. The
-present setting is near 0.2%. **The 90% aim is missed for the sake of the 1% one.**
+1.2 to 1.8% of honest areas, and a third of the default demo's windows listed an exclusion. A
+setting near 0.2% was taken instead.
+
+It was tuned again for the fit that ties modes to one blow, on 172 tuning grids of 40 areas. Most of the
+honest areas that a looser setting excludes have voted too low, so those votes got an allowance. The
+last column mirrors the same votes, as a forger who makes modes look worse would cast them.
+
+| Setting | +2 named | +10 | Faded in | Honest excluded by votes | −2 named |
+|---|---|---|---|---|---|
+| As before | 78% | 85% | 80% | 0.38% | 78% |
+| Looser | 84% | 88% | 85% | 0.99% | 84% |
+| **Looser, allowance 0.5** | 84% | 88% | 85% | 0.59% | 75% |
+| Allowance 1 | 84% | 88% | 85% | 0.52% | 59% |
+| Allowance 2 | 84% | 88% | 85% | 0.48% | 11% |
+| Much looser, allowance 1 | 88% | 90% | 89% | 2.1% | 76% |
+
+The search by itself chose an allowance of 2, since the benchmark has no forger who lowers damping. The
+forgers left unnamed are mostly on heavily damped grids, where they cast no vote or one whose error is
+as large as the lie. **The 90% aim is missed for the sake of the 1% one.**
 
 Adding each area's pull as evidence named more forgers at +10 points (92% against 85%), who often
 cast no vote, and none more at +2. It was left out: the test of pulls already names them in the window.

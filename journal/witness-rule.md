@@ -64,6 +64,23 @@ from the honest-only run rose from 0.75 to 0.89. Letting the root go 0.4 from it
 Areas that forge NaN still count as silent. To an area they look like a dead link, and the case
 against ignoring silent areas holds for those too.
 
+## The gates after the rule
+
+These only withhold, so they trade answers against misleading modes. The rows are for 172 tuning grids
+of 40 areas, with the fit that ties modes to one blow and the root at the median.
+
+| Gate | Answered | Misleading |
+|---|---|---|
+| Standard error up to 1.5 points | 95.62% | 49 of 26,830 |
+| Up to 2 | 95.74% | 83 of 28,115 |
+| Up to 2.5 | 95.85% | 89 of 28,656 |
+| Up to 1.5, after widening it when some areas saw a disturbance | 95.44% | 40 of 26,413 |
+| **Up to 1.5, and widened only afterwards** | 95.62% | 45 of 26,830 |
+
+With the earlier fit, the limit of 2.5 had gained about 0.7 point at no cost, and was nearly taken. Asking
+2 standard errors above a tone's range, and not 3 above zero, was kept: 2 above zero gained 0.3 point. A
+guard of 3 mHz gained 0.1, but a root may lie 5 mHz from its peak, and so nearer to another.
+
 ## What failed
 
 - **Expecting the rule to be the bottleneck.** Liars cost about 1 point of answered share. Of the

@@ -155,3 +155,13 @@ def test_a_poisoner_that_pulls_further_than_it_voted_is_named_among_rough_votes(
     poisoners = {a: poison(fits[a] if voting else fit_of([])) for a in range(HOSTILE)}
     verdict = verdict_of(fits, HOSTILE, liars=poisoners)
     assert named(verdict) == dict.fromkeys(range(HOSTILE), "outlying_pull")
+
+
+@pytest.mark.parametrize("points", [1.6, -2])
+def test_a_lie_about_one_mode_costs_an_area_its_say_and_a_calming_one_needs_less(points):
+    lie = fit_of([(hz, pct + points * (n == 1), 0.3) for n, (hz, pct) in enumerate(MODES)])
+    reputation = b""
+    for _ in range(5):
+        verdict = verdict_of(FITS | {0: lie}, HOSTILE, reputation=reputation)
+        reputation = verdict.reputation
+    assert verdict_of(FITS | {0: fit_of([])}, HOSTILE, reputation=reputation).weights[0] == 0

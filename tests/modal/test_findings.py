@@ -197,3 +197,16 @@ def test_one_low_vote_on_a_faint_mode_is_no_warning_but_half_the_honest_ones_are
     votes = {area: fit_of([(0.4, pct, 1)]) for area, pct in enumerate(dampings)}
     (withheld,) = verdict_of(everyone(LocalFit("quiet")) | votes, HOSTILE).withheld
     assert (withheld.reason, withheld.may_be_poorly_damped) == ("too_few_witnesses", warned)
+
+
+def test_areas_that_saw_a_disturbance_widen_the_others_interval():
+    def error_pct(state):
+        fits = honest_fits(AREAS) | everyone(LocalFit(state), 8)
+        return verdict_of(fits, HOSTILE).modes[0].standard_error_pct
+
+    assert error_pct("disturbance_in_progress") > 1.5 * error_pct("quiet")
+
+
+def test_a_rough_mode_is_published_if_its_interval_rules_out_a_tone():
+    assert len(verdict_of(tone(3, error=1.1), HOSTILE).modes) == 1
+    assert verdict_of(tone(2.5, error=1.1), HOSTILE).reason == "too_uncertain"

@@ -8,24 +8,22 @@ separate ranges of damping, so the phases can withhold a mode but never change i
 from swingwatch.modal.shape import quadrature
 from swingwatch.modal.witness import Certificate, Peak
 
-FORCED_PCT = (-0.2, 0.35)
+FORCED_PCT = (-0.15, 0.35)
 PINNED_PCT = 0.27  # no mode sits this surely at zero by chance, so its phases do not matter
 TONE_LIKE_PCT = 1.0
 STANDING_QUADRATURE = 0.06
 QUADRATURE_BY_ERROR = 0.4  # noise scatters the phasors too: this much for each point of error
-# Standard errors between a natural mode and zero. A tone that is blurred with a mode seems to
-# decay, so decay needs the more. A tone-like mode needs as many as its phases call for.
-GROWTH_ERRORS, DECAY_ERRORS = 2.0, 3.0
-STANDING_ERRORS, TRAVELLING_ERRORS = 0.5, 3.5
+# Standard errors between a natural mode and a tone. A tone-like one needs what its phases call for.
+ERRORS, STANDING_ERRORS, TRAVELLING_ERRORS = 2.0, 0.5, 3.5
 
 
 def is_forced(peak: Peak, certificate: Certificate, error_pct: float, hostile: int) -> bool | None:
     """None unless the answer is the same for every value that the honest median could have."""
     low, high = certificate.pct
-    decays = low > max(FORCED_PCT[1], DECAY_ERRORS * error_pct)
+    decays = low > FORCED_PCT[1] + ERRORS * error_pct  # a tone blurred with a mode seems to decay
     if low > TONE_LIKE_PCT:
         return False if decays else None
-    if high < -max(TONE_LIKE_PCT, GROWTH_ERRORS * error_pct):
+    if high < -max(TONE_LIKE_PCT, ERRORS * error_pct):
         return False
     spread = quadrature(peak, hostile)
     if low >= FORCED_PCT[0] and high <= FORCED_PCT[1]:

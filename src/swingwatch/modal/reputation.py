@@ -12,10 +12,12 @@ from swingwatch.modal.survey import Candidate
 from swingwatch.modal.witness import Peak
 
 DOUBTED, EXCLUDED, MOST = 40, 100, 200
-GAIN, MOST_GAINED, MOST_FORGIVEN, WEAR = 70.0, 50, 35, 1
+GAIN, MOST_GAINED, MOST_FORGIVEN, WEAR = 70.0, 67, 35, 1
 # Scores, in standard errors, that neither add nor take away: of the worst vote, and of their sum.
-USUAL_WORST, USUAL_LEAN = 3.0, 1.4
-LARGEST_LEAN, LEAST_ERROR_PCT, LEAST_SCALE, SIDEWAYS_SHARE = 3.0, 0.4, 0.6, 0.5
+USUAL_WORST, USUAL_LEAN = 2.0, 1.2
+# A vote that is too low is allowed this much more: honest areas err that way, and it hides nothing.
+LOW_ALLOWANCE = 0.5
+LARGEST_LEAN, LEAST_ERROR_PCT, LEAST_SCALE, SIDEWAYS_SHARE = 2.0, 0.55, 0.8, 0.25
 
 
 def suspicion_by_row(by_area: dict[int, int], roster: list[int]) -> Floats:
@@ -34,8 +36,8 @@ def after_votes(suspicion: Floats, modes: list[Candidate], spared: Flags) -> Flo
             areas, scores = mode.peak.areas, _scores(mode.peak)
             votes[areas] += 1
             lean[areas] += scores.clip(-LARGEST_LEAN, LARGEST_LEAN)
-            worst[areas] = np.maximum(worst[areas], abs(scores))
-    excess = np.maximum(worst - USUAL_WORST, abs(lean) / np.sqrt(votes.clip(1)) - USUAL_LEAN)
+            worst[areas] = np.maximum(worst[areas], _size(scores))
+    excess = np.maximum(worst - USUAL_WORST, _size(lean / np.sqrt(votes.clip(1))) - USUAL_LEAN)
     excess[spared] = np.minimum(excess[spared], 0)
     change = np.where(votes, np.clip(GAIN * excess, -MOST_FORGIVEN, MOST_GAINED), -WEAR)
     return np.asarray(np.rint(suspicion + change).clip(0, MOST))
@@ -48,6 +50,10 @@ def after_offences(suspicion: Floats, offenders: Flags) -> Floats:
 
 def trust(suspicion: Floats) -> Floats:
     return ((EXCLUDED - suspicion) / (EXCLUDED - DOUBTED)).clip(0, 1)
+
+
+def _size(scores: Floats) -> Floats:
+    return np.asarray(np.maximum(scores, -scores - LOW_ALLOWANCE))
 
 
 def _scores(peak: Peak) -> Floats:

@@ -65,6 +65,7 @@ def _has_rival(candidate: Candidate, candidates: list[Candidate]) -> bool:
 def _examine(poll: Poll, peak: Peak, ballots: Ballots, hostile: int, series: Series) -> Candidate:
     if len(peak.areas) < quorum(len(ballots.valid), hostile):
         return Candidate(peak, None, _standard_error(peak, 0), False, "too_few_witnesses")
+    disturbed = ballots.in_state("disturbance_in_progress") / quorum(len(ballots.valid), hostile)
     error_pct = _standard_error(peak, hostile)
     silent = ballots.unknown(hostile)
     certificate = poll.certify(peak, hostile, silent)
@@ -73,8 +74,8 @@ def _examine(poll: Poll, peak: Peak, ballots: Ballots, hostile: int, series: Ser
     if series == "ambient":  # areas keep tones off these ballots
         forced, limit_pct = False, MAX_AMBIENT_ERROR_SHARE * peak.median_pct
     objection: str | None
-    if ballots.in_state("disturbance_in_progress") >= quorum(len(ballots.valid), hostile):
-        objection = "disturbance_in_progress"  # the areas that missed its onset fit across it
+    if disturbed >= 1:
+        objection = "disturbance_in_progress"
     elif error_pct > limit_pct:
         objection = "too_uncertain"
     elif certificate is None:
@@ -84,6 +85,8 @@ def _examine(poll: Poll, peak: Peak, ballots: Ballots, hostile: int, series: Ser
         near_zero = abs(peak.median_pct) < UNDAMPED_PCT
         unclear = "forced_or_undamped" if near_zero else "too_uncertain"
         objection = unclear if forced is None else None
+    # The areas that missed an onset fit across it, and do not know how wrong they are.
+    error_pct *= 1 + disturbed
     return Candidate(peak, certificate, error_pct, bool(forced), objection)
 
 

@@ -7,6 +7,7 @@ from support.pmu import ORIGIN_S, configuration, frames, run_of, swing
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import POLAR
 from swingwatch.phasor.codec.data import LEAP_OCCURRED, LEAP_PENDING
+from swingwatch.phasor.codec.framing import FrameError
 
 CONFIG = configuration()
 TIMES_S = np.arange(600) / 30
@@ -209,3 +210,10 @@ def test_a_rate_too_low_for_the_band_is_reported():
         0,
         ["a: its rate is outside 10 to 240 frames a second"],
     )
+
+
+def test_stored_bytes_that_are_not_whole_frames_are_a_frame_error():
+    run = run_of(CONFIG, frames(CONFIG, 0, 1))
+    run.frames = run.frames[:-2]
+    with pytest.raises(FrameError, match="whole"):
+        buffer_of(run)

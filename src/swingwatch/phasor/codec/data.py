@@ -106,6 +106,8 @@ class Layout:
 
     def stamps_s(self, frames: bytes) -> list[float]:
         """Without numpy, whose first calls after a sleep cost more than a second of frames."""
+        if len(frames) % self.frame_bytes:
+            raise FrameError(f"{len(frames)} bytes are not whole frames of {self.frame_bytes}")
         time_base, fields = self.configuration.time_base, self._stamp_fields.iter_unpack(frames)
         return [second + (fraction & 0xFFFFFF) / time_base for second, fraction in fields]
 

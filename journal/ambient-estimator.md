@@ -108,3 +108,4 @@ Misleading modes on 24 grids a row that were used for nothing else, with 110 mod
 
 Those runs asked 8 of each further burst. It is now 7, so that three need what they did at 14. One true 1%
 mode in 48 still passes for a tone, and reads 2.8%. Without the wider error it was misleading.
+The search raised a fit from 3.5 ms to between 5.2 and 7.7.

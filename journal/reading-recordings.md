@@ -7,8 +7,8 @@ must take rows in any order, and should run ten times faster than real time.
 
 ## Where the samples live
 
-Each file is read once into a nameless temporary file, in chunks of `[channel, time]`. A window maps
-that file, copies its span and drops the mapping. Absent, repeated and unordered rows are settled when a
+Each file is read once into a nameless temporary file, in chunks of `[channel, time]`. A window reads
+its span from that file. Absent, repeated and unordered rows are settled when a
 span is put on the sample grid, so nothing is ever sorted as a whole.
 
 NPZ arrays were mapped the same way at first, and the guess that this bounded memory was wrong. Their
@@ -37,8 +37,19 @@ CPU seconds for about 7 million values in the wide file and 2 million in the nar
 
 The guess that pandas would be the fast choice was wrong where speed matters. It wins on narrow files,
 but there fitting takes far longer than reading. The `csv` module also gives the line numbers that
-messages need. `numpy.loadtxt` parsed a wide file five times faster than our whole reader, but takes no
-blank cell or written date. It would need a second path, which has not been built.
+messages need. `numpy.loadtxt` takes 47 ns a value, against 123 for the `csv` module and `float`, but
+no blank cell or decimal comma. So each stretch of rows tries it first. `msgspec`'s JSON parser, given a
+row in brackets, was no faster than `loadtxt`.
+
+Parsing in one process cost as much wall time as all the fits on 8 cores. Stretches now go to a pool. The
+parent only finds where rows end, which needs the `csv` module just for lines with a quote, and reads the
+time column, which has state (midnight). Cutting at an even count of quotes would be cheaper, but one
+stray quote would then swallow a stretch unnoticed. On four busy cores, `analyze --list-areas` on 60 s of
+12,000 columns went from 9.9 and 10.5 s to 3.6 and 4.6 s, start-up included. What remains is the parent:
+decoding, pipes, the survey of columns and the temporary file.
+
+Mapping that file for each area's window cost 0.53 ms. One `pread` for each run of neighbouring columns,
+and no arrays for angles or statuses that the file lacks, take 0.27 to 0.35 ms, with the same bytes.
 
 COMTRADE's configuration is parsed by the `comtrade` library. Its data reader is not used, because it
 holds the whole file and stops silently at the declared count of rows.
@@ -53,3 +64,10 @@ The solve in turn took 0.145 s at 400 areas, which would have capped any number 
 time. Most of it was the areas building their quadratics for the plan. The plan does not depend on
 reputation, so workers now do that ahead, and the part in turn takes 0.04 s. What remains is the local
 fits, at about 85% of the CPU time.
+
+An ambient record used to be one worker's turn, so every worker made every area's trace, and the others
+waited meanwhile. The ambient series now has workers of its own, each with a fixed share of the areas. We
+expected a clear gain on long recordings. On four cores of a saturated machine there was none to see: 147
+and 145 s for 480 s of NPZ, with 88% and 90% of the cores in use. The repeated work grows with the number of
+workers and with the span, which were both small there. CSV went from 40 to 35 s for 120 s. One ambient
+worker a core added 50 MiB, so there are a third as many.

@@ -25,6 +25,7 @@ EDGE_SLACK_S = 0.05  # a file that lacks its very first or last sample keeps tha
 FITS_WORTH_A_PROCESS = 100
 AMBIENT_SPAN_S = EstimatorSettings().ambient_window_s
 AMBIENT_EVERY_S, AMBIENT_FROM_S = 60, 120
+AMBIENT_SHARE = 1 / 3  # of the windows' processes, which is enough to stay ahead of them
 
 
 @dataclass(frozen=True)
@@ -86,7 +87,7 @@ def _ambient_solver(
     processes: int,
 ) -> Iterator[Callable[[bytes], Verdict]]:
     """Spans overlap, so each worker keeps to its own areas and makes their traces only once."""
-    shares = max(processes, 1) if spans else 1
+    shares = max(2, math.ceil(processes * AMBIENT_SHARE)) if spans and processes > 1 else 1
     histories: dict[int, History] = defaultdict(lambda: History(AMBIENT_SPAN_S))
 
     def fit_share(task: tuple[Window, int]) -> Callable[[bytes], list[tuple[int, LocalFit | None]]]:

@@ -18,27 +18,6 @@ def inverse_root(gram: Floats, ridge: Floats | float) -> Floats:
     return inverse
 
 
-class Regression:
-    """Minimises |data - x rows|² + ridge·x² - 2 bias·x. Pairs of data are complex numbers."""
-
-    def __init__(
-        self, rows: Floats, data: Floats, ridge: Floats | float, bias: Floats | float
-    ) -> None:
-        self._root = inverse_root(rows @ rows.T, ridge)
-        self.basis = self._root @ rows
-        self.solution: Floats = self._root @ (rows @ data + bias) @ self._root
-        self.residual: Floats = data - self.solution @ rows
-        leverages = np.einsum("ij,ij->j", self.basis, self.basis)
-        self.freedoms: Floats = np.maximum(2 - leverages[::2] - leverages[1::2], 0)
-        self.spare = max(float(self.freedoms.sum()), 1)
-        self.variance = float(self.residual @ self.residual) / self.spare + 1e-30
-
-    def variances(self, unknowns: slice, given_the_rest: bool = False) -> Floats:
-        """For unit noise. `given_the_rest` takes all the later unknowns as known."""
-        columns = self._root[unknowns if given_the_rest else slice(None), unknowns]
-        return np.asarray(np.vecdot(columns.T, columns.T))
-
-
 def principal_axes(signals: Floats, count: int) -> Floats:
     """The unit blends of the rows that hold the most energy, strongest first, one a row."""
     size = len(signals)

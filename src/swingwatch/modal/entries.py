@@ -16,13 +16,14 @@ from swingwatch.modal.fit import (
 from swingwatch.modal.ringdown import Ringdown
 
 MISFIT_SHARE = 0.35
-WEAKNESS = 0.9
+WEAKNESS = 0.7
 LEAST_ERROR_PCT = 0.08  # no grid is exactly linear, or has only the modes that can be resolved
 BROAD_AND_FAINT = 1e-4
 STEADY_PCT = 0.25
 MAX_DAMPING_PCT = 30.0
-MAX_ERROR_PCT, MAX_ERROR_PER_S = 3.5, 0.2
+MAX_ERROR_PCT, MAX_ERROR_PER_S = 4.5, 0.25
 TONE_SHADOW_HZ = 0.03
+ECHO_WITHIN_HZ, ECHO_SHARE, ECHO_ERROR_PCT = 0.05, 0.3, 1.0
 ALARMING_PCT, ALARMING_ERROR_PER_S = 2.0, 0.012
 SUSTAINED_DECAY_PER_S, SUSTAINED_ERROR_PER_S = 0.04, 0.03
 
@@ -53,7 +54,15 @@ def worth_a_vote(entries: Floats) -> Flags:
     # A tone and the mode that it drives would split the vote at their common frequency.
     tones = useful & _steady(entries)
     shadowed = (np.abs(entries[:, HZ, None] - entries[tones, HZ]) < TONE_SHADOW_HZ).any(1)
-    return np.asarray(useful & (tones | ~shadowed))
+    return np.asarray(useful & (tones | ~shadowed) & ~_echoes(entries))
+
+
+def _echoes(entries: Floats) -> Flags:
+    """A faint, rough pole beside a loud one has most likely been fitted to that one's noise."""
+    beside = np.abs(entries[:, HZ, None] - entries[:, HZ]) < ECHO_WITHIN_HZ
+    loudest_mhz = (beside * entries[:, AMPLITUDE_MHZ]).max(1, initial=0)
+    faint = entries[:, AMPLITUDE_MHZ] < ECHO_SHARE * loudest_mhz
+    return np.asarray(faint & (entries[:, ERROR_PCT] > ECHO_ERROR_PCT))
 
 
 def _steady(entries: Floats) -> Flags:

@@ -9,9 +9,7 @@ from swingwatch.modal.channels import BLOCK, STEP_HZ, to_steps
 from swingwatch.modal.conditioning import Conditioned, condition
 from swingwatch.modal.entries import alarming, sustained, worth_a_vote
 from swingwatch.modal.fit import ERROR_PCT, HZ, MAX_BALLOT_ENTRIES, LocalFit
-from swingwatch.modal.hidden_onset import likeliest_onset
 from swingwatch.modal.onsets import calm_from
-from swingwatch.modal.prediction import PrefilteredProny
 from swingwatch.modal.span import Span, SpanFit
 
 SHORTEST = 8 * STEP_HZ  # known steps that a span needs
@@ -41,22 +39,23 @@ class _Window:
         self._start = max(len(self._holes) - WINDOW_S * STEP_HZ, 0)
 
     def fit(self) -> LocalFit:
-        calm = max(self._start, calm_from(self._steps, self._holes))
+        onset = calm_from(self._steps, self._holes)
+        calm = max(self._start, onset)
         span = self._span(calm)
         if span is None:
             return self._in_progress(calm)
-        fitted = span.fit_band()
+        fitted = span.fit_band(onset - AFTER_ONSET if onset else None)
         if fitted is None:
             return LocalFit("quiet", notices=span.notices(None))
-        onset_s, score = likeliest_onset(fitted.spectrum, fitted.ringdown)
-        if score > SUSPECTED:
-            calm = span.first + round(onset_s * STEP_HZ) + AFTER_ONSET
-            later = self._span(calm)
-            if later is None and score > CERTAIN:
-                return self._in_progress(calm)
-            refitted = later and later.fit_band()
-            if later and refitted and refitted.noise_density * QUIETER < fitted.noise_density:
-                span, fitted = later, refitted
+        first = fitted.ringdown
+        if first.second_blow_score > SUSPECTED:
+            blow = span.first + round(first.second_blow_s * STEP_HZ)
+            later = self._span(blow + AFTER_ONSET)
+            if later is None and first.second_blow_score > CERTAIN:
+                return self._in_progress(blow + AFTER_ONSET)
+            again = later and later.fit_band(blow)
+            if later and again and again.ringdown.noise_density * QUIETER < first.noise_density:
+                span, fitted = later, again
         return _report(fitted, span.notices(fitted))
 
     def _span(self, first: int, beyond: int | None = None) -> Span | None:
@@ -78,14 +77,11 @@ class _Window:
 
 
 def _report(fitted: SpanFit, notices: Floats) -> LocalFit:
-    entries, ringdown = fitted.entries, fitted.ringdown
-    votes = entries[worth_a_vote(entries)]
+    votes = fitted.entries[worth_a_vote(fitted.entries)]
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_BALLOT_ENTRIES]]
-    deviation = np.sqrt(ringdown.fit.variance)
-    whitening, residual = ringdown.whitening / deviation, ringdown.fit.residual / deviation
     return LocalFit(
         "ringdown" if len(votes) else "too_uncertain",
         ballot=votes[votes[:, HZ].argsort()],
         notices=notices,
-        problem=PrefilteredProny(fitted.spectrum, whitening, ringdown.poles, residual),
+        problem=fitted.ringdown.problem,
     )

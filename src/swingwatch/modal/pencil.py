@@ -8,9 +8,9 @@ from swingwatch.modal.channels import STEP_HZ, frames, low_pass
 
 RISE_TAPS = np.convolve(low_pass(13, 1.05, 4), [-1, 0, 1])
 STRIDE = 3
-LAG_SHARE = 0.6
+LAG_SHARE = 0.68
 MAX_LAGS = 40
-MAX_ORDER = 20
+MAX_ORDER = 22
 # In ambient data the strongest component is not far above this many others.
 AMBIENT_RANK, OVER_AMBIENT = 13, 15.0
 BALANCE = 0.25  # 0 leaves the second channel as weak as it is, and 0.5 makes it an equal

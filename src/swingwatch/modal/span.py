@@ -5,13 +5,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Flags, Floats
-from swingwatch.modal.channels import BLOCK, STEP_HZ, reduce_to_channels
+from swingwatch.modal.channels import STEP_HZ, reduce_to_channels
 from swingwatch.modal.entries import alarming, entries_of
 from swingwatch.modal.fit import AMPLITUDE_MHZ, BAND_HZ, HZ, MAX_NOTICES, NOTICE_TOP_HZ, no_entries
 from swingwatch.modal.onsets import NOTHING_HZ
 from swingwatch.modal.pencil import pencil_poles
-from swingwatch.modal.ringdown import SWINGS, Ringdown, refine
-from swingwatch.modal.spectrum import Spectrum, sharpest_peak_hz, spectrum_of
+from swingwatch.modal.ringdown import Ringdown, refine
+from swingwatch.modal.spectrum import sharpest_peak_hz, spectrum_of
 
 FITTED_TOP_HZ = 1.4  # above the band, so that what lies just beyond it is modelled
 SLOW_POLE = -0.15 + 0.25j  # the whole grid's common motion, under its governors
@@ -23,18 +23,9 @@ RINGING = 1 / 13  # a mode with a smaller misfit stands out from the ambient
 
 @dataclass(frozen=True)
 class SpanFit:
-    spectrum: Spectrum
     ringdown: Ringdown
     entries: Floats  # those inside the band
     notices: Floats
-
-    @property
-    def noise_density(self) -> float:
-        """The first channel's, as a geometric mean over the swings."""
-        omega = self.spectrum.s.imag
-        weights = self.ringdown.whitening[0, (omega > SWINGS[0]) & (omega < SWINGS[1]), 0].real
-        level = np.exp(-2 * np.log(weights).mean()) * self.ringdown.fit.variance
-        return float(level / self.spectrum.span_s)
 
 
 class Span:
@@ -45,11 +36,11 @@ class Span:
         self._channels = reduce_to_channels(steps[:, within], weights)
         self._transform: Complexes = np.fft.rfft(self._channels.signals)
         self._moves = bool(np.ptp(self._channels.signals[0]) > NOTHING_HZ)
-        step_middle_s = (BLOCK - 1) / 2 / RATE_HZ
-        self._to_middle_s = (len(holes) - self.first) / STEP_HZ - WINDOW_S / 2 - step_middle_s
+        half_sample_s = 0.5 / RATE_HZ
+        self._to_middle_s = (len(holes) - self.first) / STEP_HZ - WINDOW_S / 2 + half_sample_s
 
-    def fit_band(self) -> SpanFit | None:
-        """None if nothing in the band stands out from the ambient."""
+    def fit_band(self, blow: int | None = None) -> SpanFit | None:
+        """None if nothing in the band stands out. `blow` is the step that set it ringing."""
         if not self._moves:
             return None
         guesses = pencil_poles(self._channels.signals, self._holes)
@@ -58,13 +49,14 @@ class Span:
         if not len(guesses):
             return None
         spectrum = spectrum_of(self._transform, self._holes, 0, FITTED_TOP_HZ)
-        ringdown = refine(spectrum, np.concatenate([[SLOW_POLE], guesses]))
+        ago_s = None if blow is None else (self.first - blow) / STEP_HZ
+        ringdown = refine(spectrum, np.concatenate([[SLOW_POLE], guesses]), ago_s)
         entries = self._entries(ringdown)
         in_band = (entries[:, HZ] > BAND_HZ[0]) & (entries[:, HZ] < BAND_HZ[1])
         if not (ringdown.misfits[in_band] < RINGING).any():
             return None
         fitted = (entries[:, HZ] > BAND_HZ[0]) & (entries[:, HZ] < FITTED_TOP_HZ - 2 * EDGE_HZ)
-        return SpanFit(spectrum, ringdown, entries[in_band], entries[fitted & alarming(entries)])
+        return SpanFit(ringdown, entries[in_band], entries[fitted & alarming(entries)])
 
     def notices(self, fitted: SpanFit | None) -> Floats:
         """The loudest poorly damped oscillations, in the band or above it."""

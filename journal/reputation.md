@@ -34,13 +34,24 @@ last column mirrors the same votes, as a forger who makes modes look worse would
 |---|---|---|---|---|---|
 | As before | 78% | 85% | 80% | 0.38% | 78% |
 | Looser | 84% | 88% | 85% | 0.99% | 84% |
-| **Looser, allowance 0.5** | 84% | 88% | 85% | 0.59% | 75% |
+| Looser, allowance 0.5 | 84% | 88% | 85% | 0.59% | 75% |
 | Allowance 1 | 84% | 88% | 85% | 0.52% | 59% |
 | Allowance 2 | 84% | 88% | 85% | 0.48% | 11% |
 | Much looser, allowance 1 | 88% | 90% | 89% | 2.1% | 76% |
 
-The search by itself chose an allowance of 2, since the benchmark has no forger who lowers damping. The
-forgers left unnamed are mostly on heavily damped grids, where they cast no vote or one whose error is
+The search by itself chose an allowance of 2, since the benchmark has no forger who lowers damping; 0.5
+was taken. That table left out the test of pulls, and fresh seeds showed the mistake: on 44 grids of 100
+areas the setting excluded 1.5% of honest areas, half of them by their pulls. Sharper fits pull harder.
+
+| Setting, on those 44 grids | +2 named | +10 | Faded in | Honest excluded |
+|---|---|---|---|---|
+| As before | 84% | 96% | 89% | 1.07% |
+| Looser, allowance 0.5 | 88% | 98% | 91% | 1.50% |
+| And named at 10 times the usual pull, not 7 | 87% | 98% | 88% | 1.10% |
+| And twice the excuse for an error in frequency | 87% | 97% | 86% | 0.76% |
+| And a sum over modes of 1.4, not 1.2 | 83% | 97% | 83% | 0.61% |
+
+The product lies between the last two rows. The forgers left unnamed are mostly on heavily damped grids, where they cast no vote or one whose error is
 as large as the lie. **The 90% aim is missed for the sake of the 1% one.**
 
 Adding each area's pull as evidence named more forgers at +10 points (92% against 85%), who often

@@ -165,3 +165,9 @@ def test_a_lie_about_one_mode_costs_an_area_its_say_and_a_calming_one_needs_less
         verdict = verdict_of(FITS | {0: lie}, HOSTILE, reputation=reputation)
         reputation = verdict.reputation
     assert verdict_of(FITS | {0: fit_of([])}, HOSTILE, reputation=reputation).weights[0] == 0
+
+
+def test_an_area_that_errs_as_it_voted_loses_its_say_before_it_is_named():
+    astray = {0: fit_of([(hz, pct + 1.3, 0.1) for hz, pct in MODES])}
+    verdict = verdict_of(FITS | astray, HOSTILE)
+    assert (verdict.weights[0], named(verdict)) == (0, {})

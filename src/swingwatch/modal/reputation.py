@@ -14,10 +14,10 @@ from swingwatch.modal.witness import Peak
 DOUBTED, EXCLUDED, MOST = 40, 100, 200
 GAIN, MOST_GAINED, MOST_FORGIVEN, WEAR = 70.0, 67, 35, 1
 # Scores, in standard errors, that neither add nor take away: of the worst vote, and of their sum.
-USUAL_WORST, USUAL_LEAN = 2.0, 1.2
+USUAL_WORST, USUAL_LEAN = 2.0, 1.3
 # A vote that is too low is allowed this much more: honest areas err that way, and it hides nothing.
 LOW_ALLOWANCE = 0.5
-LARGEST_LEAN, LEAST_ERROR_PCT, LEAST_SCALE, SIDEWAYS_SHARE = 2.0, 0.55, 0.8, 0.25
+LARGEST_LEAN, LEAST_ERROR_PCT, LEAST_SCALE, SIDEWAYS_SHARE = 2.0, 0.55, 0.8, 0.5
 
 
 def suspicion_by_row(by_area: dict[int, int], roster: list[int]) -> Floats:

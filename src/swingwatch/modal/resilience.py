@@ -11,6 +11,7 @@ from swingwatch.arrays import Flags, Floats, Ints
 LEAST_USUAL_PULL, MOST_USUAL_PULL = 0.14, 0.3
 FREQUENCY_SHARE = 0.4  # the tolerance in frequency is two to ten times as wide, in these units
 FULL_SAY_SCORE, NO_SAY_SCORE, CLIP_SCORE = 4.0, 7.0, 14.0
+NAMED_SCORE = 10.0  # of a pull that the area's vote accounts for: honest areas err that far
 # No area's weighted proposal is further than this from the consensus, so a tenth of the areas
 # can move a root by about a tenth of it.
 LONGEST_REACH_PCT = 1.5
@@ -24,7 +25,7 @@ class Judgement(NamedTuple):
 
     scores: Floats
     restraint: Floats  # of its weight, to keep it within reach
-    say: Floats  # of its weight again; an area with none is excluded
+    say: Floats  # of its weight again; an area with none may be named
     clip: Floats  # of its dual, so that one wild reply does not linger
 
 
@@ -61,10 +62,10 @@ def beyond_votes(slopes: Floats, voted: Floats) -> Floats:
     return np.asarray((excess / usual).max(1))
 
 
-def outlying(scores: Floats, largest_plot: int) -> Flags:
+def outlying(scores: Floats, largest_plot: int, least: float = NO_SAY_SCORE) -> Flags:
     """If more areas lost their say than liars explain, only those far beyond the rest are named."""
     rest = np.sort(scores)[: max(len(scores) - largest_plot, 0)].max(initial=0)
-    return np.asarray(scores >= (2 * rest if rest >= NO_SAY_SCORE else NO_SAY_SCORE))
+    return np.asarray(scores >= (2 * rest if rest >= NO_SAY_SCORE else least))
 
 
 class Reciprocity:

@@ -15,7 +15,7 @@ from swingwatch.modal.ballot import OPENING, Ballots
 from swingwatch.modal.camps import largest_plot
 from swingwatch.modal.memory import Memory, decode_memory
 from swingwatch.modal.plan import TAG_BYTES, reply_tag
-from swingwatch.modal.resilience import outlying
+from swingwatch.modal.resilience import NAMED_SCORE, outlying
 from swingwatch.modal.survey import survey
 from swingwatch.modal.tones import carried_over, tones_heard, without_blurs
 from swingwatch.modal.verdict import OwnEstimate, Verdict
@@ -242,7 +242,8 @@ class Solve:
     def _exclusions(self) -> dict[int, str]:
         """Where several reasons hold, the last stands."""
         plot, consensus = largest_plot(len(self._roster), self._hostile), self._consensus
-        far_out = outlying(consensus.scores, plot) | outlying(consensus.excess_scores, plot)
+        far_out = outlying(consensus.scores, plot, NAMED_SCORE)
+        far_out |= outlying(consensus.excess_scores, plot)
         grounds = {
             "poor_reputation": self._ballots.valid & (standing.trust(self._suspicion) == 0),
             "outlying_pull": self._ballots.valid & far_out & ~self._sources,

@@ -48,6 +48,7 @@ of a round, until the leader sends those targets itself 0.1 s later.
   after them and 0.224 to 0.237 s before, with the estimator changing in between: no gain shown.
 - **At most 4 rounds instead of 8.** The answered share stayed at 92.6%, and the tail would have
   shortened. But weak informed poisoners named in one window fell from 77% to 64%.
+  [Later rounds are now worked out](foreseen-rounds.md) by the leader, which keeps both.
 - **Fitting before the last frames come.** The last 0.2 s of a ringdown tell almost nothing, so this
   would take 0.2 s off the figure. The operator's news would be no fresher, so it was not built.
 
@@ -57,3 +58,36 @@ With the leader's machine frozen for 2 s, the worst delay at 1,000 areas read 3.
 each slow window had been decided within 1.1 s. The benchmark's clients were each tied to one gateway,
 and one gateway was on the frozen machine. They now subscribe to both, as `watch` does. A client of
 one gateway does wait for that gateway.
+
+## Four tunings that lost
+
+`bench delay --timeline` gave these medians, in ms from the window's end, on 32 quiet vCPUs:
+
+| Areas | All but f openings | Last opening | Round 1 opens | Each later round | Append | First to last client |
+|---|---|---|---|---|---|---|
+| 400 | 112 | 124 | 156 | 15 | 8 | 16 |
+| 1,000 | 301 | 317 | 383 | 37 | 7 | 20 |
+
+Each of four ideas had evidence for it, and all were built (commit d5c48a1):
+
+- **An early first round.** It began once all but f had opened, and was done again if the last
+  ballots changed the plan.
+- **Writes shared among three threads.** A write that wakes an idle vCPU takes 25 to 60 µs. With bare
+  sockets, a round of 333 fell from 10.6 to 6.6 ms.
+- **50 ms time slices for areas**, so that fits run to completion. The median opening came 30 ms sooner.
+- **Niceness -15** for coordinators, gateways and sensors.
+
+Separate runs could not rank them: the host's load moved the p50 at 1,000 areas by 0.2 s. So one run
+switched each on or off at random, window by window, and a regression gave its effect on the delay:
+
+| Areas | Windows | With none | Early round | Threads | Slices | Niceness | Standard error |
+|---|---|---|---|---|---|---|---|
+| 400 | 68 | 196 ms | -5 | +3 | -3 | -4 | 3 |
+| 1,000 | 64 | 446 ms | -8 | +2 | -7 | -1 | 5 |
+
+All four were removed. Until the first round ends the cores are full, so reordering that work moves
+nothing. The early round was planned again in about one window of 20, which cost 20 ms or more, so it
+did nothing for the p99. And beside other busy processes, runs with long slices left areas silent.
+
+One part stayed. The threads needed links that do their own TLS, on OpenSSL's memory buffers. Echoing
+200 bytes over 400 links in one process, that takes 27 µs of CPU a message, and uvloop's TLS 65 µs.

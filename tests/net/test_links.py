@@ -9,11 +9,10 @@ from msgspec.structs import replace
 
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
-from swingwatch.net.links import Limits, Link, dial, serve
+from swingwatch.net.links import Limits, dial, serve
 
 SMALL = Limits(message_bytes=1000, bytes_per_s=1000, unsent_bytes=1000)
 LARGE = Limits(message_bytes=1 << 20, bytes_per_s=1e9, unsent_bytes=1 << 20)
-HUGE = Limits(message_bytes=1 << 24, bytes_per_s=1e9, unsent_bytes=1 << 24)
 
 
 class Inbox:
@@ -91,12 +90,13 @@ async def test_a_role_that_is_not_listed_is_turned_away(scene):
     assert scene.inbox.links.empty()
 
 
-async def test_a_revoked_certificate_is_turned_away(scene):
+async def test_a_revoked_certificate_is_turned_away(tmp_path):
+    scene = Scene(tmp_path)
     pem = NodeContext(scene.root, scene.config, "area-0").credentials().certificate.read_bytes()
     scene.config.revoked = [f"{x509.load_pem_x509_certificate(pem).serial_number:x}"]
-    scene.server.close()
     await scene.listen()
     await (await scene.dial("area-0")).wait_closed()
+    scene.server.close()
     assert scene.inbox.links.empty()
 
 
@@ -111,21 +111,12 @@ async def test_a_link_knows_its_round_trip_while_it_is_open(scene):
     assert 0 < link.round_trip_s() < 1
 
 
-async def test_a_burst_reaches_each_link_whole_and_in_order_even_when_the_kernel_is_full(scene):
-    scene.server.close()
-    context = NodeContext(scene.root, scene.config, "coordinator-0")
-    scene.server = await serve(context, context.node.port, scene.inbox, {"store": HUGE})
-    inboxes = [Inbox() for _ in range(70)]
-    store = NodeContext(scene.root, scene.config, "store-0")
-    for inbox in inboxes:
-        await dial(store, context.node, inbox, HUGE)
-    links = [await scene.inbox.links.get() for _ in inboxes]
-    large = Random(0).randbytes(12 << 20)
-    Link.send_each((link, large if link is links[0] else b"first") for link in links)
-    assert links[0]._transport.get_write_buffer_size() > 0
-    Link.send_each((link, b"second") for link in links)
-    got = [[(await inbox.messages.get())[1] for _ in range(2)] for inbox in inboxes]
-    assert got == [[large, b"second"]] + 69 * [[b"first", b"second"]]
+async def test_a_message_of_many_tls_records_arrives_whole(scene):
+    inbox, context = Inbox(), NodeContext(scene.root, scene.config, "area-0")
+    await dial(context, scene.config.named("coordinator-0"), inbox, LARGE)
+    payload = Random(0).randbytes(1_000_000)
+    assert await (await scene.inbox.links.get()).send_when_ready(payload)
+    assert await inbox.messages.get() == ("coordinator-0", payload)
 
 
 async def test_a_server_under_another_name_is_refused(scene):
@@ -163,7 +154,7 @@ async def test_a_caller_without_a_certificate_gets_no_link(scene):
 
 async def test_bytes_that_were_changed_on_the_way_end_the_link(scene):
     link = await scene.dial("area-0")
-    sealed = bytearray(link._seal(b"pay 10"))
+    sealed = bytearray(link._session.seal(b"\0\0\0\6pay 10"))
     sealed[-20] ^= 1
     link._transport.write(sealed)
     await link.wait_closed()

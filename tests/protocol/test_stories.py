@@ -4,11 +4,9 @@ import pytest
 
 from swingwatch.lab.liars import make_liar
 from swingwatch.lab.rehearsal import faults
-from swingwatch.lab.rehearsal.network import Weather
 from swingwatch.lab.rehearsal.play import scenes, warmed_up
 from swingwatch.modal.solve import Solve
-from swingwatch.modal.survey import survey
-from swingwatch.protocol.area import FIRST_LOOK_S, Area, Fitted
+from swingwatch.protocol.area import Area, Fitted
 from swingwatch.protocol.timing import latest_end
 
 
@@ -148,42 +146,6 @@ def test_a_standby_that_stalls_while_it_relays_costs_no_area_its_say(cast):
     [record] = versions(cast, end)
     assert record.status == "estimate"
     assert {area.weight > 0 for area in leader.machine.status(leader.steady_s).areas} == {True}
-
-
-def window_with_a_slow_opener(cast):
-    """Area 0 opens 10 ms after the rest. Returns the record, and if a target went out before."""
-    cast.network.weather = Weather(mean_delay_s=0.0001)
-    end, slow = latest_end(cast.network.now_s) + 2, cast.areas[0]
-    cast.network.run_until(end - 0.1)
-    slow.paused_until_s = end - FIRST_LOOK_S + 0.01
-    cast.network.run_until(slow.paused_until_s)
-    began_early = cast.leader().last_target_s > end - 0.1
-    assert versions(cast, end) == []
-    cast.network.run_until(end + 0.1)
-    [record] = versions(cast, end)
-    return record, began_early
-
-
-def test_the_first_round_begins_before_the_last_opening_which_still_counts(cast):
-    record, began_early = window_with_a_slow_opener(cast)
-    unbroken = scenes()[cast.scene(record.window.end)][1]
-    assert began_early
-    assert (record.silent, record.solver.rounds) == ([], unbroken.rounds)
-    assert [m.witnesses for m in record.modes] == [m.witnesses for m in unbroken.modes]
-    assert [m.damping_pct for m in record.modes] == pytest.approx(
-        [m.damping_pct for m in unbroken.modes], abs=0.02
-    )
-
-
-def test_a_mode_that_needs_the_last_opening_is_not_lost_by_an_early_start(cast, monkeypatch):
-    def survey_with_a_marginal_mode(ballots, *rest):
-        return survey(ballots, *rest)[0 if ballots.valid.all() else 1 :]
-
-    monkeypatch.setattr("swingwatch.modal.solve.survey", survey_with_a_marginal_mode)
-    record, began_early = window_with_a_slow_opener(cast)
-    unbroken = scenes()[cast.scene(record.window.end)][1]
-    assert began_early
-    assert (record.modes, record.excluded) == (unbroken.modes, unbroken.excluded)
 
 
 def test_an_area_that_equivocates_tells_each_coordinator_something_else(cast):

@@ -6,7 +6,6 @@ import time
 from dataclasses import dataclass
 
 from swingwatch.gateway.events import record_event
-from swingwatch.net.burst import Write, write_together
 
 MOST_SUBSCRIBERS = 4096
 MOST_UNSENT_BYTES = 256 << 10
@@ -17,7 +16,6 @@ class Subscriber:
     transport: asyncio.Transport
     chunked: bool  # HTTP/1.0 has no chunks
     sequence: int | None  # the last record that it has. None: it wants whatever comes next
-    descriptor: int | None  # of its socket. None under TLS, where only the transport may write
 
 
 class Subscribers:
@@ -44,16 +42,12 @@ class Subscribers:
 
     def _write(self, subscribers: list[Subscriber], event: bytes) -> None:
         chunk = b"%x\r\n%b\r\n" % (len(event), event)
-        writes: list[Write] = []
         for subscriber in subscribers:
-            transport, data = subscriber.transport, chunk if subscriber.chunked else event
+            transport = subscriber.transport
             if transport.is_closing():
                 continue
             if transport.get_write_buffer_size() > MOST_UNSENT_BYTES:
                 self.dropped += 1
                 transport.abort()  # it resumes by Last-Event-ID, and loses nothing
-            elif subscriber.descriptor is None:
-                transport.write(data)
             else:
-                writes.append((transport, subscriber.descriptor, data))
-        write_together(writes)
+                transport.write(chunk if subscriber.chunked else event)

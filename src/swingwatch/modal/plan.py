@@ -15,7 +15,6 @@ from swingwatch.modal.fit import roots
 
 MAX_MODES = 8
 TAG_BYTES = 4
-NEAR_SHARE = 0.005  # of a pole's size: half a point of damping
 
 
 class Plan:
@@ -36,11 +35,6 @@ class Plan:
 
     def encode(self) -> bytes:
         return self.poles.astype("<c16").tobytes()
-
-    def is_near(self, other: "Plan") -> bool:
-        return self.size == other.size and bool(
-            (abs(self.poles - other.poles) <= NEAR_SHARE * abs(self.poles)).all()
-        )
 
     def roots(self, vector: Floats) -> Complexes:
         return roots(self.poles, vector * self.unit_rad_s)

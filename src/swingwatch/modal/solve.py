@@ -122,27 +122,23 @@ class Solve:
             self._openings[area] = _bounded(opening)
             self._events.append(_Admitted(area, self._openings[area]))
 
-    def accept(self, area: int, round: int, reply: bytes) -> bool:
-        """Keeps an area's first reply to a target of this solve. False if it answers none."""
+    def accept(self, area: int, round: int, reply: bytes) -> None:
+        """Keeps an area's first reply to a target of this solve, and drops anything else."""
         if area not in self._openings or not 0 <= round < len(self._sent):
-            return False
+            return
         tag = reply_tag(self._openings[area], self.plan, self._target(area, round))
-        if reply[:TAG_BYTES] != tag:
-            return False
-        kept = reply if len(reply) == TAG_BYTES + len(self.plan) else tag
-        self._pending.setdefault(round, {}).setdefault(area, kept)
-        return True
-
-    def plan_stands(self) -> bool:
-        """Whether a solve begun now, with the late ballots, would have much the same plan."""
-        self._count_late_ballots()
-        return Agenda(self._candidates, self._ballots, self.method).plan.is_near(self._agenda.plan)
+        if reply[:TAG_BYTES] == tag:
+            kept = reply if len(reply) == TAG_BYTES + len(self.plan) else tag
+            self._pending.setdefault(round, {}).setdefault(area, kept)
 
     def advance(self) -> None:
         """Closes the round with the replies that have come."""
         if self.done:
             return
-        self._count_late_ballots()
+        if len(self._openings) > self._counted:
+            self._count_ballots()
+            self._agenda.follow(self._candidates)
+            self._weigh_ballots()
         for round_, replies in sorted(self._pending.items()):
             self._take(round_, replies)
         self._events.append(_Closed(self._pending))
@@ -206,12 +202,6 @@ class Solve:
         self._tones = carried_over(self._memory.tones, heard)
         self._sources = np.isin(self._roster, [a for tone in self._tones for a in tone.sources])
         self._candidates = without_blurs(candidates, self._tones, self._hostile)
-
-    def _count_late_ballots(self) -> None:
-        if len(self._openings) > self._counted:
-            self._count_ballots()
-            self._agenda.follow(self._candidates)
-            self._weigh_ballots()
 
     def _weigh_ballots(self) -> None:
         self._suspicion = standing.suspicion_by_row(self._memory.suspicion, self._roster)

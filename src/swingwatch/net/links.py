@@ -7,13 +7,12 @@ import socket
 import ssl
 import struct
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from math import inf
 from typing import Any, Protocol, cast
 
 from swingwatch.config import Node, NodeContext
-from swingwatch.net.burst import write_together
 from swingwatch.net.tls import Session, tls_context
 
 log = logging.getLogger(__name__)
@@ -90,21 +89,10 @@ class Link(asyncio.Protocol):
 
     def send(self, payload: bytes) -> bool:
         """Never waits. Drops the message, and says so, if the peer is not reading."""
-        if not self._has_room():
+        if not self.is_open or not self._writable.is_set() or self._transport.is_closing():
             return False
-        self._transport.write(self._seal(payload))
+        self._transport.write(self._session.seal(len(payload).to_bytes(HEADER_BYTES) + payload))
         return True
-
-    @staticmethod
-    def send_each(messages: Iterable[tuple["Link", bytes]]) -> None:
-        """As `send` on each of these links, which must differ, but sooner."""
-        write_together(
-            [
-                (link._transport, link._descriptor, link._seal(payload))
-                for link, payload in messages
-                if link._has_room()
-            ]
-        )
 
     async def send_when_ready(self, payload: bytes) -> bool:
         """Waits for room, for bulk transfers. False if the link closed first."""
@@ -141,7 +129,6 @@ class Link(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._descriptor: int = transport.get_extra_info("socket").fileno()
         self._impatience = asyncio.get_running_loop().call_later(DIAL_TIMEOUT_S, self.close)
         self._greet(b"")
 
@@ -212,12 +199,6 @@ class Link(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self._writable.set()
-
-    def _has_room(self) -> bool:
-        return self.is_open and self._writable.is_set() and not self._transport.is_closing()
-
-    def _seal(self, payload: bytes) -> bytes:
-        return self._session.seal(len(payload).to_bytes(HEADER_BYTES) + payload)
 
     def _within_allowance(self, size: int) -> bool:
         now_s, rate = time.monotonic(), self._limits.bytes_per_s

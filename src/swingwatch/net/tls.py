@@ -25,7 +25,7 @@ def tls_context(credentials: Credentials, *, server: bool) -> ssl.SSLContext:
 class Session:
     """One connection's TLS, with no socket.
 
-    The event loop's own keeps 256 KiB a connection, and cannot hand its bytes to `write_together`.
+    The event loop's own takes over twice the CPU for a small message.
     """
 
     def __init__(self, context: ssl.SSLContext, server_name: str | None) -> None:

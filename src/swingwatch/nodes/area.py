@@ -1,6 +1,7 @@
 """An area's process."""
 
 import asyncio
+import os
 import time
 from contextlib import suppress
 
@@ -12,7 +13,6 @@ from swingwatch.modal.participant import Participant, Respondent
 from swingwatch.net.links import Limits, Link, keep_linked
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.nodes.poller import Poller
-from swingwatch.nodes.scheduling import run_to_completion
 from swingwatch.protocol.area import Area
 from swingwatch.protocol.messages import ClusterTime, FromArea, ToArea
 
@@ -35,7 +35,7 @@ class AreaNode:
         self._told_time = asyncio.Event()
 
     async def run(self) -> None:
-        run_to_completion()
+        _yield_to_services()
         async with asyncio.TaskGroup() as tasks:
             for node in self._coordinators:
                 tasks.create_task(keep_linked(self.context, node, self, COORDINATOR_LIMITS))
@@ -70,6 +70,12 @@ class AreaNode:
         if isinstance(message, ClusterTime):
             self._told_time.set()
             self._poller.wake()
+
+
+def _yield_to_services() -> None:
+    """Woken by a coordinator on this machine, an area would take its core in mid-round."""
+    with suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
 async def run(context: NodeContext) -> None:

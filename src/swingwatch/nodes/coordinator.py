@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import time
-from collections.abc import Mapping
 
 import msgspec
 
@@ -12,7 +11,6 @@ from swingwatch.ledger.chain import Fenced, Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
-from swingwatch.nodes.scheduling import go_first
 from swingwatch.protocol.coordinator import Coordinator
 from swingwatch.protocol.messages import FromArea, FromPeer, ToArea
 from swingwatch.protocol.ports import Append, Claim, LedgerAnswer, LedgerRequest, ReadHead
@@ -66,7 +64,6 @@ class CoordinatorNode:
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
 
     async def run(self) -> None:
-        go_first()
         context = self._context
         server = await serve(context, context.node.port, self, LIMITS_BY_ROLE)
         try:
@@ -80,9 +77,9 @@ class CoordinatorNode:
         finally:
             server.close()
 
-    def to_areas(self, messages: Mapping[int, ToArea]) -> None:
-        links = self._areas
-        Link.send_each((links[area], _encode(m)) for area, m in messages.items() if area in links)
+    def to_area(self, area: int, message: ToArea) -> None:
+        if link := self._areas.get(area):
+            link.send(_encode(message))
 
     def to_peers(self, message: FromPeer) -> None:
         payload = _encode(message)

@@ -5,10 +5,8 @@ from swingwatch.config import NodeContext
 from swingwatch.gateway.api.app import serve
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.client import Ledger
-from swingwatch.nodes.scheduling import go_first
 
 
 async def run(context: NodeContext) -> None:
-    go_first()
     async with Ledger(context) as ledger, Archive(context) as archive:
         await serve(Gateway(context, ledger, archive))

@@ -7,7 +7,6 @@ from typing import cast
 
 from swingwatch.arrays import RATE_HZ
 from swingwatch.config import NodeContext
-from swingwatch.nodes.scheduling import go_first
 from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.codec.framing import (
     Command,
@@ -125,6 +124,5 @@ class SensorServer:
 
 
 async def run(context: NodeContext) -> None:
-    go_first()  # real sensors do not queue for the areas' cores
     server = SensorServer(load_simulation(context.root, CACHE_MIB))
     await server.serve(context.node.host, context.node.port)

@@ -85,7 +85,8 @@ class Coordinator:
             self._clock.peer_said(peer, message.wall_s, steady_s)
         if isinstance(message, Relay):
             self._relaying_for = peer
-            self._desk.outbox.to_areas(message.targets)
+            for area, target in message.targets.items():
+                self._desk.outbox.to_area(area, target)
         elif isinstance(message, Relayed):
             for area, reply in message.replies if self._term else ():
                 self.from_area(area, reply, steady_s)
@@ -173,7 +174,7 @@ class Coordinator:
 
     def _tell_time(self, area: int, now_s: float) -> None:
         self._told_time_at_s[area] = now_s
-        self._desk.outbox.to_areas({area: ClusterTime(now_s)})
+        self._desk.outbox.to_area(area, ClusterTime(now_s))
 
 
 def _area_status(

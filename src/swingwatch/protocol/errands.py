@@ -88,4 +88,5 @@ class Errands:
         register = self._desk.register
         gathering = register.gather(ERRAND_PACE, now_s)
         self.current = Errand(subject, gathering, now_s + GIVE_UP_S, replaces)
-        self._desk.outbox.to_areas(dict.fromkeys(register.linked, Ask(self._epoch, subject)))
+        for area in register.linked:
+            self._desk.outbox.to_area(area, Ask(self._epoch, subject))

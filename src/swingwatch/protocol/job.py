@@ -1,6 +1,7 @@
 """One record in the making: openings, then rounds, then a verdict."""
 
 import logging
+from contextlib import suppress
 from math import inf
 
 from swingwatch.arrays import WINDOW_S
@@ -26,7 +27,6 @@ class Job:
     ) -> None:
         self.subject, self.reputation = subject, reputation
         self.rounds: Rounds | None = None
-        self.confirmed = False  # it is past its early start
         self.record: Record | None = None
         self.weights: dict[int, float] = {}
         self._desk, self._epoch, self._gathering, self._span_s = desk, epoch, gathering, span_s
@@ -37,38 +37,21 @@ class Job:
     def due_at_s(self) -> float:
         return self.rounds.due_at_s if self.rounds and not self.record else inf
 
-    def work(self, now_s: float, early: bool = False) -> None:
-        """While it is `early`, openings are still awaited, so only the first round may begin."""
+    def work(self, now_s: float) -> None:
         if self.record is not None:
             return
         try:
-            if early:
-                self._start_early(now_s)
-            else:
-                self._work(now_s)
+            self._work(now_s)
         except Exception:
             # All three coordinators get the same openings, so a crash here would take them all.
             log.exception("the solve of %s failed", self.subject)
             self.record = self._desk.refusal(self.subject, "solver_failed", self._span_s)
 
-    def _start_early(self, now_s: float) -> None:
-        self.rounds = self.rounds or self._rounds_of(self._new_solve())
-        self.rounds.start_early(now_s)
-
-    def _confirm_plan(self, now_s: float) -> Rounds:
-        """An early start is kept only if the last openings would not have changed its plan."""
-        self.confirmed = True
-        if resumed := self._resume():
-            return self._rounds_of(resumed)
-        if self.rounds and not self.rounds.solve.done:
-            self.rounds.start_early(now_s)
-            if self.rounds.solve.plan_stands():
-                return self.rounds
-        return self._rounds_of(self._new_solve())
-
     def _work(self, now_s: float) -> None:
-        if self.rounds is None or not self.confirmed:
-            self.rounds = self._confirm_plan(now_s)
+        if self.rounds is None:
+            self.rounds = Rounds(
+                self._desk, self._epoch, self.subject, self._solve(), self._gathering
+            )
         if not self.rounds.step(now_s):
             return
         if self.subject.attempt is None:  # an errand has no deadline, so it is simply done again
@@ -76,25 +59,18 @@ class Job:
         if self.rounds.solve.done:
             self._conclude(self.rounds.solve)
 
-    def _rounds_of(self, solve: Solve) -> Rounds:
-        return Rounds(self._desk, self._epoch, self.subject, solve, self._gathering)
-
-    def _resume(self) -> Solve | None:
-        checkpoints, subject = self._desk.succession.checkpoints, self.subject
-        inherited = checkpoints.of(subject.end) if subject.attempt is None else []
-        try:
+    def _solve(self) -> Solve:
+        desk, subject = self._desk, self.subject
+        inherited = desk.succession.checkpoints.of(subject.end) if subject.attempt is None else []
+        with suppress(ValueError):  # there are none, or another release wrote them
             solve = Solve.resume(inherited)
-        except ValueError:  # there are none, or another release wrote them
-            return None
-        self._resumed_from_round = solve.round
-        for delta in inherited:
-            self._share(delta)
-        return solve
-
-    def _new_solve(self) -> Solve:
+            self._resumed_from_round = solve.round
+            for delta in inherited:
+                self._share(delta)
+            return solve
         openings = {area: body for area, body in sorted(self._gathering.openings.items()) if body}
-        roster, hostile_budget = self._desk.register.roster, self._desk.register.hostile_budget
-        return Solve(self.subject.series, roster, hostile_budget, openings, self.reputation)
+        roster, hostile_budget = desk.register.roster, desk.register.hostile_budget
+        return Solve(subject.series, roster, hostile_budget, openings, self.reputation)
 
     def _share(self, delta: bytes) -> None:
         checkpoint = Checkpoint(self._epoch, self.subject.end, self._checkpoints_sent, delta)

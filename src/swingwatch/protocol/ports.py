@@ -1,6 +1,5 @@
 """What a coordinator's state machine needs of the process, or the simulation, around it."""
 
-from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -41,7 +40,7 @@ LedgerAnswer = Head | list[Record] | None  # None: fenced, or the outcome is unk
 class Outbox(Protocol):
     """Nothing here waits. Messages may be lost; a ledger request always gets one answer."""
 
-    def to_areas(self, messages: Mapping[int, ToArea]) -> None: ...
+    def to_area(self, area: int, message: ToArea) -> None: ...
 
     def to_peers(self, message: FromPeer) -> None: ...
 

@@ -29,11 +29,6 @@ class RollCall:
     def lacks_quorum(self) -> bool:
         return len(self.missing) > self._slack
 
-    @property
-    def has_quorum(self) -> bool:
-        """Only the grace is left."""
-        return self._until_majority <= 0 and not self.lacks_quorum
-
     def _wait_s(self) -> float:
         if not self.missing:
             return 0.0

@@ -79,14 +79,12 @@ class Term:
     def _work_on_window(self, end: int, now_s: float) -> float:
         desk = self._desk
         may_append = self._may_append(now_s)  # asked early, so that the read overlaps the solve
-        gathering = desk.register.window(end, now_s)
-        job = self._job = self._job or Job(
-            desk, self.epoch, Subject("window", end), gathering, self._head.state
-        )
-        if not job.confirmed and (ready_s := ready_at_s(desk, end, now_s)) > now_s:
-            if gathering.roll.has_quorum:
-                job.work(now_s, early=True)
-            return ready_s
+        if self._job is None:
+            if (start_s := ready_at_s(desk, end, now_s)) > now_s:
+                return start_s
+            gathering = desk.register.window(end, now_s)
+            self._job = Job(desk, self.epoch, Subject("window", end), gathering, self._head.state)
+        job = self._job
         was_ready = job.record is not None
         job.work(now_s)
         if job.record is None:

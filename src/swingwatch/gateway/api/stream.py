@@ -31,8 +31,7 @@ async def stream(request: web.Request) -> web.StreamResponse:
     headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
     response = web.StreamResponse(headers=headers)
     await response.prepare(request)
-    descriptor = None if transport.get_extra_info("sslcontext") else connection.fileno()
-    subscriber = Subscriber(transport, request.version >= HttpVersion11, after, descriptor)
+    subscriber = Subscriber(transport, request.version >= HttpVersion11, after)
     try:
         late = feed.late()
         await response.write(heartbeat(feed.clock.now_s()) + (overdue_event(late) if late else b""))

@@ -5,7 +5,6 @@ It cannot keep up with the windows, so it takes one at a time, and it is spared 
 
 import asyncio
 import time
-from collections.abc import Mapping
 from math import inf
 from pathlib import Path
 
@@ -62,7 +61,8 @@ class SynchronousCoordinator:
             return False
         self._subject = Subject("window", end, attempt=(EPOCH, end))
         self._gathering = register.gather(EVERYBODY, -STEP_S)  # every linked area counts as live
-        self.to_areas(dict.fromkeys(self._links, Ask(EPOCH, self._subject)))
+        for area in self._links:
+            self.to_area(area, Ask(EPOCH, self._subject))
         while self._gathering.roll.missing:
             await asyncio.sleep(LOOK_S)
         openings = {area: body for area, body in self._gathering.openings.items() if body}
@@ -87,8 +87,8 @@ class SynchronousCoordinator:
     def link_down(self, link: Link) -> None:
         raise SystemExit(f"{link.peer} left, and synchronous ADMM would wait for ever")
 
-    def to_areas(self, messages: Mapping[int, ToArea]) -> None:
-        Link.send_each((self._links[a], msgspec.msgpack.encode(m)) for a, m in messages.items())
+    def to_area(self, area: int, message: ToArea) -> None:
+        self._links[area].send(msgspec.msgpack.encode(message))
 
     def to_peers(self, message: FromPeer) -> None:
         raise AssertionError("it has no peers")

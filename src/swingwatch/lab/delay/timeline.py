@@ -33,7 +33,7 @@ class TimedCoordinator(CoordinatorNode):
         }
         self._opened: Counter[int] = Counter()
         self._marks: defaultdict[int, Marks] = defaultdict(dict)
-        self._plans: dict[int, bytes] = {}
+        self._round = (0, 0)
 
     def from_area(self, area: int, message: FromArea) -> None:
         if isinstance(message, WindowClosed):
@@ -42,18 +42,15 @@ class TimedCoordinator(CoordinatorNode):
                 self._mark(message.end, name)
         super().from_area(area, message)
 
-    def to_areas(self, messages: Mapping[int, ToArea]) -> None:
-        first = next(iter(messages.values()), None)
-        if isinstance(first, Target) and first.subject.attempt is None:
-            self._mark(first.subject.end, f"round {first.round} opens")
-            if self._plans.setdefault(first.subject.end, first.plan) != first.plan:
-                self._mark(first.subject.end, "planned again")
-        super().to_areas(messages)
+    def to_area(self, area: int, message: ToArea) -> None:
+        if isinstance(message, Target) and self._round != (message.subject.end, message.round):
+            self._round = message.subject.end, message.round
+            self._mark(message.subject.end, f"round {message.round} opens")
+        super().to_area(area, message)
 
     def to_ledger(self, request: LedgerRequest) -> None:
         if isinstance(request, Append) and (end := request.records[0].window.end) in self._opened:
             del self._opened[end]
-            self._plans.pop(end, None)
             self._mark(end, "verdict")
             asyncio.get_running_loop().call_later(WRITE_AFTER_S, self._write, end)
         super().to_ledger(request)

@@ -1,6 +1,6 @@
 """Coordinators and areas as simulated processes."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from math import inf
 
 from swingwatch.arrays import STEP_S, WINDOW_S
@@ -90,11 +90,7 @@ class SimulatedCoordinator(Process):
     def lost_peer(self, peer: str) -> None:
         self.machine.peer_unlinked(peer, self.steady_s)
 
-    def to_areas(self, messages: Mapping[int, ToArea]) -> None:
-        for area, message in messages.items():
-            self._to_area(area, message)
-
-    def _to_area(self, area: int, message: ToArea) -> None:
+    def to_area(self, area: int, message: ToArea) -> None:
         if isinstance(message, Target):
             self.last_target_s = self.network.now_s
         to = self._cast.areas[area]

@@ -3,8 +3,23 @@
 from pathlib import Path
 
 from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
+from setuptools.errors import CCompilerError, ExecError
 
 NATIVE = Path("src/swingwatch/modal/native")
+ADVICE = (
+    "swingwatch could not compile its C module. It needs GCC and Python's headers "
+    "(on Debian: apt install gcc libc6-dev python3-dev), or a wheel from a machine that has them."
+)
+
+
+class BuildWithAdvice(build_ext):
+    def run(self) -> None:
+        try:
+            super().run()
+        except (CCompilerError, ExecError) as error:
+            raise SystemExit(f"{error}\n{ADVICE}") from None
+
 
 setup(
     ext_modules=[
@@ -12,6 +27,7 @@ setup(
             "swingwatch.modal._ringdown",
             sources=sorted(map(str, NATIVE.glob("*.c"))),
             depends=sorted(map(str, NATIVE.glob("*.h"))),
+            libraries=["m"],
             py_limited_api=True,
             extra_compile_args=[
                 *("-O3", "-Wall", "-Wextra", "-Wno-unused-parameter", "-fvisibility=hidden"),
@@ -20,5 +36,6 @@ setup(
             ],
         )
     ],
+    cmdclass={"build_ext": BuildWithAdvice},
     options={"bdist_wheel": {"py_limited_api": "cp311"}},
 )

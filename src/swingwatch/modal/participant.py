@@ -12,6 +12,7 @@ from swingwatch.modal.plan import Plan, encode_reply, split_target
 # However clean an area's data, it counts as no more precise than this. Its curvature is then at
 # most 1, so a loud area has a bounded say, and a coordinator can check the bound.
 BEST_ERROR_PCT = 0.4
+SOLVABLE_PENALTY = 1e-9  # a smaller one is lost in the rounding of the curvature
 
 
 class Respondent(Protocol):
@@ -58,7 +59,7 @@ class Participant:
             return None
         curvature, slope = quadratic
         point, penalty = split_target(target)
-        if not (penalty > 0).all():
+        if not (penalty >= SOLVABLE_PENALTY).all():
             return None
         reply = np.linalg.solve(curvature + np.diag(penalty), slope + penalty * point)
         return encode_reply(self.opening, plan, target, np.asarray(reply, float))

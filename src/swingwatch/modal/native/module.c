@@ -5,6 +5,8 @@
 
 #include "ringdown.h"
 
+static const double LONGEST_SPAN_S = 600;  // the search for a hidden blow counts its half seconds
+
 typedef struct {
     Spectrum spectrum;
     Tuning how;
@@ -34,7 +36,8 @@ static bool read_problem(PyObject *packed, Problem *problem) {
     spectrum->channels = unpack(values, problem->values, term_size, MAX_CHANNELS);
     spectrum->terms = unpack(background, problem->background, term_size, MAX_TERMS);
     problem->pole_count = unpack(poles, problem->poles, sizeof(Complex), MAX_POLES);
-    if (spectrum->channels && spectrum->terms >= FIXED_TERMS && problem->pole_count &&
+    bool timed = spectrum->span_s > 0 && spectrum->span_s <= LONGEST_SPAN_S;
+    if (timed && spectrum->channels && spectrum->terms >= FIXED_TERMS && problem->pole_count &&
         unpack(how, &problem->how, sizeof(Tuning), 1))
         return true;
     PyErr_SetString(PyExc_ValueError, "the spectrum, the tuning or the poles have a wrong size");

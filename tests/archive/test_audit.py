@@ -2,11 +2,15 @@
 
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
+import pytest
 from msgspec.structs import replace
 from support import pmu
 from support.archive import eventually, open_rig
 
+from swingwatch.archive.batch import Mark
+from swingwatch.modal.fit import ESTIMATOR
 from swingwatch.modal.in_process import solve_in_process
 from swingwatch.modal.local import fit_window
 from swingwatch.modal.participant import Participant
@@ -27,7 +31,7 @@ def ringdown(rig, area, start_s, end_s, damping=0.04):
     return pmu.run_of(SENSORS, frames)
 
 
-async def publish(rig):
+async def publish(rig, old_areas=0):
     """Version 1 is fitted before a second, slower stream arrives, and version 2 after."""
     end, fits = rig.origin_s + 28, {1: {}, 2: {}}
     for area in range(AREAS):
@@ -36,7 +40,7 @@ async def publish(rig):
         for version, run in enumerate([ringdown(rig, area, 0, 28), second_stream], 1):
             buffer.add(run)
             shipper.add(run)
-            shipper.mark(end, version, run.arrival_s)
+            shipper.mark(end, version, run.arrival_s, ESTIMATOR - (area < old_areas))
             fits[version][area] = Participant(fit_window(buffer.samples(end - 28, end)))
         await rig.deliver(area)
         await eventually(lambda area=area: rig.ranges(area))
@@ -66,6 +70,27 @@ async def test_each_version_is_recomputed_from_the_samples_that_it_used(tmp_path
         audit = await audit_record(rig.archive, first)
         assert audit.agrees and audit.conclusive and list(audit.areas_left_out) == [3]
         assert not (await audit_record(rig.archive, first, without=[0])).conclusive
+
+
+@pytest.mark.parametrize(("old_areas", "proven"), [(1, True), (2, False)])
+async def test_a_difference_proves_nothing_if_more_areas_than_the_budget_ran_another_estimator(
+    tmp_path, monkeypatch, old_areas, proven
+):
+    async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
+        rig.origin_s -= rig.origin_s % 2
+        rig.start()
+        await rig.settled()
+        record, _ = await publish(rig, old_areas)
+        audit = await audit_record(rig.archive, record)
+        assert audit.agrees and audit.conclusive and audit.areas_of_another_release == old_areas
+        record.modes[0].damping_pct += 1.3
+        audit = await audit_record(rig.archive, record)
+        assert (audit.agrees, audit.conclusive) == (False, proven)
+
+
+def test_a_mark_of_the_first_release_names_the_first_estimator():
+    stored = msgspec.msgpack.encode([100, 1, 100.2])
+    assert msgspec.msgpack.decode(stored, type=Mark).estimator == 1 < ESTIMATOR
 
 
 def test_a_mode_is_not_compared_with_its_certified_neighbour():

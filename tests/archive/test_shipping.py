@@ -175,10 +175,10 @@ async def test_samples_from_the_far_future_are_refused_and_do_not_block_the_rest
 
 async def test_marks_are_found_by_their_window(rig):
     rig.start()
-    rig.shipper().mark(rig.origin_s + 2, 2, 77.5)
+    rig.shipper().mark(rig.origin_s + 2, 2, 77.5, 3)
     await rig.store(40, 41)
     pages = [page async for page in rig.archive.pages(0, rig.origin_s + 2, rig.origin_s + 3)]
-    assert pages[0][2].marks == [Mark(rig.origin_s + 2, 2, 77.5)]
+    assert pages[0][2].marks == [Mark(rig.origin_s + 2, 2, 77.5, 3)]
 
 
 async def test_an_unknown_area_and_a_backwards_span_are_named(rig):

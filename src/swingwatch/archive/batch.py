@@ -51,6 +51,7 @@ class Mark(Struct, frozen=True, array_like=True):
     window_end: int
     version: int
     arrival_cutoff_s: float
+    estimator: int = 1  # the edition of the fit that the area ran
 
 
 class Contents(Struct, array_like=True):

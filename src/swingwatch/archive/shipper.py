@@ -85,8 +85,8 @@ class Shipper:
             self._runs.append(run)
             self._inbox_bytes += len(run.frames)
 
-    def mark(self, window_end: int, version: int, arrival_cutoff_s: float) -> None:
-        self._marks.append(Mark(window_end, version, arrival_cutoff_s))
+    def mark(self, window_end: int, version: int, arrival_cutoff_s: float, estimator: int) -> None:
+        self._marks.append(Mark(window_end, version, arrival_cutoff_s, estimator))
 
     async def run(self, collect: Callable[[], object] = lambda: None) -> None:
         """Ships once a second, calling `collect` first so that the newest frames go along."""

@@ -65,6 +65,11 @@ async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
         print(msgspec.json.encode({"chain": chain, "window": audit}).decode())
     elif audit:
         print("\n".join(_lines(audit)))
+    if audit and not audit.conclusive and not audit.agrees and audit.areas_of_another_release:
+        raise UserError(
+            "another release's estimator decided this window, so the difference proves nothing: "
+            "audit it with that release"
+        )
     if audit and not audit.conclusive:
         raise UserError("too many areas are left out for the comparison to prove anything")
     if audit and not audit.agrees:
@@ -95,6 +100,8 @@ def _lines(audit: Audit) -> list[str]:
         areas = [str(area) for area, reason in audit.areas_left_out.items() if reason == why]
         more = f" and {len(areas) - AREAS_NAMED} more" if len(areas) > AREAS_NAMED else ""
         lines.append(f"  left out, as {why}: area {', '.join(areas[:AREAS_NAMED])}{more}")
+    if audit.areas_of_another_release:
+        lines.append(f"  {audit.areas_of_another_release} of them ran another release's estimator")
     for mode in audit.modes:
         source = "recomputed" if mode.certified else "the areas' median"
         against = f"{source} {_show(mode.recomputed)}" if mode.recomputed else "not found again"

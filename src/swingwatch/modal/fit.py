@@ -7,6 +7,7 @@ import numpy as np
 
 from swingwatch.arrays import Complexes, Floats
 
+ESTIMATOR = 2  # it rises with each release that fits the same samples to other figures
 BAND_HZ = (0.1, 1.1)
 NOTICE_TOP_HZ = 2.5
 MAX_BALLOT_ENTRIES = 8

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from swingwatch.archive.shipper import Shipper
 from swingwatch.arrays import LEAD_S, WINDOW_S
 from swingwatch.config import NodeContext
-from swingwatch.modal.fit import LocalFit
+from swingwatch.modal.fit import ESTIMATOR, LocalFit
 from swingwatch.modal.local import fit_window
 from swingwatch.modal.participant import Respondent
 from swingwatch.nodes.area_ambient import AreaAmbient
@@ -69,7 +69,7 @@ class AreaSamples:
             return self._fit_ambient(subject.end)
         self._fitted_until_s = max(self._fitted_until_s, subject.end - 1e-3)
         self._all_decoded = True
-        self.shipper.mark(subject.end, subject.version, self._collected_at_s)
+        self.shipper.mark(subject.end, subject.version, self._collected_at_s, ESTIMATOR)
         fit = fit_window(self._buffer.samples(subject.end - FIT_SPAN_S, subject.end))
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S)
 

@@ -11,6 +11,7 @@ from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.reader import in_time_order
 from swingwatch.arrays import LEAD_S
+from swingwatch.modal.fit import ESTIMATOR
 from swingwatch.modal.in_process import solve_in_process
 from swingwatch.modal.local import fit_window
 from swingwatch.modal.participant import Participant
@@ -45,6 +46,7 @@ class Audit(Struct):
     unpublished: list[Estimate]  # modes that only the recomputation certifies
     areas_replayed: int
     areas_left_out: dict[int, str]  # whose samples cannot be had, and why
+    areas_of_another_release: int  # they fitted these samples in another way
     conclusive: bool  # P4 says nothing about runs that differ in more areas than the budget
 
     @property
@@ -65,13 +67,14 @@ async def audit_record(
     """Areas in `without` are absent, which gives the honest-only estimate if they are the liars."""
     used = [area for area in areas_used(record) if area not in without]
     respondents: dict[int, Participant] = {}
+    estimators: dict[int, int] = {}
     left_out: dict[int, str] = {}
     turns = asyncio.Semaphore(AREAS_AT_ONCE)
 
     async def repeat(area: int) -> None:
         async with turns:
             try:
-                respondents[area] = await _participant(archive, area, record)
+                respondents[area], estimators[area] = await _participant(archive, area, record)
             except Unrepeatable as error:
                 left_out[area] = str(error)
             on_area()
@@ -83,6 +86,10 @@ async def audit_record(
     )
     modes = [compare(mode, verdict) for mode in record.modes]
     matched = [mode.recomputed for mode in modes if mode.certified]
+    refitted = sum(estimator != ESTIMATOR for estimator in estimators.values())
+    changed = len(areas_used(record)) - len(respondents)
+    if not all(mode.agrees for mode in modes):  # another fit can explain a difference, not a match
+        changed += refitted
     return Audit(
         window_end=record.window.end,
         version=record.version,
@@ -92,7 +99,8 @@ async def audit_record(
         unpublished=[mode for mode in map(_plain, verdict.modes) if mode not in matched],
         areas_replayed=len(respondents),
         areas_left_out=dict(sorted(left_out.items())),
-        conclusive=len(areas_used(record)) - len(respondents) <= record.hostile_budget,
+        areas_of_another_release=refitted,
+        conclusive=changed <= record.hostile_budget,
     )
 
 
@@ -115,7 +123,8 @@ def compare(published: Mode, verdict: Verdict) -> Comparison:
     return Comparison(_plain(published), reference, certified is not None, agrees)
 
 
-async def _participant(archive: Archive, area: int, record: Record) -> Participant:
+async def _participant(archive: Archive, area: int, record: Record) -> tuple[Participant, int]:
+    """The area as it would fit its samples now, and the estimator that it ran then."""
     start_s, end_s = record.window.start - LEAD_S, record.window.end
     found, gap = Contents([], []), None
     try:
@@ -128,12 +137,13 @@ async def _participant(archive: Archive, area: int, record: Record) -> Participa
     if gap and gap.spans[0][0] < end_s - 0.002:
         raise Unrepeatable("some of its samples are missing from the stores")
     wanted = (end_s, record.version)
-    cutoffs_s = [m.arrival_cutoff_s for m in found.marks if (m.window_end, m.version) == wanted]
-    if not cutoffs_s:
+    marks = [m for m in found.marks if (m.window_end, m.version) == wanted]
+    if not marks:
         raise Unrepeatable("the end of its window never reached the stores")
     # A coordinator takes the first opening of a window, but may ask for a revision again.
-    cutoff_s = min(cutoffs_s) if record.version == 1 else max(cutoffs_s)
-    arrived = [run for run in found.runs if run.arrival_s <= cutoff_s]
+    marks.sort(key=lambda mark: mark.arrival_cutoff_s)
+    mark = marks[0] if record.version == 1 else marks[-1]
+    arrived = [run for run in found.runs if run.arrival_s <= mark.arrival_cutoff_s]
     buffer = SampleBuffer(keep_s=2 * (end_s - start_s))
     try:
         for run in in_time_order(arrived, start_s, end_s):
@@ -143,7 +153,7 @@ async def _participant(archive: Archive, area: int, record: Record) -> Participa
         raise Unrepeatable(f"its frames cannot be decoded: {error}") from None
     if fit is None:
         raise Unrepeatable("its stored samples are too few to fit")
-    return Participant(fit)
+    return Participant(fit), mark.estimator
 
 
 def _nearest(mode: Mode, others: Sequence[Mode | OwnEstimate]) -> Estimate | None:

@@ -75,11 +75,24 @@ of 40 areas, with the fit that ties modes to one blow and the root at the median
 | Up to 2 | 95.74% | 83 of 28,115 |
 | Up to 2.5 | 95.85% | 89 of 28,656 |
 | Up to 1.5, after widening it when some areas saw a disturbance | 95.44% | 40 of 26,413 |
-| **Up to 1.5, and widened only afterwards** | 95.62% | 45 of 26,830 |
+| Up to 1.5, and widened only afterwards, which was kept | 95.62% | 45 of 26,830 |
 
 With the earlier fit, the limit of 2.5 had gained about 0.7 point at no cost, and was nearly taken. Asking
 2 standard errors above a tone's range, and not 3 above zero, was kept: 2 above zero gained 0.3 point. A
 guard of 3 mHz gained 0.1, but a root may lie 5 mHz from its peak, and so nearer to another.
+
+The limits were then set together with the error's own scale, on 110 fresh grids of 40 areas.
+
+| Factor on the votes' errors | Limit: points, or share of the damping | Answered | Misleading | Coverage |
+|---|---|---|---|---|
+| 1.1 | 1.5, 0.125 | 95.24% | 0.32% | 98.3% |
+| 1.1 | 1.5, 0.2 | 95.65% | 0.40% | 98.2% |
+| 1.3 | 1.5, 0.125 | 95.01% | 0.09% | 99.2% |
+| 1.3 | 1.8, 0.2 | 95.65% | 0.11% | 99.0% |
+
+**1.25, with 1.7 and 0.2,** was chosen, to keep coverage under 99%. Over these and 216 other grids it
+answers 95.9% against 95.7%, with 0.17% misleading against 0.21% and 98.7% coverage. Wider intervals
+make no estimate better: they only admit more of the error.
 
 ## What failed
 

@@ -208,5 +208,9 @@ def test_areas_that_saw_a_disturbance_widen_the_others_interval():
 
 
 def test_a_rough_mode_is_published_if_its_interval_rules_out_a_tone():
-    assert len(verdict_of(tone(3, error=1.1), HOSTILE).modes) == 1
-    assert verdict_of(tone(2.5, error=1.1), HOSTILE).reason == "too_uncertain"
+    assert len(verdict_of(tone(3, error=0.97), HOSTILE).modes) == 1
+    assert verdict_of(tone(2.5, error=0.97), HOSTILE).reason == "too_uncertain"
+
+
+def test_a_well_damped_mode_is_of_use_with_a_larger_error():
+    assert [len(verdict_of(tone(pct, error=2), HOSTILE).modes) for pct in (10, 15)] == [0, 1]

@@ -13,9 +13,10 @@ from swingwatch.modal.witness import TOLERANCE_HZ, Certificate, Peak, Poll
 from swingwatch.record import Series
 
 # A mode is of no use to an operator if its standard error is above both of these.
-MAX_ERROR_PCT, MAX_ERROR_SHARE = 1.5, 0.125
+MAX_ERROR_PCT, MAX_ERROR_SHARE = 1.7, 0.2
 MAX_AMBIENT_ERROR_SHARE = 0.35  # a peak's width is known only to some share of itself
-SHARED_ERROR_FACTOR, MISFIT_SHARE, LEAST_ERROR_PCT = 1.1, 0.35, 0.05
+SHARED_ERROR_FACTOR = {"window": 1.25, "ambient": 1.1}
+MISFIT_SHARE, LEAST_ERROR_PCT = 0.35, 0.05
 UNDAMPED_PCT = 2.0
 _BEFORE_CAMPS = ("too_few_witnesses", "disturbance_in_progress")  # such votes prove no plot
 
@@ -64,9 +65,9 @@ def _has_rival(candidate: Candidate, candidates: list[Candidate]) -> bool:
 
 def _examine(poll: Poll, peak: Peak, ballots: Ballots, hostile: int, series: Series) -> Candidate:
     if len(peak.areas) < quorum(len(ballots.valid), hostile):
-        return Candidate(peak, None, _standard_error(peak, 0), False, "too_few_witnesses")
+        return Candidate(peak, None, _standard_error(peak, 0, series), False, "too_few_witnesses")
     disturbed = ballots.in_state("disturbance_in_progress") / quorum(len(ballots.valid), hostile)
-    error_pct = _standard_error(peak, hostile)
+    error_pct = _standard_error(peak, hostile, series)
     silent = ballots.unknown(hostile)
     certificate = poll.certify(peak, hostile, silent)
     forced = None if certificate is None else is_forced(peak, certificate, error_pct, hostile)
@@ -90,7 +91,7 @@ def _examine(poll: Poll, peak: Peak, ballots: Ballots, hostile: int, series: Ser
     return Candidate(peak, certificate, error_pct, bool(forced), objection)
 
 
-def _standard_error(peak: Peak, hostile: int) -> float:
+def _standard_error(peak: Peak, hostile: int, series: Series) -> float:
     """Load noise drives all areas alike, so their errors do not average out.
 
     The rank is raised by the hostile budget, so that liars cannot narrow the interval.
@@ -98,7 +99,7 @@ def _standard_error(peak: Peak, hostile: int) -> float:
     errors, pct = np.sort(peak.votes[:, [ERROR_PCT, DAMPING_PCT]], axis=0).T
     surely_honest = len(errors) - hostile
     quartile = surely_honest // 4
-    shared = SHARED_ERROR_FACTOR * errors[hostile + surely_honest // 10]
+    shared = SHARED_ERROR_FACTOR[series] * errors[hostile + surely_honest // 10]
     scatter = (pct[-1 - quartile] - pct[quartile]) / 1.35
     unshared = scatter**2 * (1 / surely_honest + MISFIT_SHARE**2)
     return float(np.sqrt(shared**2 + unshared + LEAST_ERROR_PCT**2))

@@ -26,7 +26,7 @@ with a CPU timer around each step:
 
 With only this change between them, and no timers, two such clusters read 15.0 and 14.2 ms. At 400
 areas on an idle machine the areas' cores did not measurably fall (2.62 to 2.74 before, 2.49 to 2.70
-after), though other changes to the area lie between those runs. On 300 random streams with loss,
+after). The later runs had [page faults](area-memory.md#the-choice) that cost 0.5 ms, and are now gone. On 300 random streams with loss,
 damage, repeats, clock steps and leap seconds, old and new gave the same samples bit for bit.
 
 **The close did not get faster.** A benchmark that swept the cache between steps promised 1.35 to

@@ -1,4 +1,4 @@
-# An area's memory: from 15 MiB to 11, against a target of 10
+# An area's memory: from 15 MiB to 12, against a target of 10
 
 ## The problem
 
@@ -12,8 +12,8 @@ parent's, word by word, showed what they were (mean of 20 areas, 18 MiB):
 | New: the samples, the fit's arrays, TLS, the area's objects | 3.8 |
 
 Python 3.11 writes a reference count into every function, constant and name that it touches, and
-those lie thinly spread. Of 10.8 MiB in today's area, 8.6 are private two seconds after the fork,
-before it has fitted anything.
+those lie thinly spread. Even with a lean parent, 8.4 of an area's 10.3 MiB were private three seconds
+after the fork, before it had fitted anything.
 
 ## What was tried
 
@@ -45,11 +45,46 @@ The fourth row was built, and gives 10.6. On top of it:
 From 32 areas up, areas fork from a deputy that is a fresh interpreter (`cluster/deputy.py`). It is
 about 40 MiB by itself, so a machine with a few areas forks them from the supervisor. Either parent
 is prepared by `cluster/sharing.py`. None of its steps can change what a node does, and an allocator
-that works differently would only lose the saving. At 400 areas an area takes 11.1 MiB, where it
-took 15.4. Lying areas need the lab's code, and fork from the supervisor's own image.
+that works differently would only lose the saving. Lying areas need the lab's code, and fork from
+the supervisor's own image.
 
-The rest is the price of reference counts. A supported way to make objects immortal would meet the
-target with room to spare.
+At 400 areas that gave 11.1 MiB, where it was 15.4. But part of it was an accident. The large parent's
+imports had raised glibc's thresholds for returning memory. With the lean one, 16 of 40 areas gave
+their arrays back after each fit, and faulted up to 650 pages in again at the next close. Two
+clusters side by side:
+
+| | Faults a window, worst area | CPU a window | Private memory |
+|---|---|---|---|
+| glibc's own thresholds | 548 | 13.5 ms | 10.4 MiB |
+| **Freed memory is kept** | 2 | 13.0 ms | 11.4 MiB |
+
+The delay matters more than a target that is missed either way. An area takes 11.9 to 12.2 MiB at 400
+areas. The tables above were measured with glibc's own thresholds.
+
+The rest is the price of reference counts. A supported way to make objects immortal should meet the
+target.
+
+## What grew with time
+
+`bench delay --areas 40 --clients 50`, in MiB, before and after. The second run has the lean parent,
+with glibc's own thresholds.
+
+| Minute, before / after | 3 / 4 | 12 / 11 | 23 / 22 | 32 / 33 | 35 / 41 |
+|---|---|---|---|---|---|
+| An area | 19.5 / 12.1 | 19.3 / 12.0 | 19.7 / 12.1 | 20.0 / 12.2 | 20.1 / 12.2 |
+| Four stores | 76 / 72 | 84 / 81 | 94 / 82 | 103 / 84 | 106 / 88 |
+| Two gateways | 43 / 43 | 46 / 44 | 50 / 46 | 53 / 48 | 53 / 49 |
+| Three coordinators | 61 / 58 | 61 / 58 | 61 / 58 | 62 / 58 | 61 / 58 |
+
+Two `tracemalloc` snapshots of each role, 140 s apart, showed growth only in a gateway's bounded
+histories. The rest was outside Python:
+
+- An area's ring of samples fills in 88 s.
+- A store starts a file every ten minutes and kept 16 open, each with 2 MiB of SQLite's cache. It now
+  closes a file after 10 s without use.
+- A gateway kept 1,024 records, and now keeps 256. It also keeps 2,400 rows of trends and 1,200
+  records' findings for the alarms, so it should grow for about an hour. No run has been long enough
+  to show it stop.
 
 ## Wrong guesses
 

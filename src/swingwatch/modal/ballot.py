@@ -22,6 +22,7 @@ from swingwatch.modal.fit import (
     LocalFit,
 )
 
+# Any other format counts against the hostile budget, so coordinators must learn a new one first.
 OPENING_FORMAT = 1
 STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain")
 NOTICE_BAND_HZ = (0.02, NOTICE_TOP_HZ)

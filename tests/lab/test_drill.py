@@ -6,17 +6,21 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 import pytest
+from support.ballots import verdict_of
 
 from swingwatch.cli.main import dispatch
 from swingwatch.errors import UserError
 from swingwatch.lab.drill.conduct import schedule
 from swingwatch.lab.drill.faults import KINDS
-from swingwatch.lab.drill.judge import Grade, Judgement, _samples
+from swingwatch.lab.drill.judge import Grade, Judgement, _grade, _samples
 from swingwatch.lab.drill.report import summarize
 from swingwatch.lab.history import Seen
 from swingwatch.lab.live import SWINGWATCH
 from swingwatch.lab.observations import Streamed, Watched
+from swingwatch.modal.local import fit_window
 from swingwatch.record import Record, Window
+from swingwatch.simulator.scenario import Scenario, ShortCircuit
+from swingwatch.simulator.world import World
 
 
 def drill(*arguments):
@@ -72,3 +76,19 @@ def test_a_revision_is_judged_without_the_samples_that_a_restart_cost(version, m
     held = {0: [(0.0, 95.999), (105.0, 120.0)]}
     samples = _samples(SimpleNamespace(world=world, origin_s=0), held, 0, record)
     assert np.isnan(samples).sum() == 30 * missing_s
+
+
+def test_a_revision_may_miss_a_blow_that_no_area_recorded_but_may_not_be_wrong(monkeypatch):
+    blows = [ShortCircuit(at_s=at_s, size_mhz=100) for at_s in (29, 47)]
+    world = World(Scenario(events=blows), 10, 0)
+    simulation = SimpleNamespace(world=world, origin_s=0, areas=10)
+    monkeypatch.setattr("swingwatch.lab.drill.judge._simulation", lambda _: simulation)
+    window, held = Window(30, 50), {area: [(0, 46), (55, 70)] for area in range(10)}
+    lost = np.where(np.arange(22 * 30, 50 * 30) < 46 * 30, 0, np.nan)
+    fits = {area: fit_window(world.samples(area, 22, 50) + lost) for area in range(10)}
+    record = verdict_of(fits, 1).as_record(window)
+    record.version, record.decided_at = 2, 60.0
+    assert record.modes and not _grade(None, held, record).breaches
+    assert _grade(None, {}, record).breaches
+    record.modes[0].damping_pct += 1.1
+    assert len(_grade(None, held, record).breaches) == 1

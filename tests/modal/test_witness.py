@@ -17,6 +17,10 @@ def table(ballots):
     return entries
 
 
+def assert_within(first, second, bound):
+    assert abs(np.subtract.outer(first, second)).max() <= bound + SLACK
+
+
 def check_theorem(honest, unheard, lies, hostile, silent_liars=0):
     """Checks every certificate of the attacked poll against the honest poll; returns how many."""
     attacked, reference = Poll(table(honest + lies)), Poll(table(honest + unheard))
@@ -30,11 +34,12 @@ def check_theorem(honest, unheard, lies, hostile, silent_liars=0):
         near = [p for p in honest_peaks if low - GUARD_TICKS <= p.tick <= high + GUARD_TICKS]
         assert near, "only the attacked run sees this mode"
         for peak in near:
-            hz, pct = [peak.hz], [peak.median_pct]
+            assert low <= peak.tick <= high
+            assert_within(certificate.box.hz, peak.hz, 0.015)
+            assert_within(certificate.box.pct, peak.median_pct, 0.9)
             if published := reference.certify(peak, hostile, 0):
-                hz, pct = [*hz, *published.box.hz], [*pct, *published.box.pct]
-            assert abs(np.subtract.outer(certificate.box.hz, hz)).max() <= 0.02 + SLACK
-            assert abs(np.subtract.outer(certificate.box.pct, pct)).max() <= 1 + SLACK
+                assert_within(certificate.box.hz, published.box.hz, 0.02)
+                assert_within(certificate.box.pct, published.box.pct, 1)
     return len(list(filter(None, certificates)))
 
 

@@ -1,4 +1,4 @@
-"""Reduces an area's sensors to two channels, at a rate that suits the fit."""
+"""Reduces an area's sensors to three channels, at a rate that suits the fit."""
 
 from dataclasses import dataclass
 
@@ -9,7 +9,7 @@ from swingwatch.modal.algebra import lower_median, middle, principal_axes
 
 BLOCK = 3  # samples averaged into one step; a mean of exponentials keeps their poles
 STEP_HZ = RATE_HZ // BLOCK
-CHANNELS = 2
+CHANNELS = 3
 STRAY = 6.0  # times the usual sensor's distance from the others
 EMPTY = 1e-5  # a channel this much weaker than the first holds only rounding
 

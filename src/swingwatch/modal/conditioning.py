@@ -9,7 +9,7 @@ from swingwatch.modal.algebra import lower_median
 
 WINDOW = WINDOW_S * RATE_HZ
 PLAUSIBLE_HZ = (40.0, 70.0)  # a dead sensor often reads 0
-MAX_SENSORS = 64  # more add cost, and nothing to two channels
+MAX_SENSORS = 64  # more add cost, and nothing to a few channels
 GOLDEN_RATIO = 1.618034
 MAX_GAP_PATTERNS = 12  # each costs a linear solve
 MAX_BRIDGED = 15  # samples; a longer gap is a hole

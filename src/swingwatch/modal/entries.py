@@ -23,7 +23,8 @@ STEADY_PCT = 0.25
 MAX_DAMPING_PCT = 30.0
 MAX_ERROR_PCT, MAX_ERROR_PER_S = 4.5, 0.25
 TONE_SHADOW_HZ = 0.03
-ECHO_WITHIN_HZ, ECHO_SHARE, ECHO_ERROR_PCT = 0.05, 0.3, 1.0
+ROUGH_PCT, LOUD_SHARE = 1.0, 0.2
+ECHO_WITHIN_HZ, ECHO_SHARE = 0.05, 0.3
 ALARMING_PCT, ALARMING_ERROR_PER_S = 2.0, 0.012
 SUSTAINED_DECAY_PER_S, SUSTAINED_ERROR_PER_S = 0.04, 0.03
 
@@ -47,6 +48,17 @@ def entries_of(ringdown: Ringdown, typical: Floats, span_s: float, middle_s: flo
     return np.array([hz, pct, error_pct, amplitude_mhz, phases, forced]).T
 
 
+def within_band(entries: Floats) -> Flags:
+    return (entries[:, HZ] > BAND_HZ[0]) & (entries[:, HZ] < BAND_HZ[1])
+
+
+def roughly_measured(entries: Floats) -> bool:
+    """Whether any of the louder modes is."""
+    amplitudes_mhz, errors_pct = entries[within_band(entries)].T[[AMPLITUDE_MHZ, ERROR_PCT]]
+    loud = amplitudes_mhz > LOUD_SHARE * amplitudes_mhz.max(initial=0)
+    return bool((loud & (errors_pct > ROUGH_PCT)).any())
+
+
 def worth_a_vote(entries: Floats) -> Flags:
     """Roughly measured modes vote too: the areas' median averages their scatter away."""
     useful = np.abs(entries[:, DAMPING_PCT]) < MAX_DAMPING_PCT
@@ -62,7 +74,7 @@ def _echoes(entries: Floats) -> Flags:
     beside = np.abs(entries[:, HZ, None] - entries[:, HZ]) < ECHO_WITHIN_HZ
     loudest_mhz = (beside * entries[:, AMPLITUDE_MHZ]).max(1, initial=0)
     faint = entries[:, AMPLITUDE_MHZ] < ECHO_SHARE * loudest_mhz
-    return np.asarray(faint & (entries[:, ERROR_PCT] > ECHO_ERROR_PCT))
+    return np.asarray(faint & (entries[:, ERROR_PCT] > ROUGH_PCT))
 
 
 def _steady(entries: Floats) -> Flags:

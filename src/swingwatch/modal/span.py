@@ -6,7 +6,7 @@ import numpy as np
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Flags, Floats
 from swingwatch.modal.channels import STEP_HZ, reduce_to_channels
-from swingwatch.modal.entries import alarming, entries_of
+from swingwatch.modal.entries import alarming, entries_of, roughly_measured, within_band
 from swingwatch.modal.fit import AMPLITUDE_MHZ, BAND_HZ, HZ, MAX_NOTICES, NOTICE_TOP_HZ, no_entries
 from swingwatch.modal.onsets import NOTHING_HZ
 from swingwatch.modal.pencil import pencil_poles
@@ -18,6 +18,8 @@ SLOW_POLE = -0.15 + 0.25j  # the whole grid's common motion, under its governors
 SLOWEST_GUESS, FASTEST_GUESS, QUICKEST_GUESS = 0.6, 2 * np.pi * (FITTED_TOP_HZ + 0.15), 2.0
 AROUND_PEAK_HZ = 0.5
 EDGE_HZ = 0.05
+# A third channel doubles a fit's cost. It pays only where a fresh blow has left modes rough.
+USUAL_CHANNELS, FRESH_BLOW_S = 2, 3.0
 RINGING = 1 / 13  # a mode with a smaller misfit stands out from the ambient
 
 
@@ -48,15 +50,24 @@ class Span:
         guesses = guesses[likely & (np.abs(guesses.real) < QUICKEST_GUESS)]
         if not len(guesses):
             return None
-        spectrum = spectrum_of(self._transform, self._holes, 0, FITTED_TOP_HZ)
         ago_s = None if blow is None else (self.first - blow) / STEP_HZ
-        ringdown = refine(spectrum, np.concatenate([[SLOW_POLE], guesses]), ago_s)
-        entries = self._entries(ringdown)
-        in_band = (entries[:, HZ] > BAND_HZ[0]) & (entries[:, HZ] < BAND_HZ[1])
+        guesses = np.concatenate([[SLOW_POLE], guesses])
+        ringdown, entries = self._refine(USUAL_CHANNELS, guesses, ago_s)
+        fresh = ago_s is not None and ago_s < FRESH_BLOW_S
+        if fresh and len(self._transform) > USUAL_CHANNELS and roughly_measured(entries):
+            ringdown, entries = self._refine(len(self._transform), guesses, ago_s)
+        in_band = within_band(entries)
         if not (ringdown.misfits[in_band] < RINGING).any():
             return None
         fitted = (entries[:, HZ] > BAND_HZ[0]) & (entries[:, HZ] < FITTED_TOP_HZ - 2 * EDGE_HZ)
         return SpanFit(ringdown, entries[in_band], entries[fitted & alarming(entries)])
+
+    def _refine(
+        self, channels: int, guesses: Complexes, ago_s: float | None
+    ) -> tuple[Ringdown, Floats]:
+        spectrum = spectrum_of(self._transform[:channels], self._holes, 0, FITTED_TOP_HZ)
+        ringdown = refine(spectrum, guesses, ago_s)
+        return ringdown, self._entries(ringdown)
 
     def notices(self, fitted: SpanFit | None) -> Floats:
         """The loudest poorly damped oscillations, in the band or above it."""

@@ -13,6 +13,7 @@ from swingwatch.lab.accuracy.report import out_of, share, table, total
 from swingwatch.lab.accuracy.trial import Monitor
 from swingwatch.lab.consensus import windows
 from swingwatch.lab.local.bound import area_bounds_pct
+from swingwatch.lab.local.unruly import TWISTS
 from swingwatch.lab.local.variants import VARIANTS
 from swingwatch.modal.in_process import solve_in_process
 from swingwatch.modal.local import fit_window
@@ -20,6 +21,7 @@ from swingwatch.modal.participant import Participant
 from swingwatch.record import Record, Window
 
 QUIET_END_S = 26  # before the first blow
+ENDS_S = (42, 46, 50)  # the first has the shortest span that can be answerable
 SENSORS = ((1, 9), (10, 49), (50, 600))
 
 
@@ -32,18 +34,17 @@ class Trial:
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    windows.add_arguments(parser, grids=48)
+    windows.add_arguments(parser, grids=96)
     parser.set_defaults(areas=40)
 
 
 def run(options: argparse.Namespace) -> None:
     trials = windows.over_grids(_trials, options)
     scores = {name: total(trial.scores[name] for trial in trials) for name in VARIANTS}
-    rows = [
-        (name, out_of(score, "answered", "answerable"), *_trust(score))
-        for name, score in scores.items()
-    ]
-    print(table(["Local fit", "Answered", "Misleading", "Coverage"], rows), end="\n\n")
+    print(_scores_table("Local fit", scores), end="\n\n")
+    twisted = windows.over_grids(_twisted, options)
+    scores = {name: total(score for twist, score in twisted if twist == name) for name in TWISTS}
+    print(_scores_table("Grid", scores), end="\n\n")
     families = dict.fromkeys(trial.family for trial in trials)
     header = ["Family", "Answered", "Areas' bound, median points", "Bound under 1 point"]
     print(table(header, [_limits([t for t in trials if t.family == f]) for f in families]), "\n")
@@ -52,11 +53,29 @@ def run(options: argparse.Namespace) -> None:
     print(table(header, [_costs(costs, state) for state in ("ringdown", "quiet")]))
 
 
+def _scores_table(title: str, scores: dict[str, Score]) -> str:
+    rows = [
+        (name, out_of(score, "answered", "answerable"), *_trust(score))
+        for name, score in scores.items()
+    ]
+    return table([title, "Answered", "Misleading", "Coverage"], rows)
+
+
+def _twisted(case: Case) -> list[tuple[str, Score]]:
+    grid, scores = Monitor(case, NO_ATTACK).world.grid, []
+    for name, twist in TWISTS.items():
+        monitor = Monitor(case, NO_ATTACK, twist(grid, np.random.default_rng(case.seed)))
+        for end_s in ENDS_S:
+            samples = [monitor.samples(area, end_s) for area in range(case.areas)]
+            scores.append((name, judge(_record(samples, end_s), monitor.world.truth(end_s))))
+    return scores
+
+
 def _trials(case: Case) -> list[Trial]:
     trials = []
     for story in ("ringdown", "overlap"):
         monitor = Monitor(replace(case, story=story), NO_ATTACK)
-        trials += [_trial(monitor, case, end_s) for end_s in (QUIET_END_S, *windows.ENDS_S)]
+        trials += [_trial(monitor, case, end_s) for end_s in (QUIET_END_S, *ENDS_S)]
     return trials
 
 

@@ -20,6 +20,7 @@ def _tuned(**changes: Any) -> Change:
 VARIANTS: dict[str, Change] = {
     "As shipped": nullcontext,
     "One channel": partial(patch.object, channels, "CHANNELS", 1),
+    "Never a third channel": partial(patch.object, channels, "CHANNELS", 2),
     "White noise assumed": _tuned(coloured_noise=False),
     "One pass after the pencil": _tuned(most_passes=1),
     "Pencil of order 10": partial(patch.object, pencil, "MAX_ORDER", 10),

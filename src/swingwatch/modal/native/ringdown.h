@@ -10,7 +10,7 @@
 
 typedef double complex Complex;
 
-enum { MAX_BINS = 32, MAX_CHANNELS = 2, MAX_POLES = 24, MAX_TERMS = 64 };
+enum { MAX_BINS = 32, MAX_CHANNELS = 3, MAX_POLES = 24, MAX_TERMS = 64 };
 enum { MAX_WIDTH = 2 * MAX_BINS * MAX_CHANNELS };
 // The background terms start with a polynomial and then a ramp. The rest stand for holes.
 enum { SMOOTH_TERMS = 3, FIXED_TERMS = 4 };

@@ -1,5 +1,7 @@
 """What a record says, and what hostile areas cannot make it say."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from support.ballots import MODES, fit_of, honest_fits, verdict_of
@@ -174,6 +176,24 @@ def test_a_mode_blurred_with_a_recent_tone_is_withheld_until_it_fades_or_is_forg
     assert len(after_a_tone(tone(-2, lambda area: 40.0)).modes) == 1
     assert len(after_a_tone(honest_fits(AREAS, [(0.68, 3), (0.72, 3)], 0.1)).modes) == 2
     assert len(after_a_tone(kicked, REMEMBERED_WINDOWS).modes) == 1
+
+
+def test_a_tone_that_recovers_from_a_blow_is_not_published_as_a_growing_mode():
+    heard = {
+        area: LocalFit("disturbance_in_progress", notices=fit.ballot)
+        for area, fit in tone(0).items()
+    }
+    memory = verdict_of(heard, HOSTILE).reputation
+    for amplitude_mhz in (4.0, 7.0, 10.0):
+        fits = tone(-2, lambda area, size=amplitude_mhz: size)
+        fits = {area: replace(fit, notices=fit.ballot) for area, fit in fits.items()}
+        verdict = verdict_of(fits, HOSTILE, reputation=memory)
+        assert not verdict.modes
+        assert verdict.withheld[0].reason == "near_forced_tone"
+        assert verdict.withheld[0].may_be_poorly_damped
+        memory = verdict.reputation
+    (outgrown,) = verdict_of(tone(-2, lambda area: 13.0), HOSTILE, reputation=memory).modes
+    assert outgrown.kind == "natural"
 
 
 def test_liars_cannot_plant_a_tone_to_hide_a_mode():

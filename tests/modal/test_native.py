@@ -33,7 +33,7 @@ def resized(spectrum, bins=28, channels=2, terms=4, span_s=20.0):
     ("name", "accepted", "refused"),
     [
         ("bins", [32], [0, 33]),
-        ("channels", [1, 2], [0, 3]),
+        ("channels", [1, 3], [0, 4]),
         ("terms", [4, 64], [3, 65]),
         ("span_s", [8], [0, np.nan, np.inf]),
     ],

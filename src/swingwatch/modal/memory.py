@@ -13,6 +13,7 @@ class Tone(Struct, array_like=True, frozen=True):
     amplitude_mhz: float
     windows_left: int
     sources: tuple[int, ...]  # the areas likeliest to drive it
+    before_blow_mhz: float = 0.0  # its amplitude before the last disturbance, if heard then
 
 
 class Memory(Struct, array_like=True):

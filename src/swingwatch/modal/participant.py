@@ -28,12 +28,14 @@ def capped_quadratic(fit: LocalFit, plan: Plan) -> tuple[Floats, Floats]:
     if fit.problem is None:
         return nothing
     curvature, slope = fit.problem.quadratic(plan.poles)
+    unit = plan.unit_rad_s * BEST_ERROR_PCT
+    with np.errstate(over="ignore"):
+        curvature, slope = curvature * unit * unit[:, None], slope * unit
     if not (np.isfinite(curvature).all() and np.isfinite(slope).all()):
         return nothing
-    unit = plan.unit_rad_s * BEST_ERROR_PCT
-    precisions, axes = np.linalg.eigh(curvature * unit * unit[:, None])
+    precisions, axes = np.linalg.eigh(curvature)
     shrunk = axes / (1 + precisions.clip(0))
-    return (shrunk * precisions.clip(0)) @ axes.T, shrunk @ (slope * unit @ axes) * BEST_ERROR_PCT
+    return (shrunk * precisions.clip(0)) @ axes.T, shrunk @ (slope @ axes) * BEST_ERROR_PCT
 
 
 class Participant:

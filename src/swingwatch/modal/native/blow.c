@@ -22,10 +22,9 @@ Complex blow_phase(const Model *model, const Spectrum *spectrum, Complex pole) {
     return fold / sqrt(norm2(fold)) * cexp(I * turn_rad);
 }
 
-// A step of the pole turns that phase by the imaginary part of drift * step.
-Complex blow_phase_drift(const Model *model, const Spectrum *spectrum, Complex pole) {
-    Complex by_fold = spectrum->span_s * (1 - reciprocal(folded(pole, spectrum->span_s)));
-    return by_fold + model->blow.ago_s + reciprocal(pole);
+// A step of the pole turns the line's phase there by the imaginary part of drift * step.
+Complex blow_phase_drift(const Model *model, Complex pole) {
+    return model->blow.ago_s + reciprocal(pole);
 }
 
 // Of a residue's part across the line, for unit noise. Uneven damping mixes in some of each

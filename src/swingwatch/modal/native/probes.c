@@ -39,7 +39,7 @@ bool missing_mode(const Model *model, const Spectrum *spectrum, const Regression
             EACH(c, channels) {
                 Complex residue[MAX_CHANNELS] = {0};
                 residue[c] = phases[t];
-                whitened_mode(model, spectrum, poles[t], residue, 1, rows[t][c]);
+                whitened_mode(model, spectrum, poles[t], residue, 1, 0, rows[t][c]);
             }
         }
         regression_try(fit, FREQUENCIES_AT_ONCE, channels, **rows, ridge, gains, *sizes);
@@ -71,7 +71,7 @@ double hidden_blow(const Model *model, const Spectrum *spectrum, const Regressio
         EACH(c, channels) shape[c] = creal(mode->residue[c] * conj(mode->residue[0]));
         EACH(c, channels) size += fabs(creal(shape[c]));
         EACH(c, channels) shape[c] /= size;
-        whitened_mode(model, spectrum, mode->pole, shape, 1, rows[count]);
+        whitened_mode(model, spectrum, mode->pole, shape, 1, 0, rows[count]);
         EACH(i, channels * bins) squares += norm2(rows[count][i]);
         ridge[count] = UNEXPLAINED * squares;
         first_shares[count++] = is_swing(mode) * creal(shape[0]);

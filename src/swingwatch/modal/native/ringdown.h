@@ -123,14 +123,14 @@ double noise_density(const Model *model, const Spectrum *spectrum);
 void whitened_term(const Model *model, const Spectrum *spectrum, const Complex *term, int channel,
                    Complex *row);
 void whitened_mode(const Model *model, const Spectrum *spectrum, Complex pole,
-                   const Complex *residue, int power, Complex *row);
+                   const Complex *residue, Complex once, Complex twice, Complex *row);
 void fit_residues(Model *model, const Spectrum *spectrum, Regression *fit, const Tuning *how);
 void fit_step(Model *model, const Spectrum *spectrum, Regression *fit, const Tuning *how);
 
 // blow.c
 bool is_struck(const Model *model, const Mode *mode);
 Complex blow_phase(const Model *model, const Spectrum *spectrum, Complex pole);
-Complex blow_phase_drift(const Model *model, const Spectrum *spectrum, Complex pole);
+Complex blow_phase_drift(const Model *model, Complex pole);
 double blow_phase_variance(const Model *model, const Spectrum *spectrum, const Mode *mode,
                            int channel, const Tuning *how);
 void blow_find(Model *model, const Spectrum *spectrum, const Regression *fit);

@@ -14,17 +14,17 @@ void whitened_term(const Model *model, const Spectrum *spectrum, const Complex *
         EACH(b, spectrum->bins) *row++ = model->whitening[out][channel][b] * term[b];
 }
 
-// The sum over the channels of residue / (s - pole)^power and its conjugate term, for power 1 or 2.
+// The sum over the channels of residue * (once / (s - pole) + twice / (s - pole)²), and its mirror.
 void whitened_mode(const Model *model, const Spectrum *spectrum, Complex pole,
-                   const Complex *residue, int power, Complex *row) {
+                   const Complex *residue, Complex once, Complex twice, Complex *row) {
     int bins = spectrum->bins;
     Complex upper[MAX_BINS], lower[MAX_BINS];
     EACH(b, bins) {
-        upper[b] = reciprocal(spectrum->s[b] - pole);
-        lower[b] = reciprocal(spectrum->s[b] - conj(pole));
+        Complex up = reciprocal(spectrum->s[b] - pole),
+                down = reciprocal(spectrum->s[b] - conj(pole));
+        upper[b] = up * (once + twice * up);
+        lower[b] = down * (conj(once) + conj(twice) * down);
     }
-    if (power == 2)
-        EACH(b, bins) upper[b] *= upper[b], lower[b] *= lower[b];
     memset(row, 0, sizeof(Complex) * spectrum->channels * bins);
     EACH(in, spectrum->channels) {
         if (residue[in] == 0) continue;
@@ -49,7 +49,7 @@ static void add_linear_rows(const Model *model, const Spectrum *spectrum, Regres
                 if (across && is_struck(model, mode))
                     ridge =
                         1 / (mode->slack[c] * blow_phase_variance(model, spectrum, mode, c, how));
-                whitened_mode(model, spectrum, mode->pole, residue, 1,
+                whitened_mode(model, spectrum, mode->pole, residue, 1, 0,
                               regression_add(fit, ridge, 0));
             }
     }
@@ -61,10 +61,17 @@ static void add_linear_rows(const Model *model, const Spectrum *spectrum, Regres
         }
 }
 
-// A mode that the blow struck turns with its pole, and with the blow.
+// How a step of its pole changes a residue, in proportion. A mode that the blow struck turns with
+// the blow's line. Any other keeps its first state, or a tone on a bin would have no residue.
+static Complex carried(const Model *model, const Spectrum *spectrum, const Mode *mode,
+                       Complex step) {
+    Complex by_fold = spectrum->span_s * (1 - reciprocal(folded(mode->pole, spectrum->span_s)));
+    if (!is_struck(model, mode)) return by_fold * step;
+    return I * cimag((by_fold + blow_phase_drift(model, mode->pole)) * step);
+}
+
 static void add_slopes(const Model *model, const Spectrum *spectrum, Regression *fit) {
     int size = fit->width / 2;
-    Complex turning[model->count][size], turned[MAX_POLES][MAX_CHANNELS];
     const Blow *blow = &model->blow;
     double timing = 1 / square(ONSET_DOUBT_S);
     Complex *by_turn = regression_add(fit, 1, 0);
@@ -72,12 +79,12 @@ static void add_slopes(const Model *model, const Spectrum *spectrum, Regression 
     EACH(i, size) by_turn[i] = by_time[i] = 0;
     EACH(k, model->count) {
         const Mode *mode = &model->modes[k];
-        EACH(c, spectrum->channels) turned[k][c] = I * mode->residue[c];
         if (!is_struck(model, mode)) continue;
-        whitened_mode(model, spectrum, mode->pole, turned[k], 1, turning[k]);
+        Complex turning[MAX_WIDTH / 2];
+        whitened_mode(model, spectrum, mode->pole, mode->residue, I, 0, turning);
         EACH(i, size) {
-            by_turn[i] += turning[k][i];
-            by_time[i] += turning[k][i] * (cimag(mode->pole) - PIVOT_RAD_S);
+            by_turn[i] += turning[i];
+            by_time[i] += turning[i] * (cimag(mode->pole) - PIVOT_RAD_S);
         }
     }
     EACH(imaginary, 2)
@@ -86,13 +93,9 @@ static void add_slopes(const Model *model, const Spectrum *spectrum, Regression 
             double pull = imaginary ? 0 : mode->pull;
             Complex *row = regression_add(fit, 1 / square(USUAL_STEP_RAD_S) + pull,
                                           -pull * (mode->usual_decay + creal(mode->pole)));
-            whitened_mode(model, spectrum, mode->pole, imaginary ? turned[k] : mode->residue, 2,
-                          row);
-            if (is_struck(model, mode)) {
-                double drift =
-                    cimag(blow_phase_drift(model, spectrum, mode->pole) * (imaginary ? I : 1));
-                EACH(i, size) row[i] += drift * turning[k][i];
-            }
+            Complex step = imaginary ? I : 1;
+            whitened_mode(model, spectrum, mode->pole, mode->residue,
+                          carried(model, spectrum, mode, step), step, row);
         }
 }
 
@@ -159,10 +162,15 @@ void fit_step(Model *model, const Spectrum *spectrum, Regression *fit, const Tun
         Complex step = CMPLX(fit->solution[decay], fit->solution[decay + model->count]);
         mode->step = step * (LONGEST_STEP_RAD_S / fmax(LONGEST_STEP_RAD_S, cabs(step)));
         mode->decay_variance = regression_covariance(fit, decay, decay, fit->count);
-        if (!is_struck(model, mode)) continue;
-        double turned = turn_rad + ago_s * (cimag(mode->pole) - PIVOT_RAD_S) +
-                        cimag(blow_phase_drift(model, spectrum, mode->pole) * mode->step);
-        EACH(c, spectrum->channels) mode->residue[c] *= cexp(I * turned);
+        Complex change;
+        if (is_struck(model, mode)) {
+            double turned_rad = turn_rad + ago_s * (cimag(mode->pole) - PIVOT_RAD_S);
+            change = cexp(I * turned_rad + carried(model, spectrum, mode, mode->step));
+        } else {
+            change = folded(mode->pole + mode->step, spectrum->span_s) /
+                     folded(mode->pole, spectrum->span_s);
+        }
+        EACH(c, spectrum->channels) mode->residue[c] *= change;
     }
     model->blow.turn_rad += turn_rad;
     model->blow.ago_s += ago_s;

@@ -77,3 +77,11 @@ modes, so a tone with a certified mode on each side is disregarded.
 Loudest was the wrong guess: resonance makes a far region swing more than the source. The source is
 also an outlier on every other mode, and was excluded in half of its windows at 400 areas, so the two
 likeliest sources are spared.
+
+## A tone that seems to grow
+
+On fresh grids, 2 of 12 with a tone on a mode published an unstable mode, at −0.3% to −1.4%, for up to
+20 s. The blow had struck out of phase with the tone, and their sum grew back as the ringdown died.
+The memory only withheld decaying modes, because a growing mode is itself remembered as a tone. It now
+also keeps each tone's amplitude from before the blow, and withholds what is still growing towards it.
+On 96 such grids no tone was then published as natural, and the unstable grids lost nothing to it.

@@ -50,8 +50,8 @@ that goes unnoticed. The prior would also punish sensors with unequal delays.
 **That heavily damped modes were lost to a poor start.** Starting from the true poles at the true onset
 answered 39%, against 42% for the real thing. Computing an area's own bound settled it: about half of
 those modes cannot be measured to one point from one area. Pooling areas would measure them, but the
-bound on what liars can do rests on estimates that are made apart. Voting in fixed pairs of areas is
-the one idea left, and is untried.
+bound on what liars can do rests on estimates that are made apart. Voting in fixed pairs of areas was
+the one idea left. It gained a point, and [tying the modes' phases](blow-phases.md) gained more.
 
 **That a tone on a mode could be told from the window.** At 0.18 Hz, what one pole leaves unexplained of
 the two is smaller than the mode's own ambient. A forced companion pole inflated the errors of

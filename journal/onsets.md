@@ -43,6 +43,22 @@ new fit only if its noise is clearly lower. And the median needs only most areas
 
 Single blows stayed at 99.7%.
 
+## A forecast after all
+
+With [tied phases](blow-phases.md), the true onset was worth 0.6 point of answered share. Under a
+tone, the jumps missed 12% of the blows, and their timing was off by −0.3 to 1.2 s. One robust linear
+predictor, fitted to the whole 28 s, was tried again on 308 grids:
+
+| Looks ahead | Missed, quiet grid | Missed, under a tone | Late by, 10% to 90% |
+|---|---|---|---|
+| 0.1 s, from 14 steps | 47% | 37% | 0 to 0.4 s |
+| 0.5 s, from 24 | 2.7% | 1.0% | 0 to 1.3 s |
+| 1 s, from 24 | 0.6% | 0.2% | 0 to 1.5 s |
+
+The first design had failed because it looked one step ahead. So the far forecast now finds a blow
+where the jumps find none, and the near one times it where it can. Together they did as well as the
+true onset. False onsets rose from 0.4% to 0.6% of fits. Neither helps with a weak second blow.
+
 ## What went wrong on the way
 
 On noise-free data every flaw of the model is significant, and the IEEE 39-bus ringdown was reported as

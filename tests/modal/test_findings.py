@@ -233,4 +233,30 @@ def test_a_rough_mode_is_published_if_its_interval_rules_out_a_tone():
 
 
 def test_a_well_damped_mode_is_of_use_with_a_larger_error():
-    assert [len(verdict_of(tone(pct, error=2), HOSTILE).modes) for pct in (10, 15)] == [0, 1]
+    verdicts = [verdict_of(everyone(fit_of([(0.3, pct, 2)])), HOSTILE) for pct in (10, 15)]
+    assert [len(verdict.modes) for verdict in verdicts] == [0, 1]
+
+
+def test_a_rough_swell_is_not_published_as_a_growing_mode():
+    verdict = verdict_of(tone(-1.8, error=0.9, lag_rad=0), HOSTILE)
+    assert not verdict.modes
+    assert verdict.withheld[0].may_be_poorly_damped
+    assert len(verdict_of(tone(-5, error=0.9, lag_rad=0), HOSTILE).modes) == 1
+
+
+def test_a_mode_too_rough_to_place_in_frequency_is_withheld():
+    verdict = verdict_of(everyone(fit_of([(0.2, 24, 2), (0.7, 24, 2)])), HOSTILE)
+    assert [round(mode.frequency_hz, 1) for mode in verdict.modes] == [0.2]
+    assert [entry.reason for entry in verdict.withheld] == ["too_uncertain"]
+
+
+def test_votes_that_split_over_a_tone_do_not_refuse_the_window():
+    memory = verdict_of(tone(0), HOSTILE)
+    hz = memory.modes[0].frequency_hz
+    fits = {
+        area: fit_of([(0.3, 6, 0.1), (hz, 0.1 if area % 3 else 7, 0.1)]) for area in range(AREAS)
+    }
+    assert verdict_of(fits, HOSTILE).reason == "second_camp"
+    verdict = verdict_of(fits, HOSTILE, reputation=memory.reputation)
+    assert [round(mode.frequency_hz, 1) for mode in verdict.modes] == [0.3]
+    assert [entry.reason for entry in verdict.withheld] == ["near_forced_tone"]

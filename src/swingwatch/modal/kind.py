@@ -15,6 +15,8 @@ STANDING_QUADRATURE = 0.06
 QUADRATURE_BY_ERROR = 0.4  # noise scatters the phasors too: this much for each point of error
 # Standard errors between a natural mode and a tone. A tone-like one needs what its phases call for.
 ERRORS, STANDING_ERRORS, TRAVELLING_ERRORS = 2.0, 0.5, 3.5
+# Load noise that happens to swell reads as a rough, growing, standing wave.
+ROUGH_PCT, ROUGH_ERRORS = 0.5, 3.0
 
 
 def is_forced(peak: Peak, certificate: Certificate, error_pct: float, hostile: int) -> bool | None:
@@ -23,6 +25,8 @@ def is_forced(peak: Peak, certificate: Certificate, error_pct: float, hostile: i
     decays = low > FORCED_PCT[1] + ERRORS * error_pct  # a tone blurred with a mode seems to decay
     if low > TONE_LIKE_PCT:
         return False if decays else None
+    if error_pct > ROUGH_PCT and high < FORCED_PCT[0]:
+        return False if high < -ROUGH_ERRORS * error_pct else None
     if high < -max(TONE_LIKE_PCT, ERRORS * error_pct):
         return False
     spread = quadrature(peak, hostile)

@@ -14,8 +14,10 @@ from swingwatch.record import Series
 
 # A mode is of no use to an operator if its standard error is above both of these.
 MAX_ERROR_PCT, MAX_ERROR_SHARE = 1.7, 0.2
+# A pole is about as uncertain in frequency as in decay, and a frequency has no interval to say so.
+MAX_ERROR_HZ = TOLERANCE_HZ / 2
 MAX_AMBIENT_ERROR_SHARE = 0.35  # a peak's width is known only to some share of itself
-SHARED_ERROR_FACTOR = {"window": 1.25, "ambient": 1.1}
+SHARED_ERROR_FACTOR = {"window": 1.2, "ambient": 1.1}
 MISFIT_SHARE, LEAST_ERROR_PCT = 0.35, 0.05
 UNDAMPED_PCT = 2.0
 _BEFORE_CAMPS = ("too_few_witnesses", "disturbance_in_progress")  # such votes prove no plot
@@ -72,6 +74,7 @@ def _examine(poll: Poll, peak: Peak, ballots: Ballots, hostile: int, series: Ser
     certificate = poll.certify(peak, hostile, silent)
     forced = None if certificate is None else is_forced(peak, certificate, error_pct, hostile)
     limit_pct = max(MAX_ERROR_PCT, MAX_ERROR_SHARE * peak.median_pct)
+    limit_pct = min(limit_pct, 100 * MAX_ERROR_HZ / peak.hz)
     if series == "ambient":  # areas keep tones off these ballots
         forced, limit_pct = False, MAX_AMBIENT_ERROR_SHARE * peak.median_pct
     objection: str | None

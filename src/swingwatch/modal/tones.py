@@ -9,7 +9,7 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from swingwatch.modal.ballot import Ballots
+from swingwatch.modal.ballot import STATES, Ballots
 from swingwatch.modal.memory import Tone
 from swingwatch.modal.shape import amplitude_mhz, likeliest_sources_first
 from swingwatch.modal.survey import Candidate, quorum
@@ -31,7 +31,7 @@ def tones_heard(
     peaks = [c.peak for c in candidates if c.forced]
     enough = quorum(len(ballots.valid), hostile)
     noticed = Poll(ballots.notices).peaks(enough - 1, MAX_TONES)
-    struck = ballots.in_state("disturbance_in_progress") >= enough  # so the notices are older
+    struck = ballots.states == STATES.index("disturbance_in_progress")  # their notices are older
     peaks += [peak for peak in noticed if TONE_PCT[0] <= peak.median_pct <= TONE_PCT[1]]
     return [
         Tone(
@@ -39,7 +39,7 @@ def tones_heard(
             amplitude_mhz(peak, hostile),
             REMEMBERED_WINDOWS,
             tuple(roster[row] for row in likeliest_sources_first(peak)[:SPARED_SOURCES]),
-            amplitude_mhz(peak, hostile) if struck else 0.0,
+            amplitude_mhz(peak, hostile) if struck[peak.areas].sum() >= enough else 0.0,
         )
         for peak in peaks
     ]
@@ -71,9 +71,17 @@ def without_blurs(candidates: list[Candidate], tones: list[Tone], hostile: int) 
             continue  # it was the beat of these modes, which a short span takes for a steady tone
         blurred |= {peak.tick for peak in near if _is_bound_for(tone, peak, hostile)}
     return [
-        replace(c, objection=c.objection or "near_forced_tone") if c.peak.tick in blurred else c
+        replace(c, objection="near_forced_tone")
+        if (c.peak.tick in blurred and not c.objection) or _splits_over_a_tone(c, tones)
+        else c
         for c in candidates
     ]
+
+
+def _splits_over_a_tone(candidate: Candidate, tones: list[Tone]) -> bool:
+    """Some honest areas vote for the tone and others for its mode, which is no plot."""
+    near = any(abs(candidate.peak.hz - t.frequency_hz) <= BLURRED_WITHIN_HZ for t in tones)
+    return near and candidate.objection == "second_camp"
 
 
 def _is_bound_for(tone: Tone, peak: Peak, hostile: int) -> bool:

@@ -141,7 +141,18 @@ bool missing_mode(const Model *model, const Spectrum *spectrum, const Regression
 double hidden_blow(const Model *model, const Spectrum *spectrum, const Regression *fit,
                    double *at_s);
 
-// refine.c
-void refine(Model *model, const Spectrum *spectrum, Regression *fit, const Tuning *how);
+// poles.c
+void make_room(Model *model, const Spectrum *spectrum);
+bool has_room(const Model *model, const Spectrum *spectrum, const Regression *fit);
+void add_mode(Model *model, Mode born);
+bool drop_needless(Model *model, double significant, const Tuning *how);
+bool merge_twins(Model *model, const Spectrum *spectrum);
+void pull_decays_together(Model *model, const Tuning *how);
 Complex own_pole(const Mode *mode, double *decay_variance);
+
+// refine.c
+void take_steps(Model *model);
+void refine(Model *model, const Spectrum *spectrum, Regression *fit, const Tuning *how);
+
+// plan.c
 void replan(Model *model, const Complex *plan, int count);

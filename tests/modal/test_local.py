@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from support.swings import MODES, TIMES_S, assert_finds, between, entry_near, swings, tone
 
+from swingwatch.modal.channels import to_steps
 from swingwatch.modal.fit import (
     AMPLITUDE_MHZ,
     DAMPING_PCT,
@@ -17,6 +18,7 @@ from swingwatch.modal.fit import (
     roots,
 )
 from swingwatch.modal.local import fit_window
+from swingwatch.modal.onsets import calm_from
 
 RINGDOWNS = Path(__file__).parents[3] / "shared" / "data" / "ringdowns"
 
@@ -40,6 +42,13 @@ def test_a_ringdown_is_measured_wherever_it_begins(sensors, onset_s):
 )
 def test_hard_modes_are_measured(modes):
     assert_finds(fit_window(swings({0.5: 150}, modes)), modes)
+
+
+def test_a_smooth_blow_under_a_loud_tone_is_found():
+    far = ((0.3, 6.0), (0.45, 5.0))  # they start opposed, so the swing swells from nothing
+    samples = swings({5: 25}, far, ambient_mhz=0.1) + tone(0.7, 40)
+    assert fit_window(samples).problem.spectrum.span_s == pytest.approx(15, abs=1)
+    assert calm_from(to_steps(samples), np.zeros(280, bool)) == pytest.approx(130, abs=10)
 
 
 def test_a_large_excursion_does_not_bias_the_modes():

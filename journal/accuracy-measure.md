@@ -49,3 +49,15 @@ every miss is the cost of seeing the state through sensors, one area at a time.
 
 TOPS's IEEE 68 system is left out. It loads only once its zero loads are removed, has a real
 eigenvalue at +0.085/s, and ran away in the one fault that was tried.
+
+## Spending the held-out seeds
+
+With the [new fit](blow-phases.md), the held-out suite answered 96.1%, but showed three faults that
+the tuning grids had not. One quiet window in 5,000 had a growing mode, at −1.8 ± 1.6 points. On
+TOPS's Kundur system 6 of 76 modes were false, all over 20% with errors of 1.4 to 5.4 points, which a
+wider limit on the error had let in. And a slowly growing mode was withheld as its own earlier tone.
+
+Those were fixed: rough growth needs 3 standard errors, and an error that would be over 0.01 Hz in
+frequency withholds a mode. The second cost about 0.3 point of answered share on tuning grids. Having
+been read, those seeds were no longer held out, so the reported figures use the next thousand. They
+gave 96.9%; the difference is within the luck of the draw.

@@ -159,3 +159,32 @@ async def test_bytes_that_were_changed_on_the_way_end_the_link(scene):
     link._transport.write(sealed)
     await link.wait_closed()
     assert scene.inbox.messages.empty()
+
+
+async def test_a_dial_that_runs_out_of_time_as_it_succeeds_leaves_no_open_link(scene, monkeypatch):
+    loop, made = asyncio.get_running_loop(), []
+    connect = loop.create_connection
+
+    async def connect_too_late(*arguments):
+        """uvloop then shuts the socket without a word to its protocol."""
+        _, link = await connect(*arguments)
+        made.append(link)
+        await link.wait_greeted()
+        raise TimeoutError
+
+    monkeypatch.setattr(loop, "create_connection", connect_too_late)
+    with pytest.raises(TimeoutError):
+        await scene.dial("area-0")
+    assert not made[0].is_open
+    assert not made[0].send(b"to nobody")
+
+
+async def test_a_socket_shut_without_a_word_ends_the_link_and_not_its_sender(scene, monkeypatch):
+    link = await scene.dial("area-0")
+
+    def refuse(_):
+        raise RuntimeError("the handler is closed")
+
+    monkeypatch.setattr(link._transport, "write", refuse)
+    assert not link.send(b"to nobody")
+    await link.wait_closed()

@@ -77,7 +77,7 @@ class Link(asyncio.Protocol):
 
     def __init__(self, gate: Gate, handler: Handler, session: Session) -> None:
         self.peer = self.role = ""
-        self.is_open = False
+        self.is_open = self._connected = False
         self.spent_bytes = 0.0
         self._gate, self._handler, self._session = gate, handler, session
         self._greeted = asyncio.Event()
@@ -91,7 +91,12 @@ class Link(asyncio.Protocol):
         """Never waits. Drops the message, and says so, if the peer is not reading."""
         if not self.is_open or not self._writable.is_set() or self._transport.is_closing():
             return False
-        self._transport.write(self._session.seal(len(payload).to_bytes(HEADER_BYTES) + payload))
+        sealed = self._session.seal(len(payload).to_bytes(HEADER_BYTES) + payload)
+        try:
+            self._transport.write(sealed)
+        except RuntimeError:  # uvloop has shut the socket, and will not say so
+            asyncio.get_running_loop().call_soon(self.close)
+            return False
         return True
 
     async def send_when_ready(self, payload: bytes) -> bool:
@@ -110,8 +115,9 @@ class Link(asyncio.Protocol):
             return inf
 
     def close(self) -> None:
-        self._transport.abort()
-        self.connection_lost(None)
+        if self._connected:
+            self._transport.abort()
+            self.connection_lost(None)
 
     def expel(self, why: str) -> None:
         log.warning("dropped %s: %s", self.peer, why)
@@ -128,7 +134,7 @@ class Link(asyncio.Protocol):
             raise self._failure
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
+        self._transport, self._connected = cast(asyncio.Transport, transport), True
         self._impatience = asyncio.get_running_loop().call_later(DIAL_TIMEOUT_S, self.close)
         self._greet(b"")
 
@@ -230,15 +236,14 @@ async def dial(
 ) -> Link:
     """Raises OSError (TimeoutError is one) if `node` cannot be reached."""
     gate, tls = Gate(context, {node.role: limits}), tls_context(context.credentials(), server=False)
-    async with asyncio.timeout(DIAL_TIMEOUT_S):
-        _, link = await asyncio.get_running_loop().create_connection(
-            lambda: Link(gate, handler, Session(tls, node.name)), node.host, port or node.port
-        )
-        try:
+    link, loop = Link(gate, handler, Session(tls, node.name)), asyncio.get_running_loop()
+    try:
+        async with asyncio.timeout(DIAL_TIMEOUT_S):
+            await loop.create_connection(lambda: link, node.host, port or node.port)
             await link.wait_greeted()
-        except BaseException:
-            link.close()
-            raise
+    except BaseException:
+        link.close()  # on a busy loop it may have opened before `create_connection` returned
+        raise
     return link
 
 

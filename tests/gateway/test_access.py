@@ -3,13 +3,15 @@ import sys
 from subprocess import PIPE
 
 import pytest
+from support.gateway import mode
 
 from swingwatch.cli.main import dispatch
 from swingwatch.config import NodeContext, save_config
 from swingwatch.errors import UserError
 from swingwatch.gateway.api import access
 from swingwatch.gateway.api.access import Access
-from swingwatch.gateway.follow import follow, open_session
+from swingwatch.gateway.events import heartbeat
+from swingwatch.gateway.follow import follow, open_session, read_stream
 from swingwatch.gateway.tokens import TOKENS_FILE, Tokens, add_token, revoke_token
 
 
@@ -52,6 +54,28 @@ async def test_with_tls_every_read_needs_a_token(rig, monkeypatch):
     with pytest.raises(UserError, match="needs a valid token"):
         async for _ in records:
             pass
+
+
+async def test_a_slow_client_that_is_catching_up_over_tls_outlasts_a_heartbeat(rig):
+    use_tls(rig)
+    token = add_token(rig.root, "desk", "viewer")
+    rig.publish(mode(shape=bytes(10_000)), count=400)
+    await rig.start(0)
+    feed = rig.gateways[0].feed
+    authority = rig.root / "certificates/cluster/authority.pem"
+    async with open_session(authority=authority, token=token) as session:
+        events = read_stream(session, rig.urls[0].replace("http", "https"), 0)
+        await anext(events)  # and then it reads nothing, until every buffer on the way is full
+        reached = None
+        while reached != (reached := [each.sequence for each in feed.subscribers.all]):
+            await asyncio.sleep(0.1)
+        assert 0 < reached[0] < 400
+        feed.subscribers.announce(heartbeat(0))
+        assert not feed.subscribers.dropped
+        async for event in events:
+            if event.id == 400:
+                break
+        await events.aclose()
 
 
 async def test_without_tls_a_request_must_name_loopback(rig):

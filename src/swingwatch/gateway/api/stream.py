@@ -10,7 +10,7 @@ from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.common import STALLED_S, Problem, gateway_of, whole_number
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
 from swingwatch.gateway.feed import Feed
-from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS, Subscriber
+from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS, MOST_UNSENT_BYTES, Subscriber
 from swingwatch.ledger.client import BrokenChain, Unavailable
 
 routes = web.RouteTableDef()
@@ -28,6 +28,8 @@ async def stream(request: web.Request) -> web.StreamResponse:
         raise Problem(503, f"this gateway has its limit of {MOST_SUBSCRIBERS} subscribers")
     connection = transport.get_extra_info("socket")
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, KERNEL_BUFFER_BYTES)
+    # Catching up must wait well before it counts as stalled, and TLS alone would wait after.
+    transport.set_write_buffer_limits(MOST_UNSENT_BYTES // 4)
     headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
     response = web.StreamResponse(headers=headers)
     await response.prepare(request)

@@ -83,8 +83,8 @@ histories. The rest was outside Python:
 - A store starts a file every ten minutes and kept 16 open, each with 2 MiB of SQLite's cache. It now
   closes a file after 10 s without use.
 - A gateway kept 1,024 records, and now keeps 256. It also keeps 2,400 rows of trends and 1,200
-  records' findings for the alarms, so it should grow for about an hour. No run has been long enough
-  to show it stop.
+  records' findings for the alarms, so it should grow for about an hour. In a 70-minute run its growth
+  slowed to a third after half an hour, but did not stop.
 
 ## Wrong guesses
 

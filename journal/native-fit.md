@@ -25,6 +25,9 @@ On a noisy host, the 400-area service went from 3.7 to 4.0 cores to 2.7 to 3.1.
 
 ## The price
 
+The saving went into accuracy where a grid is hard. On `bench analyze`'s grid the new fit takes as
+much CPU as the old (108 and 109 s, against 107 and 116), and gets 132 modes right for 130.
+
 Installing from source needs a C compiler, and a wheel is now for one platform. A fault in C ends the
 area's process, so the entry points check every size.
 

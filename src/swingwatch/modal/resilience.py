@@ -95,7 +95,7 @@ class Reciprocity:
 
         A pull gets there too, but only after many rounds if the penalty is small.
         """
-        step, change = self._replies[0] - self._replies[1], self._gradients[0] - self._gradients[1]
+        step, change = self._last_step()
         curvatures = (step * change).sum(1) / ((step**2).sum(1) + ROUNDING**2)
         ahead = np.nan_to_num(curvatures).clip(0, 1)[:, None] * (vector - self._replies[0])
         return np.asarray(np.nan_to_num(self._gradients[0] + ahead))
@@ -105,9 +105,13 @@ class Reciprocity:
 
         The row of an area that has not replied twice is NaN.
         """
-        step, change = self._replies[0] - self._replies[1], self._gradients[0] - self._gradients[1]
+        step, change = self._last_step()
         modes = len(penalty) // 2
         work, length = (both[:, :modes] + both[:, modes:] for both in (step * change, step**2))
         curvatures = np.tile((work / (length + ROUNDING**2)).clip(0, 1), 2)
         slopes_at_zero = self._gradients[0] - curvatures * self._replies[0]
         return np.asarray((penalty * targets - slopes_at_zero) / (penalty + curvatures))
+
+    def _last_step(self) -> tuple[Floats, Floats]:
+        """Between each area's last two replies: how far it moved, and how its gradient changed."""
+        return self._replies[0] - self._replies[1], self._gradients[0] - self._gradients[1]

@@ -120,8 +120,6 @@ double noise_near(const Model *model, const Spectrum *spectrum, const Regression
 double noise_density(const Model *model, const Spectrum *spectrum);
 
 // step.c
-void whitened_term(const Model *model, const Spectrum *spectrum, const Complex *term, int channel,
-                   Complex *row);
 void whitened_mode(const Model *model, const Spectrum *spectrum, Complex pole,
                    const Complex *residue, Complex once, Complex twice, Complex *row);
 void fit_residues(Model *model, const Spectrum *spectrum, Regression *fit, const Tuning *how);

@@ -8,8 +8,8 @@
 static const double LONGEST_STEP_RAD_S = 0.25, LONGEST_BLOW_STEP = 0.3;  // rad, or s
 static const double SLACK_TAILS = 2;  // degrees of freedom of the prior on a phase
 
-void whitened_term(const Model *model, const Spectrum *spectrum, const Complex *term, int channel,
-                   Complex *row) {
+static void whitened_term(const Model *model, const Spectrum *spectrum, const Complex *term,
+                          int channel, Complex *row) {
     EACH(out, spectrum->channels)
         EACH(b, spectrum->bins) *row++ = model->whitening[out][channel][b] * term[b];
 }

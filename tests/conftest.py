@@ -12,7 +12,12 @@ CORES = len(os.sched_getaffinity(0))
 MOST_WORKERS = 8
 CORES_A_CLUSTER = 3
 # These start etcd or a whole cluster. Each entry stays on one worker, and the slowest come first.
-CLUSTER_TESTS = ("tests/lab/test_drill.py", "tests/ledger/", "tests/live/", "tests/cluster/test_up")
+CLUSTER_TESTS = (
+    "tests/drill/test_drill.py",
+    "tests/ledger/",
+    "tests/live/",
+    "tests/cluster/test_up",
+)
 
 
 def pytest_xdist_auto_num_workers(config):

@@ -10,10 +10,10 @@ from support import pmu
 from support.archive import eventually, open_rig
 
 from swingwatch.archive.batch import Mark
-from swingwatch.modal.fit import ESTIMATOR
-from swingwatch.modal.in_process import solve_in_process
-from swingwatch.modal.local import fit_window
-from swingwatch.modal.participant import Participant
+from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.estimator.model import ESTIMATOR
 from swingwatch.offline.audit import Estimate, audit_record, compare
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.record import Window

@@ -13,8 +13,8 @@ from support.waiting import is_gone, wait_until
 from swingwatch.cli.main import dispatch
 from swingwatch.cluster.local import create_local
 from swingwatch.cluster.preflight import check_machine
+from swingwatch.drill.live import SWINGWATCH, LiveCluster, free_port
 from swingwatch.errors import UserError
-from swingwatch.lab.live import SWINGWATCH, LiveCluster, free_port
 
 FAULT = '[[faults]]\naction = "kill"\ntarget = "{}"\nat_s = 2\nevery_s = 3\n'
 

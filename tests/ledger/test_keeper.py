@@ -9,8 +9,8 @@ import pytest
 from support.ledger import append_refusals, eventually, live_ledger
 
 from swingwatch.cli import ledger as command
+from swingwatch.drill.ungated import UngatedKeeper
 from swingwatch.errors import UserError
-from swingwatch.lab.ungated import UngatedKeeper
 from swingwatch.ledger import disk, keeper
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.members import list_members

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
+from swingwatch.drill.live import LiveCluster
 from swingwatch.gateway.follow import Published, follow
-from swingwatch.lab.live import LiveCluster
 
 AREAS = 20
 

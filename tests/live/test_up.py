@@ -7,9 +7,9 @@ from collections import Counter
 import psutil
 from support.waiting import wait_until
 
+from swingwatch.drill.live import SWINGWATCH
+from swingwatch.drill.scoring import judge_records
 from swingwatch.gateway.lines import describe
-from swingwatch.lab.accuracy.judge import judge_records
-from swingwatch.lab.live import SWINGWATCH
 from swingwatch.simulator.setup import load_simulation
 
 

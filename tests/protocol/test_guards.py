@@ -5,7 +5,7 @@ from random import Random
 
 import msgspec
 
-from swingwatch.lab.rehearsal.play import warmed_up
+from bench.protocol.play import warmed_up
 from swingwatch.protocol.messages import FromArea, Health, Opened, Reply, Subject, WindowClosed
 from swingwatch.protocol.timing import latest_end
 

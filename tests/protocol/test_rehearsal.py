@@ -2,7 +2,7 @@
 
 import pytest
 
-from swingwatch.lab.rehearsal.play import rehearse
+from bench.protocol.play import rehearse
 
 
 @pytest.mark.parametrize("first_seed", range(0, 100, 25))

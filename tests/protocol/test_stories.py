@@ -2,10 +2,10 @@
 
 import pytest
 
-from swingwatch.lab.liars import make_liar
-from swingwatch.lab.rehearsal import faults
-from swingwatch.lab.rehearsal.play import scenes, warmed_up
-from swingwatch.modal.solve import Solve
+from bench.protocol import faults
+from bench.protocol.play import scenes, warmed_up
+from swingwatch.drill.liars import make_liar
+from swingwatch.estimator.solve import Solve
 from swingwatch.protocol.area import Area, Fitted
 from swingwatch.protocol.timing import latest_end
 
@@ -156,4 +156,4 @@ def test_an_area_that_equivocates_tells_each_coordinator_something_else(cast):
     area = Area(["a", "b", "c"], 0.0, samples, lambda _, said: sent.append(said), lambda: 0.0)
     for now_s in (10.5, 12.5):
         area.poll(now_s, now_s)
-    assert len({said.opening for said in sent}) == 3
+    assert len({said.report for said in sent}) == 3

@@ -6,14 +6,14 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from bench.accuracy import cases
+from bench.accuracy.cases import Case
+from bench.accuracy.report import report
+from bench.accuracy.trial import run_case
+from bench.commands import accuracy
 from swingwatch.arrays import RATE_HZ
-from swingwatch.lab.accuracy import cases
-from swingwatch.lab.accuracy.cases import Case
-from swingwatch.lab.accuracy.judge import judge, judge_against_honest, judge_records
-from swingwatch.lab.accuracy.report import report
-from swingwatch.lab.accuracy.trial import run_case
-from swingwatch.lab.bench import accuracy
-from swingwatch.modal.verdict import OwnEstimate
+from swingwatch.drill.scoring import judge, judge_against_honest, judge_records
+from swingwatch.estimator.certify.verdict import OwnEstimate
 from swingwatch.record import Mode, Record, Window, Withheld
 from swingwatch.simulator.dynamics import gather
 from swingwatch.simulator.grid import damping_pct

@@ -10,10 +10,10 @@ from types import SimpleNamespace
 from swingwatch.archive.client import ArchiveHealth
 from swingwatch.cluster.local import certify_all, lay_out
 from swingwatch.config import NodeContext
+from swingwatch.drill.live import free_port
 from swingwatch.gateway.api.app import serve
 from swingwatch.gateway.follow import open_session
 from swingwatch.gateway.service import Gateway
-from swingwatch.lab.live import free_port
 from swingwatch.ledger.chain import Head, Unavailable, plan_append
 from swingwatch.ledger.events import Event
 from swingwatch.protocol.timing import latest_end

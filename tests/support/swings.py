@@ -4,7 +4,7 @@ import numpy as np
 from scipy.signal import lfilter
 
 from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S
-from swingwatch.modal.fit import DAMPING_PCT, HZ, poles_of
+from swingwatch.estimator.model import DAMPING_PCT, HZ, poles_of
 
 MODES = ((0.27, 7.0), (0.52, 5.0), (0.78, 4.0))
 # Seconds from the window's start, so the lead is negative.
@@ -45,4 +45,4 @@ def entry_near(entries, hz):
 def assert_finds(fit, modes=MODES, within_pct=1.0):
     assert fit.state == "ringdown"
     for hz, pct in modes:
-        assert abs(entry_near(fit.ballot, hz)[DAMPING_PCT] - pct) < within_pct, fit.ballot
+        assert abs(entry_near(fit.modes, hz)[DAMPING_PCT] - pct) < within_pct, fit.modes

@@ -13,8 +13,8 @@ from swingwatch.cli.arguments import between
 from swingwatch.cluster.layout import default_hostile_budget
 from swingwatch.cluster.linux import worker_pool
 from swingwatch.errors import UserError
+from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.gateway.lines import describe
-from swingwatch.modal.verdict import Verdict
 from swingwatch.offline.analysis import analyze, plan_jobs
 from swingwatch.offline.trend import Trend
 from swingwatch.phasor.readers.source import MAX_SENSORS

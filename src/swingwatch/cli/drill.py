@@ -15,15 +15,15 @@ from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.description import Simulated
 from swingwatch.cluster.readiness import require_operator, serves_others
 from swingwatch.config import NodeContext, load_config
+from swingwatch.drill import sandbox
+from swingwatch.drill.conduct import HISTORY_FILE, conduct, record_only, schedule
+from swingwatch.drill.faults import KINDS
+from swingwatch.drill.judge import judge
+from swingwatch.drill.observations import HistoryFile, load_history
+from swingwatch.drill.planted import PLANTS
+from swingwatch.drill.report import describe, summarize
+from swingwatch.drill.scripted_faults import load_playable
 from swingwatch.errors import UserError
-from swingwatch.lab.drill import sandbox
-from swingwatch.lab.drill.conduct import HISTORY_FILE, conduct, record_only, schedule
-from swingwatch.lab.drill.faults import KINDS
-from swingwatch.lab.drill.judge import judge
-from swingwatch.lab.drill.planted import PLANTS
-from swingwatch.lab.drill.report import describe, summarize
-from swingwatch.lab.observations import HistoryFile, load_history
-from swingwatch.lab.scripted_faults import load_playable
 from swingwatch.simulator.grid import MAX_AREAS
 from swingwatch.simulator.setup import load_simulation
 

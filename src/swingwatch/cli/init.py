@@ -11,8 +11,8 @@ from swingwatch.cluster.layout import BUNDLES
 from swingwatch.cluster.placement import check_change, check_placement, cost_of_losing
 from swingwatch.cluster.preflight import claim_folder
 from swingwatch.config import CONFIG_FILE, ClusterConfig, load_config, load_toml
+from swingwatch.drill.scripted_faults import load_playable
 from swingwatch.errors import UserError
-from swingwatch.lab.scripted_faults import load_playable
 from swingwatch.simulator.scenario import scenario_names
 from swingwatch.simulator.setup import has_simulation, load_simulation, save_simulation
 

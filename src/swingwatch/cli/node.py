@@ -66,6 +66,6 @@ def _check_certificates(root: Path, config: ClusterConfig, nodes: list[Node]) ->
 def _simulated_liars(root: Path, config: ClusterConfig) -> Mapping[str, Runner]:
     if not config.with_role("sensors"):
         return {}
-    from swingwatch.lab import lying_area  # a real deployment never loads the lab
+    from swingwatch.drill import lying_area
 
     return lying_area.runners(load_simulation(root))

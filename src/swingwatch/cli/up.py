@@ -15,11 +15,11 @@ from swingwatch.cluster.preflight import check_machine, claim_folder
 from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.survey import gateway_urls
 from swingwatch.config import CONFIG_FILE, ClusterConfig, NodeContext, load_config
+from swingwatch.drill import lying_area
+from swingwatch.drill.scripted_faults import act_out, check_targets, load_playable
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import Published, follow
 from swingwatch.gateway.lines import describe
-from swingwatch.lab import lying_area
-from swingwatch.lab.scripted_faults import act_out, check_targets, load_playable
 from swingwatch.phasor.recording import Recording, open_recording
 from swingwatch.simulator.grid import MAX_AREAS, MIN_AREAS
 from swingwatch.simulator.scenario import Scenario, load_scenario, scenario_names

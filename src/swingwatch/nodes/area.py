@@ -8,8 +8,8 @@ from contextlib import suppress
 import msgspec
 
 from swingwatch.config import NodeContext
-from swingwatch.modal.fit import LocalFit
-from swingwatch.modal.participant import Participant, Respondent
+from swingwatch.estimator.consensus.participant import Participant, Respondent
+from swingwatch.estimator.model import LocalFit
 from swingwatch.net.links import Limits, Link, keep_linked
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.nodes.poller import Poller

@@ -4,9 +4,9 @@ import logging
 import os
 from pathlib import Path
 
-from swingwatch.modal.ambient.history import SETTLE_S, History
-from swingwatch.modal.ambient.trace import PIECE_S, Samples, make_piece, newest_piece
-from swingwatch.modal.fit import LocalFit
+from swingwatch.estimator.area.ambient.history import SETTLE_S, History
+from swingwatch.estimator.area.ambient.trace import PIECE_S, Samples, make_piece, newest_piece
+from swingwatch.estimator.model import LocalFit
 
 log = logging.getLogger(__name__)
 

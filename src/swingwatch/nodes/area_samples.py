@@ -6,9 +6,9 @@ from collections.abc import Callable
 from swingwatch.archive.shipper import Shipper
 from swingwatch.arrays import LEAD_S, WINDOW_S
 from swingwatch.config import NodeContext
-from swingwatch.modal.fit import ESTIMATOR, LocalFit
-from swingwatch.modal.local import fit_window
-from swingwatch.modal.participant import Respondent
+from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.consensus.participant import Respondent
+from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.streams import StreamReader

@@ -1,31 +1,25 @@
 """The cluster's estimator, run over a recording."""
 
 import math
-from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
-from itertools import product
 
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
-from swingwatch.config import EstimatorSettings
-from swingwatch.modal.ambient.history import History
-from swingwatch.modal.fit import LocalFit
-from swingwatch.modal.in_process import solve_in_process
-from swingwatch.modal.local import fit_window
-from swingwatch.modal.participant import Participant
-from swingwatch.modal.solve import Solve
-from swingwatch.modal.verdict import Verdict
+from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.certify.verdict import Verdict
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.solve import Solve
+from swingwatch.offline.ambient import AMBIENT_SPAN_S, ambient_solver
 from swingwatch.offline.workers import in_turn
 from swingwatch.phasor.recording import Recording
 from swingwatch.record import Series, Window
 
 EDGE_SLACK_S = 0.05  # a file that lacks its very first or last sample keeps that window
 FITS_WORTH_A_PROCESS = 100
-AMBIENT_SPAN_S = EstimatorSettings().ambient_window_s
 AMBIENT_EVERY_S, AMBIENT_FROM_S = 60, 120
-AMBIENT_SHARE = 1 / 3  # of the windows' processes, which is enough to stay ahead of them
 
 
 @dataclass(frozen=True)
@@ -69,42 +63,13 @@ def analyze(
     prepare = partial(_prepare_window, recording, roster, hostile_budget)
     with (
         in_turn(windows, prepare, processes) as solve_window,
-        _ambient_solver(recording, spans, roster, hostile_budget, processes) as solve_ambient,
+        ambient_solver(recording, spans, roster, hostile_budget, processes) as solve_ambient,
     ):
         for job in jobs:
             solve = solve_window if job.series == "window" else solve_ambient
             verdict = solve(reputations.get(job.series, b""))
             reputations[job.series] = verdict.reputation
             yield job, verdict
-
-
-@contextmanager
-def _ambient_solver(
-    recording: Recording,
-    spans: Sequence[Window],
-    roster: Sequence[int],
-    hostile_budget: int,
-    processes: int,
-) -> Iterator[Callable[[bytes], Verdict]]:
-    """Spans overlap, so each worker keeps to its own areas and makes their traces only once."""
-    shares = max(2, math.ceil(processes * AMBIENT_SHARE)) if spans and processes > 1 else 1
-    histories: dict[int, History] = defaultdict(lambda: History(AMBIENT_SPAN_S))
-
-    def fit_share(task: tuple[Window, int]) -> Callable[[bytes], list[tuple[int, LocalFit | None]]]:
-        span, share = task
-        fits = [
-            (a, histories[a].fit_samples(partial(recording.samples, a), span.start, span.end))
-            for a in roster[share::shares]
-        ]
-        return lambda _: fits
-
-    def solve(reputation: bytes) -> Verdict:
-        fits = dict(pair for _ in range(shares) for pair in next_fits(b""))
-        participants = {area: Participant(fit) for area in roster if (fit := fits[area])}
-        return solve_in_process("ambient", roster, hostile_budget, participants, reputation)
-
-    with in_turn(list(product(spans, range(shares))), fit_share, shares) as next_fits:
-        yield solve
 
 
 def _fit_window(recording: Recording, area: int, window: Window) -> LocalFit | None:
@@ -116,9 +81,9 @@ def _prepare_window(
 ) -> Callable[[bytes], Verdict]:
     fits = ((area, _fit_window(recording, area, window)) for area in roster)
     participants = {area: Participant(fit) for area, fit in fits if fit is not None}
-    # The plan follows from the openings, so the areas' costly part need not wait its turn.
-    openings = {area: participant.opening for area, participant in participants.items()}
-    if plan := Solve("window", roster, hostile_budget, openings).plan:
+    # The plan follows from the reports, so the areas' costly part need not wait its turn.
+    reports = {area: participant.report for area, participant in participants.items()}
+    if plan := Solve("window", roster, hostile_budget, reports).plan:
         for participant in participants.values():
             participant.quadratic(plan)
     return partial(solve_in_process, "window", roster, hostile_budget, participants)

@@ -11,12 +11,12 @@ from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.reader import in_time_order
 from swingwatch.arrays import LEAD_S
-from swingwatch.modal.fit import ESTIMATOR
-from swingwatch.modal.in_process import solve_in_process
-from swingwatch.modal.local import fit_window
-from swingwatch.modal.participant import Participant
-from swingwatch.modal.verdict import OwnEstimate, Verdict
-from swingwatch.modal.witness import TOLERANCE_HZ, TOLERANCE_PCT
+from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
+from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.estimator.model import ESTIMATOR
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.record import Mode, Record
@@ -105,7 +105,7 @@ async def audit_record(
 
 
 def areas_used(record: Record) -> list[int]:
-    """Excluded areas too, since their ballots count."""
+    """Excluded areas too, since their estimates count."""
     return sorted(record.contributing + [exclusion.area for exclusion in record.excluded])
 
 
@@ -140,7 +140,7 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
     marks = [m for m in found.marks if (m.window_end, m.version) == wanted]
     if not marks:
         raise Unrepeatable("the end of its window never reached the stores")
-    # A coordinator takes the first opening of a window, but may ask for a revision again.
+    # A coordinator takes the first report of a window, but may ask for a revision again.
     marks.sort(key=lambda mark: mark.arrival_cutoff_s)
     mark = marks[0] if record.version == 1 else marks[-1]
     arrived = [run for run in found.runs if run.arrival_s <= mark.arrival_cutoff_s]

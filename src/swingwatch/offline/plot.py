@@ -13,7 +13,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Floats
 from swingwatch.config import GatewaySettings
-from swingwatch.modal.fit import poles_of
+from swingwatch.estimator.model import poles_of
 from swingwatch.offline.trend import Trend
 from swingwatch.phasor.readers.timeline import UNIX_TIMES_S, moment
 from swingwatch.phasor.recording import Recording

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from swingwatch.arrays import RATE_HZ, STEP_S
-from swingwatch.modal.participant import Respondent
+from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.protocol.clock import AreaClock
 from swingwatch.protocol.messages import (
     Ask,
@@ -90,7 +90,7 @@ class Area:
 
     def _close(self, end: int, complete: bool, now_s: float) -> None:
         self._closed_end, subject, samples = end, Subject("window", end), self._samples
-        if subject in self._windows:  # the clock stepped back, and a window has one opening
+        if subject in self._windows:  # the clock stepped back, and a window has one report
             return
         if fitted := samples.fit(subject, now_s):
             self._windows[subject] = fitted.respondent
@@ -99,18 +99,18 @@ class Area:
         newest_s = samples.newest_s() if complete else None
         late_span_s, health = samples.take_late_span_s(), samples.health()
         for coordinator in self._coordinators:
-            opening = fitted.respondent.opening if fitted else b""  # a liar's differ each time
+            report = fitted.respondent.report if fitted else b""  # a liar's differ each time
             wall_s = self._read_wall_s()  # as it leaves, or the fit's time would read as an offset
             self._send(
-                coordinator, WindowClosed(end, opening, wall_s, newest_s, late_span_s, health)
+                coordinator, WindowClosed(end, report, wall_s, newest_s, late_span_s, health)
             )
 
     def _answer(self, coordinator: str, subject: Subject, now_s: float) -> None:
         if subject not in self._asked:
             self._asked = {subject: self._samples.fit(subject, now_s)}
         fitted = self._asked[subject]
-        opening, span_s = (fitted.respondent.opening, fitted.span_s) if fitted else (b"", 0)
-        self._send(coordinator, Opened(subject, opening, span_s))
+        report, span_s = (fitted.respondent.report, fitted.span_s) if fitted else (b"", 0)
+        self._send(coordinator, Opened(subject, report, span_s))
 
     def _reply(self, coordinator: str, target: Target) -> None:
         asked = self._asked.get(target.subject)

@@ -25,7 +25,7 @@ from swingwatch.protocol.register import Presence, Register
 from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
 from swingwatch.protocol.succession import Succession
 from swingwatch.protocol.term import Term, ready_at_s
-from swingwatch.protocol.timing import BEAT_S, EARLY_S, ROUND_PACE, Pace, latest_end, opening_pace
+from swingwatch.protocol.timing import BEAT_S, EARLY_S, ROUND_PACE, Pace, latest_end, report_pace
 
 log = logging.getLogger(__name__)
 
@@ -39,8 +39,8 @@ class Coordinator:
     def __init__(
         self, name: str, config: ClusterConfig, outbox: Outbox, pace: Pace | None = None
     ) -> None:
-        """`pace` replaces the usual waits for openings and replies, for comparisons."""
-        usual = opening_pace(config.estimator.sample_wait_s)
+        """`pace` replaces the usual waits for reports and replies, for comparisons."""
+        usual = report_pace(config.estimator.sample_wait_s)
         self._register = Register(config.area_ids(), config.hostile_budget, pace or usual)
         self._succession, self._ledger = Succession(name), LedgerView(outbox)
         self._desk = Desk(

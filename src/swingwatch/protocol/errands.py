@@ -46,8 +46,8 @@ class Errands:
 
     def opened(self, area: int, said: Opened, now_s: float) -> None:
         if (errand := self.current) and said.subject == errand.subject:
-            errand.gathering.add(area, said.opening, now_s)
-            if said.opening:
+            errand.gathering.add(area, said.report, now_s)
+            if said.report:
                 errand.spans_s.setdefault(area, said.span_s)
 
     def work(self, head: Head, now_s: float) -> Record | None:

@@ -1,11 +1,11 @@
-"""One record in the making: openings, then rounds, then a verdict."""
+"""One record in the making: reports, then rounds, then a verdict."""
 
 import logging
 from contextlib import suppress
 from math import inf
 
 from swingwatch.arrays import WINDOW_S
-from swingwatch.modal.solve import Solve
+from swingwatch.estimator.solve import Solve
 from swingwatch.protocol.desk import Desk
 from swingwatch.protocol.messages import Checkpoint, Subject
 from swingwatch.protocol.register import Gathering
@@ -43,7 +43,7 @@ class Job:
         try:
             self._work(now_s)
         except Exception:
-            # All three coordinators get the same openings, so a crash here would take them all.
+            # All three coordinators get the same reports, so a crash here would take them all.
             log.exception("the solve of %s failed", self.subject)
             self.record = self._desk.refusal(self.subject, "solver_failed", self._span_s)
 
@@ -68,9 +68,9 @@ class Job:
             for delta in inherited:
                 self._share(delta)
             return solve
-        openings = {area: body for area, body in sorted(self._gathering.openings.items()) if body}
+        reports = {area: body for area, body in sorted(self._gathering.reports.items()) if body}
         roster, hostile_budget = desk.register.roster, desk.register.hostile_budget
-        return Solve(subject.series, roster, hostile_budget, openings, self.reputation)
+        return Solve(subject.series, roster, hostile_budget, reports, self.reputation)
 
     def _share(self, delta: bytes) -> None:
         checkpoint = Checkpoint(self._epoch, self.subject.end, self._checkpoints_sent, delta)

@@ -36,7 +36,7 @@ class WindowClosed(Message):
     """An area tells every coordinator this every 2 s, whether or not it has samples."""
 
     end: int
-    opening: bytes  # empty if it lacks the data to fit
+    report: bytes  # empty if it lacks the data to fit
     wall_s: Time
     newest_sample_s: Time | None
     late_span_s: tuple[Time, Time] | None  # of samples that came after their window had closed
@@ -44,7 +44,7 @@ class WindowClosed(Message):
 
 
 class Ask(Message):
-    """The leader wants an opening for a revision or for the ambient series."""
+    """The leader wants a report for a revision or for the ambient series."""
 
     epoch: int
     subject: Subject
@@ -52,7 +52,7 @@ class Ask(Message):
 
 class Opened(Message):
     subject: Subject
-    opening: bytes
+    report: bytes
     span_s: Count  # how far back its samples reach
 
 

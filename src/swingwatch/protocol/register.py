@@ -27,14 +27,14 @@ class Presence:
 
 @dataclass
 class Gathering:
-    """Openings by area. An area's first stands, and an empty one only says not to wait for it."""
+    """Reports by area. An area's first stands, and an empty one only says not to wait for it."""
 
     roll: RollCall
-    openings: dict[int, bytes] = field(default_factory=dict)
+    reports: dict[int, bytes] = field(default_factory=dict)
 
-    def add(self, area: int, opening: bytes, now_s: float) -> None:
-        if area not in self.openings:
-            self.openings[area] = opening
+    def add(self, area: int, report: bytes, now_s: float) -> None:
+        if area not in self.reports:
+            self.reports[area] = report
             self.roll.heard(area, now_s)
 
 
@@ -69,13 +69,13 @@ class Register:
 
     def closed(self, area: int, said: WindowClosed, steady_s: float, now_s: float | None) -> None:
         presence = self.linked.get(area) or self.linked.setdefault(area, Presence())
-        presence.has_data, presence.health = bool(said.opening), said.health
+        presence.has_data, presence.health = bool(said.report), said.health
         presence.wall.add(said.wall_s - steady_s)
         presence.sample_offset_s = said.newest_sample_s and said.newest_sample_s - steady_s
         if now_s is None or said.end % STEP_S or not -DEADLINE_S < said.end - now_s < 1:
             return
         presence.heard_at_s = now_s
-        self.window(said.end, now_s).add(area, said.opening, now_s)
+        self.window(said.end, now_s).add(area, said.report, now_s)
         if said.late_span_s:
             first_s, last_s = said.late_span_s
             oldest = latest_end(max(first_s, now_s - REVISABLE_S)) + STEP_S

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from swingwatch.modal.solve import Solve
+from swingwatch.estimator.solve import Solve
 from swingwatch.protocol.desk import Desk
 from swingwatch.protocol.messages import Relay, Reply, Subject, Target
 from swingwatch.protocol.register import Gathering
@@ -52,7 +52,7 @@ class Rounds:
             return False
         if self._roll:
             self._close_round(self._roll)
-        self._admit_late_openings()
+        self._admit_late_reports()
         if not self.solve.done:
             self._open_round(now_s)
         return True
@@ -66,12 +66,12 @@ class Rounds:
         self._roll = None
         self.solve.advance()
 
-    def _admit_late_openings(self) -> None:
-        openings = self._gathering.openings
-        for area in sorted(openings.keys() - self._offered):
-            if openings[area]:
-                self.solve.admit(area, openings[area])
-        self._offered = set(openings)
+    def _admit_late_reports(self) -> None:
+        reports = self._gathering.reports
+        for area in sorted(reports.keys() - self._offered):
+            if reports[area]:
+                self.solve.admit(area, reports[area])
+        self._offered = set(reports)
 
     def _open_round(self, now_s: float) -> None:
         self._unanswered = dict(self.solve.targets())

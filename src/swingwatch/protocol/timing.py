@@ -7,7 +7,7 @@ from swingwatch.arrays import STEP_S
 
 BEAT_S = 0.1
 # Measured from a window's end.
-EARLY_S = 0.1  # its last frame is stamped before the end, so openings may be too
+EARLY_S = 0.1  # its last frame is stamped before the end, so reports may be too
 ERRANDS_UNTIL_S = 1.2  # later ones would have areas busy as the next window closes
 LAST_RESORT_S = 2.0  # stop hoping for more areas or a better placed coordinator
 LAST_APPEND_S = 3.0  # leaves a second of the deadline for a ledger election
@@ -25,7 +25,7 @@ ROUND_PACE = Pace(grace_s=0.004, patience_s=0.15)
 ERRAND_PACE = Pace(grace_s=0.1, patience_s=0.5)
 
 
-def opening_pace(sample_wait_s: float) -> Pace:
+def report_pace(sample_wait_s: float) -> Pace:
     return Pace(grace_s=0.02, patience_s=sample_wait_s + 0.1)
 
 

@@ -1,0 +1,1 @@
+"""Benchmarks, and the designs that lost. It is not part of the wheel."""

@@ -1,0 +1,174 @@
+"""Times a real gateway over a long ledger: its queries, and its stream to many clients."""
+
+import argparse
+import asyncio
+import random
+import time
+from collections.abc import Callable
+from contextlib import aclosing, suppress
+
+import aiohttp
+import psutil
+from msgspec.structs import replace
+from prometheus_client.parser import text_string_to_metric_families
+
+from bench.delay.audience import listening
+from bench.ledger_rig import STATE, make_record, open_ledger_rig, spread
+from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.config import save_config
+from swingwatch.drill.live import free_port
+from swingwatch.errors import UserError
+from swingwatch.gateway.follow import open_session, read_stream
+from swingwatch.ledger.client import Head, Ledger
+from swingwatch.protocol.timing import latest_end
+from swingwatch.record import Record, Window
+
+BATCH = 128
+MODES = 4
+ASKED = 200
+APPEND_AFTER_S = 0.1
+SETTLE_S = 8
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--records", type=int, default=43_200, help="already in the ledger; default: a day's")
+    add("--areas", type=int, default=400, help="sets each record's size; default: 400")
+    add("--clients", type=int, default=1000, help="on the one gateway; default: 1000")
+    add("--windows", type=int, default=50, help="streamed to them; default: 50")
+
+
+def run(options: argparse.Namespace) -> None:
+    if min(options.records, options.areas, options.clients, options.windows) < 1:
+        raise UserError("every count must be at least 1")
+    asyncio.run(_measure(options))
+
+
+class _Publisher:
+    """Stands in for the coordinator."""
+
+    def __init__(self, ledger: Ledger, head: Head, areas: int, records: int) -> None:
+        self.first_end = latest_end(time.time()) - STEP_S * records
+        self.appended_s: dict[int, float] = {}
+        self._ledger, self._head, self._areas = ledger, head, areas
+
+    def _record(self, number: int) -> Record:
+        end, made = self.first_end + STEP_S * number, make_record(number, self._areas, MODES)
+        modes = [
+            replace(mode, frequency_hz=0.2 * (k + 1), damping_pct=9, damping_interval_pct=(8, 10))
+            for k, mode in enumerate(made.modes)
+        ]
+        return replace(made, window=Window(end - WINDOW_S, end), modes=modes)
+
+    async def catch_up(self) -> None:
+        while due := (latest_end(time.time()) - self.first_end) // STEP_S + 1 - self._head.sequence:
+            records = [self._record(self._head.sequence + k) for k in range(min(due, BATCH))]
+            self.appended_s[self._head.sequence + len(records)] = time.time()
+            self._head = await self._ledger.append(self._head, records, STATE, timeout_s=30)
+
+    async def keep_up(self) -> None:
+        while True:
+            await asyncio.sleep(STEP_S - (time.time() - APPEND_AFTER_S) % STEP_S)
+            await self.catch_up()
+
+
+async def _measure(options: argparse.Namespace) -> None:
+    async with open_ledger_rig() as rig, Ledger(rig.context("coordinator-0")) as ledger:
+        node = rig.config.named("gateway-0")
+        node.port = free_port()
+        save_config(rig.root, rig.config)
+        head = await ledger.claim(await ledger.head())
+        publisher = _Publisher(ledger, head, options.areas, options.records)
+        await publisher.catch_up()
+        publishing = asyncio.create_task(publisher.keep_up())
+        url = f"http://{node.host}:{node.port}"
+        async with open_session() as session:
+            rig.start(node.name)
+            await _until_current(session, url)
+            await _time_queries(session, url, publisher.first_end, options.records)
+            await _time_resume(session, url, options.records)
+            await _time_stream(session, url, publisher, options)
+        memory = psutil.Process(rig.processes[node.name].pid).memory_info()
+        print(f"gateway's memory: {memory.rss >> 20} MiB")
+        publishing.cancel()
+
+
+async def _get(session: aiohttp.ClientSession, url: str) -> bytes:
+    async with session.get(url, raise_for_status=True) as response:
+        return await response.read()
+
+
+async def _until_current(session: aiohttp.ClientSession, url: str) -> None:
+    listening_s = None
+    async with asyncio.timeout(120):
+        while True:
+            with suppress(aiohttp.ClientError):
+                overview = await _get(session, f"{url}/v1/overview")
+                listening_s = listening_s or time.monotonic()
+                if b'"window":null' not in overview:
+                    break
+            await asyncio.sleep(0.05)
+    print(f"listening to a current console: {time.monotonic() - listening_s:.2f} s")
+
+
+async def _time_queries(session: aiohttp.ClientSession, url: str, first: int, records: int) -> None:
+    chance = random.Random(0)
+
+    def span(windows: int) -> str:
+        start = first + STEP_S * chance.randrange(max(1, records - windows))
+        return f"from={start}&to={start + STEP_S * (windows - 1)}"
+
+    queries: dict[str, tuple[int, Callable[[], str]]] = {
+        "latest": (ASKED, lambda: "/v1/windows/latest"),
+        "any window": (ASKED, lambda: f"/v1/windows/{first + STEP_S * chance.randrange(records)}"),
+        "100 windows": (ASKED // 4, lambda: f"/v1/windows?{span(100)}"),
+        "an hour as CSV": (5, lambda: f"/v1/export.csv?{span(1800)}"),
+        "an hour's trend": (ASKED // 4, lambda: "/v1/trend?seconds=3600"),
+        "overview": (ASKED, lambda: "/v1/overview"),
+        "alarms": (ASKED, lambda: "/v1/alarms"),
+        "metrics": (ASKED, lambda: "/metrics"),
+    }
+    for name, (count, path) in queries.items():
+        took_s = []
+        for _ in range(count):
+            started_s = time.perf_counter()
+            await _get(session, url + path())
+            took_s.append(time.perf_counter() - started_s)
+        print(f"{name}: {spread(took_s)}", flush=True)
+
+
+async def _time_resume(session: aiohttp.ClientSession, url: str, records: int) -> None:
+    started_s, expected = time.perf_counter(), 1
+    async with aclosing(read_stream(session, url, 0)) as events:
+        async for event in events:
+            if event.id is not None:
+                if event.id != expected:
+                    raise UserError(f"the stream gave record {event.id} for {expected}")
+                if (expected := expected + 1) > records:
+                    break
+    print(f"resuming from the first: {records / (time.perf_counter() - started_s):.0f} records/s")
+
+
+async def _time_stream(
+    session: aiohttp.ClientSession, url: str, publisher: _Publisher, options: argparse.Namespace
+) -> None:
+    from_s = time.time() + SETTLE_S
+    until_s = from_s + STEP_S * options.windows
+    writing_s = []
+    with listening([[url]] * options.clients, until_s + STEP_S) as deliveries:
+        await asyncio.sleep(SETTLE_S)
+        while time.time() < until_s:
+            await asyncio.sleep(STEP_S - (time.time() - 1.5) % STEP_S)
+            families = text_string_to_metric_families(
+                (await _get(session, f"{url}/metrics")).decode()
+            )
+            writing_s += [
+                f.samples[0].value for f in families if f.name.endswith("fan_out_seconds")
+            ]
+    timed = {at: at_s for at, at_s in publisher.appended_s.items() if from_s < at_s < until_s}
+    for sequence in timed:
+        if deliveries[sequence].clients != options.clients or len(deliveries[sequence].bodies) != 1:
+            raise UserError(f"record {sequence} did not reach every client alike")
+    delays_s = [deliveries[sequence].last_at_s - at_s for sequence, at_s in timed.items()]
+    print(f"writing a record to {options.clients} clients: {spread(writing_s)}")
+    print(f"from the append's start to the last client: {spread(delays_s)}")

@@ -1,0 +1,37 @@
+"""Measures the stores of raw samples: under load and faults, over an accelerated day, and beside
+other ways to compress and file samples."""
+
+import argparse
+import tempfile
+from pathlib import Path
+
+import uvloop
+
+from bench.archive.alternatives import compare_codecs, compare_engines
+from bench.archive.day import Day
+from bench.archive.load import run_load
+from bench.archive.traffic import Traffic
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parts = ["load", "day", "codecs", "engines"]
+    parser.add_argument("part", nargs="?", choices=parts, default="load")
+    parser.add_argument("--areas", type=int, default=400, help="of the load")
+    parser.add_argument("--seconds", type=float, default=20, help="of each phase of the load")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--scratch", type=Path, help="a folder on the disk to be measured")
+
+
+def run(options: argparse.Namespace) -> int:
+    with tempfile.TemporaryDirectory(prefix="swingwatch-", dir=options.scratch) as name:
+        folder = Path(name)
+        traffic = Traffic(folder, options.seed)
+        if options.part == "load":
+            return run_load(folder, traffic, options.areas, options.seconds, options.seed)
+        if options.part == "day":
+            uvloop.run(Day(folder, traffic).run())
+        elif options.part == "codecs":
+            compare_codecs(traffic)
+        else:
+            compare_engines(folder, traffic)
+    return 0

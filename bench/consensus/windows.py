@@ -1,0 +1,43 @@
+"""Ringdown windows of simulated grids, fitted once and then solved in many ways."""
+
+import argparse
+import os
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
+from typing import TypeVar
+
+from bench.accuracy.cases import FAMILIES, HELD_OUT_FAMILY, NO_ATTACK, Case
+from bench.accuracy.trial import Monitor
+from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.model import LocalFit
+from swingwatch.simulator.truth import WindowMode
+
+ENDS_S = (44, 48, 52)
+Result = TypeVar("Result")
+
+
+def add_arguments(parser: argparse.ArgumentParser, grids: int) -> None:
+    parser.add_argument("--areas", type=int, default=400)
+    parser.add_argument("--grids", type=int, default=grids, help=f"{len(ENDS_S)} windows of each")
+    parser.add_argument("--seed", type=int, default=500, help="of the first grid")
+
+
+def ringdowns(case: Case) -> Iterator[tuple[dict[int, LocalFit], list[WindowMode]]]:
+    """Every area's fit, and the answerable modes, for the windows that have any."""
+    monitor = Monitor(case, NO_ATTACK)
+    for end_s in ENDS_S:
+        if answerable := monitor.world.answerable(end_s):
+            fits = {area: fit_window(monitor.samples(area, end_s)) for area in range(case.areas)}
+            yield {area: fit for area, fit in fits.items() if fit}, answerable
+
+
+def over_grids(work: Callable[[Case], list[Result]], options: argparse.Namespace) -> list[Result]:
+    families = [family for family in FAMILIES if family != HELD_OUT_FAMILY]
+    cases = [
+        Case(families[turn % len(families)], "ringdown", options.areas, options.seed + turn)
+        for turn in range(options.grids)
+    ]
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # for the workers, which start afresh
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn")) as pool:
+        return [result for results in pool.map(work, cases) for result in results]

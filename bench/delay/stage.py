@@ -1,0 +1,123 @@
+"""Starts the cluster that `bench delay` measures."""
+
+import asyncio
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from math import inf
+from multiprocessing import get_context
+from pathlib import Path
+from random import Random
+
+from bench.delay import stragglers, synchronous, timeline
+from swingwatch.arrays import STEP_S
+from swingwatch.cluster.certificates import OPERATOR
+from swingwatch.cluster.local import create_local
+from swingwatch.cluster.preflight import check_machine
+from swingwatch.cluster.supervisor import Runner, Supervisor
+from swingwatch.cluster.survey import coordinator_statuses, leading_coordinator, process_of
+from swingwatch.config import Node, NodeContext
+from swingwatch.drill import lying_area
+from swingwatch.drill.live import READY_S, free_port
+from swingwatch.drill.scripted_faults import signal_all
+from swingwatch.errors import UserError
+from swingwatch.nodes.coordinator import CoordinatorNode
+from swingwatch.protocol.timing import Pace, latest_end
+from swingwatch.simulator.scenario import load_scenario
+from swingwatch.simulator.setup import load_simulation, save_simulation
+
+SOLVERS = ("quorum", "flat", "wait-for-all", "synchronous")
+ALL_AREAS = Pace(grace_s=0.8, patience_s=0.8)  # a mute area must not stall it for ever
+FREEZE_S = 2.0
+
+
+class Stage:
+    def __init__(self, root: Path, areas: int, scenario: str, seed: int) -> None:
+        self.started_s = time.time()
+        self.context = NodeContext(root, create_local(root, areas, free_port()), OPERATOR)
+        save_simulation(root, load_scenario(scenario), areas, seed, time.time())
+        self.simulation = load_simulation(root)
+        self._runners: dict[str, Runner] = lying_area.runners(self.simulation)
+        self._absent: set[str] = set()
+
+    def add_stragglers(self) -> None:
+        simulation, ids = self.simulation, self.context.config.area_ids()
+        honest = [area for area in ids if area not in simulation.world.hostile]
+        casting = stragglers.cast(honest, len(ids), simulation.seed)
+        scripts = lying_area.scripts(simulation)
+        for area in ids:
+            late = partial(stragglers.run, scripts.get(area), area in casting.slow)
+            self._runners[f"area-{area}"] = late
+        self._absent |= {f"area-{area}" for area in casting.dead}
+
+    def use_solver(self, solver: str) -> None:
+        first, *others = (node.name for node in self.context.config.with_role("coordinator"))
+        if solver == "synchronous":
+            self._runners[first] = synchronous.run
+            self._absent.update(others)
+        elif runner := {"wait-for-all": _wait_for_all, "flat": _flat}.get(solver):
+            self._runners |= dict.fromkeys((first, *others), runner)
+
+    def keep_timeline(self) -> None:
+        for node in self.context.config.with_role("coordinator"):
+            self._runners[node.name] = timeline.run
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        context, nodes = self.context, self._nodes()
+        with check_machine(context.root, context.config, nodes):
+            supervisor = Supervisor(context.root, context.config, nodes, self._runners)
+            process = get_context("fork").Process(target=supervisor.run, args=(inf,))
+            process.start()
+            try:
+                yield
+            finally:
+                process.terminate()
+                process.join()
+
+    async def wait_for_areas(self) -> float:
+        """Seconds from the start until the leader hears every area."""
+        wanted = sum(node.role == "area" for node in self._nodes())
+        while (took_s := time.time() - self.started_s) < READY_S:
+            statuses = await coordinator_statuses(self.context)
+            if any(status.leading and status.areas_connected >= wanted for status in statuses):
+                return time.time() - self.started_s
+            await asyncio.sleep(0.1)
+        raise UserError(f"the cluster did not start in {took_s:.0f} s")
+
+    async def fail_leaders_machine(self, every_s: float, until_s: float, within_s: float) -> int:
+        """Freezes it first: a machine that dies closes no connections. Returns how often."""
+        context, chance, failures = self.context, Random(self.simulation.seed), 0
+        while time.time() + every_s + 2 * FREEZE_S < until_s:
+            await asyncio.sleep(every_s - FREEZE_S - STEP_S)
+            if leader := await leading_coordinator(context):
+                machine = context.config.named(leader).machine
+                nodes = [node for node in context.config.nodes if node.machine == machine]
+                pids = [process_of(context, node) for node in nodes]
+                strike_s = latest_end(time.time()) + STEP_S + chance.uniform(0, within_s)
+                await asyncio.sleep(strike_s - time.time())
+                signal_all(pids, signal.SIGSTOP)
+                await asyncio.sleep(FREEZE_S)
+                signal_all(pids, signal.SIGKILL)
+                failures += 1
+        return failures
+
+    def _nodes(self) -> list[Node]:
+        return [node for node in self.context.config.nodes if node.name not in self._absent]
+
+
+class _FlatCoordinator(CoordinatorNode):
+    """It never relays through a standby."""
+
+    def nearby_peers(self) -> list[str]:
+        return []
+
+
+async def _flat(context: NodeContext) -> None:
+    await _FlatCoordinator(context).run()
+
+
+async def _wait_for_all(context: NodeContext) -> None:
+    await CoordinatorNode(context, ALL_AREAS).run()

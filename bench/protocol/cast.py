@@ -1,0 +1,171 @@
+"""Coordinators and areas as simulated processes."""
+
+from collections.abc import Sequence
+from math import inf
+
+from bench.protocol.ledger import MemoryLedger
+from bench.protocol.network import Network, Process
+from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.config import ClusterConfig
+from swingwatch.estimator.consensus.participant import Respondent
+from swingwatch.protocol.area import Area, Fitted
+from swingwatch.protocol.coordinator import Coordinator
+from swingwatch.protocol.messages import FromArea, FromPeer, Health, Subject, Target, ToArea
+from swingwatch.protocol.ports import LedgerRequest
+
+NOTICE_CUT_S = 3.0
+REDIAL_S = 0.5
+
+
+class Cast:
+    """`scenes` holds the areas' fits of a few real windows, which repeat."""
+
+    def __init__(
+        self,
+        config: ClusterConfig,
+        scenes: Sequence[dict[int, Respondent]],
+        network: Network,
+        ledger: MemoryLedger,
+    ) -> None:
+        self.config, self.network, self.ledger, self._scenes = config, network, ledger, scenes
+        self.coordinators = {
+            node.name: SimulatedCoordinator(node.name, self)
+            for node in config.with_role("coordinator")
+        }
+        self.areas = {number: SimulatedArea(number, self) for number in config.area_ids()}
+        self.nearby = [name for name in self.coordinators if network.chance.random() < 0.5]
+        self._links: set[tuple[str, int]] = set()
+
+    def scene(self, end: int) -> int:
+        return end // STEP_S % len(self._scenes)
+
+    def respondent(self, area: int, end: int) -> Respondent | None:
+        return self._scenes[self.scene(end)].get(area)
+
+    def start(self, process: Process) -> None:
+        if not process.alive:
+            process.start()
+            self.network.after(self.network.chance.uniform(0, REDIAL_S), self.relink)
+
+    def kill(self, process: Process, noticed: bool) -> None:
+        """Peers notice a dead process at once, and a dead machine only by its silence."""
+        process.alive = False
+        self._links = {link for link in self._links if link[0] != process.name}
+        self.network.after(0.001 if noticed else NOTICE_CUT_S, self.relink)
+        for peer in self.coordinators.values():
+            if noticed and process.name in self.coordinators:
+                peer.schedule(0.001, lambda p=peer: p.lost_peer(process.name))  # type: ignore[misc]
+
+    def relink(self) -> None:
+        for name, coordinator in self.coordinators.items():
+            for number, area in self.areas.items():
+                cut = self.network.is_cut(name, area.name) or self.network.is_cut(area.name, name)
+                up = coordinator.alive and area.alive and not cut
+                if up != ((name, number) in self._links):
+                    self._links ^= {(name, number)}
+                    coordinator.link_changed(number, up)
+
+    def leader(self) -> "SimulatedCoordinator | None":
+        return self.coordinators.get(self.ledger.head.leader)
+
+
+class SimulatedCoordinator(Process):
+    def __init__(self, name: str, cast: Cast) -> None:
+        super().__init__(name, cast.network)
+        self._cast = cast
+        self.last_target_s = -inf
+
+    def start(self) -> None:
+        self.machine = Coordinator(self.name, self._cast.config, self)
+        super().start()
+
+    def poll(self) -> float:
+        return self.machine.poll(self.steady_s, self.wall_s)
+
+    def link_changed(self, area: int, up: bool) -> None:
+        if self.alive:
+            change = self.machine.area_linked if up else self.machine.area_unlinked
+            self.schedule(0.0, lambda: change(area, self.steady_s))
+
+    def lost_peer(self, peer: str) -> None:
+        self.machine.peer_unlinked(peer, self.steady_s)
+
+    def to_area(self, area: int, message: ToArea) -> None:
+        if isinstance(message, Target):
+            self.last_target_s = self.network.now_s
+        to = self._cast.areas[area]
+        self.network.carry(
+            self.name, to, lambda: to.machine.received(self.name, message, to.steady_s, to.wall_s)
+        )
+
+    def to_peers(self, message: FromPeer) -> None:
+        for peer in self._cast.coordinators:
+            if peer != self.name:
+                self.to_peer(peer, message)
+
+    def nearby_peers(self) -> list[str]:
+        return [peer for peer in self._cast.nearby if peer != self.name]
+
+    def to_ledger(self, request: LedgerRequest) -> None:
+        machine = self.machine
+        self._cast.ledger.call(
+            self.name,
+            request,
+            lambda answer: (
+                self.schedule(0.0, lambda: machine.from_ledger(answer, self.steady_s))
+                if machine is self.machine
+                else None
+            ),
+        )
+
+    def to_peer(self, peer: str, message: FromPeer) -> None:
+        to = self._cast.coordinators[peer]
+        self.network.carry(
+            self.name, to, lambda: to.machine.from_peer(self.name, message, to.steady_s)
+        )
+
+
+class SimulatedArea(Process):
+    def __init__(self, number: int, cast: Cast) -> None:
+        super().__init__(f"area-{number}", cast.network)
+        self._number, self._cast = number, cast
+        self.held_back_s = (inf, inf)  # samples from the first time on arrive at the second
+
+    def start(self) -> None:
+        wait_s = self._cast.config.estimator.sample_wait_s
+        self.machine = Area(
+            list(self._cast.coordinators), wait_s, self, self._send, lambda: self.wall_s
+        )
+        super().start()
+
+    def poll(self) -> float:
+        return self.machine.poll(self.steady_s, self.wall_s)
+
+    def complete_until(self, end: int, now_s: float) -> bool:
+        return self.network.now_s >= end - 1 / 30 and self._has_samples(end)
+
+    def fit(self, subject: Subject, now_s: float) -> Fitted | None:
+        usable = subject.series == "window" and self.complete_until(subject.end, now_s)
+        respondent = self._cast.respondent(self._number, subject.end) if usable else None
+        return Fitted(respondent, WINDOW_S) if respondent else None
+
+    def newest_s(self) -> float | None:
+        return self.network.now_s
+
+    def take_late_span_s(self) -> tuple[float, float] | None:
+        if self.network.now_s < self.held_back_s[1]:
+            return None
+        span_s, self.held_back_s = self.held_back_s, (inf, inf)
+        return span_s
+
+    def health(self) -> Health:
+        return Health()
+
+    def _has_samples(self, end: int) -> bool:
+        return end <= self.held_back_s[0] or self.network.now_s >= self.held_back_s[1]
+
+    def _send(self, coordinator: str, message: FromArea) -> None:
+        to = self._cast.coordinators[coordinator]
+        self.network.carry(
+            self.name, to, lambda: to.machine.from_area(self._number, message, to.steady_s)
+        )

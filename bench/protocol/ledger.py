@@ -1,0 +1,75 @@
+"""A ledger in memory with the real rules of an append, and the ways in which etcd is late."""
+
+from collections.abc import Callable
+from math import inf
+
+from msgspec.structs import replace
+
+from bench.protocol.network import Network
+from swingwatch.ledger.chain import Entry, Head, Slot, plan_append
+from swingwatch.protocol.ports import Append, Claim, LedgerAnswer, LedgerRequest, ReadHead
+
+NAME = "ledger"
+TIMEOUT_S = 1.0
+HEDGE_S = 0.1
+
+
+class MemoryLedger:
+    def __init__(self, network: Network, fencing: bool) -> None:
+        self.head = Head()
+        self.written: list[tuple[float, Entry]] = []
+        self.no_quorum_until_s = -inf
+        self._network, self._fencing = network, fencing
+        self._slots: dict[Slot, Entry] = {}
+
+    def call(
+        self, caller: str, request: LedgerRequest, done: Callable[[LedgerAnswer], None]
+    ) -> None:
+        network, answered = self._network, False
+
+        def answer(result: LedgerAnswer) -> None:
+            nonlocal answered
+            if not answered:
+                answered = True
+                done(result)
+
+        def arrive() -> None:
+            if network.now_s < self.no_quorum_until_s:
+                if not answered:
+                    network.after(HEDGE_S, arrive)
+                elif network.chance.random() < 0.3:  # it was in a log all along
+                    network.after(self.no_quorum_until_s - network.now_s + 1e-3, arrive)
+                return
+            result = self._perform(caller, request)
+            if not network.is_cut(NAME, caller):
+                network.after(network.delay_s(), lambda: answer(result))
+
+        network.after(TIMEOUT_S, lambda: answer(None))
+        if not network.is_cut(caller, NAME):
+            network.after(network.delay_s(), arrive)
+
+    def _perform(self, caller: str, request: LedgerRequest) -> LedgerAnswer:
+        if isinstance(request, ReadHead):
+            return self.head
+        if isinstance(request, Claim):
+            if request.head.epoch != self.head.epoch:
+                return None
+            self.head = replace(self.head, epoch=self.head.epoch + 1, leader=caller)
+            return self.head
+        if isinstance(request, Append):
+            return self._append(request)
+        return [
+            entry.record()
+            for _, entry in self.written[-100:]
+            if entry.slot.series == "window"
+            and request.from_end <= entry.slot.end <= request.to_end
+        ]
+
+    def _append(self, request: Append) -> Head | None:
+        append = plan_append(request.head, request.records, request.reputation)
+        if self._fencing and not append.is_allowed(self.head, self._slots):
+            return None
+        self.head = append.after
+        self._slots.update(zip(append.slots, append.entries, strict=True))
+        self.written += [(self._network.now_s, entry) for entry in append.entries]
+        return self.head

@@ -1,0 +1,130 @@
+"""One seeded run: faults, then calm, then the history checker."""
+
+from dataclasses import dataclass, field
+from functools import cache
+from random import Random
+
+from bench.protocol import faults
+from bench.protocol.cast import Cast
+from bench.protocol.ledger import MemoryLedger
+from bench.protocol.network import Network
+from swingwatch.arrays import DEADLINE_S, LEAD_S, STEP_S, WINDOW_S
+from swingwatch.cluster.local import lay_out
+from swingwatch.drill import observations as seen
+from swingwatch.drill.history import Violation, check_records, window_ends
+from swingwatch.drill.scoring import judge_against_honest
+from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.certify.verdict import Verdict
+from swingwatch.estimator.consensus.participant import Participant, Respondent
+from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.gateway.overdue import OVERDUE_AFTER_S
+from swingwatch.protocol.timing import latest_end
+from swingwatch.record import Record
+from swingwatch.simulator.scenario import Scenario, ShortCircuit
+from swingwatch.simulator.world import World
+
+AREAS = 10
+START_S = 1_800_000_000.0
+WARM_UP_S, CALM_S = 5.0, 8.0
+SINGLE_FAULT_DELAY_S = 1.5
+CONFIG = lay_out(AREAS, "127.0.0", 0)
+
+
+@dataclass
+class Outcome:
+    violations: list[Violation]
+    failovers: int
+    records: list[Record]
+    delays_s: dict[int, float] = field(default_factory=dict)  # by window, of its version 1
+
+
+@cache
+def scenes() -> list[tuple[dict[int, Respondent], Verdict]]:
+    """Three windows of a ringdown, each with its answer when nothing goes wrong."""
+    world = World(Scenario(events=[ShortCircuit(at_s=10, size_mhz=150)]), AREAS, seed=1)
+    found = []
+    for end in (26, 28, 30):
+        fits = {a: fit_window(world.samples(a, end - WINDOW_S - LEAD_S, end)) for a in range(AREAS)}
+        respondents: dict[int, Respondent] = {a: Participant(fit) for a, fit in fits.items() if fit}
+        verdict = solve_in_process("window", range(AREAS), CONFIG.hostile_budget, respondents)
+        found.append((respondents, verdict))
+    return found
+
+
+def warmed_up(seed: int, fencing: bool = True) -> Cast:
+    network = Network(Random(seed), START_S)
+    ledger = MemoryLedger(network, fencing)
+    cast = Cast(CONFIG, [respondents for respondents, _ in scenes()], network, ledger)
+    for process in (*cast.coordinators.values(), *cast.areas.values()):
+        cast.start(process)
+    network.run_until(START_S + WARM_UP_S)
+    return cast
+
+
+def rehearse(seed: int, fault_count: int, storm: bool, fencing: bool = True) -> Outcome:
+    """In a storm, faults of every kind overlap. Otherwise they hit one machine, one at a time."""
+    cast = warmed_up(seed, fencing)
+    network, ledger = cast.network, cast.ledger
+    first_epoch, calm_at_s = ledger.head.epoch, network.now_s
+    for _ in range(fault_count):
+        calm_at_s = max(calm_at_s, _strike(cast, storm))
+        network.run_until(network.now_s + network.chance.uniform(0, 2) if storm else calm_at_s + 2)
+    network.run_until(calm_at_s + (CALM_S if storm else DEADLINE_S))
+    outcome = Outcome([], ledger.head.epoch - first_epoch, [e.record() for _, e in ledger.written])
+    for (at_s, _), record in zip(ledger.written, outcome.records, strict=True):
+        if (record.series, record.version) == ("window", 1):
+            outcome.delays_s[record.window.end] = at_s - record.window.end
+    owed = window_ends(START_S + WARM_UP_S, network.now_s - STEP_S)
+    outcome.violations += check_records(_history(cast, outcome, owed), range(AREAS))
+    outcome.violations += _unanswered(cast, outcome, owed[-1:] if storm else owed)
+    for record in outcome.records:
+        if len(record.silent) <= CONFIG.hostile_budget:
+            score = judge_against_honest(record.modes, scenes()[cast.scene(record.window.end)][1])
+            outcome.violations += [Violation("P4", failure) for failure in score.failures]
+    return outcome
+
+
+def _strike(cast: Cast, storm: bool) -> float:
+    """Aims most faults at the leader while it solves. Returns when this one will be over."""
+    network, chance = cast.network, cast.network.chance
+    if chance.random() < 0.7:
+        network.run_until(latest_end(network.now_s) + STEP_S + chance.uniform(-0.03, 0.03))
+    else:
+        network.run_until(network.now_s + chance.uniform(0, STEP_S))
+    victim = cast.leader()
+    if victim is None or chance.random() < 0.15:
+        victim = chance.choice(list(cast.coordinators.values()))
+    for_s = chance.choice((0.3, 1, 3, 7)) * chance.uniform(0.7, 1.3)
+    chance.choice(faults.ANY if storm else faults.ONE_MACHINE)(cast, victim, for_s)
+    return network.now_s + for_s
+
+
+def _history(cast: Cast, outcome: Outcome, owed: range) -> list[seen.Observation]:
+    """What a client of a gateway that never fails would have seen."""
+    written = cast.ledger.written
+    return [
+        seen.Watched(owed[0], owed[-1]),
+        *(seen.Streamed("gateway", at_s, entry.body) for at_s, entry in written),
+        *(
+            seen.SaidOverdue("gateway", end + OVERDUE_AFTER_S, end)
+            for end in owed
+            if outcome.delays_s.get(end, DEADLINE_S) > OVERDUE_AFTER_S
+        ),
+        seen.ReadBack("gateway", cast.network.now_s, [entry.body for _, entry in written]),
+    ]
+
+
+def _unanswered(cast: Cast, outcome: Outcome, ends: range) -> list[Violation]:
+    """A system that always refuses keeps every promise, so these windows must have estimates."""
+    firsts = {r.window.end: r for r in outcome.records if (r.series, r.version) == ("window", 1)}
+    found = [
+        Violation("P3", f"window {end} was recorded {-delay_s:.2f} s before it closed")
+        for end, delay_s in outcome.delays_s.items()
+        if delay_s < -0.05
+    ]
+    for end in ends:
+        if end not in firsts or firsts[end].status != "estimate":
+            found.append(Violation("answer", f"window {end} got no estimate"))
+        elif outcome.delays_s[end] > SINGLE_FAULT_DELAY_S:
+            found.append(Violation("delay", f"window {end} took {outcome.delays_s[end]:.2f} s"))
+    return found

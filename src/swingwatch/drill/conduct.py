@@ -1,0 +1,139 @@
+"""Sets a cluster up, and inflicts one fault after another while the recorder watches."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Sequence
+from contextlib import closing, suppress
+from pathlib import Path
+
+from swingwatch.arrays import STEP_S
+from swingwatch.cluster.bundles import deploy
+from swingwatch.cluster.description import Simulated, configure
+from swingwatch.cluster.layout import API_PORT
+from swingwatch.cluster.local import describe_local, private_loopback_subnet
+from swingwatch.cluster.preflight import allow_descriptors, ensure_etcd
+from swingwatch.cluster.readiness import wait_until_whole
+from swingwatch.cluster.supervisor import STOP_SIGNALS
+from swingwatch.config import NodeContext
+from swingwatch.drill import lying_area, sandbox
+from swingwatch.drill.faults import KINDS
+from swingwatch.drill.observations import Fault, HistoryFile
+from swingwatch.drill.planted import Plant
+from swingwatch.drill.recorder import Recorder
+from swingwatch.drill.stage import Stage
+from swingwatch.errors import UserError
+from swingwatch.simulator.scenario import load_scenario
+from swingwatch.simulator.setup import load_simulation, save_simulation
+
+log = logging.getLogger(__name__)
+
+HISTORY_FILE = "history.jsonl"
+# Those that need no solve come first, while the first window fills.
+SHORT = [
+    "pause-etcd-leader",
+    "full-disk",
+    "kill-leader",
+    "isolate-leader",
+    "wipe-machine",
+    "pause-leader-at-append",
+    "kill-leader-machine",
+]
+
+
+def schedule(name: str, count: int | None, seed: int, *, sandboxed: bool) -> list[str]:
+    """`full` deals every kind once, in a seeded order, before it deals any again."""
+    wanted = {"short": SHORT, "full": list(KINDS)}.get(name, [name])
+    usable = [kind for kind in wanted if sandboxed or not KINDS[kind].needs_sandbox]
+    if skipped := [kind for kind in wanted if kind not in usable]:
+        log.warning("skipping %s", ", ".join(skipped))
+    if not usable:
+        raise UserError(f"{name} needs network and mount namespaces")
+    chance = random.Random(seed)
+    kinds: list[str] = []
+    while len(kinds) < (count or len(usable)):
+        kinds += chance.sample(usable, len(usable)) if name == "full" else usable
+    return kinds[:count]
+
+
+def conduct(
+    root: Path, grid: Simulated, kinds: Sequence[str], plant: Plant | None, *, sandboxed: bool
+) -> None:
+    """Leaves the history in `root`."""
+    description = describe_local(
+        grid, sandbox.SUBNET if sandboxed else private_loopback_subnet(), API_PORT
+    )
+    description.api = "network"
+    config, scenario = configure(description, None), load_scenario(grid.scenario)
+    allow_descriptors(config)
+    ensure_etcd()
+    save_simulation(root, scenario, grid.areas, grid.seed, time.time())
+    deploy(root, config, None)
+    runners = lying_area.runners(load_simulation(root))
+    if plant:
+        runners |= {node.name: plant.runner for node in config.with_role(plant.role)}
+    if sandboxed:
+        sandbox.enter()
+    stage = Stage(root, config, grid.seed, sandboxed=sandboxed)
+    with stage.running(runners), closing(HistoryFile(root / HISTORY_FILE)) as history:
+        asyncio.run(_perform(stage, kinds, history))
+
+
+async def _perform(stage: Stage, kinds: Sequence[str], history: HistoryFile) -> None:
+    async with Recorder.open(stage.context, history.add) as recorder:
+        if amiss := await wait_until_whole(stage.context):
+            raise UserError(f"the cluster did not start ({amiss}): see {stage.root / 'logs'}")
+        async with recorder.watching():
+            await asyncio.sleep(STEP_S)
+            for number, kind in enumerate(kinds, 1):
+                fault = await _inflict(stage, recorder, kind)
+                history.add(fault)
+                took = f"whole after {fault.to_s - fault.from_s:.1f} s"
+                outcome = f"NOT RECOVERED: {fault.unrecovered}" if fault.unrecovered else took
+                log.info("%d/%d %s on %s: %s", number, len(kinds), kind, fault.target, outcome)
+                if fault.unrecovered:
+                    break
+        await recorder.read_everything_back()
+
+
+async def _inflict(stage: Stage, recorder: Recorder, name: str) -> Fault:
+    kind = KINDS[name]
+    await asyncio.sleep(stage.chance.uniform(0, STEP_S / 2))  # at any point of a window
+    fault = stage.blow = Fault(name, "", 0, 0, several_machines=kind.several_machines)
+    recorder.one_failure_at_most = not kind.several_machines
+    try:
+        await kind.inflict(stage)
+        fault.unrecovered = await wait_until_whole(stage.context)
+    except TimeoutError as error:
+        fault.from_s, fault.unrecovered = time.time(), str(error)
+    recorder.one_failure_at_most = True
+    fault.to_s = time.time()
+    return fault
+
+
+async def record_only(
+    context: NodeContext, history: HistoryFile, duration_s: float, *, several_machines: bool
+) -> None:
+    """For a deployed cluster, whose faults come from outside and are over by the end."""
+    async with Recorder.open(context, history.add) as recorder:
+        if amiss := await wait_until_whole(context):
+            raise UserError(f"the cluster is not whole to begin with: {amiss}")
+        recorder.one_failure_at_most = not several_machines
+        log.info("recording for %g s, or until Ctrl-C", duration_s)
+        async with recorder.watching():
+            await _sleep_unless_stopped(duration_s)
+        if amiss := await wait_until_whole(context):
+            history.add(Fault("outside", "", time.time(), time.time(), unrecovered=amiss))
+        log.info("reading everything back")
+        await recorder.read_everything_back()
+
+
+async def _sleep_unless_stopped(duration_s: float) -> None:
+    loop, stopped = asyncio.get_running_loop(), asyncio.Event()
+    for number in STOP_SIGNALS:
+        loop.add_signal_handler(number, stopped.set)
+    with suppress(TimeoutError):
+        await asyncio.wait_for(stopped.wait(), duration_s)
+    for number in STOP_SIGNALS:
+        loop.remove_signal_handler(number)

@@ -1,0 +1,229 @@
+"""Each kind of fault. A fault is undone before it returns."""
+
+import asyncio
+import shutil
+import signal
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from swingwatch.arrays import WINDOW_S
+from swingwatch.cluster.survey import leading_coordinator
+from swingwatch.config import Node, Role
+from swingwatch.drill.scripted_faults import signal_all
+from swingwatch.drill.stage import SMALL_DISK_MACHINE, Moment, Stage
+from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.etcd import Etcd
+from swingwatch.ledger.members import leading_member, status_of
+
+OUTAGE_S = 4.0  # two windows, and longer than it takes a link to be given up
+CLOCK_STEPS_S = [-3600.0, -3.0, 3.0, 90_000.0]  # the last is past the retention of samples
+
+Pick = Callable[[Stage], Awaitable[list[Node]]]
+Harm = Callable[[Stage, list[Node]], Awaitable[None]]
+
+
+@dataclass(frozen=True)
+class FaultKind:
+    pick: Pick
+    harm: Harm
+    needs_sandbox: bool = False
+    several_machines: bool = False  # delays are then expected, and replays are not promised
+
+    async def inflict(self, stage: Stage) -> None:
+        nodes = await self.pick(stage)
+        machines = {node.machine for node in nodes}
+        whole = machines.pop() if len(machines) == 1 else f"{len(nodes)} nodes"
+        stage.note_target(nodes[0].name if len(nodes) == 1 else whole)
+        await self.harm(stage, nodes)
+
+
+async def _leader(stage: Stage, moment: Moment = "round") -> list[Node]:
+    return [await stage.freeze_leader(moment)]
+
+
+async def _ledger_leader(stage: Stage) -> list[Node]:
+    while not (name := await leading_member(stage.context)):
+        await asyncio.sleep(0.1)
+    return [stage.config.named(name)]
+
+
+async def _both_leaders(stage: Stage) -> list[Node]:
+    """The worst machine to lose: etcd's lead is first moved to the leading coordinator's."""
+    while not (name := await leading_coordinator(stage.context)):
+        await asyncio.sleep(0.1)
+    [heir] = [n for n in stage.on_machine(stage.config.named(name).machine) if n.role == "ledger"]
+    async with Etcd(stage.context) as etcd:
+        while (leader := (await _ledger_leader(stage))[0]) != heir:
+            if status := await status_of(etcd, heir):
+                request = {"targetID": str(status.header.member_id)}
+                with suppress(Unavailable):
+                    await etcd.ask(leader, "maintenance/transfer-leadership", request, dict)
+    return await _machine_of(_leader, stage)
+
+
+async def _any(role: Role, stage: Stage) -> list[Node]:
+    return [stage.chance.choice(stage.config.with_role(role))]
+
+
+async def _machine_of(pick: Pick, stage: Stage) -> list[Node]:
+    return stage.on_machine((await pick(stage))[0].machine)
+
+
+async def _small_disk_machine(stage: Stage) -> list[Node]:
+    return stage.on_machine(SMALL_DISK_MACHINE)
+
+
+async def _two_members(stage: Stage) -> list[Node]:
+    return stage.chance.sample(stage.config.with_role("ledger"), 2)
+
+
+async def _all_but_gateways(stage: Stage) -> list[Node]:
+    """With no gateway at all, only the client itself could say that a window is overdue."""
+    return [node for node in stage.config.nodes if node.role not in ("gateway", "sensors")]
+
+
+async def _kill(stage: Stage, nodes: list[Node], how: signal.Signals = signal.SIGKILL) -> None:
+    async with stage.down(nodes, how):
+        await asyncio.sleep(OUTAGE_S)
+
+
+async def _black_out(stage: Stage, nodes: list[Node]) -> None:
+    await _kill(stage, nodes)
+    await asyncio.sleep(WINDOW_S)  # every area's samples have a hole, for as long as it is in view
+
+
+async def _step_clock(stage: Stage, nodes: list[Node]) -> None:
+    with stage.wrong_clock(nodes[0].machine, stage.chance.choice(CLOCK_STEPS_S)):
+        signal_all(stage.pids(nodes), signal.SIGCONT)
+        await asyncio.sleep(2 * OUTAGE_S)
+
+
+async def _kill_etcd(stage: Stage, nodes: list[Node]) -> None:
+    signal_all(stage.pids(nodes)[1:], signal.SIGKILL)
+    await asyncio.sleep(OUTAGE_S / 2)
+
+
+async def _pause(stage: Stage, nodes: list[Node]) -> None:
+    signal_all(pids := stage.pids(nodes), signal.SIGSTOP)
+    try:
+        await asyncio.sleep(OUTAGE_S)
+    finally:
+        signal_all(pids, signal.SIGCONT)
+
+
+async def _cut(
+    stage: Stage,
+    nodes: list[Node],
+    *,
+    inward: bool = True,
+    outward: bool = True,
+    ledger: bool = True,
+    others: bool = True,
+    for_s: float = OUTAGE_S + 2,
+) -> None:
+    """Cuts its machine from those with a ledger member, from the others, or from both."""
+    routes = _routes(stage, nodes[0].machine, ledger, others)
+    async with stage.cut(routes * outward + [(far, near) for near, far in routes] * inward):
+        signal_all(stage.pids(nodes), signal.SIGCONT)
+        await asyncio.sleep(for_s)
+
+
+def _routes(stage: Stage, machine: str, ledger: bool, others: bool) -> list[tuple[str, str]]:
+    with_ledger = {node.machine for node in stage.config.with_role("ledger")}
+    rest = {node.machine for node in stage.config.with_role("area")} - with_ledger
+    return [(machine, far) for far in [*with_ledger] * ledger + [*rest] * others if far != machine]
+
+
+async def _wipe(stage: Stage, nodes: list[Node]) -> None:
+    async with stage.down(nodes):
+        await asyncio.to_thread(_restore, stage, nodes, None)
+
+
+async def _roll_back(stage: Stage, nodes: list[Node]) -> None:
+    """The copy is of a running machine, frozen for the moment, as a disk snapshot would be."""
+    snapshot = await _snapshot(stage, nodes)
+    await asyncio.sleep(2 * OUTAGE_S)
+    async with stage.down(nodes):
+        await asyncio.to_thread(_restore, stage, nodes, snapshot)
+
+
+async def _snapshot(stage: Stage, nodes: Sequence[Node]) -> Path:
+    snapshot = stage.root / "snapshot"
+    signal_all(pids := stage.pids(nodes), signal.SIGSTOP)
+    try:
+        for node in nodes:
+            if (folder := stage.context_of(node).data_dir).exists():
+                await asyncio.to_thread(shutil.copytree, folder, snapshot / node.name)
+    finally:
+        signal_all(pids, signal.SIGCONT)
+    return snapshot
+
+
+def _restore(stage: Stage, nodes: Sequence[Node], snapshot: Path | None) -> None:
+    for node in nodes:
+        folder = stage.context_of(node).data_dir
+        if folder.exists():
+            shutil.rmtree(folder)
+        if snapshot and (snapshot / node.name).exists():
+            shutil.move(snapshot / node.name, folder)
+
+
+async def _fill_disk(stage: Stage, nodes: list[Node]) -> None:
+    try:
+        await asyncio.to_thread(stage.small_disk.fill)
+        await asyncio.sleep(OUTAGE_S + 2)
+    finally:
+        await asyncio.to_thread(stage.small_disk.free)
+
+
+async def _offer_an_old_vote(stage: Stage, members: list[Node]) -> None:
+    """Two members take records alone. One dies, and the other forgets them and meets the third."""
+    forgetful, dead = members
+    [lagging] = [node for node in stage.config.with_role("ledger") if node not in members]
+    snapshot = await _snapshot(stage, [forgetful])
+    routes = [(lagging.machine, member.machine) for member in members]
+    async with stage.cut(routes + [(far, near) for near, far in routes]):
+        await asyncio.sleep(2 * OUTAGE_S)
+        async with stage.down([forgetful, dead]):
+            await asyncio.to_thread(_restore, stage, [forgetful], snapshot)
+        stage.hold([dead])
+    await asyncio.sleep(3 * OUTAGE_S)
+    stage.release([dead])
+
+
+_leader_machine = partial(_machine_of, _leader)
+_service_machine = partial(_machine_of, partial(_any, "ledger"))
+
+KINDS = {
+    "kill-leader": FaultKind(_leader, _kill),
+    "pause-leader": FaultKind(_leader, _pause),
+    "pause-leader-at-append": FaultKind(partial(_leader, moment="append"), _pause),
+    "kill-leader-machine": FaultKind(_leader_machine, _kill),
+    "pause-leader-machine": FaultKind(_leader_machine, _pause),
+    "kill-both-leaders": FaultKind(_both_leaders, _kill),
+    "pause-both-leaders": FaultKind(_both_leaders, _pause),
+    "step-leader-clock": FaultKind(_leader, _step_clock),
+    "isolate-leader": FaultKind(_leader, _cut, needs_sandbox=True),
+    "deafen-leader": FaultKind(_leader, partial(_cut, outward=False), needs_sandbox=True),
+    "mute-leader": FaultKind(_leader, partial(_cut, inward=False), needs_sandbox=True),
+    "cut-leader-from-areas": FaultKind(_leader, partial(_cut, ledger=False), needs_sandbox=True),
+    "cut-leader-from-ledger": FaultKind(_leader, partial(_cut, others=False), needs_sandbox=True),
+    "kill-etcd-leader": FaultKind(_ledger_leader, _kill_etcd),
+    "pause-etcd-leader": FaultKind(_ledger_leader, _pause),
+    "kill-etcd-leader-machine": FaultKind(partial(_machine_of, _ledger_leader), _kill),
+    "kill-store": FaultKind(partial(_any, "store"), _kill),
+    "pause-store": FaultKind(partial(_any, "store"), _pause),
+    "kill-gateway": FaultKind(partial(_any, "gateway"), _kill),
+    "kill-area-machine": FaultKind(partial(_machine_of, partial(_any, "area")), _kill),
+    "restart-machine": FaultKind(_service_machine, partial(_kill, how=signal.SIGTERM)),
+    "wipe-machine": FaultKind(_service_machine, _wipe),
+    "roll-back-machine": FaultKind(_service_machine, _roll_back),
+    "long-partition": FaultKind(_service_machine, partial(_cut, for_s=25), needs_sandbox=True),
+    "full-disk": FaultKind(_small_disk_machine, _fill_disk, needs_sandbox=True),
+    "no-quorum": FaultKind(_two_members, _kill, several_machines=True),
+    "old-vote": FaultKind(_two_members, _offer_an_old_vote, True, several_machines=True),
+    "blackout": FaultKind(_all_but_gateways, _black_out, several_machines=True),
+}

@@ -1,0 +1,241 @@
+"""Checks P1 to P3 and P5 against a history. It knows nothing that a client could not."""
+
+import hashlib
+import math
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.drill.observations import (
+    Acknowledged,
+    Listening,
+    LookedUp,
+    Observation,
+    ReadBack,
+    Replayed,
+    SaidOverdue,
+    Streamed,
+    Watched,
+)
+from swingwatch.record import Record, Series
+
+DEADLINE_S = 4.0
+
+Kind = TypeVar("Kind")
+Span = tuple[float, float]
+Key = tuple[Series, int, int]  # series, window end, version
+
+
+class Violation(NamedTuple):
+    promise: str
+    what: str
+
+
+@dataclass(frozen=True)
+class Sighting:
+    source: str
+    at_s: float
+    body: bytes
+    record: Record
+
+
+def of_kind(history: Iterable[Observation], kind: type[Kind]) -> list[Kind]:
+    return [observation for observation in history if isinstance(observation, kind)]
+
+
+def key_of(record: Record) -> Key:
+    return record.series, record.window.end, record.version
+
+
+def window_ends(from_s: float, to_s: float) -> range:
+    return range(math.ceil(from_s / STEP_S) * STEP_S, math.floor(to_s) + 1, STEP_S)
+
+
+class Seen:
+    """A history with its records decoded."""
+
+    def __init__(self, history: Sequence[Observation]) -> None:
+        self.history = history
+        self.records: dict[bytes, Record] = {}
+        self.streamed = [self._sight(s.source, s.at_s, s.body) for s in of_kind(history, Streamed)]
+        self.lookups = of_kind(history, LookedUp)
+        self.read_backs = of_kind(history, ReadBack)
+        self.sightings = sorted(
+            self.streamed
+            + [self._sight(o.source, o.at_s, o.body) for o in self.lookups if o.body is not None]
+            + [self._sight(o.source, o.asked_s, b) for o in self.read_backs for b in o.bodies],
+            key=lambda sighting: sighting.at_s,
+        )
+        self.first: dict[Key, Sighting] = {}  # the moment at which each was acknowledged
+        for sighting in self.sightings:
+            self.first.setdefault(key_of(sighting.record), sighting)
+        self.watched_ends = [
+            end for span in of_kind(history, Watched) for end in window_ends(span.from_s, span.to_s)
+        ]
+
+    def _sight(self, source: str, at_s: float, body: bytes) -> Sighting:
+        if body not in self.records:
+            self.records[body] = msgspec.json.decode(body, type=Record)
+        return Sighting(source, at_s, body, self.records[body])
+
+
+def check_records(history: Sequence[Observation], *rosters: Collection[int]) -> list[Violation]:
+    """P1, P2 and P3. There are several rosters if areas were added or removed."""
+    seen = Seen(history)
+    found = [fault for record in seen.records.values() for fault in _malformed(record, rosters)]
+    for check in (_one_body_each, _one_chain, _nothing_lost, _in_order, _in_time, _nothing_stale):
+        found += check(seen)
+    return list(dict.fromkeys(found))
+
+
+def _malformed(record: Record, rosters: Iterable[Collection[int]]) -> Iterator[Violation]:
+    key, window = key_of(record), record.window
+    named = record.contributing + [exclusion.area for exclusion in record.excluded] + record.silent
+    if sorted(named) not in map(sorted, rosters):
+        yield Violation("P1", f"{key} does not name every area exactly once")
+    if record.series == "window" and (window.end - window.start != WINDOW_S or window.end % STEP_S):
+        yield Violation("P1", f"{key} is not a window")
+    if record.status == "estimate" and not (record.modes and record.contributing):
+        yield Violation("P3", f"{key} is an estimate with no mode or no contributor")
+    if record.status != "estimate" and (record.modes or not record.reason):
+        yield Violation("P3", f"{key} is a refusal with modes, or with no reason")
+
+
+def _one_body_each(seen: Seen) -> Iterator[Violation]:
+    for body, record in seen.records.items():
+        first = seen.first[key_of(record)]
+        if body != first.body and record.solver != first.record.solver:
+            yield Violation("P2", f"{key_of(record)}: {first.record.solver} and {record.solver}")
+        elif body != first.body:
+            yield Violation("P1", f"{key_of(record)} was altered after it was served")
+
+
+def _one_chain(seen: Seen) -> Iterator[Violation]:
+    chain: dict[int, bytes] = {}
+    for body, record in seen.records.items():
+        if record.sequence is None:
+            yield Violation("P1", f"{key_of(record)} has no place in the ledger")
+        elif chain.setdefault(record.sequence, body) != body:
+            yield Violation("P1", f"two different records are number {record.sequence}")
+    epoch = 0
+    holder_of_epoch: dict[int, str] = {}
+    for sequence, body in sorted(chain.items()):
+        record, before = seen.records[body], chain.get(sequence - 1)
+        if before and record.previous_hash != hashlib.sha256(before).hexdigest():
+            yield Violation("P1", f"record {sequence} does not chain to the one before")
+        if solver := record.solver:
+            holder = holder_of_epoch.setdefault(solver.epoch, solver.coordinator)
+            if solver.epoch < epoch or holder != solver.coordinator:
+                yield Violation("P2", f"record {sequence} is by a deposed coordinator: {solver}")
+            epoch = max(epoch, solver.epoch)
+
+
+def _nothing_lost(seen: Seen) -> Iterator[Violation]:
+    for lookup in seen.lookups:
+        if lookup.window_end == "latest":
+            continue
+        got = None if lookup.body is None else key_of(seen.records[lookup.body])
+        if got and got != (lookup.series, lookup.window_end, lookup.version or got[2]):
+            yield Violation("P1", f"{lookup.source} gave {got} for window {lookup.window_end}")
+        if got and lookup.version:
+            continue
+        denied = (lookup.series, lookup.window_end, lookup.version or (got[2] + 1 if got else 1))
+        if denied in seen.first and seen.first[denied].at_s < lookup.asked_s:
+            yield Violation("P1", f"{lookup.source} denied {denied} after it was served")
+    for read_back in seen.read_backs:
+        kept = {key_of(seen.records[body]) for body in read_back.bodies}
+        for key, first in seen.first.items():
+            if first.at_s < read_back.asked_s and key not in kept:
+                yield Violation("P1", f"{key} was served, and is no longer in the ledger")
+        for end in seen.watched_ends:
+            if ("window", end, 1) not in kept:
+                yield Violation("P3", f"window {end} never got a record")
+    if not seen.read_backs:
+        yield Violation("P1", "the ledger could not be read back")
+
+
+def _in_order(seen: Seen) -> Iterator[Violation]:
+    streams: dict[str, list[Record]] = defaultdict(list)
+    for sighting in seen.streamed:
+        streams[f"the stream of {sighting.source}"].append(sighting.record)
+    for number, read_back in enumerate(seen.read_backs):
+        streams[f"read-back {number}"] = [seen.records[body] for body in read_back.bodies]
+    for name, records in streams.items():
+        for before, after in pairwise(record.sequence or 0 for record in records):
+            if after != before + 1:
+                yield Violation("P3", f"{name} has record {after} after {before}")
+        ends = [r.window.end for r in records if r.series == "window" and r.version == 1]
+        for before, after in pairwise(ends):
+            if after != before + STEP_S:
+                yield Violation("P3", f"{name} has window {after} after {before}")
+    for (series, end, version), revision in seen.first.items():
+        older = seen.first.get((series, end, version - 1))
+        place = revision.record.sequence or 0
+        if version > 1 and (older is None or (older.record.sequence or 0) > place):
+            yield Violation("P1", f"{series, end, version} does not follow version {version - 1}")
+
+
+def _in_time(seen: Seen) -> Iterator[Violation]:
+    words = [(o.source, o.window_end, o.at_s) for o in of_kind(seen.history, SaidOverdue)]
+    for sighting in seen.streamed:
+        series, end, version = key_of(sighting.record)
+        words += [(sighting.source, end, sighting.at_s)] * ((series, version) == ("window", 1))
+    in_time = {(source, end) for source, end, at_s in words if at_s <= end + DEADLINE_S}
+    watched = set(seen.watched_ends)
+    for end in sorted(watched - {end for _, end in in_time}):
+        yield Violation("P3", f"no word on window {end} within {DEADLINE_S:g} s")
+    for span in of_kind(seen.history, Listening):
+        for end in window_ends(span.from_s, span.to_s - DEADLINE_S):
+            if end in watched and (span.source, end) not in in_time:
+                yield Violation("P3", f"{span.source} was alive, but late on window {end}")
+
+
+def _nothing_stale(seen: Seen) -> Iterator[Violation]:
+    for (series, end, version), first in seen.first.items():
+        late = (first.record.decided_at or 0) > end + DEADLINE_S
+        if late and (series, version, first.record.status) == ("window", 1, "estimate"):
+            yield Violation("P3", f"window {end} got a first estimate after its deadline")
+    for lookup in seen.lookups:
+        if lookup.window_end == "latest" and lookup.body is not None:
+            end = seen.records[lookup.body].window.end
+            if lookup.series == "window" and lookup.asked_s > end + STEP_S + DEADLINE_S:
+                yield Violation("P3", f"{lookup.source} gave stale window {end} as the latest")
+
+
+def merged(spans: Iterable[Span]) -> list[Span]:
+    result: list[Span] = []
+    for from_s, to_s in sorted(spans):
+        if result and from_s <= result[-1][1]:
+            result[-1] = (result[-1][0], max(result[-1][1], to_s))
+        else:
+            result.append((from_s, to_s))
+    return result
+
+
+def check_samples(
+    history: Sequence[Observation], sent: Callable[[int, float, float], bytes]
+) -> list[Violation]:
+    """P5. `sent(area, from_s, to_s)` gives the frames that the sensors sent."""
+    promised: dict[int, list[Span]] = defaultdict(list)
+    promised_by_s: dict[int, float] = defaultdict(float)
+    for acknowledged in of_kind(history, Acknowledged):
+        promised[acknowledged.area] += acknowledged.ranges
+        promised_by_s[acknowledged.area] = max(promised_by_s[acknowledged.area], acknowledged.at_s)
+    found, asked_at_the_end = [], defaultdict(list)
+    for replay in of_kind(history, Replayed):
+        area, span = replay.area, (replay.from_s, replay.to_s)
+        if replay.digest is None:
+            found.append(Violation("P5", f"area {area} cannot replay {span}: {replay.failure}"))
+        elif replay.digest != hashlib.sha256(sent(area, *span)).hexdigest():
+            found.append(Violation("P5", f"area {area} replays other frames than sent in {span}"))
+        if replay.asked_s >= promised_by_s[area]:
+            asked_at_the_end[area].append(span)
+    for area, spans in promised.items():
+        if merged(asked_at_the_end[area] + spans) != merged(asked_at_the_end[area]):
+            found.append(Violation("P5", f"area {area} acknowledged spans that were not replayed"))
+    return found

@@ -1,0 +1,121 @@
+"""Checks a history against the simulation that fed the cluster, on every core."""
+
+import os
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cache, partial
+from pathlib import Path
+
+import numpy as np
+
+from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Floats
+from swingwatch.cluster.linux import worker_pool
+from swingwatch.config import load_config
+from swingwatch.drill.history import (
+    Seen,
+    Span,
+    Violation,
+    check_records,
+    check_samples,
+    key_of,
+    merged,
+    of_kind,
+)
+from swingwatch.drill.observations import Acknowledged, Observation, Replayed
+from swingwatch.drill.scoring import Score, judge_against_honest, judge_records
+from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.certify.verdict import Verdict
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.record import Record
+from swingwatch.simulator.setup import Simulation, load_simulation
+
+MOST_WORKERS = 12  # each holds a simulation
+Held = dict[int, list[Span]]  # each area's acknowledged spans
+
+_simulation = cache(load_simulation)
+
+
+@dataclass(frozen=True)
+class Grade:
+    """One record of the window series, against the truth and the honest-only estimate."""
+
+    record: Record
+    counts: Counter[str]  # of modes: answerable, answered, compared and tipped
+    breaches: list[Violation]
+
+
+@dataclass(frozen=True)
+class Judgement:
+    seen: Seen
+    grades: list[Grade]
+    held: Held
+    violations: list[Violation]
+
+
+def judge(
+    root: Path, history: Sequence[Observation], past_rosters: Sequence[Sequence[int]] = ()
+) -> Judgement:
+    seen, held = Seen(history), _held(history)
+    violations = check_records(history, load_config(root).area_ids(), *past_rosters)
+    ends = set(seen.watched_ends)
+    records = [r for r in seen.records.values() if r.series == "window" and r.window.end in ends]
+    workers = min(MOST_WORKERS, len(os.sched_getaffinity(0)))
+    about_samples = [o for o in history if isinstance(o, Acknowledged | Replayed)]
+    shares = [[o for o in about_samples if o.area % workers == n] for n in range(workers)]
+    _simulation(root)
+    with worker_pool(workers) as pool:
+        frames = pool.map(partial(_check_frames, root), shares)
+        grades = list(pool.map(partial(_grade, root, held), records, chunksize=4))
+    violations += [breach for grade in grades for breach in grade.breaches]
+    violations += [violation for share in frames for violation in share]
+    return Judgement(seen, grades, held, violations)
+
+
+def _held(history: Sequence[Observation]) -> Held:
+    spans: Held = defaultdict(list)
+    for acknowledged in of_kind(history, Acknowledged):
+        spans[acknowledged.area] += acknowledged.ranges
+    return {area: merged(found) for area, found in spans.items()}
+
+
+def _check_frames(root: Path, observations: Sequence[Observation]) -> list[Violation]:
+    return check_samples(observations, _simulation(root).frames)
+
+
+def _grade(root: Path, held: Held, record: Record) -> Grade:
+    simulation = _simulation(root)
+    score = judge_records(simulation, [record])
+    against_honest = Score()
+    if record.modes:
+        against_honest = judge_against_honest(record.modes, _honest_only(simulation, held, record))
+    breaches = [Violation("P4", f"{key_of(record)} {line}") for line in against_honest.failures]
+    return Grade(record, score.counts + against_honest.counts, breaches)
+
+
+def _honest_only(simulation: Simulation, held: Held, record: Record) -> Verdict:
+    """The estimator on the honest areas alone, of which the same ones are silent."""
+    roster = sorted(set(range(simulation.areas)) - simulation.world.hostile)
+    heard = sorted(set(roster) - set(record.silent))
+    fits = {area: fit_window(_samples(simulation, held, area, record)) for area in heard}
+    respondents = {area: Participant(fit) for area, fit in fits.items() if fit}
+    return solve_in_process("window", roster, record.hostile_budget, respondents)
+
+
+def _samples(simulation: Simulation, held: Held, area: int, record: Record) -> Floats:
+    """What the sensors sent, less what they sent while the area was down.
+
+    A revision may come from an area that was still down at the window's end, and is back since.
+    """
+    end = record.window.end
+    fitted_s = end if record.version == 1 else record.decided_at or end
+    start, origin_s = end - WINDOW_S - LEAD_S, simulation.origin_s
+    samples = simulation.world.samples(area, start - origin_s, end - origin_s)
+    times_s = start + np.arange(samples.shape[1]) / RATE_HZ
+    down_from_s = -np.inf
+    for from_s, to_s in held.get(area, []):
+        if from_s < fitted_s:
+            samples[:, (times_s >= down_from_s) & (times_s < from_s)] = np.nan
+        down_from_s = to_s
+    return samples

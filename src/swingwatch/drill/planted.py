@@ -1,0 +1,100 @@
+"""Nodes that are broken on purpose, to show that the drill notices."""
+
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass, replace
+from unittest.mock import patch
+
+from msgspec import structs
+
+from swingwatch.archive.shipper import Shipper
+from swingwatch.cluster.supervisor import Runner
+from swingwatch.config import NodeContext, Role
+from swingwatch.drill import ungated
+from swingwatch.estimator.certify.verdict import Verdict
+from swingwatch.estimator.solve import Solve
+from swingwatch.ledger.chain import Entry
+from swingwatch.ledger.client import Ledger
+from swingwatch.nodes import area, coordinator, gateway
+from swingwatch.phasor.raw import RawRun
+
+EVERY = 5  # records
+Entries = AsyncIterator[Entry]
+
+
+@dataclass(frozen=True)
+class Plant:
+    role: Role
+    runner: Runner
+    shown_by: str = "pause-store"  # a kind of fault under which it does harm
+    faults: int = 1  # enough to last until it has
+
+
+async def _unfenced(context: NodeContext) -> None:
+    with patch.object(Ledger, "fences", lambda self, append: []):
+        await coordinator.run(context)
+
+
+def _tampering(tamper: Callable[[Entries], Entries]) -> Runner:
+    follow = Ledger.follow
+
+    async def run(context: NodeContext) -> None:
+        with patch.object(Ledger, "follow", lambda self, after: tamper(follow(self, after))):
+            await gateway.run(context)
+
+    return run
+
+
+async def _alter(entries: Entries) -> Entries:
+    async for entry in entries:
+        altered = entry.body.replace(b'"hostile_budget":', b'"hostile_budget": ')
+        yield entry if entry.sequence % EVERY else Entry(entry.sequence, altered)
+
+
+async def _swap(entries: Entries) -> Entries:
+    async for entry in entries:
+        if entry.sequence % EVERY:
+            yield entry
+        else:
+            later = await anext(entries)
+            yield Entry(entry.sequence, later.body)
+            yield Entry(later.sequence, entry.body)
+
+
+def _publishing(spoil: Callable[[Verdict], Verdict]) -> Runner:
+    conclude = Solve.conclude
+
+    async def run(context: NodeContext) -> None:
+        with patch.object(Solve, "conclude", lambda self: spoil(conclude(self))):
+            await coordinator.run(context)
+
+    return run
+
+
+def _bias(verdict: Verdict) -> Verdict:
+    modes = [structs.replace(mode, damping_pct=mode.damping_pct + 1.5) for mode in verdict.modes]
+    return replace(verdict, modes=modes)
+
+
+def _refuse(verdict: Verdict) -> Verdict:
+    return replace(verdict, modes=[], reason="witnesses_disagree")
+
+
+async def _shipping_altered_frames(context: NodeContext) -> None:
+    add = Shipper.add
+
+    def add_altered(shipper: Shipper, run: RawRun) -> None:
+        add(shipper, structs.replace(run, frames=run.frames[:-1] + bytes([run.frames[-1] ^ 1])))
+
+    with patch.object(Shipper, "add", add_altered):
+        await area.run(context)
+
+
+PLANTS = {
+    "fencing-off": Plant("coordinator", _unfenced, "pause-leader-at-append"),
+    "gate-off": Plant("ledger", ungated.run, "old-vote"),
+    "altered-record": Plant("gateway", _tampering(_alter)),
+    "swapped-order": Plant("gateway", _tampering(_swap)),
+    "biased-estimate": Plant("coordinator", _publishing(_bias), faults=4),
+    "altered-frame": Plant("area", _shipping_altered_frames),
+    "always-refuses": Plant("coordinator", _publishing(_refuse), faults=6),
+}

@@ -1,0 +1,198 @@
+"""Behaves as a cluster's clients do, and writes down all that they are told."""
+
+import asyncio
+import hashlib
+import random
+import time
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable
+from contextlib import aclosing, asynccontextmanager, suppress
+from itertools import cycle
+from typing import Literal
+
+import aiohttp
+import msgspec
+from aiohttp.http_exceptions import HttpProcessingError
+
+from swingwatch.archive.client import Archive
+from swingwatch.cluster.readiness import operator_session
+from swingwatch.cluster.survey import gateway_urls
+from swingwatch.config import NodeContext
+from swingwatch.drill import observations as seen
+from swingwatch.drill.history import DEADLINE_S, Key, Span, key_of, merged
+from swingwatch.errors import UserError
+from swingwatch.gateway.follow import read_stream
+from swingwatch.gateway.overdue import Overdue
+from swingwatch.ledger.chain import Entry
+from swingwatch.ledger.client import Ledger, Unavailable
+from swingwatch.record import Record, Series
+
+HEARTBEAT_GAP_S = 2.5  # a living gateway says something every 2 s
+PROBE_S = 0.25
+ANSWER_S = 1.0
+RANGE_QUERIES_PER_S = 40
+SPOT_REPLAY_S = 5.0
+READ_BACK_S = 60.0
+REPLAYS_AT_ONCE = 4
+_FAILURES = (aiohttp.ClientError, HttpProcessingError, OSError, UserError)
+
+
+class Recorder:
+    def __init__(
+        self,
+        context: NodeContext,
+        session: aiohttp.ClientSession,
+        archive: Archive,
+        note: Callable[[seen.Observation], None],
+    ) -> None:
+        self.note, self.archive = note, archive
+        self.one_failure_at_most = True  # P5 promises replays only then
+        self._context, self._session = context, session
+        self._urls, self._areas = gateway_urls(context.config), context.config.area_ids()
+        self._served: list[Key] = []
+        self._promised: dict[int, list[Span]] = defaultdict(list)
+
+    @classmethod
+    @asynccontextmanager
+    async def open(
+        cls, context: NodeContext, note: Callable[[seen.Observation], None]
+    ) -> AsyncIterator["Recorder"]:
+        async with operator_session(context) as session, Archive(context) as archive:
+            yield cls(context, session, archive, note)
+
+    @asynccontextmanager
+    async def watching(self) -> AsyncIterator[None]:
+        jobs = [job(url) for url in self._urls for job in (self._listen, self._look_up)]
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(j) for j in [*jobs, self._poll_ranges(), self._spot_check()]]
+            from_s = time.time() + ANSWER_S
+            yield
+            self.note(seen.Watched(from_s, time.time()))
+            await asyncio.sleep(DEADLINE_S)
+            for task in tasks:
+                task.cancel()
+
+    async def read_everything_back(self) -> None:
+        """The whole ledger, directly and through each gateway, and every acknowledged frame."""
+        with suppress(Unavailable):
+            await self._read_ledger_back()
+        areas = iter(self._areas)
+
+        async def replay_areas() -> None:
+            for area in areas:
+                await self._ask_ranges(area)
+                for span in self._promised[area]:
+                    self.note(await self._replay(area, span))
+
+        await asyncio.gather(*(replay_areas() for _ in range(REPLAYS_AT_ONCE)))
+
+    async def _listen(self, url: str) -> None:
+        sequence: int | None = None
+        while True:
+            heard_s: list[float] = []  # the first and last of an unbroken run of events
+            try:
+                async with aclosing(read_stream(self._session, url, sequence)) as events:
+                    async for event in events:
+                        now_s = time.time()
+                        if heard_s and now_s - heard_s[1] > HEARTBEAT_GAP_S:
+                            self.note(seen.Listening(url, *heard_s))
+                            heard_s = []
+                        heard_s = [heard_s[0] if heard_s else now_s, now_s]
+                        sequence = event.id or sequence
+                        self._note_event(url, now_s, event.name, event.data)
+            except _FAILURES:
+                pass
+            finally:
+                if heard_s:
+                    self.note(seen.Listening(url, *heard_s))
+            await asyncio.sleep(PROBE_S)
+
+    def _note_event(self, url: str, at_s: float, name: str, data: bytes) -> None:
+        if name == "record":
+            self.note(seen.Streamed(url, at_s, data))
+            self._served.append(key_of(msgspec.json.decode(data, type=Record)))
+        elif name == "overdue":
+            self.note(
+                seen.SaidOverdue(url, at_s, msgspec.json.decode(data, type=Overdue).window.end)
+            )
+
+    async def _look_up(self, url: str) -> None:
+        """The newest record is the one that a lagging gateway is likeliest to deny."""
+        while True:
+            await asyncio.sleep(PROBE_S)
+            await self._ask(url, "window", "latest", None)
+            for series, end, version in self._served[-1:] + _one_of(self._served):
+                await self._ask(url, series, end, random.choice([None, version]))
+
+    async def _ask(
+        self, url: str, series: Series, end: int | Literal["latest"], version: int | None
+    ) -> None:
+        asked_s, query = time.time(), f"series={series}" + f"&version={version}" * bool(version)
+        status, body = await self._get(url, f"windows/{end}?{query}")
+        if status in (200, 404):
+            found = body if status == 200 else None
+            self.note(seen.LookedUp(url, asked_s, time.time(), series, end, version, found))
+
+    async def _poll_ranges(self) -> None:
+        for area in cycle(self._areas):
+            await asyncio.sleep(max(1 / RANGE_QUERIES_PER_S, 2 / len(self._areas)))
+            await self._ask_ranges(area)
+
+    async def _ask_ranges(self, area: int) -> None:
+        for url in random.sample(self._urls, len(self._urls)):
+            status, body = await self._get(url, f"areas/{area}/acknowledged")
+            if status == 200:
+                ranges = msgspec.json.decode(body, type=dict[str, list[Span]])["ranges"]
+                self.note(seen.Acknowledged(area, time.time(), ranges))
+                self._promised[area] = merged(self._promised[area] + ranges)
+                return
+
+    async def _spot_check(self) -> None:
+        """Replays the newest promises while the faults are still in force."""
+        while True:
+            await asyncio.sleep(PROBE_S)
+            area = random.choice(self._areas)
+            if self.one_failure_at_most and self._promised[area]:
+                from_s, to_s = self._promised[area][-1]
+                replay = await self._replay(area, (max(from_s, to_s - SPOT_REPLAY_S), to_s))
+                if replay.digest or self.one_failure_at_most:
+                    self.note(replay)
+
+    async def _replay(self, area: int, span: Span) -> seen.Replayed:
+        asked_s, digest = time.time(), hashlib.sha256()
+        try:
+            async for run in self.archive.replay(area, *span):
+                digest.update(run.frames)
+        except UserError as error:
+            return seen.Replayed(area, asked_s, *span, None, str(error))
+        return seen.Replayed(area, asked_s, *span, digest.hexdigest())
+
+    async def _read_ledger_back(self) -> None:
+        asked_s = time.time()
+        entries: list[Entry] = []
+        async with Ledger(self._context) as ledger:
+            while page := await ledger.page(entries[-1].sequence if entries else 0):
+                entries += page
+        self.note(seen.ReadBack("ledger", asked_s, [entry.body for entry in entries]))
+        for url in self._urls:
+            bodies = []
+            with suppress(*_FAILURES):
+                async with (
+                    asyncio.timeout(READ_BACK_S),
+                    aclosing(read_stream(self._session, url, 0)) as events,
+                ):
+                    async for event in events:
+                        bodies += [event.data] * (event.name == "record")
+                        if len(bodies) >= len(entries):
+                            break
+            self.note(seen.ReadBack(url, asked_s, bodies))
+
+    async def _get(self, url: str, path: str) -> tuple[int | None, bytes]:
+        with suppress(*_FAILURES):
+            async with asyncio.timeout(ANSWER_S), self._session.get(f"{url}/v1/{path}") as response:
+                return response.status, await response.read()
+        return None, b""
+
+
+def _one_of(keys: list[Key]) -> list[Key]:
+    return [random.choice(keys)] if keys else []

@@ -1,0 +1,224 @@
+"""Compares what was published for a window with what was true."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from swingwatch.estimator.certify.verdict import Verdict
+from swingwatch.estimator.model import NOTICE_TOP_HZ
+from swingwatch.record import Mode, Record
+from swingwatch.simulator.grid import BAND_HZ, damping_pct, frequency_hz
+from swingwatch.simulator.setup import Simulation
+from swingwatch.simulator.truth import FREE_S, Tone, WindowMode, WindowTruth
+
+RIGHT_HZ, RIGHT_PCT = 0.02, 1.0  # these are also the bounds of P4
+SAME_MODE_HZ = 0.03
+TOLD_HZ = 0.05
+MISLEADING_ERRORS = 3
+DANGER_PCT, DANGER_MHZ = 1.0, 5.0  # an operator must hear of a mode this poorly damped and large
+POORLY_DAMPED_PCT, ALARMING_PCT = 5.0, 3.0
+LIKELIEST_SOURCES = 3
+
+
+class HasFrequency(Protocol):
+    @property
+    def frequency_hz(self) -> float: ...
+
+
+@dataclass
+class Score:
+    """Tallies that add up over windows, and a line for each thing that went wrong."""
+
+    counts: Counter[str] = field(default_factory=Counter)
+    failures: list[str] = field(default_factory=list)
+    largest_shift_pct: float = 0.0
+    moves_pct: list[float] = field(default_factory=list)
+
+    def add(self, other: "Score") -> None:
+        self.counts.update(other.counts)
+        self.failures += other.failures
+        self.moves_pct += other.moves_pct
+        self.largest_shift_pct = max(self.largest_shift_pct, other.largest_shift_pct)
+
+    def fail(self, kind: str, detail: str) -> None:
+        self.counts[kind] += 1
+        self.failures.append(f"{kind}: {detail}")
+
+
+def judge_records(simulation: Simulation, records: Iterable[Record]) -> Score:
+    """Scores a live cluster's first versions. `counts` has answerable, answered and misleading."""
+    total = Score()
+    for record in records:
+        if record.series == "window" and record.version == 1:
+            end_s = record.window.end - simulation.origin_s
+            score = judge(record, simulation.world.truth(end_s, record.hostile_budget))
+            score.failures = [f"window {record.window.end}: {line}" for line in score.failures]
+            total.add(score)
+    return total
+
+
+def judge(record: Record, truth: WindowTruth) -> Score:
+    score = Score(Counter(windows=1, estimates=int(bool(record.modes))))
+    natural = [mode for mode in record.modes if mode.kind == "natural"]
+    for mode in natural:
+        _judge_natural(mode, truth, score)
+    for true in truth.modes:
+        _judge_true_mode(true, natural, record, truth, score)
+    for tone in truth.tones:
+        if tone.steady and not tone.harmonic and truth.disturbed_s is None:
+            _judge_tone(tone, record, score)
+    for mode in record.modes:
+        if mode.kind == "forced" and not _near(mode.frequency_hz, truth.tones, SAME_MODE_HZ):
+            score.fail("falsely forced", _describe(mode))
+    doubts = [withheld for withheld in record.withheld if withheld.may_be_poorly_damped]
+    for kind, warnings in (("groundless doubt", doubts), ("groundless notice", record.notices)):
+        if groundless := [w.frequency_hz for w in warnings if not _has_grounds(w, truth)]:
+            score.fail(kind, f"{groundless[0]:.3f} Hz")
+    if truth.quiet:
+        score.counts["quiet"] += 1
+        if record.modes:
+            score.fail("mode in a quiet window", _describe(record.modes[0]))
+    return score
+
+
+def judge_against_honest(modes: Sequence[Mode], honest: Verdict) -> Score:
+    """P4. Where the honest-only run withholds a mode, its areas' median is the reference."""
+    medians = [
+        own
+        for own in honest.own_estimates
+        if not _near(own.frequency_hz, honest.modes, RIGHT_HZ * 0.75)
+    ]
+    references = [(m.frequency_hz, m.damping_pct, True) for m in honest.modes]
+    references += [(own.frequency_hz, own.damping_pct, False) for own in medians]
+    score = Score()
+    for mode in modes:
+        hz, pct, published = min(
+            references, key=lambda r: abs(r[0] - mode.frequency_hz), default=(0.0, 0.0, False)
+        )
+        score.counts.update(compared=1, tipped=int(not published))
+        shift_pct = abs(mode.damping_pct - pct)
+        if abs(mode.frequency_hz - hz) <= SAME_MODE_HZ:
+            score.largest_shift_pct = max(score.largest_shift_pct, shift_pct)
+        if abs(mode.frequency_hz - hz) > RIGHT_HZ or shift_pct > RIGHT_PCT:
+            score.fail("breach", f"{_describe(mode)}; honest {hz:.3f} Hz {pct:.2f}%")
+    return score
+
+
+def moves_pct(modes: Sequence[Mode], unattacked: Sequence[Mode]) -> list[float]:
+    """How far an attack moved each mode from where it is when the same areas behave."""
+    moves = []
+    for mode in modes:
+        gaps_hz = [abs(other.frequency_hz - mode.frequency_hz) for other in unattacked]
+        if gaps_hz and min(gaps_hz) <= RIGHT_HZ:
+            same = unattacked[gaps_hz.index(min(gaps_hz))]
+            moves.append(abs(mode.damping_pct - same.damping_pct))
+    return moves
+
+
+def _judge_natural(mode: Mode, truth: WindowTruth, score: Score) -> None:
+    near = [(hz, *pct) for hz, pct in _truths(truth) if abs(hz - mode.frequency_hz) <= SAME_MODE_HZ]
+    allowed_pct = max(RIGHT_PCT, MISLEADING_ERRORS * mode.standard_error_pct)
+    score.counts["published"] += 1
+    detail = f"{_describe(mode)}; true {_describe(_nearest_true(mode, truth))}"
+    if not any(
+        low - allowed_pct <= mode.damping_pct <= high + allowed_pct for _, low, high in near
+    ):
+        score.fail("misleading", detail)
+    lowest, highest = mode.damping_interval_pct
+    if near:
+        _, low, high = min(near, key=lambda true: abs(true[0] - mode.frequency_hz))
+        score.counts["covered"] += lowest <= high and low <= highest
+
+
+def _truths(truth: WindowTruth) -> Iterator[tuple[float, tuple[float, float]]]:
+    """Each true mode's frequency and damping. Just after a change, any value it had will do."""
+    for true in truth.modes:
+        settled = (true.damping_pct, true.damping_pct)
+        yield true.frequency_hz, settled if truth.free_s >= FREE_S else true.damping_range_pct
+    poles = truth.other_poles[frequency_hz(truth.other_poles) < NOTICE_TOP_HZ]
+    for hz, pct in zip(frequency_hz(poles).tolist(), damping_pct(poles).tolist(), strict=True):
+        yield hz, (pct, pct)
+
+
+def _judge_true_mode(
+    true: WindowMode, natural: list[Mode], record: Record, truth: WindowTruth, score: Score
+) -> None:
+    # A published mode answers for the nearest true mode alone.
+    own = [mode for mode in natural if _nearest_true(mode, truth) is true]
+    hits = [
+        mode
+        for mode in own
+        if abs(mode.frequency_hz - true.frequency_hz) <= RIGHT_HZ
+        and abs(mode.damping_pct - true.damping_pct) <= RIGHT_PCT
+    ]
+    score.counts["right"] += bool(hits)
+    if true.answerable:
+        score.counts.update(answerable=1, answered=int(bool(hits)))
+        if not hits:
+            given = f"; published {_describe(own[0])}" if own else ""
+            cause = "outside tolerance" if own else _why_absent(true, record)
+            score.fail(f"missed, {cause}", f"{_describe(true)}, {truth.free_s:.1f} s free{given}")
+    if true.damping_pct < DANGER_PCT and true.amplitude_mhz > DANGER_MHZ and truth.free_s >= FREE_S:
+        score.counts["dangers"] += 1
+        if not _warns_of(true.frequency_hz, record):
+            score.fail("danger untold", _describe(true))
+
+
+def _why_absent(true: WindowMode, record: Record) -> str:
+    if _near(true.frequency_hz, record.modes, RIGHT_HZ):
+        return "taken for forced or for its neighbour"
+    for withheld in sorted(record.withheld, key=lambda w: abs(w.frequency_hz - true.frequency_hz)):
+        if abs(withheld.frequency_hz - true.frequency_hz) <= TOLD_HZ:
+            return f"withheld ({withheld.reason})"
+    return "not listed" if record.modes else f"refused ({record.reason})"
+
+
+def _judge_tone(tone: Tone, record: Record, score: Score) -> None:
+    detail = f"tone of {tone.frequency_hz:.3f} Hz from area {tone.area}"
+    score.counts["tones"] += 1
+    if not _warns_of(tone.frequency_hz, record):
+        score.fail("tone untold", detail)
+    if any(exclusion.area == tone.area for exclusion in record.excluded):
+        score.counts["source excluded"] += 1
+    if tone.frequency_hz > BAND_HZ[1]:
+        return
+    score.counts["tones in band"] += 1
+    modes = [m for m in record.modes if abs(m.frequency_hz - tone.frequency_hz) <= RIGHT_HZ]
+    forced = [mode for mode in modes if mode.kind == "forced"]
+    if forced:
+        score.counts["forced"] += 1
+        score.counts["source named"] += tone.area in forced[0].source_areas[:LIKELIEST_SOURCES]
+    elif any(abs(mode.damping_pct) < RIGHT_PCT for mode in modes):
+        score.fail("tone published as natural", detail)
+    else:
+        score.fail("tone not published", detail)
+
+
+def _has_grounds(warning: HasFrequency, truth: WindowTruth) -> bool:
+    poor_hz = [hz for hz, (lowest_pct, _) in _truths(truth) if lowest_pct < POORLY_DAMPED_PCT]
+    is_poor = any(abs(hz - warning.frequency_hz) <= TOLD_HZ for hz in poor_hz)
+    return is_poor or _near(warning.frequency_hz, truth.tones, TOLD_HZ)
+
+
+def _warns_of(hz: float, record: Record) -> bool:
+    flagged = [withheld for withheld in record.withheld if withheld.may_be_poorly_damped]
+    alarming = [mode for mode in record.modes if mode.damping_pct < ALARMING_PCT]
+    return any(_near(hz, told, TOLD_HZ) for told in (alarming, flagged, record.notices))
+
+
+def _near(hz: float, others: Iterable[HasFrequency], within_hz: float) -> bool:
+    return any(abs(other.frequency_hz - hz) <= within_hz for other in others)
+
+
+def _nearest_true(mode: Mode, truth: WindowTruth) -> WindowMode:
+    return min(truth.modes, key=lambda true: abs(true.frequency_hz - mode.frequency_hz))
+
+
+def _describe(mode: Mode | WindowMode) -> str:
+    text = f"{mode.frequency_hz:.3f} Hz {mode.damping_pct:.2f}%"
+    if isinstance(mode, Mode):
+        return f"{text} ±{mode.standard_error_pct:.2f} ({mode.witnesses} witnesses)"
+    return (
+        f"{text} ({mode.amplitude_mhz:.0f} mHz, bound {mode.bound_pct:.2f}, {mode.seen_by} see it)"
+    )

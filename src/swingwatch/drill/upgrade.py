@@ -1,0 +1,158 @@
+"""Rolls an upgrade and each kind of change through a deployment, and checks every promise.
+
+Each machine is a `swingwatch node` with its own bundle and loopback address.
+"""
+
+import argparse
+import asyncio
+import logging
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import AsyncExitStack, closing
+from pathlib import Path
+
+from swingwatch.archive.client import Archive
+from swingwatch.cluster.bundles import bundle_of
+from swingwatch.cluster.certificates import OPERATOR
+from swingwatch.cluster.local import private_loopback_subnet
+from swingwatch.cluster.readiness import wait_until_whole
+from swingwatch.config import NodeContext, load_config
+from swingwatch.drill.conduct import HISTORY_FILE
+from swingwatch.drill.judge import judge
+from swingwatch.drill.live import SWINGWATCH
+from swingwatch.drill.observations import Fault, HistoryFile, load_history
+from swingwatch.drill.recorder import Recorder
+from swingwatch.drill.report import describe, summarize
+from swingwatch.errors import UserError
+
+log = logging.getLogger(__name__)
+
+AREAS, MACHINES = 40, 10
+NEWCOMER = "new"
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--old", default=sys.executable, metavar="PYTHON", help="an installation to upgrade from"
+    )
+
+
+def run(options: argparse.Namespace) -> int:
+    with tempfile.TemporaryDirectory(prefix="swingwatch-upgrade-") as folder:
+        site = Site(Path(folder), [options.old, "-m", "swingwatch"])
+        path = site.folder / HISTORY_FILE
+        with closing(site), closing(HistoryFile(path)) as history:
+            asyncio.run(_change_everything(site, history))
+        judgement = judge(site.root, load_history(path), [range(AREAS + 1)])
+    report = summarize(judgement, AREAS)
+    print("\n".join(describe(report)))
+    return 0 if report.passed else 1
+
+
+class Site:
+    def __init__(self, folder: Path, program: list[str]) -> None:
+        self.folder, self.root, self.program = folder, folder / "init", program
+        self.services = {
+            "coordinator": [0, 1, 2],
+            "ledger": [0, 1, 2],
+            "store": [0, 1, 2],
+            "gateway": [0, 1],
+        }
+        self._subnet = private_loopback_subnet()
+        self._running: dict[str, subprocess.Popen[bytes]] = {}
+
+    def init(self, *options: str, newcomer: list[str] | None = None, area: bool = False) -> None:
+        description = self.folder / "description.toml"
+        description.write_text("\n".join(self._describe(newcomer, area)))
+        command = [*self.program, "init", str(description), f"--dir={self.root}", *options]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    def _describe(self, newcomer: list[str] | None, area: bool) -> Iterator[str]:
+        yield f'api = "network"\nsimulation = {{ areas = {AREAS}, scenario = "hostile" }}'
+        yield f'machines.grid = {{ host = "{self._subnet}.100", roles = ["sensors"] }}'
+        for n in range(MACHINES):
+            roles = [
+                "simulated-areas",
+                *(role for role, held in self.services.items() if n in held),
+            ]
+            yield f'machines.m{n} = {{ host = "{self._subnet}.{n + 1}", roles = {roles} }}'
+        if newcomer:
+            yield f'machines.{NEWCOMER} = {{ host = "{self._subnet}.99", roles = {newcomer} }}'
+        if area:
+            stream = f'{{ host = "{self._subnet}.100", port = 7415, idcode = 1 }}'
+            yield f'areas = [{{ id = {AREAS}, machine = "{NEWCOMER}", streams = [{stream}] }}]'
+
+    def install(self, machine: str) -> Path:
+        return shutil.copytree(
+            bundle_of(self.root, machine), self.folder / machine, dirs_exist_ok=True
+        )
+
+    def operator(self) -> NodeContext:
+        bundle = self.install(OPERATOR)
+        return NodeContext(bundle, load_config(bundle), OPERATOR)
+
+    def restart(self, machine: str) -> None:
+        self.stop(machine)
+        # The sensors stand for equipment. They run the simulator that the checker will.
+        program = SWINGWATCH if machine == "grid" else self.program
+        command = [*program, "node", f"--dir={self.install(machine)}"]
+        self._running[machine] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+    def stop(self, machine: str) -> None:
+        if process := self._running.pop(machine, None):
+            process.terminate()
+            process.wait()
+
+    def close(self) -> None:
+        for machine in list(self._running):
+            self.stop(machine)
+
+
+async def _change_everything(site: Site, history: HistoryFile) -> None:
+    machines = [f"m{n}" for n in range(MACHINES)]
+
+    async def roll(change: str, context: NodeContext, machines: list[str]) -> None:
+        log.info("%s", change)
+        for machine in machines:
+            from_s = time.time()
+            await asyncio.to_thread(site.restart, machine)
+            await _until_whole(context)
+            history.add(Fault(change, machine, from_s, time.time()))
+
+    site.init()
+    for machine in ["grid", *machines]:
+        site.restart(machine)
+    await _until_whole(context := site.operator())
+    async with Recorder.open(context, history.add) as recorder, AsyncExitStack() as archives:
+        async with recorder.watching():
+            site.program = SWINGWATCH
+            await asyncio.to_thread(site.init, "--renew")
+            await roll("upgrade and renew", context, machines)
+
+            await asyncio.to_thread(site.init, newcomer=["store"], area=True)
+            await roll("add a store and an area", context, [NEWCOMER, *machines])
+            await _until_whole(context := site.operator())
+            recorder.archive = await archives.enter_async_context(Archive(context))
+
+            await asyncio.to_thread(site.init, newcomer=["retiring-store"], area=True)
+            await roll("retire the store", context := site.operator(), [NEWCOMER, *machines])
+
+            await asyncio.to_thread(site.init)
+            await asyncio.to_thread(site.stop, NEWCOMER)
+            await roll("remove both", context := site.operator(), machines)
+            recorder.archive = await archives.enter_async_context(Archive(context))
+
+            site.services["ledger"] = [0, 1, 3]
+            await asyncio.to_thread(site.init)
+            await asyncio.to_thread(site.restart, "m2")
+            await roll("move a ledger member", site.operator(), ["m3", "m0", "m1"])
+        await recorder.read_everything_back()
+
+
+async def _until_whole(context: NodeContext) -> None:
+    if amiss := await wait_until_whole(context):
+        raise UserError(f"the cluster did not become whole: {amiss}")

@@ -1,0 +1,47 @@
+"""Reduces an area's sensors to its trace: one slow signal, cheap enough to keep for minutes.
+
+The trace is the change of frequency from one tick to the next, in mHz. It has no level, so pieces
+that were made apart, even from different sensors, join without a step.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from swingwatch.arrays import Floats
+from swingwatch.estimator.area.algebra import middle
+from swingwatch.estimator.area.channels import STEP_HZ, frames, low_pass, to_steps
+from swingwatch.estimator.area.conditioning import condition
+
+TICK_HZ = 10 / 3
+STRIDE = round(STEP_HZ / TICK_HZ)
+PIECE_S, MARGIN_S = 18, 2.5
+PIECE_TICKS = round(PIECE_S * TICK_HZ)
+TAPS = 1000 * np.convolve(low_pass(50, TICK_HZ / 2, 7), [-1, 0, 0, 1])
+LEAST_WEIGHT = 0.5
+
+Samples = Callable[[float, float], Floats]  # [sensor, sample] in Hz, from one time to another
+
+
+def make_piece(samples: Samples, number: int) -> Floats:
+    """The trace from `number * PIECE_S` on, NaN where it is unknown."""
+    start_s = number * PIECE_S - MARGIN_S
+    conditioned = condition(samples(start_s, start_s + PIECE_S + 2 * MARGIN_S))
+    if conditioned is None:
+        return np.full(PIECE_TICKS, np.nan)
+    steps = to_steps(conditioned.deviations_hz)[conditioned.weights >= LEAST_WEIGHT]
+    piece = middle(frames(steps, len(TAPS), STRIDE) @ TAPS)
+    if conditioned.holes.any():
+        holes = to_steps(conditioned.holes[None].astype(np.float64))
+        piece[frames(holes, len(TAPS), STRIDE)[0].any(1)] = np.nan
+    return piece
+
+
+def newest_piece(now_s: float) -> int:
+    """The last piece whose samples all lie before this time."""
+    return int((now_s - MARGIN_S) // PIECE_S) - 1
+
+
+def gain(hz: Floats) -> Floats:
+    """A swing's size in the trace over its size in frequency, below the filter's cut-off."""
+    return 2 * np.sin(np.pi * hz / TICK_HZ)

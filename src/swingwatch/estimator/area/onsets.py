@@ -1,0 +1,99 @@
+"""Finds where the last disturbance began, from a jump in the swing or in the fast clutter.
+
+A disturbance reaches nearby areas as a sharp kink, and far ones as a smooth swell. A swell that
+comes on top of a tone is no jump in size, but it spoils a forecast.
+"""
+
+import numpy as np
+from scipy.linalg import lapack
+
+from swingwatch.arrays import Flags, Floats
+from swingwatch.estimator.area.algebra import lower_median, middle
+from swingwatch.estimator.area.channels import STEP_HZ, frames, low_pass
+
+SLOPE_TAPS = np.convolve(low_pass(13, 0.7, 3), [1, -1])
+# A size is compared with the largest over MEMORY steps that ended PAUSE steps before it.
+MEMORY, PAUSE = 50, 10
+SWING_JUMP, CLUTTER_JUMP, SURPRISE_JUMP = 2.5, 3.0, 2.0
+# Steps from the start of each filter's frame to free motion.
+SWING_GUARD, BEND_GUARD, CORNER_GUARD, SURPRISE_GUARD = 3, 1, 3, 1
+ARRIVED = 0.3  # of the next second's largest size
+NOTHING_HZ = 1e-6
+
+# Forecasts, as the steps that they use and the steps that they look ahead.
+FAR_FORECAST, NEAR_FORECAST = (24, STEP_HZ), (14, 1)
+OUTLYING_TAPS = np.ones(9) / 9 / 2**2  # twice the usual error quarters a row's weight
+SURPRISE_TAPS = np.ones(6) / 6
+USUAL_SURPRISE, SURE_SURPRISE, FIRST_SURPRISE = 2.5, 8.0, 4.0  # times the median error
+FIRST_SHARE = 0.15  # of the largest error
+TIMED_WITHIN = 12  # steps
+
+
+def calm_from(steps: Floats, holes: Flags) -> int:
+    """The first step after the last disturbance; 0 if none is seen. `steps` is [sensor, step]."""
+    slopes = middle(steps[:, 1:] - steps[:, :-1])
+    swing = np.abs(np.convolve(slopes.cumsum(), SLOPE_TAPS, "valid"))
+    bends = np.diff(slopes)
+    rough = max(
+        _last_jump(swing, holes, SWING_JUMP, SWING_GUARD),
+        _last_jump(np.abs(bends), holes, CLUTTER_JUMP, BEND_GUARD),
+        # A large swing has bends of its own, but no corners.
+        _last_jump(np.abs(np.diff(bends, 2)), holes, CLUTTER_JUMP, CORNER_GUARD),
+    ) or _last_surprise(slopes, holes)
+    return rough and _timed(rough, slopes, holes)
+
+
+def _last_surprise(slopes: Floats, holes: Flags) -> int:
+    squares = _forecast_errors(slopes, holes, *FAR_FORECAST) ** 2
+    sizes = np.sqrt(np.convolve(squares, SURPRISE_TAPS, "valid")).clip(USUAL_SURPRISE)
+    return _last_jump(sizes, holes, SURPRISE_JUMP, sum(FAR_FORECAST) + SURPRISE_GUARD)
+
+
+def _timed(rough: int, slopes: Floats, holes: Flags) -> int:
+    """A filter blurs a blow's time. The first step that spoils a forecast does not."""
+    length = sum(NEAR_FORECAST)
+    first = max(rough - TIMED_WITHIN - length, 0)
+    errors = _forecast_errors(slopes, holes, *NEAR_FORECAST)
+    errors = errors[first : max(rough + TIMED_WITHIN - length, 0)]
+    if errors.max(initial=0) < SURE_SURPRISE:
+        return rough
+    spoilt = errors > max(FIRST_SHARE * errors.max(), FIRST_SURPRISE)
+    return first + int(spoilt.argmax()) + length
+
+
+def _forecast_errors(slopes: Floats, holes: Flags, lags: int, ahead: int) -> Floats:
+    """In units of their median. One linear forecast suits the motion before a blow and after."""
+    rows = frames(slopes[None], lags + ahead)[0]
+    past, change = np.ascontiguousarray(rows[:, :lags]), rows[:, lags:].sum(1)
+    known = np.convolve(holes, np.ones(lags + ahead + 1), "valid") == 0
+    if not known.any():
+        return np.zeros(len(rows))
+    weights = known / (np.vecdot(rows, rows) + NOTHING_HZ**2)
+    for _ in range(2):  # the second fit leaves the blow out
+        weighted = past.T * weights
+        gram = weighted @ past
+        gram.flat[:: lags + 1] += 1e-9 * gram[0, 0] + 1e-30
+        errors: Floats = np.abs(change - past @ lapack.dposv(gram, weighted @ change)[1]) * known
+        errors /= lower_median(errors[known]) + NOTHING_HZ
+        weights = known / (1 + np.convolve(errors**2, OUTLYING_TAPS, "same")) ** 2
+    return errors
+
+
+def _last_jump(sizes: Floats, holes: Flags, factor: float, guard: int) -> int:
+    known = np.arange(len(sizes))
+    if holes.any():
+        known = known[np.convolve(holes, np.ones(len(holes) - len(sizes) + 1), "valid") == 0]
+        sizes = sizes[known]
+    if len(sizes) < MEMORY:
+        return 0
+    past = frames(np.concatenate([np.zeros(MEMORY - 1), sizes])[None], len(sizes))[0].max(0)
+    # A short memory may hold only the flat part of a swing.
+    past[: MEMORY // 2] *= 4
+    first = PAUSE // 2
+    jumps = np.flatnonzero(sizes[first + PAUSE :] > factor * past[first:-PAUSE] + NOTHING_HZ)
+    if not len(jumps):
+        return 0
+    apart = np.flatnonzero(np.diff(jumps) > PAUSE)
+    begins = first + PAUSE + int(jumps[apart[-1] + 1] if len(apart) else jumps[0])
+    rising = sizes[begins : begins + STEP_HZ]
+    return int(known[begins + np.argmax(rising >= ARRIVED * rising.max())]) + guard

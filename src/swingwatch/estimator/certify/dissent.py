@@ -1,0 +1,59 @@
+"""Spots a second coherent camp among a mode's votes, which means that the budget is exceeded.
+
+Honest areas also split, when they blur two close modes in different proportions. Their votes then
+trail from one side to the other and differ in frequency too, so neither case counts.
+"""
+
+import numpy as np
+
+from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Peak
+from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
+
+WIDTH_PCT = 1.5
+APART_PCT, APART_ERRORS = 2.0, 3.5
+MOST_BETWEEN = 0.15  # votes in the middle third of the gap, as a share of the second camp
+MOST_SIDEWAYS = 0.25  # the gap in frequency, as a share of the gap in damping
+
+
+def largest_plot(roster_size: int, hostile: int) -> int:
+    """The most dissenters that liars explain: they can join a few honest areas that erred."""
+    return max(hostile + hostile // 4, hostile + 1, roster_size // 8)
+
+
+def divided(peaks: list[Peak], roster_size: int, hostile: int) -> Flags:
+    """Which peaks have a second camp that the hostile budget does not explain.
+
+    An honest area seldom errs with the liars on two modes, so such a camp gets no margin.
+    """
+    camps = np.zeros((len(peaks), roster_size))
+    for camp, peak in zip(camps, peaks, strict=True):
+        camp[peak.areas[_second_camp(peak.votes)]] = 1
+    hz = np.array([peak.hz for peak in peaks])
+    shared = camps @ camps.T * (abs(hz[:, None] - hz) > TOLERANCE_HZ)
+    twice = (shared > max(hostile, roster_size // 10, 1)).any(1)
+    return np.asarray(twice | (camps.sum(1) > largest_plot(roster_size, hostile)))
+
+
+def _second_camp(votes: Floats) -> Ints:
+    """The rows that agree with each other and are sure that the largest camp is wrong."""
+    pct, rows = votes[:, DAMPING_PCT], np.argsort(votes[:, DAMPING_PCT])
+    first_hz, first_pct, _ = _densest(votes, rows)
+    sure = abs(pct - first_pct) > np.maximum(APART_PCT, APART_ERRORS * votes[:, ERROR_PCT])
+    if not sure.any():
+        return rows[:0]
+    second_hz, second_pct, camp = _densest(votes, rows[sure[rows]])
+    gap_pct = abs(second_pct - first_pct)
+    between = int((abs(pct - (first_pct + second_pct) / 2) < gap_pct / 6).sum())
+    sideways_pct = 100 * abs(second_hz / first_hz - 1)
+    distinct = between <= MOST_BETWEEN * len(camp) and sideways_pct <= MOST_SIDEWAYS * gap_pct
+    return camp if distinct else rows[:0]
+
+
+def _densest(votes: Floats, sorted_rows: Ints) -> tuple[float, float, Ints]:
+    """The frequency, damping and rows of the most votes that lie within WIDTH_PCT."""
+    pct = votes[sorted_rows, DAMPING_PCT]
+    sizes = np.searchsorted(pct, pct + WIDTH_PCT, side="right") - np.arange(len(pct))
+    start, size = int(sizes.argmax()), int(sizes.max())
+    rows, middle = sorted_rows[start : start + size], size // 2
+    return float(np.sort(votes[rows, HZ])[middle]), float(pct[start + middle]), rows

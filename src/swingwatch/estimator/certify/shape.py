@@ -1,0 +1,65 @@
+"""How a mode is spread over the areas. A liar can distort its own entries alone."""
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from swingwatch.arrays import Ints
+from swingwatch.estimator.certify.witness import Peak
+from swingwatch.estimator.model import AMPLITUDE_MHZ, ERROR_PCT, PHASE_RAD
+
+_LINES_RAD = np.linspace(0, np.pi, 120, endpoint=False)
+
+
+def amplitude_mhz(peak: Peak, hostile: int) -> float:
+    """At most the upper quartile of the honest witnesses, if there are any."""
+    sizes = np.sort(peak.votes[:, AMPLITUDE_MHZ])[::-1]
+    doubted = hostile if len(sizes) > hostile else 0
+    return round(float(sizes[doubted + (len(sizes) - doubted) // 4]), 3)
+
+
+def encode_shape(peak: Peak, roster_size: int, hostile: int) -> bytes:
+    """Full scale is an amplitude that some honest area reaches, and phase 0 is the larger side."""
+    amplitudes = peak.votes[:, AMPLITUDE_MHZ]
+    full_mhz = max(float(np.sort(amplitudes)[-1 - hostile]), 1e-9)
+    phasors = np.exp(1j * peak.votes[:, PHASE_RAD])
+    phasors *= np.exp(-0.5j * np.angle((phasors**2).sum()))
+    if phasors.real.sum() < 0:
+        phasors = -phasors
+    shape = np.zeros((roster_size, 2), np.uint8)
+    shape[peak.areas, 0] = np.rint(255 * amplitudes / full_mhz).clip(1, 255)
+    shape[peak.areas, 1] = np.rint(np.angle(phasors) * 128 / np.pi) % 256
+    return shape.tobytes()
+
+
+def quadrature(peak: Peak, hostile: int) -> float:
+    """How far the phasors lie from one line, as a share of the amplitude: 0 for a standing wave.
+
+    The furthest `hostile` and a tenth of the rest are left out, so liars cannot raise it at will.
+    """
+    amplitudes, phases = peak.votes[:, AMPLITUDE_MHZ], peak.votes[:, PHASE_RAD]
+    off_mhz = abs(
+        np.outer(np.cos(_LINES_RAD), amplitudes * np.sin(phases))
+        - np.outer(np.sin(_LINES_RAD), amplitudes * np.cos(phases))
+    )
+    surely_honest = len(amplitudes) - hostile
+    rank = surely_honest - 1 - surely_honest // 10
+    least_mhz = float(np.partition(off_mhz, rank)[:, rank].min())
+    return least_mhz / max(amplitude_mhz(peak, hostile), 1e-9)
+
+
+def loudest_first(peak: Peak) -> Ints:
+    return peak.areas[np.argsort(-peak.votes[:, AMPLITUDE_MHZ], kind="stable")]
+
+
+def likeliest_sources_first(peak: Peak) -> Ints:
+    """A forced machine is pushed out of step with its region, so its phasor stands alone.
+
+    It is seldom the loudest: resonance makes a far region swing more than the source does.
+    """
+    if len(peak.areas) < 3:
+        return loudest_first(peak)
+    amplitudes, phases = peak.votes[:, AMPLITUDE_MHZ], peak.votes[:, PHASE_RAD]
+    points = np.c_[amplitudes * np.cos(phases), amplitudes * np.sin(phases)]
+    isolation = KDTree(points).query(points, k=3)[0].sum(1)
+    noise = amplitudes * peak.votes[:, ERROR_PCT]
+    return peak.areas[np.argsort(-isolation / (noise + np.median(noise) + 1e-12), kind="stable")]

@@ -1,0 +1,180 @@
+"""The witness rule: where a root may be published, whichever areas lie.
+
+docs/method.md has the proof. Nothing here depends on the solver or on who is excluded.
+Frequencies are whole ticks, so that no tie is decided by rounding.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
+
+TICK_HZ = 2e-4
+# At any frequency, an area votes with its nearest entry if that entry reaches so far.
+REACH_TICKS, LONGEST_REACH_TICKS = 100, 300
+REACH_BY_DAMPING, REACH_BY_ERROR = 0.4, 4.0
+GUARD_TICKS = 30  # peaks this close together are one mode
+TOLERANCE_HZ, TOLERANCE_PCT = 0.02, 1.0
+# Every root stays this near the median of its own votes, so others know where to expect it.
+OWN_HZ, OWN_PCT = 0.005, 0.25
+RANGE_PCT = 0.9  # and this near any value that the honest votes' median could have
+
+_UNUSED = 10**6  # the tick of an empty slot: out of every frequency's reach
+_MARGIN = LONGEST_REACH_TICKS + GUARD_TICKS + 1  # tallies extend this far beyond the highest entry
+
+
+@dataclass(frozen=True)
+class Box:
+    """The frequencies and damping ratios at which a root is certified."""
+
+    hz: tuple[float, float]
+    pct: tuple[float, float]
+
+    def holds(self, hz: float, pct: float) -> bool:
+        return self.hz[0] <= hz <= self.hz[1] and self.pct[0] <= pct <= self.pct[1]
+
+
+@dataclass(frozen=True)
+class Peak:
+    """A frequency that is the median of the votes cast at it: a candidate mode."""
+
+    tick: int
+    areas: Ints  # positions in the roster
+    votes: Floats  # their entries, [voter, column]
+    median_pct: float
+
+    @property
+    def hz(self) -> float:
+        return self.tick * TICK_HZ
+
+
+@dataclass(frozen=True)
+class Certificate:
+    """What is known of the honest areas' peak."""
+
+    ticks: tuple[int, int]  # it lies between these
+    pct: tuple[float, float]  # and so does its median damping
+    box: Box
+
+
+def _reach_ticks(entries: Floats) -> Ints:
+    """A blunt peak, or an uncertain one, may lie further from the mode that it stands for."""
+    pct, errors = entries[..., DAMPING_PCT], entries[..., ERROR_PCT]
+    blur_pct = np.maximum(REACH_BY_DAMPING * pct, REACH_BY_ERROR * errors)
+    ticks = blur_pct / 100 * entries[..., HZ] / TICK_HZ
+    return ticks.clip(REACH_TICKS, LONGEST_REACH_TICKS).astype(np.int64)
+
+
+class Poll:
+    """Every area's vote at every frequency."""
+
+    def __init__(self, entries: Floats) -> None:
+        ticks = np.rint(entries[..., HZ] / TICK_HZ).astype(np.int64)
+        ticks[entries[..., HZ] == 0] = _UNUSED
+        order = np.argsort(ticks, axis=1, kind="stable")
+        self._entries = np.take_along_axis(entries, order[..., None], axis=1)
+        ticks = np.take_along_axis(ticks, order, axis=1)
+        # Each entry is its area's vote from `first` up to, but not including, `beyond`.
+        reach = _reach_ticks(self._entries)
+        self._first, self._beyond = ticks - reach, ticks + reach + 1
+        handover = (ticks[:, :-1] + ticks[:, 1:] + 1) // 2
+        self._first[:, 1:] = np.maximum(self._first[:, 1:], handover)
+        self._beyond[:, :-1] = np.minimum(self._beyond[:, :-1], handover)
+        used = ticks < _UNUSED
+        size = int(ticks[used].max(initial=0)) + _MARGIN + 1
+        begun, passed, ended = (
+            np.bincount(edges[used].clip(0), minlength=size).cumsum()
+            for edges in (self._first, ticks, self._beyond)
+        )
+        self._turnout = begun - ended
+        self._balance = (begun - passed) - (passed - ended)  # votes above, less the others
+
+    def peaks(self, more_than: int, limit: int | None = None) -> list[Peak]:
+        """Where the balance turns and `more_than` areas are outnumbered; best attended first."""
+        turns = np.flatnonzero((self._balance[:-1] > 0) & (self._balance[1:] <= 0)) + 1
+        turns = turns[self._turnout[turns] > more_than]
+        kept: list[int] = []
+        for tick in turns[np.argsort(-self._turnout[turns], kind="stable")].tolist():
+            if len(kept) == limit:
+                break
+            if all(abs(tick - other) > GUARD_TICKS for other in kept):
+                kept.append(tick)
+        return [self._peak(tick) for tick in kept]
+
+    def certify(self, peak: Peak, hostile: int, silent: int) -> Certificate | None:
+        """None if `hostile` lies and `silent` unknown votes could hide where the truth is."""
+        trap = self._trap(peak.tick, hostile + silent)
+        if trap is None:
+            return None
+        votes = self._dampings(*trap)
+        if votes.turnout.min() <= max(2 * hostile, hostile + silent):
+            return None
+        median_range = votes.spread((votes.turnout + hostile + silent) // 2)
+        range_ends = votes.spread((votes.turnout + silent - 1) // 2)
+        box = Box(_allowed_hz(peak, trap), _allowed_pct(peak, median_range, range_ends))
+        if box.hz[0] > box.hz[1] or box.pct[0] > box.pct[1]:
+            return None
+        return Certificate(trap, median_range, box)
+
+    def _dampings(self, low: int, high: int) -> "_Dampings":
+        touched = (self._first <= high) & (self._beyond > low)
+        first, beyond = self._first[touched], self._beyond[touched]
+        changes = np.unique(np.r_[low, first[first > low], beyond[beyond <= high]])[:, None]
+        cast = (first <= changes) & (beyond > changes)
+        return _Dampings(self._entries[touched][:, DAMPING_PCT], cast)
+
+    def _peak(self, tick: int) -> Peak:
+        cast = (self._first <= tick) & (self._beyond > tick)
+        votes = self._entries[cast]
+        return Peak(tick, np.nonzero(cast)[0], votes, float(np.median(votes[:, DAMPING_PCT])))
+
+    def _trap(self, tick: int, doubt: int) -> tuple[int, int] | None:
+        """The nearest ticks outside which, for a guard's width, the honest balance points in."""
+        start = max(tick - REACH_TICKS, 0)
+        below = _first_run(self._balance[start:tick][::-1] > doubt, GUARD_TICKS + 1)
+        above = _first_run(self._balance[tick : tick + REACH_TICKS] < -doubt, GUARD_TICKS + 1)
+        return None if below is None or above is None else (tick - below, tick + above)
+
+
+def _first_run(flags: Flags, length: int) -> int | None:
+    start = flags.tobytes().find(b"\x01" * length)
+    return None if start < 0 else start
+
+
+class _Dampings:
+    """The votes on damping at each tick of a trap. `cast` is [tick, entry]."""
+
+    def __init__(self, pct: Floats, cast: Flags) -> None:
+        order = np.argsort(pct)
+        self._pct, self._counted = pct[order], cast[:, order].cumsum(1)
+        self.turnout = cast.sum(1)
+
+    def spread(self, ranks: Ints) -> tuple[float, float]:
+        """Over the ticks, the least vote of this rank from the top and the most from the bottom."""
+        return float(self._at(self.turnout - 1 - ranks).min()), float(self._at(ranks).max())
+
+    def _at(self, ranks: Ints) -> Floats:
+        return np.asarray(self._pct[(self._counted <= ranks[:, None]).sum(1)])
+
+
+def _allowed_hz(peak: Peak, trap: tuple[int, int]) -> tuple[float, float]:
+    lowest_root, highest_root = trap[0] * TICK_HZ - OWN_HZ, trap[1] * TICK_HZ + OWN_HZ
+    return (
+        max(peak.hz - OWN_HZ, highest_root - TOLERANCE_HZ),
+        min(peak.hz + OWN_HZ, lowest_root + TOLERANCE_HZ),
+    )
+
+
+def _allowed_pct(
+    peak: Peak, median_range: tuple[float, float], range_ends: tuple[float, float]
+) -> tuple[float, float]:
+    """`range_ends`: how low the top of the honest run's own range can be, and its foot how high."""
+    low, high = median_range
+    lowest_root = max(low - OWN_PCT, range_ends[0] - RANGE_PCT)
+    highest_root = min(high + OWN_PCT, range_ends[1] + RANGE_PCT)
+    return (
+        max(peak.median_pct - OWN_PCT, high - RANGE_PCT, highest_root - TOLERANCE_PCT),
+        min(peak.median_pct + OWN_PCT, low + RANGE_PCT, lowest_root + TOLERANCE_PCT),
+    )

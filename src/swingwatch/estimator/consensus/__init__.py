@@ -1,0 +1,1 @@
+"""Resilient consensus ADMM on the shared polynomial."""

@@ -1,0 +1,1 @@
+"""Every tuned constant, with its unit and what set it."""

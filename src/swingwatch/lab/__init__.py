@@ -1,1 +1,0 @@
-"""Lying nodes, drills, benchmarks and designs that lost. No node imports this."""

@@ -1,0 +1,50 @@
+"""The ambient series of a recording."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
+from itertools import product
+
+from swingwatch.config import EstimatorSettings
+from swingwatch.estimator.area.ambient.history import History
+from swingwatch.estimator.certify.verdict import Verdict
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.estimator.model import LocalFit
+from swingwatch.offline.workers import in_turn
+from swingwatch.phasor.recording import Recording
+from swingwatch.record import Window
+
+AMBIENT_SPAN_S = EstimatorSettings().ambient_window_s
+AMBIENT_SHARE = 1 / 3  # of the windows' processes, which is enough to stay ahead of them
+
+
+@contextmanager
+def ambient_solver(
+    recording: Recording,
+    spans: Sequence[Window],
+    roster: Sequence[int],
+    hostile_budget: int,
+    processes: int,
+) -> Iterator[Callable[[bytes], Verdict]]:
+    """Spans overlap, so each worker keeps to its own areas and makes their traces only once."""
+    shares = max(2, math.ceil(processes * AMBIENT_SHARE)) if spans and processes > 1 else 1
+    histories: dict[int, History] = defaultdict(lambda: History(AMBIENT_SPAN_S))
+
+    def fit_share(task: tuple[Window, int]) -> Callable[[bytes], list[tuple[int, LocalFit | None]]]:
+        span, share = task
+        fits = [
+            (a, histories[a].fit_samples(partial(recording.samples, a), span.start, span.end))
+            for a in roster[share::shares]
+        ]
+        return lambda _: fits
+
+    def solve(reputation: bytes) -> Verdict:
+        fits = dict(pair for _ in range(shares) for pair in next_fits(b""))
+        participants = {area: Participant(fit) for area in roster if (fit := fits[area])}
+        return solve_in_process("ambient", roster, hostile_budget, participants, reputation)
+
+    with in_turn(list(product(spans, range(shares))), fit_share, shares) as next_fits:
+        yield solve

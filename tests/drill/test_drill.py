@@ -1,0 +1,94 @@
+import json
+import subprocess
+from collections import Counter
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+import pytest
+from support.estimates import verdict_of
+
+from swingwatch.cli.main import dispatch
+from swingwatch.drill.conduct import schedule
+from swingwatch.drill.faults import KINDS
+from swingwatch.drill.history import Seen
+from swingwatch.drill.judge import Grade, Judgement, _grade, _samples
+from swingwatch.drill.live import SWINGWATCH
+from swingwatch.drill.observations import Streamed, Watched
+from swingwatch.drill.report import summarize
+from swingwatch.errors import UserError
+from swingwatch.estimator.area.local import fit_window
+from swingwatch.record import Record, Window
+from swingwatch.simulator.scenario import Scenario, ShortCircuit
+from swingwatch.simulator.world import World
+
+
+def drill(*arguments):
+    command = [*SWINGWATCH, "drill", "--areas=20", "--json", *arguments]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.stdout, done.stderr
+    return done.returncode, json.loads(done.stdout)
+
+
+def test_the_short_drill_keeps_every_promise(tmp_path):
+    status, report = drill(f"--dir={tmp_path}")
+    assert (status, report["failures"]) == (0, []), report
+    assert not any(report["broken"].values())
+    assert sum(tally["mid_solve"] for tally in report["kinds"].values()) >= 3
+    assert report["modes_checked"] > 20
+    assert report["replays"] > 20
+
+
+@pytest.mark.parametrize(
+    ("status", "passed"), [("estimate", True), ("no_trustworthy_estimate", False)]
+)
+def test_a_system_that_always_refuses_fails(status, passed):
+    record = Record(series="window", window=Window(80, 100), status=status, hostile_budget=0)
+    seen = Seen([Watched(100, 102), Streamed("a", 100.1, msgspec.json.encode(record))])
+    grade = Grade(record, Counter(answerable=3, answered=3 * passed), breaches=[])
+    report = summarize(Judgement(seen, [grade], {0: [(70, 110)]}, violations=[]), areas=1)
+    assert report.passed == passed
+
+
+def test_a_full_drill_deals_every_kind_before_any_comes_again():
+    kinds = schedule("full", 2 * len(KINDS), seed=1, sandboxed=True)
+    assert set(kinds[: len(KINDS)]) == set(kinds[len(KINDS) :]) == set(KINDS)
+    assert kinds != schedule("full", 2 * len(KINDS), seed=2, sandboxed=True)
+
+
+def test_without_namespaces_it_says_what_it_skips(caplog):
+    assert "isolate-leader" not in schedule("short", None, 0, sandboxed=False)
+    assert "skipping full-disk, isolate-leader" in caplog.text
+    with pytest.raises(UserError, match="needs network and mount namespaces"):
+        schedule("full-disk", None, 0, sandboxed=False)
+
+
+def test_it_never_runs_in_a_folder_that_holds_something(tmp_path):
+    (tmp_path / "precious").touch()
+    with pytest.raises(UserError, match="not empty"):
+        dispatch(["drill", f"--dir={tmp_path}"])
+
+
+@pytest.mark.parametrize(("version", "missing_s"), [(1, 0), (2, 4)])
+def test_a_revision_is_judged_without_the_samples_that_a_restart_cost(version, missing_s):
+    world = SimpleNamespace(samples=lambda _, start, end: np.zeros((1, 30 * (end - start))))
+    record = SimpleNamespace(window=Window(80, 100), version=version, decided_at=110.0)
+    held = {0: [(0.0, 95.999), (105.0, 120.0)]}
+    samples = _samples(SimpleNamespace(world=world, origin_s=0), held, 0, record)
+    assert np.isnan(samples).sum() == 30 * missing_s
+
+
+def test_a_revision_may_miss_a_blow_that_no_area_recorded_but_may_not_be_wrong(monkeypatch):
+    blows = [ShortCircuit(at_s=at_s, size_mhz=100) for at_s in (29, 47)]
+    world = World(Scenario(events=blows), 10, 0)
+    simulation = SimpleNamespace(world=world, origin_s=0, areas=10)
+    monkeypatch.setattr("swingwatch.drill.judge._simulation", lambda _: simulation)
+    window, held = Window(30, 50), {area: [(0, 46), (55, 70)] for area in range(10)}
+    lost = np.where(np.arange(22 * 30, 50 * 30) < 46 * 30, 0, np.nan)
+    fits = {area: fit_window(world.samples(area, 22, 50) + lost) for area in range(10)}
+    record = verdict_of(fits, 1).as_record(window)
+    record.version, record.decided_at = 2, 60.0
+    assert record.modes and not _grade(None, held, record).breaches
+    assert _grade(None, {}, record).breaches
+    record.modes[0].damping_pct += 1.1
+    assert len(_grade(None, held, record).breaches) == 1

@@ -1,0 +1,155 @@
+"""The checker passes a clean history, and names the promise that each planted fault breaks."""
+
+import hashlib
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from swingwatch.drill.history import check_records, check_samples
+from swingwatch.drill.observations import (
+    Acknowledged,
+    HistoryFile,
+    Listening,
+    LookedUp,
+    ReadBack,
+    Replayed,
+    SaidOverdue,
+    Streamed,
+    Watched,
+    load_history,
+)
+from swingwatch.errors import UserError
+from swingwatch.record import Mode, Record, Solver, Window
+
+ROSTER = [0, 1, 2]
+ENDS = [100, 102, 104, 106, 108]
+MODE = Mode(
+    frequency_hz=0.3,
+    damping_pct=6.0,
+    damping_interval_pct=(5, 7),
+    standard_error_pct=0.4,
+    amplitude_mhz=9,
+    kind="natural",
+    witnesses=3,
+)
+
+
+def estimate(end, epoch=2, **changes):
+    record = Record(
+        series="window",
+        window=Window(end - 20, end),
+        status="estimate",
+        hostile_budget=0,
+        modes=[MODE],
+        contributing=ROSTER,
+        solver=Solver(coordinator=f"coordinator-{epoch % 3}", epoch=epoch, rounds=3),
+        decided_at=end + 0.1,
+    )
+    return replace(record, **changes)
+
+
+def chained(records):
+    bodies = []
+    for sequence, record in enumerate(records, 1):
+        previous = hashlib.sha256(bodies[-1]).hexdigest() if bodies else ""
+        bodies.append(
+            msgspec.json.encode(replace(record, sequence=sequence, previous_hash=previous))
+        )
+    return bodies
+
+
+def history_of(bodies):
+    streamed = [
+        Streamed(source, 100.2 + 2 * number, body)
+        for source in "ab"
+        for number, body in enumerate(bodies)
+    ]
+    return [*streamed, Watched(100, 108), Listening("b", 99, 113), ReadBack("a", 120, bodies)]
+
+
+def with_third(record):
+    return chained([record if end == 104 else estimate(end) for end in ENDS])
+
+
+def delayed(history, *places):
+    return [replace(o, at_s=o.at_s + 4) if n in places else o for n, o in enumerate(history)]
+
+
+def looked_up(asked_s, end, version, body):
+    return LookedUp("b", asked_s, asked_s + 0.1, "window", end, version, body)
+
+
+BODIES = chained(map(estimate, ENDS))
+CLEAN = history_of(BODIES)
+REVISED = history_of(chained([*map(estimate, ENDS), estimate(104, version=2)]))
+PLANTED = {
+    "altered": ("P1 altered", [*CLEAN, looked_up(110, 104, 1, BODIES[2].replace(b"6.0", b"6.1"))]),
+    "two writers": ("P2 and", [*CLEAN, looked_up(110, 104, 1, with_third(estimate(104, 3))[2])]),
+    "fencing off": ("P2 deposed", history_of(with_third(estimate(104, epoch=1)))),
+    "lost": ("P1 no longer", [*CLEAN, ReadBack("b", 121, BODIES[:4])]),
+    "denied": ("P1 denied", [*CLEAN, looked_up(110, 104, None, None)]),
+    "revision hidden": ("P1 denied", [*REVISED, looked_up(115, 104, None, BODIES[2])]),
+    "other window": ("P1 gave", [*CLEAN, looked_up(110, 104, 1, BODIES[1])]),
+    "broken chain": ("P1 chain", history_of([BODIES[0].replace(b"6.0", b"6.1"), *BODIES[1:]])),
+    "area unnamed": ("P1 every area", history_of(with_third(estimate(104, contributing=[0, 1])))),
+    "swapped": ("P3 after", [CLEAN[1], CLEAN[0], *CLEAN[2:]]),
+    "skipped": ("P3 never", history_of(chained(map(estimate, [100, 102, 106, 108])))),
+    "late": ("P3 no word", delayed(CLEAN, 4, 9)),
+    "one gateway mute": ("P3 alive", delayed(CLEAN, 9)),
+    "decided late": ("P3 deadline", history_of(with_third(estimate(104, decided_at=108.5)))),
+    "stale": ("P3 stale", [*CLEAN, looked_up(110.5, "latest", None, BODIES[2])]),
+    "version skipped": (
+        "P1 does not follow",
+        history_of(chained([*map(estimate, ENDS), estimate(104, version=3)])),
+    ),
+    "no read-back": ("P1 read back", CLEAN[:-1]),
+}
+ALLOWED = {
+    "clean": CLEAN,
+    "revised": [*REVISED, looked_up(115, 104, 1, BODIES[2]), looked_up(109, 104, None, BODIES[2])],
+    "a dead gateway is late": delayed(CLEAN, 4),
+    "late but announced": [*delayed(CLEAN, 4, 9), SaidOverdue("b", 111.5, 108)],
+    "absent before it was served": [*CLEAN, looked_up(104.15, 104, None, None)],
+}
+
+
+@pytest.mark.parametrize("name", ALLOWED)
+def test_passes(name):
+    assert check_records(ALLOWED[name], ROSTER) == []
+
+
+@pytest.mark.parametrize("name", PLANTED)
+def test_catches(name):
+    expected, history = PLANTED[name]
+    promise, words = expected.split(" ", 1)
+    assert any(v.promise == promise and words in v.what for v in check_records(history, ROSTER))
+
+
+def test_every_acknowledged_frame_is_compared():
+    def sent(area, from_s, to_s):
+        return f"{area} {from_s} {to_s}".encode()
+
+    def found(*replays):
+        history = [Acknowledged(1, 10, [(0, 5)]), Acknowledged(1, 20, [(3, 9)]), *replays]
+        return [violation.what for violation in check_samples(history, sent)]
+
+    whole = Replayed(1, 30, 0, 9, hashlib.sha256(b"1 0 9").hexdigest())
+    assert found(whole) == []
+    assert "other frames" in found(replace(whole, digest="00"))[0]
+    assert "gone" in found(replace(whole, digest=None, failure="gone"))[0]
+    short = Replayed(1, 30, 3, 9, hashlib.sha256(b"1 3 9").hexdigest())
+    assert "not replayed" in found(short)[0]
+    assert "not replayed" in found(replace(whole, asked_s=15))[0]
+
+
+def test_a_history_survives_its_file_and_a_cut_file_is_refused(tmp_path):
+    path = tmp_path / "history.jsonl"
+    file = HistoryFile(path)
+    for observation in CLEAN:
+        file.add(observation)
+    file.close()
+    assert load_history(path) == CLEAN
+    path.write_bytes(path.read_bytes()[:-30])
+    with pytest.raises(UserError, match="not a whole"):
+        load_history(path)

@@ -1,0 +1,173 @@
+"""Lying areas against the product, and against textbook ADMM to show that each lie has teeth."""
+
+import pytest
+from support.estimates import MODES, fit_of, honest_fits, participants, verdict_of
+
+from bench.consensus.adversary import largest_shift, search
+from bench.textbook import TextbookSolve
+from swingwatch.drill.liars import ATTACKS, make_liar
+from swingwatch.errors import UserError
+from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.solve import Solve
+
+AREAS, HOSTILE = 100, 10
+FITS = honest_fits(AREAS)
+HONEST = {area: FITS[area] for area in range(HOSTILE, AREAS)}
+
+
+def liars(attack, strength=None, count=HOSTILE):
+    return {a: make_liar(attack, strength, a, range(count), 0)(FITS[a]) for a in range(count)}
+
+
+def shift_pct(verdict):
+    return largest_shift(verdict, verdict_of(HONEST, HOSTILE))[0]
+
+
+def named(verdict):
+    return {exclusion.area: exclusion.reason for exclusion in verdict.excluded}
+
+
+@pytest.mark.parametrize("attack", ATTACKS)
+def test_no_attack_costs_a_mode_moves_it_far_or_frames_an_honest_area(attack):
+    present = {area: fit for area, fit in FITS.items() if area < AREAS - HOSTILE}
+    verdict = verdict_of(present, HOSTILE, roster=range(AREAS), liars=liars(attack))
+    assert len(verdict.modes) == len(MODES)
+    assert shift_pct(verdict) < 0.2
+    assert all(area < HOSTILE for area in named(verdict))
+    assert sorted([*verdict.contributing, *named(verdict), *verdict.silent]) == list(range(AREAS))
+
+
+@pytest.mark.parametrize("attack", sorted(set(ATTACKS) - {"worst_silence", "adaptive"}))
+def test_each_attack_misleads_textbook_admm(attack):
+    verdict = verdict_of(FITS, HOSTILE, liars=liars(attack), solver=TextbookSolve)
+    assert shift_pct(verdict) > 0.5
+
+
+@pytest.mark.parametrize(
+    ("attack", "strength", "reason"),
+    [
+        ("slow_poisoning", None, "inconsistent_updates"),
+        ("slow_poisoning", 0.001, "inconsistent_updates"),
+        ("informed_poisoning", 4, "outlying_pull"),
+        ("malformed_openings", None, "malformed_opening"),
+    ],
+)
+def test_poisoners_are_named_within_one_window(attack, strength, reason):
+    verdict = verdict_of(FITS, HOSTILE, liars=liars(attack, strength))
+    assert named(verdict) == dict.fromkeys(range(HOSTILE), reason)
+    assert all(verdict.weights[area] == 0 for area in range(HOSTILE))
+
+
+def test_poisoners_cannot_hide_behind_honest_outliers():
+    astray = {area: fit_of([(hz, pct + 1.8, 0.1) for hz, pct in MODES]) for area in range(90, 95)}
+    verdict = verdict_of(FITS | astray, HOSTILE, liars=liars("informed_poisoning"))
+    assert verdict.weights[90] == 0
+    assert named(verdict) == dict.fromkeys(range(HOSTILE), "outlying_pull")
+
+
+def test_an_informed_poisoner_loses_weight_before_its_place_and_never_gains_much():
+    verdicts = [
+        verdict_of(FITS, HOSTILE, liars=liars("informed_poisoning", tenths / 10))
+        for tenths in range(2, 30, 3)
+    ]
+    weights = [verdict.weights[0] for verdict in verdicts]
+    assert weights == sorted(weights, reverse=True)
+    assert (weights[0], weights[-1]) == (1, 0)
+    assert any(0 < weight < 1 for weight in weights)
+    assert max(map(shift_pct, verdicts)) < 0.2
+
+
+def test_forgers_are_named_within_five_windows_and_have_a_way_back():
+    calm = [(hz, pct + 2 * (mode == 1)) for mode, (hz, pct) in enumerate(MODES)]
+    reputation, reasons = b"", []
+    for window in range(20):
+        forged = honest_fits(HOSTILE, calm, 0.25, seed=100 + window) if window < 8 else {}
+        verdict = verdict_of(
+            honest_fits(AREAS, seed=window) | forged, HOSTILE, reputation=reputation
+        )
+        reputation = verdict.reputation
+        reasons.append(named(verdict))
+    assert set(reasons[4]) == set(reasons[8]) == set(range(HOSTILE))
+    assert reasons[-1] == {}
+
+
+def test_an_offender_stays_out_of_quiet_windows_for_minutes_but_not_for_ever():
+    reputation = verdict_of(FITS, HOSTILE, liars=liars("slow_poisoning", count=1)).reputation
+    quiet, windows = {area: LocalFit("quiet") for area in range(3)}, 0
+    while named(verdict := verdict_of(quiet, 0, reputation=reputation)) == {0: "poor_reputation"}:
+        reputation, windows = verdict.reputation, windows + 1
+    assert 60 <= windows <= 300
+
+
+@pytest.mark.parametrize("camp", [15, 30, 50, 80])
+def test_a_second_camp_is_refused(camp):
+    forged = honest_fits(camp, [MODES[0], (MODES[1][0], 8.0), MODES[2]], seed=1)
+    verdict = verdict_of(FITS | forged, HOSTILE)
+    assert (verdict.reason, verdict.modes, verdict.excluded) == ("second_camp", [], [])
+    assert len(verdict.withheld) == len(MODES)
+    assert verdict.withheld[1].may_be_poorly_damped
+
+
+def test_liars_cannot_make_a_second_camp_with_one_honest_outlier_on_each_mode():
+    lies = dict.fromkeys(range(HOSTILE), fit_of([(hz, pct + 5, 0.2) for hz, pct in MODES]))
+    astray = {
+        HOSTILE + wrong: fit_of(
+            [(hz, pct + 5 * (n == wrong), 0.2) for n, (hz, pct) in enumerate(MODES)]
+        )
+        for wrong in range(len(MODES))
+    }
+    assert len(verdict_of(FITS | lies | astray, HOSTILE).modes) == len(MODES)
+
+
+def test_one_area_over_the_budget_is_refused_if_the_camp_shows_on_two_modes():
+    forged = fit_of([(hz, pct + 5 * (n > 0), 0.2) for n, (hz, pct) in enumerate(MODES)])
+    verdict = verdict_of(FITS | dict.fromkeys(range(HOSTILE + 1), forged), HOSTILE)
+    assert verdict.reason == "second_camp"
+
+
+@pytest.mark.parametrize("goal", ["shift", "refusals"])
+def test_an_adversary_that_searches_finds_little(goal):
+    honest = participants({area: FITS[area] for area in range(4, 40)})
+    worst = search(honest, range(4), goal, trials=40, seed=0, solver=Solve)
+    assert worst.lost_modes == 0
+    assert 0.02 < worst.shift_pct < 0.25
+
+
+def test_an_unknown_attack_is_named():
+    with pytest.raises(UserError, match="no attack named 'nope'"):
+        make_liar("nope", None, 0, [0], 0)
+
+
+@pytest.mark.parametrize(("garblers", "published"), [(HOSTILE, 1), (HOSTILE + 1, 0)])
+def test_malformed_openings_cost_no_more_than_absence_while_the_budget_explains_them(
+    garblers, published
+):
+    fits = {area: fit_of([(0.4, 8 + area / 7, 0.3)]) for area in range(20, AREAS)}
+    fits |= {area: fit_of([]) for area in range(20)}
+    verdict = verdict_of(fits, HOSTILE, liars=liars("malformed_openings", count=garblers))
+    assert len(verdict.modes) == published
+
+
+@pytest.mark.parametrize("voting", [True, False])
+def test_a_poisoner_that_pulls_further_than_it_voted_is_named_among_rough_votes(voting):
+    fits = honest_fits(AREAS, scatter_pct=1.0)
+    poison = make_liar("informed_poisoning", 1.5, 0, range(HOSTILE), 0)
+    poisoners = {a: poison(fits[a] if voting else fit_of([])) for a in range(HOSTILE)}
+    verdict = verdict_of(fits, HOSTILE, liars=poisoners)
+    assert named(verdict) == dict.fromkeys(range(HOSTILE), "outlying_pull")
+
+
+@pytest.mark.parametrize("points", [1.6, -2])
+def test_a_lie_about_one_mode_costs_an_area_its_say_and_a_calming_one_needs_less(points):
+    lie = fit_of([(hz, pct + points * (n == 1), 0.3) for n, (hz, pct) in enumerate(MODES)])
+    reputation = b""
+    for _ in range(5):
+        verdict = verdict_of(FITS | {0: lie}, HOSTILE, reputation=reputation)
+        reputation = verdict.reputation
+    assert verdict_of(FITS | {0: fit_of([])}, HOSTILE, reputation=reputation).weights[0] == 0
+
+
+def test_an_area_that_errs_as_it_voted_loses_its_say_before_it_is_named():
+    astray = {0: fit_of([(hz, pct + 1.3, 0.1) for hz, pct in MODES])}
+    verdict = verdict_of(FITS | astray, HOSTILE)
+    assert (verdict.weights[0], named(verdict)) == (0, {})

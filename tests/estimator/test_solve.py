@@ -1,0 +1,185 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from support.estimates import MODES, honest_fits, participants, verdict_of
+
+from swingwatch.drill.liars import make_liar
+from swingwatch.estimator.consensus.admm import Method
+from swingwatch.estimator.consensus.plan import Plan, reply_tag
+from swingwatch.estimator.in_process import play_round
+from swingwatch.estimator.model import LocalFit, hz_and_pct
+from swingwatch.estimator.report import REPORT
+from swingwatch.estimator.solve import Solve
+from swingwatch.record import Window
+
+
+class ExhaustiveSolve(Solve):
+    method = Method(settled_pct=1e-9, max_rounds=200)
+
+
+def start(respondents, roster=None, hostile=4, solver=Solve):
+    reports = {area: respondent.report for area, respondent in respondents.items()}
+    return solver("window", roster or sorted(respondents), hostile, reports, b"")
+
+
+def finish(solve, respondents):
+    while not solve.done:
+        play_round(solve, respondents)
+    return solve.conclude()
+
+
+@settings(max_examples=20, deadline=None, derandomize=True)
+@given(st.integers(0, 2**32), st.integers(20, 60), st.integers(1, 3))
+def test_with_no_attack_admm_reaches_the_central_least_squares_fit(seed, areas, modes):
+    respondents = participants(honest_fits(areas, MODES[:modes], 0.15, seed))
+    for solver, within_pct in ((ExhaustiveSolve, 1e-4), (Solve, 0.01)):
+        solve = start(respondents, hostile=areas // 10, solver=solver)
+        curvatures, slopes = zip(
+            *(r.quadratic(solve.plan) for r in respondents.values()), strict=True
+        )
+        central = np.linalg.solve(sum(curvatures), sum(slopes))
+        hz, pct = hz_and_pct(Plan.decode(solve.plan).roots(central))
+        found = finish(solve, respondents).modes
+        assert [mode.damping_pct for mode in found] == pytest.approx(pct, abs=within_pct)
+        assert [mode.frequency_hz for mode in found] == pytest.approx(hz, abs=1e-4)
+
+
+@pytest.mark.parametrize("areas", [1, 4, 10, 40, 180])
+def test_rosters_of_any_size_are_answered(areas):
+    record = verdict_of(honest_fits(areas), areas // 10).as_record(Window(0, 20))
+    assert record.status == "estimate"
+    assert [m.damping_pct for m in record.modes] == pytest.approx([m[1] for m in MODES], abs=0.6)
+    assert record.contributing == list(range(areas))
+
+
+def test_a_quiet_window_needs_no_rounds():
+    solve = start(participants({area: LocalFit("quiet") for area in range(40)}))
+    assert solve.done
+    assert solve.targets() == {}
+    assert solve.conclude().reason == "quiet"
+
+
+def test_a_resumed_solve_ends_exactly_as_an_unbroken_one():
+    respondents = participants(honest_fits(40))
+    respondents[3] = make_liar("slow_poisoning", None, 3, [3], 0)(honest_fits(40)[3])
+    solve = start({a: r for a, r in respondents.items() if a != 7}, roster=range(40))
+    checkpoints, played = [solve.checkpoint()], []
+    solve.admit(7, respondents[7].report)
+    while not solve.done:
+        played.append(
+            {a: respondents[a].respond(solve.plan, t) for a, t in solve.targets().items()}
+        )
+        close_with(solve, played[-1])
+        checkpoints.append(solve.checkpoint())
+    unbroken = solve.conclude()
+    assert [exclusion.area for exclusion in unbroken.excluded] == [3]
+    for kept in range(1, len(checkpoints) + 1):
+        heir = Solve.resume(checkpoints[:kept])
+        assert heir.round == kept - 1
+        heir.admit(7, respondents[7].report)
+        for replies in played[heir.round :]:
+            close_with(heir, replies)
+        assert heir.conclude() == unbroken
+        assert Solve.resume([*checkpoints[:kept], heir.checkpoint()]).conclude() == unbroken
+
+
+def close_with(solve, replies):
+    for area, reply in replies.items():
+        solve.accept(area, solve.round, reply)
+    solve.advance()
+
+
+@pytest.mark.parametrize("checkpoints", [[], [b"junk"], [b"\x92\x02\x90"], [b"\x92\x01\x90"]])
+def test_resuming_from_anything_else_is_an_error(checkpoints):
+    with pytest.raises(ValueError, match="checkpoint"):
+        Solve.resume(checkpoints)
+
+
+@settings(max_examples=25, deadline=None, derandomize=True)
+@given(st.integers(0, 2**32))
+def test_late_repeated_and_lost_replies_cost_no_area_its_place(seed):
+    rng, respondents = np.random.default_rng(seed), participants(honest_fits(40, seed=seed))
+    solve, in_flight = start(respondents), []
+    while not solve.done:
+        for area, target in solve.targets().items():
+            in_flight += [(area, solve.round, respondents[area].respond(solve.plan, target))] * 2
+        rng.shuffle(in_flight)
+        for message in in_flight[: len(in_flight) // 2]:
+            solve.accept(*message)
+        del in_flight[: 2 * len(in_flight) // 3]
+        solve.advance()
+    verdict = solve.conclude()
+    assert verdict.excluded == []
+    assert [m.damping_pct for m in verdict.modes] == pytest.approx([m[1] for m in MODES], abs=0.3)
+
+
+def test_an_area_that_restarts_with_other_samples_is_not_blamed():
+    respondents = participants(honest_fits(40))
+    solve = start(respondents)
+    play_round(solve, respondents)
+    respondents[5] = participants(honest_fits(40, seed=1))[5]
+    assert finish(solve, respondents).excluded == []
+
+
+def test_late_reports_can_certify_a_mode():
+    respondents = participants(honest_fits(40))
+    early = {area: respondents[area] for area in range(20)}
+    assert finish(start(early, roster=range(40)), early).reason == "too_few_areas"
+    solve = start(early, roster=range(40))
+    play_round(solve, early)
+    for area, respondent in respondents.items():
+        solve.admit(area, respondent.report)
+    verdict = finish(solve, respondents)
+    assert (len(verdict.modes), verdict.silent) == (len(MODES), [])
+
+
+def test_nothing_is_published_without_replies():
+    solve = start(participants(honest_fits(40)))
+    assert solve.conclude().modes == []
+    while not solve.done:
+        solve.advance()
+    assert solve.conclude().reason == "too_few_areas"
+
+
+@settings(max_examples=60, deadline=None, derandomize=True)
+@given(st.binary(max_size=60), st.binary(min_size=REPORT.itemsize - 2, max_size=REPORT.itemsize))
+def test_arbitrary_bytes_from_one_area_change_nothing_else(reply, report):
+    respondents = participants(honest_fits(10))
+    reports = {area: r.report for area, r in respondents.items()} | {0: b"\x01\x00" + report}
+    solve = Solve("window", range(10), 1, reports, reputation=reply)
+    while not solve.done:
+        tag = reply_tag(respondents[0].report, solve.plan, solve.targets()[0])
+        for area, round_ in ((0, solve.round), (99, 0), (1, -1), (1, 99)):
+            solve.accept(area, round_, tag + reply)
+        play_round(solve, respondents)
+    verdict = solve.conclude()
+    assert len(verdict.modes) == len(MODES)
+    assert verdict.contributing[-9:] == list(range(1, 10))
+
+
+def test_an_area_declines_a_plan_or_target_that_makes_no_sense():
+    respondents = participants(honest_fits(10))
+    solve = start(respondents, hostile=1)
+    target = solve.targets()[0]
+    for plan, target_ in ((b"", b""), (b"\xff" * 48, target), (solve.plan, target[:-8])):
+        assert respondents[0].respond(plan, target_) is None
+    assert respondents[0].respond(solve.plan, bytes(len(target))) is None
+
+
+def test_rounds_after_the_third_need_no_area_and_end_where_asking_would():
+    def solved(**changes):
+        class Varied(Solve):
+            method = Method(scalar_penalty=3.0, settled_pct=1e-4, **changes)  # slow to settle
+
+        solve, asked = start(respondents, solver=Varied), 0
+        while not solve.done:
+            play_round(solve, respondents)
+            asked += 1
+        return asked, np.array([mode.damping_pct for mode in solve.conclude().modes])
+
+    respondents = participants(honest_fits(40))
+    (asked, foreseen), (all_asked, exact) = solved(), solved(foresees=False)
+    _, cut_short = solved(max_rounds=3)
+    assert asked == 3 < all_asked
+    assert abs(foreseen - exact).max() < abs(cut_short - exact).max() / 3

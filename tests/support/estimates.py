@@ -1,0 +1,66 @@
+"""Local fits made up directly, so that consensus is tested apart from signal processing."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.estimator.model import LocalFit, no_entries, poles_of
+
+MODES = ((0.25, 7.0), (0.48, 3.5), (0.81, 5.0))  # Hz, percent
+
+
+@dataclass
+class KnownPoles:
+    """The least-squares problem of an area that measured some poles with Gaussian errors."""
+
+    poles: np.ndarray
+    errors_pct: np.ndarray
+    coupling: float = 0.3
+
+    def quadratic(self, plan_poles):
+        count = len(plan_poles)
+        if not len(self.poles):
+            return np.zeros((2 * count, 2 * count)), np.zeros(2 * count)
+        nearest = abs(plan_poles[:, None] - self.poles).argmin(1)
+        shifts = self.poles[nearest] - plan_poles
+        roots = np.tile((abs(shifts.imag) < 0.2) * 100 / self.errors_pct[nearest], 2)
+        roots = roots / np.tile(abs(plan_poles), 2)
+        coupled = np.eye(2 * count) + self.coupling * np.eye(2 * count, k=1)
+        curvature = (coupled * roots).T @ (coupled * roots)
+        return curvature, curvature @ np.r_[shifts.real, shifts.imag]
+
+
+def fit_of(entries, state="ringdown", notices=()):
+    """Rows are (Hz, damping, error), then optionally amplitude, phase and evidence of forcing."""
+
+    def table(rows):
+        defaults = (0, 0, 0, 10.0, 0.0, 0.0)
+        return np.array([(*r, *defaults[len(r) :]) for r in rows]) if len(rows) else no_entries()
+
+    ballot = table(sorted(entries))
+    problem = KnownPoles(poles_of(ballot[:, 0], ballot[:, 1]), ballot[:, 2])
+    return LocalFit(state, ballot, table(notices), problem)
+
+
+def honest_fits(areas, modes=MODES, scatter_pct=0.3, seed=0):
+    """Each area sees every mode, with errors around `scatter_pct` that it reports truly."""
+    rng = np.random.default_rng(seed)
+
+    def entry(hz, pct):
+        error = scatter_pct * rng.uniform(0.5, 1.5)
+        off_pct, off_hz = rng.normal(0, error, 2) * (1, hz / 100)
+        return hz + off_hz, pct + off_pct, error, rng.uniform(5, 15)
+
+    return {area: fit_of([entry(*mode) for mode in modes]) for area in range(areas)}
+
+
+def participants(fits):
+    return {area: Participant(fit) for area, fit in fits.items()}
+
+
+def verdict_of(fits, hostile, roster=None, liars=None, **options):
+    respondents = participants(fits) | (liars or {})
+    roster = sorted(respondents) if roster is None else roster
+    return solve_in_process("window", roster, hostile, respondents, **options)

@@ -1,5 +1,7 @@
 """Array types, and the time base that every part shares."""
 
+from dataclasses import dataclass
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -13,3 +15,15 @@ WINDOW_S = 20
 STEP_S = 2
 LEAD_S = 8  # samples before a window, used only to spot a disturbance's onset
 DEADLINE_S = 4
+
+
+@dataclass(frozen=True)
+class Terminals:
+    """An area's metered line ends and units. Arrays are [terminal, sample] at RATE_HZ, NaN where
+    missing. Power is three-phase, and positive the way that the current is counted."""
+
+    names: tuple[str, ...]
+    mw: Floats
+    mvar: Floats
+    voltage_kv: Floats
+    angle_rad: Floats  # of the voltage, wrapped

@@ -35,6 +35,14 @@ class Stream(Settings, kw_only=True):
     listen_port: SixteenBits = 0  # for UDP data. Default: any for udp, 4713 for tcp+udp
 
 
+class Line(Settings, kw_only=True):
+    """What an area's terminal meters."""
+
+    terminal: str
+    current: Literal["out", "in"] = "out"  # counted out of the area, or into it
+    to_area: int | None = None  # at the far end, if it is one of ours
+
+
 class Node(Settings, kw_only=True):
     name: str  # ROLE-NUMBER, as in its certificate
     role: Role
@@ -46,6 +54,9 @@ class Node(Settings, kw_only=True):
     keeper_port: int = 0  # ledger: the other keepers
     label: str = ""  # the operator's name for it
     streams: list[Stream] = []
+    lines: list[Line] = []
+    latitude_deg: Annotated[float, msgspec.Meta(ge=-90, le=90)] | None = None
+    longitude_deg: Annotated[float, msgspec.Meta(ge=-180, le=180)] | None = None
 
 
 class LedgerSettings(Settings, kw_only=True):

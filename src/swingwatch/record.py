@@ -25,6 +25,15 @@ class Window(Struct, frozen=True):
     end: int
 
 
+class Source(Struct, kw_only=True):
+    """Where a swing's energy enters the metered grid."""
+
+    area: int
+    terminal: str  # the line or unit
+    margin: float  # its energy flow, over that of the next area
+    corroborated: bool  # false if it rests on this area's word alone
+
+
 class Mode(Struct, kw_only=True):
     frequency_hz: float
     damping_pct: float
@@ -33,7 +42,8 @@ class Mode(Struct, kw_only=True):
     amplitude_mhz: float
     kind: Literal["natural", "forced"]
     witnesses: int
-    source_areas: list[int] = []  # of a forced oscillation, likeliest first
+    source_areas: list[int] = []  # likeliest first
+    source: Source | None = None
     # Two bytes for each area in ascending order: amplitude (0 unseen, 255 the largest), and
     # phase in 256ths of a turn. Base64 in JSON.
     shape: bytes = b""
@@ -46,16 +56,24 @@ class Withheld(Struct, kw_only=True):
     reason: str
     may_be_poorly_damped: bool = False
     amplitude_mhz: float | None = None
+    damping_range_pct: tuple[float, float] | None = None
+    source_areas: list[int] = []
+    source: Source | None = None
 
 
 class Notice(Struct, kw_only=True):
-    """An uncertified oscillation worth a look: out of band, or seen by few areas."""
+    """A swing that areas report, whether or not any model fits it."""
 
-    kind: Literal["growing", "poorly_damped", "sustained"]
+    kind: Literal["growing", "poorly_damped", "sustained", "oscillating", "split"]
     frequency_hz: float
-    amplitude_mhz: float
+    amplitude_mhz: float  # zero to peak
+    amplitude_mw: float | None = None
+    over_ambient: float | None = None  # its amplitude, over that of the areas' ambient swings
     witnesses: int
+    confirmed: bool = False  # more areas report it than may lie
     areas: list[int] = []  # where it is largest, largest first
+    source_areas: list[int] = []
+    source: Source | None = None
 
 
 class Exclusion(Struct, frozen=True):
@@ -68,7 +86,8 @@ class Solver(Struct, kw_only=True):
 
     coordinator: str
     epoch: int
-    rounds: int
+    rounds: int  # those that the leader worked out by itself included
+    rounds_sent: int | None = None  # to the areas
     resumed_from_round: int | None = None
 
 

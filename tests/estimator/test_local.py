@@ -12,7 +12,6 @@ from swingwatch.estimator.model import (
     AMPLITUDE_MHZ,
     DAMPING_PCT,
     ERROR_PCT,
-    FORCED,
     HZ,
     PHASE_RAD,
     hz_and_pct,
@@ -96,14 +95,14 @@ def test_errors_are_honest():
 @pytest.mark.parametrize("hz", [0.4, 0.425, 0.9])  # 0.4 and 0.9 Hz fall exactly on a bin
 def test_a_tone_is_steady_with_its_amplitude_and_phase(hz):
     entry = entry_near(fit_window(swings({}) + tone(hz, 20)).modes, hz)
-    assert entry[FORCED] > 0.5
+    assert abs(entry[DAMPING_PCT]) < 0.3
     assert entry[AMPLITUDE_MHZ] == pytest.approx(20, rel=0.05)
     assert abs(np.angle(np.exp(1j * (entry[PHASE_RAD] - 2 * np.pi * hz * 10)))) < 0.05
 
 
 def test_a_ringdown_is_not_forced_and_raises_no_notice():
     fit = fit_window(swings())
-    assert (fit.modes[:, FORCED] < 0.01).all()
+    assert (abs(fit.modes[:, DAMPING_PCT]) > 0.75).all()
     assert not len(fit.notices)
 
 
@@ -120,7 +119,7 @@ def test_a_tone_above_the_band_is_a_notice_and_leaves_the_modes_alone(hz, growth
 def test_a_tone_is_still_told_while_a_disturbance_is_in_progress():
     fit = fit_window(swings({16: 100}) + tone(0.4, 10))
     assert fit.state == "disturbance_in_progress"
-    assert entry_near(fit.notices, 0.4)[FORCED] > 0.5
+    assert abs(entry_near(fit.notices, 0.4)[DAMPING_PCT]) < 0.5
 
 
 @pytest.mark.parametrize(("off_hz", "off_pct"), [(0.003, 0.5), (0.008, 1.5)])

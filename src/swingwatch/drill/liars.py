@@ -12,7 +12,14 @@ from swingwatch.arrays import Floats
 from swingwatch.errors import UserError
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.consensus.plan import TAG_BYTES, encode_reply, split_target
-from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, ERROR_PCT, FORCED, HZ, LocalFit
+from swingwatch.estimator.model import (
+    AMPLITUDE_MHZ,
+    DAMPING_PCT,
+    ERROR_PCT,
+    HZ,
+    MODEL_HOLDS,
+    LocalFit,
+)
 from swingwatch.estimator.report import MAX_AMPLITUDE_MHZ, REPORT, encode_report
 
 
@@ -109,9 +116,9 @@ def _informed_poisoner(fit: LocalFit, points: float, _: np.random.Generator) -> 
 
 
 def _spoiler(fit: LocalFit, points: float, _: np.random.Generator) -> Respondent:
-    """Votes to one side in damping and frequency, and claims precision, size and forcing."""
+    """Votes to one side in damping and frequency, and claims precision and size."""
     spoiled = with_modes_shifted(fit, points, hz=0.01)
-    spoiled.modes[:, [ERROR_PCT, AMPLITUDE_MHZ, FORCED]] = 0.01, MAX_AMPLITUDE_MHZ, 1
+    spoiled.modes[:, [ERROR_PCT, AMPLITUDE_MHZ, MODEL_HOLDS]] = 0.01, MAX_AMPLITUDE_MHZ, 1
     return Puller(encode_report(spoiled), lambda size: calmer(size, points))
 
 

@@ -13,8 +13,8 @@ NOTICE_TOP_HZ = 2.5
 MAX_LOCAL_MODES = 8
 MAX_NOTICES = 2
 
-# The columns of a ballot, and of its notices.
-HZ, DAMPING_PCT, ERROR_PCT, AMPLITUDE_MHZ, PHASE_RAD, FORCED = range(6)
+# The columns of an area's local estimates. MODEL_HOLDS is 0 for a mode that failed the check.
+HZ, DAMPING_PCT, ERROR_PCT, AMPLITUDE_MHZ, PHASE_RAD, MODEL_HOLDS = range(6)
 COLUMNS = 6
 
 State = Literal["ringdown", "quiet", "disturbance_in_progress", "too_uncertain"]

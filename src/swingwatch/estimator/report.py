@@ -13,10 +13,10 @@ from swingwatch.estimator.model import (
     COLUMNS,
     DAMPING_PCT,
     ERROR_PCT,
-    FORCED,
     HZ,
     MAX_LOCAL_MODES,
     MAX_NOTICES,
+    MODEL_HOLDS,
     NOTICE_TOP_HZ,
     PHASE_RAD,
     LocalFit,
@@ -48,7 +48,7 @@ def in_range(rows: Floats, band_hz: tuple[float, float]) -> Flags:
         & (abs(rows[..., ERROR_PCT] - MAX_ERROR_PCT / 2) <= MAX_ERROR_PCT / 2)
         & (abs(rows[..., AMPLITUDE_MHZ] - MAX_AMPLITUDE_MHZ / 2) <= MAX_AMPLITUDE_MHZ / 2)
         & (abs(rows[..., PHASE_RAD]) <= 4 * np.pi)
-        & (abs(rows[..., FORCED] - 0.5) <= 0.5)
+        & (abs(rows[..., MODEL_HOLDS] - 0.5) <= 0.5)
     )
 
 

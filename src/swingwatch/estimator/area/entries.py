@@ -10,7 +10,6 @@ from swingwatch.estimator.model import (
     BAND_HZ,
     DAMPING_PCT,
     ERROR_PCT,
-    FORCED,
     HZ,
     hz_and_pct,
 )
@@ -44,8 +43,7 @@ def entries_of(ringdown: Ringdown, typical: Floats, span_s: float, middle_s: flo
     error_pct = np.hypot(100 * errors / np.abs(poles), floor_pct)
     amplitude_mhz = 2000 * np.abs(starts) / step_gain(hz)
     phases = np.angle(starts * np.exp(1j * poles.imag * middle_s))
-    forced = np.exp(-0.5 * pct**2 / (error_pct**2 + STEADY_PCT**2))
-    return np.array([hz, pct, error_pct, amplitude_mhz, phases, forced]).T
+    return np.array([hz, pct, error_pct, amplitude_mhz, phases, np.ones_like(hz)]).T
 
 
 def within_band(entries: Floats) -> Flags:
@@ -78,7 +76,8 @@ def _echoes(entries: Floats) -> Flags:
 
 
 def _steady(entries: Floats) -> Flags:
-    return (entries[:, FORCED] > 0.5) & (entries[:, ERROR_PCT] < 1)
+    pct, error_pct = entries[:, DAMPING_PCT], entries[:, ERROR_PCT]
+    return np.asarray((pct**2 < np.log(4) * (error_pct**2 + STEADY_PCT**2)) & (error_pct < 1))
 
 
 def alarming(entries: Floats) -> Flags:

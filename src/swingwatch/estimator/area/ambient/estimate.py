@@ -14,10 +14,10 @@ from swingwatch.estimator.model import (
     COLUMNS,
     DAMPING_PCT,
     ERROR_PCT,
-    FORCED,
     HZ,
     MAX_LOCAL_MODES,
     MAX_NOTICES,
+    MODEL_HOLDS,
     PHASE_RAD,
     LocalFit,
     poles_of,
@@ -93,5 +93,5 @@ def _notices(tones: list[Tone]) -> Floats:
     loudest = sorted(tones, key=lambda tone: -tone.amplitude_mhz)[:MAX_NOTICES]
     notices = np.zeros((len(loudest), COLUMNS))
     for notice, tone in zip(notices, loudest, strict=True):
-        notice[[HZ, AMPLITUDE_MHZ, FORCED]] = tone.hz, tone.amplitude_mhz, 1
+        notice[[HZ, AMPLITUDE_MHZ, MODEL_HOLDS]] = tone.hz, tone.amplitude_mhz, 1
     return notices

@@ -1,0 +1,62 @@
+"""Events, areas and sources in an operator's words."""
+
+from collections.abc import Mapping, Sequence
+from datetime import UTC, datetime
+
+from swingwatch.events.event import Event
+from swingwatch.events.sightings import Kind
+from swingwatch.record import Source
+
+AREAS_NAMED = 3
+UNIX_TIMES_S = range(10**8, 10**11)  # anything else counts from a recording's own start
+KIND_WORDS: dict[Kind, str] = {
+    "oscillating": "Oscillation",
+    "ringdown": "Ringdown",
+    "poorly_damped": "Poorly damped oscillation",
+    "sustained": "Sustained oscillation",
+    "forced": "Forced oscillation",
+    "growing": "Growing oscillation",
+    "split": "Split grid",
+}
+
+Names = Mapping[int, str]
+
+
+def area_names(areas: Sequence[int], names: Names, most: int = AREAS_NAMED) -> str:
+    named = ", ".join(names.get(area) or f"area {area}" for area in areas[:most])
+    return named + (f" and {len(areas) - most} more" if len(areas) > most else "")
+
+
+def size_words(amplitude_mhz: float, amplitude_mw: float | None) -> str:
+    return f"{amplitude_mhz:.1f} mHz" + ("" if amplitude_mw is None else f", {amplitude_mw:.0f} MW")
+
+
+def source_words(source_areas: Sequence[int], source: Source | None, names: Names) -> str:
+    """Empty if nobody is named."""
+    if source is None:
+        return area_names(source_areas, names)
+    backing = "" if source.corroborated else ", on its own word"
+    return f"{area_names([source.area], names)} ({source.terminal}{backing})"
+
+
+def moment(time_s: float) -> str:
+    if int(time_s) in UNIX_TIMES_S:
+        return datetime.fromtimestamp(time_s, UTC).strftime("%Y-%m-%d %H:%M:%SZ")
+    return f"{time_s:.0f} s"
+
+
+def title_of(event: Event) -> str:
+    doubt = "" if event.confirmed else ", unconfirmed"
+    return f"{KIND_WORDS[event.kind]} at {event.frequency_hz:.2f} Hz{doubt}"
+
+
+def describe_event(event: Event, names: Names) -> str:
+    lasted = "still going" if event.end is None else f"for {event.end - event.start} s"
+    parts = [f"{title_of(event)}, {lasted}", f"peak {size_words(event.peak_mhz, event.peak_mw)}"]
+    if event.damping_pct is not None:
+        parts.append(f"damping {event.damping_pct:.1f}%")
+    if event.source_areas:
+        parts.append(f"source {source_words(event.source_areas, event.source, names)}")
+    elif event.areas:
+        parts.append(f"largest in {area_names(event.areas, names)}")
+    return f"{moment(event.start)}  {'; '.join(parts)}"

@@ -1,0 +1,107 @@
+import random
+
+import msgspec
+from support.records import mode, notice, record, withheld
+
+from swingwatch.events import EventFold, find_events
+from swingwatch.events.words import describe_event
+from swingwatch.record import Source
+
+
+def windows(*swings_of_each, first_end=100):
+    return [record(first_end + 2 * at, *swings) for at, swings in enumerate(swings_of_each)]
+
+
+def calm(count):
+    return [[]] * count
+
+
+def spreading_swing():
+    """One area sees it first. It grows, levels off and dies, and one area sees it last."""
+    source = {
+        "source_areas": [1],
+        "source": Source(area=1, terminal="Ln:2", margin=3, corroborated=False),
+    }
+    return [
+        *[[notice(hz=1.12, amplitude=0.6, areas=[1], confirmed=False)]] * 4,
+        *[[notice(amplitude=size, amplitude_mw=4.0 * size, **source)] for size in range(1, 16)],
+        *[[notice("sustained", 1.15, 14, source_areas=[3]), withheld(1.14)]] * 4,
+        *[[notice("poorly_damped", amplitude=size)] for size in (9, 6, 3)],
+        *[[notice("poorly_damped", amplitude=1, areas=[1], confirmed=False)]] * 4,
+    ]
+
+
+def test_a_swing_is_one_event_however_it_is_listed():
+    (event,) = find_events(windows(*spreading_swing(), *calm(20)))
+    assert (event.id, event.start, event.end, event.kind) == ("100-1120", 100, 150, "growing")
+    assert (event.frequency_hz, event.peak_mhz, event.peak_mw) == (1.13, 15, 60)
+    assert describe_event(event, {1: "Sub 2"}) == (
+        "100 s  Growing oscillation at 1.13 Hz, for 50 s; peak 15.0 mHz, 60 MW;"
+        " source Sub 2 (Ln:2, on its own word)"
+    )
+
+
+def test_an_event_that_the_last_record_names_has_no_end():
+    assert [event.end for event in find_events(windows(*[[mode()]] * 3))] == [None]
+    assert [event.end for event in find_events(windows(*[[mode()]] * 3, []))] == [104]
+
+
+def test_each_mode_of_each_disturbance_is_a_ringdown_with_its_sharpest_damping():
+    def ringdown(damping):
+        return [
+            [mode(damping=damping + at, error=0.2 + at, amplitude=size), mode(0.6, amplitude=size)]
+            for at, size in enumerate((40, 20, 10, 5))
+        ]
+
+    events = find_events(windows(*ringdown(7), *ringdown(9)))
+    assert [(each.id, each.kind, each.damping_pct) for each in events] == [
+        *(("100-250", "ringdown", 7), ("100-600", "ringdown", 8)),
+        *(("108-250", "ringdown", 9), ("108-600", "ringdown", 8)),
+    ]
+
+
+def test_a_forced_swing_that_builds_up_and_beats_is_one_forced_event():
+    beats = [[mode(0.7, 0, amplitude=size, kind="forced")] for size in (20, 20, 20, 2) * 5]
+    (event,) = find_events(windows(*[[notice(hz=0.7)]] * 5, *beats))
+    assert (event.kind, event.damping_pct) == ("forced", None)
+
+
+def test_a_blip_is_no_event_and_does_not_rename_one():
+    assert find_events(windows([notice()], [notice()], *calm(20))) == []
+    (event,) = find_events(windows([notice(hz=0.25)], *[[mode()]] * 5))
+    assert event.kind == "ringdown"
+
+
+def test_liars_cannot_alter_a_confirmed_event_or_hold_it_open():
+    decoy = notice("growing", 0.25, 900, areas=[3], confirmed=False, source_areas=[2])
+    honest = [*calm(40), *[[mode()]] * 5, *calm(40)]
+    events = find_events(windows(*([*swings, decoy] for swings in honest)))
+    assert [each for each in events if each.confirmed] == find_events(windows(*honest))
+    assert [(each.kind, each.areas) for each in events if not each.confirmed] == [("growing", [3])]
+
+
+def test_a_notice_of_the_first_release_is_confirmed_by_its_witnesses():
+    old = notice(areas=[0, 1], confirmed=False, over_ambient=None)
+    for budget, confirmed in [(1, True), (2, False)]:
+        records = [record(end, old, hostile_budget=budget) for end in (2, 4, 6)]
+        assert [event.confirmed for event in find_events(records)] == [confirmed]
+
+
+def test_only_the_standing_version_of_a_window_counts():
+    first = windows(*[[mode(amplitude=99)]] * 3, *calm(10))
+    revised = [record(end, mode(0.6), version=2) for end in (104, 100, 102)]
+    (event,) = find_events([*first, *revised, record(126, mode(0.9), series="ambient")])
+    assert (event.id, event.peak_mhz) == ("100-600", 10)
+
+
+def test_a_fold_that_is_saved_after_every_record_gives_the_same_events():
+    chance = random.Random(1)
+    stories = [spreading_swing(), [[mode()]] * 4, calm(15), calm(60)]
+    records = windows(*(swings for _ in range(20) for swings in chance.choice(stories)), *calm(60))
+    fold, events = EventFold(), []
+    for each in records:
+        events += fold.add(each)
+        fold.unsettled()
+        fold = msgspec.json.decode(msgspec.json.encode(fold), type=EventFold)
+    assert len(events) > 5
+    assert sorted(events, key=lambda event: event.start) == find_events(records)

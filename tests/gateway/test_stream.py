@@ -1,33 +1,17 @@
 import asyncio
 import json
-from contextlib import aclosing, asynccontextmanager
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import ClientError, web
 from support.gateway import PATIENCE_S, mode, record, until
+from support.streams import collected, subscribed
 
 from swingwatch.errors import UserError
-from swingwatch.gateway import feed
+from swingwatch.gateway import feed, subscribers
 from swingwatch.gateway.events import parse_events, record_event
 from swingwatch.gateway.follow import Published, follow, read_stream
 from swingwatch.gateway.overdue import Overdue
-
-
-@asynccontextmanager
-async def collected(source):
-    items = []
-
-    async def collect():
-        async with aclosing(source):
-            async for item in source:
-                items.append(item)
-
-    task = asyncio.create_task(collect())
-    try:
-        yield items
-    finally:
-        task.cancel()
-        await asyncio.gather(task, return_exceptions=True)
 
 
 def ids(events):
@@ -40,10 +24,6 @@ def overdue_ends(events):
 
 def sequences(items):
     return [item.sequence for item in items if isinstance(item, Published)]
-
-
-async def subscribed(rig, *numbers):
-    await until(lambda: all(rig.gateways[number].feed.subscribers.all for number in numbers))
 
 
 async def test_a_new_client_gets_new_records_only(rig):
@@ -112,17 +92,30 @@ async def test_a_revision_or_an_ambient_record_does_not_meet_a_windows_deadline(
 
 async def test_a_client_that_does_not_read_is_dropped_and_delays_nobody(rig):
     await rig.start(0)
-    subscribers = rig.gateways[0].feed.subscribers
+    clients = rig.gateways[0].feed.subscribers
     _, stalled = await asyncio.open_connection("127.0.0.1", rig.nodes[0].port)
     stalled.write(b"GET /v1/stream HTTP/1.1\r\nHost: localhost\r\n\r\n")
     async with collected(read_stream(rig.session, rig.urls[0])) as events:
-        await until(lambda: len(subscribers.all) == 2)
-        while not subscribers.dropped:
+        await until(lambda: len(clients.all) == 2)
+        while not clients.dropped:
             entry = rig.publish(mode(shape=bytes(60_000)))
             await until(lambda: entry.sequence in ids(events))  # noqa: B023
             assert entry.sequence < 200
-        await until(lambda: len(subscribers.all) == 1)
+        await until(lambda: len(clients.all) == 1)
     stalled.close()
+
+
+async def test_stalled_readers_share_one_bound(monkeypatch):
+    monkeypatch.setattr(subscribers, "MOST_UNSENT_BYTES_IN_ALL", 100_000)
+    clients = subscribers.Subscribers()
+    transports = [
+        Mock(**{"is_closing.return_value": False, "get_write_buffer_size.return_value": size})
+        for size in (0, 60_000, 10_000, 70_000, 20_000)
+    ]
+    clients.all = {subscribers.Subscriber(each, False, None): None for each in transports}
+    clients.publish(1, b"event")
+    assert [each.abort.called for each in transports] == [False, False, False, True, False]
+    assert [each.write.called for each in transports] == [True, True, True, False, True]
 
 
 async def test_an_http_1_0_client_gets_no_chunks(rig):

@@ -136,7 +136,10 @@ class _Worker:
                     yield from some
                     some = self.on_loop(self._some(runs))
 
-            writing = asyncio.ensure_future(asyncio.to_thread(write, all_runs()))
+            # A thread of its own: it waits on a slow reader, and would use up the shared ones.
+            thread = concurrent.futures.ThreadPoolExecutor(1)
+            writing = self._loop.run_in_executor(thread, write, all_runs())
+            thread.shutdown(wait=False)
             try:
                 await asyncio.shield(writing)
             finally:

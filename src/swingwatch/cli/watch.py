@@ -10,8 +10,9 @@ from urllib.parse import urlsplit
 import msgspec
 
 from swingwatch.errors import UserError
-from swingwatch.gateway.follow import Published, follow
+from swingwatch.gateway.follow import Late, Published, follow
 from swingwatch.gateway.lines import describe
+from swingwatch.gateway.overdue import Overdue
 
 TOKEN_VARIABLE = "SWINGWATCH_TOKEN"
 
@@ -38,11 +39,20 @@ def run(options: argparse.Namespace) -> None:
 async def _watch(options: argparse.Namespace) -> None:
     token = os.environ.get(TOKEN_VARIABLE, "").strip()
     async for item in follow(options.url, options.after, token=token, authority=options.ca):
-        if isinstance(item, Published):
-            line = item.body.decode() if options.json else describe(item.record)
-        else:
-            line = msgspec.json.encode(item).decode() if options.json else describe(item)
-        print(line, flush=True)
+        print(_json(item).decode() if options.json else _text(item), flush=True)
+
+
+def _json(item: Published | Overdue) -> bytes:
+    if isinstance(item, Late):
+        fields = msgspec.structs.asdict(item)
+        return msgspec.json.encode(fields | {"record": msgspec.Raw(fields.pop("published").body)})
+    return item.body if isinstance(item, Published) else msgspec.json.encode(item)
+
+
+def _text(item: Published | Overdue) -> str:
+    if isinstance(item, Late):
+        return f"LATE, {item.age_s:.1f} s old and not current: {describe(item.published.record)}"
+    return describe(item.record if isinstance(item, Published) else item)
 
 
 def _gateway_url(text: str) -> str:

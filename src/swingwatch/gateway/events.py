@@ -11,13 +11,13 @@ _TIME_COMMENT = b": time "
 
 
 class Event(NamedTuple):
-    name: str  # record, overdue, or time for the heartbeat comment
+    name: str  # record, late, overdue, or time for the heartbeat comment
     data: bytes
     id: int | None = None
 
 
-def record_event(sequence: int, body: bytes) -> bytes:
-    return b"event: record\nid: %d\ndata: %b\n\n" % (sequence, body)
+def record_event(sequence: int, body: bytes, *, is_late: bool = False) -> bytes:
+    return b"event: %b\nid: %d\ndata: %b\n\n" % (b"late" if is_late else b"record", sequence, body)
 
 
 def overdue_event(notice: Overdue) -> bytes:
@@ -25,7 +25,7 @@ def overdue_event(notice: Overdue) -> bytes:
 
 
 def heartbeat(cluster_time_s: float) -> bytes:
-    """A comment, so that clients which know only the two events skip it."""
+    """A comment, so that clients which know only the events skip it."""
     return b"%b%.3f\n\n" % (_TIME_COMMENT, cluster_time_s)
 
 

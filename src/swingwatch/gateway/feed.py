@@ -1,17 +1,24 @@
 """The gateway's view of the ledger: the newest records in memory, and which windows are late."""
 
 import asyncio
+import math
+import time
 from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import suppress
-from itertools import islice
+from itertools import islice, takewhile
+from pathlib import Path
+from typing import NamedTuple
 
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.events import heartbeat, overdue_event
+from swingwatch.gateway.events import heartbeat, overdue_event, record_event
+from swingwatch.gateway.late import LateWindows
 from swingwatch.gateway.overdue import (
+    OVERDUE_AFTER_S,
     Deadlines,
     Overdue,
+    can_be_late,
     has_deadline,
     overdue,
     tick,
@@ -21,10 +28,11 @@ from swingwatch.gateway.subscribers import Subscribers
 from swingwatch.ledger.chain import Slot
 from swingwatch.ledger.client import Entry, Head, Ledger, Unavailable
 from swingwatch.protocol.timing import latest_end
-from swingwatch.record import Series
+from swingwatch.record import Record, Series
 
 KEPT_RECORDS = 256  # about seven minutes. A client that is further behind reads the ledger
 PAGE_RECORDS = 64
+CACHED_RECORDS = 2048  # of older ones, shared by all the clients that are catching up
 READ_TIMEOUT_S = 1.0  # outlasts a ledger election
 RETRY_S = 0.1
 FIRST_LOOK_S = 0.5
@@ -33,8 +41,14 @@ BULK_READS = 4
 SPARE_VERSIONS = 16  # more than a window ever has
 
 
+class _Held(NamedTuple):
+    slot: Slot
+    entry: Entry
+    since_s: float  # monotonic
+
+
 class Feed:
-    def __init__(self, ledger: Ledger, clock: ClusterClock) -> None:
+    def __init__(self, ledger: Ledger, clock: ClusterClock, folder: Path) -> None:
         self.ledger, self.clock = ledger, clock
         self.subscribers = Subscribers()
         self.started = asyncio.Event()  # set once the ledger has answered
@@ -42,8 +56,12 @@ class Feed:
         self.last_window_end: int | None = None
         self.last_delay_s: float | None = None
         self.overdue_count = 0
+        self.late_windows = LateWindows(folder / "late.json")
         self._bulk_reads = asyncio.Semaphore(BULK_READS)  # history must not starve the appends
-        self._recent: deque[tuple[Slot, Entry]] = deque()
+        self._recent: deque[_Held] = deque()
+        self._older: dict[int, Entry] = {}
+        self._older_is_in_use = False
+        self._started_at_s = math.inf
         self._versions: dict[tuple[Series, int], dict[int, Entry]] = {}
         self._grew = asyncio.Event()
         self._deadlines = Deadlines()
@@ -53,6 +71,7 @@ class Feed:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow())
             tasks.create_task(self._keep_time())
+            tasks.create_task(self.late_windows.keep_saved())
 
     async def first_look(self) -> None:
         """Gives the ledger a moment to answer, so that a restart does not cry `overdue`."""
@@ -61,8 +80,29 @@ class Feed:
                 await self.started.wait()
 
     def late(self) -> Overdue | None:
-        end = self._deadlines.late_end(self.clock.now_s())
+        """The newest overdue window. What one client is told, every stream is told too."""
+        now_s = self.clock.now_s()
+        for due_end in self._deadlines.newly_overdue(now_s):
+            self.overdue_count += 1
+            self.subscribers.announce(overdue_event(overdue(due_end)))
+        end = self._deadlines.overdue_end(now_s)
         return None if end is None else overdue(end)
+
+    def is_late(self, entry: Entry) -> bool:
+        """Whether it would be late for a client that got it now."""
+        record = decode_record(entry.body)
+        now_s = self.clock.now_s()
+        return can_be_late(record) and self._deadlines.is_late(record.window.end, now_s)
+
+    def late_age_s(self, record: Record) -> float | None:
+        """How old it was when it reached this gateway, if it came late."""
+        return self.late_windows.age_s.get(record.window.end) if can_be_late(record) else None
+
+    def sequence_at(self, monotonic_s: float) -> int:
+        """The newest record that this gateway held at that moment."""
+        if monotonic_s < self._started_at_s:
+            return 0
+        return self.sequence - sum(held.since_s > monotonic_s for held in self._recent)
 
     async def head(self) -> Head:
         """Linearizable. Raises Unavailable."""
@@ -86,12 +126,23 @@ class Feed:
         """Some records that follow, for `after_sequence` below ours. Waits out an outage."""
         while (skipped := len(self._recent) - (self.sequence - after_sequence)) < 0:
             try:
-                async with self._bulk_reads:
-                    entries = await self.ledger.page(after_sequence)
-                return entries[: self.sequence - after_sequence]
+                return (await self._older_page(after_sequence))[: self.sequence - after_sequence]
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
-        return [entry for _, entry in islice(self._recent, skipped, skipped + PAGE_RECORDS)]
+        return [held.entry for held in islice(self._recent, skipped, skipped + PAGE_RECORDS)]
+
+    async def _older_page(self, after_sequence: int) -> list[Entry]:
+        first, self._older_is_in_use = after_sequence + 1, True
+        if first not in self._older:
+            async with self._bulk_reads:
+                if first not in self._older:
+                    entries = await self.ledger.page(after_sequence)
+                    self._older |= {entry.sequence: entry for entry in entries[:CACHED_RECORDS]}
+        wanted = takewhile(self._older.__contains__, range(first, first + PAGE_RECORDS))
+        page = [self._older[sequence] for sequence in wanted]
+        for sequence in list(islice(self._older, max(0, len(self._older) - CACHED_RECORDS))):
+            del self._older[sequence]
+        return page
 
     async def history(
         self, series: Series, from_end: int, to_end: int, limit: int
@@ -122,32 +173,44 @@ class Feed:
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
                 continue
-            self.sequence = head.sequence
-            if head.last_window_end is not None:
-                self._recorded(head.last_window_end)
+            self.sequence, self._started_at_s = head.sequence, time.monotonic()
+            if (end := head.last_window_end) is not None:
+                if (age_s := self.clock.now_s() - end) >= OVERDUE_AFTER_S:
+                    self.late_windows.add(end, age_s)  # or `latest` could serve it as current
+                self._recorded(end)
             self.started.set()
         async for entry in self.ledger.follow(self.sequence):
-            self.subscribers.publish(entry.sequence, entry.body)
-            self._remember(entry)
+            self._publish(entry)
+            await asyncio.sleep(0)  # sockets are written between turns, and a backlog is long
 
-    def _remember(self, entry: Entry) -> None:
+    def _publish(self, entry: Entry) -> None:
         record = decode_record(entry.body)
         slot = Slot(record.series, record.window.end, record.version)
-        self.sequence = entry.sequence
-        self._recent.append((slot, entry))
-        self._versions.setdefault((slot.series, slot.end), {})[slot.version] = entry
-        if len(self._recent) > KEPT_RECORDS:
-            old, _ = self._recent.popleft()
-            del self._versions[old.series, old.end][old.version]
-            if not self._versions[old.series, old.end]:
-                del self._versions[old.series, old.end]
         if record.decided_at is not None:
             self.clock.at_least(record.decided_at)
+        is_late = False
+        if can_be_late(record):
+            self.late()  # after a pause, its record may be read before the timer runs
+            if is_late := self._deadlines.is_late(slot.end, now_s := self.clock.now_s()):
+                self.late_windows.add(slot.end, now_s - slot.end)
+        event = record_event(entry.sequence, entry.body, is_late=is_late)
+        self.subscribers.publish(entry.sequence, event)
+        self._remember(slot, entry)
         if has_deadline(record):
             self._recorded(slot.end)
             self.last_delay_s = self.clock.now_s() - slot.end
         self._grew.set()
         self._grew.clear()
+
+    def _remember(self, slot: Slot, entry: Entry) -> None:
+        self.sequence = entry.sequence
+        self._recent.append(_Held(slot, entry, time.monotonic()))
+        self._versions.setdefault((slot.series, slot.end), {})[slot.version] = entry
+        if len(self._recent) > KEPT_RECORDS:
+            old = self._recent.popleft().slot
+            del self._versions[old.series, old.end][old.version]
+            if not self._versions[old.series, old.end]:
+                del self._versions[old.series, old.end]
 
     def _recorded(self, end: int) -> None:
         self.last_window_end = end
@@ -156,13 +219,14 @@ class Feed:
     async def _keep_time(self) -> None:
         await self.first_look()
         beaten_end = 0
-        self._deadlines.newly_late(self.clock.now_s())  # each client is told these as it connects
+        self._deadlines.newly_overdue(self.clock.now_s())  # clients are told these as they connect
         while True:
             await tick(self.clock)
+            self.late()
             now_s = self.clock.now_s()
-            for end in self._deadlines.newly_late(now_s):
-                self.overdue_count += 1
-                self.subscribers.announce(overdue_event(overdue(end)))
             if beaten_end != (end := latest_end(now_s - HEARTBEAT_PHASE_S)):
                 beaten_end = end
                 self.subscribers.announce(heartbeat(now_s))
+                if not self._older_is_in_use:
+                    self._older.clear()
+                self._older_is_in_use = False

@@ -17,7 +17,7 @@ import aiohttp
 import msgspec
 from aiohttp.http_exceptions import HttpProcessingError
 
-from swingwatch.arrays import STEP_S
+from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.errors import UserError
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.decoding import decode_record
@@ -26,6 +26,8 @@ from swingwatch.gateway.overdue import (
     TICK_S,
     Deadlines,
     Overdue,
+    OverdueReason,
+    can_be_late,
     has_deadline,
     overdue,
     tick,
@@ -48,6 +50,15 @@ class Published(NamedTuple):
     sequence: int
     url: str  # the gateway that delivered it first
     received_s: float  # by this machine's wall clock
+
+
+class Late(Overdue, kw_only=True):
+    """An estimate that came after its deadline. It is history, so it stands as `overdue` does."""
+
+    reason: OverdueReason = "late"
+    recorded: bool = True
+    age_s: float  # since its window's end
+    published: Published
 
 
 def open_session(token: str | None = None, authority: Path | None = None) -> aiohttp.ClientSession:
@@ -85,17 +96,20 @@ async def follow(
     token: str | None = None,
     authority: Path | None = None,
 ) -> AsyncIterator[Published | Overdue]:
-    """Every record after `after_sequence` (default: from now), and each late window, for ever."""
+    """Every record after `after_sequence` (default: from now), and each overdue window, for ever.
+
+    An estimate that is no longer current as it is handed over comes as `Late`.
+    """
     merger = _Merger(urls, after_sequence)
     async with open_session(token, authority) as session:
         tasks = [asyncio.create_task(merger.listen(session, url)) for url in merger.urls]
-        tasks.append(asyncio.create_task(merger.announce_late_windows()))
+        tasks.append(asyncio.create_task(merger.announce_overdue_windows()))
         try:
             while True:
                 item = await merger.unread.get()
                 if isinstance(item, UserError):
                     raise item
-                yield item
+                yield merger.aged(item) if isinstance(item, Published) else item
         finally:
             for task in tasks:
                 task.cancel()
@@ -107,6 +121,7 @@ class _Merger:
         self.urls = list(dict.fromkeys(urls))
         self.unread: asyncio.Queue[Published | Overdue | UserError] = asyncio.Queue()
         self._sequence = after_sequence
+        self._wants_history = after_sequence is not None
         self._clock = ClusterClock()
         self._deadlines = Deadlines()
         self._started_s = time.monotonic()
@@ -144,29 +159,46 @@ class _Merger:
                 await self._room()
                 if event.name == "time":
                     self._clock.report(url, float(event.data))
-                elif event.name == "record" and event.id is not None:
+                elif event.name in ("record", "late") and event.id is not None:
                     if self._sequence is None or event.id == self._sequence + 1:
-                        self._accept(event.id, event.data, url)
+                        self._accept(event.id, event.data, url, is_late=event.name == "late")
                     elif event.id > self._sequence:
                         return
         raise ConnectionError("the gateway closed it")
 
-    def _accept(self, sequence: int, body: bytes, url: str) -> None:
-        received_s = time.time()
+    def _accept(self, sequence: int, body: bytes, url: str, *, is_late: bool) -> None:
+        """After a reconnection a gateway sends as history what our caller is still waiting for."""
+        received_s, now_s = time.time(), self._clock.now_s()
         record = decode_record(body)
-        self._sequence = sequence
+        self._sequence, end = sequence, record.window.end
+        item = Published(record, body, sequence, url, received_s)
+        if self._is_awaited(record, now_s):
+            is_late |= self._deadlines.is_late(end, now_s)
         if has_deadline(record):
-            self._deadlines.recorded(record.window.end)
-        self.unread.put_nowait(Published(record, body, sequence, url, received_s))
+            self._deadlines.recorded(end)
+        self.unread.put_nowait(_late(item, now_s) if is_late else item)
 
-    async def announce_late_windows(self) -> None:
+    def aged(self, item: Published) -> Published | Late:
+        """It may have waited here for a caller that was busy."""
+        now_s = self._clock.now_s()
+        is_old = now_s - item.record.window.end > DEADLINE_S
+        return _late(item, now_s) if is_old and self._is_awaited(item.record, now_s) else item
+
+    def _is_awaited(self, record: Record, now_s: float) -> bool:
+        is_history = self._wants_history and record.window.end < self._first_end(now_s)
+        return can_be_late(record) and not is_history
+
+    def _first_end(self, now_s: float) -> int:
+        """Of the first window to close since we began."""
+        return latest_end(now_s - (time.monotonic() - self._started_s)) + STEP_S
+
+    async def announce_overdue_windows(self) -> None:
         """By its own count: one gateway's `overdue` may only mean that that gateway is cut off."""
         while True:
             await tick(self._clock)
             await self._room()
             now_s = self._clock.now_s()
-            first_end = latest_end(now_s - (time.monotonic() - self._started_s)) + STEP_S
-            for end in self._deadlines.newly_late(now_s, first_end):
+            for end in self._deadlines.newly_overdue(now_s, self._first_end(now_s)):
                 self.unread.put_nowait(
                     overdue(end, "not_recorded" if self._connected else "no_word_from_gateways")
                 )
@@ -174,3 +206,8 @@ class _Merger:
     async def _room(self) -> None:
         while self.unread.qsize() >= UNREAD_LIMIT:
             await asyncio.sleep(TICK_S)
+
+
+def _late(item: Published, now_s: float) -> Late:
+    window = item.record.window
+    return Late(window=window, age_s=round(now_s - window.end, 3), published=item)

@@ -10,6 +10,7 @@ OVERDUE_WORDS = {
     "not_recorded": "No record of this window has arrived in time.",
     "ledger_unreachable": "The gateway cannot reach the ledger.",
     "no_word_from_gateways": "No gateway has reported on this window.",
+    "late": "Its estimate came after the deadline.",
 }
 
 

@@ -1,29 +1,25 @@
 """Which windows are late, and the words for saying so. Gateways and their clients share this."""
 
 import asyncio
-import time
 from typing import Literal
 
 from msgspec import Struct
 
-from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.protocol.timing import latest_end
 from swingwatch.record import Record, Series, Window
 
 OVERDUE_AFTER_S = 3.5
 STALE_S: dict[Series, float] = {"window": STEP_S + OVERDUE_AFTER_S, "ambient": 30.0}
-LAST_MOMENT_S = 3.8
 TICK_S = 0.1
-PAUSE_S = 1.0
-AFTER_PAUSE_S = 0.3
 MOST_ANNOUNCED_AT_ONCE = 30  # after a long pause or a clock step; older windows are history
 
-OverdueReason = Literal["not_recorded", "ledger_unreachable", "no_word_from_gateways"]
+OverdueReason = Literal["not_recorded", "ledger_unreachable", "no_word_from_gateways", "late"]
 
 
 class Overdue(Struct, kw_only=True):
-    """Stands where a record should be. It is not in the ledger, which fills the gap later."""
+    """Stands where a current record should be. Unless `recorded`, the ledger fills in later."""
 
     series: Literal["window"] = "window"
     window: Window
@@ -33,15 +29,20 @@ class Overdue(Struct, kw_only=True):
 
 
 def overdue(end: int, reason: OverdueReason = "not_recorded") -> Overdue:
-    return Overdue(window=Window(end - WINDOW_S, end), reason=reason)
+    return Overdue(window=Window(end - WINDOW_S, end), reason=reason, recorded=reason == "late")
 
 
 def has_deadline(record: Record) -> bool:
     return record.series == "window" and record.version == 1
 
 
+def can_be_late(record: Record) -> bool:
+    """A refusal says the same as `overdue` did, whenever it comes."""
+    return has_deadline(record) and record.status == "estimate"
+
+
 class Deadlines:
-    """Names each late window once."""
+    """Names each overdue window once, and so knows which estimates are no longer current."""
 
     def __init__(self) -> None:
         self._recorded_end = 0
@@ -50,13 +51,16 @@ class Deadlines:
     def recorded(self, end: int) -> None:
         self._recorded_end = max(self._recorded_end, end)
 
-    def late_end(self, now_s: float) -> int | None:
+    def overdue_end(self, now_s: float) -> int | None:
         """The newest window that is past its deadline, if it has no record."""
         end = latest_end(now_s - OVERDUE_AFTER_S)
         return end if end > self._recorded_end else None
 
-    def newly_late(self, now_s: float, since_end: int = 0) -> range:
-        """Late windows, from `since_end` on, that no earlier call returned."""
+    def is_late(self, end: int, now_s: float) -> bool:
+        return end <= self._announced_end or now_s - end > DEADLINE_S
+
+    def newly_overdue(self, now_s: float, since_end: int = 0) -> range:
+        """Overdue windows, from `since_end` on, that no earlier call returned."""
         end = latest_end(now_s - OVERDUE_AFTER_S)
         if self._announced_end > end + STEP_S:  # the clock was corrected backwards
             self._announced_end = end
@@ -72,9 +76,5 @@ class Deadlines:
 
 
 async def tick(clock: ClusterClock) -> None:
-    """Waits until the next deadline, or a little. After a pause, records that have queued get a
-    moment to be read, so that windows which were on time are not called overdue."""
-    started_s = time.monotonic()
+    """Waits until the next deadline, or a little."""
     await asyncio.sleep(min(TICK_S, (OVERDUE_AFTER_S - clock.now_s()) % STEP_S))
-    if time.monotonic() - started_s > PAUSE_S:
-        await asyncio.sleep(min(AFTER_PAUSE_S, (LAST_MOMENT_S - clock.now_s()) % STEP_S))

@@ -26,7 +26,7 @@ class Gateway:
         self.areas = {node.number: node for node in context.config.with_role("area")}
         self.clock = ClusterClock()
         self.coordinators = Coordinators(context, self.clock)
-        self.feed = Feed(ledger, self.clock)
+        self.feed = Feed(ledger, self.clock, context.data_dir)
         self.desk = Desk(context, self.feed)
         self.health = Health(context, self.feed, archive)
 

@@ -5,10 +5,9 @@ import asyncio
 import time
 from dataclasses import dataclass
 
-from swingwatch.gateway.events import record_event
-
 MOST_SUBSCRIBERS = 4096
-MOST_UNSENT_BYTES = 256 << 10
+MOST_UNSENT_BYTES = 256 << 10  # for one client
+MOST_UNSENT_BYTES_IN_ALL = 16 << 20
 
 
 @dataclass(eq=False, slots=True)
@@ -17,6 +16,9 @@ class Subscriber:
     chunked: bool  # HTTP/1.0 has no chunks
     sequence: int | None  # the last record that it has. None: it wants whatever comes next
 
+    def write(self, event: bytes) -> None:
+        self.transport.write(_chunk(event) if self.chunked else event)
+
 
 class Subscribers:
     def __init__(self) -> None:
@@ -24,30 +26,44 @@ class Subscribers:
         self.dropped = 0
         self.last_fan_out_s = 0.0
 
-    def publish(self, sequence: int, body: bytes) -> None:
+    def publish(self, sequence: int, event: bytes) -> None:
         """Skips those that are still catching up, or that another gateway took further."""
         started_s = time.perf_counter()
-        ready = [each for each in self.all if each.sequence in (None, sequence - 1)]
+        ready = [each for each in self._keeping_up() if each.sequence in (None, sequence - 1)]
         for subscriber in ready:
             subscriber.sequence = sequence
-        self._write(ready, record_event(sequence, body))
+        _write(ready, event)
         self.last_fan_out_s = time.perf_counter() - started_s
 
     def announce(self, event: bytes) -> None:
-        self._write(list(self.all), event)
+        _write(self._keeping_up(), event)
 
     def disconnect_all(self) -> None:
         for subscriber in self.all:
             subscriber.transport.abort()
 
-    def _write(self, subscribers: list[Subscriber], event: bytes) -> None:
-        chunk = b"%x\r\n%b\r\n" % (len(event), event)
-        for subscriber in subscribers:
-            transport = subscriber.transport
-            if transport.is_closing():
-                continue
-            if transport.get_write_buffer_size() > MOST_UNSENT_BYTES:
-                self.dropped += 1
-                transport.abort()  # it resumes by Last-Event-ID, and loses nothing
-            else:
-                transport.write(chunk if subscriber.chunked else event)
+    def _keeping_up(self) -> list[Subscriber]:
+        """Drops those furthest behind. They resume by Last-Event-ID, and lose nothing."""
+        unsent = {
+            each: each.transport.get_write_buffer_size()
+            for each in self.all
+            if not each.transport.is_closing()
+        }
+        total = sum(unsent.values())
+        for subscriber in sorted(filter(unsent.get, unsent), key=unsent.__getitem__, reverse=True):
+            if total <= MOST_UNSENT_BYTES_IN_ALL and unsent[subscriber] <= MOST_UNSENT_BYTES:
+                break
+            total -= unsent.pop(subscriber)
+            self.dropped += 1
+            subscriber.transport.abort()
+        return list(unsent)
+
+
+def _write(subscribers: list[Subscriber], event: bytes) -> None:
+    chunk = _chunk(event)
+    for subscriber in subscribers:
+        subscriber.transport.write(chunk if subscriber.chunked else event)
+
+
+def _chunk(event: bytes) -> bytes:
+    return b"%x\r\n%b\r\n" % (len(event), event)

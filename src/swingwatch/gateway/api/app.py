@@ -20,7 +20,8 @@ from swingwatch.gateway.api import (
     windows,
 )
 from swingwatch.gateway.api.access import ACCESS, CONSOLE_PREFIX, Access
-from swingwatch.gateway.api.common import DOWNLOADS, GATEWAY, MOST_DOWNLOADS, Problem, answer
+from swingwatch.gateway.api.common import GATEWAY, Problem, answer
+from swingwatch.gateway.api.downloads import DOWNLOADS, Downloads
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.client import BrokenChain, Unavailable
 
@@ -45,7 +46,7 @@ SHUTDOWN_S = 0.2
 
 def make_app(gateway: Gateway, access: Access) -> web.Application:
     app = web.Application(middlewares=[_guard], client_max_size=4096)
-    app[GATEWAY], app[ACCESS], app[DOWNLOADS] = gateway, access, asyncio.Semaphore(MOST_DOWNLOADS)
+    app[GATEWAY], app[ACCESS], app[DOWNLOADS] = gateway, access, Downloads()
     for module in (stream, windows, areas, overview, alarms, spreadsheets, metrics, openapi):
         app.add_routes(module.routes)
     app.router.add_get("/", _console)

@@ -11,12 +11,12 @@ from swingwatch.gateway.api.common import (
     Problem,
     answer,
     choice,
-    download,
     fractional_seconds,
     gateway_of,
     span_of,
     whole_number,
 )
+from swingwatch.gateway.api.downloads import download
 
 routes = web.RouteTableDef()
 

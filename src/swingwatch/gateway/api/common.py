@@ -1,25 +1,16 @@
 """Reading a request's parameters, and writing answers, errors and downloads."""
 
-import asyncio
-import logging
 import re
-from collections.abc import AsyncGenerator, Callable
-from contextlib import aclosing
+from collections.abc import Callable
 from typing import TypeVar, cast, get_args
 
 import msgspec
 from aiohttp import web
 
-from swingwatch.errors import UserError
 from swingwatch.gateway.service import Gateway
-from swingwatch.ledger.client import BrokenChain, Unavailable
 from swingwatch.record import Series
 
-log = logging.getLogger(__name__)
-
 GATEWAY = web.AppKey("gateway", Gateway)
-DOWNLOADS = web.AppKey("downloads", asyncio.Semaphore)
-MOST_DOWNLOADS = 2
 STALLED_S = 30.0  # a client that takes nothing for this long is dropped
 LARGEST_NUMBER = 10**11 - 1
 
@@ -90,30 +81,3 @@ def choice(request: web.Request, name: str, choices: tuple[Chosen, ...]) -> Chos
 
 def series_of(request: web.Request) -> Series:
     return cast(Series, choice(request, "series", get_args(Series)))
-
-
-async def download(
-    request: web.Request, name: str, content_type: str, chunks: AsyncGenerator[bytes]
-) -> web.StreamResponse:
-    """A failure after the first chunk breaks the connection, so a part never looks whole."""
-    headers = {
-        "Content-Type": content_type,
-        "Content-Disposition": f'attachment; filename="{name}"',
-    }
-    response = web.StreamResponse(headers=headers)
-    downloads = request.app[DOWNLOADS]
-    if downloads.locked():
-        raise Problem(503, "too many downloads are under way")
-    async with downloads, aclosing(chunks):
-        first = await anext(chunks, b"")
-        await response.prepare(request)
-        try:
-            await response.write(first)
-            async for chunk in chunks:
-                async with asyncio.timeout(STALLED_S):
-                    await response.write(chunk)
-        except (Unavailable, BrokenChain, UserError, OSError) as error:
-            log.warning("the download of %s was cut short: %r", name, error)
-            if request.transport is not None:
-                request.transport.abort()
-    return response

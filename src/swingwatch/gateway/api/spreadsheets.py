@@ -11,7 +11,8 @@ from typing import TypeVar
 
 from aiohttp import web
 
-from swingwatch.gateway.api.common import download, gateway_of, parameter, series_of, span_of
+from swingwatch.gateway.api.common import gateway_of, parameter, series_of, span_of
+from swingwatch.gateway.api.downloads import download
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import PAGE_RECORDS, RETRY_S
 from swingwatch.gateway.service import Gateway

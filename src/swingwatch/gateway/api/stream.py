@@ -2,6 +2,8 @@
 
 import asyncio
 import socket
+import struct
+import time
 from contextlib import suppress
 
 from aiohttp import HttpVersion11, web
@@ -10,41 +12,57 @@ from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.common import STALLED_S, Problem, gateway_of, whole_number
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
 from swingwatch.gateway.feed import Feed
-from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS, MOST_UNSENT_BYTES, Subscriber
+from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS, Subscriber
 from swingwatch.ledger.client import BrokenChain, Unavailable
 
 routes = web.RouteTableDef()
 
-KERNEL_BUFFER_BYTES = 128 << 10  # left alone, each stalled reader would hold megabytes
+QUEUED_BYTES = 16 << 10  # in the kernel and again in our own buffer, before catching up waits
+UNDELIVERED_MS = 3000  # then TCP gives up, rather than deliver an old record once a cut heals
 CHECK_POSITION_S = 0.25
+_SINCE_LAST_DATA_MS = struct.Struct("52xI")  # tcpi_last_data_recv in Linux's tcp_info
 
 
 @routes.get("/v1/stream", allow_head=False)
 async def stream(request: web.Request) -> web.StreamResponse:
-    feed = gateway_of(request).feed
-    after = await _position(request, feed)
-    transport = request.transport
-    if len(feed.subscribers.all) >= MOST_SUBSCRIBERS or transport is None:
-        raise Problem(503, f"this gateway has its limit of {MOST_SUBSCRIBERS} subscribers")
+    feed, transport = gateway_of(request).feed, request.transport
+    if transport is None or transport.is_closing():
+        raise ConnectionResetError
     connection = transport.get_extra_info("socket")
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, KERNEL_BUFFER_BYTES)
-    # Catching up must wait well before it counts as stalled, and TLS alone would wait after.
-    transport.set_write_buffer_limits(MOST_UNSENT_BYTES // 4)
+    history = feed.sequence_at(_asked_at_s(connection))
+    after = await _position(request, feed)
+    if len(feed.subscribers.all) >= MOST_SUBSCRIBERS:
+        raise Problem(503, f"this gateway has its limit of {MOST_SUBSCRIBERS} subscribers")
     headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
     response = web.StreamResponse(headers=headers)
     await response.prepare(request)
     subscriber = Subscriber(transport, request.version >= HttpVersion11, after)
     try:
-        late = feed.late()
-        await response.write(heartbeat(feed.clock.now_s()) + (overdue_event(late) if late else b""))
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, QUEUED_BYTES)
+        transport.set_write_buffer_limits(QUEUED_BYTES)
+        due = feed.late()
+        await response.write(heartbeat(feed.clock.now_s()) + (overdue_event(due) if due else b""))
         feed.subscribers.all[subscriber] = None
-        await _catch_up(feed, subscriber, response)
+        await feed.started.wait()
+        while subscriber.sequence is not None and subscriber.sequence < feed.sequence:
+            await _catch_up(feed, subscriber, subscriber.sequence, history)
+            async with asyncio.timeout(STALLED_S):
+                await request.writer.drain()
+            await asyncio.sleep(0)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNDELIVERED_MS)
         await request.app[ACCESS].while_admitted(request)  # from here on the feed writes to it
-    except (TimeoutError, ConnectionError, Problem, BrokenChain):
+    except (OSError, Problem, BrokenChain):
         transport.abort()
     finally:
         feed.subscribers.all.pop(subscriber, None)
     return response
+
+
+def _asked_at_s(connection: socket.socket) -> float:
+    """When the request reached this machine, which is long ago if the gateway was paused."""
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _SINCE_LAST_DATA_MS.size)
+    since_s: float = _SINCE_LAST_DATA_MS.unpack(info)[0] / 1000
+    return time.monotonic() - since_s * (since_s > CHECK_POSITION_S)  # it counts in coarse ticks
 
 
 async def _position(request: web.Request, feed: Feed) -> int | None:
@@ -60,11 +78,14 @@ async def _position(request: web.Request, feed: Feed) -> int | None:
     return after
 
 
-async def _catch_up(feed: Feed, subscriber: Subscriber, response: web.StreamResponse) -> None:
-    await feed.started.wait()
-    while subscriber.sequence is not None and subscriber.sequence < feed.sequence:
-        for entry in await feed.page(subscriber.sequence):
-            subscriber.sequence = entry.sequence
-            async with asyncio.timeout(STALLED_S):
-                await response.write(record_event(entry.sequence, entry.body))
-        await asyncio.sleep(0)
+async def _catch_up(feed: Feed, subscriber: Subscriber, after: int, history: int) -> None:
+    """Writes what fits, and lets go of the rest, so that a stalled reader holds no page."""
+    transport = subscriber.transport
+    for entry in await feed.page(after):
+        if transport.is_closing():
+            raise ConnectionResetError
+        is_late = entry.sequence > history and feed.is_late(entry)
+        subscriber.sequence = entry.sequence
+        subscriber.write(record_event(entry.sequence, entry.body, is_late=is_late))
+        if transport.get_write_buffer_size() > QUEUED_BYTES:
+            return

@@ -14,8 +14,10 @@ from swingwatch.gateway.api.common import (
     span_of,
     whole_number,
 )
+from swingwatch.gateway.decoding import decode_record
+from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.overdue import OVERDUE_AFTER_S, STALE_S, overdue
-from swingwatch.ledger.client import Unavailable
+from swingwatch.ledger.client import Entry, Unavailable
 from swingwatch.protocol.timing import latest_end
 
 routes = web.RouteTableDef()
@@ -27,8 +29,8 @@ USUAL_PAGE, LARGEST_PAGE = 100, 500
 async def latest(request: web.Request) -> web.Response:
     """Confirmed with the ledger each time: a gateway that is cut off cannot tell that it lags."""
     feed, series = gateway_of(request).feed, series_of(request)
-    if late := feed.late():
-        return answer(late, 503)
+    if due := feed.late():
+        return answer(due, 503)
     try:
         head = await feed.head()
         end = head.last_window_end if series == "window" else head.last_ambient_end
@@ -36,10 +38,12 @@ async def latest(request: web.Request) -> web.Response:
     except Unavailable:
         unknown = overdue(latest_end(feed.clock.now_s()), "ledger_unreachable")
         return answer(feed.late() or unknown, 503)
-    if late := feed.late():
-        return answer(late, 503)
+    if due := feed.late():
+        return answer(due, 503)
     if entry is None or end is None or feed.clock.now_s() - end > STALE_S[series]:
         raise Problem(503, f"the {series} series has no current record")
+    if _late_age_s(feed, entry) is not None:
+        return answer(overdue(end, "late"), 503)
     return answer(entry.body)
 
 
@@ -49,12 +53,13 @@ async def window(request: web.Request) -> web.Response:
     end = whole_number("the window's end", request.match_info["end"])
     version = parameter(request, "version", least=1) if "version" in request.query else None
     if version is not None and (entry := feed.remembered(series, end, version)):
-        return answer(entry.body)
+        return _history(feed, entry)
     head = await feed.head()
     if entry := await feed.find(head, series, end, version):
-        return answer(entry.body)
-    is_late = (head.last_window_end or LARGEST_NUMBER) < end <= feed.clock.now_s() - OVERDUE_AFTER_S
-    if series == "window" and is_late and end % STEP_S == 0:
+        return _history(feed, entry)
+    is_due = (head.last_window_end or LARGEST_NUMBER) < end <= feed.clock.now_s() - OVERDUE_AFTER_S
+    if series == "window" and is_due and end % STEP_S == 0:
+        feed.late()
         return answer(overdue(end), 503)
     raise Problem(404, "the ledger has no such record")
 
@@ -65,4 +70,18 @@ async def windows(request: web.Request) -> web.Response:
     from_end, to_end = span_of(request, parameter)
     limit = parameter(request, "limit", USUAL_PAGE, 1, LARGEST_PAGE)
     entries, next_from = await feed.history(series, from_end, to_end, limit)
-    return answer({"records": [Raw(entry.body) for entry in entries], "next_from": next_from})
+    ages_s = ((entry, _late_age_s(feed, entry)) for entry in entries)
+    late = {entry.slot.end: age_s for entry, age_s in ages_s if age_s is not None}
+    records = [Raw(entry.body) for entry in entries]
+    return answer({"records": records, "next_from": next_from, "late": late})
+
+
+def _history(feed: Feed, entry: Entry) -> web.Response:
+    response = answer(entry.body)
+    if (age_s := _late_age_s(feed, entry)) is not None:
+        response.headers["Late-Age"] = f"{age_s:.3f}"
+    return response
+
+
+def _late_age_s(feed: Feed, entry: Entry) -> float | None:
+    return feed.late_age_s(decode_record(entry.body)) if feed.late_windows.age_s else None

@@ -1,0 +1,83 @@
+"""Long answers, sent as they are made. Few run at once, and a slow reader gives up its place."""
+
+import asyncio
+import logging
+import time
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from dataclasses import dataclass, field
+
+from aiohttp import web
+
+from swingwatch.errors import UserError
+from swingwatch.gateway.api.common import STALLED_S, Problem
+from swingwatch.ledger.client import BrokenChain, Unavailable
+
+log = logging.getLogger(__name__)
+
+MOST_DOWNLOADS = 8  # each holds a thread and two minutes of an area's samples
+LONGEST_WAIT_S = 1.0  # for its reader to take one chunk, before a newcomer may have its place
+
+
+@dataclass(eq=False)
+class _Download:
+    transport: asyncio.Transport
+    last_wait_s: float = 0.0
+    waiting_since_s: float | None = None
+
+    def wait_s(self) -> float:
+        since_s = self.waiting_since_s
+        return max(self.last_wait_s, 0.0 if since_s is None else time.monotonic() - since_s)
+
+    async def send(self, response: web.StreamResponse, chunk: bytes) -> None:
+        self.waiting_since_s = since_s = time.monotonic()
+        async with asyncio.timeout(STALLED_S):
+            await response.write(chunk)
+        self.last_wait_s, self.waiting_since_s = time.monotonic() - since_s, None
+
+
+@dataclass
+class Downloads:
+    running: set[_Download] = field(default_factory=set)
+
+    def admit(self, transport: asyncio.Transport) -> _Download:
+        if len(self.running) >= MOST_DOWNLOADS:
+            slowest = max(self.running, key=_Download.wait_s)
+            if slowest.wait_s() < LONGEST_WAIT_S:
+                raise Problem(503, "too many downloads are under way")
+            log.warning("cut the slowest download short, to make room for another")
+            self.running.remove(slowest)
+            slowest.transport.abort()
+        self.running.add(download := _Download(transport))
+        return download
+
+
+DOWNLOADS = web.AppKey("downloads", Downloads)
+
+
+async def download(
+    request: web.Request, name: str, content_type: str, chunks: AsyncGenerator[bytes]
+) -> web.StreamResponse:
+    """A failure after the first chunk breaks the connection, so a part never looks whole."""
+    headers = {
+        "Content-Type": content_type,
+        "Content-Disposition": f'attachment; filename="{name}"',
+    }
+    response, downloads = web.StreamResponse(headers=headers), request.app[DOWNLOADS]
+    if request.transport is None:
+        raise ConnectionResetError
+    this = downloads.admit(request.transport)
+    try:
+        async with aclosing(chunks):
+            first = await anext(chunks, b"")
+            await response.prepare(request)
+            try:
+                await this.send(response, first)
+                async for chunk in chunks:
+                    await this.send(response, chunk)
+            except (Unavailable, BrokenChain, UserError, OSError) as error:
+                log.warning("the download of %s was cut short: %r", name, error)
+                this.transport.abort()
+    finally:
+        downloads.running.discard(this)
+    return response

@@ -1,0 +1,152 @@
+"""An estimate that misses its deadline is history, and nothing serves it as current."""
+
+import asyncio
+import json
+import socket
+import time
+
+import pytest
+from support.gateway import mode, record, until
+from support.streams import collected, subscribed
+
+from swingwatch.cli.watch import _json, _text
+from swingwatch.gateway.follow import Late, Published, follow, read_stream
+from swingwatch.gateway.overdue import Overdue
+
+
+def names(events):
+    return [event.name for event in events if event.name != "time"]
+
+
+def land(rig, age_s, *modes, **fields):
+    """The next window's record, so long after its end."""
+    rig.end += 2
+    rig.now_s = rig.end + age_s
+    return rig.shared.append(record(rig.end, *modes, **fields))
+
+
+@pytest.mark.parametrize(
+    ("age_s", "modes", "expected"),
+    [
+        (3.4, [mode()], ["record"]),
+        (3.6, [mode()], ["overdue", "late"]),
+        (8.3, [mode()], ["overdue", "overdue", "overdue", "late"]),
+    ],
+)
+async def test_an_estimate_is_late_once_its_window_is_overdue(rig, age_s, modes, expected):
+    rig.publish()
+    await rig.start(0)
+    async with collected(read_stream(rig.session, rig.urls[0])) as events:
+        await subscribed(rig, 0)
+        entry = land(rig, age_s, *modes)
+        last = await until(lambda: next((event for event in events if event.id), None))
+    assert names(events) == expected
+    assert (last.id, last.data) == (2, entry.body)
+
+
+async def test_refusals_revisions_and_the_ambient_series_are_never_late(rig):
+    rig.publish()
+    await rig.start(0)
+    async with collected(read_stream(rig.session, rig.urls[0])) as events:
+        await subscribed(rig, 0)
+        land(rig, 5, reason="missed_deadline")
+        rig.shared.append(record(rig.end, mode(), version=2))
+        rig.shared.append(record(rig.end, mode(), series="ambient"))
+        await until(lambda: any(event.id == 4 for event in events))
+    assert [event.name for event in events if event.id] == ["record"] * 3
+
+
+async def test_what_a_cut_off_gateway_gets_afterwards_is_late_and_then_history(rig):
+    rig.publish()
+    await rig.start(0)
+    rig.links[0].cut = True
+    rig.publish(mode(), count=15)
+    async with collected(read_stream(rig.session, rig.urls[0], 0)) as events:
+        await subscribed(rig, 0)
+        rig.links[0].cut = False
+        await until(lambda: any(event.id == 16 for event in events))
+    assert [e.name for e in events if e.id] == ["record", *["late"] * 13, "record", "record"]
+    async with collected(read_stream(rig.session, rig.urls[0], 0)) as events:
+        await until(lambda: any(event.id == 16 for event in events))
+    assert names(events) == ["record"] * 16
+
+
+async def test_a_gateway_that_starts_cut_off_holds_no_history(rig):
+    rig.publish()
+    land(rig, 5, mode())
+    rig.links[0].cut = True
+    await rig.start(0)
+    async with collected(read_stream(rig.session, rig.urls[0], 1)) as events:
+        await subscribed(rig, 0)
+        rig.links[0].cut = False
+        await until(lambda: any(event.id for event in events))
+    assert names(events) == ["overdue", "late"]
+
+
+async def test_a_client_that_connects_to_a_paused_gateway_did_not_ask_for_what_it_reads_first(rig):
+    rig.publish()
+    await rig.start(0)
+    await asyncio.sleep(0.1)
+    with socket.create_connection(("127.0.0.1", rig.nodes[0].port)) as client:
+        client.sendall(b"GET /v1/stream?after=1 HTTP/1.0\r\n\r\n")
+        time.sleep(0.5)  # the gateway shares this thread
+        rig.gateways[0].feed._publish(land(rig, 30, mode()))
+        rig.links[0].lagging = True
+        reader, writer = await asyncio.open_connection(sock=client)
+        assert (await reader.readuntil(b"\nid: 2\n")).endswith(b"event: late\nid: 2\n")
+        writer.close()
+
+
+async def test_latest_never_serves_it_and_history_marks_it_even_after_a_restart(rig):
+    rig.publish()
+    await rig.start(0)
+    entry = land(rig, 4.5, mode())
+    await until((rig.gateways[0].context.data_dir / "late.json").exists)
+    for _ in range(2):
+        latest = await rig.get("/v1/windows/latest")
+        assert (latest.status, latest.json["reason"]) == (503, "late")
+        assert latest.json["window"]["end"] == rig.end
+        named = await rig.get(f"/v1/windows/{rig.end}")
+        assert (named.body, named.headers["Late-Age"]) == (entry.body, "4.500")
+        listed = await rig.get(f"/v1/windows?from={rig.end - 2}&to={rig.end}")
+        assert listed.json["late"] == {str(rig.end): 4.5}
+        await rig.stop(0)
+        rig.now_s += 0.25
+        await rig.start(0)
+    entry = land(rig, 3, mode())
+    await until(lambda: rig.gateways[0].feed.sequence == 3)
+    assert (await rig.get("/v1/windows/latest")).body == entry.body
+
+
+async def test_the_client_gives_it_as_a_kind_of_overdue_and_goes_on(rig):
+    rig.publish()
+    await rig.start(0)
+    async with collected(follow(rig.urls[:1])) as items:
+        await subscribed(rig, 0)
+        entry = land(rig, 4.5, mode())
+        late = await until(lambda: next((item for item in items if isinstance(item, Late)), None))
+        rig.publish()
+        published = await until(lambda: [item for item in items if isinstance(item, Published)])
+    assert isinstance(late, Overdue)
+    assert (late.published.body, published[0].sequence) == (entry.body, 3)
+    line = json.loads(_json(late))
+    assert (line["status"], line["reason"]) == ("no_trustworthy_estimate", "late")
+    assert line["record"] == json.loads(entry.body)
+    assert "published" not in line
+    assert _text(late).startswith("LATE")
+
+
+async def test_the_client_judges_by_itself_what_a_gateway_sends_as_history(rig):
+    """It was cut off from the gateway, which had the records in time."""
+    rig.publish(mode(), count=5)
+    await rig.start(0)
+    async with collected(follow(rig.urls[:1], 0)) as items:
+        await until(lambda: len(items) == 5)
+        await rig.stop(0)
+        rig.end += 2
+        rig.shared.append(record(rig.end, mode()))
+        await until(lambda: len(items) > 5)
+        rig.now_s = rig.end + 3.6
+        await rig.start(0)
+        await until(lambda: any(isinstance(item, Late) for item in items))
+    assert [type(item) for item in items[:6]] == [Published] * 5 + [Overdue]

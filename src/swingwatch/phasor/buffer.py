@@ -4,23 +4,26 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 from statistics import median
+from typing import TypeVar
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Floats
+from swingwatch.arrays import RATE_HZ, Floats, Terminals
 from swingwatch.phasor.clock import AGREEMENT_S
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE, SNAP_TOLERANCE
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.resample import first_index
-from swingwatch.phasor.track import SensorKey, Track
+from swingwatch.phasor.track import Track
 from swingwatch.phasor.validity import FAULT_WORDS, Fault
 
 MAX_CONFIGURATIONS = 4  # kept for one stream
 LIVE_S = 3.0  # a stream this far behind the others is not waited for
 QUALITY_S = 2
 NAMES_SHOWN = 3
+
+Key = TypeVar("Key")
 
 
 @dataclass
@@ -66,17 +69,21 @@ class SampleBuffer:
             (stream, track.keys, track.samples(start_s, end_s))
             for stream, track in self._tracks_in(start_s, end_s)
         ]
-        if len(parts) == 1:
-            return parts[0][2]
-        rows: dict[tuple[str, SensorKey], int] = {}
-        places = [
-            [rows.setdefault((stream, key), len(rows)) for key in keys] for stream, keys, _ in parts
+        if not parts:
+            return np.empty((0, first_index(end_s, RATE_HZ) - first_index(start_s, RATE_HZ)))
+        return _merged(parts)[1]
+
+    def terminals(self, start_s: float, end_s: float) -> Terminals | None:
+        """Each current with its voltage, chosen as `samples` does. None if there is no current."""
+        parts = [
+            (stream, track.terminal_keys, track.terminals(start_s, end_s))
+            for stream, track in self._tracks_in(start_s, end_s)
+            if track.terminal_keys
         ]
-        count = first_index(end_s, RATE_HZ) - first_index(start_s, RATE_HZ)
-        merged = np.full((len(rows), count), np.nan)
-        for place, (*_, values) in zip(places, parts, strict=True):
-            merged[place] = np.fmax(merged[place], values)
-        return merged
+        if not parts:
+            return None
+        keys, readings = _merged(parts)
+        return Terminals(tuple([name for name, _ in keys]), *readings)
 
     def complete_until(self, end_s: float) -> bool:
         """Whether some stream is live, and all that are have sent their last frame before end_s."""
@@ -135,6 +142,21 @@ class SampleBuffer:
             key=lambda time_s: abs(time_s - middle_s) + abs(time_s - now_s) / 1000,
         )
         return [feed for feed in feeds if abs(feed.newest_s - reference_s) < LIVE_S]
+
+
+def _merged(parts: list[tuple[str, list[Key], Floats]]) -> tuple[list[Key], Floats]:
+    """Joins the values [..., key, sample] of each stream and configuration, a row for each key."""
+    if len(parts) == 1:
+        return parts[0][1:]
+    rows: dict[tuple[str, Key], int] = {}
+    places = [
+        [rows.setdefault((stream, key), len(rows)) for key in keys] for stream, keys, _ in parts
+    ]
+    *quantities, _, count = parts[0][2].shape
+    merged = np.full((*quantities, len(rows), count), np.nan)
+    for place, (*_, values) in zip(places, parts, strict=True):
+        merged[..., place, :] = np.fmax(merged[..., place, :], values)
+    return [key for _, key in rows], merged
 
 
 def _has_usable_rate(layout: Layout) -> bool:

@@ -4,7 +4,8 @@ import math
 import time
 from array import array
 from collections import Counter
-from typing import Any
+from collections.abc import Iterable
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +13,7 @@ from numpy.typing import NDArray
 from swingwatch.arrays import Flags, Floats
 from swingwatch.phasor.codec.data import LEAP_OCCURRED, LEAP_PENDING, TIME_QUALITY_AT, Layout
 from swingwatch.phasor.frequency import SNAP_TOLERANCE, believable
+from swingwatch.phasor.power import believable_terminals, power_of
 from swingwatch.phasor.resample import columns_of, first_index, resample
 from swingwatch.phasor.validity import faults
 
@@ -21,7 +23,8 @@ EMPTY = np.iinfo(np.int64).min
 MAX_UNDECODED_BYTES = 256 << 10
 LEAP_FLAGS = LEAP_PENDING | LEAP_OCCURRED
 
-SensorKey = tuple[int, str, int, int, int]
+SensorKey = tuple[tuple[int, str, int, int], int]
+Identity = TypeVar("Identity")
 
 
 class Track:
@@ -34,6 +37,7 @@ class Track:
         self.layout = layout
         self.rate = layout.configuration.rate
         self.keys = _sensor_keys(layout)
+        self.terminal_keys = _numbered(layout.terminal_names)
         self.newest_s = -math.inf
         self.off_grid_at_s = self.clash_at_s = -math.inf
         self._newest_frame = b""
@@ -44,6 +48,7 @@ class Track:
         self._leap_flag = array("B", [False]) * self._slots
         self._undecoded: dict[int, bytes] = {}  # by slot
         self._values = np.zeros((2, len(self.keys), self._slots), np.float32)  # Hz, and rad
+        self._power = np.zeros((4, len(layout.terminal_names), self._slots), np.float32)
 
     def add(self, frames: bytes) -> None:
         size, times_s = self.layout.frame_bytes, self.layout.stamps_s(frames)
@@ -70,6 +75,22 @@ class Track:
 
     def deviations(self, start_s: float, end_s: float) -> Floats:
         """[station, sample] at the stream's rate, over the whole seconds that cover the span."""
+        deviation_hz, angle_rad = self._held(self._values, start_s, end_s)
+        return believable(deviation_hz, angle_rad, self.rate, self.layout.nominal_hz)
+
+    def samples(self, start_s: float, end_s: float) -> Floats:
+        """[station, sample] in absolute Hz at RATE_HZ."""
+        values = resample(self.deviations(start_s, end_s), self.rate)
+        values += self.layout.nominal_hz[:, None]
+        return values[:, columns_of(start_s, end_s)]
+
+    def terminals(self, start_s: float, end_s: float) -> Floats:
+        """[4, terminal, sample] at RATE_HZ, as `power_of` orders them."""
+        readings = believable_terminals(self._held(self._power, start_s, end_s), self.rate)
+        return readings[..., columns_of(start_s, end_s)]
+
+    def _held(self, ring: NDArray[np.float32], start_s: float, end_s: float) -> NDArray[np.float32]:
+        """The whole seconds that cover the span, NaN outside it and where no frame can be used."""
         self._decode()
         span = range(math.floor(start_s) * self.rate, math.ceil(end_s) * self.rate)
         usable = _along(np.frombuffer(self._index, np.int64), span) == np.arange(
@@ -80,16 +101,10 @@ class Track:
         clashed = usable & _along(np.frombuffer(self._clashed, np.bool_), span)
         usable ^= clashed
         usable[: self._continuous_from(span, usable, clashed)] = False
-        deviation_hz, angle_rad = _along(self._values, span)
+        values = _along(ring, span)
         if np.count_nonzero(usable) < len(span):
-            deviation_hz[:, ~usable] = np.nan
-        return believable(deviation_hz, angle_rad, self.rate, self.layout.nominal_hz)
-
-    def samples(self, start_s: float, end_s: float) -> Floats:
-        """[station, sample] in absolute Hz at RATE_HZ."""
-        values = resample(self.deviations(start_s, end_s), self.rate)
-        values += self.layout.nominal_hz[:, None]
-        return values[:, columns_of(start_s, end_s)]
+            values[..., ~usable] = np.nan
+        return values
 
     def _claim(self, frame: bytes, time_s: float) -> None:
         """Gives the frame its slot, unless one as new has it."""
@@ -113,9 +128,14 @@ class Track:
             measured.frequency_hz - layout.nominal_hz[:, None],
             measured.angle_rad,
         )
-        deviation_hz[faults(measured, layout.time_quality(frames)) != 0] = np.nan
+        faulty, slots = faults(measured, layout.time_quality(frames)) != 0, list(self._undecoded)
+        deviation_hz[faulty] = measured.magnitude_v[faulty] = np.nan
         angle_rad[np.isinf(angle_rad)] = np.nan
-        self._values[:, :, list(self._undecoded)] = deviation_hz, angle_rad
+        self._values[:, :, slots] = deviation_hz, angle_rad
+        if len(own := layout.terminal_stations):
+            self._power[:, :, slots] = power_of(
+                measured.magnitude_v[own], angle_rad[own], measured.current_a, measured.current_rad
+            )
         self._undecoded.clear()
 
     def _continuous_from(self, span: range, usable: Flags, clashed: Flags) -> int:
@@ -140,10 +160,15 @@ def _along(ring: NDArray[Any], span: range) -> NDArray[Any]:
 
 def _sensor_keys(layout: Layout) -> list[SensorKey]:
     """A station stays the same sensor across configurations, unless its rate changes."""
-    seen: Counter[tuple[int, str]] = Counter()
+    stations, rate = layout.configuration.stations, layout.configuration.rate
+    return _numbered((one.idcode, one.name, one.nominal_hz, rate) for one in stations)
+
+
+def _numbered(identities: Iterable[Identity]) -> list[tuple[Identity, int]]:
+    """Each with how many like it came before."""
+    seen: Counter[Identity] = Counter()
     keys = []
-    for station in layout.configuration.stations:
-        identity = station.idcode, station.name
-        keys.append((*identity, seen[identity], station.nominal_hz, layout.configuration.rate))
+    for identity in identities:
+        keys.append((identity, seen[identity]))
         seen[identity] += 1
     return keys

@@ -1,26 +1,24 @@
 """Data frames, many at a time. Arrays of values are [station, frame]."""
 
-import re
 import struct
-from collections import defaultdict
 from dataclasses import dataclass
-from functools import lru_cache
-from typing import Any
+from functools import cached_property, lru_cache
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from swingwatch.arrays import Floats, Ints
-from swingwatch.phasor.codec.configuration import (
-    FLOAT_ANALOGS,
-    FLOAT_FREQUENCY,
-    FLOAT_PHASORS,
-    POLAR,
-    Configuration,
-    Phasor,
-    Station,
-    decode_configuration,
+from swingwatch.phasor.codec.channels import (
+    WORD_BYTES,
+    Channel,
+    Frequencies,
+    Phasors,
+    block_words,
+    by_format,
+    main_voltage,
+    metered_currents,
 )
+from swingwatch.phasor.codec.configuration import Configuration, decode_configuration
 from swingwatch.phasor.codec.framing import (
     CHECKSUM_BYTES,
     HEADER,
@@ -47,54 +45,45 @@ LEAP_OCCURRED = 0x20
 LEAP_PENDING = 0x10
 CLOCK_CODE = 0x0F
 
-MISSING_INTEGER = -0x8000
-COUNTS_PER_RAD = 1e4
-COUNTS_PER_HZ = 1e3
-COUNTS_PER_HZ_S = 1e2
-_WORD_BYTES = 2  # every field is a whole number of 16-bit words
-_POSITIVE_SEQUENCE = re.compile(r"V1(?!\d)|POS|\+", re.IGNORECASE)
-
-Blocks = NDArray[np.void]
-
-
-@dataclass(frozen=True)
-class _Group:
-    """The stations of a frame that share one layout."""
-
-    members: Ints
-    words: Ints  # where their blocks lie in a frame
-    block: np.dtype[np.void]
-    format: int
-    voltage: int | None  # which phasor is the main voltage
-    nominal_hz: int
-    scale: Floats  # [member, phasor]
-    angle_offset_rad: Floats
-
 
 class Layout:
-    """Where each value lies in the data frames of one configuration."""
+    """Where each value lies in the data frames of one configuration.
+
+    A terminal is a current that is read with its station's main voltage.
+    """
 
     def __init__(self, configuration: Configuration) -> None:
         self.configuration = configuration
         stations = configuration.stations
-        shapes = [_shape(station) for station in stations]
-        blocks = {shape: _block(*shape[:4]) for shape in set(shapes)}
-        sizes = np.array([blocks[shape].itemsize for shape in shapes])
+        sizes = WORD_BYTES * np.array([block_words(station) for station in stations])
         ends = HEADER.size + sizes.cumsum()
-        self._status_words = (ends - sizes) // _WORD_BYTES
+        self._status_words = (ends - sizes) // WORD_BYTES
         self.frame_bytes = int(ends[-1]) + CHECKSUM_BYTES
         if self.frame_bytes > MAX_FRAME_BYTES:
             raise FrameError("the configuration describes data frames too long to exist")
-        members = defaultdict(list)
-        for index, shape in enumerate(shapes):
-            members[shape].append(index)
-        self._groups = [
-            _group(stations, np.array(indexes), ends, blocks[shape])
-            for shape, indexes in members.items()
+        voltages = [(n, main_voltage(station.phasors)) for n, station in enumerate(stations)]
+        self._currents = [
+            (n, index) for n, station in enumerate(stations) for index in metered_currents(station)
         ]
+        self.terminal_stations = np.array([n for n, _ in self._currents], np.int64)
+        self.terminal_names = tuple(
+            f"{stations[n].name}/{stations[n].phasors[index].name}" for n, index in self._currents
+        )
+        self._phasors = by_format(
+            Phasors,
+            [
+                self._channel(row, n, index)
+                for row, (n, index) in enumerate([*voltages, *self._currents])
+                if index is not None
+            ],
+        )
+        self._frequencies = by_format(
+            Frequencies,
+            [self._channel(n, n, len(station.phasors)) for n, station in enumerate(stations)],
+        )
         self.nominal_hz = np.array([float(station.nominal_hz) for station in stations])
         self._stamp_fields = struct.Struct(f">6xII{self.frame_bytes - HEADER.size}x")
-        gaps = "".join(f"H{size - _WORD_BYTES}x" for size in sizes.tolist())
+        gaps = "".join(f"H{size - WORD_BYTES}x" for size in sizes.tolist())
         self._status_fields = struct.Struct(f">{HEADER.size}x{gaps}{CHECKSUM_BYTES}x")
         self._header = np.dtype(
             {
@@ -122,19 +111,19 @@ class Layout:
         return list(self._status_fields.iter_unpack(frames))
 
     def decode(self, frames: bytes) -> "Measurements":
-        """Each station's status, frequency and main voltage phasor. Missing values are NaN."""
-        words = np.frombuffer(frames, np.uint16).reshape(-1, self.frame_bytes // _WORD_BYTES)
-        shape = len(self.nominal_hz), len(words)
-        frequency_hz, magnitude_v, angle_rad = np.full((3, *shape), np.nan)
+        """Missing values are NaN."""
+        words = np.frombuffer(frames, np.uint16).reshape(-1, self.frame_bytes // WORD_BYTES)
+        count = len(self.nominal_hz)
+        frequency_hz, size, angle = np.full((3, count + len(self._currents), len(words)), np.nan)
         with np.errstate(invalid="ignore"):  # a signalling NaN warns when it is widened
-            for group in self._groups:
-                blocks = words.take(group.words, axis=1).view(group.block).T
-                frequency_hz[group.members] = _frequency_hz(group, blocks)
-                if group.voltage is not None:
-                    voltage = _phasor(group, blocks, group.voltage)
-                    magnitude_v[group.members], angle_rad[group.members] = voltage
+            for frequencies in self._frequencies:
+                frequency_hz[frequencies.rows] = frequencies.read(words)
+            for phasors in self._phasors:
+                size[phasors.rows], angle[phasors.rows] = phasors.read(words)
         status = words.take(self._status_words, axis=1).view(">u2").T.astype(np.uint16)
-        return Measurements(status, frequency_hz, magnitude_v, angle_rad)
+        return Measurements(
+            status, frequency_hz[:count], size[:count], angle[:count], size[count:], angle[count:]
+        )
 
     def encode(
         self,
@@ -145,23 +134,26 @@ class Layout:
         status: ArrayLike = 0,
         time_quality: ArrayLike = 0,
         rocof_hz_s: ArrayLike = 0.0,
+        currents: tuple[Floats, Floats] | None = None,
     ) -> bytes:
-        """One frame for each time, back to back. Values broadcast to [station, frame].
+        """One frame for each time, back to back. Values broadcast to [station or terminal, frame].
 
-        NaN is sent as the format's mark for a missing value. Angles need not be wrapped. All of
-        a station's phasors get the same value, and its analogs and digitals are zero.
+        NaN is sent as the format's mark for a missing value. Angles need not be wrapped. `currents`
+        holds amperes and angles. Other phasors repeat the voltage; analogs and digitals are zero.
         """
-        times_s = np.asarray(times_s, np.float64)
-        shape = len(self.nominal_hz), len(times_s)
-        values = [
-            np.broadcast_to(value, shape)
-            for value in (status, frequency_hz, rocof_hz_s, magnitude_v, angle_rad)
-        ]
-        words = np.zeros((len(times_s), self.frame_bytes // _WORD_BYTES), np.uint16)
-        for group in self._groups:
-            blocks = np.zeros((len(times_s), len(group.members)), group.block)
-            _fill(group, blocks.T, *(value[group.members] for value in values))
-            words[:, group.words] = blocks.view(np.uint16)
+        times_s, count = np.asarray(times_s, np.float64), len(self.nominal_hz)
+        shape = count, len(times_s)
+        size, angle = np.empty((2, count + len(self._currents), len(times_s)))
+        size[:count], angle[:count] = magnitude_v, angle_rad
+        own = self.terminal_stations
+        size[count:], angle[count:] = currents or (size[own], angle[own])
+        words = np.zeros((len(times_s), self.frame_bytes // WORD_BYTES), np.uint16)
+        words.view(">u2")[:, self._status_words] = np.broadcast_to(status, shape).T
+        hz, hz_s = np.broadcast_to(frequency_hz, shape), np.broadcast_to(rocof_hz_s, shape)
+        for frequencies in self._frequencies:
+            frequencies.write(words, hz[frequencies.rows], hz_s[frequencies.rows])
+        for phasors in self._every_phasor:
+            phasors.write(words, size[phasors.rows], angle[phasors.rows])
         headers = words.reshape(-1).view(self._header)
         self._stamp(headers, times_s, np.asarray(time_quality, np.int64))
         content, size = words.reshape(-1).view(np.uint8).data, self.frame_bytes
@@ -171,7 +163,22 @@ class Layout:
         ]
         return words.tobytes()
 
-    def _stamp(self, headers: Blocks, times_s: Floats, time_quality: Ints) -> None:
+    @cached_property
+    def _every_phasor(self) -> list[Phasors]:
+        stations = self.configuration.stations
+        rows = {current: row for row, current in enumerate(self._currents, len(stations))}
+        channels = [
+            self._channel(rows.get((n, index), n), n, index)
+            for n, station in enumerate(stations)
+            for index in range(len(station.phasors))
+        ]
+        return by_format(Phasors, channels)
+
+    def _channel(self, row: int, station: int, index: int) -> Channel:
+        status_word = int(self._status_words[station])
+        return Channel(row, self.configuration.stations[station], index, status_word)
+
+    def _stamp(self, headers: NDArray[np.void], times_s: Floats, time_quality: Ints) -> None:
         time_base = self.configuration.time_base
         seconds = np.floor(times_s)
         carry, ticks = np.divmod(np.rint((times_s - seconds) * time_base), time_base)
@@ -186,125 +193,13 @@ class Layout:
 class Measurements:
     status: NDArray[np.uint16]
     frequency_hz: Floats  # a float is given as sent, which is absolute Hz by the standard
-    magnitude_v: Floats
+    magnitude_v: Floats  # of the main voltage
     angle_rad: Floats
+    current_a: Floats  # [terminal, frame]
+    current_rad: Floats
 
 
 @lru_cache(maxsize=64)
 def layout_of(configuration: bytes) -> Layout:
     """The layout that configuration frames describe. Raises FrameError."""
     return Layout(decode_configuration(configuration))
-
-
-def main_voltage(phasors: tuple[Phasor, ...]) -> int | None:
-    """The voltage named as positive sequence or, failing that, the first voltage."""
-    voltages = [index for index, phasor in enumerate(phasors) if not phasor.is_current]
-    positive = [index for index in voltages if _POSITIVE_SEQUENCE.search(phasors[index].name)]
-    return next(iter(positive + voltages), None)
-
-
-def _shape(station: Station) -> tuple[int, int, int, int, int | None, int]:
-    counts = len(station.phasors), len(station.analogs), station.digital_words
-    return station.format, *counts, main_voltage(station.phasors), station.nominal_hz
-
-
-def _block(number_format: int, phasors: int, analogs: int, digital_words: int) -> np.dtype[np.void]:
-    def number(float_bit: int) -> str:
-        return ">f4" if number_format & float_bit else ">i2"
-
-    return np.dtype(
-        [
-            ("status", ">u2"),
-            ("phasors", number(FLOAT_PHASORS), (phasors, 2)),
-            ("frequency", number(FLOAT_FREQUENCY)),
-            ("rocof", number(FLOAT_FREQUENCY)),
-            ("analogs", number(FLOAT_ANALOGS), (analogs,)),
-            ("digitals", ">u2", (digital_words,)),
-        ]
-    )
-
-
-def _group(
-    stations: tuple[Station, ...], members: Ints, ends: Ints, block: np.dtype[np.void]
-) -> _Group:
-    first = stations[members[0]]
-    phasors = [stations[member].phasors for member in members]
-    within = np.arange(-block.itemsize, 0, _WORD_BYTES)
-    return _Group(
-        members=members,
-        words=(ends[members, None] + within).ravel() // _WORD_BYTES,
-        block=block,
-        format=first.format,
-        voltage=main_voltage(first.phasors),
-        nominal_hz=first.nominal_hz,
-        scale=np.array([[phasor.scale for phasor in row] for row in phasors]),
-        angle_offset_rad=np.array([[phasor.angle_offset_rad for phasor in row] for row in phasors]),
-    )
-
-
-def _from_integers(counts: NDArray[Any]) -> Floats:
-    return np.where(counts == MISSING_INTEGER, np.nan, counts)
-
-
-def _to_integers(values: Floats, highest: int = 0x7FFF) -> Ints:
-    counts = np.rint(values).clip(MISSING_INTEGER + 1, highest)
-    return np.where(np.isnan(counts), MISSING_INTEGER, counts).astype(np.int64)
-
-
-def _frequency_hz(group: _Group, blocks: Blocks) -> NDArray[Any]:
-    if group.format & FLOAT_FREQUENCY:
-        return blocks["frequency"]
-    return group.nominal_hz + _from_integers(blocks["frequency"]) / COUNTS_PER_HZ
-
-
-def _phasor(group: _Group, blocks: Blocks, index: int) -> tuple[NDArray[Any], NDArray[Any]]:
-    first, second = blocks["phasors"][..., index, 0], blocks["phasors"][..., index, 1]
-    if group.format & FLOAT_PHASORS:
-        if group.format & POLAR:
-            return first, second
-        real, imaginary = first.astype(np.float64), second.astype(np.float64)
-        return np.hypot(real, imaginary), np.arctan2(imaginary, real)
-    if group.format & POLAR:
-        angle_rad = _from_integers(second) / COUNTS_PER_RAD
-        magnitude = np.where(np.isnan(angle_rad), np.nan, first.astype(np.uint16))
-    else:
-        real, imaginary = _from_integers(first), _from_integers(second)
-        magnitude, angle_rad = np.hypot(real, imaginary), np.arctan2(imaginary, real)
-    scale, offset_rad = group.scale[:, index, None], group.angle_offset_rad[:, index, None]
-    return magnitude * scale, angle_rad - offset_rad
-
-
-def _fill(
-    group: _Group,
-    blocks: Blocks,
-    status: NDArray[Any],
-    frequency_hz: Floats,
-    rocof_hz_s: Floats,
-    magnitude_v: Floats,
-    angle_rad: Floats,
-) -> None:
-    blocks["status"] = status
-    if group.format & FLOAT_FREQUENCY:
-        blocks["frequency"], blocks["rocof"] = frequency_hz, rocof_hz_s
-    else:
-        blocks["frequency"] = _to_integers((frequency_hz - group.nominal_hz) * COUNTS_PER_HZ)
-        blocks["rocof"] = _to_integers(rocof_hz_s * COUNTS_PER_HZ_S)
-    pair = _phasor_pair(group, magnitude_v[..., None], angle_rad[..., None])
-    blocks["phasors"][..., 0], blocks["phasors"][..., 1] = pair
-
-
-def _phasor_pair(
-    group: _Group, magnitude: Floats, angle_rad: Floats
-) -> tuple[NDArray[Any], NDArray[Any]]:
-    as_floats = group.format & FLOAT_PHASORS
-    if not as_floats:
-        magnitude = magnitude / group.scale[:, None]
-        angle_rad = angle_rad + group.angle_offset_rad[:, None]
-    if not group.format & POLAR:
-        real, imaginary = magnitude * np.cos(angle_rad), magnitude * np.sin(angle_rad)
-        return (real, imaginary) if as_floats else (_to_integers(real), _to_integers(imaginary))
-    angle_rad = angle_rad - 2 * np.pi * np.rint(angle_rad / (2 * np.pi))
-    if as_floats:
-        return magnitude, angle_rad
-    angle_counts = np.where(np.isnan(magnitude), np.nan, angle_rad * COUNTS_PER_RAD)
-    return _to_integers(magnitude, highest=0xFFFF), _to_integers(angle_counts)

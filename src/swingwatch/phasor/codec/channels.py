@@ -1,0 +1,161 @@
+"""Which of a station's phasors are read, and how each number format holds a value."""
+
+import re
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from swingwatch.arrays import Floats, Ints
+from swingwatch.phasor.codec.configuration import (
+    FLOAT_ANALOGS,
+    FLOAT_FREQUENCY,
+    FLOAT_PHASORS,
+    POLAR,
+    Phasor,
+    Station,
+)
+
+MISSING_INTEGER = -0x8000
+COUNTS_PER_RAD = 1e4
+COUNTS_PER_HZ = 1e3
+COUNTS_PER_HZ_S = 1e2
+WORD_BYTES = 2  # every field is a whole number of 16-bit words
+_POSITIVE_SEQUENCE = re.compile(r"(V|\bI|_I)1(?!\d)|POS|\+", re.IGNORECASE)
+_NOT_PHASE_A = re.compile(r"(\b|_)(I[_ ]?[BCN02]|NEG|ZERO)(PM)?(\b|_)", re.IGNORECASE)
+
+Words = NDArray[np.uint16]  # [frame, word], in the stream's byte order
+Group = TypeVar("Group", bound="_Pairs")
+
+
+def main_voltage(phasors: tuple[Phasor, ...]) -> int | None:
+    """The voltage named as positive sequence or, failing that, the first voltage."""
+    voltages = [index for index, phasor in enumerate(phasors) if not phasor.is_current]
+    positive = [index for index in voltages if _POSITIVE_SEQUENCE.search(phasors[index].name)]
+    return next(iter(positive + voltages), None)
+
+
+def metered_currents(station: Station) -> list[int]:
+    """The currents named as positive sequence or, failing that, all that can be phase A."""
+    names = {n: phasor.name for n, phasor in enumerate(station.phasors) if phasor.is_current}
+    if len(names) == len(station.phasors):  # there is no voltage to read them with
+        return []
+    positive = [index for index, name in names.items() if _POSITIVE_SEQUENCE.search(name)]
+    return positive or [index for index, name in names.items() if not _NOT_PHASE_A.search(name)]
+
+
+def block_words(station: Station) -> int:
+    """The length of a station's part of a data frame."""
+    phasors = 2 * len(station.phasors) * _number_words(station, FLOAT_PHASORS)
+    analogs = len(station.analogs) * _number_words(station, FLOAT_ANALOGS)
+    frequency = 2 * _number_words(station, FLOAT_FREQUENCY)
+    return 1 + phasors + frequency + analogs + station.digital_words
+
+
+class Channel(NamedTuple):
+    """A pair of numbers: a phasor or, after the last of them, frequency and its rate of change."""
+
+    row: int  # in the arrays of values
+    station: Station
+    place: int  # among the station's pairs
+    status_word: int  # where its station starts
+
+
+class _Pairs:
+    """Channels of one number format, which are read and written together."""
+
+    def __init__(self, channels: list[Channel], float_bit: int) -> None:
+        station = channels[0].station
+        self.rows = np.array([channel.row for channel in channels])
+        self._floats = bool(station.format & float_bit)
+        self._type = np.dtype(">f4" if self._floats else ">i2")
+        phasor_words = 2 * _number_words(station, FLOAT_PHASORS)
+        starts = [channel.status_word + 1 + channel.place * phasor_words for channel in channels]
+        self._words = np.add.outer(starts, range(2 * _number_words(station, float_bit))).ravel()
+
+    def _take(self, words: Words) -> tuple[NDArray[Any], NDArray[Any]]:
+        numbers = words.take(self._words, axis=1).view(self._type).T
+        return numbers[::2], numbers[1::2]
+
+    def _put(self, words: Words, first: NDArray[Any], second: NDArray[Any]) -> None:
+        numbers = np.empty((len(words), 2 * len(self.rows)), self._type)
+        numbers[:, ::2], numbers[:, 1::2] = first.T, second.T
+        words[:, self._words] = numbers.view(np.uint16)
+
+
+class Frequencies(_Pairs):
+    def __init__(self, channels: list[Channel]) -> None:
+        super().__init__(channels, FLOAT_FREQUENCY)
+        self._nominal_hz = np.array([[channel.station.nominal_hz] for channel in channels])
+
+    def read(self, words: Words) -> NDArray[Any]:
+        sent = self._take(words)[0]
+        return sent if self._floats else self._nominal_hz + _from_integers(sent) / COUNTS_PER_HZ
+
+    def write(self, words: Words, frequency_hz: NDArray[Any], rocof_hz_s: NDArray[Any]) -> None:
+        if self._floats:
+            self._put(words, frequency_hz, rocof_hz_s)
+        else:
+            counts = _to_integers((frequency_hz - self._nominal_hz) * COUNTS_PER_HZ)
+            self._put(words, counts, _to_integers(rocof_hz_s * COUNTS_PER_HZ_S))
+
+
+class Phasors(_Pairs):
+    def __init__(self, channels: list[Channel]) -> None:
+        super().__init__(channels, FLOAT_PHASORS)
+        self._polar = bool(channels[0].station.format & POLAR)
+        phasors = [channel.station.phasors[channel.place] for channel in channels]
+        self._scale = np.array([[phasor.scale] for phasor in phasors])
+        self._offset_rad = np.array([[phasor.angle_offset_rad] for phasor in phasors])
+
+    def read(self, words: Words) -> tuple[NDArray[Any], NDArray[Any]]:
+        """Magnitudes and angles."""
+        first, second = self._take(words)
+        if self._floats:
+            if self._polar:
+                return first, second
+            real, imaginary = first.astype(np.float64), second.astype(np.float64)
+            return np.hypot(real, imaginary), np.arctan2(imaginary, real)
+        if self._polar:
+            angle_rad = _from_integers(second) / COUNTS_PER_RAD
+            magnitude = np.where(np.isnan(angle_rad), np.nan, first.astype(np.uint16))
+        else:
+            real, imaginary = _from_integers(first), _from_integers(second)
+            magnitude, angle_rad = np.hypot(real, imaginary), np.arctan2(imaginary, real)
+        return magnitude * self._scale, angle_rad - self._offset_rad
+
+    def write(self, words: Words, magnitude: Floats, angle_rad: Floats) -> None:
+        if not self._floats:
+            magnitude, angle_rad = magnitude / self._scale, angle_rad + self._offset_rad
+        if not self._polar:
+            parts = magnitude * np.cos(angle_rad), magnitude * np.sin(angle_rad)
+            self._put(words, *(parts if self._floats else map(_to_integers, parts)))
+            return
+        angle_rad = angle_rad - 2 * np.pi * np.rint(angle_rad / (2 * np.pi))
+        if self._floats:
+            self._put(words, magnitude, angle_rad)
+        else:
+            counts = np.where(np.isnan(magnitude), np.nan, angle_rad * COUNTS_PER_RAD)
+            self._put(words, _to_integers(magnitude, highest=0xFFFF), _to_integers(counts))
+
+
+def by_format(group: Callable[[list[Channel]], Group], channels: list[Channel]) -> list[Group]:
+    alike = defaultdict(list)
+    for channel in channels:
+        alike[channel.station.format].append(channel)
+    return [group(members) for members in alike.values()]
+
+
+def _number_words(station: Station, float_bit: int) -> int:
+    return 2 if station.format & float_bit else 1
+
+
+def _from_integers(counts: NDArray[Any]) -> Floats:
+    return np.where(counts == MISSING_INTEGER, np.nan, counts)
+
+
+def _to_integers(values: Floats, highest: int = 0x7FFF) -> Ints:
+    counts = np.rint(values).clip(MISSING_INTEGER + 1, highest)
+    return np.where(np.isnan(counts), MISSING_INTEGER, counts).astype(np.int64)

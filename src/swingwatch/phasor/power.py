@@ -1,0 +1,60 @@
+"""From voltage and current phasors to power that can be believed, for streams and files."""
+
+from typing import Any
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
+
+from swingwatch.arrays import RATE_HZ, Floats
+from swingwatch.phasor.frequency import FROZEN_S
+from swingwatch.phasor.resample import in_long_runs, resample
+
+SPIKE_STEPS = 6  # in mean steps between samples. A sine's largest is 1.6, and noise's about 4.5
+SPIKE_SAMPLES = 3  # what lasts longer is the grid's doing
+
+
+def power_of(volts: Floats, voltage_rad: Floats, amperes: Floats, current_rad: Floats) -> Floats:
+    """[4, terminal, sample]: MW, Mvar, kV and the voltage's angle. Volts are phase to neutral."""
+    with np.errstate(invalid="ignore", over="ignore"):
+        mva, lag_rad = 3e-6 * volts * amperes, voltage_rad - current_rad
+        readings = np.array(
+            [mva * np.cos(lag_rad), mva * np.sin(lag_rad), volts / 1000, voltage_rad]
+        )
+        readings[:, ~((np.abs(readings[0]) < 1e6) & (volts > 0) & (volts < 1e7))] = np.nan
+    return readings
+
+
+def believable_terminals(readings: NDArray[Any], rate: int) -> Floats:
+    """What `power_of` gave over whole seconds, at RATE_HZ: spikes mended, and NaN where frozen."""
+    readings = readings.astype(np.float64)
+    if not readings.size:
+        return np.empty((4, readings.shape[1], readings.shape[2] * RATE_HZ // rate))
+    repeated = (readings[:, :, 1:] == readings[:, :, :-1]).all(axis=0)
+    mend_spikes(readings[:3].reshape(-1, readings.shape[2]))
+    if np.count_nonzero(repeated) >= FROZEN_S * rate:
+        readings[:, :, 1:][:, in_long_runs(repeated, FROZEN_S * rate)] = np.nan
+    if rate == RATE_HZ:
+        return readings
+    for angle_rad in readings[3]:
+        known = np.isfinite(angle_rad)
+        angle_rad[known] = np.unwrap(angle_rad[known])
+    readings = resample(readings.reshape(-1, readings.shape[2]), rate)
+    readings = readings.reshape(4, -1, readings.shape[1])
+    readings[3] = (readings[3] + np.pi) % (2 * np.pi) - np.pi
+    return readings
+
+
+def mend_spikes(values: Floats) -> None:
+    """Puts the median of its neighbours in each spike's place. Values are [row, sample]."""
+    steps = np.fmax(np.abs(values[:, 1:] - values[:, :-1]), 0)  # a gap is no step
+    rows = np.flatnonzero(steps.max(axis=1, initial=0) * steps.shape[1] > SPIKE_STEPS * steps.sum(1))
+    if not len(rows):
+        return
+    # A step into or out of a spike says little of the usual one, so those are capped first.
+    steps, rough = steps[rows], values[rows]
+    usual = np.minimum(steps, 3 * steps.mean(axis=1, keepdims=True)).mean(axis=1, keepdims=True)
+    padded = np.pad(rough, ((0, 0), (SPIKE_SAMPLES, SPIKE_SAMPLES)), "reflect")
+    around = np.sort(sliding_window_view(padded, 2 * SPIKE_SAMPLES + 1, axis=1))
+    median = around[..., SPIKE_SAMPLES]
+    values[rows] = np.where(np.abs(rough - median) > SPIKE_STEPS * usual, median, rough)

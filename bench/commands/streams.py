@@ -17,6 +17,7 @@ from swingwatch.phasor.codec.configuration import (
     ALL_FLOAT_POLAR,
     POLAR,
     Configuration,
+    Phasor,
     Station,
     encode_configuration,
 )
@@ -28,7 +29,9 @@ Result = TypeVar("Result")
 ORIGIN_S = 1_800_000_000
 SPAN_S = LEAD_S + WINDOW_S
 SEND_BYTES = 1 << 15  # loopback takes this much without a reader
-STEPS = "drain", "add", "samples", "quality"
+STEPS = "drain", "add", "samples", "terminals", "quality"
+PHASORS = Phasor("V1"), Phasor("I1", is_current=True)
+POWER_SPAN_S = 4
 # Stations, frames a second, number format.
 CASES = (
     (1, 30, ALL_FLOAT_POLAR),
@@ -49,7 +52,7 @@ def run(options: argparse.Namespace) -> None:
     print("| PMUs | Frames/s | Numbers | " + " | ".join(STEPS) + " | Worst error, mHz |")
     print("|---" * (len(STEPS) + 4) + "|")
     for count, rate, number_format in CASES:
-        stations = tuple(Station(f"PMU {n}", n, format=number_format) for n in range(count))
+        stations = tuple(Station(f"PMU {n}", n, 60, number_format, PHASORS) for n in range(count))
         layout = Layout(Configuration(1, stations, rate))
         costs_us, error_mhz = asyncio.run(_measure(layout, max(options.seconds, SPAN_S)))
         numbers = "float" if number_format == ALL_FLOAT_POLAR else "integer"
@@ -91,6 +94,7 @@ async def _measure(layout: Layout, seconds: int) -> tuple[dict[str, list[float]]
                 for received in timed("drain", reader.drain, ORIGIN_S + end_s):
                     timed("add", buffer.add, received)
             samples = timed("samples", buffer.samples, ORIGIN_S + end_s - SPAN_S, ORIGIN_S + end_s)
+            timed("terminals", buffer.terminals, ORIGIN_S + end_s - POWER_SPAN_S, ORIGIN_S + end_s)
             timed("quality", buffer.quality)
             if end_s >= SPAN_S:
                 true_hz, _ = _swing(end_s - SPAN_S + np.arange(samples.shape[1]) / 30)

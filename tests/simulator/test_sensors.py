@@ -70,6 +70,13 @@ async def test_an_area_receives_what_a_checker_recomputes(tmp_path):
     assert b"".join(run.frames for run in runs) == checker.frames(3, from_s, to_s)
     expected = checker.world.samples(3, from_s - checker.origin_s, to_s - checker.origin_s)
     np.testing.assert_allclose(buffer.samples(from_s, to_s), expected, rtol=0, atol=1e-7)
+    true = checker.world.terminals(3, from_s - checker.origin_s, to_s - checker.origin_s)
+    read = buffer.terminals(from_s, to_s)
+    assert read.names == true.names and np.isnan(read.mw[0]).all()  # the flagged sensor's line
+    for quantity in ("mw", "mvar", "voltage_kv", "angle_rad"):
+        np.testing.assert_allclose(
+            getattr(read, quantity)[1:], getattr(true, quantity)[1:], rtol=0, atol=1e-3
+        )
 
 
 async def test_junk_and_unknown_areas_do_not_stop_the_server(tmp_path):

@@ -7,6 +7,7 @@ from swingwatch.arrays import RATE_HZ
 from swingwatch.errors import UserError
 from swingwatch.simulator import grid as swing
 from swingwatch.simulator.dynamics import gather
+from swingwatch.simulator.metering import MW_PER_HZ_S
 from swingwatch.simulator.network import FAMILIES
 from swingwatch.simulator.scenario import (
     DampingChange,
@@ -252,3 +253,22 @@ def test_a_clock_that_is_ahead_shows_the_past():
     true = replace(RINGDOWN, grid=STILL)
     shifted = World(replace(true, link_faults=ahead), 10, 1).samples(2, 6, 16)
     np.testing.assert_allclose(shifted, World(true, 10, 1).samples(2, 4, 14), rtol=0, atol=1e-5)
+
+
+def test_the_lines_carry_the_power_that_swings_a_machine():
+    grid = replace(STILL, sensors_per_area=100)
+    world = World(Scenario(grid=grid, events=[ShortCircuit(at_s=1)]), 12, 1)
+    area = int(world.sensor_counts.argmax())
+    out_mw = world.terminals(area, 2, 12).mw.sum(0)
+    braking_hz_s = -np.gradient(speeds(world, 2, 12)[area], 1 / RATE_HZ)
+    slope, _ = np.polyfit(braking_hz_s, out_mw, 1)
+    assert slope == pytest.approx(MW_PER_HZ_S * world.grid.inertia[area], rel=0.05)
+
+
+def test_what_leaves_one_end_of_a_line_arrives_at_the_other():
+    world = World(replace(RINGDOWN, grid=STILL), 12, 1)
+    far = int(world.lines(0).far_areas[0])
+    back = world.lines(far).far_areas.tolist().index(0)
+    sent, received = world.terminals(0, 0, 20).mw[0], -world.terminals(far, 0, 20).mw[back]
+    np.testing.assert_allclose(sent, received, atol=1e-6)
+    assert np.ptp(sent) > 1

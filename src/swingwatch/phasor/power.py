@@ -6,7 +6,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from swingwatch.arrays import RATE_HZ, Floats
+from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints
 from swingwatch.phasor.frequency import FROZEN_S
 from swingwatch.phasor.resample import in_long_runs, resample
 
@@ -36,25 +36,35 @@ def believable_terminals(readings: NDArray[Any], rate: int) -> Floats:
         readings[:, :, 1:][:, in_long_runs(repeated, FROZEN_S * rate)] = np.nan
     if rate == RATE_HZ:
         return readings
-    for angle_rad in readings[3]:
-        known = np.isfinite(angle_rad)
-        angle_rad[known] = np.unwrap(angle_rad[known])
+    readings[3] = unwrapped(readings[3])
     readings = resample(readings.reshape(-1, readings.shape[2]), rate)
     readings = readings.reshape(4, -1, readings.shape[1])
     readings[3] = (readings[3] + np.pi) % (2 * np.pi) - np.pi
     return readings
 
 
-def mend_spikes(values: Floats) -> None:
-    """Puts the median of its neighbours in each spike's place. Values are [row, sample]."""
-    steps = np.fmax(np.abs(values[:, 1:] - values[:, :-1]), 0)  # a gap is no step
-    rows = np.flatnonzero(steps.max(axis=1, initial=0) * steps.shape[1] > SPIKE_STEPS * steps.sum(1))
-    if not len(rows):
-        return
-    # A step into or out of a spike says little of the usual one, so those are capped first.
-    steps, rough = steps[rows], values[rows]
-    usual = np.minimum(steps, 3 * steps.mean(axis=1, keepdims=True)).mean(axis=1, keepdims=True)
-    padded = np.pad(rough, ((0, 0), (SPIKE_SAMPLES, SPIKE_SAMPLES)), "reflect")
-    around = np.sort(sliding_window_view(padded, 2 * SPIKE_SAMPLES + 1, axis=1))
-    median = around[..., SPIKE_SAMPLES]
-    values[rows] = np.where(np.abs(rough - median) > SPIKE_STEPS * usual, median, rough)
+def unwrapped(angle_rad: Floats) -> Floats:
+    """As `numpy.unwrap` along the rows, which a NaN would spoil from there on."""
+    latest = np.maximum.accumulate(np.isfinite(angle_rad) * np.arange(angle_rad.shape[1]), axis=1)
+    held = np.take_along_axis(angle_rad, latest, axis=1)
+    turns = np.nan_to_num(np.rint(np.diff(held, axis=1, prepend=0) / (2 * np.pi)))
+    return np.asarray(angle_rad - 2 * np.pi * turns.cumsum(axis=1))
+
+
+def mend_spikes(values: Floats) -> Flags:
+    """Puts the median of its neighbours in each spike's place. Both arrays are [row, sample]."""
+    steps = np.abs(values[:, 1:] - values[:, :-1])
+    known: int | Ints = steps.shape[1]
+    if (gaps := np.isnan(steps)).any():
+        steps[gaps], known = 0, (known - gaps.sum(axis=1, keepdims=True)).clip(1)
+    mean = steps.sum(axis=1, keepdims=True) / known
+    spikes = np.zeros(values.shape, np.bool_)
+    if len(rows := np.flatnonzero(steps.max(axis=1, initial=0) > SPIKE_STEPS * mean[:, 0])):
+        # The steps into and out of spikes say little of the usual one, so they are capped.
+        usual = (np.minimum(steps, 3 * mean).sum(axis=1, keepdims=True) / known)[rows]
+        padded = np.pad(values[rows], ((0, 0), (SPIKE_SAMPLES, SPIKE_SAMPLES)), "reflect")
+        around = np.sort(sliding_window_view(padded, 2 * SPIKE_SAMPLES + 1, axis=1))
+        median = around[..., SPIKE_SAMPLES]
+        spikes[rows] = np.abs(values[rows] - median) > SPIKE_STEPS * usual
+        values[spikes] = median[spikes[rows]]
+    return spikes

@@ -56,6 +56,7 @@ class Grid:
     region: Ints  # [area]
     inertia: Floats  # [area]
     lines: Ints  # [line, 2] the areas at its ends, once each way
+    line_stiffness: Floats  # [line] its entry in -L
     undamped: Floats  # Φ, [area, undamped mode]
     poles: Complexes  # [coupled state]
     inputs: Complexes  # [coupled state, coupled force]
@@ -105,9 +106,11 @@ class Grid:
         gap = np.diff(hz).argmax()
         return float(hz[gap : gap + 2].mean())
 
+    def lines_from(self, area: int) -> slice:
+        return slice(*np.searchsorted(self.lines[:, 0], [area, area + 1]))
+
     def neighbours(self, area: int) -> Ints:
-        first, last = np.searchsorted(self.lines[:, 0], [area, area + 1])
-        return self.lines[first:last, 1]
+        return self.lines[self.lines_from(area), 1]
 
     def response(self, force: Floats, rate: complex) -> Complexes:
         """Each area's steady speed under modal forces `force` times exp(rate t)."""
@@ -163,6 +166,7 @@ def build_grid(settings: GridSettings, areas: int, seed: int) -> Grid:
         region=network.region,
         inertia=network.inertia,
         lines=np.argwhere(network.lines),
+        line_stiffness=network.lines[network.lines != 0],
         undamped=undamped,
         poles=poles,
         inputs=inputs,

@@ -1,15 +1,20 @@
 """Where the sensors are, and how they fail."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Floats, Ints
+from swingwatch.arrays import Complexes, Floats, Ints
 from swingwatch.simulator.chance import generator
 from swingwatch.simulator.grid import Grid
 from swingwatch.simulator.scenario import SensorFault
 
 NOMINAL_HZ = 60
+VOLTS = 132_790.0  # 230 kV between phases
+MW_PER_HZ_S = 2 * 4 * 2000 / NOMINAL_HZ  # inertia 1 is a plant of 2,000 MVA with H = 4 s
+NOISE_MW_PER_MHZ = 0.2  # a sensor's noise in power goes with that in frequency
+STANDING_RAD = 0.15
 MAX_SENSORS = 600
 LARGE_SHARE, LARGE_FACTOR = 0.02, 8
 SPIKE_SHARE = 0.01
@@ -22,7 +27,30 @@ class Sensors:
 
     machines: Ints
     blend: Floats  # [sensor, machine]
-    standing_rad: Floats  # [sensor]: the power-flow angle
+    standing_rad: Floats  # [machine]: the power-flow angle
+
+
+@dataclass(frozen=True)
+class Lines:
+    """An area's metered lines. They are lossless, and current is counted away from the area."""
+
+    sensors: Ints  # [line] which one meters it
+    far_areas: Ints
+    across: Sensors  # blends that give the near end's angle less the far end's
+    mw_per_rad: Floats
+    distance: Floats  # of the sensor from the near end, as a share of the line
+
+    def power_mva(self, across_rad: Floats) -> Complexes:
+        """P + jQ [line, time]. Each end supplies half of the Mvar that the line takes up."""
+        mw = self.mw_per_rad[:, None] * across_rad
+        mvar = (0.5 - self.distance[:, None]) * mw * across_rad
+        return np.asarray(mw + 1j * mvar, np.complex128)
+
+
+class BlockPhasors(NamedTuple):
+    volts: Floats  # [sensor, time]
+    angle_rad: Floats
+    power_mva: Complexes  # [terminal, time]
 
 
 def sensor_counts(areas: int, mean: int, seed: int) -> Ints:
@@ -43,7 +71,24 @@ def place_sensors(grid: Grid, area: int, count: int, seed: int) -> Sensors:
     blend, distance = np.zeros((count, len(machines))), rng.uniform(0, 0.5, count)
     blend[:, 0] = 1 - distance
     blend[np.arange(count), rng.integers(1, len(machines), count)] = distance
-    return Sensors(machines, blend, rng.uniform(-0.5, 0.5) + rng.uniform(-0.1, 0.1, count))
+    standing_rad = generator(seed, "power flow").uniform(-STANDING_RAD, STANDING_RAD, grid.areas)
+    return Sensors(machines, blend, standing_rad[machines])
+
+
+def meter_lines(grid: Grid, sensors: Sensors) -> Lines:
+    """The first sensor on each line has its current too."""
+    on_line = sensors.blend[:, 1:].argmax(axis=1)
+    carriers = np.sort(np.unique(on_line, return_index=True)[1])
+    lines, area = on_line[carriers], int(sensors.machines[0])
+    ends = np.eye(len(sensors.machines))
+    across = ends[0] - ends[lines + 1]
+    return Lines(
+        sensors=carriers,
+        far_areas=sensors.machines[lines + 1],
+        across=Sensors(sensors.machines, across, sensors.standing_rad),
+        mw_per_rad=MW_PER_HZ_S * grid.line_stiffness[grid.lines_from(area)][lines] / (2 * np.pi),
+        distance=1 - sensors.blend[carriers, 0],
+    )
 
 
 def spoil(fault: SensorFault, hz: Floats, rng: np.random.Generator) -> Floats:

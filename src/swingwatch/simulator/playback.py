@@ -6,8 +6,10 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Floats
+from swingwatch.phasor.codec.configuration import Station
 from swingwatch.simulator.delivery import Delivery
 from swingwatch.simulator.dynamics import BLOCK, BLOCK_S, block_times_s
+from swingwatch.simulator.metering import BlockPhasors
 
 if TYPE_CHECKING:  # its readers are slow to import
     from swingwatch.phasor.recording import Recording
@@ -40,13 +42,11 @@ class Playback:
         self._folder = folder
         self.duration_s = len(self._samples(0)) / RATE_HZ
 
-    def sensor_count(self, area: int) -> int:
-        return int(self._samples(area).shape[1])
-
-    def nominal_hz(self, area: int) -> int:
+    def stations(self, area: int) -> tuple[Station, ...]:
         samples = self._samples(area)
         some = samples[:: len(samples) // 1000 + 1]
-        return 50 if (np.abs(some - 50) < 5).sum() > (np.abs(some - 60) < 5).sum() else 60
+        nominal_hz = 50 if (np.abs(some - 50) < 5).sum() > (np.abs(some - 60) < 5).sum() else 60
+        return tuple(Station(f"REPLAY {area}.{n}", n + 1, nominal_hz) for n in range(some.shape[1]))
 
     def mistiming_s(self, area: int) -> tuple[float, float]:
         return 0, 0
@@ -55,9 +55,9 @@ class Playback:
         hz: Floats = self._samples(area)[block * BLOCK :][:BLOCK].T.astype(np.float64)
         return hz
 
-    def angles_rad(self, area: int, block: int) -> Floats:
-        """A recording gives only frequencies, so its angles are sent as missing."""
-        return np.full((self.sensor_count(area), BLOCK), np.nan)
+    def phasors(self, area: int, block: int) -> BlockPhasors:
+        missing = np.full((self._samples(area).shape[1], BLOCK), np.nan)
+        return BlockPhasors(missing, missing, np.empty((0, BLOCK), complex))
 
     def delivery(self, area: int, block: int) -> Delivery:
         leaves_s = np.full(BLOCK, np.inf)

@@ -13,7 +13,7 @@ from swingwatch.arrays import RATE_HZ, STEP_S
 from swingwatch.config import load_versioned
 from swingwatch.errors import UserError
 from swingwatch.files import write_durably
-from swingwatch.phasor.codec.configuration import Configuration, Station
+from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import STAT_INVALID, Layout
 from swingwatch.simulator.dynamics import BLOCK, block_times_s, first_sample
 from swingwatch.simulator.grid import Grid
@@ -69,26 +69,28 @@ class Simulation:
 
     def block_frames(self, area: int, block: int) -> list[bytes]:
         layout, hz = self.layout(area), self.source.reported_hz(area, block)
-        # Forged NaNs keep a good status word. A sensor that knows of its fault says so.
-        forged = isinstance(self.source, World) and area in self.source.forgers
+        volts, angle_rad, power_mva = self.source.phasors(area, block)
+        own = layout.terminal_stations
+        # A sensor that knows of its fault says so. Forged and replayed NaNs keep a good status.
+        knows = isinstance(self.source, World) and area not in self.source.forgers
         with np.errstate(invalid="ignore"):
             content = layout.encode(
                 self.origin_s + block_times_s(block),
                 hz,
-                angle_rad=self.source.angles_rad(area, block),
-                status=np.isnan(hz) * (0 if forged else STAT_INVALID),
+                angle_rad,
+                volts,
+                status=np.isnan(hz) * (STAT_INVALID if knows else 0),
                 rocof_hz_s=np.gradient(hz, 1 / RATE_HZ, axis=1),
+                currents=(
+                    np.abs(power_mva) * 1e6 / (3 * volts[own]),
+                    angle_rad[own] - np.angle(power_mva),
+                ),
             )
         size = layout.frame_bytes
         return [content[at : at + size] for at in range(0, len(content), size)]
 
     def _make_layout(self, area: int) -> Layout:
-        prefix, nominal_hz = "REPLAY" if self.replay else "SIM", self.source.nominal_hz(area)
-        stations = tuple(
-            Station(f"{prefix} {area}.{sensor}", sensor + 1, nominal_hz)
-            for sensor in range(self.source.sensor_count(area))
-        )
-        return Layout(Configuration(area + 1, stations, RATE_HZ))
+        return Layout(Configuration(area + 1, self.source.stations(area), RATE_HZ))
 
 
 def has_simulation(root: Path) -> bool:
@@ -128,5 +130,6 @@ def load_simulation(root: Path, cache_mib: int = 256) -> Simulation:
     if plan.replay:
         return Simulation(plan, Playback(folder))
     with np.load(folder / GRID_FILE) as saved:
-        grid = Grid(**{**saved, "modes": int(saved["modes"])})
+        whole = set(saved) == {field.name for field in fields(Grid)}  # or else it is built again
+        grid = Grid(**{**saved, "modes": int(saved["modes"])}) if whole else None
     return Simulation(plan, World(plan.scenario, plan.areas, plan.seed, grid, cache_mib))

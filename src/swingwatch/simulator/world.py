@@ -10,8 +10,10 @@ from functools import lru_cache, partial
 import numpy as np
 from scipy.interpolate import CubicSpline
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Floats, Terminals
 from swingwatch.config import EstimatorSettings
+from swingwatch.phasor.codec.configuration import Configuration, Phasor, Station
+from swingwatch.phasor.codec.data import Layout
 from swingwatch.simulator.casting import Liar, active, cast_attacks, cast_faults, default_budget
 from swingwatch.simulator.chance import generator
 from swingwatch.simulator.delivery import Delivery, clock_error, deliver, mistiming_s
@@ -19,7 +21,17 @@ from swingwatch.simulator.dynamics import BLOCK, Dynamics, block_times_s, first_
 from swingwatch.simulator.events import Events
 from swingwatch.simulator.forgery import Forger
 from swingwatch.simulator.grid import Grid, build_grid, damping_pct, frequency_hz
-from swingwatch.simulator.metering import NOMINAL_HZ, place_sensors, sensor_counts, spoil
+from swingwatch.simulator.metering import (
+    NOISE_MW_PER_MHZ,
+    NOMINAL_HZ,
+    VOLTS,
+    BlockPhasors,
+    Sensors,
+    meter_lines,
+    place_sensors,
+    sensor_counts,
+    spoil,
+)
 from swingwatch.simulator.scenario import Scenario
 from swingwatch.simulator.truth import TrueMode, WindowMode, WindowTruth, window_truth
 
@@ -47,6 +59,9 @@ class World:
         self._sensors = lru_cache(maxsize=areas)(
             lambda area: place_sensors(self.grid, area, self.sensor_count(area), seed)
         )
+        self.lines = lru_cache(maxsize=areas)(
+            lambda area: meter_lines(self.grid, self._sensors(area))
+        )
         cast = cast_attacks([*scenario.forgeries, *scenario.liars], self.grid, seed)
         self.hostile = {area for group in cast for area in group}
         self.forgers: dict[int, Forger] = {}
@@ -66,6 +81,20 @@ class World:
         hz[:, self._leaves_s(area, first, last) > by_s] = np.nan
         hz[np.isinf(hz)] = np.nan
         return hz
+
+    def terminals(self, area: int, start_s: float, end_s: float) -> Terminals:
+        """The area's metered lines, NaN where a frame is lost."""
+        first, last = first_sample(start_s), first_sample(end_s)
+        power_mva = gather(partial(self._power_mva, area), first, last)
+        power_mva[:, np.isinf(self._leaves_s(area, first, last))] = complex(np.nan, np.nan)
+        angle_rad = gather(partial(self.angles_rad, area), first, last)[self.lines(area).sensors]
+        return Terminals(
+            Layout(Configuration(area + 1, self.stations(area))).terminal_names,
+            power_mva.real,
+            power_mva.imag,
+            np.full(angle_rad.shape, VOLTS / 1000),
+            (angle_rad + np.pi) % (2 * np.pi) - np.pi,
+        )
 
     def true_modes(self, at_s: float) -> list[TrueMode]:
         """The inter-area modes, by rising frequency."""
@@ -98,8 +127,16 @@ class World:
     def sensor_count(self, area: int) -> int:
         return int(self.sensor_counts[area])
 
-    def nominal_hz(self, area: int) -> int:
-        return NOMINAL_HZ
+    def stations(self, area: int) -> tuple[Station, ...]:
+        lines = self.lines(area)
+        phasors: dict[int, tuple[Phasor, ...]] = {
+            sensor: (Phasor(), Phasor(f"I1 TO {far_area}", is_current=True))
+            for sensor, far_area in zip(lines.sensors.tolist(), lines.far_areas, strict=True)
+        }
+        return tuple(
+            Station(f"SIM {area}.{n}", n + 1, NOMINAL_HZ, phasors=phasors.get(n, (Phasor(),)))
+            for n in range(self.sensor_count(area))
+        )
 
     def mistiming_s(self, area: int) -> tuple[float, float]:
         """How long before and after its timestamp a frame may leave."""
@@ -121,8 +158,13 @@ class World:
 
     def angles_rad(self, area: int, block: int) -> Floats:
         """[sensor, time]: voltage angles, not wrapped. Sensor faults leave them true."""
-        honest, forger = partial(self._measured_rad, area), self.forgers.get(area)
-        return forger.forge_rad(self._sensors(area), block, honest) if forger else honest(block)
+        return self._reported_rad(self._sensors(area), block)
+
+    def phasors(self, area: int, block: int) -> BlockPhasors:
+        angle_rad = self.angles_rad(area, block)
+        return BlockPhasors(
+            np.full(angle_rad.shape, VOLTS), angle_rad, self._power_mva(area, block)
+        )
 
     def delivery(self, area: int, block: int) -> Delivery:
         faults, stamps_s = self.link_faults.get(area), block_times_s(block)
@@ -137,24 +179,37 @@ class World:
 
     def _measured_hz(self, area: int, block: int) -> Floats:
         ahead_s, gain = clock_error(self.link_faults.get(area, ()), block_times_s(block))
-        hz = self._at_sensors(self.dynamics.speeds_hz, area, block, ahead_s) - NOMINAL_HZ * gain
+        hz = _at_sensors(self.dynamics.speeds_hz, self._sensors(area), block, ahead_s)
+        hz -= NOMINAL_HZ * gain
         noise = generator(self.seed, "noise", area, block).standard_normal(hz.shape, np.float32)
         return hz + self.scenario.grid.noise_mhz / 1000 * noise
 
-    def _measured_rad(self, area: int, block: int) -> Floats:
-        ahead_s, _ = clock_error(self.link_faults.get(area, ()), block_times_s(block))
-        swing = self._at_sensors(self.dynamics.angles_rad, area, block, ahead_s)
-        return self._sensors(area).standing_rad[:, None] + swing - 2 * np.pi * NOMINAL_HZ * ahead_s
+    def _power_mva(self, area: int, block: int) -> Complexes:
+        lines = self.lines(area)
+        power_mva = lines.power_mva(self._reported_rad(lines.across, block))
+        rng = generator(self.seed, "power noise", area, block)
+        noise = rng.standard_normal((len(power_mva), 2 * BLOCK)).view(np.complex128)
+        return power_mva + NOISE_MW_PER_MHZ * self.scenario.grid.noise_mhz * noise
 
-    def _at_sensors(
-        self, at_machines: Callable[[int], Floats], area: int, block: int, ahead_s: Floats
-    ) -> Floats:
-        """A clock that is ahead puts each timestamp on an earlier instant of the grid's motion."""
-        sensors = self._sensors(area)
-        if not ahead_s.any():
-            return sensors.blend @ at_machines(block)[sensors.machines]
-        instants = (block_times_s(block) - ahead_s) * RATE_HZ
-        first, last = int(instants.min()) - 4, int(instants.max()) + 5
-        motion = gather(lambda other: at_machines(other)[sensors.machines], first, last)
-        shifted: Floats = CubicSpline(np.arange(first, last), motion, axis=1)(instants)
-        return sensors.blend @ shifted
+    def _reported_rad(self, sensors: Sensors, block: int) -> Floats:
+        area = int(sensors.machines[0])
+        honest, forger = partial(self._measured_rad, area, sensors), self.forgers.get(area)
+        return forger.forge_rad(sensors, block, honest) if forger else honest(block)
+
+    def _measured_rad(self, area: int, sensors: Sensors, block: int) -> Floats:
+        ahead_s, _ = clock_error(self.link_faults.get(area, ()), block_times_s(block))
+        at_rest = sensors.blend @ (sensors.standing_rad[:, None] - 2 * np.pi * NOMINAL_HZ * ahead_s)
+        return at_rest + _at_sensors(self.dynamics.angles_rad, sensors, block, ahead_s)
+
+
+def _at_sensors(
+    at_machines: Callable[[int], Floats], sensors: Sensors, block: int, ahead_s: Floats
+) -> Floats:
+    """A clock that is ahead puts each timestamp on an earlier instant of the grid's motion."""
+    if not ahead_s.any():
+        return sensors.blend @ at_machines(block)[sensors.machines]
+    instants = (block_times_s(block) - ahead_s) * RATE_HZ
+    first, last = int(instants.min()) - 4, int(instants.max()) + 5
+    motion = gather(lambda other: at_machines(other)[sensors.machines], first, last)
+    shifted: Floats = CubicSpline(np.arange(first, last), motion, axis=1)(instants)
+    return sensors.blend @ shifted

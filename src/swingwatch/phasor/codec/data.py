@@ -156,10 +156,10 @@ class Layout:
             phasors.write(words, size[phasors.rows], angle[phasors.rows])
         headers = words.reshape(-1).view(self._header)
         self._stamp(headers, times_s, np.asarray(time_quality, np.int64))
-        content, size = words.reshape(-1).view(np.uint8).data, self.frame_bytes
+        content, length = words.reshape(-1).view(np.uint8).data, self.frame_bytes
         headers["checksum"] = [
-            checksum(content[at : at + size - CHECKSUM_BYTES])
-            for at in range(0, len(content), size)
+            checksum(content[at : at + length - CHECKSUM_BYTES])
+            for at in range(0, len(content), length)
         ]
         return words.tobytes()
 

@@ -17,7 +17,7 @@ from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.in_process import solve_in_process
-from swingwatch.gateway.overdue import OVERDUE_AFTER_S
+from swingwatch.gateway.overdue import OVERDUE_AFTER_S, Deadlines, can_be_late, has_deadline
 from swingwatch.protocol.timing import latest_end
 from swingwatch.record import Record
 from swingwatch.simulator.scenario import Scenario, ShortCircuit
@@ -100,18 +100,25 @@ def _strike(cast: Cast, storm: bool) -> float:
 
 
 def _history(cast: Cast, outcome: Outcome, owed: range) -> list[seen.Observation]:
-    """What a client of a gateway that never fails would have seen."""
-    written = cast.ledger.written
-    return [
-        seen.Watched(owed[0], owed[-1]),
-        *(seen.Streamed("gateway", at_s, entry.body) for at_s, entry in written),
-        *(
-            seen.SaidOverdue("gateway", end + OVERDUE_AFTER_S, end)
-            for end in owed
-            if outcome.delays_s.get(end, DEADLINE_S) > OVERDUE_AFTER_S
-        ),
-        seen.ReadBack("gateway", cast.network.now_s, [entry.body for _, entry in written]),
-    ]
+    """What a client would have seen, of a gateway that is sent each record as it is written."""
+    written, deadlines = cast.ledger.written, Deadlines()
+    history: list[seen.Observation] = [seen.Watched(owed[0], owed[-1])]
+
+    def announce(now_s: float) -> None:
+        for end in window_ends(last_s - OVERDUE_AFTER_S, now_s - OVERDUE_AFTER_S):
+            for due in deadlines.newly_overdue(end + OVERDUE_AFTER_S, owed[0]):
+                history.append(seen.SaidOverdue("gateway", end + OVERDUE_AFTER_S, due))
+
+    last_s = START_S
+    for (at_s, entry), record in zip(written, outcome.records, strict=True):
+        announce(at_s)
+        last_s, end = at_s, record.window.end
+        is_late = can_be_late(record) and deadlines.is_late(end, at_s)
+        history.append(seen.Streamed("gateway", at_s, entry.body, is_late))
+        if has_deadline(record):
+            deadlines.recorded(end)
+    announce(cast.network.now_s)
+    return [*history, seen.ReadBack("gateway", cast.network.now_s, [e.body for _, e in written])]
 
 
 def _unanswered(cast: Cast, outcome: Outcome, ends: range) -> list[Violation]:

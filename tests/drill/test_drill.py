@@ -2,6 +2,7 @@ import json
 import subprocess
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -74,14 +75,14 @@ def test_a_revision_is_judged_without_the_samples_that_a_restart_cost(version, m
     world = SimpleNamespace(samples=lambda _, start, end: np.zeros((1, 30 * (end - start))))
     record = SimpleNamespace(window=Window(80, 100), version=version, decided_at=110.0)
     held = {0: [(0.0, 95.999), (105.0, 120.0)]}
-    samples = _samples(SimpleNamespace(world=world, origin_s=0), held, 0, record)
+    samples = _samples(Mock(world=world, origin_s=0, areas=1), held, 0, record)
     assert np.isnan(samples).sum() == 30 * missing_s
 
 
 def test_a_revision_may_miss_a_blow_that_no_area_recorded_but_may_not_be_wrong(monkeypatch):
     blows = [ShortCircuit(at_s=at_s, size_mhz=100) for at_s in (29, 47)]
     world = World(Scenario(events=blows), 10, 0)
-    simulation = SimpleNamespace(world=world, origin_s=0, areas=10)
+    simulation = Mock(world=world, origin_s=0, areas=10)
     monkeypatch.setattr("swingwatch.drill.judge._simulation", lambda _: simulation)
     window, held = Window(30, 50), {area: [(0, 46), (55, 70)] for area in range(10)}
     lost = np.where(np.arange(22 * 30, 50 * 30) < 46 * 30, 0, np.nan)

@@ -72,8 +72,12 @@ def with_third(record):
     return chained([record if end == 104 else estimate(end) for end in ENDS])
 
 
-def delayed(history, *places):
-    return [replace(o, at_s=o.at_s + 4) if n in places else o for n, o in enumerate(history)]
+def delayed(history, *places, by_s=4, **changes):
+    changes = {"is_late": True} | changes
+    return [
+        replace(o, at_s=o.at_s + by_s, **changes) if n in places else o
+        for n, o in enumerate(history)
+    ]
 
 
 def looked_up(asked_s, end, version, body):
@@ -97,7 +101,24 @@ PLANTED = {
     "skipped": ("P3 never", history_of(chained(map(estimate, [100, 102, 106, 108])))),
     "late": ("P3 no word", delayed(CLEAN, 4, 9)),
     "one gateway mute": ("P3 alive", delayed(CLEAN, 9)),
-    "decided late": ("P3 deadline", history_of(with_third(estimate(104, decided_at=108.5)))),
+    "decided in time, and stalled": ("P3 as current", delayed(CLEAN, 4, is_late=False)),
+    "current after overdue": (
+        "P3 as current",
+        [*delayed(CLEAN, 9, by_s=3.5, is_late=False), SaidOverdue("b", 111.5, 108)],
+    ),
+    "not held as it connected": (
+        "P3 as current",
+        delayed(CLEAN, 4, by_s=8, is_late=False, connected_s=109),
+    ),
+    "late for no reason": ("P3 it was not", delayed(CLEAN, 4, by_s=0)),
+    "late as the latest": (
+        "P3 stale",
+        [
+            *delayed(CLEAN, 9),
+            SaidOverdue("b", 111.5, 108),
+            looked_up(113, "latest", None, BODIES[4]),
+        ],
+    ),
     "stale": ("P3 stale", [*CLEAN, looked_up(110.5, "latest", None, BODIES[2])]),
     "version skipped": (
         "P1 does not follow",
@@ -109,6 +130,7 @@ ALLOWED = {
     "clean": CLEAN,
     "revised": [*REVISED, looked_up(115, 104, 1, BODIES[2]), looked_up(109, 104, None, BODIES[2])],
     "a dead gateway is late": delayed(CLEAN, 4),
+    "history on reconnecting": delayed(CLEAN, 4, by_s=8, is_late=False, connected_s=116),
     "late but announced": [*delayed(CLEAN, 4, 9), SaidOverdue("b", 111.5, 108)],
     "absent before it was served": [*CLEAN, looked_up(104.15, 104, None, None)],
 }
@@ -141,6 +163,18 @@ def test_every_acknowledged_frame_is_compared():
     short = Replayed(1, 30, 3, 9, hashlib.sha256(b"1 3 9").hexdigest())
     assert "not replayed" in found(short)[0]
     assert "not replayed" in found(replace(whole, asked_s=15))[0]
+
+
+def test_long_replays_are_compared_in_one_pass_through_time():
+    asked = []
+
+    def sent(area, from_s, to_s):
+        asked.append(from_s // 60)
+        return bytes(second for second in range(250) if from_s <= second < to_s)
+
+    digest = hashlib.sha256(bytes(range(31, 201))).hexdigest()
+    assert check_samples([Replayed(area, 300, 30.5, 200.5, digest) for area in (1, 2)], sent) == []
+    assert asked == sorted(asked)
 
 
 def test_a_history_survives_its_file_and_a_cut_file_is_refused(tmp_path):

@@ -3,6 +3,7 @@
 import pytest
 
 from bench.protocol.play import rehearse
+from swingwatch.gateway.overdue import Deadlines
 
 
 @pytest.mark.parametrize("first_seed", range(0, 100, 25))
@@ -26,3 +27,9 @@ def test_a_seed_repeats_its_run():
 def test_the_checker_catches_a_ledger_without_fencing():
     runs = (rehearse(seed, 20, storm=True, fencing=False) for seed in range(50))
     assert any(promise == "P2" for run in runs for promise, _ in run.violations)
+
+
+def test_the_checker_catches_a_late_estimate_that_is_served_as_current(monkeypatch):
+    monkeypatch.setattr(Deadlines, "is_late", lambda self, end, now_s: False)
+    runs = (rehearse(seed, 20, storm=True) for seed in range(200))
+    assert any("as current" in what for run in runs for _, what in run.violations)

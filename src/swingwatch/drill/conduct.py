@@ -39,6 +39,7 @@ SHORT = [
     "wipe-machine",
     "pause-leader-at-append",
     "kill-leader-machine",
+    "stall-ledger",
 ]
 
 
@@ -100,7 +101,7 @@ async def _perform(stage: Stage, kinds: Sequence[str], history: HistoryFile) -> 
 async def _inflict(stage: Stage, recorder: Recorder, name: str) -> Fault:
     kind = KINDS[name]
     await asyncio.sleep(stage.chance.uniform(0, STEP_S / 2))  # at any point of a window
-    fault = stage.blow = Fault(name, "", 0, 0, several_machines=kind.several_machines)
+    fault = stage.fault = Fault(name, "", 0, 0, several_machines=kind.several_machines)
     recorder.one_failure_at_most = not kind.several_machines
     try:
         await kind.inflict(stage)

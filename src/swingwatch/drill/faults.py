@@ -80,6 +80,11 @@ async def _two_members(stage: Stage) -> list[Node]:
     return stage.chance.sample(stage.config.with_role("ledger"), 2)
 
 
+async def _ledger_followers(stage: Stage) -> list[Node]:
+    leader = await _ledger_leader(stage)
+    return [node for node in stage.config.with_role("ledger") if node not in leader]
+
+
 async def _all_but_gateways(stage: Stage) -> list[Node]:
     """With no gateway at all, only the client itself could say that a window is overdue."""
     return [node for node in stage.config.nodes if node.role not in ("gateway", "sensors")]
@@ -106,12 +111,28 @@ async def _kill_etcd(stage: Stage, nodes: list[Node]) -> None:
     await asyncio.sleep(OUTAGE_S / 2)
 
 
-async def _pause(stage: Stage, nodes: list[Node]) -> None:
+async def _pause(stage: Stage, nodes: list[Node], for_s: float = OUTAGE_S) -> None:
     signal_all(pids := stage.pids(nodes), signal.SIGSTOP)
     try:
-        await asyncio.sleep(OUTAGE_S)
+        await asyncio.sleep(for_s)
     finally:
         signal_all(pids, signal.SIGCONT)
+
+
+async def _stall_ledger(stage: Stage, members: list[Node]) -> None:
+    """The leader's append goes out just as they stop, so that it can land once they resume."""
+    leader = await stage.freeze_leader("append")
+    stalled = asyncio.create_task(_pause(stage, members, 2 * OUTAGE_S))
+    await asyncio.sleep(0)
+    signal_all(stage.pids([leader]), signal.SIGCONT)
+    await stalled
+
+
+async def _during_estimates(harm: Harm, stage: Stage, nodes: list[Node]) -> None:
+    """Begins just as an estimate is to be written, since only an estimate can be late."""
+    signal_all(stage.pids([await stage.freeze_leader("append")]), signal.SIGCONT)
+    stage.fault.mid_solve = False
+    await harm(stage, nodes)
 
 
 async def _cut(
@@ -196,6 +217,9 @@ async def _offer_an_old_vote(stage: Stage, members: list[Node]) -> None:
 
 _leader_machine = partial(_machine_of, _leader)
 _service_machine = partial(_machine_of, partial(_any, "ledger"))
+_gateway = partial(_any, "gateway")
+_long_pause = partial(_pause, for_s=3 * OUTAGE_S)
+_long_cut = partial(_cut, for_s=3 * OUTAGE_S)
 
 KINDS = {
     "kill-leader": FaultKind(_leader, _kill),
@@ -213,10 +237,16 @@ KINDS = {
     "cut-leader-from-ledger": FaultKind(_leader, partial(_cut, others=False), needs_sandbox=True),
     "kill-etcd-leader": FaultKind(_ledger_leader, _kill_etcd),
     "pause-etcd-leader": FaultKind(_ledger_leader, _pause),
+    "deafen-etcd-leader": FaultKind(_ledger_leader, partial(_cut, outward=False), True),
+    "mute-etcd-leader": FaultKind(_ledger_leader, partial(_cut, inward=False), True),
     "kill-etcd-leader-machine": FaultKind(partial(_machine_of, _ledger_leader), _kill),
     "kill-store": FaultKind(partial(_any, "store"), _kill),
     "pause-store": FaultKind(partial(_any, "store"), _pause),
-    "kill-gateway": FaultKind(partial(_any, "gateway"), _kill),
+    "kill-gateway": FaultKind(_gateway, _kill),
+    "pause-gateway": FaultKind(_gateway, partial(_during_estimates, _long_pause)),
+    "isolate-gateway": FaultKind(
+        _gateway, partial(_during_estimates, _long_cut), needs_sandbox=True
+    ),
     "kill-area-machine": FaultKind(partial(_machine_of, partial(_any, "area")), _kill),
     "restart-machine": FaultKind(_service_machine, partial(_kill, how=signal.SIGTERM)),
     "wipe-machine": FaultKind(_service_machine, _wipe),
@@ -224,6 +254,7 @@ KINDS = {
     "long-partition": FaultKind(_service_machine, partial(_cut, for_s=25), needs_sandbox=True),
     "full-disk": FaultKind(_small_disk_machine, _fill_disk, needs_sandbox=True),
     "no-quorum": FaultKind(_two_members, _kill, several_machines=True),
+    "stall-ledger": FaultKind(_ledger_followers, _stall_ledger, several_machines=True),
     "old-vote": FaultKind(_two_members, _offer_an_old_vote, True, several_machines=True),
     "blackout": FaultKind(_all_but_gateways, _black_out, several_machines=True),
 }

@@ -25,6 +25,7 @@ from swingwatch.drill.observations import (
 from swingwatch.record import Record, Series
 
 DEADLINE_S = 4.0
+STRETCH_S = 60
 
 Kind = TypeVar("Kind")
 Span = tuple[float, float]
@@ -196,15 +197,39 @@ def _in_time(seen: Seen) -> Iterator[Violation]:
 
 
 def _nothing_stale(seen: Seen) -> Iterator[Violation]:
-    for (series, end, version), first in seen.first.items():
-        late = (first.record.decided_at or 0) > end + DEADLINE_S
-        if late and (series, version, first.record.status) == ("window", 1, "estimate"):
-            yield Violation("P3", f"window {end} got a first estimate after its deadline")
+    """Judged by when a client received a thing, never by a time inside it."""
+    called: dict[tuple[str, int], list[float]] = defaultdict(list)
+    for said in of_kind(seen.history, SaidOverdue):
+        called[said.source, said.window_end].append(said.at_s)
+    for event in of_kind(seen.history, Streamed):
+        record = seen.records[event.body]
+        source, end = event.source, record.window.end
+        age_s, called_s = event.at_s - end, called[source, end]
+        # A connection begins with what its gateway held, and the client asked for that.
+        is_history = end < event.connected_s and event.at_s < event.connected_s + DEADLINE_S
+        was_called = any(event.connected_s <= at_s <= event.at_s for at_s in called_s)
+        if not event.is_late:
+            if _is_first_estimate(record) and (
+                was_called or (age_s > DEADLINE_S and not is_history)
+            ):
+                what = f"{source} served window {end} as current, {age_s:.1f} s after its end"
+                yield Violation("P3", what)
+        elif not (_is_first_estimate(record) and (called_s or age_s > DEADLINE_S)):
+            yield Violation("P3", f"{source} called {key_of(record)} late, and it was not")
+        else:
+            called_s.append(event.at_s)
     for lookup in seen.lookups:
-        if lookup.window_end == "latest" and lookup.body is not None:
-            end = seen.records[lookup.body].window.end
-            if lookup.series == "window" and lookup.asked_s > end + STEP_S + DEADLINE_S:
+        if (lookup.series, lookup.window_end) == ("window", "latest") and lookup.body is not None:
+            record = seen.records[lookup.body]
+            end = record.window.end
+            was_called = any(at_s < lookup.asked_s for at_s in called[lookup.source, end])
+            is_replaced = lookup.asked_s > end + STEP_S + DEADLINE_S
+            if is_replaced or (was_called and _is_first_estimate(record)):
                 yield Violation("P3", f"{lookup.source} gave stale window {end} as the latest")
+
+
+def _is_first_estimate(record: Record) -> bool:
+    return (record.series, record.version, record.status) == ("window", 1, "estimate")
 
 
 def merged(spans: Iterable[Span]) -> list[Span]:
@@ -227,11 +252,12 @@ def check_samples(
         promised[acknowledged.area] += acknowledged.ranges
         promised_by_s[acknowledged.area] = max(promised_by_s[acknowledged.area], acknowledged.at_s)
     found, asked_at_the_end = [], defaultdict(list)
-    for replay in of_kind(history, Replayed):
+    replays = of_kind(history, Replayed)
+    for replay, digest in zip(replays, _digests(replays, sent), strict=True):
         area, span = replay.area, (replay.from_s, replay.to_s)
         if replay.digest is None:
             found.append(Violation("P5", f"area {area} cannot replay {span}: {replay.failure}"))
-        elif replay.digest != hashlib.sha256(sent(area, *span)).hexdigest():
+        elif replay.digest != digest:
             found.append(Violation("P5", f"area {area} replays other frames than sent in {span}"))
         if replay.asked_s >= promised_by_s[area]:
             asked_at_the_end[area].append(span)
@@ -239,3 +265,20 @@ def check_samples(
         if merged(asked_at_the_end[area] + spans) != merged(asked_at_the_end[area]):
             found.append(Violation("P5", f"area {area} acknowledged spans that were not replayed"))
     return found
+
+
+def _digests(replays: Sequence[Replayed], sent: Callable[[int, float, float], bytes]) -> list[str]:
+    """Goes through time once for all areas, since a simulator works out the whole grid at once."""
+    hashes = [hashlib.sha256() for _ in replays]
+    pieces = sorted(
+        (start_s, number)
+        for number, replay in enumerate(replays)
+        for start_s in range(
+            int(replay.from_s // STRETCH_S) * STRETCH_S, math.ceil(replay.to_s), STRETCH_S
+        )
+    )
+    for start_s, number in pieces:
+        replay = replays[number]
+        span = max(replay.from_s, start_s), min(replay.to_s, start_s + STRETCH_S)
+        hashes[number].update(sent(replay.area, *span))
+    return [each.hexdigest() for each in hashes]

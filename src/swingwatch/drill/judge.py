@@ -1,10 +1,11 @@
 """Checks a history against the simulation that fed the cluster, on every core."""
 
+import math
 import os
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from pathlib import Path
 
 import numpy as np
@@ -29,9 +30,11 @@ from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.record import Record
+from swingwatch.simulator.dynamics import BLOCK_S, first_sample, gather
 from swingwatch.simulator.setup import Simulation, load_simulation
 
 MOST_WORKERS = 12  # each holds a simulation
+LONGEST_RUN = 16  # of records for one worker: neighbours share most of their samples
 Held = dict[int, list[Span]]  # each area's acknowledged spans
 
 _simulation = cache(load_simulation)
@@ -67,7 +70,8 @@ def judge(
     _simulation(root)
     with worker_pool(workers) as pool:
         frames = pool.map(partial(_check_frames, root), shares)
-        grades = list(pool.map(partial(_grade, root, held), records, chunksize=4))
+        run = min(LONGEST_RUN, math.ceil(len(records) / workers) or 1)
+        grades = list(pool.map(partial(_grade, root, held), records, chunksize=run))
     violations += [breach for grade in grades for breach in grade.breaches]
     violations += [violation for share in frames for violation in share]
     return Judgement(seen, grades, held, violations)
@@ -111,7 +115,8 @@ def _samples(simulation: Simulation, held: Held, area: int, record: Record) -> F
     end = record.window.end
     fitted_s = end if record.version == 1 else record.decided_at or end
     start, origin_s = end - WINDOW_S - LEAD_S, simulation.origin_s
-    samples = simulation.world.samples(area, start - origin_s, end - origin_s)
+    first, last = first_sample(start - origin_s), first_sample(end - origin_s)
+    samples = gather(partial(_blocks(simulation), area), first, last).astype(np.float64)
     times_s = start + np.arange(samples.shape[1]) / RATE_HZ
     down_from_s = -np.inf
     for from_s, to_s in held.get(area, []):
@@ -119,3 +124,15 @@ def _samples(simulation: Simulation, held: Held, area: int, record: Record) -> F
             samples[:, (times_s >= down_from_s) & (times_s < from_s)] = np.nan
         down_from_s = to_s
     return samples
+
+
+@lru_cache(maxsize=1)
+def _blocks(simulation: Simulation) -> Callable[[int, int], np.ndarray]:
+    """An area's samples by block, in the 32 bits that a frame holds, kept for the next window."""
+
+    @lru_cache(maxsize=simulation.areas * ((WINDOW_S + LEAD_S) // BLOCK_S + 2))
+    def block(area: int, number: int) -> np.ndarray:
+        start_s = number * BLOCK_S
+        return simulation.world.samples(area, start_s, start_s + BLOCK_S).astype(np.float32)
+
+    return block

@@ -35,6 +35,8 @@ class Streamed(Observed):
     source: str
     at_s: float
     body: bytes
+    is_late: bool = False  # it came as event `late`
+    connected_s: float = 0.0  # when its connection first said anything
 
 
 class SaidOverdue(Observed):

@@ -12,6 +12,7 @@ from swingwatch.config import NodeContext, Role
 from swingwatch.drill import ungated
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.solve import Solve
+from swingwatch.gateway.overdue import Deadlines
 from swingwatch.ledger.chain import Entry
 from swingwatch.ledger.client import Ledger
 from swingwatch.nodes import area, coordinator, gateway
@@ -42,6 +43,11 @@ def _tampering(tamper: Callable[[Entries], Entries]) -> Runner:
             await gateway.run(context)
 
     return run
+
+
+async def _never_saying_late(context: NodeContext) -> None:
+    with patch.object(Deadlines, "is_late", lambda self, end, now_s: False):
+        await gateway.run(context)
 
 
 async def _alter(entries: Entries) -> Entries:
@@ -94,6 +100,7 @@ PLANTS = {
     "gate-off": Plant("ledger", ungated.run, "old-vote"),
     "altered-record": Plant("gateway", _tampering(_alter)),
     "swapped-order": Plant("gateway", _tampering(_swap)),
+    "late-as-current": Plant("gateway", _never_saying_late, "stall-ledger", faults=3),
     "biased-estimate": Plant("coordinator", _publishing(_bias), faults=4),
     "altered-frame": Plant("area", _shipping_altered_frames),
     "always-refuses": Plant("coordinator", _publishing(_refuse), faults=6),

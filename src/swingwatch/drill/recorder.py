@@ -21,6 +21,7 @@ from swingwatch.config import NodeContext
 from swingwatch.drill import observations as seen
 from swingwatch.drill.history import DEADLINE_S, Key, Span, key_of, merged
 from swingwatch.errors import UserError
+from swingwatch.gateway.events import Event
 from swingwatch.gateway.follow import read_stream
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.ledger.chain import Entry
@@ -32,7 +33,7 @@ PROBE_S = 0.25
 ANSWER_S = 1.0
 RANGE_QUERIES_PER_S = 40
 SPOT_REPLAY_S = 5.0
-READ_BACK_S = 60.0
+READ_BACK_S = 30.0  # without another record
 REPLAYS_AT_ONCE = 4
 _FAILURES = (aiohttp.ClientError, HttpProcessingError, OSError, UserError)
 
@@ -90,6 +91,7 @@ class Recorder:
         sequence: int | None = None
         while True:
             heard_s: list[float] = []  # the first and last of an unbroken run of events
+            connected_s = 0.0
             try:
                 async with aclosing(read_stream(self._session, url, sequence)) as events:
                     async for event in events:
@@ -99,7 +101,8 @@ class Recorder:
                             heard_s = []
                         heard_s = [heard_s[0] if heard_s else now_s, now_s]
                         sequence = event.id or sequence
-                        self._note_event(url, now_s, event.name, event.data)
+                        connected_s = connected_s or now_s
+                        self._note_event(url, now_s, event, connected_s)
             except _FAILURES:
                 pass
             finally:
@@ -107,14 +110,13 @@ class Recorder:
                     self.note(seen.Listening(url, *heard_s))
             await asyncio.sleep(PROBE_S)
 
-    def _note_event(self, url: str, at_s: float, name: str, data: bytes) -> None:
-        if name == "record":
-            self.note(seen.Streamed(url, at_s, data))
-            self._served.append(key_of(msgspec.json.decode(data, type=Record)))
-        elif name == "overdue":
-            self.note(
-                seen.SaidOverdue(url, at_s, msgspec.json.decode(data, type=Overdue).window.end)
-            )
+    def _note_event(self, url: str, at_s: float, event: Event, connected_s: float) -> None:
+        if event.name in ("record", "late"):
+            self.note(seen.Streamed(url, at_s, event.data, event.name == "late", connected_s))
+            self._served.append(key_of(msgspec.json.decode(event.data, type=Record)))
+        elif event.name == "overdue":
+            end = msgspec.json.decode(event.data, type=Overdue).window.end
+            self.note(seen.SaidOverdue(url, at_s, end))
 
     async def _look_up(self, url: str) -> None:
         """The newest record is the one that a lagging gateway is likeliest to deny."""
@@ -175,17 +177,23 @@ class Recorder:
                 entries += page
         self.note(seen.ReadBack("ledger", asked_s, [entry.body for entry in entries]))
         for url in self._urls:
-            bodies = []
+            self.note(seen.ReadBack(url, asked_s, await self._read_through(url, len(entries))))
+
+    async def _read_through(self, url: str, count: int) -> list[bytes]:
+        """Resumes as any client would, so that a cut stream is not taken for lost records."""
+        bodies: list[bytes] = []
+        give_up_s = time.monotonic() + READ_BACK_S
+        while len(bodies) < count and time.monotonic() < give_up_s:
             with suppress(*_FAILURES):
-                async with (
-                    asyncio.timeout(READ_BACK_S),
-                    aclosing(read_stream(self._session, url, 0)) as events,
-                ):
+                async with aclosing(read_stream(self._session, url, len(bodies))) as events:
                     async for event in events:
-                        bodies += [event.data] * (event.name == "record")
-                        if len(bodies) >= len(entries):
+                        if event.id is not None:
+                            bodies.append(event.data)
+                            give_up_s = time.monotonic() + READ_BACK_S
+                        if len(bodies) >= count or time.monotonic() > give_up_s:
                             break
-            self.note(seen.ReadBack(url, asked_s, bodies))
+            await asyncio.sleep(PROBE_S)
+        return bodies
 
     async def _get(self, url: str, path: str) -> tuple[int | None, bytes]:
         with suppress(*_FAILURES):

@@ -8,7 +8,7 @@ from msgspec import Struct
 from swingwatch.arrays import WINDOW_S
 from swingwatch.drill.history import DEADLINE_S, of_kind
 from swingwatch.drill.judge import Grade, Judgement
-from swingwatch.drill.observations import Fault, Replayed
+from swingwatch.drill.observations import Fault, Replayed, Streamed
 
 PROMISES = ("P1", "P2", "P3", "P4", "P5")
 CALM = "(none noted)"
@@ -27,6 +27,7 @@ class Tally(Struct):
     resumed: int = 0  # solves that another coordinator finished from a checkpoint
     windows: int = 0
     worst_delay_s: float = 0.0
+    late_events: int = 0
     answerable_windows: int = 0
     refused: dict[str, int] = {}  # of those, by reason
     answerable_modes: int = 0
@@ -76,6 +77,10 @@ def _tally(judgement: Judgement, faults: Sequence[Fault]) -> dict[str, Tally]:
         tally.faults += 1
         tally.mid_solve += fault.mid_solve
     full_from_s = sorted(spans[0][0] + WINDOW_S for spans in judgement.held.values() if spans)
+    seen = judgement.seen
+    late = Counter(
+        seen.records[s.body].window.end for s in of_kind(seen.history, Streamed) if s.is_late
+    )
     for grade in (grade for grade in judgement.grades if grade.record.version == 1):
         end = grade.record.window.end
         arrived_s = judgement.seen.first["window", end, 1].at_s
@@ -83,6 +88,7 @@ def _tally(judgement: Judgement, faults: Sequence[Fault]) -> dict[str, Tally]:
         tally = kinds[
             max(reversed(blamed), key=lambda f: f.several_machines).kind if blamed else CALM
         ]
+        tally.late_events += late[end]
         has_samples = not full_from_s or end >= full_from_s[len(full_from_s) // 2]
         _count(tally, grade, arrived_s - end, has_samples)
     return kinds
@@ -129,6 +135,7 @@ def describe(report: Report) -> Iterator[str]:
     )
     evidence = {
         "P1": f"{report.records} records",
+        "P3": f"{sum(tally.late_events for tally in report.kinds.values())} late events",
         "P4": f"{report.modes_checked} modes, {report.modes_tipped} against the honest median",
         "P5": f"{report.replays} replays, {report.acknowledged_share:.1%} of samples acknowledged",
     }

@@ -44,7 +44,7 @@ class Stage:
         self.root, self.config, self.chance = root, config, random.Random(seed)
         self.context = NodeContext(bundle_of(root, OPERATOR), config, OPERATOR)
         self.hosts = {node.machine: node.host for node in config.nodes}
-        self.blow = Fault("", "", 0, 0)  # the fault in hand
+        self.fault = Fault("", "", 0, 0)  # the fault in hand
         self._sandboxed = sandboxed
         self._levers = root / "levers"
         self._clock_errors_s = {machine: RawValue(ctypes.c_double) for machine in self.hosts}
@@ -111,7 +111,7 @@ class Stage:
         while time.monotonic() < give_up_s or not self._disarm(moment):
             for node, process in zip(coordinators, processes, strict=True):
                 if process.status() == psutil.STATUS_STOPPED:
-                    self.blow.from_s, self.blow.mid_solve = time.time(), True
+                    self.fault.from_s, self.fault.mid_solve = time.time(), True
                     return node
             await asyncio.sleep(0.002)
         raise TimeoutError(f"no coordinator reached a solve's {moment} in {AIM_S:g} s")
@@ -138,7 +138,7 @@ class Stage:
         return pids
 
     def note_target(self, target: str) -> None:
-        self.blow.target, self.blow.from_s = target, self.blow.from_s or time.time()
+        self.fault.target, self.fault.from_s = target, self.fault.from_s or time.time()
 
     def hold(self, nodes: Iterable[Node]) -> None:
         """If they are restarted, they wait."""
@@ -167,7 +167,7 @@ class Stage:
     @contextmanager
     def wrong_clock(self, machine: str, error_s: float) -> Iterator[None]:
         """Steps the wall clock of its nodes, though not of its etcd, and then steps it back."""
-        self.blow.target += f" ({error_s:+g} s)"
+        self.fault.target += f" ({error_s:+g} s)"
         self._clock_errors_s[machine].value = error_s
         try:
             yield

@@ -35,7 +35,7 @@ def test_a_file_saved_on_windows_reads_the_same(tmp_path):
         (b"[[events]]\nkind = 'trip'\nat_s = nan", "at_s"),
         (b"[[events]]\nkind = 'trip'\nat_s = 1\nevery_s = 0", "every_s"),
         (b"[[events]]\nkind = 'trip'\nat_s = 1\narea = 10", "area 10"),
-        (b"[[events]]\nkind = 'forced'\nat_s = 1\nmode = 5", "mode 5"),
+        (b"[[events]]\nkind = 'forced'\nat_s = 1\nmode = 50", "mode 50"),
         (b"[[events]]\nkind = 'forced'\nat_s = 1\nevery_s = 9", "for_s"),
         (b"[grid]\nfamly = 'stiff'", "famly"),
         (b"[[forgeries]]\nkind = 'calm'\ncount = 1\nshare = 0.1", "only one"),

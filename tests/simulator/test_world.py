@@ -15,6 +15,7 @@ from swingwatch.simulator.scenario import (
     Forgery,
     GridSettings,
     Liars,
+    LimitCycle,
     LinkFault,
     Scenario,
     SensorFault,
@@ -272,3 +273,40 @@ def test_what_leaves_one_end_of_a_line_arrives_at_the_other():
     sent, received = world.terminals(0, 0, 20).mw[0], -world.terminals(far, 0, 20).mw[back]
     np.testing.assert_allclose(sent, received, atol=1e-6)
     assert np.ptp(sent) > 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_modes_take_the_band_and_the_damping_asked(seed):
+    grid = replace(STILL, top_hz=1.9, damping_range_pct=(9, 20))
+    world = World(replace(RINGDOWN, grid=grid), 12, seed)
+    modes = world.true_modes(0)
+    assert modes[-1].frequency_hz == pytest.approx(1.9, rel=0.03)
+    assert all(8.9 < mode.damping_pct < 20.1 for mode in modes)
+    seen = damping_seen(speeds(world, 6, 16), modes[0].frequency_hz)
+    assert seen == pytest.approx(modes[0].damping_pct, abs=0.1)
+
+
+def test_a_small_ringdown_rides_on_a_large_fall():
+    trip = Trip(at_s=1, size_mhz=60, swing_mhz=6)
+    hz = speeds(World(Scenario(grid=STILL, events=[trip]), 20, 1), 1, 21)
+    assert hz.mean(0).min() == pytest.approx(-0.06, rel=0.05)
+    assert 0.003 < (hz - hz.mean(0))[:, :120].std() < 0.009
+
+
+def test_a_limit_cycle_grows_at_its_damping_levels_off_and_dies():
+    cycle = LimitCycle(at_s=0, for_s=150, damping_pct=-2, size_mhz=10, mode=2)
+    world = World(Scenario(grid=STILL, events=[cycle]), 20, 1)
+    hz = world.true_modes(0)[2].frequency_hz
+    assert world.true_modes(1)[2].damping_pct == pytest.approx(-2, abs=0.02)
+    assert world.true_modes(140)[2].damping_pct == pytest.approx(0, abs=0.02)
+    assert world.true_modes(151)[2].damping_pct > 2
+    assert world.truth(140).tones == []
+    state = np.abs(gather(world.dynamics.states, 0, 60 * RATE_HZ)[2])
+    early, late = (
+        state[25 * RATE_HZ : 35 * RATE_HZ].mean(),
+        state[35 * RATE_HZ : 45 * RATE_HZ].mean(),
+    )
+    seen_pct = -100 * np.log(late / early) / 10 / (2 * np.pi * hz)
+    assert seen_pct == pytest.approx(world.true_modes(35)[2].damping_pct, abs=0.1)
+    assert speeds(world, 120, 150).std() == pytest.approx(0.01 / np.sqrt(2), rel=0.05)
+    assert speeds(world, 200, 210).std() < 0.001

@@ -10,13 +10,21 @@ from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Floats
 from swingwatch.errors import UserError
 from swingwatch.simulator.chance import generator
 from swingwatch.simulator.grid import Grid, frequency_hz, pole_at
-from swingwatch.simulator.scenario import DampingChange, Forced, Scenario, ShortCircuit, Trip
+from swingwatch.simulator.scenario import (
+    DampingChange,
+    Forced,
+    Injecting,
+    LimitCycle,
+    Scenario,
+    ShortCircuit,
+    Trip,
+)
 
 SHORT_CIRCUIT_S = 0.1
 REDISPATCH_S = 120.0  # other plants take over a tripped one's load at this pace
 TRIP_S = 12 * REDISPATCH_S
 MAX_GROWTH = 1000.0
-Injecting = ShortCircuit | Trip | Forced
+LIMIT_CYCLE_GROWTH = 30.0  # from its start to its full size
 
 
 @dataclass(frozen=True)
@@ -43,8 +51,37 @@ class Injection:
         return self.weights[:, None] * waves
 
 
+@dataclass(frozen=True)
+class Cycle(Injection):
+    """The power that makes a mode's amplitude A follow Van der Pol's dA/dt = growth A (1 - A²).
+
+    A controller that feeds the mode back gives just this power, so the mode truly has the poles of
+    `seen_poles`. Written as a function of time, it keeps the grid linear.
+    """
+
+    mode: int
+    pole: complex  # without the controller
+    growth: float  # in 1/s
+
+    @property
+    def tones_hz(self) -> Floats:
+        return np.empty(0)
+
+    def terms(self, times_s: Floats) -> Complexes:
+        size = np.sqrt(self._power(times_s))
+        undamping = 1 - self.seen_poles(times_s).real / self.pole.real
+        return np.asarray(super().terms(times_s) * size * undamping)
+
+    def seen_poles(self, times_s: Floats) -> Complexes:
+        return np.asarray(self.growth * (1 - self._power(times_s)) + 1j * self.pole.imag)
+
+    def _power(self, times_s: Floats) -> Floats:
+        fading = np.exp(-2 * self.growth * (times_s - self.start_s).clip(0))
+        return np.asarray(1 / (1 + (LIMIT_CYCLE_GROWTH**2 - 1) * fading))
+
+
 def _lasts_s(event: Injecting) -> float:
-    if isinstance(event, Forced):
+    if isinstance(event, Forced | LimitCycle):
         return event.for_s
     return TRIP_S if isinstance(event, Trip) else SHORT_CIRCUIT_S
 
@@ -78,6 +115,15 @@ class Events:
                 poles[mode] += reached * (self._changed_pole(change) - poles[mode])
         return poles
 
+    def seen_poles(self, times_s: Floats) -> Complexes:
+        """As `poles`, with the controls that drive limit cycles counted as part of the grid."""
+        poles = self.poles(times_s)
+        for cycle in self.injections(times_s[0], times_s[-1] + 1e-6):
+            if isinstance(cycle, Cycle):
+                on = (times_s >= cycle.start_s) & (times_s < cycle.end_s)
+                poles[cycle.mode, on] = cycle.seen_poles(times_s[on])
+        return poles
+
     def calm_since_s(self, start_s: float, end_s: float) -> float:
         """When the last disturbance in [start_s, end_s) ended, or start_s if there is none.
 
@@ -90,7 +136,7 @@ class Events:
                 spans.append((injection.start_s, injection.end_s))
             else:
                 spans.append((injection.start_s, injection.start_s))
-            if isinstance(injection.event, Forced):
+            if isinstance(injection.event, Forced | LimitCycle):
                 spans.append((injection.end_s, injection.end_s))
         for change in self._changes:
             for _, at_s in change.starts(start_s - change.for_s, end_s):
@@ -99,7 +145,7 @@ class Events:
                     spans.append((at_s, at_s + change.ramp_s))
         return min(end_s, max([start_s, *(last for first, last in spans if first < end_s)]))
 
-    def _mode_of(self, change: DampingChange) -> int:
+    def _mode_of(self, change: DampingChange | LimitCycle) -> int:
         return self._grid.widest_mode if change.mode is None else change.mode
 
     def _changed_pole(self, change: DampingChange) -> complex:
@@ -108,8 +154,8 @@ class Events:
 
     def _check(self, event: Injecting | DampingChange) -> None:
         grid = self._grid
-        if isinstance(event, Forced | DampingChange) and (event.mode or 0) >= grid.modes:
-            raise UserError(f"the scenario names mode {event.mode}; the last is {grid.modes - 1}")
+        if not isinstance(event, ShortCircuit | Trip) and (event.mode or 0) >= grid.swings:
+            raise UserError(f"the scenario names mode {event.mode}; the last is {grid.swings - 1}")
         if not isinstance(event, DampingChange):
             if (event.area or 0) >= grid.areas:
                 raise UserError(f"the scenario names area {event.area} of only {grid.areas}")
@@ -127,6 +173,8 @@ class Events:
         rng = generator(self._seed, "event", index, number)
         area = int(rng.integers(grid.areas)) if event.area is None else event.area
         start_s = math.ceil(start_s * RATE_HZ - 1e-6) / RATE_HZ
+        if isinstance(event, LimitCycle):
+            return self._cycle(event, start_s)
         if isinstance(event, Forced):
             force = grid.undamped[area]
             rates, weights = self._tones(event)
@@ -134,13 +182,32 @@ class Events:
         elif isinstance(event, Trip):
             force = -self._footprint(area, rng) @ grid.undamped
             rates, weights = np.array([-1 / REDISPATCH_S + 0j]), np.ones(1, complex)
+            if event.swing_mhz is not None:
+                force = self._with_fall(force, event.swing_mhz / 1000, event.size_mhz / 1000)
             size_hz = self._nadir_hz(force)
         else:
             force = self._footprint(area, rng) @ grid.undamped
             rates, weights = np.zeros(1, complex), np.ones(1, complex)
-            size_hz = self._swing_hz(force * SHORT_CIRCUIT_S)
+            size_hz = self._swing_hz(force, SHORT_CIRCUIT_S)
         force = force * event.size_mhz / 1000 / size_hz
         return Injection(event, area, start_s, start_s + _lasts_s(event), force, rates, weights)
+
+    def _cycle(self, event: LimitCycle, start_s: float) -> Cycle:
+        grid, mode = self._grid, self._mode_of(event)
+        area = int(np.abs(grid.shapes[:, mode]).argmax()) if event.area is None else event.area
+        force, pole = grid.undamped[area], complex(grid.poles[mode])
+        rates, weights = np.array([1j, -1j]) * pole.imag, np.full(2, 0.5 + 0j)
+        size_hz = np.sqrt(np.mean(np.abs(grid.response(force, rates[0])) ** 2))
+        force = force * event.size_mhz / 1000 / size_hz
+        growth = pole_at(pole.imag / (2 * np.pi), event.damping_pct).real
+        span_s = start_s, start_s + event.for_s
+        return Cycle(event, area, *span_s, force, rates, weights, mode, pole, growth)
+
+    def _with_fall(self, step: Floats, swing_hz: float, fall_hz: float) -> Floats:
+        """Sizes a step by its swing, and makes up the fall with a loss that all machines share."""
+        step = step * swing_hz / self._swing_hz(step, 1 / self._grid.poles[: self._grid.modes])
+        shared = -self._grid.inertia @ self._grid.undamped
+        return np.asarray(step + shared * (fall_hz - self._nadir_hz(step)) / self._nadir_hz(shared))
 
     def _footprint(self, area: int, rng: np.random.Generator) -> Floats:
         """Power at each machine: the area's own, and a share for a quarter of its region."""
@@ -160,9 +227,9 @@ class Events:
         turns: Complexes = np.concatenate([2j * orders, -2j * orders])
         return np.pi * hz * turns, np.reciprocal(turns)
 
-    def _swing_hz(self, impulse: Floats) -> float:
+    def _swing_hz(self, force: Floats, lasts_s: float | Complexes) -> float:
         grid = self._grid
-        states = grid.inputs[: grid.modes] @ impulse[: grid.coupled]
+        states = grid.inputs[: grid.modes] @ force[: grid.coupled] * lasts_s
         amplitudes = np.abs(grid.shapes[:, : grid.modes] * states)
         return float(np.sqrt((amplitudes**2).sum(1).mean() / 2))
 

@@ -28,6 +28,7 @@ COUPLED = 24
 GOVERNOR_S = 7.0
 SECONDARY_CONTROL = 0.015  # in 1/s²
 MAX_LOCAL_DAMPING = 0.7
+TUNING_ROUNDS = 3
 BAND_HZ = (0.1, 1.05)
 
 
@@ -70,6 +71,11 @@ class Grid:
     @property
     def coupled(self) -> int:
         return len(self.outputs)
+
+    @property
+    def swings(self) -> int:
+        """How many of the coupled states are inter-area or local modes."""
+        return int(np.count_nonzero(frequency_hz(self.poles) >= BAND_HZ[0]))
 
     @cached_property
     def local_outputs(self) -> Complexes:
@@ -142,6 +148,9 @@ def build_grid(settings: GridSettings, areas: int, seed: int) -> Grid:
     friction, droop = per_machine(family.friction), per_machine(family.governor_gain)
     root = np.sqrt(network.inertia)
     squares, vectors = np.linalg.eigh(laplacian(network.lines) / np.outer(root, root))
+    stiffer = (2 * np.pi * settings.top_hz) ** 2 / squares[modes] if settings.top_hz else 1.0
+    squares *= stiffer
+    tuned = np.zeros(min(areas, COUPLED))  # damping that stabilisers add to one mode each
     undamped = vectors / root[:, None]
     undamped *= np.sign(undamped.T @ rng.standard_normal(areas))  # LAPACK's signs are arbitrary
     low, high = undamped[:, :COUPLED], undamped[:, COUPLED:]
@@ -149,7 +158,7 @@ def build_grid(settings: GridSettings, areas: int, seed: int) -> Grid:
     def solve(damper_s: float) -> tuple[Complexes, Complexes, Complexes]:
         return _solve_coupled(
             stiffness=np.diag(squares[:COUPLED] + SECONDARY_CONTROL),
-            damping=low.T * friction @ low + damper_s * np.diag(squares[:COUPLED]),
+            damping=low.T * friction @ low + np.diag(damper_s * squares[:COUPLED] + tuned),
             droop=low.T * droop @ low,
         )
 
@@ -158,6 +167,14 @@ def build_grid(settings: GridSettings, areas: int, seed: int) -> Grid:
     lacking = (settings.least_damping_pct - damping_pct(bare)) / 100
     damper_s = family.damper_s + max(0.0, float((2 * lacking / np.abs(bare)).max()))
     poles, inputs, outputs = solve(damper_s)
+    if settings.damping_range_pct:
+        wanted_pct = generator(seed, "stabilisers").uniform(*settings.damping_range_pct, modes)
+        for _ in range(TUNING_ROUNDS):
+            ours = poles[:modes][np.argsort(np.abs(poles[:modes]))]  # in the undamped modes' order
+            tuned[1 : modes + 1] += 2 * np.abs(ours) * (wanted_pct - damping_pct(ours)) / 100
+            poles, inputs, outputs = solve(damper_s)
+        if poles.real.max() >= 0:
+            raise UserError("this grid is unstable with that damping_range_pct: try another seed")
     natural = np.sqrt(squares[COUPLED:])
     ratio = (friction @ high**2 + damper_s * natural**2) / (2 * natural)
     ratio = np.minimum(ratio, MAX_LOCAL_DAMPING)
@@ -166,7 +183,7 @@ def build_grid(settings: GridSettings, areas: int, seed: int) -> Grid:
         region=network.region,
         inertia=network.inertia,
         lines=np.argwhere(network.lines),
-        line_stiffness=network.lines[network.lines != 0],
+        line_stiffness=stiffer * network.lines[network.lines != 0],
         undamped=undamped,
         poles=poles,
         inputs=inputs,

@@ -22,6 +22,7 @@ Period = Annotated[float, Meta(ge=1, le=FOREVER_S)]
 Millihertz = Annotated[float, Meta(ge=0, le=2000)]
 Index = Annotated[int, Meta(ge=0)]
 Strength = Annotated[float, Meta(ge=-1e6, le=1e6)]
+Stable = Annotated[float, Meta(ge=1, le=30)]
 FamilyName = Literal["stiff", "crowded", "close", "damped", "meshed"]
 
 
@@ -29,9 +30,17 @@ class GridSettings(Settings, kw_only=True):
     family: FamilyName = "stiff"
     modes: Annotated[int, Meta(ge=3, le=6)] | None = None  # inter-area modes; None: by the seed
     least_damping_pct: Annotated[float, Meta(ge=0, le=20)] = 0.0
+    damping_range_pct: tuple[Stable, Stable] | None = None  # each inter-area mode's is drawn here
+    top_hz: Annotated[float, Meta(ge=0.6, le=3)] | None = None  # the highest inter-area mode
     ambient_mhz: Annotated[float, Meta(ge=0.001, le=100)] = 1.0
     noise_mhz: Millihertz = 0.5
     sensors_per_area: Annotated[int, Meta(ge=1, le=100)] = 30
+
+    def __post_init__(self) -> None:
+        if self.damping_range_pct and self.damping_range_pct[0] > self.damping_range_pct[1]:
+            raise ValueError("damping_range_pct must be [lowest, highest]")
+        if self.damping_range_pct and self.least_damping_pct:
+            raise ValueError("give damping_range_pct or least_damping_pct, not both")
 
 
 class Event(Settings, kw_only=True, tag_field="kind"):
@@ -57,6 +66,7 @@ class ShortCircuit(Event, kw_only=True, tag="short_circuit"):
 
 class Trip(Event, kw_only=True, tag="trip"):
     size_mhz: Millihertz = 200.0  # how far the common frequency falls
+    swing_mhz: Millihertz | None = None  # as a short circuit's size; None: what the fall brings
     area: Index | None = None
 
 
@@ -74,6 +84,19 @@ class Forced(Event, kw_only=True, tag="forced"):
         _check_no_overlap(self.for_s, self.every_s)
 
 
+class LimitCycle(Event, kw_only=True, tag="limit_cycle"):
+    """One machine's controls undamp a mode, which grows until they saturate."""
+
+    for_s: Seconds = FOREVER_S
+    size_mhz: Millihertz = 15.0  # where it levels off, rms over areas
+    damping_pct: Annotated[float, Meta(ge=-10, le=-0.1)] = -2.0  # while it is small
+    mode: Index | None = None  # local modes follow the inter-area ones; None: as for damping
+    area: Index | None = None  # None: the one that swings most in the mode
+
+    def __post_init__(self) -> None:
+        _check_no_overlap(self.for_s, self.every_s)
+
+
 class DampingChange(Event, kw_only=True, tag="damping"):
     damping_pct: Annotated[float, Meta(ge=-10, le=50)]
     for_s: Seconds = FOREVER_S
@@ -82,6 +105,9 @@ class DampingChange(Event, kw_only=True, tag="damping"):
 
     def __post_init__(self) -> None:
         _check_no_overlap(self.for_s, self.every_s)
+
+
+Injecting = ShortCircuit | Trip | Forced | LimitCycle
 
 
 def _check_no_overlap(for_s: float, every_s: float | None) -> None:
@@ -160,7 +186,7 @@ class Scenario(Settings, kw_only=True):
     format: int = SCENARIO_FORMAT
     description: str = ""
     grid: GridSettings = msgspec.field(default_factory=GridSettings)
-    events: list[ShortCircuit | Trip | Forced | DampingChange] = msgspec.field(default_factory=list)
+    events: list[Injecting | DampingChange] = msgspec.field(default_factory=list)
     sensor_faults: list[SensorFault] = msgspec.field(default_factory=list)
     link_faults: list[LinkFault] = msgspec.field(default_factory=list)
     forgeries: list[Forgery] = msgspec.field(default_factory=list)

@@ -6,7 +6,7 @@ import numpy as np
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Flags, Floats
 from swingwatch.simulator.dynamics import Dynamics, first_sample, gather
-from swingwatch.simulator.events import Events
+from swingwatch.simulator.events import Cycle, Events
 from swingwatch.simulator.grid import BAND_HZ, Grid, damping_pct, frequency_hz
 
 # A mode is answerable when all of these hold.
@@ -62,7 +62,8 @@ def window_truth(
     start_s, last = end_s - WINDOW_S, first_sample(end_s)
     calm_s = events.calm_since_s(start_s, end_s)
     free_s, first = end_s - calm_s, min(first_sample(calm_s), last - 1)
-    history = events.poles(np.arange(first_sample(start_s), last) / RATE_HZ)[: grid.modes]
+    every_pole = events.seen_poles(np.arange(first_sample(start_s), last) / RATE_HZ)
+    history = every_pole[: grid.modes]
     power = np.abs(_ringing(grid, events, dynamics, first, last)) ** 2
     poles = (history[:, first - last :] * power).sum(1) / power.sum(1)
     density = dynamics.noise_density * grid.noise_gain[: grid.modes]
@@ -91,9 +92,9 @@ def window_truth(
             zip(frequency_hz(poles), damping_pct(history), strict=True)
         )
     ]
-    others = np.concatenate([grid.poles[grid.modes :], grid.local_poles])
+    others = np.concatenate([every_pole[grid.modes :, -1], grid.local_poles])
     disturbed_s = calm_s if calm_s > start_s else None
-    quiet = not events.injections(start_s - QUIET_AFTER_S, end_s) and history.real.max() < 0
+    quiet = not events.injections(start_s - QUIET_AFTER_S, end_s) and every_pole.real.max() < 0
     return WindowTruth(free_s, disturbed_s, modes, tones, others, bool(quiet))
 
 
@@ -103,6 +104,8 @@ def _ringing(grid: Grid, events: Events, dynamics: Dynamics, first: int, last: i
     states: Complexes = gather(dynamics.states, first, last)[: grid.modes]
     poles = events.poles(times_s)[: grid.modes, None]
     for injection in events.injections(times_s[0], last / RATE_HZ):
+        if isinstance(injection, Cycle):  # which is the mode itself
+            continue
         drive = grid.inputs[: grid.modes] @ injection.force[: grid.coupled] / RATE_HZ
         lag = -np.expm1((poles - injection.rates[:, None] + 1e-9) / RATE_HZ)
         states = states - drive[:, None] * (injection.terms(times_s) / lag).sum(1)
@@ -112,7 +115,8 @@ def _ringing(grid: Grid, events: Events, dynamics: Dynamics, first: int, last: i
 def _ambient_hz(grid: Grid, dynamics: Dynamics) -> Floats:
     """Each area's rms speed from load noise, in the band of the inter-area modes."""
     hz = frequency_hz(grid.poles)
-    variance = grid.ambient_variance[:, (hz >= BAND_HZ[0]) & (hz <= BAND_HZ[1])].sum(1)
+    top_hz = max(BAND_HZ[1], hz[grid.modes - 1])
+    variance = grid.ambient_variance[:, (hz >= BAND_HZ[0]) & (hz <= top_hz)].sum(1)
     level: Floats = np.sqrt(dynamics.noise_density * variance)
     return level
 

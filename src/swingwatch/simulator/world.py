@@ -98,7 +98,7 @@ class World:
 
     def true_modes(self, at_s: float) -> list[TrueMode]:
         """The inter-area modes, by rising frequency."""
-        poles = self.events.poles(np.array([float(at_s)]))[: self.grid.modes, 0]
+        poles = self.events.seen_poles(np.array([float(at_s)]))[: self.grid.modes, 0]
         pairs = zip(frequency_hz(poles).tolist(), damping_pct(poles).tolist(), strict=True)
         return [TrueMode(index, hz, pct) for index, (hz, pct) in enumerate(pairs)]
 

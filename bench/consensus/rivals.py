@@ -1,15 +1,14 @@
 """Solvers that lost to the product's, all behind the same interface."""
 
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, replace
-from typing import Any
+from dataclasses import dataclass
 
 import numpy as np
 
 from bench.textbook import TextbookSolve
 from swingwatch.arrays import Floats
-from swingwatch.estimator.certify.survey import survey
-from swingwatch.estimator.consensus.admm import Method
+from swingwatch.estimator.certify.survey import survey_window
+from swingwatch.estimator.consensus.admm import Consensus
 from swingwatch.estimator.consensus.constraints import Constraints
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.consensus.plan import TAG_BYTES
@@ -35,18 +34,48 @@ def iterating(solver: type[Solve]) -> Rival:
     def run(areas: Mapping[int, Participant], hostile: int) -> Outcome:
         verdict = solve_in_process("window", sorted(areas), hostile, areas, solver=solver)
         modes = [(mode.frequency_hz, mode.damping_pct) for mode in verdict.modes]
-        method = solver.method
-        asked = min(verdict.rounds, method.min_rounds) if method.foresees else verdict.rounds
-        return Outcome(modes, asked, asked * (TAG_BYTES + 16 * len(modes)))
+        sent = verdict.rounds_sent
+        return Outcome(modes, sent, sent * (TAG_BYTES + 16 * len(modes)))
 
     return run
 
 
-def varied(**changes: Any) -> Rival:
+def solving_with(consensus: type[Consensus]) -> type[Solve]:
     class Varied(Solve):
-        method = replace(Method(), **changes)
+        consensus_type = consensus
 
-    return iterating(Varied)
+    return Varied
+
+
+class AlwaysAsking(Consensus):
+    def advance(self, trust: Floats) -> None:
+        self.close(trust)
+
+
+class Unrelaxed(Consensus):
+    relaxation = 1.0
+
+
+def fixed_rounds(count: int) -> type[Consensus]:
+    class Fixed(AlwaysAsking):
+        @property
+        def settled(self) -> bool:
+            return self.round >= count
+
+    return Fixed
+
+
+def scalar_penalty(penalty: float) -> type[Consensus]:
+    class Scalar(Consensus):
+        def __init__(self, areas: int, constraints: Constraints) -> None:
+            super().__init__(areas, constraints)
+            self.penalty = np.full_like(self.penalty, penalty)
+
+    return Scalar
+
+
+def varied(consensus: type[Consensus]) -> Rival:
+    return iterating(solving_with(consensus))
 
 
 def one_shot(areas: Mapping[int, Participant], hostile: int) -> Outcome:
@@ -80,23 +109,20 @@ def _constraints(areas: Mapping[int, Participant], hostile: int) -> Constraints:
     estimates = LocalEstimates.read(
         sorted(areas), {number: area.report for number, area in areas.items()}
     )
-    return Constraints(survey(estimates, hostile), estimates, Method())
+    return Constraints(survey_window(estimates, hostile, []).candidates, estimates)
 
 
 def _roots(constraints: Constraints, vector: Floats) -> list[tuple[float, float]]:
     return [(hz, pct) for _, hz, pct in constraints.publishable(vector)]
 
 
-CONVERGED = "Fixed 50 rounds"
+CONVERGED = "Rounds fixed at 50"
 RIVALS: dict[str, Rival] = {
     "**Product**: matrix penalty, stops once settled": iterating(Solve),
-    "Every round asked of the areas": varied(foresees=False),
-    "No over-relaxation": varied(relaxation=1.0),
-    **{f"Scalar penalty {rho:g}": varied(scalar_penalty=rho) for rho in (0.05, 0.5, 5)},
-    "Fixed 1 round": varied(min_rounds=1, max_rounds=1),
-    "Fixed 3 rounds": varied(max_rounds=3),
-    "Fixed 12 rounds": varied(min_rounds=12, max_rounds=12),
-    CONVERGED: varied(min_rounds=50, max_rounds=50),
+    "Every round asked of the areas": varied(AlwaysAsking),
+    "No over-relaxation": varied(Unrelaxed),
+    **{f"Scalar penalty {rho:g}": varied(scalar_penalty(rho)) for rho in (0.05, 0.5, 5)},
+    **{f"Rounds fixed at {count}": varied(fixed_rounds(count)) for count in (1, 3, 12, 50)},
     "One-shot Gram matrices": one_shot,
     "Median of the estimates": median_of_votes,
     "Textbook ADMM, unchecked roots": iterating(TextbookSolve),

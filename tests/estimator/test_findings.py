@@ -27,16 +27,9 @@ def tone(pct, amplitude_of=lambda area: 10.0, error=0.05, lag_rad=1.0):
     return {area: fit_of([entry(area)]) for area in range(AREAS)}
 
 
-def test_a_steady_tone_is_forced_and_its_source_is_not_branded_hostile():
-    fits = tone(0, lambda area: 20.0 if area == 17 else 10 + area % 2 * 30 + area / 100)
-    for area, fit in fits.items():  # the forcing also spoils its source's view of a natural mode
-        fits[area] = fit_of([*map(tuple, fit.modes), (0.3, 9.0 if area == 17 else 5.0, 0.2)])
-    reputation = b""
-    for _ in range(6):
-        verdict = verdict_of(fits, HOSTILE, reputation=reputation)
-        reputation = verdict.reputation
-    _, mode = verdict.modes
-    assert (mode.kind, mode.source_areas[0], verdict.excluded) == ("forced", 17, [])
+def test_a_steady_tone_is_forced_and_its_shape_names_no_source():
+    (mode,) = verdict_of(tone(0, lambda area: 90.0 if area == 17 else 10.0), HOSTILE).modes
+    assert (mode.kind, mode.source_areas) == ("forced", [])
 
 
 @pytest.mark.parametrize("pct", [-2.0, 1.5])

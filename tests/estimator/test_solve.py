@@ -4,8 +4,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.estimates import MODES, honest_fits, participants, verdict_of
 
+from bench.consensus.rivals import AlwaysAsking, fixed_rounds, scalar_penalty, solving_with
 from swingwatch.drill.liars import make_liar
-from swingwatch.estimator.consensus.admm import Method
+from swingwatch.estimator.consensus.admm import Consensus
 from swingwatch.estimator.consensus.plan import Plan, reply_tag
 from swingwatch.estimator.in_process import play_round
 from swingwatch.estimator.model import LocalFit, hz_and_pct
@@ -13,9 +14,7 @@ from swingwatch.estimator.report import REPORT
 from swingwatch.estimator.solve import Solve
 from swingwatch.record import Window
 
-
-class ExhaustiveSolve(Solve):
-    method = Method(settled_pct=1e-9, max_rounds=200)
+ExhaustiveSolve = solving_with(fixed_rounds(200))
 
 
 def start(respondents, roster=None, hostile=4, solver=Solve):
@@ -168,18 +167,17 @@ def test_an_area_declines_a_plan_or_target_that_makes_no_sense():
 
 
 def test_rounds_after_the_third_need_no_area_and_end_where_asking_would():
-    def solved(**changes):
-        class Varied(Solve):
-            method = Method(scalar_penalty=3.0, settled_pct=1e-4, **changes)  # slow to settle
+    def solved(stopping):
+        class Slow(stopping, scalar_penalty(3.0)):
+            settled = property(lambda self: self.round >= (3 if stopping is cut else 8))
 
-        solve, asked = start(respondents, solver=Varied), 0
-        while not solve.done:
-            play_round(solve, respondents)
-            asked += 1
-        return asked, np.array([mode.damping_pct for mode in solve.conclude().modes])
+        verdict = finish(start(respondents, solver=solving_with(Slow)), respondents)
+        return verdict, np.array([mode.damping_pct for mode in verdict.modes])
 
-    respondents = participants(honest_fits(40))
-    (asked, foreseen), (all_asked, exact) = solved(), solved(foresees=False)
-    _, cut_short = solved(max_rounds=3)
-    assert asked == 3 < all_asked
+    class Foreseeing(Consensus):
+        pass
+
+    respondents, cut = participants(honest_fits(40)), fixed_rounds(3)
+    (ours, foreseen), (asking, exact), (_, cut_short) = map(solved, (Foreseeing, AlwaysAsking, cut))
+    assert (ours.rounds_sent, ours.rounds, asking.rounds_sent) == (3, 8, 8)
     assert abs(foreseen - exact).max() < abs(cut_short - exact).max() / 3

@@ -1,19 +1,27 @@
 """A coordinator's side of one window's solve. It has no sockets and no clock."""
 
 from collections.abc import Mapping, Sequence
-from typing import ClassVar, Self
+from typing import Self
 
 import msgspec
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify import findings
+from swingwatch.estimator.certify.ambient import survey_ambient
 from swingwatch.estimator.certify.dissent import largest_plot
-from swingwatch.estimator.certify.survey import survey
-from swingwatch.estimator.certify.tones import carried_over, tones_heard, without_blurs
+from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.consensus import reputation as standing
-from swingwatch.estimator.consensus.admm import Consensus, Method
+from swingwatch.estimator.consensus.admm import Consensus
+from swingwatch.estimator.consensus.checkpoint import (
+    Admitted,
+    Closed,
+    Event,
+    Started,
+    decode_events,
+    encode_events,
+)
 from swingwatch.estimator.consensus.constraints import Constraints
 from swingwatch.estimator.consensus.memory import Memory, decode_memory
 from swingwatch.estimator.consensus.plan import TAG_BYTES, reply_tag
@@ -21,36 +29,12 @@ from swingwatch.estimator.consensus.resilience import NAMED_SCORE, outlying
 from swingwatch.estimator.report import REPORT, LocalEstimates
 from swingwatch.record import Exclusion, Series
 
-CHECKPOINT_FORMAT = 2  # it changes with the rounds, since a replay must reach the same targets
 LARGEST_REPLY = 1e6
 
 
-class _Started(msgspec.Struct, tag=0, array_like=True):
-    series: Series
-    roster: list[int]
-    hostile_budget: int
-    reports: dict[int, bytes]
-    reputation: bytes
-
-
-class _Admitted(msgspec.Struct, tag=1, array_like=True):
-    area: int
-    report: bytes
-
-
-class _Closed(msgspec.Struct, tag=2, array_like=True):
-    replies: dict[int, dict[int, bytes]]  # by round, then by area
-
-
-class _Checkpoint(msgspec.Struct, array_like=True):
-    """A solve is a pure function of its events, so a standby gets the same state by replay."""
-
-    format: int
-    events: list[_Started | _Admitted | _Closed]
-
-
 class Solve:
-    method: ClassVar[Method] = Method()
+    constraints_type = Constraints
+    consensus_type = Consensus
 
     def __init__(
         self,
@@ -64,36 +48,28 @@ class Solve:
         self._roster = sorted(set(roster))
         self._rows = {area: row for row, area in enumerate(self._roster)}
         self._reports = {a: _bounded(o) for a, o in reports.items() if a in self._rows}
-        self._events: list[_Started | _Admitted | _Closed] = [
-            _Started(series, self._roster, hostile_budget, dict(self._reports), reputation)
+        self._events: list[Event] = [
+            Started(series, self._roster, hostile_budget, dict(self._reports), reputation)
         ]
         self._memory = decode_memory(reputation)
         self._garbled = np.zeros(len(self._roster), dtype=bool)
         self._pending: dict[int, dict[int, bytes]] = {}
         self._count_estimates()
-        self._constraints = Constraints(self._candidates, self._estimates, self.method)
+        self._constraints = self.constraints_type(self._survey.candidates, self._estimates)
         self._weigh_estimates()
-        self._consensus = Consensus(len(self._roster), self._constraints.penalty, self.method)
+        self._consensus = self.consensus_type(len(self._roster), self._constraints)
         self._sent = [self._encode_targets()]
         self.plan = self._constraints.plan.encode()
 
     @classmethod
     def resume(cls, checkpoints: Sequence[bytes]) -> Self:
         """Raises ValueError unless these are one solve's checkpoints from its first on."""
-        try:
-            parts = [msgspec.msgpack.decode(part, type=_Checkpoint) for part in checkpoints]
-        except msgspec.DecodeError as error:
-            raise ValueError(f"unreadable checkpoint: {error}") from None
-        if any(part.format != CHECKPOINT_FORMAT for part in parts):
-            raise ValueError("a checkpoint has another version's format")
-        events = [event for part in parts for event in part.events]
-        if not events or not isinstance(events[0], _Started):
-            raise ValueError("the first checkpoint is missing")
-        solve = cls(*msgspec.structs.astuple(events[0]))
-        for event in events[1:]:
-            if isinstance(event, _Admitted):
+        started, events = decode_events(checkpoints)
+        solve = cls(*msgspec.structs.astuple(started))
+        for event in events:
+            if isinstance(event, Admitted):
                 solve.admit(event.area, event.report)
-            elif isinstance(event, _Closed):
+            elif isinstance(event, Closed):
                 for round_, replies in event.replies.items():
                     for area, reply in replies.items():
                         solve.accept(area, round_, reply)
@@ -120,7 +96,7 @@ class Solve:
         """Counts a late report. The plan stays, and so does an area's first report."""
         if not self.done and area in self._rows and area not in self._reports:
             self._reports[area] = _bounded(report)
-            self._events.append(_Admitted(area, self._reports[area]))
+            self._events.append(Admitted(area, self._reports[area]))
 
     def accept(self, area: int, round: int, reply: bytes) -> None:
         """Keeps an area's first reply to a target of this solve, and drops anything else."""
@@ -137,45 +113,43 @@ class Solve:
             return
         if len(self._reports) > self._counted:
             self._count_estimates()
-            self._constraints.follow(self._candidates)
+            self._constraints.follow(self._survey.candidates)
             self._weigh_estimates()
         for round_, replies in sorted(self._pending.items()):
             self._take(round_, replies)
-        self._events.append(_Closed(self._pending))
+        self._events.append(Closed(self._pending))
         self._pending = {}
         trust = standing.trust(self._suspicion) * (self._estimates.valid & ~self._garbled)
-        self._consensus.close(trust, self._constraints.votes, self._constraints.constrain)
-        while self._consensus.foresee():
-            self._consensus.close(trust, self._constraints.votes, self._constraints.constrain)
+        self._consensus.advance(trust)
         if not self.done:
             self._sent.append(self._encode_targets())
 
     def checkpoint(self) -> bytes:
         """What has changed since the last call, or since `resume`."""
         events, self._events = self._events, []
-        return msgspec.msgpack.encode(_Checkpoint(CHECKPOINT_FORMAT, events))
+        return encode_events(events)
 
     def conclude(self) -> Verdict:
         """The verdict as of the last closed round. It is safe to call before `done`."""
         roster, hostile, estimates = self._roster, self._hostile, self._estimates
+        survey = self._survey
         backed = np.count_nonzero(self._consensus.weights) > hostile
         roots = self._constraints.publishable(self._consensus.vector) if backed else []
-        modes = [findings.describe_mode(*root, roster, hostile, self._series) for root in roots]
-        rest = [c for c in self._candidates if all(c is not root[0] for root in roots)]
-        withheld = findings.list_withheld(rest, modes, hostile)
+        modes = [findings.describe_mode(root, len(roster), survey.hostile) for root in roots]
+        withheld = findings.list_withheld(survey, roots)
         reasons = self._exclusions()
         weights = self._consensus.weights if self.round else standing.trust(self._suspicion)
         heard = estimates.valid | estimates.malformed
         return Verdict(
             series=self._series,
             hostile_budget=hostile,
-            reason=None if modes else findings.refusal_reason(estimates, self._candidates, hostile),
+            reason=None if modes else findings.refusal_reason(estimates, survey, hostile),
             modes=modes,
             withheld=withheld,
             notices=findings.list_notices(estimates, modes, withheld, roster, hostile),
             own_estimates=[
                 OwnEstimate(peak.hz, peak.median_pct, len(peak.areas))
-                for peak in sorted((c.peak for c in self._candidates), key=lambda p: p.tick)
+                for peak in sorted((c.peak for c in survey.candidates), key=lambda p: p.tick)
             ],
             contributing=[area for area in self._areas(heard) if area not in reasons],
             excluded=[Exclusion(area, reasons[area]) for area in sorted(reasons)],
@@ -185,29 +159,28 @@ class Solve:
             ),
             reputation=self._next_memory().encode(),
             rounds=self.round,
+            rounds_sent=min(self.round, len(self._sent)),
         )
 
     def _next_memory(self) -> Memory:
         offenders = self._garbled | self._consensus.inconsistent
         suspicion = standing.after_offences(self._suspicion, offenders)
         return Memory(
-            suspicion=standing.suspicion_by_area(suspicion, self._roster), tones=self._tones
+            suspicion=standing.suspicion_by_area(suspicion, self._roster), tones=self._survey.tones
         )
 
     def _count_estimates(self) -> None:
         self._counted = len(self._reports)
         self._estimates = LocalEstimates.read(self._roster, self._reports)
-        candidates = survey(self._estimates, self._hostile, self._series)
-        heard = tones_heard(self._estimates, candidates, self._roster, self._hostile)
-        self._tones = carried_over(self._memory.tones, heard)
-        self._sources = np.isin(self._roster, [a for tone in self._tones for a in tone.sources])
-        self._candidates = without_blurs(candidates, self._tones, self._hostile)
+        if self._series == "ambient":
+            self._survey = survey_ambient(self._estimates, self._hostile)
+        else:
+            self._survey = survey_window(self._estimates, self._hostile, self._memory.tones)
 
     def _weigh_estimates(self) -> None:
-        self._suspicion = standing.suspicion_by_row(self._memory.suspicion, self._roster)
-        if self.method.resilient:
-            modes = self._constraints.certified
-            self._suspicion = standing.after_votes(self._suspicion, modes, spared=self._sources)
+        suspicion = standing.suspicion_by_row(self._memory.suspicion, self._roster)
+        modes = self._constraints.certified if self._survey.judges_areas else []
+        self._suspicion = standing.after_votes(suspicion, modes)
 
     def _encode_targets(self) -> bytes:
         points = self._consensus.targets(self.round)
@@ -236,7 +209,7 @@ class Solve:
         far_out |= outlying(consensus.excess_scores, plot)
         grounds = {
             "poor_reputation": self._estimates.valid & (standing.trust(self._suspicion) == 0),
-            "outlying_pull": self._estimates.valid & far_out & ~self._sources,
+            "outlying_pull": self._estimates.valid & far_out & self._survey.judges_areas,
             "inconsistent_updates": self._estimates.valid & self._consensus.inconsistent,
             "malformed_reply": self._estimates.valid & self._garbled,
             "malformed_opening": self._estimates.malformed,

@@ -4,9 +4,13 @@ Honest areas also split, when they blur two close modes in different proportions
 trail from one side to the other and differ in frequency too, so neither case counts.
 """
 
+from dataclasses import replace
+from itertools import compress
+
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.estimator.certify.candidate import POORLY_DAMPED_PCT, Candidate
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Peak
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
 
@@ -21,7 +25,21 @@ def largest_plot(roster_size: int, hostile: int) -> int:
     return max(hostile + hostile // 4, hostile + 1, roster_size // 8)
 
 
-def divided(peaks: list[Peak], roster_size: int, hostile: int) -> Flags:
+def with_dissent(candidates: list[Candidate], roster_size: int, hostile: int) -> list[Candidate]:
+    """Marks those whose votes are divided. Either side may be the honest one."""
+    unproven = ("too_few_witnesses", "disturbance_in_progress")
+    peaks = [c.peak for c in candidates if c.objection not in unproven]
+    ticks = {peak.tick for peak in compress(peaks, _divided(peaks, roster_size, hostile))}
+
+    def marked(candidate: Candidate) -> Candidate:
+        low_pct = np.sort(candidate.peak.votes[:, DAMPING_PCT])[hostile]
+        poor = bool(low_pct < POORLY_DAMPED_PCT)
+        return replace(candidate, objection="second_camp", may_be_poorly_damped=poor)
+
+    return [marked(c) if c.peak.tick in ticks else c for c in candidates]
+
+
+def _divided(peaks: list[Peak], roster_size: int, hostile: int) -> Flags:
     """Which peaks have a second camp that the hostile budget does not explain.
 
     An honest area seldom errs with the liars on two modes, so such a camp gets no margin.

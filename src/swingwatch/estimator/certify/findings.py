@@ -3,63 +3,49 @@
 Every figure is an order statistic whose rank allows for the hostile budget.
 """
 
-import math
-
-import numpy as np
-
 from swingwatch.arrays import Ints
+from swingwatch.estimator.certify.candidate import Root, Survey, quorum
 from swingwatch.estimator.certify.kind import FORCED_PCT
-from swingwatch.estimator.certify.shape import (
-    amplitude_mhz,
-    encode_shape,
-    likeliest_sources_first,
-    loudest_first,
-)
-from swingwatch.estimator.certify.survey import Candidate, quorum
+from swingwatch.estimator.certify.shape import amplitude_mhz, encode_shape, loudest_first
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Poll
-from swingwatch.estimator.model import BAND_HZ, DAMPING_PCT
+from swingwatch.estimator.model import BAND_HZ
 from swingwatch.estimator.report import LocalEstimates
-from swingwatch.record import REFUSALS, Mode, Notice, Series, Withheld
+from swingwatch.record import REFUSALS, Mode, Notice, Withheld
 
-POORLY_DAMPED_PCT, ALARMING_PCT = 5.0, 2.0
+ALARMING_PCT = 2.0
 MAX_NOTICES, MAX_NAMED_AREAS = 4, 5
 LARGE_ROSTER = 20
 DECIMALS = 5  # finer than the margin by which roots are kept inside their boxes
 
 
-def describe_mode(
-    candidate: Candidate, hz: float, pct: float, roster: list[int], hostile: int, series: Series
-) -> Mode:
-    peak, reach_pct = candidate.peak, 1.96 * candidate.error_pct
-    low_pct, high_pct = pct - reach_pct, pct + reach_pct
-    if series == "ambient":  # its error is in proportion, so a low estimate is no surer for that
-        factor = math.exp(reach_pct / peak.median_pct)
-        low_pct, high_pct = pct / factor, pct * factor
+def describe_mode(root: Root, roster_size: int, hostile: int) -> Mode:
+    candidate, hz, pct = root
+    below_pct, above_pct = candidate.margins_pct
     return Mode(
         frequency_hz=round(hz, DECIMALS),
         damping_pct=round(pct, DECIMALS),
-        damping_interval_pct=(round(low_pct, 3), round(high_pct, 3)),
+        damping_interval_pct=(round(pct - below_pct, 3), round(pct + above_pct, 3)),
         standard_error_pct=round(candidate.error_pct, 3),
-        amplitude_mhz=amplitude_mhz(peak, hostile),
+        amplitude_mhz=amplitude_mhz(candidate.peak, hostile),
         kind="forced" if candidate.forced else "natural",
-        witnesses=len(peak.areas),
-        source_areas=_first_few(likeliest_sources_first(peak), roster) if candidate.forced else [],
-        shape=encode_shape(peak, len(roster), hostile),
+        witnesses=len(candidate.peak.areas),
+        shape=encode_shape(candidate.peak, roster_size, hostile),
     )
 
 
-def list_withheld(unpublished: list[Candidate], modes: list[Mode], hostile: int) -> list[Withheld]:
+def list_withheld(survey: Survey, roots: list[Root]) -> list[Withheld]:
     withheld: list[Withheld] = []
-    told_hz = [mode.frequency_hz for mode in modes]
-    for candidate in unpublished:
+    told_hz = [root.hz for root in roots]
+    for candidate in survey.candidates:
         if _is_new(candidate.peak.hz, told_hz):
             told_hz.append(candidate.peak.hz)
             withheld.append(
                 Withheld(
                     frequency_hz=round(candidate.peak.hz, DECIMALS),
                     reason=candidate.objection or "unsettled",
-                    amplitude_mhz=amplitude_mhz(candidate.peak, hostile),
-                    may_be_poorly_damped=_may_be_poorly_damped(candidate, hostile),
+                    amplitude_mhz=amplitude_mhz(candidate.peak, survey.hostile),
+                    may_be_poorly_damped=candidate.may_be_poorly_damped,
+                    damping_range_pct=survey.damping_range_pct(candidate),
                 )
             )
     return sorted(withheld, key=lambda entry: entry.frequency_hz)
@@ -97,8 +83,8 @@ def list_notices(
     return notices
 
 
-def refusal_reason(estimates: LocalEstimates, candidates: list[Candidate], hostile: int) -> str:
-    heard, objections = int(estimates.valid.sum()), [c.objection for c in candidates]
+def refusal_reason(estimates: LocalEstimates, survey: Survey, hostile: int) -> str:
+    heard, objections = int(estimates.valid.sum()), [c.objection for c in survey.candidates]
     if "second_camp" in objections:
         return "second_camp"
     if (
@@ -121,18 +107,6 @@ def refusal_reason(estimates: LocalEstimates, candidates: list[Candidate], hosti
 
 def _is_new(hz: float, told_hz: list[float]) -> bool:
     return all(abs(hz - other) > TOLERANCE_HZ for other in told_hz)
-
-
-def _may_be_poorly_damped(candidate: Candidate, hostile: int) -> bool:
-    """Liars who call the mode calm cannot lift this rank above the honest votes' median.
-
-    That holds if more than `hostile` honest areas vote, as they must to list the peak alone.
-    """
-    lowest = np.sort(candidate.peak.votes[:, DAMPING_PCT])
-    surely_honest = max(len(lowest) - hostile, hostile + 1)
-    either_camp = candidate.objection == "second_camp"
-    rank = hostile if either_camp else (surely_honest - 1) // 2
-    return bool(lowest[rank] < POORLY_DAMPED_PCT)
 
 
 def _first_few(rows: Ints, roster: list[int]) -> list[int]:

@@ -1,11 +1,10 @@
 """How a mode is spread over the areas. A liar can distort its own entries alone."""
 
 import numpy as np
-from scipy.spatial import KDTree
 
 from swingwatch.arrays import Ints
 from swingwatch.estimator.certify.witness import Peak
-from swingwatch.estimator.model import AMPLITUDE_MHZ, ERROR_PCT, PHASE_RAD
+from swingwatch.estimator.model import AMPLITUDE_MHZ, PHASE_RAD
 
 _LINES_RAD = np.linspace(0, np.pi, 120, endpoint=False)
 
@@ -49,17 +48,3 @@ def quadrature(peak: Peak, hostile: int) -> float:
 
 def loudest_first(peak: Peak) -> Ints:
     return peak.areas[np.argsort(-peak.votes[:, AMPLITUDE_MHZ], kind="stable")]
-
-
-def likeliest_sources_first(peak: Peak) -> Ints:
-    """A forced machine is pushed out of step with its region, so its phasor stands alone.
-
-    It is seldom the loudest: resonance makes a far region swing more than the source does.
-    """
-    if len(peak.areas) < 3:
-        return loudest_first(peak)
-    amplitudes, phases = peak.votes[:, AMPLITUDE_MHZ], peak.votes[:, PHASE_RAD]
-    points = np.c_[amplitudes * np.cos(phases), amplitudes * np.sin(phases)]
-    isolation = KDTree(points).query(points, k=3)[0].sum(1)
-    noise = amplitudes * peak.votes[:, ERROR_PCT]
-    return peak.areas[np.argsort(-isolation / (noise + np.median(noise) + 1e-12), kind="stable")]

@@ -9,24 +9,21 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from swingwatch.estimator.certify.shape import amplitude_mhz, likeliest_sources_first
-from swingwatch.estimator.certify.survey import Candidate, quorum
+from swingwatch.estimator.certify.candidate import Candidate, quorum
+from swingwatch.estimator.certify.shape import amplitude_mhz
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Peak, Poll
 from swingwatch.estimator.consensus.memory import Tone
 from swingwatch.estimator.report import STATES, LocalEstimates
 
 REMEMBERED_WINDOWS = 25
 MAX_TONES = 8
-SPARED_SOURCES = 2  # their signals are unlike any other's, through no fault of theirs
 # A tone that is still building up a resonance reads as growing.
 TONE_PCT = (-3.0, 0.8)
 FADED_SHARE, OUTGROWN_SHARE = 0.7, 1.15
 BLURRED_WITHIN_HZ = 0.03
 
 
-def tones_heard(
-    estimates: LocalEstimates, candidates: list[Candidate], roster: list[int], hostile: int
-) -> list[Tone]:
+def tones_heard(estimates: LocalEstimates, candidates: list[Candidate], hostile: int) -> list[Tone]:
     """From certified votes, or else from the notices of as many areas as a mode needs."""
     peaks = [c.peak for c in candidates if c.forced]
     enough = quorum(len(estimates.valid), hostile)
@@ -38,7 +35,6 @@ def tones_heard(
             peak.hz,
             amplitude_mhz(peak, hostile),
             REMEMBERED_WINDOWS,
-            tuple(roster[row] for row in likeliest_sources_first(peak)[:SPARED_SOURCES]),
             amplitude_mhz(peak, hostile) if struck[peak.areas].sum() >= enough else 0.0,
         )
         for peak in peaks

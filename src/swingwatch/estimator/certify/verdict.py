@@ -28,7 +28,8 @@ class Verdict:
     silent: list[int]
     weights: dict[int, float]  # of every area that opened, from 0 to 1
     reputation: bytes
-    rounds: int
+    rounds: int  # those that the coordinator worked out by itself included
+    rounds_sent: int
 
     def as_record(self, window: Window) -> Record:
         return Record(

@@ -10,16 +10,20 @@ import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
+from swingwatch.estimator.tuning.certify import (
+    GUARD_HZ,
+    OWN_HZ,
+    OWN_PCT,
+    RANGE_PCT,
+    REACH_BY_DAMPING,
+    REACH_BY_ERROR,
+    REACH_HZ,
+)
 
+TOLERANCE_HZ, TOLERANCE_PCT = 0.02, 1.0  # the bounds of P4
 TICK_HZ = 2e-4
-# At any frequency, an area votes with its nearest entry if that entry reaches so far.
-REACH_TICKS, LONGEST_REACH_TICKS = 100, 300
-REACH_BY_DAMPING, REACH_BY_ERROR = 0.4, 4.0
-GUARD_TICKS = 30  # peaks this close together are one mode
-TOLERANCE_HZ, TOLERANCE_PCT = 0.02, 1.0
-# Every root stays this near the median of its own votes, so others know where to expect it.
-OWN_HZ, OWN_PCT = 0.005, 0.25
-RANGE_PCT = 0.9  # and this near any value that the honest votes' median could have
+REACH_TICKS, LONGEST_REACH_TICKS = (round(hz / TICK_HZ) for hz in REACH_HZ)
+GUARD_TICKS, TOLERANCE_TICKS = round(GUARD_HZ / TICK_HZ), round(TOLERANCE_HZ / TICK_HZ)
 
 _UNUSED = 10**6  # the tick of an empty slot: out of every frequency's reach
 _MARGIN = LONGEST_REACH_TICKS + GUARD_TICKS + 1  # tallies extend this far beyond the highest entry
@@ -88,7 +92,7 @@ class Poll:
             np.bincount(edges[used].clip(0), minlength=size).cumsum()
             for edges in (self._first, ticks, self._beyond)
         )
-        self._turnout = begun - ended
+        self._turnout, self._changes = begun - ended, begun + ended
         self._balance = (begun - passed) - (passed - ended)  # votes above, less the others
 
     def peaks(self, more_than: int, limit: int | None = None) -> list[Peak]:
@@ -108,7 +112,7 @@ class Poll:
         trap = self._trap(peak.tick, hostile + silent)
         if trap is None:
             return None
-        votes = self._dampings(*trap)
+        votes = self._dampings(np.arange(trap[0], trap[1] + 1))
         if votes.turnout.min() <= max(2 * hostile, hostile + silent):
             return None
         median_range = votes.spread((votes.turnout + hostile + silent) // 2)
@@ -118,11 +122,22 @@ class Poll:
             return None
         return Certificate(trap, median_range, box)
 
-    def _dampings(self, low: int, high: int) -> "_Dampings":
-        touched = (self._first <= high) & (self._beyond > low)
-        first, beyond = self._first[touched], self._beyond[touched]
-        changes = np.unique(np.r_[low, first[first > low], beyond[beyond <= high]])[:, None]
-        cast = (first <= changes) & (beyond > changes)
+    def median_bounds(self, peak: Peak, hostile: int, silent: int) -> tuple[float, float]:
+        """Holds the median of every peak that the honest areas alone would list near this one.
+
+        Unlike a certificate, it does not show that they would list any.
+        """
+        ticks = np.arange(max(peak.tick - TOLERANCE_TICKS, 1), peak.tick + TOLERANCE_TICKS + 1)
+        doubt = hostile + silent
+        may_turn = (self._balance[ticks - 1] > -doubt) & (self._balance[ticks] <= doubt)
+        votes = self._dampings(ticks[may_turn & (self._turnout[ticks] > hostile)])
+        return votes.spread(np.minimum((votes.turnout + doubt) // 2, votes.turnout - 1))
+
+    def _dampings(self, ticks: Ints) -> "_Dampings":
+        """`ticks` rise. Of those with the same voters, one stands for all."""
+        ticks = ticks[np.diff(self._changes[ticks], prepend=-1) > 0]
+        touched = (self._first <= ticks[-1]) & (self._beyond > ticks[0])
+        cast = (self._first[touched] <= ticks[:, None]) & (self._beyond[touched] > ticks[:, None])
         return _Dampings(self._entries[touched][:, DAMPING_PCT], cast)
 
     def _peak(self, tick: int) -> Peak:
@@ -144,11 +159,11 @@ def _first_run(flags: Flags, length: int) -> int | None:
 
 
 class _Dampings:
-    """The votes on damping at each tick of a trap. `cast` is [tick, entry]."""
+    """The votes on damping at some ticks. `cast` is [tick, entry]."""
 
     def __init__(self, pct: Floats, cast: Flags) -> None:
         order = np.argsort(pct)
-        self._pct, self._counted = pct[order], cast[:, order].cumsum(1)
+        self._pct, self._counted = pct[order], cast[:, order].cumsum(1, dtype=np.int32)
         self.turnout = cast.sum(1)
 
     def spread(self, ranks: Ints) -> tuple[float, float]:

@@ -3,7 +3,7 @@
 import msgspec
 from msgspec import Struct
 
-MEMORY_FORMAT = 3
+MEMORY_FORMAT = 4
 
 
 class Tone(Struct, array_like=True, frozen=True):
@@ -12,7 +12,6 @@ class Tone(Struct, array_like=True, frozen=True):
     frequency_hz: float
     amplitude_mhz: float
     windows_left: int
-    sources: tuple[int, ...]  # the areas likeliest to drive it
     before_blow_mhz: float = 0.0  # its amplitude before the last disturbance, if heard then
 
 

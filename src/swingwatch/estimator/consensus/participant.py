@@ -8,10 +8,8 @@ from swingwatch.arrays import Floats
 from swingwatch.estimator.consensus.plan import Plan, encode_reply, split_target
 from swingwatch.estimator.model import LocalFit
 from swingwatch.estimator.report import encode_report
+from swingwatch.estimator.tuning.certify import BEST_ERROR_PCT
 
-# However clean an area's data, it counts as no more precise than this. Its curvature is then at
-# most 1, so a loud area has a bounded say, and a coordinator can check the bound.
-BEST_ERROR_PCT = 0.4
 SOLVABLE_PENALTY = 1e-9  # a smaller one is lost in the rounding of the curvature
 
 
@@ -23,7 +21,10 @@ class Respondent(Protocol):
 
 
 def capped_quadratic(fit: LocalFit, plan: Plan) -> tuple[Floats, Floats]:
-    """H and g of the area's cost x'Hx/2 - g'x, with 0 <= H <= 1. Zero if it has nothing to add."""
+    """H and g of the area's cost x'Hx/2 - g'x, with 0 <= H <= 1. Zero if it has nothing to add.
+
+    The cap bounds a loud area's say, and a coordinator can check it.
+    """
     nothing = np.zeros((plan.size, plan.size)), np.zeros(plan.size)
     if fit.problem is None:
         return nothing

@@ -7,7 +7,7 @@ away from it, and time wears it down. It moves weights only. Every ballot still 
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats
-from swingwatch.estimator.certify.survey import Candidate
+from swingwatch.estimator.certify.candidate import Candidate
 from swingwatch.estimator.certify.witness import Peak
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
 
@@ -28,7 +28,7 @@ def suspicion_by_area(by_row: Floats, roster: list[int]) -> dict[int, int]:
     return {roster[row]: int(by_row[row]) for row in np.flatnonzero(by_row >= 1)}
 
 
-def after_votes(suspicion: Floats, modes: list[Candidate], spared: Flags) -> Floats:
+def after_votes(suspicion: Floats, modes: list[Candidate]) -> Floats:
     """Judges each area's votes on the natural modes that may be published."""
     votes, lean, worst = np.zeros((3, len(suspicion)))
     for mode in modes:
@@ -38,7 +38,6 @@ def after_votes(suspicion: Floats, modes: list[Candidate], spared: Flags) -> Flo
             lean[areas] += scores.clip(-LARGEST_LEAN, LARGEST_LEAN)
             worst[areas] = np.maximum(worst[areas], _size(scores))
     excess = np.maximum(worst - USUAL_WORST, _size(lean / np.sqrt(votes.clip(1))) - USUAL_LEAN)
-    excess[spared] = np.minimum(excess[spared], 0)
     change = np.where(votes, np.clip(GAIN * excess, -MOST_FORGIVEN, MOST_GAINED), -WEAR)
     return np.asarray(np.rint(suspicion + change).clip(0, MOST))
 

@@ -78,6 +78,7 @@ class Reciprocity:
     def __init__(self, areas: int, size: int) -> None:
         self._replies = np.full((2, areas, size), np.nan)  # each area's last two
         self._gradients = self._replies.copy()
+        self._curvatures = self._replies[0].copy()  # between those two
 
     def broken(self, areas: Ints, replies: Floats, gradients: Floats) -> Flags:
         steps, changes = replies - self._replies[:, areas], gradients - self._gradients[:, areas]
@@ -86,32 +87,26 @@ class Reciprocity:
         scale = 1 + (replies**2).sum(1) + (steps[0] ** 2).sum(1)
         self._replies[:, areas] = replies, self._replies[0, areas]
         self._gradients[:, areas] = gradients, self._gradients[0, areas]
+        self._curvatures[areas] = _curvatures_along(steps[0], changes[0])
         # Where a reply is still missing the faults are NaN, which exceeds nothing.
         faults = np.vstack([too_stiff, abs(work[0, 1] - work[1, 0])])
         return np.asarray((faults > ROUNDING * scale).any(0))
 
     def slopes_at(self, vector: Floats) -> Floats:
-        """Each area's gradient there, by the curvature between its last two replies.
+        """Each area's gradient there, or 0 if it has not replied.
 
         A pull gets there too, but only after many rounds if the penalty is small.
         """
-        step, change = self._last_step()
-        curvatures = (step * change).sum(1) / ((step**2).sum(1) + ROUNDING**2)
-        ahead = np.nan_to_num(curvatures).clip(0, 1)[:, None] * (vector - self._replies[0])
+        ahead = np.nan_to_num(self._curvatures) * (vector - self._replies[0])
         return np.asarray(np.nan_to_num(self._gradients[0] + ahead))
 
     def replies_to(self, targets: Floats, penalty: Floats) -> Floats:
-        """What each area would reply, by each mode's curvature between its last two replies.
+        """What each area would reply. The row of one that has not replied twice is NaN."""
+        slopes_at_zero = self._gradients[0] - self._curvatures * self._replies[0]
+        return np.asarray((penalty * targets - slopes_at_zero) / (penalty + self._curvatures))
 
-        The row of an area that has not replied twice is NaN.
-        """
-        step, change = self._last_step()
-        modes = len(penalty) // 2
-        work, length = (both[:, :modes] + both[:, modes:] for both in (step * change, step**2))
-        curvatures = np.tile((work / (length + ROUNDING**2)).clip(0, 1), 2)
-        slopes_at_zero = self._gradients[0] - curvatures * self._replies[0]
-        return np.asarray((penalty * targets - slopes_at_zero) / (penalty + curvatures))
 
-    def _last_step(self) -> tuple[Floats, Floats]:
-        """Between each area's last two replies: how far it moved, and how its gradient changed."""
-        return self._replies[0] - self._replies[1], self._gradients[0] - self._gradients[1]
+def _curvatures_along(steps: Floats, changes: Floats) -> Floats:
+    """One for each mode, from how far a reply moved and how its gradient changed."""
+    work, length = (sum(np.split(both, 2, axis=1)) for both in (steps * changes, steps**2))
+    return np.tile(np.clip(work / (length + ROUNDING**2), 0, 1), 2)

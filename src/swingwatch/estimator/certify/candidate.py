@@ -1,0 +1,119 @@
+"""Candidate modes, and the rules that both series apply to them."""
+
+import math
+from dataclasses import dataclass, field, replace
+from typing import NamedTuple
+
+import numpy as np
+
+from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Certificate, Peak, Poll
+from swingwatch.estimator.consensus.memory import Tone
+from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT
+from swingwatch.estimator.report import MAX_DAMPING_PCT, LocalEstimates
+from swingwatch.estimator.tuning.certify import SHARED_SCATTER
+
+POORLY_DAMPED_PCT = 5.0
+ERRORS_IN_95 = 1.96
+ERRORS_IN_QUARTILES = 1.35
+
+
+@dataclass(frozen=True, kw_only=True)
+class Candidate:
+    peak: Peak
+    certificate: Certificate | None
+    objection: str | None  # why it may not be published
+    error_pct: float
+    margins_pct: tuple[float, float]  # of the 95% interval, below the damping and above it
+    may_be_poorly_damped: bool
+    forced: bool = False
+    has_damping: bool = True  # false if the votes do not measure a mode's damping at all
+
+
+class Root(NamedTuple):
+    """A candidate that may be published, and where the rounds have put it."""
+
+    candidate: Candidate
+    hz: float
+    pct: float
+
+
+@dataclass(frozen=True, kw_only=True)
+class Survey:
+    """What the local estimates alone say of one window."""
+
+    poll: Poll
+    candidates: list[Candidate]  # best attended first
+    hostile: int  # the votes that liars can spoil
+    silent: int  # the honest votes that may be missing
+    judges_areas: bool = True  # each vote is its area's own, so the area answers for it
+    tones: list[Tone] = field(default_factory=list)  # for the next window
+
+    def damping_range_pct(self, candidate: Candidate) -> tuple[float, float] | None:
+        """Holds the honest areas' own estimate, and the 95% interval about the median."""
+        if not candidate.has_damping:
+            return None
+        low, high = self.poll.median_bounds(candidate.peak, self.hostile, self.silent)
+        median, (below, above) = candidate.peak.median_pct, candidate.margins_pct
+        low = max(min(low, median - below), -MAX_DAMPING_PCT)
+        high = min(max(high, median + above), MAX_DAMPING_PCT)
+        return math.floor(100 * low) / 100, math.ceil(100 * high) / 100
+
+
+def quorum(roster_size: int, hostile: int) -> int:
+    """Witnesses that a mode needs. With no hostile budget, one area's fancy is still not enough."""
+    return max(2 * hostile + 1, min(2, roster_size), roster_size // 8)
+
+
+def apply_witness_rule(
+    poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int
+) -> tuple[Certificate | None, str | None]:
+    """A certificate, or else why there is none."""
+    if len(peak.areas) < quorum(len(estimates.valid), hostile):
+        return None, "too_few_witnesses"
+    silent = estimates.unknown(hostile)
+    if certificate := poll.certify(peak, hostile, silent):
+        return certificate, None
+    for_want_of_votes = silent and poll.certify(peak, hostile, 0)
+    return None, "too_few_areas" if for_want_of_votes else "witnesses_disagree"
+
+
+def standard_error_pct(peak: Peak, hostile: int, shared_factor: float) -> float:
+    """Load noise drives all areas alike, so their errors do not average out.
+
+    The rank is raised by the hostile budget, so that liars cannot narrow the interval.
+    """
+    errors, pct = np.sort(peak.votes[:, [ERROR_PCT, DAMPING_PCT]], axis=0).T
+    surely_honest = len(errors) - hostile
+    quartile = surely_honest // 4
+    shared = shared_factor * errors[hostile + surely_honest // 10]
+    scatter = (pct[-1 - quartile] - pct[quartile]) / ERRORS_IN_QUARTILES
+    return math.sqrt(shared**2 + scatter**2 * (1 / surely_honest + SHARED_SCATTER**2))
+
+
+def may_be_poorly_damped(peak: Peak, hostile: int) -> bool:
+    """Liars who call the mode calm cannot lift this rank above the honest votes' median.
+
+    That holds if more than `hostile` honest areas vote, as they must to list the peak alone.
+    """
+    lowest = np.sort(peak.votes[:, DAMPING_PCT])
+    surely_honest = max(len(lowest) - hostile, hostile + 1)
+    return bool(lowest[(surely_honest - 1) // 2] < POORLY_DAMPED_PCT)
+
+
+def without_rivals(candidates: list[Candidate]) -> list[Candidate]:
+    """Two modes within the tolerance could be taken for each other, so neither is published."""
+    certified = [c.peak for c in candidates if c.certificate]
+
+    def has_rival(peak: Peak, certificate: Certificate) -> bool:
+        low, high = certificate.ticks
+        return any(
+            abs(other.hz - peak.hz) <= TOLERANCE_HZ and not low <= other.tick <= high
+            for other in certified
+        )
+
+    return [
+        replace(c, objection="modes_too_close")
+        if c.certificate and not c.objection and has_rival(c.peak, c.certificate)
+        else c
+        for c in candidates
+    ]

@@ -3,7 +3,6 @@
 import argparse
 import math
 import os
-from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
@@ -13,9 +12,9 @@ from typing import cast
 
 from swingwatch.config import GatewaySettings
 from swingwatch.errors import UserError
-from swingwatch.gateway.alarms.book import Alarm, Book
-from swingwatch.gateway.alarms.findings import Examiner, near
-from swingwatch.gateway.alarms.rules import Judge
+from swingwatch.events.sightings import same_swing
+from swingwatch.gateway.alarms.alarm import Alarm
+from swingwatch.gateway.alarms.judge import alarm_events
 from swingwatch.offline.analysis import analyze, plan_jobs
 from swingwatch.phasor.recording import Recording
 from swingwatch.record import Record
@@ -28,7 +27,6 @@ SETTINGS = GatewaySettings()
 @dataclass
 class Tally:
     records: int = 0
-    findings: Counter[str] = field(default_factory=Counter)  # what would alarm with no persistence
     nuisances: int = 0
     lines: list[str] = field(default_factory=list)
 
@@ -55,10 +53,8 @@ def run(options: argparse.Namespace) -> int:
         for tally in pool.map(partial(_run_grid, options), seeds):
             print(*tally.lines, sep="\n", flush=True)
             total.records += tally.records
-            total.findings += tally.findings
             total.nuisances += tally.nuisances
     print(f"{options.grids * options.minutes / 60:.1f} h, {total.records} records")
-    print(f"single records that spoke for an alarm: {dict(total.findings)}")
     print(f"nuisance alarms: {total.nuisances}")
     return int(total.nuisances > 0)
 
@@ -67,18 +63,13 @@ def _run_grid(options: argparse.Namespace, seed: int) -> Tally:
     world = World(load_scenario(options.scenario), options.areas, seed)
     modes = (f"{m.frequency_hz:.2f} Hz {m.damping_pct:.1f}%" for m in world.true_modes(0))
     tally = Tally(lines=[f"grid {seed}: {', '.join(modes)}"])
-    examiner, judge, book = Examiner(SETTINGS, {}), Judge(), Book()
-    for record in _records(world, 60 * options.minutes):
-        sight = examiner.examine(record, ["A mode"] * len(record.modes))
-        tally.records += 1
-        tally.findings.update({finding.kind for finding in sight.findings if finding.raises})
-        judge.see(sight)
-        while event := judge.next_event(book.active()):
-            book.apply(event)
-            is_nuisance = event.event == "raised" and not _has_cause(event.alarm, world)
-            tally.nuisances += is_nuisance
-            what = f"{event.event} {event.alarm.level}{' (NUISANCE)' * is_nuisance}"
-            tally.lines.append(f"  {event.at:5.0f} s {what}: {event.alarm.text}")
+    records = list(_records(world, 60 * options.minutes))
+    tally.records = len(records)
+    for event in alarm_events(records, SETTINGS, {}):
+        is_nuisance = event.event == "raised" and not _has_cause(event.alarm, world)
+        tally.nuisances += is_nuisance
+        what = f"{event.event} {event.alarm.level}{' (NUISANCE)' * is_nuisance}"
+        tally.lines.append(f"  {event.at:5.0f} s {what}: {event.alarm.text}")
     return tally
 
 
@@ -91,20 +82,22 @@ def _records(world: World, seconds: int) -> Iterator[Record]:
 
 def _has_cause(alarm: Alarm, world: World) -> bool:
     """By the simulator's truth."""
-    hz = alarm.frequency_hz
+    hz = alarm.frequency_hz or 0.0
     dampings = [
-        m.damping_pct for m in world.true_modes(alarm.raised_at) if near(m.frequency_hz, hz)
+        m.damping_pct for m in world.true_modes(alarm.raised_at) if same_swing(m.frequency_hz, hz)
     ]
     damping_pct = min(dampings, default=math.inf)
     is_forced = any(isinstance(event, Forced) for event in world.scenario.events)
     match alarm.kind:
-        case "low_damping" | "withheld":
+        case "low_damping":
             return damping_pct < SETTINGS.alert_below_pct
-        case "growing":
-            return damping_pct < 0
+        case "growing":  # as a forced swing does at first
+            return is_forced or damping_pct < 0
         case "forced":
             return is_forced
-        case "uncertified":
+        case "withheld" | "poorly_damped" | "sustained":
+            return is_forced or damping_pct < SETTINGS.alert_below_pct
+        case "unconfirmed":
             return is_forced or damping_pct < SETTINGS.alert_below_pct or bool(world.hostile)
         case "areas_excluded":
             return not (world.hostile | world.sensor_faults.keys()).isdisjoint(alarm.areas)

@@ -95,7 +95,10 @@ class GatewaySettings(Settings, kw_only=True):
     alert_below_pct: float = 5.0
     emergency_below_pct: float = 3.0
     large_swing_mhz: float = 20.0  # from here up, alarms go by the estimate and not its interval
-    least_uncertified_mhz: float = 5.0  # a smaller oscillation alarms only if it is certified
+    large_swing_mw: float = 50.0  # either figure makes a swing large
+    least_uncertified_mhz: float = 5.0  # under both of these, a doubt about damping is no alarm
+    least_uncertified_mw: float = 10.0
+    unseen_above_pct: Annotated[float, msgspec.Meta(ge=0, le=100)] = 20.0  # of the areas, silent
     modes: list[NamedMode] = []
     webhook_url: str | None = None
     # Files on each gateway's machine: absolute, or relative to the cluster's folder.

@@ -1,42 +1,49 @@
+import random
+
 import pytest
-from support.gateway import mode, record
+from support.records import mode, notice, record, withheld
 
 from swingwatch.config import GatewaySettings
-from swingwatch.gateway.alarms.book import Book
-from swingwatch.gateway.alarms.findings import Examiner
-from swingwatch.gateway.alarms.rules import Judge
-from swingwatch.record import Exclusion, Notice, Withheld
+from swingwatch.gateway.alarms.alarm import most_pressing_first
+from swingwatch.gateway.alarms.book import Book, Shelving
+from swingwatch.gateway.alarms.judge import Judge
+from swingwatch.record import Exclusion, Source
 
 
 class Shift:
     """Feeds windows to the rules, and keeps what they say."""
 
     def __init__(self):
-        self.end, self.book, self.judge = 10_000, Book(), Judge()
-        self.examiner = Examiner(GatewaySettings(), {7: "Hydro North"})
+        self.end, self.book = 10_000, Book()
+        self.judge = Judge(GatewaySettings(), {7: "Hydro North"})
 
-    def windows(self, count, *modes, **fields):
+    def windows(self, count, *swings, **fields):
         said = []
         for _ in range(count):
             self.end += 2
-            said += self._see(record(self.end, *modes, **fields))
+            said += self.see(record(self.end, *swings, **fields))
         return said
 
-    def ambient(self, count, *modes, **fields):
+    def ambient(self, count, *swings, **fields):
         """With the quiet windows between."""
         said = []
         for _ in range(count):
             said += self.windows(5)
-            said += self._see(record(self.end, *modes, series="ambient", **fields))
+            said += self.see(record(self.end, *swings, series="ambient", **fields))
         return said
 
-    def _see(self, seen):
-        self.judge.see(self.examiner.examine(seen, ["North-South"] * len(seen.modes)))
+    def see(self, seen, age_s=None):
+        self.judge.see(seen, ["North-South"] * len(seen.modes), age_s)
         said = []
-        while event := self.judge.next_event(self.book.active()):
+        while event := self.judge.next_event(self.book):
             self.book.apply(event)
             said.append(f"{event.event} {event.alarm.kind} {event.alarm.level}")
+            assert len(said) < 500
         return said
+
+
+def decoy(area, hz=0.7, amplitude=500):
+    return notice("growing", hz, amplitude, areas=[area], confirmed=False)
 
 
 @pytest.fixture
@@ -106,34 +113,32 @@ def test_an_average_that_predates_a_ringdown_cannot_clear_its_alarm(shift):
     assert shift.ambient(10, mode(damping=8)) == ["cleared low_damping emergency"]
 
 
-def test_the_ambient_series_alarms_after_a_minute(shift):
-    assert shift.ambient(5, mode(damping=3.5, amplitude=0.4)) == []
-    assert shift.ambient(1, mode(damping=3.5, amplitude=0.4)) == ["raised low_damping alert"]
+@pytest.mark.parametrize(
+    ("reading", "expected"),
+    [
+        (mode(damping=3.5, amplitude=0.4), ["raised low_damping alert"]),
+        (withheld(amplitude=0.2, backed=(1.5, 4.5)), ["raised low_damping alert"]),
+        (withheld(amplitude=0.2, backed=(1.0, 2.8)), ["raised low_damping emergency"]),
+        (withheld(amplitude=9.0, backed=(1.5, 12)), []),
+        (withheld(amplitude=9.0), []),
+    ],
+)
+def test_an_ambient_mode_alarms_by_its_damping_however_faint(shift, reading, expected):
+    assert shift.ambient(1, reading) == []
+    assert shift.ambient(30, reading) == expected
+    assert shift.ambient(30, withheld(backed=(2, 14))) == []
+    assert len(shift.ambient(5, withheld(backed=(7, 14)))) == len(expected)
 
 
 def test_a_growing_mode_that_is_then_withheld_stays_up(shift):
     shift.windows(2, mode(damping=-2))
-    doubt = [Withheld(frequency_hz=0.25, reason="too_uncertain", may_be_poorly_damped=True)]
-    assert shift.windows(40, mode(hz=0.6), withheld=doubt) == []
+    assert shift.windows(40, mode(hz=0.6), withheld(amplitude=25)) == []
     assert shift.windows(20) == ["cleared growing emergency"]
 
 
 @pytest.mark.parametrize(("amplitude", "alarms"), [(4.0, 0), (6.0, 1)])
 def test_a_withheld_mode_alarms_unless_it_is_faint(shift, amplitude, alarms):
-    doubt = Withheld(
-        frequency_hz=0.25, reason="x", may_be_poorly_damped=True, amplitude_mhz=amplitude
-    )
-    assert shift.windows(5, withheld=[doubt]) == ["raised withheld alert"] * alarms
-
-
-@pytest.mark.parametrize(("amplitude", "alarms"), [(4.0, 0), (6.0, 1)])
-def test_an_ambient_withheld_mode_alarms_too_and_outlasts_quiet_windows(shift, amplitude, alarms):
-    doubt = Withheld(
-        frequency_hz=0.25, reason="x", may_be_poorly_damped=True, amplitude_mhz=amplitude
-    )
-    assert shift.ambient(5, withheld=[doubt]) == []
-    assert shift.ambient(30, withheld=[doubt]) == ["raised withheld alert"] * alarms
-    assert shift.ambient(5) == ["cleared withheld alert"] * alarms
+    assert shift.windows(5, withheld(amplitude=amplitude)) == ["raised withheld alert"] * alarms
 
 
 def test_a_forced_oscillation_names_its_likeliest_source(shift):
@@ -151,13 +156,163 @@ def test_exclusions_stay_up_through_windows_that_test_nobody(shift):
     assert shift.windows(3, mode()) == ["cleared areas_excluded alert"]
 
 
-@pytest.mark.parametrize(("kind", "alarms"), [("growing", 1), ("poorly_damped", 0)])
-def test_an_uncertified_oscillation_must_outlast_one_window(shift, kind, alarms):
-    notices = [Notice(kind=kind, frequency_hz=1.6, amplitude_mhz=6, witnesses=2)]
-    assert shift.windows(10, notices=notices) == []
-    assert shift.windows(10, notices=notices) == ["raised uncertified alert"] * alarms
-
-
 @pytest.mark.parametrize("reason", ["quiet", "disturbance_in_progress", "too_uncertain"])
 def test_refusals_that_describe_the_grid_raise_nothing(shift, reason):
     assert shift.windows(100, reason=reason) == []
+
+
+@pytest.mark.parametrize(
+    "listing",
+    [
+        mode(damping=0.2, amplitude=200),
+        mode(damping=0.0, amplitude=200, kind="forced"),
+        withheld(amplitude=200, backed=(-0.4, 0.9)),
+        withheld(amplitude=6, backed=(-2.0, -0.5)),
+        notice("sustained", 0.25, 200),
+        notice("poorly_damped", 0.25, 200),
+        notice("sustained", 0.25, 2, amplitude_mw=80),
+        notice("growing", 0.25, 6),
+        notice("split", 0.0, 300),
+    ],
+)
+def test_a_large_undamped_or_growing_swing_is_an_emergency_however_it_is_listed(shift, listing):
+    (said,) = shift.windows(5, listing)
+    assert said.startswith("raised") and said.endswith("emergency")
+
+
+def test_a_swing_whose_listing_changes_every_window_has_one_alarm_and_no_later(shift):
+    listings = [
+        mode(damping=0.0, amplitude=30, kind="forced"),
+        withheld(amplitude=30, backed=(-0.3, 0.5)),
+        notice("sustained", 0.26, 30),
+    ]
+    said = [shift.windows(1, listings[at % 3]) for at in range(60)]
+    assert said[4] == ["raised withheld emergency"]
+    later = [each for window in said[5:] for each in window]
+    assert later == ["updated sustained emergency", "updated forced emergency"]
+
+
+@pytest.mark.parametrize(
+    "harmless",
+    [
+        notice("oscillating", amplitude=120),
+        notice("oscillating", amplitude=120, confirmed=False),
+        notice("sustained", amplitude=1.5),
+        withheld(amplitude=60, backed=(7, 14)),
+    ],
+)
+def test_a_ringdown_or_a_faint_tone_is_no_alarm(shift, harmless):
+    assert shift.windows(40, harmless) == []
+
+
+def test_a_swing_keeps_one_alarm_from_a_minoritys_first_word_to_its_end(shift):
+    source = {
+        "source_areas": [7],
+        "source": Source(area=7, terminal="Ln:2", margin=4, corroborated=True),
+    }
+    assert shift.windows(4, decoy(7, 1.12, 1)) == ["raised unconfirmed advisory"]
+    assert shift.windows(3, notice(amplitude=2)) == ["escalated growing alert"]
+    assert shift.windows(2, notice(amplitude=3, amplitude_mw=16)) == ["escalated growing emergency"]
+    assert shift.windows(3, notice(amplitude=5, **source)) == ["updated growing emergency"]
+    (alarm,) = shift.book.active()
+    assert (
+        alarm.text == "Growing oscillation: 1.13 Hz, 5.0 mHz. Likeliest source: Hydro North (Ln:2)."
+    )
+    assert shift.windows(5, notice(amplitude=15)) == ["updated growing emergency"]
+    assert shift.book.active()[0].source_areas == [7]
+    assert shift.windows(4, notice("poorly_damped", amplitude=6)) == []
+    assert shift.windows(5, decoy(7, 1.12, 1)) == []
+    assert shift.windows(80)[-1].startswith("cleared")
+    assert [each.id for each in shift.book.alarms.values()] == [alarm.id]
+
+
+def test_an_alarm_follows_a_wandering_swing(shift):
+    said = [shift.windows(1, notice("sustained", 0.6 + 0.002 * at, 8)) for at in range(80)]
+    assert sum(each.startswith("raised") for window in said for each in window) == 1
+    assert len(shift.book.active()) == 1
+
+
+def test_poor_damping_stays_up_when_the_swing_that_showed_it_has_died(shift):
+    assert shift.windows(3, mode(damping=2), notice("poorly_damped", 0.25, 9)) != []
+    assert shift.windows(5, notice("poorly_damped", 0.25, 6)) + shift.windows(200) == []
+
+
+def test_versions_of_one_window_count_once(shift):
+    shift.windows(5)
+    for version in (2, 3, 4):
+        assert shift.see(record(shift.end, mode(damping=2), version=version)) == []
+
+
+def test_a_revision_that_withdraws_a_mode_withdraws_its_evidence(shift):
+    shift.windows(2, mode(damping=2))
+    shift.see(record(shift.end, reason="too_uncertain", version=2))
+    assert shift.windows(1, mode(damping=2)) == []
+
+
+def test_revisions_of_older_windows_do_not_clear_a_newer_emergency(shift):
+    shift.windows(10, reason="too_uncertain")
+    older = shift.end
+    shift.windows(3, mode(damping=1))
+    shift.windows(16)
+    for end in range(older - 10, older + 1, 2):
+        assert shift.see(record(end, mode(damping=9), version=2)) == []
+
+
+@pytest.mark.parametrize(("since", "alarms"), [([], 1), ([mode(damping=9)], 0)])
+def test_revised_windows_alarm_with_their_age_unless_newer_ones_differ(shift, since, alarms):
+    shift.windows(3, reason="missed_deadline")
+    missed = range(shift.end - 4, shift.end + 1, 2)
+    shift.windows(15, *since)
+    for end in missed:
+        shift.see(record(end, mode(damping=2), version=2), age_s=shift.end - end)
+    ages = [(alarm.age_s, alarm.text[-20:]) for alarm in shift.book.active()]
+    assert ages == [(30, "This came 30 s late.")] * alarms
+
+
+def test_a_quiet_grid_alarms_when_a_third_of_it_is_unseen(shift):
+    assert shift.windows(30, contributing=list(range(36)), silent=list(range(36, 40))) == []
+    a_third = {"contributing": list(range(26)), "silent": list(range(26, 40))}
+    assert shift.windows(30, **a_third) == ["raised unseen alert"]
+    assert shift.book.active()[0].text.startswith("35% of the grid is unseen: 14 of 40 areas")
+    assert shift.windows(20) == ["cleared unseen alert"]
+
+
+def test_losing_sight_of_a_swing_does_not_clear_it(shift):
+    shift.windows(3, notice(areas=[9, 1]))
+    assert shift.windows(100, contributing=list(range(9)), silent=[9]) == []
+    assert shift.windows(3) == ["cleared growing alert"]
+
+
+def test_decoys_neither_delay_nor_outrank_a_real_alarm_and_cannot_fill_the_log(shift):
+    chance, said = random.Random(3), []
+    for _ in range(30):  # ten minutes, with new lies as soon as the last could have alarmed
+        lies = [decoy(area, chance.uniform(0.1, 5)) for area in range(40) for _ in range(4)]
+        said += shift.windows(5, *lies) + shift.windows(5)
+    assert 0 < len(said) <= 40
+    real = notice("growing", 0.25, 1, areas=range(100, 150))
+    said = shift.windows(2, real, *lies)
+    assert said in (["raised growing alert"], ["escalated growing alert"])
+    assert min(shift.book.active(), key=most_pressing_first).kind == "growing"
+
+
+def test_an_honest_minority_is_heard_at_a_decoys_frequency_and_again_later(shift):
+    assert shift.windows(10, decoy(3)) == ["raised unconfirmed alert"]
+    assert shift.windows(10, decoy(3), decoy(7)) == ["escalated unconfirmed alert"]
+    assert shift.book.active()[0].text.startswith("Unconfirmed, from Hydro North, area 3 alone.")
+    assert shift.windows(70, decoy(3)) == ["updated unconfirmed alert"]
+    assert shift.windows(10, decoy(3), decoy(7, 1.5)) == ["raised unconfirmed alert"]
+
+
+def test_a_liar_cannot_hold_a_confirmed_alarm_up_or_raise_its_level(shift):
+    assert shift.windows(5, notice("sustained", 0.7, 8)) == ["raised sustained alert"]
+    assert shift.windows(30, decoy(3)) == ["raised unconfirmed alert", "cleared sustained alert"]
+
+
+def test_shelving_silences_an_areas_own_word_for_a_time_and_nothing_else(shift):
+    shift.windows(10, decoy(3))
+    shift.book.apply(Shelving(areas=[3], at=shift.end, until=shift.end + 100, by="day"))
+    assert shift.windows(20, decoy(3)) == ["shelved unconfirmed alert"]
+    assert shift.book.alarms == {}
+    assert shift.windows(5, decoy(3), decoy(4, 2.0)) == ["raised unconfirmed alert"]
+    assert shift.windows(5, decoy(3), notice(areas=[3, 5])) == ["raised growing alert"]
+    assert shift.windows(20, decoy(3), notice(areas=[3, 5])) == ["raised unconfirmed alert"]

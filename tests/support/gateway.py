@@ -7,6 +7,8 @@ import time
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from types import SimpleNamespace
 
+from support.records import AREAS, mode, record
+
 from swingwatch.archive.client import ArchiveHealth
 from swingwatch.cluster.local import certify_all, lay_out
 from swingwatch.config import NodeContext
@@ -17,35 +19,10 @@ from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.chain import Head, Unavailable, plan_append
 from swingwatch.ledger.events import Event
 from swingwatch.protocol.timing import latest_end
-from swingwatch.record import Mode, Record, Window
 
-AREAS = 4
+__all__ = ["AREAS", "mode", "record"]  # for the tests that use the rig
+
 PATIENCE_S = 30
-
-
-def mode(hz=0.25, damping=8.0, error=0.3, amplitude=10.0, kind="natural", **fields):
-    return Mode(
-        frequency_hz=hz,
-        damping_pct=damping,
-        damping_interval_pct=(damping - 2 * error, damping + 2 * error),
-        standard_error_pct=error,
-        amplitude_mhz=amplitude,
-        kind=kind,
-        witnesses=AREAS,
-        **fields,
-    )
-
-
-def record(end, *modes, reason="quiet", series="window", **fields):
-    return Record(
-        series=series,
-        window=Window(end - (20 if series == "window" else 1200), end),
-        status="estimate" if modes else "no_trustworthy_estimate",
-        reason=None if modes else reason,
-        hostile_budget=0,
-        modes=list(modes),
-        **{"contributing": list(range(AREAS))} | fields,
-    )
 
 
 async def until(condition):
@@ -184,7 +161,7 @@ class Rig:
         """Until every gateway that can has read and judged the newest window."""
 
         def has_read(gateway):
-            newest = gateway.desk.recent.newest.get("window")
+            newest = gateway.recent.newest.get("window")
             return newest is not None and newest.window.end == self.end
 
         for number, gateway in self.gateways.items():

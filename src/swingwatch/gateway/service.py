@@ -5,18 +5,19 @@ import logging
 
 from swingwatch.archive.client import Archive
 from swingwatch.config import NodeContext
-from swingwatch.gateway.alarms.desk import Desk
+from swingwatch.gateway.alarms.service import AlarmService
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.health import NOT_ANSWERING, Health
 from swingwatch.gateway.overdue import STALE_S
+from swingwatch.gateway.recent import Recent
 from swingwatch.ledger.client import Ledger
 from swingwatch.record import Record, Series
 
 log = logging.getLogger(__name__)
 
-RESTART_DESK_S = 5.0
+RESTART_ALARMS_S = 5.0
 
 
 class Gateway:
@@ -27,30 +28,34 @@ class Gateway:
         self.clock = ClusterClock()
         self.coordinators = Coordinators(context, self.clock)
         self.feed = Feed(ledger, self.clock, context.data_dir)
-        self.desk = Desk(context, self.feed)
+        self.alarms = AlarmService(context, self.feed)
         self.health = Health(context, self.feed, archive)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             for part in (self.feed, self.coordinators, self.health):
                 tasks.create_task(part.run())
-            tasks.create_task(self._run_desk())
+            tasks.create_task(self._run_alarms())
 
-    async def _run_desk(self) -> None:
+    async def _run_alarms(self) -> None:
         """A fault in the alarms must not stop the records. The console shows that it is behind."""
         while True:
             try:
-                await self.desk.run()
+                await self.alarms.run()
             except Exception:
                 log.exception("the alarms have failed, and will start again")
-            await asyncio.sleep(RESTART_DESK_S)
-            self.desk = Desk(self.context, self.feed)
+            await asyncio.sleep(RESTART_ALARMS_S)
+            self.alarms = AlarmService(self.context, self.feed)
+
+    @property
+    def recent(self) -> Recent:
+        return self.alarms.recent
 
     def current(self, series: Series) -> Record | None:
-        """The newest record that the desk has read, unless its successor is late."""
-        record = self.desk.recent.newest.get(series)
+        """The newest record that has been judged, unless it came late or its successor is late."""
+        record = self.recent.newest.get(series)
         fresh = record is not None and self.clock.now_s() - record.window.end < STALE_S[series]
-        return record if fresh else None
+        return record if record and fresh and self.feed.late_age_s(record) is None else None
 
     def problems(self) -> list[str]:
         """What is wrong with the cluster, in sentences."""
@@ -68,6 +73,6 @@ class Gateway:
         problems += [
             f"{name} does not answer." for name, state in members if state == NOT_ANSWERING
         ]
-        if self.desk.webhook is not None and self.desk.webhook.is_failing:
+        if self.alarms.webhook is not None and self.alarms.webhook.is_failing:
             problems.append("The webhook is not taking alarms.")
         return problems + (self.health.archive.problems if self.health.archive else [])

@@ -1,172 +1,192 @@
 """What one record says for or against each kind of alarm."""
 
-from collections.abc import Iterator, Mapping, Sequence
-from enum import IntEnum
-from typing import Literal, NamedTuple
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from swingwatch.config import GatewaySettings
-from swingwatch.gateway.identity import SAME_MODE_HZ
-from swingwatch.record import REFUSALS, Mode, Record, Series, Window
+from swingwatch.events.sightings import is_confirmed
+from swingwatch.events.words import KIND_WORDS, Names, area_names, size_words, source_words
+from swingwatch.gateway.alarms.alarm import Kind, Level
+from swingwatch.record import REFUSALS, Mode, Notice, Record, Series, Source, Withheld
 
-Kind = Literal[
-    "low_damping",
-    "growing",
-    "forced",
-    "withheld",
-    "uncertified",
-    "areas_excluded",
-    "blind",
-    "no_records",
-]
 HYSTERESIS_PCT = 0.5
-AREAS_NAMED = 3
+STANDS_OUT = 10.0  # times the ambient level: such a swing alarms on however stiff a grid
 # These refusals describe the grid. Every other one means that the monitor could not see.
 GRID_REASONS = frozenset({"quiet", "disturbance_in_progress", "too_uncertain"})
-_OSCILLATIONS: frozenset[Kind] = frozenset({"growing", "forced", "withheld", "uncertified"})
-
-
-class Level(IntEnum):
-    NONE = 0
-    ALERT = 1
-    EMERGENCY = 2
 
 
 class Finding(NamedTuple):
     kind: Kind
-    frequency_hz: float | None
     raises: Level  # enough to raise an alarm of this level
     holds: Level  # enough to keep one up
-    text: str = ""
-    areas: tuple[int, ...] = ()
-
-
-class Sight(NamedTuple):
-    series: Series
-    window: Window
-    findings: list[Finding]
-    rules_out: frozenset[Kind]  # kinds that the record would have shown
-
-    def opinion(self, kind: Kind, frequency_hz: float | None) -> Finding | None:
-        """None if the record says nothing either way: silence is never an all clear."""
-        matches = [
-            f for f in self.findings if f.kind == kind and near(f.frequency_hz, frequency_hz)
-        ]
-        if matches:
-            return max(matches, key=lambda finding: (finding.raises, finding.holds))
-        if kind in self.rules_out:
-            return Finding(kind, frequency_hz, Level.NONE, Level.NONE)
-        return None
-
-
-def near(one_hz: float | None, other_hz: float | None) -> bool:
-    return abs((one_hz or 0.0) - (other_hz or 0.0)) <= SAME_MODE_HZ
+    text: str
+    frequency_hz: float | None = None
+    amplitude_mhz: float | None = None
+    amplitude_mw: float | None = None
+    areas: Sequence[int] = ()
+    source_areas: Sequence[int] = ()
+    source: Source | None = None
 
 
 def is_blind(record: Record) -> bool:
     return record.status != "estimate" and record.reason not in GRID_REASONS
 
 
-def _judged_pct(mode: Mode, settings: GatewaySettings) -> float:
-    """A small swing gets the benefit of the doubt. A large one does not."""
-    large = mode.amplitude_mhz >= settings.large_swing_mhz
-    return mode.damping_pct if large else mode.damping_interval_pct[1]
-
-
-def _level_of(damping_pct: float, settings: GatewaySettings) -> Level:
-    if damping_pct < settings.emergency_below_pct:
-        return Level.EMERGENCY
-    return Level.ALERT if damping_pct < settings.alert_below_pct else Level.NONE
+def is_partly_unseen(record: Record, settings: GatewaySettings) -> bool:
+    areas = len(record.contributing) + len(record.excluded) + len(record.silent)
+    return 100 * len(record.silent) > settings.unseen_above_pct * areas
 
 
 class Examiner:
-    def __init__(self, settings: GatewaySettings, area_labels: Mapping[int, str]) -> None:
-        self._settings, self._area_labels = settings, area_labels
+    def __init__(self, settings: GatewaySettings, area_names: Names) -> None:
+        self._settings, self._names = settings, area_names
 
-    def examine(self, record: Record, mode_names: Sequence[str]) -> Sight:
+    def confirmed(self, record: Record, mode_names: Sequence[str]) -> list[Finding]:
         findings = [
-            finding
+            self._of_mode(mode, name, record.series)
             for mode, name in zip(record.modes, mode_names, strict=True)
-            for finding in self._of_mode(mode, name, record.series)
         ]
-        findings += self._of_uncertified(record)
         if record.series == "ambient":  # minutes old on average: it speaks of damping alone
-            findings = [each for each in findings if each.kind in ("low_damping", "withheld")]
-            return Sight(record.series, record.window, findings, frozenset())
-        findings += self._of_monitor(record)
-        rules_out: set[Kind] = {"blind"}
-        if record.status == "estimate":
-            rules_out |= {"areas_excluded", *_OSCILLATIONS}
-        elif record.reason == "quiet":
-            rules_out |= _OSCILLATIONS
-        return Sight(record.series, record.window, findings, frozenset(rules_out))
+            findings += filter(None, map(self._of_ambient_withheld, record.withheld))
+            return [each for each in findings if each.kind == "low_damping"]
+        notices = (each for each in record.notices if is_confirmed(each, record))
+        findings += filter(None, map(self._of_withheld, record.withheld))
+        findings += filter(None, map(self._of_notice, notices))
+        return findings + list(self._of_monitor(record))
 
-    def _of_mode(self, mode: Mode, name: str, series: Series) -> Iterator[Finding]:
-        hz = mode.frequency_hz
+    def unconfirmed(self, record: Record) -> list[Finding]:
+        """One level below what the same notice would raise if it were confirmed."""
+        notices = (each for each in record.notices if not is_confirmed(each, record))
+        return [
+            found._replace(kind="unconfirmed", raises=level, holds=level)
+            for found in map(self._of_notice, notices)
+            if found is not None and found.raises and (level := Level(found.raises - 1))
+        ]
+
+    def _of_mode(self, mode: Mode, name: str, series: Series) -> Finding:
         if mode.kind == "forced":
-            large = mode.amplitude_mhz >= self._settings.large_swing_mhz
-            level = Level.EMERGENCY if large else Level.ALERT
-            text = f"Forced oscillation at {hz:.3f} Hz, {mode.amplitude_mhz:.1f} mHz."
-            if mode.source_areas:
-                text += f" Likeliest source: {self._named(mode.source_areas)}."
-            yield Finding("forced", hz, level, level, text, tuple(mode.source_areas))
-            return
+            level = Level.EMERGENCY if self._is_large(mode) else Level.ALERT
+            return self._finding(mode, "forced", level, level, "Forced oscillation")
         low, high = mode.damping_interval_pct
-        figures = (
-            f"{hz:.3f} Hz, damping {mode.damping_pct:.1f}% ({low:.1f} to {high:.1f}),"
-            f" {mode.amplitude_mhz:.1f} mHz, {series} series."
-        )
-        judged_pct = _judged_pct(mode, self._settings)
-        growing = series == "window" and judged_pct < 0
-        if growing or mode.damping_pct < 0:
-            raises = Level.EMERGENCY if growing else Level.NONE
-            yield Finding("growing", hz, raises, Level.EMERGENCY, f"{name} is growing: {figures}")
-        yield Finding(
-            "low_damping",
-            hz,
-            Level.NONE if growing else _level_of(judged_pct, self._settings),
-            _level_of(mode.damping_pct - HYSTERESIS_PCT, self._settings),
-            f"{name} is poorly damped: {figures}",
+        # A small swing gets the benefit of the doubt. A large one does not.
+        judged_pct = mode.damping_pct if self._is_large(mode) else high
+        is_growing = series == "window" and judged_pct < 0
+        return self._finding(
+            mode,
+            "growing" if is_growing else "low_damping",
+            self._level_of(judged_pct),
+            self._level_of(mode.damping_pct - HYSTERESIS_PCT),
+            f"{name} is {'growing' if is_growing else 'poorly damped'}",
+            f"damping {mode.damping_pct:.1f}% ({low:.1f} to {high:.1f}), {series} series",
         )
 
-    def _of_uncertified(self, record: Record) -> Iterator[Finding]:
-        for mode in record.withheld:
-            hz = mode.frequency_hz
-            if mode.may_be_poorly_damped:
-                text = f"A mode near {hz:.2f} Hz may be poorly damped, and cannot be certified."
-                if self._is_large_enough(mode.amplitude_mhz):
-                    yield _alert("withheld", hz, text)
-                # An oscillation that can no longer be certified has not gone away.
-                yield Finding("growing", hz, Level.NONE, Level.EMERGENCY)
-                yield Finding("forced", hz, Level.NONE, Level.EMERGENCY)
-        for notice in record.notices:
-            # Many local modes are poorly damped all day.
-            if notice.kind != "poorly_damped" and self._is_large_enough(notice.amplitude_mhz):
-                text = (
-                    f"A {notice.kind} oscillation near {notice.frequency_hz:.2f} Hz,"
-                    f" {notice.amplitude_mhz:.1f} mHz, is reported by {notice.witnesses} of the"
-                    " areas, and is not certified."
-                )
-                if notice.areas:
-                    text += f" Largest in: {self._named(notice.areas)}."
-                yield _alert("uncertified", notice.frequency_hz, text, notice.areas)
+    def _of_withheld(self, mode: Withheld) -> Finding | None:
+        """The range that the areas back is judged as a certified interval would be."""
+        level, detail = Level.NONE, "not certified"
+        if mode.damping_range_pct is not None:
+            low, high = mode.damping_range_pct
+            judged_pct = (low + high) / 2 if self._is_large(mode) else high
+            level, detail = self._level_of(judged_pct), _range_words(low, high)
+            if judged_pct < 0:
+                return self._finding(mode, "growing", level, level, "A mode is growing", detail)
+        if not level and not mode.may_be_poorly_damped:
+            return None
+        # Every ringdown's faint tail may be poorly damped, for all that 20 s can tell.
+        raises = level or (Level.ALERT if self._is_noticeable(mode) else Level.NONE)
+        # A large swing that can no longer be measured has not gone away.
+        holds = Level.EMERGENCY if self._is_large(mode) else max(level, Level.ALERT)
+        verdict = "A mode is poorly damped" if level else "A mode may be poorly damped"
+        return self._finding(mode, "withheld", raises, holds, verdict, detail)
 
-    def _is_large_enough(self, amplitude_mhz: float | None) -> bool:
-        """A fit to 20 s of load noise often looks poorly damped, but it is always small."""
-        return amplitude_mhz is None or amplitude_mhz >= self._settings.least_uncertified_mhz
+    def _of_ambient_withheld(self, mode: Withheld) -> Finding | None:
+        """Ambient swings are always faint, so only the range counts. One that spans the
+        threshold says nothing either way."""
+        if mode.damping_range_pct is None:
+            return None
+        low, high = mode.damping_range_pct
+        raises, holds = self._level_of(high), self._level_of(low)
+        if holds and not raises:
+            return None
+        detail = f"{_range_words(low, high)}, ambient series"
+        return self._finding(mode, "low_damping", raises, holds, "A mode is poorly damped", detail)
+
+    def _of_notice(self, notice: Notice) -> Finding | None:
+        if notice.kind == "oscillating":  # as every healthy ringdown is
+            return None
+        is_noticeable = self._is_noticeable(notice)
+        if notice.kind == "split":
+            level = Level.EMERGENCY
+        elif notice.kind == "growing":
+            level = Level.EMERGENCY if is_noticeable else Level.ALERT
+        elif self._is_large(notice):
+            level = Level.EMERGENCY
+        else:
+            stands_out = (notice.over_ambient or 0.0) >= STANDS_OUT
+            level = Level.ALERT if is_noticeable or stands_out else Level.NONE
+        holds = max(level, Level.ALERT)
+        return self._finding(notice, notice.kind, level, holds, KIND_WORDS[notice.kind])
 
     def _of_monitor(self, record: Record) -> Iterator[Finding]:
         if areas := [exclusion.area for exclusion in record.excluded]:
-            text = f"Excluded from the estimate ({len(areas)}): {self._named(areas)}."
-            yield _alert("areas_excluded", None, text, areas)
+            text = f"Excluded from the estimate ({len(areas)}): {area_names(areas, self._names)}."
+            yield Finding("areas_excluded", Level.ALERT, Level.ALERT, text, areas=areas)
         if is_blind(record):
             why = REFUSALS.get(record.reason or "", record.reason)
-            yield _alert("blind", None, f"The monitor cannot see the grid. {why}")
+            text = f"The monitor cannot see the grid. {why}"
+            yield Finding("blind", Level.ALERT, Level.ALERT, text)
+        elif is_partly_unseen(record, self._settings):
+            silent = record.silent
+            total = len(silent) + len(record.contributing) + len(record.excluded)
+            text = (
+                f"{len(silent) / total:.0%} of the grid is unseen: {len(silent)} of {total} areas"
+                f" are silent ({area_names(silent, self._names)})."
+            )
+            yield Finding("unseen", Level.ALERT, Level.ALERT, text, areas=silent)
 
-    def _named(self, areas: Sequence[int]) -> str:
-        names = [self._area_labels.get(area) or f"area {area}" for area in areas[:AREAS_NAMED]]
-        more = f" and {len(areas) - AREAS_NAMED} more" if len(areas) > AREAS_NAMED else ""
-        return ", ".join(names) + more
+    def _finding(
+        self,
+        swing: Mode | Withheld | Notice,
+        kind: Kind,
+        raises: Level,
+        holds: Level,
+        verdict: str,
+        detail: str = "",
+    ) -> Finding:
+        hz, mhz, mw = swing.frequency_hz, swing.amplitude_mhz, _megawatts(swing)
+        loudest = swing.areas if isinstance(swing, Notice) else []
+        figures = (f"{hz:.2f} Hz" if hz else "", "" if mhz is None else size_words(mhz, mw), detail)
+        text = f"{verdict}: {', '.join(filter(None, figures))}."
+        if swing.source_areas:
+            named = source_words(swing.source_areas, swing.source, self._names)
+            text += f" Likeliest source: {named}."
+        elif loudest and isinstance(swing, Notice) and swing.confirmed:
+            place = "Moving apart" if kind == "split" else "Largest in"
+            text += f" {place}: {area_names(loudest, self._names)}."
+        areas = loudest or swing.source_areas
+        return Finding(
+            kind, raises, holds, text, hz, mhz, mw, areas, swing.source_areas, swing.source
+        )
+
+    def _level_of(self, damping_pct: float) -> Level:
+        if damping_pct < self._settings.emergency_below_pct:
+            return Level.EMERGENCY
+        return Level.ALERT if damping_pct < self._settings.alert_below_pct else Level.NONE
+
+    def _is_large(self, swing: Mode | Withheld | Notice) -> bool:
+        return _reaches(swing, self._settings.large_swing_mhz, self._settings.large_swing_mw)
+
+    def _is_noticeable(self, swing: Withheld | Notice) -> bool:
+        least = self._settings.least_uncertified_mhz, self._settings.least_uncertified_mw
+        return swing.amplitude_mhz is None or _reaches(swing, *least)
 
 
-def _alert(kind: Kind, hz: float | None, text: str, areas: Sequence[int] = ()) -> Finding:
-    return Finding(kind, hz, Level.ALERT, Level.ALERT, text, tuple(areas))
+def _megawatts(swing: Mode | Withheld | Notice) -> float | None:
+    return swing.amplitude_mw if isinstance(swing, Notice) else None
+
+
+def _reaches(swing: Mode | Withheld | Notice, mhz: float, mw: float) -> bool:
+    return (swing.amplitude_mhz or 0.0) >= mhz or (_megawatts(swing) or 0.0) >= mw
+
+
+def _range_words(low_pct: float, high_pct: float) -> str:
+    return f"damping between {low_pct:.1f} and {high_pct:.1f}%"

@@ -9,7 +9,8 @@ from collections.abc import Callable
 import msgspec
 from msgspec import Struct
 
-from swingwatch.gateway.alarms.book import AlarmEvent, Book, Change
+from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.gateway.alarms.book import Book, Change
 from swingwatch.gateway.shared_read import SharedRead
 from swingwatch.ledger.events import KEPT_EVENTS, Event, EventLog
 

@@ -7,7 +7,8 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from swingwatch.gateway.alarms.book import Alarm, AlarmEvent, Book, alarm_event
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, alarm_event
+from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.gateway.feed import Feed
 from swingwatch.ledger.client import Unavailable

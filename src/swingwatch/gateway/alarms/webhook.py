@@ -12,7 +12,8 @@ from contextlib import suppress
 import aiohttp
 import msgspec
 
-from swingwatch.gateway.alarms.book import AlarmEvent, Book, Delivered
+from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.gateway.alarms.book import Book, Delivered
 from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.ledger.client import Unavailable
 

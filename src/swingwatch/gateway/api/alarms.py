@@ -4,41 +4,63 @@ import logging
 
 from aiohttp import web
 
+from swingwatch.gateway.alarms.service import HasEscalated
 from swingwatch.gateway.api.access import ACCESS
-from swingwatch.gateway.api.common import Problem, answer, gateway_of, parameter
+from swingwatch.gateway.api.common import Problem, answer, areas_of, gateway_of, parameter
 from swingwatch.ledger.events import KEPT_EVENTS
 
 log = logging.getLogger(__name__)
 routes = web.RouteTableDef()
 
 USUAL_EVENTS = 200
+USUAL_SHELVING_S, LONGEST_SHELVING_S = 8 * 3600, 7 * 24 * 3600
 
 
 @routes.get("/v1/alarms")
 async def alarms(request: web.Request) -> web.Response:
-    desk = gateway_of(request).desk
-    await desk.log.refresh()
-    return answer({"alarms": desk.alarms()})
+    service = gateway_of(request).alarms
+    await service.log.refresh()
+    return answer({"alarms": service.listed(), "shelved": service.shelved()})
 
 
 @routes.get("/v1/alarms/log")
 async def alarm_log(request: web.Request) -> web.Response:
     limit = parameter(request, "limit", USUAL_EVENTS, 1, KEPT_EVENTS)
-    desk = gateway_of(request).desk
-    await desk.log.refresh()
-    return answer({"events": list(desk.log.history)[-limit:]})
+    service = gateway_of(request).alarms
+    await service.log.refresh()
+    return answer({"events": list(service.log.history)[-limit:]})
 
 
 @routes.post("/v1/alarms/{id}/acknowledge")
 async def acknowledge(request: web.Request) -> web.Response:
     alarm_id = request.match_info["id"]
+    operator = _operator(request, f"acknowledge {alarm_id!r:.80}")
+    seen = parameter(request, "escalations") if "escalations" in request.query else None
     try:
-        operator = request.app[ACCESS].operator(request)
-    except Problem as problem:
-        log.warning("refused to acknowledge %.80r for %s: %s", alarm_id, request.remote, problem)
-        raise
-    log.info("%r at %s acknowledges %.80r", operator, request.remote, alarm_id)
-    alarm = await gateway_of(request).desk.acknowledge(alarm_id, operator)
+        alarm = await gateway_of(request).alarms.acknowledge(alarm_id, operator, seen)
+    except HasEscalated:
+        raise Problem(409, "it has escalated since you saw it, so read it again") from None
     if alarm is None:
         raise Problem(404, "there is no such alarm")
     return answer(alarm)
+
+
+@routes.post("/v1/alarms/shelve")
+async def shelve(request: web.Request) -> web.Response:
+    gateway = gateway_of(request)
+    seconds = parameter(request, "seconds", USUAL_SHELVING_S, 0, LONGEST_SHELVING_S)
+    areas = areas_of(request)
+    operator = _operator(request, f"shelve areas {areas!r:.80} for {seconds} s")
+    await gateway.alarms.shelve(areas, seconds, operator)
+    return answer({"shelved": gateway.alarms.shelved()})
+
+
+def _operator(request: web.Request, action: str) -> str:
+    """Every attempt goes into the gateway's log."""
+    try:
+        operator = request.app[ACCESS].operator(request)
+    except Problem as problem:
+        log.warning("refused to %s for %s: %s", action, request.remote, problem)
+        raise
+    log.info("%r at %s asks to %s", operator, request.remote, action)
+    return operator

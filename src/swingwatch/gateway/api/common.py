@@ -79,5 +79,12 @@ def choice(request: web.Request, name: str, choices: tuple[Chosen, ...]) -> Chos
     return chosen
 
 
+def areas_of(request: web.Request) -> list[int]:
+    areas = [whole_number("each of areas", t) for t in request.query.get("areas", "").split(",")]
+    if unknown := [area for area in areas if area not in gateway_of(request).areas]:
+        raise Problem(404, f"the cluster has no area {unknown[0]}")
+    return list(dict.fromkeys(areas))
+
+
 def series_of(request: web.Request) -> Series:
     return cast(Series, choice(request, "series", get_args(Series)))

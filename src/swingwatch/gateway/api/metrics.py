@@ -9,7 +9,8 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from swingwatch.gateway.alarms.findings import Kind, is_blind
+from swingwatch.gateway.alarms.alarm import Kind, LevelName
+from swingwatch.gateway.alarms.findings import is_blind
 from swingwatch.gateway.api.common import gateway_of
 from swingwatch.gateway.health import NOT_ANSWERING
 from swingwatch.gateway.service import Gateway
@@ -89,7 +90,7 @@ class _GatewayCollector(Collector):
             (str(mode_id), name, record.series, mode.kind): mode
             for record in records
             for (mode_id, name), mode in zip(
-                gateway.desk.identify(record), record.modes, strict=True
+                gateway.alarms.identify(record), record.modes, strict=True
             )
         }
         for field, meaning in MODE_FIELDS.items():
@@ -97,15 +98,17 @@ class _GatewayCollector(Collector):
             yield _gauges(f"mode_{field}", meaning, ["mode", "name", "series", "kind"], values)
 
     def _alarms(self) -> Iterator[Metric]:
-        desk = self._gateway.desk
-        active = Counter((a.kind, a.level) for a in desk.alarms() if a.ended_at is None)
+        alarms = self._gateway.alarms
+        active = Counter((a.kind, a.level) for a in alarms.listed() if a.ended_at is None)
         counts = {
             (kind, level): active[kind, level]
             for kind in get_args(Kind)
-            for level in ("alert", "emergency")
+            for level in get_args(LevelName)
         }
         yield _gauges("alarms", "Active alarms.", ["kind", "level"], counts)
-        yield _gauge("webhook_backlog", "Alarm events not yet delivered.", len(desk.log.book.owed))
+        yield _gauge(
+            "webhook_backlog", "Alarm events not yet delivered.", len(alarms.log.book.owed)
+        )
 
     def _cluster(self) -> Iterator[Metric]:
         health, heard = self._gateway.health, self._gateway.coordinators.statuses()

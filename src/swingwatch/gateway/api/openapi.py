@@ -7,7 +7,8 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
-from swingwatch.gateway.alarms.book import AlarmEvent
+from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.gateway.alarms.book import Shelved
 from swingwatch.gateway.api.common import answer
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.gateway.recent import Row
@@ -29,7 +30,7 @@ async def openapi(request: web.Request) -> web.Response:
 
 @cache
 def _description() -> bytes:
-    served = (Record, Overdue, AlarmEvent, Row, Error)
+    served = (Record, Overdue, AlarmEvent, Shelved, Row, Error)
     _, schemas = msgspec.json.schema_components(served, ref_template=SCHEMA_PLACE)
     error = {"application/json": {"schema": {"$ref": SCHEMA_PLACE.format(name="Error")}}}
     return msgspec.json.encode(

@@ -27,7 +27,7 @@ async def overview(request: web.Request) -> web.Response:
             "window": _summary(gateway.current("window")),
             "ambient": _summary(gateway.current("ambient")),
             "modes": _modes(gateway),
-            "alarms": gateway.desk.alarms(),
+            "alarms": gateway.alarms.listed(),
             "problems": gateway.problems(),
             "alert_below_pct": settings.alert_below_pct,
             "emergency_below_pct": settings.emergency_below_pct,
@@ -47,7 +47,7 @@ async def modes(request: web.Request) -> web.Response:
 async def trend(request: web.Request) -> web.Response:
     gateway = gateway_of(request)
     after_end = gateway.clock.now_s() - parameter(request, "seconds", USUAL_TREND_S, 1, KEPT_S)
-    return answer({"rows": list(gateway.desk.recent.rows(after_end))})
+    return answer({"rows": list(gateway.recent.rows(after_end))})
 
 
 @routes.get("/v1/cluster")
@@ -98,7 +98,7 @@ def _summary(record: Record | None) -> dict[str, object] | None:
 
 
 def _modes(gateway: Gateway) -> list[dict[str, object]]:
-    tracks, recent = gateway.desk.log.book.tracks, gateway.desk.recent
+    tracks, recent = gateway.alarms.log.book.tracks, gateway.recent
     return [
         {"id": mode_id, "name": tracks.name(mode_id, gateway.settings.modes)}
         | {series: _reading(reading) for series, reading in by_series.items()}

@@ -72,10 +72,10 @@ async def _patiently(read: Callable[[], Awaitable[T]]) -> T:
 
 
 async def _alarm_chunks(gateway: Gateway) -> AsyncGenerator[bytes]:
-    await gateway.desk.log.refresh()
+    await gateway.alarms.log.refresh()
     rows = [
         (_utc(each.at), each.event, alarm.id, alarm.kind, alarm.level, alarm.text, by)
-        for each in gateway.desk.log.history
+        for each in gateway.alarms.log.history
         for alarm, by in [(each.alarm, each.alarm.acknowledged_by)]
     ]
     yield _encode([ALARM_COLUMNS, *rows], "utf-8-sig")
@@ -91,7 +91,7 @@ def _rows(gateway: Gateway, record: Record) -> Iterator[Sequence[object]]:
             *(*identity, mode.kind, mode.frequency_hz, mode.damping_pct),
             *(*mode.damping_interval_pct, mode.amplitude_mhz, mode.witnesses),
         )
-        for identity, mode in zip(gateway.desk.identify(record), record.modes, strict=True)
+        for identity, mode in zip(gateway.alarms.identify(record), record.modes, strict=True)
     ]
     details += [(None, None, "withheld", mode.frequency_hz) for mode in record.withheld]
     for detail in details or [()]:

@@ -1,14 +1,17 @@
 """Two gateways, one log, and a mock receiver for the webhook."""
 
+import json
 from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
-from support.gateway import mode, until
+from support.gateway import until
+from support.records import mode, notice
 
 from swingwatch.gateway.alarms import log, silence, webhook
 from swingwatch.gateway.tokens import add_token, revoke_token
+from swingwatch.ledger.events import Event
 
 POOR = mode(damping=4.0)
 
@@ -35,7 +38,7 @@ async def hook(rig, monkeypatch):
 
 
 def book(rig, number=0):
-    return rig.gateways[number].desk.log.book
+    return rig.gateways[number].alarms.log.book
 
 
 async def happenings(rig, number=0):
@@ -44,7 +47,11 @@ async def happenings(rig, number=0):
 
 
 async def acknowledge(rig, alarm_id, token, number=0):
-    url = f"{rig.urls[number]}/v1/alarms/{alarm_id}/acknowledge"
+    return await post(rig, f"/v1/alarms/{alarm_id}/acknowledge", token, number)
+
+
+async def post(rig, path, token, number=0):
+    url = rig.urls[number] + path
     headers = {"Authorization": f"Bearer {token}"} if token else {}
     async with rig.session.post(url, headers=headers) as response:
         return response.status, await response.json()
@@ -162,7 +169,70 @@ async def test_having_no_records_alarms_without_the_ledger_and_is_logged_later(
     ]
     rig.publish(count=10)
     rig.links[0].cut = False
-    desk = rig.gateways[0].desk
-    await until(lambda: len(desk.log.history) == 2 and not desk.log.book.owed)
+    alarms = rig.gateways[0].alarms
+    await until(lambda: len(alarms.log.history) == 2 and not alarms.log.book.owed)
     assert await happenings(rig) == [("raised", "no_records"), ("cleared", "no_records")]
     assert [event["event"] for event in hook.taken] == ["raised", "cleared"]
+
+
+async def test_an_alarm_that_has_escalated_is_not_acknowledged_unseen(rig):
+    token = add_token(rig.root, "day", "operator")
+    await rig.start(0)
+    rig.publish(POOR, count=3)
+    (alarm_id,) = await until(lambda: list(book(rig).alarms))
+    rig.publish(mode(damping=1.0), count=3)
+    await until(lambda: book(rig).alarms[alarm_id].level == "emergency")
+    path = f"/v1/alarms/{alarm_id}/acknowledge?escalations="
+    assert (await post(rig, f"{path}0", token))[0] == 409
+    assert book(rig).alarms[alarm_id].acknowledged_at is None
+    assert (await post(rig, f"{path}1", token))[1]["acknowledged_by"] == "day"
+
+
+async def test_an_operator_shelves_an_area_for_both_gateways_and_puts_it_back(rig):
+    token = add_token(rig.root, "day", "operator")
+    await rig.start(0, 1)
+    lie = notice(areas=[2], confirmed=False)
+    rig.publish(lie, count=4)
+    await until(lambda: book(rig).alarms)
+    for query, holder, status in [("2", None, 401), ("9", token, 404), ("2,x", token, 400)]:
+        assert (await post(rig, f"/v1/alarms/shelve?areas={query}", holder))[0] == status
+    assert (await post(rig, "/v1/alarms/shelve?areas=2&seconds=600", token))[0] == 200
+    rig.publish(lie, count=4)
+    await until(lambda: not book(rig, 1).alarms)
+    listed = (await rig.get("/v1/alarms", 1)).json
+    assert [(each["area"], each["by"]) for each in listed["shelved"]] == [(2, "day")]
+    assert (await post(rig, "/v1/alarms/shelve?areas=2&seconds=0", token, 1))[1] == {"shelved": []}
+    rig.publish(lie)
+    await until(lambda: book(rig).alarms)
+
+
+async def test_a_late_estimate_alarms_with_its_age_and_is_never_current(rig, hook):
+    await rig.start(0)
+    rig.publish(mode(damping=-2))
+    await rig.settled()
+    rig.now_s = rig.end + 2 + 3.7
+    await until(lambda: rig.gateways[0].feed.overdue_count)
+    rig.publish(mode(damping=-2))
+    (posted,) = await until(lambda: hook.taken)
+    assert (posted["alarm"]["kind"], posted["alarm"]["age_s"]) == ("growing", 3.7)
+    assert (await rig.get("/v1/overview")).json["window"] is None
+
+
+async def test_the_log_of_the_first_release_opens_and_its_alarms_end(rig):
+    def page(number, kind):
+        alarm = {"id": kind, "kind": kind, "level": "alert", "text": "Old.", "frequency_hz": 1.6}
+        alarm |= {"areas": [1], "gateway": None, "raised_at": rig.end, "changed_at": rig.end}
+        alarm |= {"ended_at": None, "acknowledged_at": None, "acknowledged_by": None}
+        change = {"type": "alarm", "id": kind, "event": "raised", "at": rig.end, "alarm": alarm}
+        before = {"alarms": {}, "owed": {}, "tracks": {"fixes": {}, "last_id": 0}}
+        content = {"format": 1, "number": number, "change": change, "gateway": "gateway-0"}
+        content |= {"judged_sequence": 0, "for_webhook": False}
+        content["book_before"] = None if number else before | {"judged_sequence": 0}
+        return Event(number + 1, f"alarms/{number}", json.dumps(content).encode())
+
+    kinds = ["uncertified", "withheld", "forced", "growing", "areas_excluded", "blind"]
+    rig.shared.events += [page(number, kind) for number, kind in enumerate(kinds)]
+    await rig.start(0)
+    assert {each["kind"] for each in (await rig.get("/v1/alarms")).json["alarms"]} == set(kinds)
+    rig.publish(mode(), count=20)
+    await until(lambda: not book(rig).active())

@@ -5,12 +5,14 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
-from swingwatch.gateway.alarms.book import Alarm, AlarmEvent, Book, Change, alarm_event
-from swingwatch.gateway.alarms.findings import Examiner
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, alarm_event, most_pressing_first
+from swingwatch.gateway.alarms.book import Book, Change, Shelved, Shelving
+from swingwatch.gateway.alarms.evidence import REMEMBERED_RECORDS
+from swingwatch.gateway.alarms.judge import Judge
 from swingwatch.gateway.alarms.log import AlarmLog, Proposal
-from swingwatch.gateway.alarms.rules import REMEMBERED_RECORDS, Judge
 from swingwatch.gateway.alarms.silence import SilenceAlarm
 from swingwatch.gateway.alarms.webhook import Webhook
 from swingwatch.gateway.decoding import decode_record
@@ -20,7 +22,11 @@ from swingwatch.ledger.client import Unavailable
 from swingwatch.record import Record
 
 
-class Desk:
+class HasEscalated(Exception):
+    """The alarm is worse than the one that the operator saw."""
+
+
+class AlarmService:
     def __init__(self, context: NodeContext, feed: Feed) -> None:
         self._feed, self._settings = feed, context.config.gateway
         self.log = AlarmLog(feed.ledger.events, context.name, bool(self._settings.webhook_url))
@@ -31,8 +37,7 @@ class Desk:
             token = _webhook_token(context)
             self.webhook = Webhook(url, token, self.log, self.silence.unlogged, context.name)
         labels = {node.number: node.label for node in context.config.with_role("area")}
-        self._examiner = Examiner(self._settings, labels)
-        self._judge = Judge()
+        self._judge = Judge(self._settings, labels)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -42,18 +47,10 @@ class Desk:
             if self.webhook:
                 tasks.create_task(self.webhook.run())
 
-    def alarms(self) -> list[Alarm]:
+    def listed(self) -> list[Alarm]:
         """Active or unacknowledged, the most pressing first."""
         known = self.log.book.alarms | {e.alarm.id: e.alarm for e in self.silence.unlogged}
-        return sorted(
-            known.values(),
-            key=lambda alarm: (
-                alarm.ended_at is not None,
-                alarm.level != "emergency",
-                alarm.acknowledged_at is not None,
-                -alarm.changed_at,
-            ),
-        )
+        return sorted(known.values(), key=most_pressing_first)
 
     def identify(self, record: Record) -> list[tuple[int | None, str]]:
         """The identity and name of each of its modes."""
@@ -61,13 +58,17 @@ class Desk:
         identities = tracks.identify(record.modes, record.window.end)
         return [(mode_id, tracks.name(mode_id, self._settings.modes)) for mode_id in identities]
 
-    async def acknowledge(self, alarm_id: str, operator: str) -> Alarm | None:
-        """The first acknowledgement stands. None if there is no such alarm."""
+    async def acknowledge(
+        self, alarm_id: str, operator: str, escalations: int | None
+    ) -> Alarm | None:
+        """The first acknowledgement stands. None if there is no such alarm. Raises HasEscalated."""
 
         def propose(book: Book) -> AlarmEvent | None:
             alarm, now_s = book.alarms.get(alarm_id), round(self._feed.clock.now_s(), 3)
             if alarm is None or alarm.acknowledged_at is not None:
                 return None
+            if escalations is not None and alarm.escalations > escalations:
+                raise HasEscalated
             seen = replace(alarm, acknowledged_at=now_s, acknowledged_by=operator)
             return alarm_event("acknowledged", now_s, seen)
 
@@ -76,6 +77,22 @@ class Desk:
         return self.log.book.alarms.get(alarm_id) or next(
             (alarm for alarm in logged if alarm.id == alarm_id), None
         )
+
+    def shelved(self) -> list[Shelved]:
+        shelved = self.log.book.shelved_at(self._feed.clock.now_s())
+        return [shelved[area] for area in sorted(shelved)]
+
+    async def shelve(self, areas: list[int], seconds: int, operator: str) -> None:
+        """Zero seconds puts them back in service."""
+        now_s = round(self._feed.clock.now_s())
+        change = Shelving(areas=areas, at=now_s, until=now_s + seconds, by=operator)
+        wanted = dict.fromkeys(areas, change.until if seconds else None)
+
+        def propose(book: Book) -> Shelving | None:
+            untils = {area: each.until for area, each in book.shelved_at(now_s).items()}
+            return None if all(untils.get(a) == wanted[a] for a in areas) else change
+
+        await self.log.commit(propose)
 
     async def _read_records(self) -> None:
         """Starts in the past, to fill the trends and to judge what came while no gateway ran."""
@@ -93,17 +110,19 @@ class Desk:
             await self._decide(partial(self._next_fix, record), sequence)
         identities = self.identify(record)
         self.recent.add(record, [mode_id for mode_id, _ in identities])
-        if record.version == 1 or record.status == "estimate":
-            self._judge.see(self._examiner.examine(record, [name for _, name in identities]))
-            if may_decide:
-                await self._decide(self._next_alarm, sequence)
+        self._judge.see(record, [name for _, name in identities], self._age_s(record))
+        if may_decide:
+            await self._decide(self._judge.next_event, sequence)
+
+    def _age_s(self, record: Record) -> float | None:
+        """Of a window past its deadline: late, revised, or recorded while no gateway ran."""
+        age_s = self._feed.clock.now_s() - record.window.end
+        is_late = age_s > DEADLINE_S or self._feed.late_age_s(record) is not None
+        return age_s if is_late and record.series == "window" else None
 
     @staticmethod
     def _next_fix(record: Record, book: Book) -> Change | None:
         return book.tracks.next_fix(record.modes, record.window.end)
-
-    def _next_alarm(self, book: Book) -> Change | None:
-        return self._judge.next_event(book.active())
 
     async def _decide(self, propose: Proposal, sequence: int) -> None:
         def unless_overtaken(book: Book) -> Change | None:

@@ -1,0 +1,136 @@
+"""When confirmed findings raise an alarm, or add to one that is up."""
+
+from collections.abc import Iterator, Sequence
+from fractions import Fraction
+from itertools import dropwhile, islice
+
+from swingwatch.gateway.alarms.alarm import SWING_KINDS, Alarm, AlarmEvent, Kind, Level
+from swingwatch.gateway.alarms.book import Book
+from swingwatch.gateway.alarms.changes import escalated, raised, restated
+from swingwatch.gateway.alarms.evidence import Assessment, Evidence, same_subject
+from swingwatch.gateway.alarms.findings import Finding
+
+# Agreeing windows needed. A ringdown gives only a few, so those that need one are short. A swing
+# that is listed now one way and now another adds up its shares.
+WINDOWS_TO_RAISE: dict[Kind, int] = {
+    "growing": 2,
+    "split": 3,
+    "low_damping": 3,
+    "forced": 5,
+    "sustained": 5,
+    "poorly_damped": 5,
+    "withheld": 5,
+    "areas_excluded": 10,
+    "unseen": 10,
+    "blind": 20,
+}
+AMBIENT_RECORDS_TO_RAISE = 2  # each already spans minutes
+FLICKER = 3  # the agreeing windows may be spread over this many times as many
+WINDOWS_TO_NAME_SOURCE = 3
+RESTATE_EVERY_S = 6
+MOVED_HZ = 0.02  # the alarm follows a wandering swing before it is out of reach
+NEWS_FACTOR = 2  # an alarm is restated when its swing, or its count of areas, has grown this much
+
+
+def rises(evidence: Evidence, seen: Assessment, book: Book) -> Iterator[AlarmEvent]:
+    """`seen` has just come. It may be the revision of an older window."""
+    end = evidence.newest_end
+    for finding in sorted(seen.findings, key=gravity, reverse=True):
+        level = _persistent_level(evidence, seen, finding)
+        if not level:
+            continue
+        up = [a for a in book.active() if same_subject(a.kind, a.frequency_hz, finding)]
+        alarm = max(up, key=lambda each: each.rank, default=None)
+        if alarm is None:
+            if early := _unconfirmed_alarm_of(finding, book.active()):
+                yield escalated(early, finding, max(level, early.rank), end)
+            else:
+                yield raised(finding, level, end, book.alarms)
+        elif level > alarm.rank or _starts_growing(finding, level, up):
+            yield escalated(alarm, _with_source(finding, alarm), level, end)
+        elif seen.window.end == end > alarm.changed_at and _is_news(evidence, finding, alarm):
+            yield restated("updated", alarm, _with_source(finding, alarm), alarm.rank, end)
+
+
+def gravity(finding: Finding) -> tuple[Level, int]:
+    return finding.raises, SWING_KINDS.index(finding.kind) if finding.kind in SWING_KINDS else 0
+
+
+def _persistent_level(evidence: Evidence, seen: Assessment, finding: Finding) -> Level:
+    """The highest level that the newest windows with an opinion agree on, up to the finding's."""
+
+    def needed(kind: Kind) -> int:
+        return WINDOWS_TO_RAISE[kind] if seen.series == "window" else AMBIENT_RECORDS_TO_RAISE
+
+    if not finding.raises:
+        return Level.NONE
+    own = (each for each in evidence.newest_first() if each.series == seen.series)
+    opinions = dropwhile(lambda said: said is None, (_opinion(each, finding) for each in own))
+    recent = [said for said in islice(opinions, FLICKER * needed(finding.kind)) if said is not None]
+    for level in (Level.EMERGENCY, Level.ALERT):
+        share = Fraction(0)
+        for said in recent if finding.raises >= level else ():
+            counts = [needed(each.kind) for each in said if each.raises >= level]
+            if not counts:
+                break
+            share += Fraction(1, min(counts))
+            if share >= 1:
+                return level
+    return Level.NONE
+
+
+def _opinion(assessment: Assessment, finding: Finding) -> list[Finding] | None:
+    """None if the window says nothing either way: silence is never an all clear."""
+    if said := assessment.about(finding.kind, finding.frequency_hz):
+        return said
+    if finding.kind == "low_damping":
+        return None
+    if finding.kind in SWING_KINDS:
+        return [] if assessment.is_quiet else None
+    if finding.kind == "areas_excluded":
+        return [] if assessment.tests_areas else None
+    return [] if assessment.sees_grid else None
+
+
+def _unconfirmed_alarm_of(finding: Finding, active: Sequence[Alarm]) -> Alarm | None:
+    """A swing that a minority saw first keeps its alarm."""
+    early = (alarm for alarm in active if not alarm.confirmed and finding.kind in SWING_KINDS)
+    return next((a for a in early if same_subject(finding.kind, a.frequency_hz, finding)), None)
+
+
+def _starts_growing(finding: Finding, level: Level, up: Sequence[Alarm]) -> bool:
+    is_new = all(alarm.kind != "growing" and alarm.rank <= level for alarm in up)
+    return finding.kind == "growing" and is_new
+
+
+def _is_news(evidence: Evidence, finding: Finding, alarm: Alarm) -> bool:
+    if finding.kind not in SWING_KINDS:
+        return len(finding.areas) >= NEWS_FACTOR * max(1, len(alarm.areas))
+    if _names_new_source(evidence, finding, alarm):
+        return True
+    if gravity(finding) < (alarm.rank, SWING_KINDS.index(alarm.kind)):
+        return False
+    has_grown = (finding.amplitude_mhz or 0.0) > NEWS_FACTOR * (alarm.amplitude_mhz or 0.0)
+    has_moved = abs((finding.frequency_hz or 0.0) - (alarm.frequency_hz or 0.0)) > MOVED_HZ
+    is_due = evidence.newest_end - alarm.changed_at >= RESTATE_EVERY_S
+    return is_due and (has_grown or has_moved or finding.kind != alarm.kind)
+
+
+def _names_new_source(evidence: Evidence, finding: Finding, alarm: Alarm) -> bool:
+    if not finding.source_areas or finding.source_areas[0] in alarm.source_areas[:1]:
+        return False
+    windows = (each for each in evidence.newest_first() if each.series == "window")
+    for window in islice(windows, WINDOWS_TO_NAME_SOURCE):
+        said = window.about(finding.kind, finding.frequency_hz)
+        if {each.source_areas[0] for each in said if each.source_areas} != {
+            finding.source_areas[0]
+        }:
+            return False
+    return True
+
+
+def _with_source(finding: Finding, alarm: Alarm) -> Finding:
+    """One window without evidence does not take back a source that was named."""
+    if finding.source_areas:
+        return finding
+    return finding._replace(source_areas=alarm.source_areas, source=alarm.source)

@@ -60,9 +60,21 @@ def _changing(draw: Draw) -> Scenario:
     return Scenario(events=[draw.short_circuit(), change])
 
 
-def _unstable(draw: Draw) -> Scenario:
-    change = DampingChange(at_s=draw.onset_s, for_s=40, damping_pct=draw.between(-1.5, -0.2))
-    return Scenario(events=[ShortCircuit(at_s=draw.onset_s, size_mhz=30), change])
+def _left_at(draw: Draw, least_pct: float, most_pct: float, size_mhz: float) -> Scenario:
+    """A fault rings the grid, and leaves one mode with another damping."""
+    change = DampingChange(
+        at_s=draw.onset_s, for_s=40, damping_pct=draw.between(least_pct, most_pct)
+    )
+    return Scenario(events=[ShortCircuit(at_s=draw.onset_s, size_mhz=size_mhz), change])
+
+
+def _tone_starts(draw: Draw) -> Scenario:
+    mode = int(draw.rng.integers(3)) if draw.between(0, 1) < 0.5 else None
+    return Scenario(events=[replace(draw.tone(), at_s=draw.onset_s, mode=mode)])
+
+
+def _tone_stops(draw: Draw) -> Scenario:
+    return _with_tone(draw, mode=int(draw.rng.integers(3)), for_s=draw.onset_s - draw.between(0, 8))
 
 
 def _bad_sensors(draw: Draw) -> Scenario:
@@ -93,13 +105,17 @@ STORIES: dict[str, Callable[[Draw], Scenario]] = {
     "overlap": lambda d: Scenario(events=[d.short_circuit(), d.short_circuit(d.between(2, 16), 5)]),
     "trip": lambda d: Scenario(events=[Trip(at_s=d.onset_s, size_mhz=d.between(150, 600))]),
     "changing": _changing,
-    "unstable": _unstable,
+    "unstable": lambda d: _left_at(d, -1.5, -0.2, 30),
     "bad_sensors": _bad_sensors,
     "bad_links": _bad_links,
     "forced": _with_tone,
     "resonant": lambda d: _with_tone(d, mode=int(d.rng.integers(3))),
     "square": lambda d: _with_tone(d, waveform="square", frequency_hz=d.between(0.15, 0.9)),
     "above_band": lambda d: _with_tone(d, frequency_hz=d.between(1.2, 2.4)),
+    "near_zero": lambda d: _left_at(d, -0.2, 1, 30),
+    "any_damping": lambda d: _left_at(d, -2, 20, d.short_circuit().size_mhz / 2),
+    "tone_starts": _tone_starts,
+    "tone_stops": _tone_stops,
 }
 QUIET = "quiet"
 

@@ -87,7 +87,7 @@ def run(options: argparse.Namespace) -> int:
 
 
 def plan(suite: Suite, options: argparse.Namespace) -> list[Case]:
-    """Stories and families come in turn, and their numbers share no factor, so all pairs occur."""
+    """Stories and families come in turn, and each lap of the stories starts one family on."""
 
     def part_of(grids: int) -> int:
         return math.ceil(grids * float(options.fraction))
@@ -108,7 +108,8 @@ def plan(suite: Suite, options: argparse.Namespace) -> list[Case]:
     first_seed = _first_seed(suite, options)
     planned = []
     for turn, (areas, stories) in enumerate(wanted):
-        family, story = families[turn % len(families)], stories[turn % len(stories)]
+        lap, place = divmod(turn, len(stories))
+        family, story = families[(lap + place) % len(families)], stories[place]
         turns = range(turn * suite.attacks, (turn + 1) * suite.attacks)
         attacks = tuple(ATTACKS[number % len(ATTACKS)] for number in turns)
         case = Case(family, story, areas, first_seed + turn, attacks)

@@ -16,9 +16,8 @@ from support.recordings import (
     table,
 )
 
-from swingwatch.cluster.linux import worker_pool
 from swingwatch.errors import UserError
-from swingwatch.phasor.readers import csv_table, csv_text
+from swingwatch.phasor.readers import csv_text
 from swingwatch.phasor.readers import table as table_module
 from swingwatch.phasor.recording import open_recording
 
@@ -156,7 +155,7 @@ def test_two_files_with_the_same_names_and_times_are_different_stations(tmp_path
 
 def test_absent_rows_zeros_marks_and_clashing_rows_are_missing(tmp_path, caplog):
     cells = [line.split(",") for line in LINES]
-    for row, mark in enumerate(["0", "", "NaN", "#N/A", "65.536", "inf", "6o.01"], 101):
+    for row, mark in enumerate(["0", "", "NaN", "#N/A", "65.536", "6o.01", "inf"], 101):
         cells[row][2] = mark
     lines = [",".join(row) for row in cells]
     clash = lines[151].replace(cells[151][1], "60.1")
@@ -164,20 +163,17 @@ def test_absent_rows_zeros_marks_and_clashing_rows_are_missing(tmp_path, caplog)
     expected = FREQUENCY_HZ.copy()
     expected[:, 30:40] = expected[1, 100:107] = expected[0, 150] = np.nan
     assert_reads_as([path], expected)
-    assert "line 98 has '6o.01' for 'Süd'" in caplog.text
+    assert "line 97 has '6o.01' for 'Süd'" in caplog.text
 
 
-def test_a_pool_reads_the_same_samples_and_names_the_same_lines(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr(csv_table, "BYTES_WORTH_A_POOL", 0)
-    monkeypatch.setattr(csv_table, "CHUNKS_AHEAD", 3)
+def test_a_flawed_row_is_named_by_its_line(tmp_path, caplog):
     lines = [f"{HEAD},remark", *(f"{line},fine" for line in LINES[1:])]
     lines[70] = lines[70].replace("fine", '"a remark on\n3,60,60,60,two lines"')
     lines[150:150] = ["", "soon,60,60,60,fine"]
-    with worker_pool(2) as pool:
-        recording = open_recording([save(tmp_path / "a.csv", text(*lines))], pool=pool)
+    recording = open_recording([save(tmp_path / "a.csv", text(*lines))])
     clean = open_recording([save(tmp_path / "clean.csv", CLEAN)])
     assert np.array_equal(all_samples(recording), all_samples(clean))
-    assert "left out 1 rows; line 153 has 'soon' for its time" in caplog.text
+    assert "left out 1 rows; line 152 has 'soon' for its time" in caplog.text
 
 
 def test_a_station_may_be_named_like_a_quantity(tmp_path):
@@ -233,12 +229,9 @@ REFUSED = {
     "not UTF-8 text": CLEAN.encode("utf-16"),
     "decimal commas need semicolons": CLEAN.replace(".", ","),
     "no phasor data": table(["time,P (MW),Q"], TIMES_S, TIMES_S, TIMES_S + 1),
-    "not evenly spaced": table([HEAD], UNEVEN_S, *FREQUENCY_HZ),
-    "a change of rate": table([HEAD], np.r_[TIMES_S[:120], 4 + TIMES_S[:60] * 0.6], *FREQUENCY_HZ),
     "1 samples a second": table([HEAD], TIMES_S * 30, *FREQUENCY_HZ),
-    "repeat a time with other values": table([HEAD], TIMES_S // 1, *FREQUENCY_HZ),
+    "repeat a time with other values": table([HEAD], TIMES_S[::3].repeat(3) / 3, *FREQUENCY_HZ),
     "as after a spreadsheet": table([HEAD], [f"25:{s:04.1f}" for s in TIMES_S], *FREQUENCY_HZ),
-    "per unit": table(["time,North F"], TIMES_S, FREQUENCY_HZ[0] / 60),
     "which is not Hz": table(["time,North F"], TIMES_S, FREQUENCY_HZ[0] * 1000),
     "has no unit": table(["time,North VA"], TIMES_S, DEGREES[0]),
     "line 2 has '60.0330000 Hz'": text("t,F", *(f"{s},60.0330000 Hz" for s in TIMES_S)),
@@ -265,7 +258,7 @@ def test_limits_on_size(tmp_path, monkeypatch):
         open_recording([save(tmp_path / "a.csv", CLEAN), save(tmp_path / "b.csv", later)])
     monkeypatch.setattr(csv_text, "MAX_FILE_BYTES", 100_000)
     with pytest.raises(UserError, match="split it"):
-        open_recording([save(tmp_path / "c.csv.gz", gzip.compress(b"\n" * 200_000))])
+        open_recording([save(tmp_path / "c.csv.gz", gzip.compress(CLEAN.encode() * 20))])
 
 
 @pytest.mark.parametrize(

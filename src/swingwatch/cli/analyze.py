@@ -3,6 +3,7 @@
 import argparse
 import os
 import sys
+from dataclasses import fields
 from pathlib import Path
 
 import msgspec
@@ -11,18 +12,15 @@ from tqdm import tqdm
 from swingwatch.arrays import WINDOW_S
 from swingwatch.cli.arguments import between
 from swingwatch.cluster.layout import default_hostile_budget
-from swingwatch.cluster.linux import worker_pool
 from swingwatch.errors import UserError
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.gateway.lines import describe
 from swingwatch.offline.analysis import analyze, plan_jobs
 from swingwatch.offline.trend import Trend
-from swingwatch.phasor.readers.source import MAX_SENSORS
+from swingwatch.phasor.readers.source import MAX_SENSORS, MAX_SPAN_S, UNITS, Hints
 from swingwatch.phasor.readers.timeline import moment
 from swingwatch.phasor.recording import Recording, open_recording
 from swingwatch.record import Record
-
-MOST_PARSERS = 8  # more would only wait for the process that feeds them
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -41,14 +39,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="draw waveforms, the fit and the damping trend (.png, .svg or .pdf)")  # fmt: skip
     add("--list-areas", action="store_true", help="print each area's id and name, and stop")
     add("--jobs", type=between(1, 256), metavar="N", help="processes to use (default: one a core)")
+    add("--rate", type=float, metavar="N")
+    add("--unit", type=str.lower, choices=UNITS)
+    add("--nominal", type=int, choices=(50, 60))
+    add("--timezone", metavar="ZONE")
+    add("--day-first", action="store_true", default=None)
 
 
 def run(options: argparse.Namespace) -> None:
     if options.plot:
         _check_picture(options.plot)
     processes = options.jobs or len(os.sched_getaffinity(0))
-    with worker_pool(min(processes, MOST_PARSERS)) as pool:
-        recording = open_recording(options.files, options.area_map, pool if processes > 1 else None)
+    hints = Hints(**{field.name: getattr(options, field.name) for field in fields(Hints)})
+    recording = open_recording(options.files, options.area_map, hints, MAX_SPAN_S)
+    print(*recording.describe(), sep="\n", file=sys.stderr)
     if options.list_areas:
         for area in recording.area_ids:
             name = recording.area_names[area]

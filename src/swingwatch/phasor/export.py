@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, nullcontext
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 import numpy as np
 
@@ -16,7 +16,6 @@ from swingwatch.arrays import Floats
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import idcode_of
 from swingwatch.phasor.raw import RawRun
-from swingwatch.phasor.readers.comtrade_table import binary_row
 from swingwatch.phasor.readers.frames import station_names, store_frames
 from swingwatch.phasor.readers.scratch import Scratch
 
@@ -69,7 +68,7 @@ def write_csv(runs: Iterable[RawRun], output: Output) -> None:
 def write_comtrade(runs: Iterable[RawRun], cfg_path: Path) -> None:
     """The 2013 revision with FLOAT32 data, in UTC. The .dat file goes beside the .cfg."""
     table = _WideTable(runs)
-    row = binary_row(np.dtype("<f4"), len(CHANNELS) * len(table.stations), 0)
+    row = comtrade_row(np.dtype("<f4"), len(CHANNELS) * len(table.stations), 0)
     tick_us = max(math.ceil((table.last_s - table.first_s) * 1e6 / 4e9), 1)
     count, is_even = 0, table.rate > 0
     with cfg_path.with_suffix(".DAT" if cfg_path.suffix.isupper() else ".dat").open("wb") as file:
@@ -85,6 +84,13 @@ def write_comtrade(runs: Iterable[RawRun], cfg_path: Path) -> None:
     rates = ["1", f"{table.rate},{count}"] if is_even else ["0", f"0,{count}"]
     cfg_path.write_text(
         "\n".join(_cfg_lines(table, rates, tick_us)) + "\n", "utf-8", newline="\r\n"
+    )
+
+
+def comtrade_row(number_type: np.dtype[Any], analogs: int, status_bits: int) -> np.dtype[np.void]:
+    status = "status", "<u2", (-(-status_bits // 16),)
+    return np.dtype(
+        [("number", "<u4"), ("stamp", "<u4"), ("analogs", number_type, (analogs,)), status]
     )
 
 

@@ -1,49 +1,32 @@
 """One or more files as areas with samples. docs/analyze.md lists the formats."""
 
-import gzip
 import logging
 import re
-import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import BrokenExecutor, Executor
-from contextlib import contextmanager
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from functools import partial
 from pathlib import Path
-from zipfile import BadZipFile
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Floats
+from swingwatch.arrays import RATE_HZ, Floats, Terminals
 from swingwatch.errors import UserError
-from swingwatch.phasor.readers.area_map import folded, read_area_map
-from swingwatch.phasor.readers.capture import read_capture
-from swingwatch.phasor.readers.comtrade_table import companion, read_comtrade
-from swingwatch.phasor.readers.csv_table import read_csv
-from swingwatch.phasor.readers.frames import read_raw_frames
-from swingwatch.phasor.readers.npz import read_npz
-from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.readers.source import (
-    MAX_FILE_BYTES,
     MAX_SENSORS,
-    MAX_SPAN_S,
-    TOO_LARGE,
-    BadFile,
+    Hints,
     Sensor,
     Source,
-    open_binary,
+    Span,
+    folded,
     plain_name,
     shown,
+    some_of,
 )
-from swingwatch.phasor.readers.timeline import moment
+from swingwatch.phasor.readers.timeline import joined, moment
 from swingwatch.phasor.resample import first_index
 
-_CAPTURE_MAGICS = {
-    bytes.fromhex(magic)[::order]
-    for magic in ("a1b2c3d4", "a1b23c4d", "0a0d0d0a")
-    for order in (1, -1)
-}
+WEEK_S = 7 * 86400
+SOURCES_DESCRIBED = 4
 
 log = logging.getLogger(__name__)
 
@@ -61,91 +44,109 @@ class _Row:
 class Recording:
     """Times are Unix seconds, or the files' own. Forked processes may share it."""
 
-    def __init__(self, areas: dict[str, list[_Row]], ids: Sequence[int]) -> None:
-        self.area_ids = sorted(ids)
-        self.area_names = dict(zip(ids, areas, strict=True))
-        self._sizes = {area: len(areas[name]) for area, name in self.area_names.items()}
-        self._parts = {area: _by_source(areas[name]) for area, name in self.area_names.items()}
-        sources = {source for parts in self._parts.values() for source in parts}
-        self.start_s = min(source.start_s for source in sources)
-        self.end_s = max(source.end_s for source in sources)
-        self.sensor_count = sum(self._sizes.values())
+    def __init__(
+        self, sources: Iterable[tuple[Path, Source]], area_map: dict[str, str] | None = None
+    ) -> None:
+        """Without a map, each station is an area."""
+        roll, self._summaries = _Roll(), defaultdict(list)
+        for path, source in sources:
+            roll.add(path, source)
+            self._summaries[source.summary].append(path.name)
+        areas = _group(roll.rows, area_map)
+        self.area_names = dict(zip(_area_ids(list(areas)), areas, strict=True))
+        self.area_ids = sorted(self.area_names)
+        self._rows = {area: areas[name] for area, name in self.area_names.items()}
+        self._parts = {area: _by_source(rows) for area, rows in self._rows.items()}
+        used = {source for parts in self._parts.values() for source in parts}
+        self.spans = joined(span for source in used for span in source.spans)  # with samples
+        self.start_s, self.end_s = self.spans[0][0], self.spans[-1][1]
+        self.sensor_count = sum(map(len, self._rows.values()))
 
     def samples(self, area: int, start_s: float, end_s: float) -> Floats:
         """[sensor, sample] in absolute Hz at RATE_HZ, NaN where missing, for any span."""
-        count = first_index(end_s, RATE_HZ) - first_index(start_s, RATE_HZ)
-        merged = None
+        merged = np.full((len(self._rows[area]), _count(start_s, end_s)), np.nan)
         for source, (places, rows) in self._parts[area].items():
-            if source.start_s < end_s and source.end_s > start_s:
+            if _shared_s(_extent(source), (start_s, end_s)) > 0:
                 values = source.samples(rows, start_s, end_s)
-                if merged is None and len(self._parts[area]) == 1:
+                if len(self._parts[area]) == 1:
                     return values
-                if merged is None:
-                    merged = np.full((self._sizes[area], count), np.nan)
                 merged[places] = np.fmax(merged[places], values)
-        return np.full((self._sizes[area], count), np.nan) if merged is None else merged
+        return merged
+
+    def sensor_names(self, area: int) -> list[str]:
+        return [row.station for row in self._rows[area]]
+
+    def terminal_names(self, area: int) -> tuple[str, ...]:
+        return tuple(
+            name or row.station for row in self._rows[area] for name in row.sensor.terminals
+        )
+
+    def terminals(self, area: int, start_s: float, end_s: float) -> Terminals | None:
+        """Power and voltage at RATE_HZ, for any span. None if the area meters no power."""
+        if not (names := self.terminal_names(area)):
+            return None
+        own = [row.sensor.terminals for row in self._rows[area]]
+        firsts = np.cumsum([0, *map(len, own)])
+        merged = np.full((4, len(names), _count(start_s, end_s)), np.nan)
+        for source, part in self._parts[area].items():
+            pairs = [
+                (p, r) for p, r in zip(*part, strict=True) if source.sensors[r].terminals == own[p]
+            ]
+            wanted = [at for place, _ in pairs for at in range(firsts[place], firsts[place + 1])]
+            if wanted and _shared_s(_extent(source), (start_s, end_s)) > 0:
+                values = source.terminals([row for _, row in pairs], start_s, end_s)
+                merged[:, wanted] = np.fmax(merged[:, wanted], values)
+        return Terminals(names, *merged)
+
+    def describe(self) -> list[str]:
+        """What was understood, for a user to check."""
+        lines = [
+            f"{names[0]}{f' and {len(names) - 1} more' * (len(names) > 1)}: {summary}"
+            for summary, names in self._summaries.items()
+        ]
+        if len(lines) > SOURCES_DESCRIBED + 1:
+            lines[SOURCES_DESCRIBED:] = [f"and {len(lines) - SOURCES_DESCRIBED} other layouts"]
+        metered = sum(len(self.terminal_names(area)) for area in self.area_ids)
+        spans = ", ".join(
+            f"{moment(start_s)} to {moment(end_s)}" for start_s, end_s in self.spans[:3]
+        )
+        return [
+            *lines,
+            f"areas: {len(self.area_ids)} ({some_of(list(self.area_names.values()))}), sensors:"
+            f" {self.sensor_count}, terminals with power: {metered}",
+            spans + f" and {len(self.spans) - 3} more stretches" * (len(self.spans) > 3),
+        ]
 
 
 def open_recording(
-    paths: Sequence[Path], area_map: Path | None = None, pool: Executor | None = None
+    paths: Sequence[Path],
+    area_map: Path | None = None,
+    hints: Hints | None = None,
+    longest_s: int = WEEK_S,
 ) -> Recording:
-    """Without a map, each station is an area. `pool` parses large CSVs. Raises UserError."""
-    mapping = None
-    if area_map:
-        with _reading(area_map):
-            mapping = read_area_map(area_map)
-    scratch = Scratch()
-    roll = _Roll()
-    for path in dict.fromkeys(_main_file(Path(path)) for path in paths):
-        with _reading(path):
-            for source in _reader_for(path, pool)(path, scratch):
-                roll.add(path, source)
-    areas = _group(roll.rows, mapping)
-    recording = Recording(areas, _area_ids(list(areas)))
-    if recording.end_s - recording.start_s > MAX_SPAN_S:
+    """Raises UserError. Cluster nodes import this module, and must not pay for the readers."""
+    from swingwatch.phasor.readers.files import read_files, read_map
+
+    mapping = read_map(area_map) if area_map else None
+    recording = Recording(read_files(paths, hints or Hints()), mapping)
+    if recording.end_s - recording.start_s > longest_s:
         raise UserError(
             f"the samples run from {moment(recording.start_s)} to {moment(recording.end_s)},"
-            f" but the limit is {MAX_SPAN_S // 86400} days"
+            f" but the limit is {longest_s // 86400} days"
         )
     return recording
 
 
-@contextmanager
-def _reading(path: Path) -> Iterator[None]:
-    try:
-        yield
-    except BadFile as error:
-        raise UserError(f"{path}: {error}") from None
-    except (EOFError, zlib.error, gzip.BadGzipFile, BadZipFile, NotImplementedError) as error:
-        raise UserError(f"{path}: it is damaged or cut short ({error})") from None
-    except BrokenExecutor:
-        raise UserError(f"{path}: a process that was reading it died") from None
-    except OSError as error:
-        raise UserError(f"{path}: {error.strerror or error}") from None
+def _count(start_s: float, end_s: float) -> int:
+    return first_index(end_s, RATE_HZ) - first_index(start_s, RATE_HZ)
 
 
-def _main_file(path: Path) -> Path:
-    """A COMTRADE recording may be named by either of its files, or by both."""
-    if plain_name(path).suffix.lower() == ".dat" and path.exists():
-        return companion(path, ".cfg") or path
-    return path
+def _extent(source: Source) -> Span:
+    return source.spans[0][0], source.spans[-1][1]
 
 
-def _reader_for(path: Path, pool: Executor | None) -> Callable[[Path, Scratch], list[Source]]:
-    if path.stat().st_size > MAX_FILE_BYTES:
-        raise BadFile(TOO_LARGE)
-    if not path.is_file():
-        raise BadFile("it is a folder or a pipe, not a file")
-    with open_binary(path) as file:
-        magic = file.read(4)
-    suffix = plain_name(path).suffix.lower()
-    if magic in _CAPTURE_MAGICS:
-        return read_capture
-    if magic == b"PK\3\4" or suffix == ".npz":
-        return read_npz
-    if magic[:1] == b"\xaa" or suffix == ".c37":
-        return read_raw_frames
-    return read_comtrade if suffix in (".cfg", ".cff") else partial(read_csv, pool=pool)
+def _shared_s(one: Span, other: Span) -> float:
+    return min(one[1], other[1]) - max(one[0], other[0])
 
 
 class _Roll:
@@ -160,7 +161,7 @@ class _Roll:
         twins = []
         for index, sensor in enumerate(source.sensors):
             original = self._by_digest.get(sensor.digest) if sensor.digest else None
-            if original and original.parts[0][0].start_s == source.start_s:
+            if original and original.parts[0][0].spans[0][0] == source.spans[0][0]:
                 if _is_copy_of(sensor.station, original.sensor.station):
                     continue
                 twins.append(f"{shown(sensor.station)} and {shown(original.station)}")
@@ -168,7 +169,7 @@ class _Roll:
             row.parts.append((source, index))
             self._by_digest.setdefault(sensor.digest, row)
         if len(self.rows) > MAX_SENSORS:
-            raise BadFile(f"there are more than {MAX_SENSORS} sensors")
+            raise UserError(f"{path}: there are more than {MAX_SENSORS} sensors")
         if twins:
             log.warning("%s: %d stations repeat another's values: %s", path, len(twins), twins[0])
 
@@ -190,8 +191,8 @@ def _is_copy_of(name: str, original: str) -> bool:
 
 
 def _mostly_overlap(one: Source, other: Source) -> bool:
-    shared_s = min(one.end_s, other.end_s) - max(one.start_s, other.start_s)
-    return 2 * shared_s > min(one.end_s - one.start_s, other.end_s - other.start_s)
+    spans = _extent(one), _extent(other)
+    return 2 * _shared_s(*spans) > min(end_s - start_s for start_s, end_s in spans)
 
 
 def _by_source(rows: list[_Row]) -> dict[Source, tuple[list[int], list[int]]]:
@@ -215,8 +216,9 @@ def _group(rows: list[_Row], mapping: dict[str, str] | None) -> dict[str, list[_
     if not areas:
         raise UserError(f"the area map names none of the stations, such as {shown(unmapped[0])}")
     if unmapped:
-        names_shown = ", ".join(map(shown, unmapped[:3]))
-        log.warning("left out %d sensors that the area map lacks: %s", len(unmapped), names_shown)
+        log.warning(
+            "left out %d sensors that the area map lacks: %s", len(unmapped), some_of(unmapped)
+        )
     return dict(areas)
 
 

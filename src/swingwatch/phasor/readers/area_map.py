@@ -1,27 +1,18 @@
 """A CSV file that says which area each station belongs to."""
 
-import unicodedata
-from itertools import islice
 from pathlib import Path
 
 from swingwatch.phasor.readers.csv_text import read_rows
-from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, shown
+from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, folded, shown
 
 _STATION_HEADINGS = ("station", "sensor", "pmu", "bus", "name", "channel", "signal", "file")
 
 
-def folded(name: str) -> str:
-    """The same for the spellings of one name that typing and saving produce."""
-    return " ".join(unicodedata.normalize("NFKC", name).casefold().split()).removesuffix(".")
-
-
 def read_area_map(path: Path) -> dict[str, str]:
     """Folded station name to area: the columns, in that order unless a header says otherwise."""
-    rows = [
-        (line, [cell.strip() for cell in cells])
-        for line, cells in islice(read_rows(path), MAX_SENSORS + 100)
-    ]
-    if len(rows) > MAX_SENSORS + 99:
+    lines, _ = read_rows(path, MAX_SENSORS + 100)
+    rows = [(line, cells) for line, cells in enumerate(lines, 1) if any(cells)]
+    if len(lines) > MAX_SENSORS + 99:
         raise BadFile(f"it has more than {MAX_SENSORS} stations")
     station_column, area_column, first = _columns([cells for _, cells in rows])
     areas: dict[str, str] = {}

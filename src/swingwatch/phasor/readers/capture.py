@@ -13,6 +13,11 @@ from swingwatch.phasor.readers.frames import sources_of
 from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.readers.source import MAX_FILE_BYTES, TOO_LARGE, BadFile, Source, open_binary
 
+CAPTURE_MAGICS = {
+    bytes.fromhex(magic)[::order]
+    for magic in ("a1b2c3d4", "a1b23c4d", "0a0d0d0a")
+    for order in (1, -1)
+}
 MAX_FLOWS = 4096
 MAX_EARLY_SEGMENTS = 64  # after so many, the one they wait for was not captured
 SEQUENCE_SPAN = 1 << 32

@@ -3,15 +3,17 @@
 import io
 import re
 from collections.abc import Iterator
-from datetime import UTC
+from dataclasses import replace
 from itertools import islice
 from pathlib import Path
 from typing import IO, Any
 
 import comtrade
 import numpy as np
+import pandas as pd
 
 from swingwatch.arrays import Floats
+from swingwatch.phasor.export import comtrade_row
 from swingwatch.phasor.readers.columns import useful_columns
 from swingwatch.phasor.readers.labels import Label, read_label
 from swingwatch.phasor.readers.scratch import Scratch
@@ -19,12 +21,14 @@ from swingwatch.phasor.readers.source import (
     MAX_FILE_BYTES,
     TOO_LARGE,
     BadFile,
+    Hints,
     Source,
     open_binary,
     plain_name,
     shown,
 )
-from swingwatch.phasor.readers.table import Table, rows_in_chunk
+from swingwatch.phasor.readers.stamps import TimeColumn
+from swingwatch.phasor.readers.table import Table
 
 MAX_CFG_BYTES = 32 << 20
 MAX_LINE_BYTES = 8 << 20
@@ -33,7 +37,11 @@ NO_TIMESTAMP = 0xFFFFFFFF
 MISSING_IN_ASCII = 99999
 _NUMBER_TYPES = {"BINARY": "<i2", "BINARY32": "<i4", "FLOAT32": "<f4"}
 _CFF_SECTION = re.compile(rb"--- *file type: *(\w+)", re.IGNORECASE)
-_ZONE = re.compile(r"^([+-]?)(\d{1,2})(?:h(\d\d))?$")
+_ZONE = re.compile(r"^([+-]?)(\d{1,2}(?:h\d\d)?)$")
+_STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d:\d\d)(\.\d*)? *(?=\r?$)", re.M)
+STAT_BITS = {"SEC1": 6, "SEC2": 7, "SEC3": 8, "SORT": 12, "SYNC": 13, "PMUERR": 14, "DTVLD": 15}
+_STAT_BIT = re.compile(rf"(?:(.*)[ _.:])?({'|'.join(STAT_BITS)})", re.IGNORECASE)
+CHUNK_CELLS = 1 << 20
 
 
 def companion(path: Path, suffix: str) -> Path | None:
@@ -43,19 +51,22 @@ def companion(path: Path, suffix: str) -> Path | None:
     return min(found, default=None)
 
 
-def read_comtrade(path: Path, scratch: Scratch) -> list[Source]:
+def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[Source]:
     is_single = plain_name(path).suffix.lower() == ".cff"
     with open_binary(path) as file:
-        text = _cfg_text(file).decode("utf-8-sig", "backslashreplace")
+        text = _cfg_text(file).decode("utf-8-sig", "backslashreplace").strip(PADDING.decode())
         cfg = _parse_cfg(text)
-        labels = useful_columns([_label(channel) for channel in cfg.analog_channels])
+        labels = useful_columns(dict(enumerate(map(_label, cfg.analog_channels))))
+        stations, bits = _status_words(cfg)
         data_path = path if is_single else companion(path, ".dat")
         if data_path is None:
             raise BadFile("its .dat file is not beside it")
+        table, (start_s, doubts) = Table(path.name, scratch, hints), _start_s(cfg, text, hints)
+        table.declare(0, [*labels.values(), *(Label(s, s, "status") for s in stations)])
         with file if is_single else open_binary(data_path) as data:
-            chunks = _chunks(cfg, data, list(labels), _start_s(cfg, text))
-            station = cfg.station_name or plain_name(path).stem
-            return [Table(path.name, station, list(labels.values()), chunks, scratch)]
+            for times_s, values in _chunks(cfg, data, list(labels), bits):
+                table.add(0, start_s + times_s, values)
+        return [table.finish(cfg.station_name or plain_name(path).stem, doubts)]
 
 
 def _cfg_text(file: IO[bytes]) -> bytes:
@@ -72,7 +83,8 @@ def _cfg_text(file: IO[bytes]) -> bytes:
 
 
 def _parse_cfg(text: str) -> Any:
-    text = text.strip(PADDING.decode())
+    """The library reads few forms of a date, so it is given one with as many decimals."""
+    text = _STAMP_LINE.sub(lambda line: "01/01/2000,00:00:00" + (line[3] or ".0"), text)
     counts = re.search(r"(\d+) *A *, *(\d+) *D", text, re.IGNORECASE)
     if not counts or max(map(len, counts.groups())) > 6:
         raise BadFile("it is not a COMTRADE configuration: line 2 must count the channels")
@@ -92,39 +104,59 @@ def _parse_cfg(text: str) -> Any:
 
 def _label(channel: Any) -> Label:
     label = read_label(channel.name, unit_cell=channel.uu)
-    return label if label.quantity else Label(channel.name, "", "other")
+    if label.quantity == "frequency" and channel.ph.lower() == "df":
+        return Label(channel.name, "", "other")
+    if label.quantity and not label.station:  # as in the standard's schema for phasor data
+        return replace(label, station=channel.ccbm, by_name_only=False)
+    return replace(label, quantity=label.quantity or "other", by_name_only=False)
 
 
-def _start_s(cfg: Any, text: str) -> float:
-    """In Unix seconds. The 2013 revision gives the zone, which the library does not expose."""
-    if cfg.start_timestamp.year < 1970:
-        return 0.0
-    start_s: float = cfg.start_timestamp.replace(tzinfo=UTC).timestamp()
-    last_lines = text.strip(PADDING.decode()).splitlines()[-2].split(",")
+def _status_words(cfg: Any) -> tuple[list[str], list[tuple[int, int, int]]]:
+    """The stations whose STAT bits are status channels, and each one's (channel, station, bit)."""
+    stations: dict[str, int] = {}
+    bits = []
+    for number, channel in enumerate(cfg.status_channels):
+        if match := _STAT_BIT.fullmatch(channel.name.strip()):
+            station = stations.setdefault(match[1] or channel.ccbm, len(stations))
+            bits.append((number, station, STAT_BITS[match[2].upper()]))
+    return list(stations), bits
+
+
+def _start_s(cfg: Any, text: str, hints: Hints) -> tuple[float, list[str]]:
+    """In Unix seconds, or 0 without a date. The 2013 revision gives the zone."""
+    last_lines = text.splitlines()[-2].split(",")
     if cfg.rev_year == "2013" and len(last_lines) == 2 and (zone := _ZONE.match(last_lines[0])):
-        start_s -= (-1 if zone[1] == "-" else 1) * (3600 * int(zone[2]) + 60 * int(zone[3] or 0))
-    return start_s
+        hints = replace(hints, timezone=hints.timezone or f"{zone[1] or '+'}{zone[2]}")
+    if hints.day_first is None:
+        hints = replace(hints, day_first=cfg.rev_year != "1991")
+    line = _STAMP_LINE.search(text)
+    start = pd.Series([f"{line[1]} {line[2]}{line[3] or ''}" if line else ""])
+    column = TimeColumn("", start, hints)
+    start_s = float(column.readings(start)[0, 0])
+    return (start_s, column.doubts()) if start_s > 0 else (0.0, ["it has no start date"])
 
 
 def _chunks(
-    cfg: Any, data: IO[bytes], columns: list[int], start_s: float
+    cfg: Any, data: IO[bytes], columns: list[int], bits: list[tuple[int, int, int]]
 ) -> Iterator[tuple[Floats, Floats]]:
     """The library would hold the whole .dat in memory, and ignore a wrong count of rows."""
     channels = [cfg.analog_channels[column] for column in columns]
     gains, offsets = np.array([[channel.a, channel.b] for channel in channels]).T[..., None]
     read = _ascii_rows if cfg.ft.upper() == "ASCII" else _binary_rows
     count, declared = 0, cfg.sample_rates[-1][1]
-    for stamps, values in read(cfg, data, columns):
+    for stamps, analogs, digitals in read(cfg, data, max(CHUNK_CELLS // cfg.channels_count, 16)):
         if data.tell() > MAX_FILE_BYTES:
             raise BadFile(TOO_LARGE)
-        positions = np.arange(count, count + len(stamps))
-        count += len(stamps)
+        words = np.zeros((len({station for _, station, _ in bits}), len(stamps)))
+        for channel, station, bit in bits:
+            words[station] += (digitals[:, channel] > 0) * (1 << bit)
         with np.errstate(all="ignore"):
-            chunk = start_s + _elapsed_s(cfg, positions, stamps), values.T * gains + offsets
-        if not (np.abs(chunk[0]) < 1e12).all():
+            times_s = _elapsed_s(cfg, np.arange(count, count := count + len(stamps)), stamps)
+            values = np.concatenate([analogs[:, columns].T * gains + offsets, words])
+        if not (np.abs(times_s) < 1e12).all():
             raise BadFile("it gives neither a sample rate nor a time for each row")
-        yield chunk
-    if count != declared:
+        yield times_s, values
+    if abs(count - declared) > 1:  # some writers count from 0
         raise BadFile(f"it declares {declared} samples, but its data has {count}")
 
 
@@ -138,45 +170,35 @@ def _elapsed_s(cfg: Any, positions: Any, stamps: Floats) -> Floats:
     return np.asarray(stamps * cfg.time_base * cfg.timemult)
 
 
-def _ascii_rows(cfg: Any, data: IO[bytes], columns: list[int]) -> Iterator[tuple[Floats, Floats]]:
-    wanted = [1, *(column + 2 for column in columns)]
-    lines = enumerate(iter(lambda: data.readline(MAX_LINE_BYTES), b""), 1)
-    while chunk := list(islice(lines, rows_in_chunk(cfg.channels_count))):
-        rows = []
-        for line_number, line in chunk:
-            cells = line.strip(PADDING).split(b",")
-            try:
-                if cells != [b""]:
-                    rows.append([float(cells[column].strip() or "nan") for column in wanted])
-            except (ValueError, IndexError):
-                raise BadFile(f"line {line_number} of its data is not a row of numbers") from None
-        if rows:
-            table = np.array(rows)
-            yield table[:, 0], np.where(table[:, 1:] == MISSING_IN_ASCII, np.nan, table[:, 1:])
+def _ascii_rows(cfg: Any, data: IO[bytes], most: int) -> Iterator[tuple[Any, Any, Any]]:
+    """Stamps, analog channels and status channels."""
+    lines, done = iter(lambda: data.readline(MAX_LINE_BYTES), b""), 0
+    while chunk := list(islice(lines, most)):
+        text = io.BytesIO(b"\n".join(line.strip(PADDING) for line in chunk))
+        try:
+            rows = pd.read_csv(
+                text, names=range(2 + cfg.channels_count), index_col=False, dtype=float,
+                skipinitialspace=True,
+            ).to_numpy()  # fmt: skip
+        except ValueError:
+            where = f"from line {done + 1} of its data"
+            raise BadFile(f"a row {where} is not {2 + cfg.channels_count} numbers") from None
+        done += len(chunk)
+        analogs, digitals = np.split(rows[:, 2:], [cfg.analog_count], axis=1)
+        if len(rows):
+            yield rows[:, 1], np.where(analogs == MISSING_IN_ASCII, np.nan, analogs), digitals
 
 
-def _binary_rows(cfg: Any, data: IO[bytes], columns: list[int]) -> Iterator[tuple[Floats, Floats]]:
+def _binary_rows(cfg: Any, data: IO[bytes], most: int) -> Iterator[tuple[Any, Any, Any]]:
     number_type = np.dtype(_NUMBER_TYPES[cfg.ft.upper()])
-    row = binary_row(number_type, cfg.analog_count, cfg.status_count)
+    row = comtrade_row(number_type, cfg.analog_count, cfg.status_count)
     missing = np.finfo(np.float32).min if number_type.kind == "f" else np.iinfo(number_type).min
-    while content := data.read(rows_in_chunk(cfg.channels_count) * row.itemsize):
+    while content := data.read(most * row.itemsize):
         count = len(content) // row.itemsize
         if content[count * row.itemsize :].strip(PADDING):
             raise BadFile("its data ends in the middle of a row")
         rows = np.frombuffer(content, row, count)
-        rows = rows[rows["number"] != 0x1A1A1A1A]
-        if len(rows):
-            values = rows["analogs"][:, columns]
+        if len(rows := rows[rows["number"] != 0x1A1A1A1A]):
             stamps = np.where(rows["stamp"] == NO_TIMESTAMP, np.nan, rows["stamp"])
-            yield stamps, np.where(values == missing, np.nan, values)
-
-
-def binary_row(number_type: np.dtype[Any], analogs: int, status_bits: int) -> np.dtype[np.void]:
-    return np.dtype(
-        [
-            ("number", "<u4"),
-            ("stamp", "<u4"),
-            ("analogs", number_type, (analogs,)),
-            ("status", "<u2", (-(-status_bits // 16),)),
-        ]
-    )
+            digitals = np.unpackbits(rows["status"].copy().view(np.uint8), 1, bitorder="little")
+            yield stamps, np.where(rows["analogs"] == missing, np.nan, rows["analogs"]), digitals

@@ -1,82 +1,105 @@
-"""The rows of a delimited text file, whichever delimiter it uses."""
+"""Delimited text as a sheet. pandas parses it, a block of whole rows at a time."""
 
 import csv
 import io
+import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
-from itertools import chain, islice
+from collections.abc import Iterator
+from functools import partial
+from itertools import islice
 from pathlib import Path
 
+import pandas as pd
+
+from swingwatch.phasor.readers.header import first_data_row
+from swingwatch.phasor.readers.sheet import Sheet
 from swingwatch.phasor.readers.source import MAX_FILE_BYTES, TOO_LARGE, BadFile, open_binary
 
 MAX_LINE_CHARACTERS = 8 << 20
-HEAD_LINES = 64
-
-Text = tuple[int, str]  # a row's last line's number, and the row as it is written
-Row = tuple[int, list[str]]  # that number, and its cells
-
-
-def read_rows(path: Path) -> Iterator[Row]:
-    with open_texts(path) as (texts, delimiter):
-        yield from split_rows(texts, delimiter)
+HEAD_LINES = 100
+BLOCK_ROWS = 200  # pandas has a cost for each column of each block
+BLOCK_CHARACTERS = 2 << 20, 32 << 20
+MISSING_MARKS = ["", "-", "--", "?", "NA", "N/A", "#N/A", "NaN", "nan", "null", "NULL", "None"]
 
 
-@contextmanager
-def open_texts(path: Path) -> Iterator[tuple[Iterator[Text], str]]:
-    """With the delimiter. A byte that is not UTF-8, as in a name, is kept as its escape."""
-    with io.TextIOWrapper(open_binary(path), "utf-8-sig", "backslashreplace") as file:
-        lines = _bounded_lines(file)
-        head = list(islice(lines, HEAD_LINES))
-        if any("\0" in line for line in head):
-            raise BadFile("it is not UTF-8 text; if it is a table, save it as CSV UTF-8")
-        delimiter = _delimiter(head)
-        trimmed = (line.strip(" \n\x1a") for line in chain(head, lines))
-        yield _whole_rows(enumerate(trimmed, 1), delimiter), delimiter
-
-
-def split_rows(texts: Iterable[Text], delimiter: str) -> Iterator[Row]:
-    """Skips empty rows."""
-    for line, text in texts:
-        if any(cells := _cells([text], delimiter, line)):
-            yield line, cells
-
-
-def _whole_rows(lines: Iterator[Text], delimiter: str) -> Iterator[Text]:
-    """Only a quote can carry a row on to further lines, so other rows need no splitting here."""
-    for line, text in lines:
-        taken = [text]
-        if '"' in text:
-            _cells(chain([text], _noting(lines, taken)), delimiter, line)
-        yield line + len(taken) - 1, "".join(taken)
-
-
-def _noting(lines: Iterator[Text], taken: list[str]) -> Iterator[str]:
-    for _, text in lines:
-        taken.append(text)
-        yield text
-
-
-def _cells(lines: Iterable[str], delimiter: str, line: int) -> list[str]:
+def read_rows(path: Path, most: int) -> tuple[list[list[str]], str]:
+    """The first lines' cells, and the delimiter. Commas come late, as they may be decimal ones."""
+    with _opened(path) as file:
+        lines = [line.strip(" \n\x1a") for line in islice(iter(partial(_line, file), ""), most)]
+    if any("\0" in line for line in lines):
+        raise BadFile("it is not UTF-8 text; if it is a table, save it as CSV UTF-8")
+    filled = [line for line in lines[-HEAD_LINES // 2 :] if line] or [
+        line for line in lines if line
+    ]
+    found = Counter(mark for line in filled for mark in "\t;|, " if mark in line)
+    delimiter = next((mark for mark in "\t;|, " if 2 * found[mark] > len(filled)), ",")
     try:
-        return next(csv.reader(lines, delimiter=delimiter, skipinitialspace=True))
+        rows = (next(csv.reader([x], delimiter=delimiter, skipinitialspace=True)) for x in lines)
+        return [[cell.strip() for cell in row] for row in rows], delimiter
     except csv.Error as error:
-        raise BadFile(f"line {line}: {error}; is a quote left open?") from None
+        raise BadFile(f"{error}; is it a table?") from None
 
 
-def _bounded_lines(file: io.TextIOBase) -> Iterator[str]:
-    total = 0
-    while line := file.readline(MAX_LINE_CHARACTERS):
-        total += len(line)
-        if len(line) == MAX_LINE_CHARACTERS:
-            raise BadFile(f"it has a line longer than {MAX_LINE_CHARACTERS >> 20} MiB")
-        if total > MAX_FILE_BYTES:
-            raise BadFile(TOO_LARGE)
-        yield line
+def csv_sheet(path: Path) -> Sheet:
+    rows, delimiter = read_rows(path, HEAD_LINES)
+    start = first_data_row(rows)
+    above, first = [row for row in rows[:start] if any(row)], [r for r in rows[start:] if any(r)]
+    filled = max(len(row) - (not row[-1]) for row in first[:8])
+    named = max(map(len, above), default=0)
+    if 1 < named < filled and len(above[-1]) > 1:
+        if delimiter != " " or filled > named + 1:
+            raise BadFile(
+                f"line {start + 1} has {filled} values under a header of {named}; decimal commas"
+                " need semicolons between the columns"
+            )
+        above[-1].insert(0, "date")  # the space in each stamp has split it in two
+    width = max(filled, len(above[-1]) if above else 0)
+    decimal = "," if delimiter != "," and re.search(r"\d,\d", first[-1][-1] + first[0][-1]) else "."
+    above, first = ([(row + [""] * width)[:width] for row in part] for part in (above, first))
+    return Sheet(above, first, partial(_frames, path, start, width, delimiter, decimal))
 
 
-def _delimiter(head: list[str]) -> str:
-    """Commas come late, because they may be decimal ones."""
-    lines = [line.strip() for line in head if line.strip()]
-    found = Counter(mark for line in lines for mark in "\t;|, " if mark in line)
-    return next((mark for mark in "\t;|, " if 2 * found[mark] > len(lines)), ",")
+def _frames(
+    path: Path, line: int, width: int, delimiter: str, decimal: str
+) -> Iterator[pd.DataFrame]:
+    """One column more than the header has, which shows the rows whose cells have shifted."""
+    with _opened(path) as file:
+        for _ in range(line):
+            _line(file)
+        size, total = BLOCK_CHARACTERS[0], 0
+        while text := file.read(size) + _line(file):
+            while text.count('"') % 2 and len(text) < 2 * size and (more := file.read(size // 8)):
+                text += more + _line(file)
+            if (total := total + len(text)) > MAX_FILE_BYTES:
+                raise BadFile(TOO_LARGE)
+            try:
+                frame = pd.read_csv(
+                    io.BytesIO((delimiter.join(["0"] * (width + 1)) + "\n" + text).encode()),
+                    sep=r"\s+" if delimiter == " " else delimiter,
+                    decimal=decimal,
+                    header=0,
+                    names=range(width + 1),
+                    usecols=range(width + 1),
+                    index_col=False,
+                    na_values=MISSING_MARKS,
+                    skipinitialspace=True,
+                    skip_blank_lines=False,
+                    low_memory=False,
+                )
+            except (pd.errors.ParserError, OverflowError):
+                raise BadFile(f"a quote after line {line} is left open") from None
+            frame.index += line + 1
+            line += text.count("\n")
+            size = max(min(BLOCK_ROWS * len(text) // max(len(frame), 1), BLOCK_CHARACTERS[1]), size)
+            yield frame
+
+
+def _opened(path: Path) -> io.TextIOWrapper:
+    """A byte that is not UTF-8, as in a name, is kept as its escape."""
+    return io.TextIOWrapper(open_binary(path), "utf-8-sig", "backslashreplace")
+
+
+def _line(file: io.TextIOWrapper) -> str:
+    if len(line := file.readline(MAX_LINE_CHARACTERS)) == MAX_LINE_CHARACTERS:
+        raise BadFile(f"it has a line longer than {MAX_LINE_CHARACTERS >> 20} MiB")
+    return line

@@ -1,9 +1,9 @@
 """C37.118 frames on disk: raw files, and what captures and exports share with them."""
 
 import logging
-import math
-from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import lru_cache
 from itertools import groupby
 from pathlib import Path
 
@@ -24,7 +24,7 @@ from swingwatch.phasor.readers.source import (
     Source,
     open_binary,
 )
-from swingwatch.phasor.readers.timeline import main_span
+from swingwatch.phasor.readers.timeline import stretches
 from swingwatch.phasor.track import Track
 
 READ_BYTES = 1 << 16
@@ -126,25 +126,39 @@ def sources_of(
     return [_FrameSource(name, part) for part in usable]
 
 
-class _FrameSource:
+class _FrameSource(Source):
     """Judges frames with the same Track as a live area."""
 
     def __init__(self, name: str, stored: StoredFrames) -> None:
         configuration = stored.layout.configuration
         channel = f"{configuration.rate}/s"
-        self.sensors = [Sensor(station, channel) for station in station_names(configuration)]
-        first_s, last_s = main_span(f"{name}, idcode {configuration.idcode}", stored.spool)
-        self.start_s, self.end_s = first_s, last_s + 1 / configuration.rate
+        self.sensors, layout = [], stored.layout
+        self._terminals_of: dict[int, list[int]] = defaultdict(list)
+        for terminal, row in enumerate(layout.terminal_stations.tolist()):
+            self._terminals_of[row].append(terminal)
+        for row, station in enumerate(station_names(configuration)):
+            terminals = tuple(layout.terminal_names[at] for at in self._terminals_of[row])
+            self.sensors.append(Sensor(station, channel, terminals=terminals))
+        found = stretches(f"{name}, idcode {configuration.idcode}", stored.spool.times())
+        self.spans = [(first_s, last_s + 1 / configuration.rate) for first_s, last_s in found]
+        self.summary = f"C37.118 frames of idcode {configuration.idcode}; {channel[:-2]} a second"
         self._stored = stored
-        self._latest = math.nan, math.nan, np.empty(0)
+        self._read = lru_cache(maxsize=4)(self._read_span)  # its stations may be many areas
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
-        if self._latest[:2] != (start_s, end_s):  # its stations may be many areas
-            track = Track(self._stored.layout, keep_s=end_s - start_s + 1)
-            if frames := self._stored.between(start_s - 0.1, end_s + 0.1):
-                track.add(frames)
-            self._latest = start_s, end_s, track.samples(start_s, end_s)
-        return self._latest[2].take(rows, axis=0)
+        return self._read(Track.samples, start_s, end_s).take(rows, axis=0)
+
+    def terminals(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
+        wanted = [terminal for row in rows for terminal in self._terminals_of[row]]
+        return self._read(Track.terminals, start_s, end_s).take(wanted, axis=1)
+
+    def _read_span(
+        self, read: Callable[[Track, float, float], Floats], start_s: float, end_s: float
+    ) -> Floats:
+        track = Track(self._stored.layout, keep_s=end_s - start_s + 1)
+        if frames := self._stored.between(start_s - 0.1, end_s + 0.1):
+            track.add(frames)
+        return read(track, start_s, end_s)
 
 
 def _frames_in(path: Path) -> Iterator[tuple[str, list[bytes]]]:

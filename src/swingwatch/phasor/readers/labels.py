@@ -2,85 +2,101 @@
 
 import re
 from dataclasses import dataclass, replace
-from typing import Literal
+from functools import lru_cache
 
-Quantity = Literal["frequency", "angle", "status", "other"]
-
-_MAGNITUDE = "(?:m|pm|mag|magnitude|rms|r|i)"
-_ANGLE = "(?:a|pa|ang|angle|phase[ _]?angle|phase|ph)"
-_JOIN = "[ _.:]*"
-_WORDS: dict[Quantity, str] = {
+_V, _I = r"(?:v[1a+]?|u1?|volts?|voltage)[ _.:,]*", r"(?:i[1a+]?|curr|current)[ _.:,]*"
+_MAGNITUDE = "(?:m|ph?m|mag|magnitude|rms)"
+_ANGLE = "(?:a|h|ph?a|ang|angle|phase[ _]?angle|phase|ph)"
+# Historians' signal types, devices' channels and simulators' variables. The first match counts.
+_WORDS = {
     "other": (
-        f"(?:i[0-2abc]?|current|curr){_JOIN}(?:{_MAGNITUDE}|{_ANGLE})"
-        f"|(?:v[0-2abc]?|u|volt|voltage){_JOIN}{_MAGNITUDE}|mag|magnitude|voltage|current"
-        "|d[ _]?f(?:req)?(?:[ _/]?dt)?|rocof|mw|mvar|power|digitals?|analogs?|oth"
-        "|term[ _]?id|time[ _]?code|id|index|row|sample|quality"
+        f"[vi][02bc][ _.:]*(?:{_MAGNITUDE}|{_ANGLE})|[vi]1?[ _.:]*[ri]|d[ _]?f(?:req)?(?:[ _/]?dt)?"
+        "|rocof|digitals?|digi|analogs?|alog|oth|term[ _]?id|time[ _]?code|id|index|row|sample"
+        "|frac_?sec|(?:rotor|load)[ _]angle|apparent[ _]power"
     ),
-    "angle": f"(?:v[0-2]?|u|volt|voltage){_JOIN}{_ANGLE}|ang|angle|theta",
-    "frequency": "f|fq|frq|freq|frequency|frequenz|fr[eé]quence|hz",
-    "status": "stat|status(?:[ _]?flags?)?",
+    "current_angle": f"{_I}{_ANGLE}|m:phii1?",
+    "current": f"{_I}{_MAGNITUDE}|current|(?<=:)i",
+    "angle": f"{_V}{_ANGLE}|ang|angl|angle|theta|pa\\d+|m:phiu1?",
+    "voltage": f"{_V}{_MAGNITUDE}|mag|magnitude|volt|voltage|(?<=:)[vu]1?",
+    "mvar": "mvar|vars|reactive[ _]?power",
+    "mw": "mw|powr|(?:active[ _]?|real[ _]?)?power",
+    "frequency": "(?:electrical |[mn]:)?(?:f|fq|frq|freq|frequency|fe|fehz)|frequenz|fr[eé]quence"
+    "|hz|frequency[ _]deviation",
+    "speed": "(?:rotor[ _]|s:x?)?speed(?:[ _]deviation)?|spd|omega",
+    "status": "stat|status(?:[ _]?(?:flags?|word))?|flags?|(?<=:)s|sf",
+    "quality": "quality(?:[ _]?(?:code|flags?))?|(?:is[ _]?)?good|questionable",
 }
 _SEPARATORS = " _.:/-"
 _CAMEL = "(?-i:(?<=[a-z])(?=[A-Z][a-z]))"
-_SUFFIXES = {
-    quantity: re.compile(f"(?:^|[{_SEPARATORS}]|{_CAMEL})(?:{words})$", re.IGNORECASE)
+_PATTERNS = [
+    (quantity, re.compile(form.format(words), re.IGNORECASE))
+    for form in (
+        f"(?:^|[{_SEPARATORS}]|{_CAMEL})(?:{{}})$",
+        f"^(?:{{}})(?:[{_SEPARATORS}]|(?=\\d))",
+    )
     for quantity, words in _WORDS.items()
+]
+_UNIT_IN_NAME = re.compile(r"\s*[(\[]([^()\[\]]*)[)\]]$| in (\S+)$|[ _](m?hz|deg|rad|pu|kv)$", re.I)
+_POINT_ID = re.compile(r"^\[\d+\] *|^'|^\d+ - ")
+_PHASOR_PART = re.compile(r"-P[MA](?=\d+$)")  # GPA's names for the two halves of one phasor
+# A unit: the quantity that it implies, and its size in Hz, rad, kV, A or MW.
+UNITS = {
+    **dict.fromkeys(["hz", "hertz"], ("frequency", 1.0)),
+    **dict.fromkeys(["deg", "degree", "degrees", "°"], ("angle", 0.017453292519943295)),
+    **dict.fromkeys(["rad", "radian", "radians"], ("angle", 1.0)),
+    **dict.fromkeys(["v", "volts"], ("voltage", 1e-3)),
+    **dict.fromkeys(["a", "amp", "amps"], ("current", 1.0)),
+    **dict.fromkeys(["hz/s", "hz/sec", "%", "mva", "rpm", "w"], ("other", 1.0)),
+    **{"mhz": ("frequency", 1e-3), "rad/s": ("speed", 0.15915494309189535), "pu": ("", 1.0)},
+    **{"kv": ("voltage", 1.0), "ka": ("current", 1e3), "mw": ("mw", 1.0), "mvar": ("mvar", 1.0)},
 }
-_PREFIXES = {
-    quantity: re.compile(f"(?:{words})(?:[{_SEPARATORS}]|(?=\\d))", re.IGNORECASE)
-    for quantity, words in _WORDS.items()
-}
-_UNIT_IN_NAME = re.compile(r"\s*[(\[]([^()\[\]]*)[)\]]$|[ _](m?hz|deg|rad|pu|kv)$", re.IGNORECASE)
-_OTHER_UNITS = {"v", "kv", "a", "ka", "amp", "amps", "volts", "w", "mw", "mvar", "hz/s", "hz/sec"}
-_UNITS: dict[str, Quantity] = {
-    **dict.fromkeys(["hz", "mhz", "hertz"], "frequency"),
-    **dict.fromkeys(["deg", "degree", "degrees", "°", "rad", "radian", "radians"], "angle"),
-    **dict.fromkeys(_OTHER_UNITS, "other"),
-}
+_IMPLIED = {"speed": "frequency", "current_angle": "angle"}  # what their units imply
+FLAGS = ("status", "quality")
 
 
 @dataclass(frozen=True)
 class Label:
     name: str
     station: str  # empty if the name is only a quantity, as in a file for one terminal
-    quantity: Quantity | None
+    quantity: str  # a key of _WORDS, or empty if the name does not tell
     unit: str = ""
     by_name_only: bool = False  # weak evidence: "Richmond VA" may be a place
 
 
 def is_unit(cell: str) -> bool:
-    return _bare(cell) in _UNITS or _bare(cell) == "pu"
+    return _bare(cell) in UNITS
 
 
 def is_type(cell: str) -> bool:
-    return any(pattern.fullmatch(cell) for pattern in _SUFFIXES.values())
+    """Whether it says what is measured, and not where."""
+    label = read_label(cell)
+    return (bool(label.quantity) and not label.station) or " in " in cell
 
 
+@lru_cache(maxsize=256)
 def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
-    stem, unit = name, _bare(unit_cell)
-    if (match := _UNIT_IN_NAME.search(name)) and is_unit(match[1] or match[2] or ""):
-        stem, unit = name[: match.start()], unit or _bare(match[1] or match[2])
+    stem, unit = _POINT_ID.sub("", name), _bare(unit_cell)
+    if (match := _UNIT_IN_NAME.search(stem)) and is_unit(written := match[match.lastindex or 0]):
+        stem, unit = stem[: match.start()], unit or _bare(written)
     label = _from_name(name, stem, unit)
     if type_cell:
         typed = read_label(type_cell, unit_cell=unit)
         station = label.station if label.quantity == typed.quantity and label.station else stem
         return Label(name, station, typed.quantity or "other", typed.unit)
-    by_unit = _UNITS.get(unit)
-    if by_unit == "other" or (by_unit and not label.quantity):
-        return replace(label, quantity=by_unit)
-    return label
+    by_unit = UNITS.get(unit, ("",))[0]
+    if not by_unit or label.quantity in ("other", *FLAGS):
+        return label
+    agrees = _IMPLIED.get(by_unit, by_unit) == _IMPLIED.get(label.quantity, label.quantity)
+    return label if agrees else replace(label, quantity=by_unit)
 
 
 def _from_name(name: str, stem: str, unit: str) -> Label:
-    for quantity, pattern in _SUFFIXES.items():
+    for quantity, pattern in _PATTERNS:
         if match := pattern.search(stem):
-            return Label(name, stem[: match.start()].strip(_SEPARATORS), quantity, unit, not unit)
-    for quantity, pattern in _PREFIXES.items():
-        if match := pattern.match(stem):
-            station = stem[match.end() :].strip(_SEPARATORS)
-            station = f"station {station}" if station.isdigit() else station
+            station = _PHASOR_PART.sub("-P", pattern.sub("", stem, 1).strip(_SEPARATORS))
+            station = f"station {station}" if station.isdigit() and not match.start() else station
             return Label(name, station, quantity, unit, not unit)
-    return Label(name, stem, None, unit)
+    return Label(name, stem, "", unit)
 
 
 def _bare(unit: str) -> str:

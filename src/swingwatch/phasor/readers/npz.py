@@ -26,7 +26,6 @@ from swingwatch.phasor.readers.source import (
 from swingwatch.phasor.readers.timeline import checked_rate
 from swingwatch.phasor.resample import columns_of
 
-ENCRYPTED = 1  # a zip member's flag
 COPY_BYTES = 4 << 20
 SMALL_ARRAY_BYTES = 256 * MAX_SENSORS
 
@@ -34,17 +33,13 @@ SMALL_ARRAY_BYTES = 256 * MAX_SENSORS
 def read_npz(path: Path, scratch: Scratch) -> list[Source]:
     with open_binary(path) as file, ZipFile(file) as archive:
         names = archive.namelist()
-        if "xl/workbook.xml" in names:
-            raise BadFile("it is an Excel workbook; save the sheet as CSV")
-        if any(member.flag_bits & ENCRYPTED for member in archive.infolist()):
-            raise BadFile("it is encrypted")
         for key in ("freq_hz", "area_of_sensor", "rate"):
             if f"{key}.npy" not in names:
-                raise BadFile(f"it is a zip or NPZ file without the array {key!r}")
+                raise BadFile(f"it is an NPZ file without the array {key!r}")
         return [_Npz(archive, scratch)]
 
 
-class _Npz:
+class _Npz(Source):
     def __init__(self, archive: ZipFile, scratch: Scratch) -> None:
         self._rate = _rate(_small_array(archive, "rate"))
         stations = _stations(_small_array(archive, "area_of_sensor"))
@@ -55,7 +50,10 @@ class _Npz:
             self._angle = _Matrix(archive, "angle_rad", len(stations), scratch)
             if self._angle.shape != self._frequency.shape:
                 raise BadFile("angle_rad and freq_hz differ in shape")
-        self.start_s, self.end_s = 0.0, self._frequency.shape[1] / self._rate
+        self.spans = [(0.0, self._frequency.shape[1] / self._rate)]
+        self.summary = (
+            f"frequency in Hz{', angle in rad' * bool(self._angle)}; {self._rate} a second"
+        )
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         span = math.floor(start_s) * self._rate, math.ceil(end_s) * self._rate

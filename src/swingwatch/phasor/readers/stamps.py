@@ -1,105 +1,164 @@
-"""Time columns as people write them, in seconds. A timestamp without a zone is taken as UTC."""
+"""Time columns as people write them, in seconds."""
 
-import logging
 import re
-import warnings
-from collections.abc import Sequence
-from contextlib import suppress
-from datetime import UTC, datetime
+from collections.abc import Hashable
+from datetime import timedelta, timezone, tzinfo
+from zoneinfo import ZoneInfo
 
 import numpy as np
-from dateutil import parser
+import pandas as pd
 
 from swingwatch.arrays import Floats
-from swingwatch.phasor.readers.source import BadFile, shown
+from swingwatch.phasor.readers.source import BadFile, Hints, shown
+from swingwatch.phasor.readers.timeline import moment
 
-_CLOCK = re.compile(r"(.*?\d:\d\d:\d\d)(?:[.,:](\d+))?(.*)")
-_DATE = re.compile(r"\d{1,4}[-/.](?:\d{1,2}|[A-Za-z]{3})[-/.]\d{1,4}")
-_YEAR_LAST = re.compile(r"(\d{1,2})([-/.])(\d{1,2})[-/.]\d{2,4}\b")
+_STAMP = r"(?i)^(.*?\d:\d\d:\d\d)(?:[.,:](\d+))?\s*([ap]m)?\s*(.*)$"  # and fraction, half, zone
+_OFFSET = re.compile(r"(?:UTC|GMT)? ?([-+])(\d\d?)(?:[:h]?(\d\d))?", re.IGNORECASE)
+_ZONE_HOURS = {"Z": 0, "UTC": 0, "GMT": 0, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "EDT": -4}
+_ZONE_HOURS |= {"EST": -5, "CDT": -5, "MDT": -6, "MST": -7, "PDT": -7, "PST": -8}  # CST is several
+_IN_HEADING = re.compile(
+    rf"(?<![A-Za-z])(?:(?:UTC|GMT) ?[-+][\d:]+|[-+]\d\d:\d\d|[A-Z][a-z]+/[A-Z]\w+"
+    rf"|{'|'.join(_ZONE_HOURS)})(?![A-Za-z])"
+)
+_YEAR_LAST = r"^(\d\d?)([-/.])(\d\d?)[-/.]\d{2,4}\b"
 _UNIT = re.compile(r"(?<![a-z])(ms|msec|millis\w*|us|µs|micros\w*|ns|nanos\w*)(?![a-z])", re.I)
 _UNIT_S = {"ms": 1e-3, "mil": 1e-3, "us": 1e-6, "µs": 1e-6, "mic": 1e-6, "ns": 1e-9, "nan": 1e-9}
-SPREADSHEET_DAYS = 30_000, 80_000  # 1982 to 2119
-SPREADSHEET_EPOCH_DAYS = 25_569
+# Day numbers from 1982 to 2119, as spreadsheets and MATLAB count them, and that of 1970.
+DAY_NUMBERS = (30_000, 80_000, 25_569), (724_000, 774_000, 719_529)
 DOTNET_EPOCH_S = 62_135_596_800
-_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
-
-log = logging.getLogger(__name__)
-
-
-def has_clock(cell: str) -> bool:
-    return ":" in cell and bool(re.search(r"\d:\d\d", cell))
+_EPOCH = pd.Timestamp(0, unit="s", tz="UTC")
+HOUR_S, DAY_S = 3600, 86400
 
 
-def is_date(cell: str) -> bool:
-    return bool(_DATE.fullmatch(cell))
+class OtherDateOrder(Exception):
+    """A later date showed that day and month were taken the wrong way round."""
+
+    def __init__(self, day_first: bool) -> None:
+        self.day_first = day_first
 
 
-def number(cell: str) -> float:
-    """Takes a decimal point or a decimal comma. Raises ValueError."""
-    return float(cell.replace(",", ".").replace("\N{MINUS SIGN}", "-"))
+def zone_named(text: str) -> tzinfo | None:
+    """UTC-05:00 is five hours behind UTC, as everywhere but in POSIX."""
+    try:
+        if text.upper() in _ZONE_HOURS:
+            return timezone(timedelta(hours=_ZONE_HOURS[text.upper()]))
+        if match := _OFFSET.fullmatch(text):
+            offset = timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
+            return timezone(-offset if match[1] == "-" else offset)
+        return ZoneInfo(text)
+    except (KeyError, ValueError, OSError):
+        return None
+
+
+def numbers(cells: pd.Series) -> Floats:
+    """Takes decimal points or commas. Anything else becomes NaN."""
+    if not pd.api.types.is_numeric_dtype(cells):
+        text = cells.astype(str).str.replace(",", ".").str.replace("\N{MINUS SIGN}", "-")
+        cells = pd.to_numeric(text, errors="coerce")
+    values = np.array(cells, np.float64)
+    values[np.abs(values) > 1e30] = np.nan
+    return values
 
 
 class TimeColumn:
     """Settles the column's form on its first cells. A cell that does not fit it becomes NaN."""
 
-    def __init__(self, file_name: str, heading: str, first_cells: Sequence[str]) -> None:
-        if not first_cells:
-            raise BadFile("its time column holds no times")
-        self._is_text = has_clock(first_cells[0])
-        self._day_first = False
-        self._scale_s, self._epoch_s = 1.0, 0.0
-        if not self._is_text:
-            self._scale_s, self._epoch_s = _numeric_form(heading, _numbers(first_cells))
-        elif not _CLOCK.fullmatch(first_cells[0]):
+    def __init__(self, heading: str, first: pd.Series, hints: Hints) -> None:
+        first = first.dropna().astype(str).str.strip()
+        self._hints, self._heading = hints, heading
+        self._is_text = bool(first.str.contains(r"\d:\d\d").any())
+        if self._is_text and not first.str.match(_STAMP).any():
             raise BadFile(
-                f"the time {shown(first_cells[0])} lacks its hours or seconds, as after a"
-                " spreadsheet has saved it: use the format yyyy-mm-dd hh:mm:ss.000"
+                f"the time {shown(first.iloc[0])} lacks its hours or seconds, as after a"
+                " spreadsheet has saved it: use the format yyyy-mm-dd hh:mm:ss.000, or give --rate"
             )
-        elif match := _YEAR_LAST.match(first_cells[0]):
-            first, second = int(match[1]), int(match[3])
-            self._day_first = first > 12 or (match[2] != "/" and second <= 12)
-            if first != second and max(first, second) <= 12 and match[2] != ".":
-                order = "day, month" if self._day_first else "month, day"
-                log.warning("%s: read %s as %s, year; the modes are the same either way",
-                            file_name, match[0], order)  # fmt: skip
-        self._last_clock_s = 0.0
+        self._scale_s, self._epoch_s = _numeric_form(heading, numbers(first))
+        self._is_time_of_day = bool(first.str.match(r"\d+:").any())
+        in_heading = _IN_HEADING.search(heading)
+        self._zone = zone_named(hints.timezone or (in_heading[0] if in_heading else ""))
+        self._is_zoned = bool(self._zone) or not self._is_text or self._is_time_of_day
+        self._dates: set[str] = set()
+        self._day_first = hints.day_first
+        self._last: dict[Hashable, tuple[float, float, bool]] = {}
 
-    def seconds(self, cells: Sequence[str]) -> Floats:
+    def readings(self, cells: pd.Series) -> Floats:
+        """[2, row]. The two differ in the hour that the end of daylight saving repeats."""
         if not self._is_text:
-            return _numbers(cells) * self._scale_s - self._epoch_s
-        matches = [_CLOCK.fullmatch(cell) for cell in cells]
-        wholes = [match[1] + match[3] if match else "" for match in matches]
-        known = {whole: self._whole_seconds(whole) for whole in dict.fromkeys(wholes)}
-        fractions = [float(f"0.{match[2] or 0}") if match else 0 for match in matches]
-        return np.asarray(np.array([known[whole] for whole in wholes]) + fractions)
+            return np.tile(numbers(cells) * self._scale_s - self._epoch_s, (2, 1))
+        codes, distinct = pd.factorize(cells.fillna("").astype(str))
+        parts = pd.Series(distinct).str.strip().str.extract(_STAMP).fillna("")
+        # A leap second clashes with the one before it, and both are dropped.
+        clocks = (parts[0].str.replace(r":60$", ":59", regex=True) + " " + parts[2]).str.strip()
+        seconds = np.full((2, len(parts)), np.nan)
+        for written, rows in parts.groupby(3).indices.items():
+            places, wholes = pd.factorize(clocks.iloc[rows])
+            seconds[:, rows] = self._whole_seconds(pd.Series(wholes), written)[:, places]
+        return np.asarray((seconds + numbers("0." + parts[1] + "0"))[:, codes])
 
-    def _whole_seconds(self, text: str) -> float:
-        text = re.sub(
-            r"(\d:\d\d):60", r"\1:59", text
-        )  # a leap second clashes, and both are dropped
-        if clock := re.fullmatch(r"(\d+):(\d\d):(\d\d)", text):
-            return self._past_midnight(3600 * int(clock[1]) + 60 * int(clock[2]) + int(clock[3]))
-        try:
-            with warnings.catch_warnings(action="error"):  # it only warns of a zone like EST
-                stamp = parser.parse(text, dayfirst=self._day_first, default=_EPOCH)
-            return float(stamp.timestamp())
-        except (ValueError, OverflowError, Warning):
-            return np.nan
+    def in_sequence(self, readings: Floats, series: Hashable) -> Floats:
+        """Follows one series of readings over midnight and changes of daylight saving."""
+        early, late = readings
+        if not self._is_text or not len(early):
+            return np.asarray(early)
+        newest_first = np.median(np.diff(early[:64], append=early[:64][-1])) < 0
+        last_s, days_s, is_late = self._last.get(series, (early[0], 0.0, bool(newest_first)))
+        steps_s = np.diff(early, prepend=last_s)
+        days = -np.cumsum(np.rint(steps_s / DAY_S)) * self._is_time_of_day
+        jumps = np.abs(np.abs(steps_s) - HOUR_S) <= 1
+        on_the_hour = np.abs((early + 1) % HOUR_S - 1) <= 1
+        if not self._is_zoned and (jumps & on_the_hour).any():
+            raise BadFile(
+                f"its clock jumps an hour to {moment(early[jumps][0])[:-1]}, as daylight saving"
+                " does: name its zone, as in --timezone America/Chicago or --timezone UTC"
+            )
+        are_late = (np.cumsum(jumps & (early != late)) % 2 == 1) ^ is_late
+        self._last[series] = early[-1], days_s + days[-1] * DAY_S, bool(are_late[-1])
+        return np.asarray(np.where(are_late, late, early) + days_s + days * DAY_S)
 
-    def _past_midnight(self, clock_s: float) -> float:
-        if clock_s < self._last_clock_s - 43200:
-            clock_s += 86400 * round((self._last_clock_s - clock_s) / 86400)
-        self._last_clock_s = clock_s
-        return clock_s
+    def doubts(self) -> list[str]:
+        found = [] if self._is_zoned else ["times without a zone are taken as UTC (--timezone)"]
+        if self._hints.day_first is None and len(self._dates) == 1 and not self._order_told():
+            order, other = ("day", "month") if self._day_first else ("month", "day")
+            found.append(f"{min(self._dates)} is read {order} first (--{other}-first)")
+        return found
 
+    def _whole_seconds(self, clocks: pd.Series, written_zone: str) -> Floats:
+        zone = zone_named(written_zone.strip("()[]")) if written_zone else None
+        self._is_zoned |= bool(zone)
+        if written_zone.isupper() and written_zone.isalpha() and not (zone or self._zone):
+            raise BadFile(f"the zone {shown(written_zone)} is unclear: name it with --timezone")
+        if self._is_time_of_day:
+            clocks = ("1970-01-01 " + clocks).where(clocks != "")
+        self._settle_order(clocks)
+        local = pd.to_datetime(
+            clocks, format="mixed", dayfirst=bool(self._day_first and self._dates), errors="coerce",
+            utc=True,
+        ).dt.tz_localize(None).dt.as_unit("s")  # fmt: skip
+        both = (
+            local.dt.tz_localize(zone or self._zone or "UTC", np.full(len(local), dst), "NaT")
+            for dst in (True, False)
+        )
+        return np.array([(at - _EPOCH).dt.total_seconds() for at in both])
 
-def _numbers(cells: Sequence[str]) -> Floats:
-    values = np.full(len(cells), np.nan)
-    for row, cell in enumerate(cells):
-        with suppress(ValueError):
-            values[row] = number(cell)
-    values[np.abs(values) > 1e30] = np.nan
-    return values
+    def _settle_order(self, clocks: pd.Series) -> None:
+        self._dates |= {m[0] for c in clocks.dropna() if (m := re.match(_YEAR_LAST, c))}
+        if self._dates and self._hints.day_first is None:
+            told = self._order_told()
+            if self._day_first is None:
+                self._day_first = told[0] if told else "/" not in min(self._dates)
+            elif told and told[0] != self._day_first:
+                raise OtherDateOrder(told[0])
+
+    def _order_told(self) -> list[bool]:
+        """A number over 12 is a day. Failing that, days change sooner than months."""
+        firsts, seconds = zip(
+            *(map(int, re.split("[-/.]", d)[:2]) for d in self._dates), strict=True
+        )
+        if max(firsts + seconds) > 12:
+            return [max(firsts) > max(seconds)]
+        if len(set(firsts)) != len(set(seconds)):
+            return [len(set(firsts)) > len(set(seconds))]
+        return [bool(self._day_first)] * (firsts == seconds)
 
 
 def _numeric_form(heading: str, first: Floats) -> tuple[float, float]:
@@ -109,8 +168,9 @@ def _numeric_form(heading: str, first: Floats) -> tuple[float, float]:
         unit = match[1].lower()
         return _UNIT_S.get(unit[:3]) or _UNIT_S[unit[:2]], 0
     size = float(np.median(first)) if len(first) else 0
-    if SPREADSHEET_DAYS[0] < size < SPREADSHEET_DAYS[1] and np.ptp(first) < 1e-4 * len(first):
-        return 86400, SPREADSHEET_EPOCH_DAYS * 86400
+    for lowest, highest, epoch in DAY_NUMBERS:
+        if lowest < size < highest and np.ptp(first) < 1e-4 * len(first):
+            return DAY_S, epoch * DAY_S
     if 6e17 < size < 7e17:
         return 1e-7, DOTNET_EPOCH_S
     return next((unit for unit in (1e-9, 1e-6, 1e-3) if size * unit > 1e8), 1), 0

@@ -1,108 +1,193 @@
-"""Labelled columns of numbers, from CSV or COMTRADE, as a source."""
+"""Labelled columns of numbers, from a sheet or COMTRADE, as a source."""
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Hashable, Sequence
 from dataclasses import replace
-from itertools import islice
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Flags, Floats
 from swingwatch.phasor.frequency import deviation_from_angle, in_absolute_hz, snap
-from swingwatch.phasor.readers.columns import Survey, wire
+from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
+from swingwatch.phasor.readers.columns import BAD_FLAG, OPC_GOOD, Column, Survey, Wiring, wire
 from swingwatch.phasor.readers.labels import Label
 from swingwatch.phasor.readers.scratch import Scratch, Spool
-from swingwatch.phasor.readers.source import BadFile
-from swingwatch.phasor.readers.timeline import TOLERATED_SHARE, find_grid, main_span, moment
+from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Hints, Source, Span
+from swingwatch.phasor.readers.timeline import (
+    TOLERATED_SHARE,
+    Grid,
+    find_grid,
+    joined,
+    moment,
+    stretches,
+    uneven_grid,
+)
 from swingwatch.phasor.resample import columns_of
 from swingwatch.phasor.validity import status_faults
 
-CHUNK_CELLS = 1 << 18
-SPOOL_CELLS = 1 << 21
 CHUNK_ROWS = 2048
+EXAMINED_ROWS = 10_000
+MARGIN_S = 1  # read on each side of a span, for the filter and for rounded stamps
 
 
-def rows_in_chunk(width: int) -> int:
-    return max(min(CHUNK_CELLS // max(width, 1), CHUNK_ROWS), 16)
+class _Block:
+    """Columns that share their times."""
 
+    def __init__(self, width: int, scratch: Scratch) -> None:
+        self.spool, self.survey = Spool(scratch, width), Survey(width)
+        self.repeats, self.first_repeat_s = 0, 0.0
 
-def _gathered(chunks: Iterable[tuple[Floats, Floats]]) -> Iterator[tuple[Floats, Floats]]:
-    """Text is parsed a few rows at a time, but a window is read faster from few large chunks."""
-    remaining = iter(chunks)
-    for first in remaining:
-        width = len(first[1])
-        count = min(SPOOL_CELLS // width, CHUNK_ROWS) // rows_in_chunk(width)
-        times, values = zip(first, *islice(remaining, max(count - 1, 0)), strict=True)
-        yield np.concatenate(times), np.ascontiguousarray(np.concatenate(values, axis=1))
+    def add(self, times_s: Floats, values: Floats) -> None:
+        self.survey.add(values)
+        order = np.argsort(times_s, kind="stable")
+        same = np.flatnonzero(np.diff(times_s[order]) == 0)
+        clashes = same[(np.abs(values[:, order[same]] - values[:, order[same + 1]]) > 0).any(0)]
+        if len(clashes) and not self.repeats:
+            self.first_repeat_s = times_s[order[clashes[0]]]
+        self.repeats += len(clashes)
+        for at in range(0, len(times_s), CHUNK_ROWS):
+            self.spool.append(times_s[at : at + CHUNK_ROWS], values[:, at : at + CHUNK_ROWS])
 
-
-class Table:
-    def __init__(
-        self,
-        name: str,
-        default_station: str,
-        labels: Sequence[Label],
-        chunks: Iterable[tuple[Floats, Floats]],
-        scratch: Scratch,
-    ) -> None:
-        """`chunks` are (times in seconds, [column, row]), in any order of time."""
-        self._spool = Spool(scratch, len(labels))
-        survey = Survey(len(labels))
-        for times_s, values in _gathered(chunks):
-            survey.add(times_s, values)
-            self._spool.append(times_s, values)
-        self._first_s, self._last_s = main_span(name, self._spool)
-        if survey.repeats > max(TOLERATED_SHARE * survey.rows, 2):
+    def timing(self, name: str, told_rate: float | None) -> tuple[Grid, list[Span]]:
+        spans, some_s = stretches(name, self.spool.times()), np.empty(0)
+        for times_s in self.spool.times():
+            if len(some_s) < EXAMINED_ROWS:
+                some_s = np.r_[
+                    some_s, times_s[(times_s >= spans[0][0]) & (times_s <= spans[-1][1])]
+                ]
+        grid = find_grid(some_s, self.repeats / self.survey.rows, told_rate)
+        if grid.kind != "rounded" and self.repeats > max(TOLERATED_SHARE * self.survey.rows, 10):
             raise BadFile(
-                f"{survey.repeats} rows repeat a time with other values, the first at"
-                f" {moment(survey.first_repeat_s)}: times need their fractions of a second, and"
-                " each station its own column or file"
+                f"{self.repeats} rows repeat a time with other values, the first at"
+                f" {moment(self.first_repeat_s)}: each station needs its own column or a 'station'"
+                " column, and rounded times need --rate"
             )
-        wired = wire(name, labels, survey)
-        self._wirings = [wiring for _, wiring in wired]
+        off_grid = sum((~snap(t - grid.shift_s, grid.rate)[1]).sum() for t in self.spool.times())
+        if grid.kind == "even" and off_grid > TOLERATED_SHARE * self.survey.rows:
+            grid = uneven_grid(grid.rate)
+        return grid, [grid.span(*span) for span in spans]
+
+
+class Table(Source):
+    """Declare each block of columns, add its rows in any order of time, then finish."""
+
+    def __init__(self, name: str, scratch: Scratch, hints: Hints) -> None:
+        self._name, self._scratch, self._hints = name, scratch, hints
+        self._numbers: dict[Hashable, int] = {}
+        self._blocks: list[_Block] = []
+        self._columns: list[Column] = []
+
+    def declare(self, key: Hashable, labels: Sequence[Label]) -> None:
+        if len(self._blocks) > MAX_SENSORS:
+            raise BadFile(f"it has more than {MAX_SENSORS} tags")
+        number = self._numbers[key] = len(self._blocks)
+        self._blocks.append(block := _Block(len(labels), self._scratch))
+        self._columns += [Column(label, number, n, block.survey) for n, label in enumerate(labels)]
+
+    def add(self, key: Hashable, times_s: Floats, values: Floats) -> None:
+        self._blocks[self._numbers[key]].add(times_s, values)
+
+    def finish(self, default_station: str, doubts: Sequence[str] = ()) -> "Table":
+        if not any(block.survey.rows for block in self._blocks):
+            raise BadFile("it has no samples")
+        self._wirings, channels = wire(self._name, self._columns, self._hints)
         self.sensors = [
-            replace(sensor, station=sensor.station or default_station) for sensor, _ in wired
+            replace(w.sensor, station=w.sensor.station or default_station) for w in self._wirings
         ]
-        self._rate, self._shift_s = find_grid(name, self._spool, self._first_s, self._last_s)
-        ends, _ = snap(np.array([self._first_s, self._last_s]) - self._shift_s, self._rate)
-        self.start_s, self.end_s = int(ends[0]) / self._rate, int(ends[1] + 1) / self._rate
+        self._grids: dict[int, Grid] = {}
+        self.spans: list[Span] = []
+        numbers = sorted({_main(w).block for w in self._wirings}, key=lambda n: -self._rows(n))
+        for number in numbers:
+            # A dead tag has a row or two, which give no rate.
+            if self._grids and self._rows(number) < TOLERATED_SHARE * self._rows(numbers[0]):
+                self._grids[number] = self._grids[numbers[0]]
+            else:
+                self._grids[number], own = self._blocks[number].timing(self._name, self._hints.rate)
+                self.spans = joined(self.spans + own)
+        self._good_code = _good_code([c for c in self._columns if c.label.quantity == "quality"])
+        rates = ", ".join(dict.fromkeys(map(str, self._grids.values())))
+        self.summary = "; ".join([", ".join(channels), rates, *doubts])
+        return self
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
-        wirings = [self._wirings[row] for row in rows]
         span_s = math.floor(start_s), math.ceil(end_s)
-        frequency_hz = self._on_grid([wiring.frequency for wiring in wirings], *span_s)
-        frequency_hz *= [[wiring.hz_per_unit] for wiring in wirings]
-        angle_rad = None
-        if any(wiring.angle is not None for wiring in wirings):
-            angle_rad = self._on_grid([wiring.angle for wiring in wirings], *span_s)
-            angle_rad *= [[wiring.rad_per_unit] for wiring in wirings]
-            if bare := [row for row, wiring in enumerate(wirings) if wiring.frequency is None]:
-                frequency_hz[bare] = 60 + deviation_from_angle(angle_rad[bare], self._rate)
-        if any(wiring.status is not None for wiring in wirings):
-            status = np.nan_to_num(self._on_grid([w.status for w in wirings], *span_s)) % 65536
-            frequency_hz[status_faults(status.astype(np.uint16)) != 0] = np.nan
-        absolute_hz = in_absolute_hz(frequency_hz, angle_rad, self._rate)
-        return absolute_hz[:, columns_of(start_s, end_s)]
+        by_grid: dict[Grid, list[int]] = defaultdict(list)
+        for place, row in enumerate(rows):
+            by_grid[self._grids[_main(self._wirings[row]).block]].append(place)
+        parts = []
+        for grid, places in by_grid.items():
+            wirings = [self._wirings[rows[place]] for place in places]
+            frequency_hz = self._read([w.frequency for w in wirings], grid, *span_s)
+            angle_rad = None
+            if any(wiring.angle for wiring in wirings):
+                angle_rad = self._read([w.angle for w in wirings], grid, *span_s)
+                if not wirings[0].frequency:
+                    nominal_hz = self._hints.nominal or 60
+                    frequency_hz = nominal_hz + deviation_from_angle(angle_rad, grid.rate)
+            parts.append(in_absolute_hz(frequency_hz, angle_rad, grid.rate))
+        if len(parts) > 1:
+            parts = [np.concatenate(parts)[np.argsort(np.concatenate(list(by_grid.values())))]]
+        return parts[0][:, columns_of(start_s, end_s)]
 
-    def _on_grid(self, columns: list[int | None], start_s: int, end_s: int) -> Floats:
-        """Where two rows give different values for one time, neither is believed."""
-        places = [place for place, column in enumerate(columns) if column is not None]
-        present = [column for column in columns if column is not None]
-        times_s, values = self._spool.read(present, start_s - 0.1, end_s + 0.1)
-        indexes, on_grid = snap(times_s - self._shift_s, self._rate)
-        indexes -= start_s * self._rate
-        count = (end_s - start_s) * self._rate
-        wanted = on_grid & (indexes >= 0) & (indexes < count)
-        indexes, values = indexes[wanted], values.compress(wanted, axis=1)
-        in_order = (np.diff(indexes) > 0).all()
-        if in_order and values.shape == (len(columns), count):
-            return values
-        found = np.full((len(present), count), np.nan)
-        found[:, indexes] = values
-        if not in_order:
-            np.fmax.at(found.T, indexes, values.T)
-            rows, others = np.nonzero(found[:, indexes] > values)
-            found[rows, indexes[others]] = np.nan
-        result = np.full((len(columns), count), np.nan)
-        result[places] = found
-        return result
+    def terminals(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
+        """Voltages are phase to neutral, as C37.118 has them."""
+        wirings = [self._wirings[row] for row in rows]
+        grid = self._grids[_main(wirings[0]).block]
+        terminals = [parts for wiring in wirings for parts in wiring.terminals]
+        quantities = "mw", "mvar", "voltage", "angle", "current", "current_angle"
+        wanted = [parts.get(quantity) for quantity in quantities for parts in terminals]
+        values = self._read(wanted, grid, math.floor(start_s), math.ceil(end_s))
+        mw, mvar, kv, angle_rad, amperes, current_rad = values.reshape(6, len(terminals), -1)
+        readings = power_of(1000 * kv, angle_rad, amperes, current_rad)
+        if not np.isnan(mw).all():  # the file gives the power itself
+            readings = np.where(np.isnan(mw), readings, [mw, mvar, kv, angle_rad])
+        return believable_terminals(readings, grid.rate)[:, :, columns_of(start_s, end_s)]
+
+    def _rows(self, block: int) -> int:
+        return self._blocks[block].survey.rows
+
+    def _read(self, columns: list[Column | None], grid: Grid, start_s: int, end_s: int) -> Floats:
+        """[column, sample] in Hz, rad, kV, A or MW, without the values that flags rule out."""
+        flags = {id(f): f for column in columns if column for f in column.flags}
+        wanted = [*columns, *flags.values()]
+        by_block: dict[int, list[tuple[int, Column]]] = defaultdict(list)
+        for row, column in enumerate(wanted):
+            if column:
+                by_block[column.block].append((row, column))
+        found = np.full((len(wanted), (end_s - start_s) * grid.rate), np.nan)
+        for block, own in by_block.items():
+            spool, places = self._blocks[block].spool, [column.place for _, column in own]
+            times_s, values = spool.read(places, start_s - MARGIN_S, end_s + MARGIN_S)
+            values *= [[column.scale] for _, column in own]
+            values += [[column.offset] for _, column in own]
+            for at, (row, column) in enumerate(own):
+                if row >= len(columns):
+                    values[at] = self._rules_out(column.label.quantity, values[at])
+                elif grid.kind == "uneven" and column.label.unit[:3] in ("deg", "rad"):
+                    values[at] = unwrapped(values[at : at + 1])
+            found[[row for row, _ in own]] = grid.place(times_s, values, start_s, end_s)
+        raised = dict(zip(flags, found[len(columns) :] > 0.1, strict=True))
+        for row, column in enumerate(columns):
+            for flag in column.flags if column else ():
+                found[row, raised[id(flag)]] = np.nan
+        return found[: len(columns)]
+
+    def _rules_out(self, quantity: str, codes: Floats) -> Flags:
+        words = (np.nan_to_num(codes) % 65536).astype(np.uint16)
+        if quantity == "status":
+            return np.asarray(status_faults(words) != 0)
+        is_good = {0: codes == 0, 1: codes != 0, OPC_GOOD: words & OPC_GOOD == OPC_GOOD}
+        return np.asarray((codes == BAD_FLAG) | ~(is_good[self._good_code] | np.isnan(codes)))
+
+
+def _main(wiring: Wiring) -> Column:
+    return wiring.frequency or wiring.angle  # type: ignore[return-value]
+
+
+def _good_code(qualities: list[Column]) -> int:
+    """OPC's 192 if it occurs. Otherwise most values are good, be that zero or not zero."""
+    if any(column.share("good") for column in qualities):
+        return OPC_GOOD
+    raised = sum(column.survey.counts["nonzero"][column.place] for column in qualities)
+    return int(2 * raised > sum(column.survey.rows for column in qualities))

@@ -1,0 +1,122 @@
+"""Workbooks, MATLAB files, Parquet and arrays in memory, as sheets."""
+
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from itertools import chain, islice
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from swingwatch.phasor.readers.header import first_data_row
+from swingwatch.phasor.readers.sheet import Sheet
+from swingwatch.phasor.readers.source import BadFile, open_binary
+
+HEAD_ROWS, BLOCK_CELLS = 100, 1 << 19
+
+
+def frame_sheet(frames: Callable[[], Iterable[pd.DataFrame]]) -> Sheet:
+    """For frames whose columns have names. An index of times counts as a column."""
+
+    def numbered() -> Iterator[pd.DataFrame]:
+        done = 0
+        for frame in map(_flattened, frames()):
+            frame = frame.set_axis(range(frame.shape[1]), axis=1)
+            yield frame.set_axis(range(done + 1, (done := done + len(frame)) + 1))
+
+    first = _flattened(next(iter(frames()), pd.DataFrame()))
+    if first.empty:
+        raise BadFile("it has no samples")
+    return Sheet([list(map(str, first.columns))], _as_text(first[:HEAD_ROWS].values), numbered)
+
+
+def workbook_sheet(path: Path) -> Sheet:
+    """The sheet with the most cells."""
+    import openpyxl
+
+    def rows() -> Iterator[tuple[Any, ...]]:
+        with _library("an Excel workbook"), open_binary(path) as file:
+            sheets = openpyxl.load_workbook(file, read_only=True, data_only=True).worksheets
+            sheet = max(sheets, key=lambda s: (s.max_row or 1) * (s.max_column or 1))
+            sheet.reset_dimensions()  # some writers give wrong ones
+            yield from sheet.iter_rows(values_only=True)
+
+    head = _as_text(pd.DataFrame(islice(rows(), HEAD_ROWS), dtype=object).values)
+    start, width = first_data_row(head), len(head[0])
+
+    def frames() -> Iterator[pd.DataFrame]:
+        remaining, line = islice(rows(), start, None), start + 1
+        while block := list(islice(remaining, BLOCK_CELLS // width + 1)):
+            frame = pd.DataFrame(block, range(line, line := line + len(block)))
+            yield _flattened(frame.reindex(columns=range(width)))
+
+    return Sheet(head[:start], [row for row in head[start:] if any(row)], frames)
+
+
+def matlab_sheet(path: Path) -> Sheet:
+    """Each vector is a column, and each matrix several, if as long as the longest. Read whole."""
+    from scipy.io import loadmat
+
+    def arrays(variables: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
+        for name, value in variables.items():
+            if isinstance(value, dict):
+                yield from arrays(value, f"{prefix}{name}." * (len(variables) > 4))
+            elif isinstance(value, np.ndarray) and value.dtype.kind in "fiu" and value.ndim < 3:
+                yield prefix + name, value.T if value.shape[0] < value.shape[-1] else value
+
+    with _library("a MATLAB file up to version 7 (save -v7)"), open_binary(path) as file:
+        found = [pair for pair in arrays(loadmat(file, simplify_cells=True)) if pair[1].size > 1]
+    length = max((len(value) for _, value in found), default=0)
+    columns = chain.from_iterable(
+        [(name, value)]
+        if value.ndim == 1
+        else [(f"{name} {n}", c) for n, c in enumerate(value.T, 1)]
+        for name, value in found
+        if len(value) == length
+    )
+    frame = pd.DataFrame({name: column.astype(np.float64) for name, column in columns})
+    return frame_sheet(lambda: [frame])
+
+
+def parquet_sheet(path: Path) -> Sheet:
+    try:
+        from pyarrow import parquet
+    except ImportError:
+        raise BadFile(
+            "Parquet needs pyarrow, the `parquet` extra: install it, or save the table as CSV"
+        ) from None
+
+    def frames() -> Iterator[pd.DataFrame]:
+        with _library("a Parquet file"), open_binary(path) as file:
+            table = parquet.ParquetFile(file)
+            rows = max(BLOCK_CELLS // len(table.schema), 200)
+            yield from (batch.to_pandas() for batch in table.iter_batches(rows))
+
+    return frame_sheet(frames)
+
+
+@contextmanager
+def _library(kind: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:  # on a damaged file, these libraries raise whatever they meet
+        cause = str(error).partition("\n")[0][:100]
+        raise BadFile(f"it cannot be read as {kind} ({cause}); try saving it as CSV") from None
+
+
+def _flattened(frame: pd.DataFrame) -> pd.DataFrame:
+    """Typed times become text, which keeps their zone or their lack of one."""
+    if frame.index.dtype.kind != "i":
+        frame = frame.reset_index(names=frame.index.name or "time", allow_duplicates=True)
+    frame = frame.copy(deep=False)
+    for place in np.flatnonzero([dtype.kind in "Mm" for dtype in frame.dtypes]):
+        times = frame.iloc[:, place]
+        frame.isetitem(
+            place, times.dt.total_seconds() if times.dtype.kind == "m" else times.map(str)
+        )
+    return frame
+
+
+def _as_text(rows: Any) -> list[list[str]]:
+    return [["" if pd.isna(cell) else str(cell).strip() for cell in row] for row in rows]

@@ -1,0 +1,122 @@
+"""Chooses each file's reader by its content, and names the file in errors."""
+
+import gzip
+import tempfile
+import zlib
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from zipfile import BadZipFile, ZipFile
+
+from swingwatch.errors import UserError
+from swingwatch.phasor.readers import binary_tables
+from swingwatch.phasor.readers.area_map import read_area_map
+from swingwatch.phasor.readers.capture import CAPTURE_MAGICS, read_capture
+from swingwatch.phasor.readers.comtrade_table import companion, read_comtrade
+from swingwatch.phasor.readers.csv_text import csv_sheet
+from swingwatch.phasor.readers.frames import read_raw_frames
+from swingwatch.phasor.readers.npz import read_npz
+from swingwatch.phasor.readers.scratch import Scratch
+from swingwatch.phasor.readers.sheet import read_sheet
+from swingwatch.phasor.readers.source import (
+    MAX_FILE_BYTES,
+    MAX_SENSORS,
+    TOO_LARGE,
+    BadFile,
+    Hints,
+    Source,
+    open_binary,
+    plain_name,
+)
+
+ENCRYPTED = 1  # a zip member's flag
+NOT_RECORDINGS = ("", ".hdr", ".inf", ".md", ".pdf", ".png", ".jpg", ".docx", ".json", ".m", ".zip")
+_SHEETS = {b"MATL": binary_tables.matlab_sheet, b"PAR1": binary_tables.parquet_sheet}
+
+
+def read_map(path: Path) -> dict[str, str]:
+    with _reading(path):
+        return read_area_map(path)
+
+
+def read_files(
+    paths: Iterable[Path], hints: Hints, scratch: Scratch | None = None, inside: Path | None = None
+) -> Iterator[tuple[Path, Source]]:
+    scratch = scratch or Scratch()
+    for path in dict.fromkeys(_main_file(Path(path)) for path in paths):
+        with _reading(inside / path.name if inside else path):
+            yield from _read(path, hints, scratch, may_unzip=not inside)
+
+
+@contextmanager
+def _reading(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except BadFile as error:
+        raise UserError(f"{path}: {error}") from None
+    except (EOFError, zlib.error, gzip.BadGzipFile, BadZipFile, NotImplementedError) as error:
+        raise UserError(f"{path}: it is damaged or cut short ({error})") from None
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror or error}") from None
+
+
+def _main_file(path: Path) -> Path:
+    """A COMTRADE recording may be named by either of its files, or by both."""
+    if plain_name(path).suffix.lower() == ".dat" and path.exists():
+        return companion(path, ".cfg") or path
+    return path
+
+
+def _read(
+    path: Path, hints: Hints, scratch: Scratch, may_unzip: bool
+) -> Iterable[tuple[Path, Source]]:
+    if path.stat().st_size > MAX_FILE_BYTES:
+        raise BadFile(TOO_LARGE)
+    if not path.is_file():
+        raise BadFile("it is a folder or a pipe, not a file")
+    with open_binary(path) as file:
+        magic = file.read(4)
+    name, members = plain_name(path), _members(path) if magic == b"PK\3\4" else []
+    if magic == b"\xd0\xcf\x11\xe0":
+        raise BadFile("it is an old Excel workbook; save it as .xlsx or CSV")
+    if magic in CAPTURE_MAGICS:
+        sources = read_capture(path, scratch)
+    elif name.suffix.lower() == ".npz" or any(member.endswith(".npy") for member in members):
+        sources = read_npz(path, scratch)
+    elif may_unzip and members and "xl/workbook.xml" not in members:
+        return _unzipped(path, members, hints, scratch)
+    elif magic[:1] == b"\xaa" or name.suffix.lower() == ".c37":
+        sources = read_raw_frames(path, scratch)
+    elif name.suffix.lower() in (".cfg", ".cff"):
+        sources = read_comtrade(path, scratch, hints)
+    else:
+        sheet = (binary_tables.workbook_sheet if members else _SHEETS.get(magic, csv_sheet))(path)
+        sources = [read_sheet(path.name, name.stem, sheet, scratch, hints)]
+    return [(path, source) for source in sources]
+
+
+def _members(path: Path) -> list[str]:
+    with open_binary(path) as file, ZipFile(file) as archive:
+        members = archive.infolist()
+    if any(member.flag_bits & ENCRYPTED for member in members):
+        raise BadFile("it is encrypted")
+    if sum(member.file_size for member in members) > MAX_FILE_BYTES or len(members) > MAX_SENSORS:
+        raise BadFile(TOO_LARGE)
+    return [member.filename for member in members if not member.is_dir()]
+
+
+def _unzipped(
+    path: Path, members: list[str], hints: Hints, scratch: Scratch
+) -> Iterator[tuple[Path, Source]]:
+    names = [(member, Path(member.lower())) for member in members]
+    wanted = [m for m, n in names if n.suffix not in NOT_RECORDINGS and n.stem[:2] != "._"]
+    wanted = [member for member in wanted if Path(member.lower()).stem not in ("readme", "license")]
+    if not wanted:
+        raise BadFile("it is a zip file that holds no recording; unzip it to see what it holds")
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        open_binary(path) as file,
+        ZipFile(file) as bundle,
+    ):
+        paths = [Path(bundle.extract(member, folder)) for member in wanted]
+        yield from read_files(paths, hints, scratch, inside=path)

@@ -1,0 +1,191 @@
+"""A table's layout, from its first rows: which columns hold times, tags and values."""
+
+import re
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+import pandas as pd
+
+from swingwatch.phasor.readers.labels import FLAGS, Label, is_type, is_unit, read_label
+from swingwatch.phasor.readers.source import BadFile
+from swingwatch.phasor.readers.stamps import numbers
+
+Rows = Sequence[Sequence[str]]
+
+_NUMBER = re.compile(r"[-+\N{MINUS SIGN}]?(?:\d+[.,]?\d*|[.,]\d+)(?:e[-+]?\d+)?", re.IGNORECASE)
+_DATE = re.compile(r"\d{1,4}[-/.](?:\d{1,2}|[A-Za-z]{3})[-/.]\d{1,4}(?: 00:00:00)?")
+_CLOCK = re.compile(r"(?:(?:[A-Za-z]{3,9}\.?,? ){0,2}\d.*[ T_])?\d+:\d\d.*")
+_TIME_NAME = re.compile(
+    r"#?\s*(?:(?:t|ts|s|ms|secs?)\s*(?:[(\[_/].*| in \w+)?$|(?:seconds?|soc|utc|zeit|temps|tout"
+    r"|elapsed|date|b:tnow)\b)|.*time(?![ _]?(?:code|zone|quality|base))",
+    re.IGNORECASE,
+)
+_TAG_NAME = re.compile(
+    r"(?:tag|point|signal|channel|station|substation|pmu|term|terminal|bus|device|sensor|name|id"
+    r"|type|measurement|variable|quantity|field|item)(?:[ _]?(?:name|id|tag|type|code))?",
+    re.IGNORECASE,
+)
+_VALUE_NAME = re.compile(r"_?(?:values?|val|reading|data)(?:[ _.]?\d+)?", re.IGNORECASE)
+_CAPTION = re.compile(r"(?:signal |channel )?(?:name|station|signal|type|units?|description)s?")
+
+
+@dataclass(frozen=True)
+class Block:
+    """Columns that share a time column. A historian may give each tag its own."""
+
+    time_columns: list[int]  # one; a date and a time of day; or none
+    time_heading: str
+    labels: dict[int, Label]
+
+
+@dataclass(frozen=True)
+class Layout:
+    blocks: list[Block]
+    tag_columns: list[int]  # where each row says whose values it holds
+    unit_column: int | None
+
+
+def is_value(cell: str) -> bool:
+    return bool(_NUMBER.fullmatch(cell) or _DATE.fullmatch(cell) or _CLOCK.fullmatch(cell))
+
+
+def first_data_row(rows: Rows) -> int:
+    """The first of two rows running that look like data. Columns may be named by numbers."""
+    firsts = [next((at for at, cell in enumerate(row) if is_value(cell)), -1) for row in rows]
+    key = max(set(firsts), key=lambda first: (first >= 0, firsts.count(first)), default=-1)
+    is_data = {
+        index: first == key >= 0 or (len(row) > 2 and _mostly(_is_measured, row[:64]))
+        for index, (first, row) in enumerate(zip(firsts, rows, strict=True))
+        if any(row)
+    }
+    for index, following in zip(is_data, list(is_data)[1:], strict=False):
+        if is_data[index] and is_data[following]:
+            return index
+    raise BadFile("it has no rows with a time and a value" if is_data else "it is empty")
+
+
+def read_layout(above: Rows, data: Rows, needs_time: bool) -> Layout:
+    """All rows have one width. `above` may hold titles and notes as well as the header."""
+    above = [row for row in above if sum(map(bool, row)) >= min(len(row), 2)]
+    firsts = [next(filter(None, column), "") for column in zip(*data, strict=True)]
+    times = _time_columns(above, firsts)
+    if not times and needs_time and _is_monotonic([row[0] for row in data]):
+        times = [[0]]
+    heads = _header_rows(above, times[0][-1] if times else 0)
+    timed = {column for columns in times for column in columns}
+    headings = heads[-1] if heads else [""] * len(firsts)
+    tags = [c for c, cell in enumerate(headings) if c not in timed and _TAG_NAME.fullmatch(cell)]
+    tags = [c for c in tags if not _is_measured(firsts[c]) and not _counts_rows(data, c)]
+    if len(times) > 1:  # then a tag's name stands beside each of its values, and is no heading
+        tags = []
+    units = [c for c, cell in enumerate(headings) if cell.lower() in ("unit", "units", "uom")]
+    labels = _labels(heads, [c for c in range(len(firsts)) if c not in {*timed, *tags, *units}])
+    if not tags and any(_VALUE_NAME.fullmatch(label.name) for label in labels.values()):
+        tags = [c for c in labels if not labels[c].quantity and firsts[c][:1].isalpha()][:1]
+        labels = {c: label for c, label in labels.items() if c not in tags}
+    blocks: dict[int, dict[int, Label]] = {}
+    follows = bool(times) and times[-1][-1] == len(firsts) - 1 and 0 not in timed
+    for column, label in labels.items():
+        owner = max(sum(columns[0] < column for columns in times) - 1 + follows, 0)
+        if label.name or firsts[column]:
+            blocks.setdefault(owner, {})[column] = label
+    return Layout(
+        [
+            Block(times[n], " ".join(row[times[n][-1]] for row in heads), own)
+            if times
+            else Block([], "", own)
+            for n, own in blocks.items()
+        ],
+        tags,
+        units[0] if units and tags else None,
+    )
+
+
+def tagged(label: Label, tag: str, unit: str) -> Label:
+    """What a column holds in the rows of one tag."""
+    if label.quantity:
+        return replace(label, name=f"{tag} {label.name}", station=tag, by_name_only=False)
+    is_plain = _VALUE_NAME.fullmatch(label.station)
+    return read_label(tag if is_plain else f"{tag} {label.name}", unit_cell=unit or label.unit)
+
+
+def _is_measured(cell: str) -> bool:
+    return bool(re.fullmatch(r"-?\d+[.,]\d+(?:[eE][-+]?\d+)?", cell))
+
+
+def _counts_rows(data: Rows, column: int) -> bool:
+    return [row[column] for row in data[:3]] in (["0", "1", "2"], ["1", "2", "3"]) and (
+        len({row[0] for row in data[:3]}) == len({row[1] for row in data[:3]}) == 3
+    )
+
+
+def _mostly(test: Callable[[str], object], cells: Sequence[str]) -> bool:
+    filled = [cell for cell in cells if cell]
+    return bool(filled) and 2 * sum(map(bool, map(test, filled))) >= len(filled)
+
+
+def _time_columns(above: Rows, firsts: Sequence[str]) -> list[list[int]]:
+    """Of neighbours, such as a local and a UTC time, the first stands for all."""
+    dates = [c for c, cell in enumerate(firsts) if _DATE.fullmatch(cell)]
+    clocks = [c for c, cell in enumerate(firsts) if _CLOCK.fullmatch(cell) and c not in dates]
+    named = [c for c in range(len(firsts)) if any(_TIME_NAME.match(row[c]) for row in above[-4:])]
+    midnight = [c for c in dates if ":" in firsts[c]]
+    found = clocks or midnight or [c for c in named if _NUMBER.fullmatch(firsts[c])]
+    return [
+        [*sorted(dates, key=lambda d: abs(d - c + 0.5))[: bool(re.match(r"\d+:", firsts[c]))], c]
+        for c in found
+        if c - 1 not in found
+    ]
+
+
+def _is_monotonic(cells: list[str]) -> bool:
+    """As times are, in steps that a drifting measurement would not keep."""
+    steps = np.diff(numbers(pd.Series(cells)))
+    typical = np.median(steps) if len(steps) else 0
+    return bool(typical != 0 and np.mean(np.abs(steps / typical - 1) < 0.35) > 0.9)
+
+
+def _header_rows(above: Rows, time_column: int) -> list[Sequence[str]]:
+    """Leaves out titles and notes, which are sparse or have a word of their own over the time."""
+    heads: list[Sequence[str]] = []
+    for row in reversed(above):
+        corner = row[time_column]
+        fits = not corner or _TIME_NAME.match(corner) or _CAPTION.fullmatch(corner.lower())
+        is_full = 2 * sum(map(bool, row)) > len(row)
+        columns = [column for column in zip(*heads, strict=True) if any(column)]
+        is_needed = len(set(columns)) < len(columns) or all(map(_is_generic, heads))
+        is_note = any(_DATE.fullmatch(cell) or _CLOCK.fullmatch(cell) for cell in row[:2])
+        if heads and (is_note or not (is_needed or (fits and is_full))):
+            break
+        heads.insert(0, row)
+    return heads
+
+
+def _is_generic(row: Sequence[str]) -> bool:
+    """Whether it names no station."""
+    cells = [cell for cell in row[:256] if not _TIME_NAME.match(cell)]
+    return _mostly(
+        lambda cell: is_type(cell) or is_unit(cell) or _VALUE_NAME.fullmatch(cell), cells
+    )
+
+
+def _labels(heads: list[Sequence[str]], columns: list[int]) -> dict[int, Label]:
+    if not heads:
+        return {column: read_label(f"column {column + 1}") for column in columns}
+    names = list(min(heads, key=_is_generic))
+    types = units = [""] * len(names)
+    for row in reversed(heads):
+        if list(row) != names and _mostly(is_unit, [row[column] for column in columns]):
+            units = list(row)
+        elif list(row) != names and _is_generic(row):
+            types = ["" if _VALUE_NAME.fullmatch(cell) else cell for cell in row]
+    labels: dict[int, Label] = {}
+    for column in range(1, len(names) * (len(heads) > 1)):  # a name may span merged cells
+        names[column] = names[column] or names[column - 1]
+    for column in columns:
+        label = read_label(names[column], types[column], units[column])
+        if label.quantity in FLAGS and names.count(label.name) > 1 and not label.station:
+            label = replace(label, station=labels.get(column - 1, label).name)
+        labels[column] = label
+    return labels

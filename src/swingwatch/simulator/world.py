@@ -11,7 +11,7 @@ import numpy as np
 from scipy.interpolate import CubicSpline
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Floats, Terminals
-from swingwatch.config import EstimatorSettings
+from swingwatch.config import EstimatorSettings, Line
 from swingwatch.phasor.codec.configuration import Configuration, Phasor, Station
 from swingwatch.phasor.codec.data import Layout
 from swingwatch.simulator.casting import Liar, active, cast_attacks, cast_faults, default_budget
@@ -89,12 +89,17 @@ class World:
         power_mva[:, np.isinf(self._leaves_s(area, first, last))] = complex(np.nan, np.nan)
         angle_rad = gather(partial(self.angles_rad, area), first, last)[self.lines(area).sensors]
         return Terminals(
-            Layout(Configuration(area + 1, self.stations(area))).terminal_names,
+            self._terminal_names(area),
             power_mva.real,
             power_mva.imag,
             np.full(angle_rad.shape, VOLTS / 1000),
             (angle_rad + np.pi) % (2 * np.pi) - np.pi,
         )
+
+    def line_settings(self, area: int) -> list[Line]:
+        """What an operator would configure for the area's terminals."""
+        ends = zip(self._terminal_names(area), self.lines(area).far_areas.tolist(), strict=True)
+        return [Line(terminal=name, to_area=far_area) for name, far_area in ends]
 
     def true_modes(self, at_s: float) -> list[TrueMode]:
         """The inter-area modes, by rising frequency."""
@@ -173,6 +178,9 @@ class World:
         if not faults:
             return Delivery(stamps_s, np.zeros(BLOCK, np.bool_))
         return deliver(faults, stamps_s, generator(self.seed, "delivery", area, block))
+
+    def _terminal_names(self, area: int) -> tuple[str, ...]:
+        return Layout(Configuration(area + 1, self.stations(area))).terminal_names
 
     def _leaves_s(self, area: int, first: int, last: int) -> Floats:
         return gather(lambda block: self.delivery(area, block).leaves_s, first, last)

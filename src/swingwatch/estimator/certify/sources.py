@@ -1,0 +1,110 @@
+"""Names the area where a swing's energy enters the metered grid, from the areas' energy flows.
+
+An area's supply is what it sends out, less what it got from other areas. A line that is read at
+both ends counts against each end at the worse of the two readings, so neither can raise the
+supply of the other, or its own.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from swingwatch.config import Line
+from swingwatch.estimator.area.energy_flow import MAX_FLOWS, Flows
+from swingwatch.estimator.tuning.sources import CLEAR_MARGIN, LEAST_SHARE, PASSED_ON
+from swingwatch.record import Source
+
+MAX_MARGIN = 100.0
+FEWEST_PLANTS = 5  # that all seem to draw power, before their currents are taken as reversed
+
+
+@dataclass
+class _Balance:
+    """One area's flows, in MW rad/s and positive outwards."""
+
+    own: dict[int, float] = field(default_factory=dict)  # to each far area, by its own reading
+    told: dict[int, float] = field(default_factory=dict)  # the same, by that area's reading
+    sent: float = 0.0  # on terminals whose far end is not known
+    received: float = 0.0
+
+    @property
+    def outflow(self) -> float:
+        return self.sent + sum(flow for flow in self.own.values() if flow > 0)
+
+    def supply(self, others_outflow: float) -> float:
+        unplaced = max(self.sent, min(self.received, PASSED_ON * self.sent))
+        unplaced -= min(self.received, others_outflow)
+        return max(sum(self._lines().values()) + unplaced, self._by_neighbours())
+
+    def corroborated_supply(self) -> float:
+        """What is left if any one area is disbelieved."""
+        lines = self._lines().items()
+        both = sum(v for far, v in lines if v < 0 or (far in self.own and far in self.told))
+        return max(both, self._by_neighbours())
+
+    def _lines(self) -> dict[int, float]:
+        return self.told | {far: min(v, self.told.get(far, v)) for far, v in self.own.items()}
+
+    def _by_neighbours(self) -> float:
+        """Finds a source that denies it. The strongest witness is left out, as it may lie."""
+        return sum(self.told.values()) - max([0.0, *self.told.values()])
+
+
+def find_source(flows: Mapping[int, Flows], lines: Mapping[int, Sequence[Line]]) -> Source | None:
+    """Both are by area: its flows at one swing's frequency, and what its terminals meter."""
+    flows = {area: own for area, own in sorted(flows.items()) if own}
+    if not flows:
+        return None
+    balances = _balances(flows, lines)
+    first, second, *_ = sorted([0.0, *(b.outflow for b in balances.values())], reverse=True)
+    supplies = {
+        area: balance.supply(second if balance.outflow == first else first)
+        for area, balance in balances.items()
+    }
+    area = max(supplies, key=supplies.__getitem__)
+    supply = supplies.pop(area)
+    rival = max([supply / MAX_MARGIN, *supplies.values()])
+    largest = max(abs(flow.mw_rad_s) for own in flows.values() for flow in own)
+    if supply <= LEAST_SHARE * largest or supply < CLEAR_MARGIN * rival:
+        return None
+    heaviest = max(flows.get(area, ()), key=lambda flow: abs(flow.mw_rad_s), default=None)
+    return Source(
+        area=area,
+        terminal=heaviest.terminal if heaviest else "",
+        margin=round(supply / rival, 1),
+        corroborated=balances[area].corroborated_supply() >= supply / 2,
+    )
+
+
+def _balances(
+    flows: Mapping[int, Flows], lines: Mapping[int, Sequence[Line]]
+) -> dict[int, _Balance]:
+    balances: dict[int, _Balance] = defaultdict(_Balance)
+    usual_sign = _usual_sign(flows, lines)
+    for area, own in flows.items():
+        balance, known = balances[area], {line.terminal: line for line in lines.get(area, ())}
+        if len(own) == MAX_FLOWS:  # so the lines that it left out carry next to nothing
+            far_areas = (line.to_area for line in known.values())
+            balance.own = {far: 0.0 for far in far_areas if far is not None and far != area}
+        for flow in own:
+            line = known.get(flow.terminal)
+            outwards = flow.mw_rad_s * (usual_sign if line is None else _SIGN[line.current])
+            if line and line.to_area is not None:
+                if line.to_area != area:  # a line within the area supplies nothing
+                    balance.own[line.to_area] = balance.own.get(line.to_area, 0.0) + outwards
+            elif outwards > 0:
+                balance.sent += outwards
+            else:
+                balance.received -= outwards
+        for far, outwards in balance.own.items():
+            balances[far].told[area] = -outwards
+    return balances
+
+
+_SIGN = {"out": 1, "in": -1}
+
+
+def _usual_sign(flows: Mapping[int, Flows], lines: Mapping[int, Sequence[Line]]) -> int:
+    """Currents count outwards. But no grid only draws power: those are plants, counted inwards."""
+    means_mw = [flow.mean_mw for area, own in flows.items() if not lines.get(area) for flow in own]
+    return -1 if len(means_mw) >= FEWEST_PLANTS and max(means_mw) < 0 else 1

@@ -1,0 +1,11 @@
+"""The tuned constants of finding a swing's source. journal/source-location.md has the trials."""
+
+# Of the mean change in an angle's rate: what goes further is a clock or a switch, and no swing.
+JUMP = 8.0
+# An area is named if it supplies this many times as much as the next, and this share of the
+# largest flow anywhere. Set on forced cases from three outside grids, and on the simulator.
+CLEAR_MARGIN = 3.0
+LEAST_SHARE = 0.2
+# Energy that arrives from outside the metered grid counts up to this many times what the area
+# passes on, so that a mere sink is never named. Set on the ISO New England event (2.6).
+PASSED_ON = 3.0

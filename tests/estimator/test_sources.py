@@ -1,0 +1,138 @@
+import msgspec
+import numpy as np
+import pytest
+
+from swingwatch.arrays import RATE_HZ, Terminals
+from swingwatch.config import Line
+from swingwatch.estimator.area.energy_flow import MAX_FLOWS, Flow, Flows, energy_flows
+from swingwatch.estimator.certify.sources import find_source
+from swingwatch.simulator.scenario import Forced, GridSettings, LimitCycle, Scenario
+from swingwatch.simulator.world import World
+
+HZ = 0.8
+TIMES_S = np.arange(20 * RATE_HZ) / RATE_HZ
+WAVE = np.exp(2j * np.pi * HZ * TIMES_S)
+
+
+def terminal(mw=0, speed_rad_s=0, mvar=0, log_v=0):
+    """From each swing's complex amplitude, on a grid that runs 30 mHz fast."""
+    angle = 0.06 * np.pi * TIMES_S + (speed_rad_s * WAVE / (2j * np.pi * HZ)).real
+    rows = 500 + (mw * WAVE).real, (mvar * WAVE).real, 200 * np.exp((log_v * WAVE).real)
+    return Terminals(("A",), *(row[None] for row in rows), np.angle(np.exp(1j * angle))[None])
+
+
+@pytest.mark.parametrize(
+    ("swing", "expected"),
+    [
+        ({"mw": 20, "speed_rad_s": 0.1}, 1.0),  # a governor pushes with the speed
+        ({"mw": -20, "speed_rad_s": 0.1}, -1.0),  # a damper
+        ({"mw": 20j, "speed_rad_s": 0.1}, 0.0),  # inertia
+        ({"mvar": 20, "log_v": 0.01}, 0.1 * 2 * np.pi * HZ),  # an exciter raises the voltage
+        ({"mvar": -20, "log_v": 0.01}, -0.1 * 2 * np.pi * HZ),  # a reactance
+        ({"mvar": 20j, "log_v": 0.01}, 0.1 * 2 * np.pi * HZ),
+    ],
+)
+def test_flows_have_the_size_and_sign_of_the_physics(swing, expected):
+    [flow] = energy_flows(terminal(**swing), HZ)
+    assert flow.mw_rad_s == pytest.approx(expected, abs=0.01)
+    assert flow.mean_mw == pytest.approx(500, abs=0.1)
+
+
+def test_gaps_and_a_jump_of_the_clock_do_not_bend_a_flow():
+    read = terminal(mw=20, speed_rad_s=0.1)
+    read.angle_rad[:, 310:] += 1.5
+    read.mw[:, np.random.default_rng(0).choice(600, 40)] = np.nan
+    read.angle_rad[:, 100:160] = np.nan
+    assert energy_flows(read, HZ)[0].mw_rad_s == pytest.approx(1, abs=0.05)
+    read.mw[:, 250:] = np.nan
+    assert energy_flows(read, HZ) == ()
+
+
+def test_an_honest_report_is_always_valid():
+    rows = np.random.default_rng(0).normal(100, 1, (4, 40, 600))
+    rows[0, 0], rows[2, 1], rows[1, 2], rows[0, 3] = np.nan, 0, np.inf, 1e300
+    flows = energy_flows(Terminals(("x" * 300,) * 40, *rows), HZ)
+    assert len(flows) == MAX_FLOWS
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(flows), type=Flows) == flows
+    assert energy_flows(None, HZ) == ()
+
+
+def plants(*flows, mean_mw=500):
+    return {area: (Flow("unit", flow, mean_mw),) for area, flow in enumerate(flows)}
+
+
+def test_the_plant_that_supplies_the_swing_is_named_on_its_own_word():
+    source = find_source(plants(-0.6, 0.5, 0.05, -0.1), {})
+    assert msgspec.structs.astuple(source) == (1, "unit", 10, False)
+
+
+@pytest.mark.parametrize("flows", [(), (0, 0), (-1, -0.1, -0.1), (1, 0.6, -1), (0.05, -1, -1)])
+def test_nobody_is_named_without_a_clear_winner(flows):
+    assert find_source(plants(*flows), {}) is None
+
+
+def test_currents_counted_inwards_are_recognised_or_configured():
+    inwards = -1, 0.8, 0.1, 0.05, 0.05
+    assert find_source(plants(*inwards, mean_mw=-500), {}).area == 0
+    lines = {area: [Line(terminal="unit", current="in")] for area in range(5)}
+    assert find_source(plants(*inwards), lines).area == 0
+
+
+def test_energy_from_outside_is_placed_where_it_enters():
+    flows = {
+        0: (Flow("in", -0.5, 1), Flow("on", 0.4, 1)),
+        1: (Flow("south", 1, 1), Flow("border", -2.4, 1)),
+        2: (Flow("west", 0.3, 1),),
+    }
+    source = find_source(flows, {})
+    assert (source.area, source.terminal) == (1, "border")
+
+
+def star(**lies):
+    """Area 0 feeds 1, 2 and 3, which pass some on to 4. `a_b` replaces a's reading towards b."""
+    true = {(0, 1): 1.0, (0, 2): 0.8, (0, 3): 0.9, (1, 4): 0.7, (2, 4): 0.1, (3, 4): 0.1}
+    true |= {(far, near): -flow for (near, far), flow in true.items()}
+    flows, lines = {}, {}
+    for (near, far), flow in true.items():
+        reading = Flow(f"to {far}", lies.get(f"a{near}_{far}", flow), 100)
+        flows[near] = (*flows.get(near, ()), reading)
+        lines.setdefault(near, []).append(Line(terminal=f"to {far}", to_area=far))
+    return flows, lines
+
+
+def test_far_ends_corroborate_a_source():
+    source = find_source(*star())
+    assert (source.area, source.terminal, source.corroborated) == (0, "to 1", True)
+
+
+def test_a_source_that_denies_it_or_says_nothing_is_named_by_its_neighbours():
+    flows, lines = star(a0_1=-0.2, a0_2=-0.2, a0_3=-0.2)
+    assert find_source(flows, lines).area == 0
+    del flows[0]
+    source = find_source(flows, lines)
+    assert (source.area, source.corroborated) == (0, True)
+
+
+@pytest.mark.parametrize("size", [0.5, 3, 1e6])
+@pytest.mark.parametrize("lie", ["a4_1", "a4_2", "a1_4", "a2_0"])
+@pytest.mark.parametrize("sign", [1, -1])
+def test_one_lie_about_a_line_with_two_ends_frames_nobody(lie, sign, size):
+    source = find_source(*star(**{lie: sign * size}))
+    assert source is None or source.area == 0
+
+
+def test_a_claim_that_no_far_end_can_check_is_marked():
+    flows, lines = star()
+    source = find_source(flows | {4: (Flow("invented", 50, 1),)}, lines)
+    assert (source.area, source.corroborated) == (4, False)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("event", [Forced(at_s=0, mode=1), LimitCycle(at_s=0, damping_pct=-4)])
+def test_the_simulated_source_is_found(event, seed):
+    world = World(Scenario(grid=GridSettings(ambient_mhz=0.25), events=[event]), 20, seed)
+    [injection] = world.events.injections(30, 50)
+    hz = injection.rates[0].imag / (2 * np.pi)
+    flows = {area: energy_flows(world.terminals(area, 30, 50), hz) for area in range(20)}
+    lines = {area: world.line_settings(area) for area in range(20)}
+    assert find_source(flows, lines).area == injection.area

@@ -5,11 +5,13 @@ from typing import Literal
 from msgspec import Struct
 
 Series = Literal["window", "ambient"]
+NoticeKind = Literal["growing", "poorly_damped", "sustained", "oscillating", "split"]
 RECORD_FORMAT = 1
 
 # What each refusal means, in an operator's words.
 REFUSALS = {
-    "quiet": "No disturbance is ringing down, so 20 s cannot give damping. See the ambient series.",
+    "quiet": "Nothing swings above the ambient level. The ambient series gives the damping.",
+    "unmeasured_swing": "Areas report a swing whose damping cannot be measured. See the notices.",
     "disturbance_in_progress": "A disturbance began too recently to fit.",
     "too_uncertain": "Oscillations are visible, but too weak to measure their damping.",
     "witnesses_disagree": "The areas' own estimates do not back a common answer.",
@@ -64,14 +66,20 @@ class Withheld(Struct, kw_only=True):
 class Notice(Struct, kw_only=True):
     """A swing that areas report, whether or not any model fits it."""
 
-    kind: Literal["growing", "poorly_damped", "sustained", "oscillating", "split"]
+    kind: NoticeKind
     frequency_hz: float
-    amplitude_mhz: float  # zero to peak
+    amplitude_mhz: float  # zero to peak, and the largest that any area reports
     amplitude_mw: float | None = None
+    amplitude_mvar: float | None = None
+    # What more areas report than may lie, so that an honest one reaches it.
+    confirmed_mhz: float | None = None
+    confirmed_mw: float | None = None
+    reported_damping_pct: float | None = None  # the median of what these areas say; not certified
+    offset_mhz: float | None = None  # of a split: its frequency, less that of the main grid
     over_ambient: float | None = None  # its amplitude, over that of the areas' ambient swings
     witnesses: int
     confirmed: bool = False  # more areas report it than may lie
-    areas: list[int] = []  # where it is largest, largest first
+    areas: list[int] = []  # largest first; all of them, unless it is a confirmed swing
     source_areas: list[int] = []
     source: Source | None = None
 

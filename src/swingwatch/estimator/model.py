@@ -4,8 +4,10 @@ from dataclasses import dataclass, field
 from typing import Literal, Protocol
 
 import numpy as np
+from numpy.typing import NDArray
 
 from swingwatch.arrays import Complexes, Floats
+from swingwatch.record import NoticeKind
 
 ESTIMATOR = 2  # it rises with each release that fits the same samples to other figures
 BAND_HZ = (0.1, 1.1)
@@ -16,6 +18,27 @@ MAX_NOTICES = 2
 # The columns of an area's local estimates. MODEL_HOLDS is 0 for a mode that failed the check.
 HZ, DAMPING_PCT, ERROR_PCT, AMPLITUDE_MHZ, PHASE_RAD, MODEL_HOLDS = range(6)
 COLUMNS = 6
+
+SWING_BAND_HZ = (0.02, 5.0)
+MAX_SWINGS = 4
+SWING_KINDS: tuple[NoticeKind, ...] = ("oscillating", "poorly_damped", "sustained", "growing")
+OSCILLATING, POORLY_DAMPED, SUSTAINED, GROWING = range(4)  # each is graver than the last
+# What an area sees swinging, with no model. Amplitudes are zero to peak, over the last three
+# cycles, at its loudest sensor or terminal. What it does not know is NaN.
+SWING = np.dtype(
+    [
+        ("hz", "<f4"),
+        ("width_hz", "<f4"),  # of its peak: about one over how long it has been seen, up to 19 s
+        ("mhz", "<f4"),
+        ("mw", "<f4"),
+        ("mvar", "<f4"),
+        ("over_ambient", "<f4"),
+        ("growth_per_s", "<f4"),  # of the log of its amplitude
+        ("damping_pct", "<f4"),  # what its kind rests on
+        ("kind", "u1"),
+    ]
+)
+Swings = NDArray[np.void]
 
 State = Literal["ringdown", "quiet", "disturbance_in_progress", "too_uncertain"]
 
@@ -39,6 +62,9 @@ class LocalFit:
     modes: Floats = field(default_factory=no_entries)  # sorted by frequency, inside BAND_HZ
     notices: Floats = field(default_factory=no_entries)  # poorly damped, up to NOTICE_TOP_HZ
     problem: PredictionProblem | None = None
+    swings: Swings = field(default_factory=lambda: np.empty(0, SWING))
+    stirred: bool = False  # something is above the ambient level, swing or not
+    mean_hz: float = np.nan  # the area's frequency, which tells islands apart
 
 
 def roots(plan_poles: Complexes, coefficients: Floats) -> Complexes:

@@ -15,35 +15,53 @@ from swingwatch.estimator.model import (
     ERROR_PCT,
     HZ,
     MAX_LOCAL_MODES,
-    MAX_NOTICES,
+    MAX_SWINGS,
     MODEL_HOLDS,
-    NOTICE_TOP_HZ,
     PHASE_RAD,
+    SWING,
+    SWING_BAND_HZ,
+    SWING_KINDS,
     LocalFit,
+    Swings,
 )
 
-# Any other format counts against the hostile budget, so coordinators must learn a new one first.
-REPORT_FORMAT = 1
+REPORT_FORMAT = 2
 STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain")
-NOTICE_BAND_HZ = (0.02, NOTICE_TOP_HZ)
 MAX_DAMPING_PCT, MAX_ERROR_PCT, MAX_AMPLITUDE_MHZ = 60.0, 100.0, 1e4
+# What a swing's fields may hold. An honest area's are clipped to these, so none is ever dropped.
+SWING_LIMITS = {
+    "hz": (SWING_BAND_HZ[0] / 2, SWING_BAND_HZ[1] + 0.5),
+    "width_hz": (0, SWING_BAND_HZ[1]),
+    "mhz": (0, MAX_AMPLITUDE_MHZ),
+    "over_ambient": (0, 1e6),
+    "kind": (0, len(SWING_KINDS) - 1),
+}
+OPTIONAL_SWING_LIMITS = {
+    "mw": (0, 1e6),
+    "mvar": (0, 1e6),
+    "growth_per_s": (-10, 10),
+    "damping_pct": (-100, 100),
+}
+MAX_MEAN_HZ = 100
 
 # Every report has the same size, so that a thousand are read as one array. Unused rows are zero.
 REPORT = np.dtype(
     [
         ("format", "u1"),
         ("state", "u1"),
+        ("stirred", "u1"),
+        ("mean_hz", "<f4"),
         ("entries", "<f4", (MAX_LOCAL_MODES, COLUMNS)),
-        ("notices", "<f4", (MAX_NOTICES, COLUMNS)),
+        ("swings", SWING, (MAX_SWINGS,)),
     ]
 )
 
 
-def in_range(rows: Floats, band_hz: tuple[float, float]) -> Flags:
-    """Which rows an area may send. NaN fails every comparison."""
+def in_range(rows: Floats) -> Flags:
+    """Which local estimates an area may send. NaN fails every comparison."""
     return np.asarray(
-        (rows[..., HZ] >= band_hz[0])
-        & (rows[..., HZ] <= band_hz[1])
+        (rows[..., HZ] >= BAND_HZ[0])
+        & (rows[..., HZ] <= BAND_HZ[1])
         & (abs(rows[..., DAMPING_PCT]) <= MAX_DAMPING_PCT)
         & (abs(rows[..., ERROR_PCT] - MAX_ERROR_PCT / 2) <= MAX_ERROR_PCT / 2)
         & (abs(rows[..., AMPLITUDE_MHZ] - MAX_AMPLITUDE_MHZ / 2) <= MAX_AMPLITUDE_MHZ / 2)
@@ -52,47 +70,68 @@ def in_range(rows: Floats, band_hz: tuple[float, float]) -> Flags:
     )
 
 
+def _swings_in_range(swings: Swings) -> Flags:
+    sound = np.ones(swings.shape, np.bool_)
+    for name, (low, high) in SWING_LIMITS.items():
+        sound &= (swings[name] >= low) & (swings[name] <= high)
+    for name, (low, high) in OPTIONAL_SWING_LIMITS.items():
+        sound &= ~((swings[name] < low) | (swings[name] > high))
+    return sound
+
+
 def encode_report(fit: LocalFit) -> bytes:
-    """Rows that a coordinator would reject are left out, so an honest report is always valid."""
+    """An honest report is always valid."""
     report = np.zeros(1, REPORT)
     report["format"], report["state"] = REPORT_FORMAT, STATES.index(fit.state)
-    for field, rows, band_hz in (
-        ("entries", fit.modes, BAND_HZ),
-        ("notices", fit.notices, NOTICE_BAND_HZ),
-    ):
-        slots = report[field][0]
-        rounded = rows.astype(np.float32).astype(np.float64)
-        kept = rounded[in_range(rounded, band_hz)][: len(slots)]
-        slots[: len(kept)] = kept
+    report["stirred"], report["mean_hz"] = fit.stirred, fit.mean_hz
+    if len(fit.modes):
+        rounded = fit.modes.astype(np.float32).astype(np.float64)
+        kept = rounded[in_range(rounded)][:MAX_LOCAL_MODES]
+        report["entries"][0, : len(kept)] = kept
+    if len(fit.swings):
+        swings = fit.swings[:MAX_SWINGS].copy()
+        for name, limits in (SWING_LIMITS | OPTIONAL_SWING_LIMITS).items():
+            swings[name] = swings[name].clip(*limits)
+        swings = swings[_swings_in_range(swings)]
+        report["swings"][0, : len(swings)] = swings
     return report.tobytes()
+
+
+def is_foreign(report: bytes) -> bool:
+    """From another release. Its area counts as silent, which a liar could choose to be anyway."""
+    return len(report) not in (0, REPORT.itemsize) and abs(report[0] - REPORT_FORMAT) == 1
 
 
 @dataclass(frozen=True)
 class LocalEstimates:
-    """One row for each area of the roster. An area without a valid report has no entries."""
+    """One row for each area of the roster. An area without a valid report has nothing in it."""
 
     valid: Flags
     malformed: Flags
     states: Ints  # positions in STATES, or -1
     entries: Floats  # [area, slot, column]; HZ is 0 in an unused slot
-    notices: Floats
+    swings: Swings  # [area, slot]; all 0 in an unused slot
+    stirred: Flags
+    mean_hz: Floats  # NaN if unknown
 
     @classmethod
     def read(cls, roster: list[int], reports: Mapping[int, bytes]) -> Self:
         blank = bytes(REPORT.itemsize)
         sent = [reports.get(area, blank) for area in roster]
         table = np.frombuffer(b"".join(o if len(o) == len(blank) else blank for o in sent), REPORT)
-        with np.errstate(invalid="ignore"):  # widening a signalling NaN warns
-            entries, notices = (table[name].astype(np.float64) for name in ("entries", "notices"))
-        valid = (table["format"] == REPORT_FORMAT) & (table["state"] < len(STATES))
-        for rows, band_hz in ((entries, BAND_HZ), (notices, NOTICE_BAND_HZ)):
-            unused = rows[..., HZ] == 0
-            valid &= (unused | in_range(rows, band_hz)).all(1)
-            rows[unused] = 0
-        entries[~valid], notices[~valid] = 0, 0
+        swings = table["swings"].copy()
+        with np.errstate(invalid="ignore"):  # a signalling NaN warns
+            entries, mean_hz = (table[name].astype(np.float64) for name in ("entries", "mean_hz"))
+            no_entry, no_swing = entries[..., HZ] == 0, swings["hz"] == 0
+            valid = (table["format"] == REPORT_FORMAT) & (table["state"] < len(STATES))
+            valid &= (no_entry | in_range(entries)).all(1)
+            valid &= (no_swing | _swings_in_range(swings)).all(1)
+        entries[no_entry | ~valid[:, None]], swings[no_swing | ~valid[:, None]] = 0, 0
+        mean_hz[~(valid & (abs(mean_hz) < MAX_MEAN_HZ))] = np.nan
         heard = np.array([area in reports for area in roster], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
-        return cls(valid, heard & ~valid, states, entries, notices)
+        stirred = valid & (table["stirred"] > 0)
+        return cls(valid, heard & ~valid, states, entries, swings, stirred, mean_hz)
 
     def unknown(self, hostile: int) -> int:
         """Honest votes that may be missing. No honest area sends a malformed report."""

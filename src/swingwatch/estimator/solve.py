@@ -10,6 +10,8 @@ from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify import findings
 from swingwatch.estimator.certify.ambient import survey_ambient
 from swingwatch.estimator.certify.dissent import largest_plot
+from swingwatch.estimator.certify.notices import list_notices
+from swingwatch.estimator.certify.split import split_notices
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.consensus import reputation as standing
@@ -26,7 +28,7 @@ from swingwatch.estimator.consensus.constraints import Constraints
 from swingwatch.estimator.consensus.memory import Memory, decode_memory
 from swingwatch.estimator.consensus.plan import TAG_BYTES, reply_tag
 from swingwatch.estimator.consensus.resilience import NAMED_SCORE, outlying
-from swingwatch.estimator.report import REPORT, LocalEstimates
+from swingwatch.estimator.report import REPORT, LocalEstimates, is_foreign
 from swingwatch.record import Exclusion, Series
 
 LARGEST_REPLY = 1e6
@@ -47,7 +49,7 @@ class Solve:
         self._series, self._hostile = series, hostile_budget
         self._roster = sorted(set(roster))
         self._rows = {area: row for row, area in enumerate(self._roster)}
-        self._reports = {a: _bounded(o) for a, o in reports.items() if a in self._rows}
+        self._reports = {a: _bounded(o) for a, o in reports.items() if self._counts(a, o)}
         self._events: list[Event] = [
             Started(series, self._roster, hostile_budget, dict(self._reports), reputation)
         ]
@@ -94,7 +96,7 @@ class Solve:
 
     def admit(self, area: int, report: bytes) -> None:
         """Counts a late report. The plan stays, and so does an area's first report."""
-        if not self.done and area in self._rows and area not in self._reports:
+        if not self.done and self._counts(area, report) and area not in self._reports:
             self._reports[area] = _bounded(report)
             self._events.append(Admitted(area, self._reports[area]))
 
@@ -137,16 +139,19 @@ class Solve:
         roots = self._constraints.publishable(self._consensus.vector) if backed else []
         modes = [findings.describe_mode(root, len(roster), survey.hostile) for root in roots]
         withheld = findings.list_withheld(survey, roots)
+        notices = split_notices(estimates, roster, hostile) + list_notices(
+            estimates, roster, hostile
+        )
         reasons = self._exclusions()
         weights = self._consensus.weights if self.round else standing.trust(self._suspicion)
         heard = estimates.valid | estimates.malformed
         return Verdict(
             series=self._series,
             hostile_budget=hostile,
-            reason=None if modes else findings.refusal_reason(estimates, survey, hostile),
+            reason=None if modes else findings.refusal_reason(estimates, survey, notices),
             modes=modes,
             withheld=withheld,
-            notices=findings.list_notices(estimates, modes, withheld, roster, hostile),
+            notices=notices,
             own_estimates=[
                 OwnEstimate(peak.hz, peak.median_pct, len(peak.areas))
                 for peak in sorted((c.peak for c in survey.candidates), key=lambda p: p.tick)
@@ -161,6 +166,9 @@ class Solve:
             rounds=self.round,
             rounds_sent=min(self.round, len(self._sent)),
         )
+
+    def _counts(self, area: int, report: bytes) -> bool:
+        return area in self._rows and not is_foreign(report)
 
     def _next_memory(self) -> Memory:
         offenders = self._garbled | self._consensus.inconsistent

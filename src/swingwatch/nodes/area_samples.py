@@ -6,10 +6,11 @@ from collections.abc import Callable
 from swingwatch.archive.shipper import Shipper
 from swingwatch.arrays import LEAD_S, WINDOW_S
 from swingwatch.config import NodeContext
-from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.nodes.area_ambient import AreaAmbient
+from swingwatch.nodes.area_levels import LevelsFile
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.streams import StreamReader
 from swingwatch.protocol.area import Fitted
@@ -32,6 +33,8 @@ class AreaSamples:
             context.data_dir / "ambient.trace",
             self._buffer.samples,
         )
+        self._levels = LevelsFile(context.data_dir / "ambient.levels", context.node.number)
+        self._monitor = Monitor(self._levels.read())
         self._respondent = respondent
         self._fitted_until_s = self._collected_at_s = self._assessed_at_s = 0.0
         self._health = Health()
@@ -45,6 +48,7 @@ class AreaSamples:
         self._all_decoded = False
         self._collect(now_s)
         self._ambient.tend(now_s)
+        self._levels.tend(now_s, self._monitor.detector.stored_levels)
 
     def _collect(self, now_s: float) -> None:
         # Audit picks runs by arrival time, so that must rise even if the clock steps back.
@@ -70,7 +74,9 @@ class AreaSamples:
         self._fitted_until_s = max(self._fitted_until_s, subject.end - 1e-3)
         self._all_decoded = True
         self.shipper.mark(subject.end, subject.version, self._collected_at_s, ESTIMATOR)
-        fit = fit_window(self._buffer.samples(subject.end - FIT_SPAN_S, subject.end))
+        span = subject.end - FIT_SPAN_S, subject.end
+        samples, terminals = self._buffer.samples(*span), self._buffer.terminals(*span)
+        fit = self._monitor.observe(subject.end, samples, terminals)
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S)
 
     def _fit_ambient(self, end: int) -> Fitted | None:

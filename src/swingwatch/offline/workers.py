@@ -1,9 +1,10 @@
-"""Jobs whose first half can run in parallel, and whose second half must run in order."""
+"""Forked processes that work ahead of the one that solves."""
 
 import multiprocessing
 import signal
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import cycle
 from multiprocessing.connection import Connection
 from typing import TypeVar
@@ -12,6 +13,36 @@ from swingwatch.errors import UserError
 
 Job = TypeVar("Job")
 Result = TypeVar("Result")
+
+
+@contextmanager
+def forked(works: Sequence[Callable[[Connection], None]]) -> Iterator[list[Connection]]:
+    """Runs each in a process of its own, and gives the other ends of their pipes."""
+    context = multiprocessing.get_context("fork")
+    pipes: list[Connection] = []
+    workers = []
+    try:
+        for work in works:
+            ours, theirs = context.Pipe()
+            pipes.append(ours)
+            workers.append(context.Process(target=_run, args=(work, theirs, pipes)))
+            workers[-1].start()
+            theirs.close()
+        yield pipes
+    finally:
+        for worker in workers:
+            worker.kill()
+            worker.join()
+        for pipe in pipes:
+            pipe.close()
+
+
+@contextmanager
+def worker_must_live() -> Iterator[None]:
+    try:
+        yield
+    except (EOFError, OSError):
+        raise UserError("a worker process died; if memory is short, lower --jobs") from None
 
 
 @contextmanager
@@ -27,46 +58,29 @@ def in_turn(
         prepared = map(prepare, jobs)
         yield lambda argument: next(prepared)(argument)
         return
-    context = multiprocessing.get_context("fork")
-    pipes: list[Connection] = []
-    workers = []
-    try:
-        for number in range(processes):
-            ours, theirs = context.Pipe()
-            pipes.append(ours)
-            share = jobs[number::processes]
-            workers.append(context.Process(target=_work, args=(share, prepare, theirs, pipes)))
-            workers[-1].start()
-            theirs.close()
+
+    def work(share: Sequence[Job], pipe: Connection) -> None:
+        for job in share:
+            pipe.send(prepare(job)(pipe.recv_bytes()))
+
+    with forked([partial(work, jobs[at::processes]) for at in range(processes)]) as pipes:
         turns = cycle(pipes)
 
         def finish(argument: bytes) -> Result:
             pipe = next(turns)
-            try:
+            with worker_must_live():
                 pipe.send_bytes(argument)
                 result: Result = pipe.recv()
-            except (EOFError, OSError):
-                raise UserError("a worker process died; if memory is short, lower --jobs") from None
             return result
 
         yield finish
-    finally:
-        for worker in workers:
-            worker.kill()
-            worker.join()
-        for pipe in pipes:
-            pipe.close()
 
 
-def _work(
-    jobs: Sequence[Job],
-    prepare: Callable[[Job], Callable[[bytes], Result]],
-    pipe: Connection,
-    parents_pipes: list[Connection],
+def _run(
+    work: Callable[[Connection], None], pipe: Connection, parents_pipes: list[Connection]
 ) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     for inherited in parents_pipes:  # or it would never notice the parent's death
         inherited.close()
     with suppress(EOFError, ConnectionError):
-        for job in jobs:
-            pipe.send(prepare(job)(pipe.recv_bytes()))
+        work(pipe)

@@ -27,7 +27,7 @@ def tones_heard(estimates: LocalEstimates, candidates: list[Candidate], hostile:
     """From certified votes, or else from the notices of as many areas as a mode needs."""
     peaks = [c.peak for c in candidates if c.forced]
     enough = quorum(len(estimates.valid), hostile)
-    noticed = Poll(estimates.notices).peaks(enough - 1, MAX_TONES)
+    noticed = Poll(estimates.entries).peaks(enough - 1, MAX_TONES)
     struck = estimates.states == STATES.index("disturbance_in_progress")  # their notices are older
     peaks += [peak for peak in noticed if TONE_PCT[0] <= peak.median_pct <= TONE_PCT[1]]
     return [

@@ -1,0 +1,70 @@
+"""A bank of filters: the amplitude of the last three cycles, at five frequencies an octave."""
+
+import numpy as np
+
+from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Floats
+from swingwatch.estimator.area.detection.signals import View
+
+CYCLES = 3
+REACH = WINDOW_S * RATE_HZ
+TURNS = np.geomspace(CYCLES / REACH, 5 / RATE_HZ, 26)  # cycles a sample
+LENGTHS = np.maximum(np.rint(CYCLES / TURNS), STEP_S * RATE_HZ).astype(np.int64)
+FLOOR_QUANTILE = 0.3
+FLOOR_BINS = 8  # at least, to each side; a tone fills four
+
+
+def gain(turns: Floats | float) -> Floats:
+    """A swing's size in the changes from sample to sample, over its own size."""
+    return np.asarray(2 * np.sin(np.pi * turns))
+
+
+def _filters() -> Floats:
+    """[sample, cosine or sine, filter]: least squares beside a parabola, as weights on changes."""
+    filters = np.zeros((REACH, 2, len(TURNS)))
+    for place, (turns, length) in enumerate(zip(TURNS, LENGTHS, strict=True)):
+        time, phase = np.linspace(-1, 1, length), 2 * np.pi * turns * np.arange(length)
+        taper = np.sqrt(1.01 - time**2) ** 0.5
+        terms = np.array([np.cos(phase), np.sin(phase), time**0, time, time**2]) * taper
+        on_samples = np.linalg.pinv(terms)[:, :2] * taper[:, None]
+        filters[-length:, :, place] = on_samples[::-1].cumsum(0)[::-1]
+    return filters
+
+
+FILTERS = _filters()
+_TAPER = np.hanning(REACH + 2)[1:-1]
+# The power that each filter would read from sensor noise, for each unit of it in one bin.
+_ON_SAMPLES = np.diff(FILTERS, axis=0, append=0)
+_WIDTHS = (_ON_SAMPLES**2).sum((0, 1))
+
+
+def powers(view: View) -> Floats:
+    """[row, filter]: the square of the amplitude."""
+    parts = (view.changes[:, -REACH:] @ FILTERS.reshape(REACH, -1)) ** 2
+    return np.asarray(parts[:, : len(TURNS)] + parts[:, len(TURNS) :])
+
+
+def coverage(view: View) -> Floats:
+    """[channel, filter]: the share of its samples that are known."""
+    if view.known[:, -REACH:].all():
+        return np.ones((len(view.known), len(TURNS)))
+    return np.asarray(view.known[:, : -REACH - 1 : -1].cumsum(1)[:, LENGTHS - 1] / LENGTHS)
+
+
+def floor_powers(view: View) -> Floats:
+    """[channel, filter]: what each would read if the spectrum had no peaks."""
+    known = view.known[:, -REACH:]
+    length = REACH - int(known.any(0).argmax())
+    taper = _TAPER if length == REACH else np.hanning(length + 2)[1:-1]
+    changes = view.changes[:, -length:]
+    changes = (changes - (changes @ taper / taper.sum())[:, None]) * taper
+    turns = np.arange(1, length // 4) / length
+    density = abs(np.fft.rfft(changes)[:, 1 : length // 4] / gain(turns)) ** 2
+    density = np.concatenate([density[: view.sensors].mean(0)[None], density[view.sensors :]])
+    density /= (known[:, -length:] @ taper**2 + 1e-9)[:, None]
+    floors = np.empty((len(density), len(TURNS)))
+    for place, at in enumerate(TURNS * length):
+        low, high = max(int(min(at / 2, at - FLOOR_BINS)), 0), int(max(1.5 * at, at + FLOOR_BINS))
+        near = density[:, low:high]
+        rank = int(FLOOR_QUANTILE * near.shape[1])
+        floors[:, place] = np.partition(near, rank)[:, rank]
+    return np.asarray(floors * _WIDTHS / -np.log(1 - FLOOR_QUANTILE))

@@ -1,0 +1,47 @@
+"""All that an area says about one window: questions 1 to 3, asked in turn."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from swingwatch.arrays import RATE_HZ, Floats, Terminals
+from swingwatch.estimator.area.algebra import middle
+from swingwatch.estimator.area.conditioning import PLAUSIBLE_HZ, condition
+from swingwatch.estimator.area.detection.detector import Detector
+from swingwatch.estimator.area.detection.kinds import Classifier
+from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.model import LocalFit
+
+MEAN_TAPER = np.hanning(16 * RATE_HZ + 2)[1:-1]  # a swing of 0.2 Hz leaves under 1% of itself
+MEAN_TAPER /= MEAN_TAPER.sum()
+MEAN_SENSORS, LEAST_KNOWN = 16, 0.97
+
+
+class Monitor:
+    """It remembers the ambient level and slow swings, so give it each window in order."""
+
+    def __init__(self, stored_levels: bytes = b"") -> None:
+        self.detector = Detector(stored_levels)
+        self._classifier = Classifier()
+
+    def observe(self, end: int, samples: Floats, terminals: Terminals | None) -> LocalFit | None:
+        """Both are for the window with its lead. None: too little data."""
+        conditioned = condition(samples)
+        fit = fit_window(samples)
+        if conditioned is None or fit is None:
+            return None
+        sightings, stirred = self.detector.look(end, conditioned, terminals)
+        swings = self._classifier.swings(end, sightings, fit.modes)
+        return replace(fit, swings=swings, stirred=stirred, mean_hz=_mean_hz(samples))
+
+
+def _mean_hz(samples: Floats) -> float:
+    """NaN where gaps or frozen sensors would make the area seem to leave the others."""
+    recent = samples[:MEAN_SENSORS, -len(MEAN_TAPER) :]
+    known = (recent > PLAUSIBLE_HZ[0]) & (recent < PLAUSIBLE_HZ[1])
+    shares, moves = known @ MEAN_TAPER, (np.diff(recent) != 0).any(1)
+    sound = (shares > LEAST_KNOWN) & moves
+    if not sound.any():
+        return np.nan
+    means_hz = np.where(known, recent, 0)[sound] @ MEAN_TAPER / shares[sound]
+    return float(middle(means_hz[:, None])[0])

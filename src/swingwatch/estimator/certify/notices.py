@@ -1,0 +1,117 @@
+"""Puts every swing that any area reports into the record.
+
+Whatever other areas send, each reported swing has a notice within its tolerance in frequency,
+whose kind is at least as grave and whose amplitudes are at least as large. docs/detection.md has
+the proof.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.estimator.model import OSCILLATING, SWING_KINDS, Swings
+from swingwatch.estimator.report import LocalEstimates
+from swingwatch.record import Notice
+
+TOLERANCE_HZ, TOLERANCE_SHARE = 0.025, 0.015
+SLOW_TOLERANCE_SHARE = 0.25  # below 0.1 Hz, the tolerance shrinks with the frequency
+WIDTH_SHARE = 0.8  # a swing of a few cycles is placed no better than this of its peak's width
+NAMED_IF_CONFIRMED = 5
+
+
+def list_notices(estimates: LocalEstimates, roster: list[int], hostile: int) -> list[Notice]:
+    """Confirmed ones first, then the gravest, then the clearest."""
+    rows, slots = np.nonzero(estimates.swings["hz"])
+    if not len(rows):
+        return []
+    swings, areas = estimates.swings[rows, slots], np.array(roster)[rows]
+    hz = swings["hz"].astype(np.float64)
+    centres_hz = _centres_hz(hz, tolerance_hz(swings))
+    nearest = abs(hz[:, None] - centres_hz).argmin(1)
+    notices = [
+        _notice(kind, centre_hz, swings[members], areas[members], witnesses, hostile)
+        for place, centre_hz in enumerate(centres_hz.tolist())
+        for kind, members, witnesses in _by_kind(swings["kind"], areas, nearest == place, hostile)
+    ]
+    return sorted(
+        notices, key=lambda n: (not n.confirmed, -SWING_KINDS.index(n.kind), -(n.over_ambient or 0))
+    )
+
+
+def tolerance_hz(swings: Swings) -> Floats:
+    """How far from its own frequency a swing's notice may be."""
+    rough_hz = WIDTH_SHARE * swings["width_hz"] * (swings["kind"] == OSCILLATING)
+    return np.asarray(np.maximum(_least_tolerance_hz(swings["hz"].astype(np.float64)), rough_hz))
+
+
+def _least_tolerance_hz(hz: Floats) -> Floats:
+    return np.minimum(np.maximum(TOLERANCE_HZ, TOLERANCE_SHARE * hz), SLOW_TOLERANCE_SHARE * hz)
+
+
+def _centres_hz(hz: Floats, tolerances_hz: Floats) -> Floats:
+    """The middle of the densest group, then that of the swings that it leaves uncovered, and so on.
+
+    Each centre is a swing's own frequency and covers its neighbours, so there are 150 at most.
+    """
+    order = hz.argsort()
+    hz, tolerances_hz, centres = hz[order], tolerances_hz[order], []
+    while len(hz):
+        ends = np.searchsorted(hz, hz + 2 * _least_tolerance_hz(hz), side="right")
+        sharpness = np.r_[0, (1 / tolerances_hz).cumsum()]
+        first = int((sharpness[ends] - sharpness[:-1]).argmax())
+        centres.append(hz[(first + ends[first] - 1) // 2])
+        uncovered = abs(hz - centres[-1]) > tolerances_hz
+        hz, tolerances_hz = hz[uncovered], tolerances_hz[uncovered]
+    return np.array(centres)
+
+
+def _by_kind(
+    kinds: Ints, areas: Ints, group: Flags, hostile: int
+) -> Iterator[tuple[int, Flags, int]]:
+    """The gravest kind that is confirmed takes in all the milder ones. Graver ones stand apart.
+
+    An area that calls a swing growing is also a witness that it does not die away.
+    """
+    for kind in np.unique(kinds[group])[::-1].tolist():
+        witnesses = len(np.unique(areas[group & (kinds >= kind)]))
+        if witnesses > hostile:
+            yield kind, group, witnesses
+            return
+        own = group & (kinds == kind)
+        yield kind, own, len(np.unique(areas[own]))
+
+
+def _notice(
+    kind: int, hz: float, swings: Swings, areas: Ints, witnesses: int, hostile: int
+) -> Notice:
+    confirmed = witnesses > hostile
+    loudest_first = list(dict.fromkeys(areas[np.argsort(-swings["mhz"], kind="stable")].tolist()))
+    return Notice(
+        kind=SWING_KINDS[kind],
+        frequency_hz=round(hz, 5),
+        amplitude_mhz=_largest(swings["mhz"], areas) or 0.0,
+        amplitude_mw=_largest(swings["mw"], areas),
+        amplitude_mvar=_largest(swings["mvar"], areas),
+        over_ambient=_largest(swings["over_ambient"], areas, hostile if confirmed else 0),
+        confirmed_mhz=_largest(swings["mhz"], areas, hostile) if confirmed else None,
+        confirmed_mw=_largest(swings["mw"], areas, hostile) if confirmed else None,
+        reported_damping_pct=_median(swings["damping_pct"][swings["kind"] == kind]),
+        witnesses=witnesses,
+        confirmed=confirmed,
+        areas=loudest_first[:NAMED_IF_CONFIRMED] if confirmed else loudest_first,
+    )
+
+
+def _largest(sizes: Floats, areas: Ints, doubted: int = 0) -> float | None:
+    """Once the `doubted` loudest areas are left out. It is rounded up, never down."""
+    order = np.argsort(-sizes)[: np.count_nonzero(~np.isnan(sizes))]
+    firsts = np.sort(np.unique(areas[order], return_index=True)[1])
+    if len(firsts) <= doubted:
+        return None
+    return float(np.ceil(1000 * float(sizes[order[firsts[doubted]]])) / 1000)
+
+
+def _median(values: Floats) -> float | None:
+    known = values[~np.isnan(values)]
+    return round(float(np.median(known)), 2) if len(known) else None

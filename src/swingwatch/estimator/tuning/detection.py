@@ -1,0 +1,29 @@
+"""Question 1: is anything swinging? journal/detection.md has the trials behind these."""
+
+# A swing is this many times the ambient amplitude. It is the most that still names, within two
+# cycles, a swing that reaches five times; ambient noise gets there once in 10^7 looks.
+SWING_OVER_AMBIENT = 4.0
+# The filter bank sees 0.7 of a swing that is two cycles old, and then starts the search for it.
+STIRRED_OVER_AMBIENT = 3.2
+# Ambient is never taken for less: real PMUs hum and round at a few tenths of a mHz and a MW.
+LEAST_AMBIENT_MHZ, LEAST_AMBIENT_MW = 0.2, 0.25
+# Nor for more than this times the spectrum's floor, which a narrow swing cannot lift. Load noise
+# on a mode of 2% stands 3.5 times above it.
+MOST_AMBIENT_OVER_FLOOR = 3.0
+AMBIENT_MEMORY_S = 600  # long against a mode's own beats, and short against the day's load
+
+# The spectrum falls to this share of a peak on both sides, which an impulse's or a step's does not.
+PEAK_VALLEY_SHARE = 0.5
+LEAKAGE_SHARE = 0.1  # of a neighbouring peak: three times a Hann window's first side lobe
+LEAST_HALF_CYCLES = 2.7  # two tapered cycles count 2.8, and two spikes 2
+
+# An envelope may stray from one exponential by this much of itself, and of the ambient amplitude.
+ENVELOPE_SHARE, ENVELOPE_AMBIENTS = 0.12, 2.0
+LEAST_TREND_S = 8.0  # of envelope, so that one disturbance's onset is not taken for growth
+STEADY_PCT = 0.7  # as much damping is read into a steady tone of five times ambient
+POORLY_DAMPED_PCT = 3.0  # the operators' emergency level
+SURE_ERRORS = 2.5  # a thousand areas each get to raise a notice, so each must be sure
+WARNING_MEMORY_S = 30  # a disturbance hides a trend for up to this long
+
+# Mean frequencies over 16 s differ by under 5 mHz within one grid, after its largest trips.
+SPLIT_HZ = 0.01

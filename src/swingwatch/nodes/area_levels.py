@@ -1,0 +1,41 @@
+"""Keeps an area's ambient levels through a restart."""
+
+import logging
+import os
+from collections.abc import Callable
+from pathlib import Path
+
+log = logging.getLogger(__name__)
+
+SAVE_EVERY_S = 30
+MAX_FILE_BYTES = 1 << 20
+
+
+class LevelsFile:
+    def __init__(self, path: Path, area: int) -> None:
+        self._path, self._turn_s = path, area % SAVE_EVERY_S  # a machine's areas take turns
+        self._period: int | None = None
+        self._warned = False
+
+    def read(self) -> bytes:
+        try:
+            with self._path.open("rb") as file:
+                return file.read(MAX_FILE_BYTES)
+        except OSError:
+            return b""
+
+    def tend(self, now_s: float, levels: Callable[[], bytes]) -> None:
+        """Never synced, so it does not wait for the disk. Lost levels are learnt again."""
+        last, self._period = self._period, int((now_s + self._turn_s) // SAVE_EVERY_S)
+        if last in (None, self._period):
+            return
+        draft = self._path.with_suffix(".draft")
+        try:
+            self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            with open(draft, "wb", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
+                file.write(levels())
+            draft.replace(self._path)
+        except OSError as error:
+            if not self._warned:
+                log.warning("a restart would lose the ambient level: %s", error)
+            self._warned = True

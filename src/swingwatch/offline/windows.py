@@ -1,0 +1,90 @@
+"""The window series of a recording. Each worker plays its own share of the areas throughout."""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
+from multiprocessing.connection import Connection
+
+from swingwatch.arrays import LEAD_S
+from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.certify.verdict import Verdict
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.solve import Solve
+from swingwatch.offline.workers import forked, worker_must_live
+from swingwatch.phasor.recording import Recording
+from swingwatch.record import Window
+
+Round = tuple[bytes, dict[int, bytes]] | None  # a plan and its targets; None opens the next window
+Answers = dict[int, bytes]
+
+
+class _Share:
+    def __init__(
+        self, recording: Recording, windows: Sequence[Window], areas: Sequence[int]
+    ) -> None:
+        self._recording, self._monitors = recording, {area: Monitor() for area in areas}
+        self._due = ((window, area) for window in windows for area in areas)
+        self._open: dict[int, Participant] = {}
+        self._next: dict[int, Participant | None] = {}
+
+    def work_ahead(self) -> bool:
+        """Observes one more area's next window. False if there is none."""
+        if len(self._next) == len(self._monitors) or not (due := next(self._due, None)):
+            return False
+        window, area = due
+        span = area, window.start - LEAD_S, window.end
+        samples, terminals = self._recording.samples(*span), self._recording.terminals(*span)
+        fit = self._monitors[area].observe(window.end, samples, terminals)
+        self._next[area] = Participant(fit) if fit else None
+        return True
+
+    def answer(self, round_: Round) -> Answers:
+        if round_ is None:
+            while self.work_ahead():
+                pass
+            self._open, self._next = {a: own for a, own in self._next.items() if own}, {}
+            return {area: own.report for area, own in self._open.items()}
+        plan, targets = round_
+        replies = ((area, own.respond(plan, targets[area])) for area, own in self._open.items())
+        return {area: reply for area, reply in replies if reply is not None}
+
+    def serve(self, pipe: Connection) -> None:
+        while True:
+            while not pipe.poll() and self.work_ahead():
+                pass
+            pipe.send(self.answer(pipe.recv()))
+
+
+@contextmanager
+def window_solver(
+    recording: Recording,
+    windows: Sequence[Window],
+    roster: Sequence[int],
+    hostile_budget: int,
+    processes: int,
+) -> Iterator[Callable[[bytes], Verdict]]:
+    """Gives a function that solves the next window, from the last one's reputation."""
+    if processes < 2:
+        yield partial(_solve, roster, hostile_budget, _Share(recording, windows, roster).answer)
+        return
+    shares = [_Share(recording, windows, roster[at::processes]) for at in range(processes)]
+    with forked([share.serve for share in shares]) as pipes:
+        yield partial(_solve, roster, hostile_budget, partial(_ask_all, pipes))
+
+
+def _ask_all(pipes: list[Connection], round_: Round) -> Answers:
+    with worker_must_live():
+        for pipe in pipes:
+            pipe.send(round_)
+        return dict(sorted(pair for pipe in pipes for pair in pipe.recv().items()))
+
+
+def _solve(
+    roster: Sequence[int], hostile_budget: int, ask: Callable[[Round], Answers], reputation: bytes
+) -> Verdict:
+    solve = Solve("window", roster, hostile_budget, ask(None), reputation)
+    while not solve.done:
+        for area, reply in ask((solve.plan, solve.targets())).items():
+            solve.accept(area, solve.round, reply)
+        solve.advance()
+    return solve.conclude()

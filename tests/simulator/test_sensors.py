@@ -12,7 +12,9 @@ from swingwatch.drill.live import free_port
 from swingwatch.errors import UserError
 from swingwatch.nodes.sensors import SensorServer
 from swingwatch.phasor.buffer import SampleBuffer
+from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, encode_command
+from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.recording import open_recording
 from swingwatch.phasor.streams import StreamReader
 from swingwatch.simulator.outbox import Outbox
@@ -138,3 +140,32 @@ def test_a_recording_is_replayed_with_its_gaps_and_marked(tmp_path):
     assert (station.name, station.nominal_hz) == ("REPLAY 1.0", 50)
     with pytest.raises(UserError, match="plays a recording"):
         _ = simulation.world
+
+
+def test_a_recordings_voltages_and_currents_reach_the_area(tmp_path):
+    times_s = np.arange(600) / RATE_HZ
+    swing = np.sin(2 * np.pi * times_s)
+    columns = [times_s, 60 + swing / 99, 200 + swing, 170 + 20 * times_s, 900 + 50 * swing]
+    head = "Time" + ",North" * 5 + "\nT,F,VM,VA,IM,IA\nsec,Hz,kV,deg,A,deg"
+    table = np.column_stack([*columns, 150 + 20 * times_s])
+    np.savetxt(tmp_path / "a.csv", table, "%.5f", ",", header=head, comments="")
+    recording = open_recording([tmp_path / "a.csv"])
+    save_simulation(tmp_path, Scenario(), 1, 0, ORIGIN_S, recording)
+    simulation, buffer = load_simulation(tmp_path), SampleBuffer(60)
+    layout, frames = simulation.layout(0), simulation.frames(0, ORIGIN_S, ORIGIN_S + 20)
+    configuration = encode_configuration(layout.configuration)
+    buffer.add(RawRun("a", configuration, ORIGIN_S + 20, frames, layout.stamps_s(frames)))
+    played, recorded = buffer.terminals(ORIGIN_S, ORIGIN_S + 20), recording.terminals(0, 0, 20)
+    assert played.names == (f"REPLAY 0.0/{recorded.names[0]}",)
+    assert recorded.mw.min() > 400
+    for quantity in ("mw", "mvar", "voltage_kv"):
+        np.testing.assert_allclose(getattr(played, quantity), getattr(recorded, quantity), 1e-5)
+    np.testing.assert_allclose(np.sin(played.angle_rad - recorded.angle_rad), 0, atol=1e-5)
+
+
+def test_a_grid_saved_without_its_lines_strengths_is_built_again(tmp_path):
+    sent = simulation_in(tmp_path, Scenario()).frames(0, ORIGIN_S, ORIGIN_S + 1)
+    with np.load(path := tmp_path / "simulation/grid.npz") as saved:
+        arrays = {name: saved[name] for name in saved if name != "line_stiffness"}
+    np.savez(path, **arrays)
+    assert load_simulation(tmp_path).frames(0, ORIGIN_S, ORIGIN_S + 1) == sent

@@ -1,12 +1,14 @@
 """A recording, unpacked so that the sensors nodes can stream it in constant memory."""
 
+from collections.abc import Callable
+from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Floats
-from swingwatch.phasor.codec.configuration import Station
+from swingwatch.phasor.codec.configuration import Phasor, Station
 from swingwatch.simulator.delivery import Delivery
 from swingwatch.simulator.dynamics import BLOCK, BLOCK_S, block_times_s
 from swingwatch.simulator.metering import BlockPhasors
@@ -15,49 +17,72 @@ if TYPE_CHECKING:  # its readers are slow to import
     from swingwatch.phasor.recording import Recording
 
 UNPACK_S = 600
+FREQUENCIES, TERMINALS, NAMES = "area-{}.npy", "terminals-{}.npy", "terminal-names-{}.npy"
 
 
 def unpack(recording: "Recording", folder: Path) -> None:
-    """Writes each area's [sample, sensor] from a multiple of BLOCK_S, to keep window ends even."""
+    """Time is the first axis. It starts on a multiple of BLOCK_S, to keep window ends even."""
     start_s = int(recording.start_s // BLOCK_S * BLOCK_S)
-    end_s = int(-(-recording.end_s // BLOCK_S) * BLOCK_S)
+    span_s = start_s, int(-(-recording.end_s // BLOCK_S) * BLOCK_S)
     for number, area in enumerate(recording.area_ids):
-        shape = (end_s - start_s) * RATE_HZ, len(recording.samples(area, start_s, start_s + 1))
-        path = _path(folder, number)
-        samples = np.lib.format.open_memmap(path, "w+", np.float32, shape)
-        for at_s in range(start_s, end_s, UNPACK_S):
-            part = recording.samples(area, at_s, min(at_s + UNPACK_S, end_s)).T
-            samples[(at_s - start_s) * RATE_HZ :][: len(part)] = part
-        samples.flush()
+        _write(folder / FREQUENCIES.format(number), partial(recording.samples, area), *span_s)
+        np.save(folder / NAMES.format(number), np.array(recording.terminal_names(area), str))
+        if recording.terminal_names(area):
+            _write(folder / TERMINALS.format(number), partial(_readings, recording, area), *span_s)
 
 
-def _path(folder: Path, area: int) -> Path:
-    return folder / f"area-{area}.npy"
+def _readings(recording: "Recording", area: int, start_s: float, end_s: float) -> Floats:
+    read = recording.terminals(area, start_s, end_s)
+    assert read is not None
+    return np.array([read.mw, read.mvar, read.voltage_kv, read.angle_rad])
+
+
+def _write(path: Path, read: Callable[[float, float], Floats], start_s: int, end_s: int) -> None:
+    shape = (end_s - start_s) * RATE_HZ, *read(start_s, start_s + 1).T.shape[1:]
+    samples = np.lib.format.open_memmap(path, "w+", np.float32, shape)
+    for at_s in range(start_s, end_s, UNPACK_S):
+        part = read(at_s, min(at_s + UNPACK_S, end_s)).T
+        samples[(at_s - start_s) * RATE_HZ :][: len(part)] = part
+    samples.flush()
 
 
 class Playback:
-    """Stands in for a World as the source of frames. The stream ends with the recording."""
+    """Stands in for a World as the source of frames. The stream ends with the recording.
+
+    An area's station N has its Nth frequency, and its Nth terminal's voltage and current.
+    """
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
-        self.duration_s = len(self._samples(0)) / RATE_HZ
+        self._terminal_names = cache(self._read_terminal_names)
+        self._station_count = cache(self._count_stations)
+        self.duration_s = len(self._load(FREQUENCIES, 0)) / RATE_HZ
 
     def stations(self, area: int) -> tuple[Station, ...]:
-        samples = self._samples(area)
+        samples = self._load(FREQUENCIES, area)
         some = samples[:: len(samples) // 1000 + 1]
         nominal_hz = 50 if (np.abs(some - 50) < 5).sum() > (np.abs(some - 60) < 5).sum() else 60
-        return tuple(Station(f"REPLAY {area}.{n}", n + 1, nominal_hz) for n in range(some.shape[1]))
+        currents = [Phasor(name, is_current=True) for name in self._terminal_names(area)]
+        return tuple(
+            Station(f"REPLAY {area}.{n}", n + 1, nominal_hz, phasors=(Phasor(), *currents[n:][:1]))
+            for n in range(self._station_count(area))
+        )
 
     def mistiming_s(self, area: int) -> tuple[float, float]:
         return 0, 0
 
     def reported_hz(self, area: int, block: int) -> Floats:
-        hz: Floats = self._samples(area)[block * BLOCK :][:BLOCK].T.astype(np.float64)
-        return hz
+        return self._for_each_station(area, self._block(FREQUENCIES, area, block))
 
     def phasors(self, area: int, block: int) -> BlockPhasors:
-        missing = np.full((self._samples(area).shape[1], BLOCK), np.nan)
-        return BlockPhasors(missing, missing, np.empty((0, BLOCK), complex))
+        metered = self._terminal_names(area)
+        readings = self._block(TERMINALS, area, block) if metered else np.empty((4, 0, BLOCK))
+        mw, mvar, voltage_kv, angle_rad = readings
+        return BlockPhasors(
+            self._for_each_station(area, 1000 * voltage_kv),
+            self._for_each_station(area, angle_rad),
+            mw + 1j * mvar,
+        )
 
     def delivery(self, area: int, block: int) -> Delivery:
         leaves_s = np.full(BLOCK, np.inf)
@@ -66,6 +91,20 @@ class Playback:
             leaves_s[recorded] = block_times_s(block)[recorded]
         return Delivery(leaves_s, np.zeros(BLOCK, np.bool_))
 
-    def _samples(self, area: int) -> np.ndarray:
-        samples: np.ndarray = np.load(_path(self._folder, area), mmap_mode="r")
+    def _count_stations(self, area: int) -> int:
+        return int(max(self._load(FREQUENCIES, area).shape[1], len(self._terminal_names(area))))
+
+    def _for_each_station(self, area: int, rows: Floats) -> Floats:
+        lacking = self._station_count(area) - len(rows)
+        return np.pad(rows, ((0, lacking), (0, 0)), constant_values=np.nan)
+
+    def _read_terminal_names(self, area: int) -> list[str]:
+        path = self._folder / NAMES.format(area)
+        return list(np.load(path).tolist()) if path.exists() else []
+
+    def _block(self, pattern: str, area: int, block: int) -> Floats:
+        return np.array(self._load(pattern, area)[block * BLOCK :][:BLOCK].T, np.float64)
+
+    def _load(self, pattern: str, area: int) -> np.ndarray:
+        samples: np.ndarray = np.load(self._folder / pattern.format(area), mmap_mode="r")
         return samples

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, STEP_S
-from swingwatch.config import load_versioned
+from swingwatch.config import Line, load_versioned
 from swingwatch.errors import UserError
 from swingwatch.files import write_durably
 from swingwatch.phasor.codec.configuration import Configuration
@@ -53,6 +53,10 @@ class Simulation:
         if not isinstance(self.source, World):
             raise UserError("this cluster plays a recording, whose true modes are not known")
         return self.source
+
+    def line_settings(self, area: int) -> list[Line]:
+        """Where the area's metered lines lead. A recording does not say."""
+        return self.source.line_settings(area) if isinstance(self.source, World) else []
 
     def frames(self, area: int, from_s: float, to_s: float) -> bytes:
         """The data frames sent with timestamps in [from_s, to_s): in time order, once each."""

@@ -63,7 +63,7 @@ def _phasors(steps: Floats, hz: float) -> Complexes:
     steps[:, ~known] = 0
 
     def centred(weights: Floats) -> Floats:
-        return np.subtract(steps, ((steps * weights).sum(-1) / weights.sum(-1))[..., None])
+        return np.asarray(steps - ((steps * weights).sum(-1) / weights.sum(-1))[..., None])
 
     turning = np.abs(centred(known * taper)[2]) * known
     known &= turning <= JUMP * turning.sum(-1, keepdims=True) / known.sum(-1, keepdims=True)

@@ -38,10 +38,12 @@ def main_voltage(phasors: tuple[Phasor, ...]) -> int | None:
 
 
 def metered_currents(station: Station) -> list[int]:
-    """The currents named as positive sequence or, failing that, all that can be phase A."""
+    """Of several, those named as positive sequence or, failing that, all that can be phase A."""
     names = {n: phasor.name for n, phasor in enumerate(station.phasors) if phasor.is_current}
     if len(names) == len(station.phasors):  # there is no voltage to read them with
         return []
+    if len(names) == 1:
+        return list(names)
     positive = [index for index, name in names.items() if _POSITIVE_SEQUENCE.search(name)]
     return positive or [index for index, name in names.items() if not _NOT_PHASE_A.search(name)]
 

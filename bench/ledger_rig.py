@@ -16,8 +16,9 @@ import numpy as np
 import uvloop
 
 from swingwatch.cluster.local import create_local
-from swingwatch.cluster.supervisor import role_runner
-from swingwatch.config import NodeContext
+from swingwatch.cluster.supervisor import role_runner, run_until_told
+from swingwatch.config import ClusterConfig, NodeContext
+from swingwatch.lab.drill import sandbox
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Head
 from swingwatch.ledger.client import Ledger
@@ -66,20 +67,18 @@ def spread(seconds: Sequence[float]) -> str:
     return f"median {median:.1f} ms, p99 {p99:.1f} ms, worst {worst:.1f} ms (n={len(seconds)})"
 
 
-def _be_node(context: NodeContext) -> None:
+def _be_node(context: NodeContext, in_namespace: bool) -> None:
+    if in_namespace:
+        sandbox.move_to(context.node.machine)
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     with (context.root / f"{context.name}.log").open("a") as log:
         os.dup2(log.fileno(), 2)
-    uvloop.run(_run_node(context))
-
-
-async def _run_node(context: NodeContext) -> None:
-    await role_runner(context.node.role)(context)
+    uvloop.run(run_until_told(context, role_runner(context.node.role)))
 
 
 class LedgerRig:
-    def __init__(self, root: Path) -> None:
-        self.root, self.config = root, create_local(root, 4, 1)
+    def __init__(self, root: Path, config: ClusterConfig | None = None) -> None:
+        self.root, self.config = root, config or create_local(root, 4, 1)
         self.members = [node.name for node in self.config.with_role("ledger")]
         self.stores = [node.name for node in self.config.with_role("store")]
         self.processes: dict[str, BaseProcess] = {}
@@ -89,9 +88,10 @@ class LedgerRig:
     def context(self, name: str) -> NodeContext:
         return NodeContext(self.root, self.config, name)
 
-    def start(self, *names: str) -> None:
+    def start(self, *names: str, in_namespaces: bool = False) -> None:
         for name in names:
-            self.processes[name] = self._forks.Process(target=_be_node, args=[self.context(name)])
+            arguments = self.context(name), in_namespaces
+            self.processes[name] = self._forks.Process(target=_be_node, args=arguments)
             self.processes[name].start()
 
     def kill(self, *names: str) -> None:

@@ -1,4 +1,4 @@
-"""Shows the ledger's members, and gets a ledger going that waits for a machine or a disk."""
+"""Shows the ledger's members, installs etcd, and gets a waiting ledger going."""
 
 import argparse
 import asyncio
@@ -11,6 +11,8 @@ from msgspec.structs import replace
 
 from swingwatch.config import Node, NodeContext, load_config
 from swingwatch.errors import UserError
+from swingwatch.ledger import release
+from swingwatch.ledger.binary import cached_etcd
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.gate import Plan, decide
 from swingwatch.ledger.members import has_quorum, status_of
@@ -27,6 +29,11 @@ RECOVER = (
     "running. Records that only the two lost disks held are gone, and their windows will be "
     "recorded afresh under the same version."
 )
+INSTALL = (
+    f"Installs etcd {release.VERSION}, checked by its SHA-256. `up` and `node` do this by "
+    "themselves. For a machine with no network, carry over the release's linux tar.gz from "
+    f"{release.UPSTREAM.replace('download', 'tag')}, or Debian's {release.DEBIAN_PACKAGE}."
+)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -36,6 +43,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     lost = actions.add_parser("lost", help="stop waiting for a member", description=LOST)
     recover = actions.add_parser("recover", help="start from the last disk", description=RECOVER)
     recover.add_argument("--accept-loss", action="store_true", help="required")
+    install = actions.add_parser("install", help="install etcd", description=INSTALL)
+    install.add_argument("archive", type=Path, nargs="?", help="default: download it")
+    install.add_argument("--to", type=Path, metavar="DIR", help="on PATH; default: your cache")
     for action in (lost, recover):
         action.add_argument("member", help="such as ledger-2")
     for action in (show, lost, recover):
@@ -43,7 +53,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(options: argparse.Namespace) -> int:
+    if options.action == "install":
+        return _install(options.archive, options.to / "etcd" if options.to else cached_etcd())
     return asyncio.run(perform(options))
+
+
+def _install(archive: Path | None, binary: Path) -> int:
+    binary.parent.mkdir(parents=True, exist_ok=True)
+    if archive:
+        with archive.open("rb") as file:
+            release.install(file.read(release.MOST_ARCHIVE_BYTES), binary)
+    else:
+        release.fetch(binary)
+    print(binary)
+    return 0
 
 
 async def perform(options: argparse.Namespace) -> int:

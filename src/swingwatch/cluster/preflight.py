@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
-from swingwatch.cluster.linux import worker_pool
 from swingwatch.cluster.presence import claim, holder
 from swingwatch.config import ClusterConfig, Node
 from swingwatch.errors import UserError
@@ -38,14 +37,12 @@ def check_machine(root: Path, config: ClusterConfig, nodes: Sequence[Node]) -> E
         for port in filter(None, (node.port, node.peer_port, node.keeper_port)):
             _reserve(node, port, reserved)
     if any(node.role == "ledger" for node in nodes):
-        ensure_etcd()
+        find_etcd()
     return reserved
 
 
 def ensure_etcd() -> None:
-    """In another process: a fetch leaves threads behind, which one that forks must not have."""
-    with worker_pool(1) as helper:
-        helper.submit(find_etcd).result()
+    find_etcd()
 
 
 def allow_descriptors(config: ClusterConfig) -> None:

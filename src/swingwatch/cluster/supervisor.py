@@ -219,7 +219,7 @@ def _be_child(parent_pid: int, context: NodeContext, runner: Runner) -> NoReturn
         if context.name != COMPANION:
             _become_node(context)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, SIGNALS)
-        uvloop.run(_run_until_told(context, runner))
+        uvloop.run(run_until_told(context, runner))
         status = 0
     except BrokenPipeError:
         status = 128 + signal.SIGPIPE
@@ -241,7 +241,7 @@ def _become_node(context: NodeContext) -> None:
         linux.keep_freed_memory()
 
 
-async def _run_until_told(context: NodeContext, runner: Runner) -> None:
+async def run_until_told(context: NodeContext, runner: Runner) -> None:
     work = asyncio.ensure_future(runner(context))
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, work.cancel)
     with suppress(asyncio.CancelledError):

@@ -50,6 +50,7 @@ class EtcdProcess:
     def __init__(self, context: NodeContext, binary: Path, folder: Path) -> None:
         self._context, self._binary, self._folder = context, binary, folder
         self._pid_file = context.data_dir.with_name(f"{context.name}.pid")
+        self.log_file = context.root.resolve() / "logs" / f"{context.name}.etcd.log"
         self._child: subprocess.Popen[bytes] | None = None
 
     async def wait_for_ports(self) -> None:
@@ -127,8 +128,9 @@ class EtcdProcess:
             "strict-reconfig-check": "false",
             # A peer is known by its certificate, whichever address it dials from.
             "experimental-peer-skip-client-san-verification": "true",
-            "logger": "zap",
-            "log-level": "error",
+            "log-outputs": self.log_file,
+            "enable-log-rotation": "true",
+            "log-rotation-config-json": '{"maxsize": 2, "maxbackups": 1}',
         }
         if revoked := self._context.config.revoked:
             listing = self._folder.with_name("revoked.crl")

@@ -18,7 +18,7 @@ import uvloop
 from swingwatch.cluster.local import create_local
 from swingwatch.cluster.supervisor import role_runner, run_until_told
 from swingwatch.config import ClusterConfig, NodeContext
-from swingwatch.lab.drill import sandbox
+from swingwatch.drill import sandbox
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Head
 from swingwatch.ledger.client import Ledger

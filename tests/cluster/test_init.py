@@ -51,13 +51,42 @@ def test_a_bundle_holds_only_its_own_keys(init, root):
     }
     assert [path.parent.name for path in root.glob("bundles/*/token")] == ["operator"]
     assert {path.parent.name for path in root.glob("bundles/*/tokens.json")} == {"north", "south"}
-    assert all(path.stat().st_mode & 0o077 == 0 for path in root.rglob("*.key"))
+    private = [root, *root.glob("bundles/*"), *root.rglob("*.key")]
+    assert all(path.stat().st_mode & 0o077 == 0 for path in private)
+
+
+def test_an_area_carries_its_place_and_lines_and_keeps_a_port_of_its_own(init):
+    more = (
+        "id = 5\nlatitude_deg = 50\nlongitude_deg = -3.5\nlines = [{terminal = 'a', to_area = 0}]"
+    )
+    area = init(EXAMPLE.replace("id = 5", more)).named("area-5")
+    assert (area.label, area.latitude_deg, area.longitude_deg) == ("Plain", 50, -3.5)
+    assert area.lines[0].to_area == 0
+    crowded = init(EXAMPLE.replace('machine = "hills"', 'machine = "plain"'))
+    assert crowded.named("area-5").port == area.port != crowded.named("area-4").port != 0
+
+
+def test_the_ledger_grows_to_five_but_does_not_shrink(init, capsys):
+    init()
+    five = EXAMPLE
+    for host in (COAST, HILLS):
+        five = five.replace(host, f'{host}, roles = ["ledger"]')
+    assert len(init(five).with_role("ledger")) == 5
+    assert "one member to spare" in capsys.readouterr().out
+    with pytest.raises(UserError, match="cannot shrink"):
+        init()
+
+
+def test_status_in_a_bundle_speaks_of_its_own_machine(init, root, capsys):
+    init()
+    dispatch(["status", f"--dir={bundle_of(root, 'east')}"])
+    assert "0 of the 4 nodes of east are running" in capsys.readouterr().out
 
 
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [
-        (EAST, 'roles = ["coordinator", "store"]', "ledger needs 3 machines, not 2"),
+        (EAST, 'roles = ["coordinator", "store"]', "ledger needs 3 or 5 machines, not 2"),
         (EAST, 'roles = ["ledger", "retiring-store"]', "store needs 3 machines, not 2"),
         ('["coordinator", "ledger", "store", ', '["ledger", "store", ', "coordinator needs 2"),
         (', "gateway"', "", "gateway needs 2"),
@@ -67,6 +96,8 @@ def test_a_bundle_holds_only_its_own_keys(init, root):
         ('machine = "hills"', 'machine = "hill"', "'hill', which is not in"),
         ("plain = ", '"../plain" = ', "matching regex"),
         ("plain = ", "operator = ", "no machine may be named"),
+        ("id = 5", "id = 5\nlatitude_deg = 50", "go together"),
+        ("id = 5", "id = 5\nlines = [{ terminal = 'a', to_area = 9 }]", "line to area 9"),
         ("label", "lable", "unknown field `lable`"),
         ("port = 4713", "port = 70000", r"65535.*areas\[3\]"),
         (EAST, 'roles = ["coordinator", "ledger", "store", "sensors"]', "need each other"),

@@ -24,7 +24,7 @@ async def idle(context):
     await asyncio.Event().wait()
 
 supervisor.RESTART_S = 0.2
-supervisor.AREAS_PER_DEPUTY = supervisor.FEWEST_FOR_A_DEPUTY = 1
+supervisor.AREAS_PER_FORK_SERVER = supervisor.FEWEST_FOR_A_FORK_SERVER = 1
 config = lay_out(2, "127.9.9", 1)
 runners = {node.name: idle for node in config.nodes if node.name != "area-1"}
 sys.exit(supervisor.Supervisor(Path(sys.argv[1]), config, config.nodes, runners).run())
@@ -56,12 +56,12 @@ def test_a_dead_node_is_restarted_and_what_it_started_dies(tmp_path, start):
 
 
 @pytest.mark.parametrize("name", ["area-0", "area-1"])
-def test_a_deputy_restarts_its_areas_and_is_restarted_itself(tmp_path, start, name):
+def test_a_fork_server_restarts_its_areas_and_is_restarted_itself(tmp_path, start, name):
     supervisor = start()
     area = psutil.Process(holder(tmp_path, name))
-    deputy = area.parent()
-    assert deputy.ppid() == supervisor.pid
-    for victim in (area, deputy):
+    fork_server = area.parent()
+    assert fork_server.ppid() == supervisor.pid
+    for victim in (area, fork_server):
         before = holder(tmp_path, name)
         victim.kill()
         wait_until(lambda old=before: holder(tmp_path, name) not in (None, old))

@@ -6,7 +6,7 @@ import pytest
 import pytest_asyncio
 from cryptography import x509
 from msgspec.structs import replace
-from support.ledger import FIRST_END, live_ledger, refusal
+from support.ledger import FIRST_END, eventually, live_ledger, refusal
 
 from swingwatch.cluster.local import create_local
 from swingwatch.config import Credentials, NodeContext
@@ -67,6 +67,15 @@ async def test_a_deposed_writer_is_fenced_even_by_its_own_replacement(cluster, l
     assert await ledger.get("window", FIRST_END + 2 * n) is None
 
 
+async def test_a_claim_fails_if_the_leader_has_appended_since_its_head_was_read(cluster, ledger):
+    head, n = await lead(ledger)
+    after = await ledger.append(head, [refusal(n)], b"")
+    async with cluster.client("coordinator-1") as standby:
+        with pytest.raises(Fenced):
+            await standby.claim(head)
+        assert (await standby.claim(after)).epoch == head.epoch + 1
+
+
 async def test_a_revision_must_be_the_next_version(ledger):
     head, n = await lead(ledger)
     head = await ledger.append(head, [refusal(n), refusal(n + 1)], b"")
@@ -116,6 +125,38 @@ async def test_without_a_quorum_an_append_is_unavailable_and_then_lands_once(clu
     after = await ledger.append(head, [refusal(n)], b"", timeout_s=30)
     await cluster.voting()
     assert (await ledger.verify_chain()).sequence == after.sequence == head.sequence + 1
+
+
+async def test_a_stale_read_index_gives_neither_an_old_head_nor_an_absence(cluster, ledger):
+    head, n = await lead(ledger)
+    async with cluster.client("gateway-0") as reader:
+        ask_any, first_answers = reader.etcd.ask_any, {}
+
+        async def with_reads_stuck(path, body, *rest):
+            answer = await ask_any(path, body, *rest)
+            return first_answers.setdefault(repr(body), answer) if path == "kv/range" else answer
+
+        reader.etcd.ask_any = with_reads_stuck
+        assert await reader.peek_head() == head
+        assert await reader.get("window", FIRST_END + 2 * n) is None
+        after = await ledger.append(head, [refusal(n)], b"")
+        assert await reader.peek_head() == head
+        assert await reader.head() == after
+        with pytest.raises(Unavailable, match="old revision"):
+            await reader.get("window", FIRST_END + 2 * n)
+
+
+async def test_the_leader_hands_over_to_its_heir(cluster):
+    before = await cluster.leader()
+
+    async def has_moved():
+        await cluster.keepers[before].leadership.hand_over("a test")
+        return await cluster.leader() != before
+
+    await eventually(has_moved)
+    assert "became leader" in "".join(
+        k.process.log_file.read_text() for k in cluster.keepers.values()
+    )
 
 
 async def test_hedging_does_not_flood_a_stalled_member_with_connections(cluster):
@@ -178,9 +219,11 @@ async def test_the_log_reader_agrees_with_etcd_and_ignores_a_torn_entry(cluster,
     copy.parent.mkdir(parents=True)
     copy.write_bytes(content)
     assert read_log_end(tmp_path).index >= status.raft_index
-    short = content[: content.index(marker) + len(marker) + 24]
+    short = content[: content.index(marker) + len(marker)]
     copy.write_bytes(short)
-    with_marker = read_log_end(tmp_path)
+    torn = read_log_end(tmp_path)
+    while (with_marker := read_log_end(tmp_path)) == torn and short != content:
+        copy.write_bytes(short := content[: len(short) + 1])
     copy.write_bytes(short.replace(marker, bytes(len(marker))))
     assert read_log_end(tmp_path).index == with_marker.index - 1
     copy.write_bytes(b"\xff" * 100)

@@ -1,14 +1,17 @@
 """The whole-cluster rule, against every small Raft history."""
 
+from functools import partial
 from itertools import combinations, combinations_with_replacement, product
 
 import pytest
 
-from swingwatch.ledger.gate import Plan, Report, decide, is_stranded, plan_for
+from swingwatch.ledger import gate
+from swingwatch.ledger.gate import Plan, Report, plan_for
 from swingwatch.ledger.wal import LogEnd
 
 # A log is its entries' terms. Entries with the same index and term are the same entry.
 LOGS = [(1, *terms) for n in range(4) for terms in combinations_with_replacement((2, 3, 4), n)]
+decide, is_stranded = partial(gate.decide, size=3), partial(gate.is_stranded, size=3)
 
 
 def waiting(log, cluster=7):
@@ -51,13 +54,34 @@ def test_no_quorum_of_starters_can_elect_a_leader_that_lacks_a_committed_entry(n
     assert unsafe_ungated > 1000
 
 
+def test_five_members_keep_every_entry_with_one_bad_disk_and_any_one_declared_lost():
+    for committed in LOGS[1:]:
+        possible = [log for log in LOGS if holds(log, committed) or rank(log) < rank(committed)]
+        intact = [log for log in possible if holds(log, committed)]
+        holders = combinations_with_replacement(intact[:1] + intact[-2:], 2)
+        for two, bad, rest in product(
+            holders, [(), *possible[::2]], combinations(possible[::2], 2)
+        ):
+            for lost in (None, "a", "c", "e"):
+                disks = dict(zip("abcde", (*two, bad, *rest), strict=True))
+                plan = gate.decide({n: waiting(log) for n, log in disks.items() if n != lost}, 5)
+                quorums = list(combinations([disks[name] for name in plan.starters], 3))
+                assert quorums and all(holds(max(logs, key=rank), committed) for logs in quorums)
+
+
+def test_two_of_five_are_stranded_and_three_are_not():
+    running, spare = Report(phase="running"), Report(phase="waiting")
+    assert gate.is_stranded(None, {"b": running, "c": spare, "d": spare, "e": spare}, 5)
+    assert not gate.is_stranded(None, {"b": running, "c": running, "d": spare, "e": spare}, 5)
+
+
 def test_a_ledger_is_founded_only_if_all_three_are_here_and_none_has_known_a_leader():
     empty, founding, used = waiting(()), waiting((1,)), waiting((1, 2))
     half_joined = Report(phase="waiting", has_history=True)
     assert decide({"a": empty, "b": founding, "c": empty}).kind == "found"
     assert isinstance(decide({"a": empty, "b": empty}), str)
     for holder in (used, half_joined):
-        assert "fewer than two disks" in decide({"a": empty, "b": empty, "c": holder})
+        assert "fewer than 2 disks" in decide({"a": empty, "b": empty, "c": holder})
 
 
 def test_a_disk_from_another_cluster_never_starts():

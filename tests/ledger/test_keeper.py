@@ -1,22 +1,30 @@
 """The start gate, on real etcd."""
 
 import argparse
+import asyncio
+import re
 import shutil
 import signal
 import socket
+from contextlib import suppress
 
+import psutil
 import pytest
 from support.ledger import append_refusals, eventually, live_ledger
 
 from swingwatch.cli import ledger as command
+from swingwatch.cluster.certificates import certify_all
+from swingwatch.cluster.description import Simulated, configure
+from swingwatch.cluster.local import describe_local, private_loopback_subnet
 from swingwatch.drill.ungated import UngatedKeeper
 from swingwatch.errors import UserError
 from swingwatch.ledger import disk, keeper
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.members import list_members
 from swingwatch.ledger.reports import ask_keeper
+from swingwatch.net.links import Link
 
-A, B, C = "ledger-0", "ledger-1", "ledger-2"
+A, B, C, D, E = (f"ledger-{number}" for number in range(5))
 
 
 @pytest.fixture
@@ -140,6 +148,56 @@ async def test_a_join_survives_a_full_disk_and_the_failure_of_every_keeper(
     assert await ledger.verify_chain() == head
 
 
+async def test_three_grow_to_five_which_outlast_a_failure_during_a_service(tmp_path):
+    description = describe_local(Simulated(areas=8), private_loopback_subnet(), 1)
+    three = configure(description, None)
+    for machine in ("machine-3", "machine-4"):
+        description.machines[machine].roles.append("ledger")
+    five = configure(description, three)
+    certify_all(tmp_path, five)
+    async with live_ledger(tmp_path, three) as cluster:
+        async with cluster.client() as ledger:
+            await append_refusals(ledger, 10)
+        cluster.config, cluster.names = five, [A, B, C, D, E]
+        cluster.start(D, E)
+        await cluster.voting()
+        async with cluster.client() as ledger:
+            await cluster.stop(A, B, C)
+            cluster.wipe(B)
+            cluster.start(A, B, C)
+            await cluster.voting()
+            await cluster.stop(A, D)
+            await append_refusals(ledger, 10)
+            cluster.start(A)
+            await cluster.voting(A)
+            await cluster.stop(B)
+            head = await append_refusals(ledger, 10)
+            cluster.start(B, D)
+            await cluster.voting()
+            assert await ledger.verify_chain() == head
+            assert head.sequence == 30
+            assert len(await list_members(ledger.etcd, five.named(E))) == 5
+
+
+async def test_elections_slow_down_when_round_trips_outgrow_them(cluster, ledger, monkeypatch):
+    def election_ms():
+        with suppress(OSError, psutil.Error):  # between two processes
+            command = " ".join(psutil.Process(cluster.pid(A)).cmdline())
+            return re.findall(r"--election-timeout=(\d+)", command)
+
+    assert election_ms() == [str(cluster.config.ledger.election_ms)]
+    monkeypatch.setattr(Link, "round_trip_s", lambda _: 0.2)
+    monkeypatch.setattr(keeper, "RETIME_S", 0)
+    head = await append_refusals(ledger, 10)
+    for name in (B, C):
+        cluster.signal(name, signal.SIGSTOP)
+    await eventually(lambda: asyncio.sleep(0, election_ms() == ["600"]))
+    for name in (B, C):
+        cluster.signal(name, signal.SIGKILL)
+    await cluster.voting()
+    assert await ledger.verify_chain() == head
+
+
 async def test_an_operator_gives_up_a_machine_and_then_two_disks(cluster, ledger, capsys):
     await append_refusals(ledger, 10)
     with pytest.raises(UserError, match="has a quorum"):
@@ -156,7 +214,7 @@ async def test_an_operator_gives_up_a_machine_and_then_two_disks(cluster, ledger
     cluster.wipe(B)
     cluster.wipe(C)
     cluster.start(A, B, C)
-    await complains(cluster, B, "fewer than two disks")
+    await complains(cluster, B, "fewer than 2 disks")
     with pytest.raises(UserError, match="accept-loss"):
         await operate(cluster, "recover", A)
     with pytest.raises(UserError, match=f"cannot recover from {B}"):

@@ -83,7 +83,7 @@ async def test_records_can_be_read_between_leaving_etcd_and_being_catalogued(sto
         before = await ledger.between(*everything)
         keeper = upkeep.Upkeep(cluster.context("ledger-0"), sealer)
         for _ in range(2):  # the second time, the reader already has part of the catalogue
-            assert await keeper.shelve() and await keeper.shelve()
+            assert await keeper.seal() and await keeper.seal()
             assert await ledger.between(*everything) == before
             async with cluster.client("gateway-0") as newcomer:
                 assert await newcomer.get("window", FIRST_END) == before[0]

@@ -40,8 +40,8 @@ async def eventually(condition):
 
 
 class LiveLedger:
-    def __init__(self, root, config, shelf=None):
-        self.root, self.config, self.shelf = root, config, shelf
+    def __init__(self, root, config, segments=None):
+        self.root, self.config, self.segments = root, config, segments
         self.names = [node.name for node in config.with_role("ledger")]
         self.keepers, self._tasks = {}, {}
 
@@ -49,7 +49,7 @@ class LiveLedger:
         return NodeContext(self.root, self.config, name)
 
     def client(self, name="coordinator-0"):
-        return Ledger(self.context(name), self.shelf)
+        return Ledger(self.context(name), self.segments)
 
     def start(self, *names, keeper=Keeper):
         for name in names:
@@ -98,11 +98,11 @@ class LiveLedger:
 
 
 @asynccontextmanager
-async def live_ledger(root, config=None, shelf=None):
+async def live_ledger(root, config=None, segments=None):
     """Uses the cluster in `root`, or makes one with four areas."""
     if config is None:
         config = load_config(root) if (root / "cluster.json").exists() else create_local(root, 4, 1)
-    cluster = LiveLedger(root, config, shelf)
+    cluster = LiveLedger(root, config, segments)
     cluster.start(*cluster.names)
     try:
         await cluster.voting()

@@ -15,13 +15,13 @@ from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.description import Simulated
 from swingwatch.cluster.readiness import require_operator, serves_others
 from swingwatch.config import NodeContext, load_config
-from swingwatch.drill import sandbox
+from swingwatch.drill import sandbox, upgrade
 from swingwatch.drill.conduct import HISTORY_FILE, conduct, record_only, schedule
 from swingwatch.drill.faults import KINDS
 from swingwatch.drill.judge import judge
 from swingwatch.drill.observations import HistoryFile, load_history
 from swingwatch.drill.planted import PLANTS
-from swingwatch.drill.report import describe, summarize
+from swingwatch.drill.report import Report, describe, summarize
 from swingwatch.drill.scripted_faults import load_playable
 from swingwatch.errors import UserError
 from swingwatch.simulator.grid import MAX_AREAS
@@ -36,9 +36,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "name",
         nargs="?",
-        choices=["short", "full", *KINDS, "record", "check"],
+        choices=["short", "full", *KINDS, "upgrade", "record", "check"],
         metavar="NAME",
-        help="short (the default), full, or one kind of fault; for a deployed cluster, "
+        help="short (the default), full, one kind of fault, or upgrade; for a deployed cluster, "
         "`record` and then `check`",
     )
     add("--areas", type=between(10, MAX_AREAS), default=40, metavar="N")
@@ -50,10 +50,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--history", type=Path, metavar="FILE", help=f"to record or check; default: {HISTORY_FILE}")
     add("--duration", type=between(4.0, 86400.0), default=120.0, metavar="S", help="to record for")
     add("--several-machines", action="store_true", help="will fail at once while it records")
+    add("--old", metavar="PYTHON", help="for upgrade: an installation to upgrade from")
     add("--json", action="store_true", help="the report as one JSON object")
 
 
 def run(options: argparse.Namespace) -> int:
+    if options.name == "upgrade":
+        return _show(upgrade.roll_out(options.old), options)
     if options.name not in ("record", "check"):
         return _drill(options)
     if options.dir is None:
@@ -95,5 +98,9 @@ def _drill(options: argparse.Namespace) -> int:
 def _check(root: Path, history: Path, options: argparse.Namespace) -> int:
     log.info("checking %s", history)
     report = summarize(judge(root, load_history(history)), len(load_config(root).area_ids()))
+    return _show(report, options)
+
+
+def _show(report: Report, options: argparse.Namespace) -> int:
     print(msgspec.json.encode(report).decode() if options.json else "\n".join(describe(report)))
     return 0 if report.passed else 1

@@ -21,12 +21,12 @@ from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers
 PATIENCE_S = 60
 POLL_S = 0.2
 LOST = (
-    "Lets the other two members restart without one whose machine is gone. No record is lost, "
-    "unless one of their two disks was also restored from an older copy."
+    "Lets the other members restart without one whose machine is gone. No record is lost, "
+    "unless one of their disks was also restored from an older copy."
 )
 RECOVER = (
-    "Starts the ledger again from the only disk that still holds it. All three keepers must be "
-    "running. Records that only the two lost disks held are gone, and their windows will be "
+    "Starts the ledger again from the only disk that still holds it. All keepers must be "
+    "running. Records that only the lost disks held are gone, and their windows will be "
     "recorded afresh under the same version."
 )
 INSTALL = (
@@ -141,7 +141,7 @@ async def _recover(context: NodeContext, etcd: Etcd, member: Node, *, accept_los
     reports = await ask_keepers(context, etcd.members)
     if absent := [node.name for node in etcd.members if node.name not in reports]:
         raise UserError(f"first start the keeper of {' and '.join(absent)}, even on an empty disk")
-    plan = decide(reports, recover_from=member.name)
+    plan = decide(reports, len(etcd.members), recover_from=member.name)
     if not isinstance(plan, Plan):
         raise UserError(f"cannot recover from {member.name}: {plan}")
     if plan.kind != "recover":

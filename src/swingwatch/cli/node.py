@@ -8,7 +8,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from swingwatch.cluster.certificates import first_expiry, trusts_of
-from swingwatch.cluster.layout import MACHINE_FILE
+from swingwatch.cluster.layout import own_machine
 from swingwatch.cluster.preflight import check_machine, claim_folder
 from swingwatch.cluster.supervisor import Runner, Supervisor
 from swingwatch.config import ClusterConfig, Node, NodeContext, load_config
@@ -29,7 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(options: argparse.Namespace) -> int:
     root, config = options.dir, load_config(options.dir)
-    name = options.name or _own_machine(root)
+    name = options.name or own_machine(root)
     nodes = [node for node in config.nodes if name in (node.name, node.machine)]
     if not nodes:
         raise UserError(f"the cluster has no node or machine named {name!r}")
@@ -40,13 +40,6 @@ def run(options: argparse.Namespace) -> int:
         supervisor = Supervisor(root, config, nodes, _simulated_liars(root, config))
         log.info("starting %s, with logs in %s", name, root / "logs")
         return supervisor.run()
-
-
-def _own_machine(root: Path) -> str:
-    try:
-        return (root / MACHINE_FILE).read_text().strip()
-    except FileNotFoundError:
-        raise UserError(f"{root} is not one machine's bundle: name a node or a machine") from None
 
 
 def _check_certificates(root: Path, config: ClusterConfig, nodes: list[Node]) -> None:

@@ -8,8 +8,9 @@ import msgspec
 
 from swingwatch.cli.arguments import between
 from swingwatch.cluster.certificates import OPERATOR
+from swingwatch.cluster.layout import own_machine
 from swingwatch.cluster.readiness import require_operator, wait_until_whole
-from swingwatch.cluster.survey import NodeStatus, survey
+from swingwatch.cluster.survey import NodeStatus, coordinator_statuses, survey
 from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
 
@@ -34,17 +35,42 @@ def run(options: argparse.Namespace) -> None:
         if amiss := asyncio.run(wait_until_whole(context, options.wait)):
             raise UserError(f"the cluster is not whole: {amiss}")
     nodes = asyncio.run(survey(context))
-    print(msgspec.json.encode({"nodes": nodes}).decode() if options.json else _table(nodes))
+    if options.json:
+        print(msgspec.json.encode({"nodes": nodes}).decode())
+    elif context.credentials().key.exists():
+        print(_table(nodes), asyncio.run(_health(context)), sep="\n")
+    else:
+        print(_own_nodes(context, nodes))
+
+
+async def _health(context: NodeContext) -> str:
+    statuses, amiss = await asyncio.gather(
+        coordinator_statuses(context), wait_until_whole(context, 0)
+    )
+    heard = max((status.areas_connected for status in statuses), default=0)
+    areas = f"{heard} of {len(context.config.area_ids())} areas are connected."
+    return f"{areas} Amiss: {amiss}." if amiss else f"{areas} The cluster is whole."
+
+
+def _own_nodes(context: NodeContext, nodes: list[NodeStatus]) -> str:
+    """A machine's bundle has no key with which to ask the other machines."""
+    machine = own_machine(context.root)
+    own = [node for node in nodes if node.machine == machine]
+    running = sum(node.pid is not None for node in own)
+    return (
+        f"{_table(own)}\n{running} of the {len(own)} nodes of {machine} are running. "
+        "For the whole cluster, use the operator's bundle."
+    )
 
 
 def _table(nodes: list[NodeStatus]) -> str:
-    rows = [("NODE", "MACHINE", "PID", "LEADS", "URL")] + [
+    rows: list[tuple[str, ...]] = [("NODE", "MACHINE", "PID", "LEADS", "URL")]
+    rows += [
         (node.name, node.machine, str(node.pid or "-"), _LEADS[node.leader], node.url or "")
         for node in nodes
         if node.role != "area"
     ]
+    if all(node.pid is None for node in nodes):  # they run elsewhere, or not at all
+        rows = [(*row[:2], *row[3:]) for row in rows]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    lines = ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
-    areas = [node for node in nodes if node.role == "area"]
-    running = sum(area.pid is not None for area in areas)
-    return "\n".join([*lines, f"{running} of {len(areas)} areas run from this folder"])
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)

@@ -9,12 +9,19 @@ from functools import partial
 from pathlib import Path
 
 from swingwatch.cli.arguments import between
+from swingwatch.cluster.description import OneServer
 from swingwatch.cluster.layout import API_PORT
-from swingwatch.cluster.local import create_local, resume_local
+from swingwatch.cluster.local import (
+    create_local,
+    install_local,
+    lay_out_server,
+    load_local,
+    resume_local,
+)
 from swingwatch.cluster.preflight import check_machine, claim_folder
 from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.survey import gateway_urls
-from swingwatch.config import CONFIG_FILE, ClusterConfig, NodeContext, load_config
+from swingwatch.config import ClusterConfig, NodeContext, load_toml, save_config
 from swingwatch.drill import lying_area
 from swingwatch.drill.scripted_faults import act_out, check_targets, load_playable
 from swingwatch.errors import UserError
@@ -28,6 +35,10 @@ from swingwatch.simulator.setup import Simulation, has_simulation, load_simulati
 log = logging.getLogger(__name__)
 
 DEFAULT_AREAS = 40
+ONE_SERVER = (
+    "this is one server: while it is down there are no estimates or alarms, "
+    "and if its disk is lost, so are all records and samples"
+)
 STARTING_S = 20  # windows are not overdue while the cluster is still starting
 
 
@@ -43,9 +54,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--seed", type=between(0, 2**32 - 1), metavar="N", help="picks the grid; default: 0")
     add("--play", type=Path, nargs="+", metavar="FILE", help="stream a recording in real time")
     add("--area-map", type=Path, metavar="CSV", help="the recording's areas, as for `analyze`")
+    add("--streams", type=Path, metavar="FILE", help="read the real PMUs that this TOML file lists")
 
 
 def run(options: argparse.Namespace) -> int:
+    if options.streams:
+        return _run_on_streams(options)
     scenario = load_playable(options.scenario) if options.scenario else None
     recording = _open_recording(options)
     areas = len(recording.area_ids) if recording else options.areas
@@ -54,17 +68,36 @@ def run(options: argparse.Namespace) -> int:
     config = _configure(root, areas, options.port)
     check_targets(scenario.faults if scenario else [], config)
     with check_machine(root, config, config.nodes):
+        _name_areas(root, config, recording)
         simulation = _simulate(root, len(config.area_ids()), scenario, options.seed, recording)
         supervisor = Supervisor(root, config, config.nodes, lying_area.runners(simulation))
-        log.info("starting %d nodes in %s", len(config.nodes), root)
-        log.info("console and API at %s", gateway_urls(config)[0])
-        log.info("acknowledging alarms needs a token: see `swingwatch token --help`")
+        _announce(root, config)
         if simulation.ends_s:
             log.info(
                 "the recording plays once, and ends in %.0f s", simulation.ends_s - time.time()
             )
-        log.info("the first full window closes in about 20 s; Ctrl-C stops everything")
         return supervisor.run(options.duration, partial(_attend, simulation))
+
+
+def _run_on_streams(options: argparse.Namespace) -> int:
+    for name in ("areas", "scenario", "seed", "play", "area_map"):
+        if getattr(options, name) is not None:
+            raise UserError(f"--{name.replace('_', '-')} does not go with --streams")
+    root = options.dir or Path("swingwatch-data", options.streams.stem)
+    config = lay_out_server(load_toml(options.streams, OneServer), load_local(root), options.port)
+    claim_folder(root)
+    with check_machine(root, install_local(root, config), config.nodes):
+        _announce(root, config)
+        log.warning("%s", ONE_SERVER)
+        log.info("%d of %d areas may lie", config.hostile_budget, len(config.area_ids()))
+        return Supervisor(root, config, config.nodes).run(options.duration, _show_records)
+
+
+def _announce(root: Path, config: ClusterConfig) -> None:
+    log.info("starting %d nodes in %s", len(config.nodes), root)
+    log.info("console and API at %s", gateway_urls(config)[0])
+    log.info("acknowledging alarms needs a token: see `swingwatch token --help`")
+    log.info("the first full window closes in about 20 s; Ctrl-C stops everything")
 
 
 def _open_recording(options: argparse.Namespace) -> Recording | None:
@@ -79,14 +112,24 @@ def _open_recording(options: argparse.Namespace) -> Recording | None:
 
 
 def _configure(root: Path, areas: int | None, port: int | None) -> ClusterConfig:
-    if not (root / CONFIG_FILE).exists():
+    if (config := load_local(root)) is None:
         return create_local(root, areas or DEFAULT_AREAS, port or API_PORT)
-    present = len(load_config(root).area_ids())
+    if not config.with_role("sensors"):
+        raise UserError(f"{root} reads real PMUs: name their file with --streams")
+    present = len(config.area_ids())
     if areas not in (None, present):
         raise UserError(
             f"{root} holds a cluster of {present} areas, not {areas}: use another --dir"
         )
-    return resume_local(root, port)
+    return resume_local(root, config, port)
+
+
+def _name_areas(root: Path, config: ClusterConfig, play: Recording | None) -> None:
+    """After a recording's stations, until a simulated grid takes its place."""
+    if play or (has_simulation(root) and load_simulation(root).replay):
+        for node in config.with_role("area"):
+            node.label = play.area_names[play.area_ids[node.number]] if play else ""
+        save_config(root, config)
 
 
 def _simulate(
@@ -110,7 +153,7 @@ async def _attend(simulation: Simulation, context: NodeContext) -> None:
     await asyncio.gather(_show_records(context, "REPLAY " * simulation.replay), *faults)
 
 
-async def _show_records(context: NodeContext, prefix: str) -> None:
+async def _show_records(context: NodeContext, prefix: str = "") -> None:
     logging.getLogger(follow.__module__).setLevel(logging.ERROR)  # the supervisor reports deaths
     started_s = time.time()
     async for item in follow(gateway_urls(context.config)):

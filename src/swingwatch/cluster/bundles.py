@@ -79,6 +79,8 @@ def _contents(root: Path, config: ClusterConfig, machine: str) -> dict[Path, Pat
 def _write_bundle(root: Path, machine: str, contents: dict[Path, Path]) -> None:
     """Leaves data and logs alone, since nodes may be running from the bundle."""
     bundle = bundle_of(root, machine)
+    bundle.mkdir(exist_ok=True)
+    bundle.chmod(0o700)  # copying it passes this on
     for place, source in contents.items():
         target, content = bundle / place, source.read_bytes()
         if not target.exists() or target.read_bytes() != content:

@@ -22,6 +22,7 @@ from swingwatch.config import (
     EstimatorSettings,
     GatewaySettings,
     LedgerSettings,
+    Line,
     Node,
     Role,
     Settings,
@@ -45,11 +46,23 @@ class Machine(Settings, kw_only=True):
     roles: list[MachineRole] = msgspec.field(default_factory=list)
 
 
-class Area(Settings, kw_only=True):
+class LocalArea(Settings, kw_only=True):
+    """Besides `id`, these are a Node's fields."""
+
     id: Annotated[int, Meta(ge=0, le=65535)]
     label: str = ""
-    machine: str
     streams: Annotated[list[Stream], Meta(min_length=1)]
+    lines: list[Line] = msgspec.field(default_factory=list)
+    latitude_deg: Annotated[float, Meta(ge=-90, le=90)] | None = None
+    longitude_deg: Annotated[float, Meta(ge=-180, le=180)] | None = None
+
+    def __post_init__(self) -> None:
+        if (self.latitude_deg is None) != (self.longitude_deg is None):
+            raise ValueError("latitude_deg and longitude_deg go together")
+
+
+class Area(LocalArea, kw_only=True):
+    machine: str
 
 
 class Simulated(Settings, kw_only=True):
@@ -58,19 +71,28 @@ class Simulated(Settings, kw_only=True):
     seed: Annotated[int, Meta(ge=0)] = 0
 
 
-class Description(Settings, kw_only=True):
+class _Common(Settings, kw_only=True):
     format: Literal[1] = 1
     hostile_budget: Annotated[int, Meta(ge=0)] | None = None
+    estimator: EstimatorSettings = msgspec.field(default_factory=EstimatorSettings)
+    ledger: LedgerSettings = msgspec.field(default_factory=LedgerSettings)
+    archive: ArchiveSettings = msgspec.field(default_factory=ArchiveSettings)
+    gateway: GatewaySettings = msgspec.field(default_factory=GatewaySettings)
+
+
+class OneServer(_Common, kw_only=True):
+    """For `up --streams`."""
+
+    areas: Annotated[list[LocalArea], Meta(min_length=1)]
+
+
+class Description(_Common, kw_only=True):
     api: Literal["loopback", "network"] = "loopback"
     api_port: Port = API_PORT
     first_port: Port = FIRST_PORT
     machines: dict[Name, Machine]
     areas: list[Area] = msgspec.field(default_factory=list)
     simulation: Simulated | None = None
-    estimator: EstimatorSettings = msgspec.field(default_factory=EstimatorSettings)
-    ledger: LedgerSettings = msgspec.field(default_factory=LedgerSettings)
-    archive: ArchiveSettings = msgspec.field(default_factory=ArchiveSettings)
-    gateway: GatewaySettings = msgspec.field(default_factory=GatewaySettings)
 
     def having(self, *roles: str) -> list[str]:
         return [name for name, machine in self.machines.items() if set(roles) & set(machine.roles)]
@@ -87,6 +109,7 @@ def configure(description: Description, before: ClusterConfig | None) -> Cluster
         numbers = _numbered(machines, before.with_role(role) if before else [])
         nodes += [ports.node(role, n, m, description.machines[m].host) for n, m in numbers]
     areas = _areas(description, ports, [node for node in nodes if node.role == "sensors"])
+    ports.give_to_areas(areas, before.nodes if before else [])
     retiring = [
         n.name for n in nodes if n.role == "store" and n.machine in description.having(RETIRING)
     ]
@@ -112,10 +135,16 @@ def _check(description: Description) -> None:
         raise UserError(f"two machines have the host {host}, so they would fail together")
     if number := _repeated(str(area.id) for area in description.areas):
         raise UserError(f"two areas have the id {number}")
+    simulated = range(description.simulation.areas if description.simulation else 0)
+    ids = {*simulated, *(area.id for area in description.areas)}
     for area in description.areas:
+        if terminal := _repeated(line.terminal for line in area.lines):
+            raise UserError(f"area {area.id} has two lines with the terminal {terminal!r}")
+        if strays := {line.to_area for line in area.lines} - ids - {None}:
+            raise UserError(f"area {area.id} has a line to area {strays.pop()}, not listed")
         if area.machine not in machines:
             raise UserError(f"area {area.id} is on {area.machine!r}, which is not in [machines]")
-        if description.simulation and area.id < description.simulation.areas:
+        if area.id in simulated:
             raise UserError(f"area {area.id} has the id of a simulated area")
     for role in ("sensors", "simulated-areas"):
         if bool(description.having(role)) != bool(description.simulation):
@@ -141,7 +170,9 @@ def _areas(description: Description, ports: Ports, sensors: list[Node]) -> list[
         areas = simulated_areas(description.simulation.areas, places, sensors)
     for area in sorted(description.areas, key=lambda area: area.id):
         node = ports.node("area", area.id, area.machine, machines[area.machine].host)
-        areas.append(msgspec.structs.replace(node, label=area.label, streams=area.streams))
+        fields = msgspec.structs.asdict(area)
+        del fields["id"]
+        areas.append(msgspec.structs.replace(node, **fields))
     return areas
 
 

@@ -1,15 +1,27 @@
 """Names, ports and defaults that every cluster shares."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import count
+from pathlib import Path
 
 from swingwatch.config import Node, Role, Stream
+from swingwatch.errors import UserError
 
 # Both are below the range that Linux lends to outgoing connections.
 FIRST_PORT, API_PORT = 7410, 8640
+LAST_PORT = 65535
 BUNDLES, MACHINE_FILE = "bundles", "machine"  # in the folder that `init` writes, and in a bundle
 TOKEN_FILE = "token"  # in the operator's bundle
 _OFFSETS = {"coordinator": 0, "store": 1, "ledger": 2, "sensors": 5}
+
+
+def own_machine(root: Path) -> str:
+    try:
+        return (root / MACHINE_FILE).read_text().strip()
+    except FileNotFoundError:
+        raise UserError(f"{root} is not one machine's bundle: name a node or a machine") from None
 
 
 def default_hostile_budget(areas: int) -> int:
@@ -33,12 +45,26 @@ class Ports:
             node.peer_port, node.keeper_port = node.port + 1, node.port + 2
         return node
 
+    def give_to_areas(self, areas: Sequence[Node], before: Sequence[Node] = ()) -> None:
+        """Each listens for its partner, past the other ports. One that stays keeps its port."""
+        had = {(node.name, node.machine): node.port for node in before}
+        taken: dict[str, set[int]] = defaultdict(lambda: {self.api, *self.internal})
+        for area in areas:
+            port = had.get((area.name, area.machine), 0)
+            area.port = 0 if port in taken[area.machine] else port
+            taken[area.machine].add(area.port)
+        for area in (area for area in areas if not area.port):
+            area.port = next(p for p in count(self.first) if p not in taken[area.machine])
+            taken[area.machine].add(area.port)
+            if area.port > LAST_PORT:
+                raise UserError(f"first_port {self.first} leaves no port for {area.name}")
+
 
 def simulated_areas(
-    count: int, machines: Sequence[tuple[str, str]], sensors: Sequence[Node]
+    number: int, machines: Sequence[tuple[str, str]], sensors: Sequence[Node]
 ) -> list[Node]:
     """Dealt out over the (name, host) of `machines`, and over the nodes that stand in for PMUs."""
-    areas = [Ports().node("area", n, *machines[n % len(machines)]) for n in range(count)]
+    areas = [Ports().node("area", n, *machines[n % len(machines)]) for n in range(number)]
     for area in areas:
         source = sensors[area.number % len(sensors)]
         area.streams = [Stream(host=source.host, port=source.port, idcode=area.number + 1)]

@@ -4,40 +4,90 @@ import math
 import random
 from pathlib import Path
 
+from msgspec.structs import asdict
+
 from swingwatch.cluster.certificates import certify_all
-from swingwatch.cluster.description import Description, Machine, MachineRole, Simulated, configure
+from swingwatch.cluster.description import (
+    Area,
+    Description,
+    Machine,
+    MachineRole,
+    OneServer,
+    Simulated,
+    configure,
+)
 from swingwatch.cluster.layout import (
+    API_PORT,
     BUNDLES,
     FIRST_PORT,
     MACHINE_FILE,
     Ports,
     default_hostile_budget,
 )
-from swingwatch.config import ClusterConfig, load_config, save_config
+from swingwatch.cluster.placement import check_hostile_budget
+from swingwatch.config import CONFIG_FILE, ClusterConfig, load_config, save_config
 from swingwatch.errors import UserError
 
 SERVICE_COUNTS: dict[MachineRole, int] = {"coordinator": 3, "ledger": 3, "store": 4, "gateway": 2}
+ONE_SERVER_ROLES: list[list[MachineRole]] = [  # the fewest that outlast any one node's crash
+    ["coordinator", "ledger", "store", "gateway"],
+    ["coordinator", "ledger", "store", "gateway"],
+    ["ledger", "store"],
+]
 AREAS_PER_SENSORS_NODE = 250
 
 
 def create_local(root: Path, areas: int, port: int) -> ClusterConfig:
     """Writes the configuration and certificates. The first gateway is at 127.0.0.1:`port`."""
-    config = lay_out(areas, private_loopback_subnet(), port)
+    return install_local(root, lay_out(areas, private_loopback_subnet(), port))
+
+
+def install_local(root: Path, config: ClusterConfig) -> ClusterConfig:
     config.with_role("gateway")[0].host = "127.0.0.1"
     certify_all(root, config)
     save_config(root, config)
     return config
 
 
-def resume_local(root: Path, port: int | None) -> ClusterConfig:
+def load_local(root: Path) -> ClusterConfig | None:
     if (root / BUNDLES).exists() or (root / MACHINE_FILE).exists():
         raise UserError(f"{root} was written by `init`: start its nodes with `node`")
-    config = load_config(root)
-    gateways = config.with_role("gateway")
-    if port not in (None, gateways[0].port):
-        for gateway in gateways:
-            gateway.port = port
+    return load_config(root) if (root / CONFIG_FILE).exists() else None
+
+
+def resume_local(root: Path, config: ClusterConfig, port: int | None) -> ClusterConfig:
+    gateways, areas = config.with_role("gateway"), config.with_role("area")
+    for gateway in gateways:
+        gateway.port = port or gateway.port
+    Ports(config.with_role("coordinator")[0].port, gateways[0].port).give_to_areas(areas, areas)
+    if config != load_config(root):
         save_config(root, config)
+    return config
+
+
+def lay_out_server(
+    server: OneServer, before: ClusterConfig | None, port: int | None
+) -> ClusterConfig:
+    """The services keep the addresses that they had `before`, which etcd's members know."""
+    if before and before.with_role("sensors"):
+        raise UserError("that folder holds a simulated grid: use another --dir")
+    if server.gateway.tls_certificate:
+        raise UserError("`up` serves only this machine: for tls_certificate, use `init`")
+    subnet, first_port, api_port = private_loopback_subnet(), _first_port(port), API_PORT
+    if before:
+        coordinator = before.with_role("coordinator")[0]
+        subnet, first_port = coordinator.host.rpartition(".")[0], coordinator.port
+        api_port = before.with_role("gateway")[0].port
+    fields = asdict(server)
+    fields["areas"] = [Area(**asdict(area), machine="machine-0") for area in server.areas]
+    description = Description(
+        **fields,
+        api_port=port or api_port,
+        first_port=first_port,
+        machines=_machines(subnet, ONE_SERVER_ROLES),
+    )
+    config = configure(description, before)
+    check_hostile_budget(config)
     return config
 
 
@@ -62,10 +112,18 @@ def describe_local(simulation: Simulated, subnet: str, api_port: int) -> Descrip
     roles += [["sensors"]] * math.ceil(simulation.areas / AREAS_PER_SENSORS_NODE)
     return Description(
         api_port=api_port,
-        first_port=FIRST_PORT + 10 * (api_port in Ports().internal),
+        first_port=_first_port(api_port),
         simulation=simulation,
-        machines={
-            f"machine-{number}": Machine(host=f"{subnet}.{number + 1}", roles=held)
-            for number, held in enumerate(roles)
-        },
+        machines=_machines(subnet, roles),
     )
+
+
+def _first_port(api_port: int | None) -> int:
+    return FIRST_PORT + 10 * (api_port in Ports().internal)
+
+
+def _machines(subnet: str, roles: list[list[MachineRole]]) -> dict[str, Machine]:
+    return {
+        f"machine-{number}": Machine(host=f"{subnet}.{number + 1}", roles=held)
+        for number, held in enumerate(roles)
+    }

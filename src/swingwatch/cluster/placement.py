@@ -2,8 +2,8 @@
 
 from swingwatch.config import ClusterConfig, Role
 from swingwatch.errors import UserError
+from swingwatch.ledger.gate import SIZES as LEDGER_SIZES
 
-LEDGER_MEMBERS = 3
 # A machine holds one node of a role at most, so counting nodes counts machines.
 _FEWEST: dict[Role, tuple[int, str]] = {
     "coordinator": (2, "one must be left to lead"),
@@ -19,11 +19,15 @@ def check_placement(config: ClusterConfig) -> None:
             raise UserError(
                 f"the role {role} needs {fewest} machines, not {found}: when one fails, {why}"
             )
-    if (members := len(config.with_role("ledger"))) != LEDGER_MEMBERS:
+    if (members := len(config.with_role("ledger"))) not in LEDGER_SIZES:
         raise UserError(
-            f"the role ledger needs {LEDGER_MEMBERS} machines, not {members}: "
-            "when one fails, the other two are a quorum"
+            f"the role ledger needs 3 or 5 machines, not {members}: "
+            "when one fails, the others must be a quorum"
         )
+    check_hostile_budget(config)
+
+
+def check_hostile_budget(config: ClusterConfig) -> None:
     areas, budget = len(config.area_ids()), config.hostile_budget
     if areas <= 3 * budget:
         raise UserError(
@@ -44,6 +48,8 @@ def check_change(before: ClusterConfig, after: ClusterConfig) -> None:
             f"removing {' and '.join(stores)} together could lose samples: "
             "give them the role retiring-store first"
         )
+    if len(after.with_role("ledger")) < len(before.with_role("ledger")):
+        raise UserError("a ledger can grow from 3 members to 5, but cannot shrink")
     members = [node.name for node in before.with_role("ledger") if node not in after.nodes]
     if len(members) > 1:
         raise UserError(f"this moves {' and '.join(members)}: move one ledger member at a time")
@@ -52,9 +58,10 @@ def check_change(before: ClusterConfig, after: ClusterConfig) -> None:
 def cost_of_losing(config: ClusterConfig, machine: str) -> str:
     nodes = [node for node in config.nodes if node.machine == machine]
     roles = {node.role for node in nodes}
+    has_five = len(config.with_role("ledger")) == max(LEDGER_SIZES)
     effects = {
         "coordinator": "another coordinator leads",
-        "ledger": "the ledger has no member to spare",
+        "ledger": f"the ledger has {'one member' if has_five else 'no member'} to spare",
         "store": "the other stores take its samples",
         "gateway": "clients move to another gateway",
         "sensors": "its simulated areas get no samples",

@@ -15,10 +15,19 @@ from swingwatch.ledger.binary import find_etcd
 
 SPARE_DESCRIPTORS = 200
 MOST_DESCRIPTORS = 65536
+OWNER_ONLY = 0o700
+PRIVATE_FOLDERS = ("data", "logs", "run", "certificates", "simulation")
 DYING_S = 2.0  # nodes of a supervisor that was just killed take a moment to go
 
 
 def claim_folder(root: Path, supervisor: str = "supervisor") -> None:
+    """Also closes the folder to other users. Of one with other files in it, only our parts."""
+    if not root.exists() or not any(root.iterdir()):
+        root.mkdir(parents=True, exist_ok=True)
+        root.chmod(OWNER_ONLY)
+    for path in (root / name for name in PRIVATE_FOLDERS):
+        if path.is_dir():
+            path.chmod(OWNER_ONLY)
     if not claim(root, supervisor):
         raise UserError(f"{root} is already in use by process {holder(root, supervisor)}")
 
@@ -35,14 +44,11 @@ def check_machine(root: Path, config: ClusterConfig, nodes: Sequence[Node]) -> E
     reserved = ExitStack()
     for node in nodes:
         for port in filter(None, (node.port, node.peer_port, node.keeper_port)):
-            _reserve(node, port, reserved)
+            with ExitStack() as briefly:  # each fork would inherit an area's two descriptors
+                _reserve(node, port, briefly if node.role == "area" else reserved)
     if any(node.role == "ledger" for node in nodes):
         find_etcd()
     return reserved
-
-
-def ensure_etcd() -> None:
-    find_etcd()
 
 
 def allow_descriptors(config: ClusterConfig) -> None:

@@ -27,7 +27,7 @@ def prepare_to_fork(area: NodeContext | None) -> None:
     if area:
         for module in LOADED_ON_FIRST_USE:
             import_module(module)
-        _rehearse_handshake(area)
+        _warm_up_tls(area)
     gc.collect()
     gc.freeze()  # a child's collector would otherwise copy every page of ours
     gc.collect()  # or it would put off full collections as if it still had all those to scan
@@ -37,7 +37,7 @@ def prepare_to_fork(area: NodeContext | None) -> None:
         _plug_holes(ctypes.pythonapi["PyMem_RawMalloc"], HEAP_SIZES)
 
 
-def _rehearse_handshake(area: NodeContext) -> None:
+def _warm_up_tls(area: NodeContext) -> None:
     """OpenSSL builds its tables of algorithms during the first one."""
     with suppress(OSError):  # the area will report a bad certificate itself
         up, down, credentials = ssl.MemoryBIO(), ssl.MemoryBIO(), area.credentials()

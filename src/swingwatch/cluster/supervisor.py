@@ -31,14 +31,14 @@ STOP_GRACE_S = 4.0
 STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
 SIGNALS = STOP_SIGNALS | {signal.SIGCHLD}
 STOPPED_LAST = {"ledger", "store", "gateway"}  # the others may have something to hand to these
-AREAS_PER_DEPUTY = 250  # a fork takes up to 10 ms, so deputies share them out
-FEWEST_FOR_A_DEPUTY = 32  # with fewer areas, a deputy takes more memory than it saves
+AREAS_PER_FORK_SERVER = 250  # a fork takes up to 10 ms, so several processes share them out
+FEWEST_FOR_A_FORK_SERVER = 32  # with fewer areas, it takes more memory than it saves
 FORKS_PER_TURN = 20  # between looks at signals
 COMPANION = "operator"
 
 
 class Orders(msgspec.Struct):
-    """For a deputy that starts afresh."""
+    """For a fork server that starts afresh."""
 
     name: str
     config: ClusterConfig
@@ -64,13 +64,13 @@ class Supervisor:
         """`runners` replaces the `run` of the nodes that it names."""
         self._root, self._config = root.resolve(), config
         self._replaced = runners or {}
-        self._deputies = _share_out(nodes, self._replaced) if delegates else {}
-        delegated = {node.name for share in self._deputies.values() for node in share}
+        self._fork_servers = _share_out(nodes, self._replaced) if delegates else {}
+        delegated = {node.name for share in self._fork_servers.values() for node in share}
         own = [node for node in nodes if node.name not in delegated]
         own.sort(key=lambda node: node.role == "area")
         self._runners = {n.name: self._replaced.get(n.name) or role_runner(n.role) for n in own}
         self._roles = {node.name: node.role for node in own}
-        self._start_at_s = dict.fromkeys([*self._deputies, *self._roles], 0.0)
+        self._start_at_s = dict.fromkeys([*self._fork_servers, *self._roles], 0.0)
         self._running: dict[int, str] = {}
         self._companion_status: int | None = None
 
@@ -82,6 +82,7 @@ class Supervisor:
         signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         linux.adopt_orphans()
+        os.umask(0o077)  # grid measurements are sensitive
         area = next((name for name, role in self._roles.items() if role == "area"), None)
         prepare_to_fork(NodeContext(self._root, self._config, area) if area else None)
         try:
@@ -164,16 +165,16 @@ class Supervisor:
         parent_pid = os.getpid()
         if pid := os.fork():
             self._running[pid] = name
-        elif name in self._deputies:
-            self._be_deputy(parent_pid, name)
+        elif name in self._fork_servers:
+            self._be_fork_server(parent_pid, name)
         else:
             _be_child(parent_pid, NodeContext(self._root, self._config, name), self._runners[name])
 
-    def _be_deputy(self, parent_pid: int, name: str) -> NoReturn:
+    def _be_fork_server(self, parent_pid: int, name: str) -> NoReturn:
         try:
             linux.die_with(parent_pid)
             os.setpgid(0, 0)  # Ctrl-C is for the supervisor, which passes it on
-            areas = self._deputies[name]
+            areas = self._fork_servers[name]
             if areas[0].name not in self._replaced:
                 _start_afresh(self._root, Orders(name, self._config, {a.name for a in areas}))
             linux.name_process(name)
@@ -185,12 +186,12 @@ class Supervisor:
 
 
 def _share_out(nodes: Sequence[Node], replaced: Container[str]) -> dict[str, list[Node]]:
-    """Each deputy's areas. Those whose `run` is replaced need what this process has loaded."""
+    """Each fork server's areas. Those whose `run` is replaced need what this process has loaded."""
     shares: list[list[Node]] = []
     for is_replaced in (False, True):
         areas = [n for n in nodes if n.role == "area" and (n.name in replaced) == is_replaced]
-        if len(areas) >= FEWEST_FOR_A_DEPUTY:
-            count = math.ceil(len(areas) / AREAS_PER_DEPUTY)
+        if len(areas) >= FEWEST_FOR_A_FORK_SERVER:
+            count = math.ceil(len(areas) / AREAS_PER_FORK_SERVER)
             shares += [areas[first::count] for first in range(count)]
     return {f"areas-{number}": share for number, share in enumerate(shares, 1)}
 
@@ -200,7 +201,7 @@ def _start_afresh(root: Path, orders: Orders) -> NoReturn:
     with open(os.memfd_create("orders", flags=0), "r+b", closefd=False) as file:
         file.write(msgspec.msgpack.encode(orders))
         file.seek(0)
-        arguments = ["-P", "-m", "swingwatch.cluster.deputy", str(file.fileno()), str(root)]
+        arguments = ["-P", "-m", "swingwatch.cluster.fork_server", str(file.fileno()), str(root)]
     same_modules = {"PYTHONPATH": os.pathsep.join(sys.path)}
     os.execve(sys.executable, [sys.executable, *arguments], os.environ | same_modules)
 

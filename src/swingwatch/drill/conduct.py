@@ -13,7 +13,7 @@ from swingwatch.cluster.bundles import deploy
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.layout import API_PORT
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
-from swingwatch.cluster.preflight import allow_descriptors, ensure_etcd
+from swingwatch.cluster.preflight import allow_descriptors
 from swingwatch.cluster.readiness import wait_until_whole
 from swingwatch.cluster.supervisor import STOP_SIGNALS
 from swingwatch.config import NodeContext
@@ -24,6 +24,7 @@ from swingwatch.drill.planted import Plant
 from swingwatch.drill.recorder import Recorder
 from swingwatch.drill.stage import Stage
 from swingwatch.errors import UserError
+from swingwatch.ledger.binary import find_etcd
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.setup import load_simulation, save_simulation
 
@@ -68,7 +69,7 @@ def conduct(
     description.api = "network"
     config, scenario = configure(description, None), load_scenario(grid.scenario)
     allow_descriptors(config)
-    ensure_etcd()
+    find_etcd()
     save_simulation(root, scenario, grid.areas, grid.seed, time.time())
     deploy(root, config, None)
     runners = lying_area.runners(load_simulation(root))

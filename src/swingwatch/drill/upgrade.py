@@ -3,7 +3,6 @@
 Each machine is a `swingwatch node` with its own bundle and loopback address.
 """
 
-import argparse
 import asyncio
 import logging
 import shutil
@@ -26,7 +25,7 @@ from swingwatch.drill.judge import judge
 from swingwatch.drill.live import SWINGWATCH
 from swingwatch.drill.observations import Fault, HistoryFile, load_history
 from swingwatch.drill.recorder import Recorder
-from swingwatch.drill.report import describe, summarize
+from swingwatch.drill.report import Report, summarize
 from swingwatch.errors import UserError
 
 log = logging.getLogger(__name__)
@@ -35,22 +34,16 @@ AREAS, MACHINES = 40, 10
 NEWCOMER = "new"
 
 
-def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "--old", default=sys.executable, metavar="PYTHON", help="an installation to upgrade from"
-    )
-
-
-def run(options: argparse.Namespace) -> int:
+def roll_out(old_python: str | None) -> Report:
+    if old_python and not shutil.which(old_python):
+        raise UserError(f"{old_python} is not a program: name an installation's bin/python")
     with tempfile.TemporaryDirectory(prefix="swingwatch-upgrade-") as folder:
-        site = Site(Path(folder), [options.old, "-m", "swingwatch"])
+        site = Site(Path(folder), [old_python or sys.executable, "-m", "swingwatch"])
         path = site.folder / HISTORY_FILE
         with closing(site), closing(HistoryFile(path)) as history:
             asyncio.run(_change_everything(site, history))
         judgement = judge(site.root, load_history(path), [range(AREAS + 1)])
-    report = summarize(judgement, AREAS)
-    print("\n".join(describe(report)))
-    return 0 if report.passed else 1
+    return summarize(judgement, AREAS)
 
 
 class Site:
@@ -69,7 +62,8 @@ class Site:
         description = self.folder / "description.toml"
         description.write_text("\n".join(self._describe(newcomer, area)))
         command = [*self.program, "init", str(description), f"--dir={self.root}", *options]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        if (done := subprocess.run(command, capture_output=True, text=True)).returncode:
+            raise UserError(f"`init` failed: {done.stderr.strip().splitlines()[-1:]}")
 
     def _describe(self, newcomer: list[str] | None, area: bool) -> Iterator[str]:
         yield f'api = "network"\nsimulation = {{ areas = {AREAS}, scenario = "hostile" }}'

@@ -36,8 +36,8 @@ from swingwatch.ledger.etcd import (
     written,
 )
 from swingwatch.ledger.events import EventLog
-from swingwatch.ledger.sealed import SealedRecords, Shelf
-from swingwatch.ledger.shelf import StoreShelf
+from swingwatch.ledger.sealed import SealedRecords, SegmentStore
+from swingwatch.ledger.stores import ArchivedSegments
 from swingwatch.record import Record, Series
 
 __all__ = ["MAX_APPEND", "BrokenChain", "Entry", "Fenced", "Head", "Ledger", "Unavailable"]
@@ -49,14 +49,14 @@ READ_HEAD = read(*HEAD_KEYS)
 
 
 class Ledger:
-    def __init__(self, context: NodeContext, shelf: Shelf | None = None) -> None:
+    def __init__(self, context: NodeContext, segments: SegmentStore | None = None) -> None:
         self._name = context.name
         self._instance = secrets.token_hex(8)  # a paused process may wake beside its replacement
         self._exits = AsyncExitStack()
         self.etcd = Etcd(context)
         self.events = EventLog(self.etcd)
-        self.shelf = shelf or StoreShelf(context, self._exits)
-        self._sealed = SealedRecords(self.etcd, self.shelf)
+        self.segments = segments or ArchivedSegments(context, self._exits)
+        self._sealed = SealedRecords(self.etcd, self.segments)
 
     async def __aenter__(self) -> Self:
         await self._exits.enter_async_context(self.etcd)
@@ -66,20 +66,25 @@ class Ledger:
         await self._exits.aclose()
 
     async def head(self, *, timeout_s: float = TIMEOUT_S) -> Head:
+        """Never stale, and no later lookup is older. It costs each member a write to its disk."""
+        return _head_in(await self.etcd.logged_range(*HEAD_KEYS, timeout_s))
+
+    async def peek_head(self, *, timeout_s: float = TIMEOUT_S) -> Head:
+        """Cheaper, for a writer: if etcd's read index ever gave an old head, it would be fenced."""
         return _head_in((await self.etcd.range(*HEAD_KEYS, timeout_s)).kvs)
 
     async def claim(self, head: Head, *, timeout_s: float = TIMEOUT_S) -> Head:
-        """Raises the epoch if it is still `head.epoch`. Safe to repeat after Unavailable."""
+        """Raises the epoch if `head` is still the head. Safe to repeat after Unavailable."""
         mark = f"{self._name} {self._instance}".encode()
         outcome = await self.etcd.transact(
             [put(keys.LEADER, mark), READ_HEAD],
-            [written(keys.LEADER, head.epoch)],
+            _unchanged(head),
             [READ_HEAD],
             timeout_s,
         )
         claimed = _head_in(outcome.pairs(-1))
         if claimed.epoch != head.epoch + 1 or outcome.pairs(-1)[0].value != mark:
-            raise Fenced(f"{claimed.leader} holds epoch {claimed.epoch}")
+            raise Fenced(f"{claimed.leader} holds epoch {claimed.epoch}, at {claimed.sequence}")
         return claimed
 
     async def append(
@@ -106,10 +111,8 @@ class Ledger:
 
     def fences(self, append: Append) -> list[Json]:
         """`Append.is_allowed`, as comparisons. The head vouches for first versions' slots."""
-        before = append.before
         return [
-            written(keys.LEADER, before.epoch),
-            holds(keys.HASH, before.hash.encode()) if before.sequence else written(keys.HASH, 0),
+            *_unchanged(append.before),
             *(written(keys.slot(slot), 1) for slot in append.revised),
             *(written(keys.slot(slot), 0) for slot in append.slots if slot.version > 1),
         ]
@@ -141,7 +144,7 @@ class Ledger:
     async def get(
         self, series: Series, end: int, version: int | None = None, *, timeout_s: float = TIMEOUT_S
     ) -> Entry | None:
-        """The highest version by default. None only if it is linearizably absent."""
+        """The highest version by default. None only if it is absent, as of `head` or later."""
         located = await self._locate(series, end, end, 1, timeout_s)
         found = [at for slot, at in sorted(located.items()) if version in (None, slot.version)]
         return (await self._fetch(found[-1:], timeout_s))[0] if found else None
@@ -197,6 +200,13 @@ class Ledger:
             if sequence not in found:
                 found |= {each.sequence: each for each in await self._sealed.block_from(sequence)}
         return [found[sequence] for sequence in sequences]
+
+
+def _unchanged(head: Head) -> list[Json]:
+    return [
+        written(keys.LEADER, head.epoch),
+        holds(keys.HASH, head.hash.encode()) if head.sequence else written(keys.HASH, 0),
+    ]
 
 
 def _writes(append: Append) -> list[Json]:

@@ -34,6 +34,7 @@ class Connections:
             connector=aiohttp.TCPConnector(ssl=tls, limit=0, keepalive_timeout=3600),
             timeout=aiohttp.ClientTimeout(),
             trace_configs=[progress],
+            skip_auto_headers=["Accept"],  # with it, etcd logs a warning for every request
         )
         self._dialling: dict[object, str] = {}
         self._abandoned: list[Attempt] = []

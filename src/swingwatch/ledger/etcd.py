@@ -12,6 +12,7 @@ from msgspec import Struct, field
 from swingwatch.config import Node, NodeContext
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.connections import Attempt, Connections
+from swingwatch.ledger.keys import NOTHING
 
 MAX_STEPS = 4096  # in one transaction
 TIMEOUT_S = 3.0
@@ -34,18 +35,19 @@ class Pair(Struct):
     mod_revision: int = 0
 
 
+class Header(Struct):
+    member_id: int = 0
+    revision: int = 0
+
+
 class Range(Struct):
+    header: Header = field(default_factory=Header)
     kvs: list[Pair] = []
     count: int = 0
 
 
 class _Response(Struct):
     response_range: Range = field(default_factory=Range)
-
-
-class Header(Struct):
-    member_id: int = 0
-    revision: int = 0
 
 
 class Outcome(Struct):
@@ -102,7 +104,7 @@ class Etcd:
     def __init__(self, context: NodeContext) -> None:
         self.members = context.config.with_role("ledger")
         self._context = context
-        self._preferred = 0
+        self._preferred = self._logged_revision = 0
 
     async def __aenter__(self) -> Self:
         self._connections = Connections(self._context)
@@ -135,9 +137,22 @@ class Etcd:
     async def range(
         self, key: bytes, range_end: bytes = b"", timeout_s: float = TIMEOUT_S, **options: object
     ) -> Range:
-        """Linearizable. Not a transaction, as etcd 3.4.16 refuses those on a full quota."""
+        """Linearizable by etcd's read index, and checked against the last `logged_range`."""
         body = {"key": key, "range_end": range_end, **options}
-        return await self.ask_any("kv/range", body, Range, timeout_s)
+        least_revision = self._logged_revision
+        found = await self.ask_any("kv/range", body, Range, timeout_s)
+        if found.header.revision < least_revision:
+            raise Unavailable(f"member {found.header.member_id:x} answered from an old revision")
+        return found
+
+    async def logged_range(
+        self, key: bytes, range_end: bytes, timeout_s: float = TIMEOUT_S
+    ) -> list[Pair]:
+        """A read that goes through Raft's log, so it is current even if the read index is not."""
+        steps = [read(key, range_end), delete(NOTHING)]
+        outcome = await self.transact(steps, timeout_s=timeout_s)
+        self._logged_revision = max(self._logged_revision, outcome.header.revision)
+        return outcome.pairs(0)
 
     async def transact(
         self,

@@ -11,8 +11,7 @@ from msgspec import Struct
 
 from swingwatch.ledger.wal import LogEnd
 
-MEMBERS = 3
-QUORUM = 2
+SIZES = (3, 5)
 
 
 class Plan(Struct, frozen=True):
@@ -31,9 +30,12 @@ class Report(Struct, kw_only=True):
     has_history: bool = False  # the disk shows that the cluster has had a leader
     plan: Plan | None = None  # that it started under
     problem: str = ""
+    round_trip_s: float = 0.0  # to the farthest keeper that it has reached
 
 
-def decide(reports: Mapping[str, Report], *, recover_from: str | None = None) -> Plan | str:
+def decide(
+    reports: Mapping[str, Report], size: int, *, recover_from: str | None = None
+) -> Plan | str:
     """A plan, or why there is none.
 
     The reports held at one instant. Only a member that an operator declared lost may be missing.
@@ -41,26 +43,27 @@ def decide(reports: Mapping[str, Report], *, recover_from: str | None = None) ->
     if busy := sorted(name for name, report in reports.items() if report.phase != "waiting"):
         return f"waiting for a quorum, or for {' and '.join(busy)} to stop"
     stays = {name: report.stay for name, report in reports.items()}
-    everyone_is_here = len(reports) == MEMBERS
+    everyone_is_here = len(reports) == size
     if everyone_is_here and not any(report.has_history for report in reports.values()):
         return Plan("found", stays)
     logs = {name: report.log for name, report in sorted(reports.items()) if report.log}
-    if starters := _most_advanced(logs):
+    quorum = size // 2 + 1
+    if starters := _most_advanced(logs, quorum):
         return Plan("restart", {name: stays[name] for name in starters})
     if everyone_is_here and recover_from in logs:
         return Plan("recover", {recover_from: stays[recover_from]})
     return (
-        f"fewer than two disks hold the ledger ({', '.join(logs) or 'none'}), so records may "
+        f"fewer than {quorum} disks hold the ledger ({', '.join(logs) or 'none'}), so records may "
         "be lost: bring a disk back, or see `swingwatch ledger recover --help`"
     )
 
 
-def _most_advanced(logs: Mapping[str, LogEnd]) -> list[str]:
+def _most_advanced(logs: Mapping[str, LogEnd], quorum: int) -> list[str]:
     """A set in which every quorum holds the most advanced log. Empty if there is none."""
     copies = Counter(log.cluster for log in logs.values())
-    ours = [name for name, log in logs.items() if copies[log.cluster] >= QUORUM]
+    ours = [name for name, log in logs.items() if copies[log.cluster] >= quorum]
     ranked = sorted(ours, key=lambda name: logs[name], reverse=True)
-    return ranked[:QUORUM] + [name for name in ranked[QUORUM:] if logs[name] == logs[ranked[0]]]
+    return ranked[:quorum] + [name for name in ranked[quorum:] if logs[name] == logs[ranked[0]]]
 
 
 def plan_for(name: str, stay: str, reports: Mapping[str, Report]) -> Plan | None:
@@ -69,10 +72,11 @@ def plan_for(name: str, stay: str, reports: Mapping[str, Report]) -> Plan | None
     return next((plan for plan in plans if plan.starters.get(name) == stay), None)
 
 
-def is_stranded(plan: Plan | None, others: Mapping[str, Report]) -> bool:
-    """True if no other keeper runs a voter or is about to. Only a new plan can give a quorum."""
+def is_stranded(plan: Plan | None, others: Mapping[str, Report], size: int) -> bool:
+    """True if too few keepers run a voter or are about to. Only a new plan can give a quorum."""
     starters = plan.starters if plan else {}
-    return all(
-        report.phase in ("waiting", "joining") and starters.get(name) != report.stay
+    voters = sum(
+        report.phase not in ("waiting", "joining") or starters.get(name) == report.stay
         for name, report in others.items()
     )
+    return 1 + voters <= size // 2

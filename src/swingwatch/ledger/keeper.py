@@ -7,9 +7,11 @@ the member gets a new identity and copies the ledger as a learner before it vote
 
 import asyncio
 import hashlib
+import ipaddress
 import logging
 import secrets
 import time
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,7 +23,8 @@ from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
-from swingwatch.ledger.gate import MEMBERS, Plan, Report, decide, is_stranded, plan_for
+from swingwatch.ledger.gate import SIZES, Plan, Report, decide, is_stranded, plan_for
+from swingwatch.ledger.leadership import Leadership, Timing, timing_for
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
 from swingwatch.ledger.upkeep import Upkeep
@@ -37,29 +40,37 @@ HUNG_S = 10.0  # of silence, before a running etcd is killed and started again
 DEADLOCK_S = 60.0  # without a quorum, before giving way to a waiting keeper whoever else runs
 JOIN_PATIENCE_S = 3.0  # without a quorum, before a join is given up
 FAILED_STARTS = 3  # in a row, before a disk counts as damaged
+RETIME_S, RETIME_RATIO = 2.0, 1.25  # without a leader, and how much longer elections must be
 STEADY_S = 30.0  # an etcd that ran this long did not fail to start
 
 
 class Keeper:
     def __init__(self, context: NodeContext, ledger: Ledger, binary: Path) -> None:
-        if len(ledger.etcd.members) != MEMBERS:
-            raise UserError(f"the ledger needs {MEMBERS} members, not {len(ledger.etcd.members)}")
+        self._size = len(ledger.etcd.members)
+        if self._size not in SIZES:
+            raise UserError(f"the ledger needs 3 or 5 members, not {self._size}")
         self.context, self.node, self.etcd = context, context.node, ledger.etcd
         self.others = [node for node in self.etcd.members if node.name != context.name]
         self.disk = Disk(context.data_dir)
         self.process = EtcdProcess(context, binary, self.disk.etcd)
         self.report = Report()
+        self.leadership = Leadership(self.etcd, self.node)
         self._upkeep = Upkeep(context, ledger)
+        self._timing = Timing(0, 0)  # that etcd runs with
+        self._longest_trip_s = 0.0  # between any two members, as last reported
         self._order = Order()
         self._failed_starts = 0
         self._seen_index = 0  # the last that this etcd called committed
 
     async def run(self) -> None:
-        server = await serve_reports(self.context, lambda: self.report, self._obey)
+        server = await serve_reports(self.context, self._own_report, self._obey)
         try:
             await self.process.wait_for_ports()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._upkeep.run())
+                tasks.create_task(self.leadership.keep_heir())
+                if not all(map(_is_loopback, self.others)):  # or there is no network to fail
+                    tasks.create_task(self.leadership.watch())
                 while True:
                     await self._one_life()
         except* Exception as errors:
@@ -67,6 +78,27 @@ class Keeper:
         finally:
             self.process.stop()
             server.close()
+
+    def _own_report(self) -> Report:
+        trips_s = self.leadership.round_trips_s.values()
+        return replace(self.report, round_trip_s=max(trips_s, default=0.0))
+
+    async def _ask(self, nodes: list[Node]) -> dict[str, Report]:
+        reports = await ask_keepers(self.context, nodes, self.leadership.round_trips_s)
+        self._longest_trip_s = max(r.round_trip_s for r in [self._own_report(), *reports.values()])
+        return reports
+
+    def _wanted_timing(self) -> Timing:
+        return timing_for(self._longest_trip_s, self.context.config.ledger)
+
+    def _start_etcd(self, flags: Mapping[str, object]) -> None:
+        heartbeat_ms, election_ms = self._timing = self._wanted_timing()
+        log.info(
+            "%s: starting etcd with %s, for round trips up to %.0f ms; it logs to %s",
+            *(self.node.name, self._timing, 1000 * self._longest_trip_s, self.process.log_file),
+        )
+        timing = {"heartbeat-interval": heartbeat_ms, "election-timeout": election_ms}
+        self.process.start({**flags, **timing})
 
     async def _one_life(self) -> None:
         try:
@@ -114,19 +146,21 @@ class Keeper:
 
     async def _plan(self) -> Plan | None:
         expected = self._expected()
-        reports = await ask_keepers(self.context, expected)
+        reports = await self._ask(expected)
         if plan := plan_for(self.node.name, self.report.stay, reports):
             return plan
         if absent := [node.name for node in expected if node.name not in reports]:
             self._say(f"waiting for a quorum, or for the keeper of {' and '.join(absent)}")
             return None
         recover_from = self.node.name if self._order.recover else None
-        decision = decide({**reports, self.node.name: self.report}, recover_from=recover_from)
+        decision = decide(
+            {**reports, self.node.name: self.report}, self._size, recover_from=recover_from
+        )
         if isinstance(decision, str):
             self._say(decision)
             return None
         # Unchanged stays show that all were stopped at one instant, between the two questions.
-        again = await ask_keepers(self.context, expected)
+        again = await self._ask(expected)
         stays = {name: report.stay for name, report in again.items() if report.phase == "waiting"}
         if stays == {name: report.stay for name, report in reports.items()}:
             return decision
@@ -140,7 +174,7 @@ class Keeper:
         if plan.kind == "recover":
             log.warning("%s: starting a cluster from this disk alone", self.node.name)
             commit_whole_log(self.disk.etcd)
-            return self.process.start({"force-new-cluster": "true"})
+            return self._start_etcd({"force-new-cluster": "true"})
         if plan.kind == "restart":
             log.info("%s: restarting with %s", self.node.name, ", ".join(plan.starters))
             return self.start_in_place()
@@ -148,21 +182,23 @@ class Keeper:
         self.disk.clear()
         token = hashlib.sha256("".join(sorted(plan.starters.values())).encode()).hexdigest()
         peers = {node.name: peer_url(node) for node in self.etcd.members}
-        return self.process.start(joining_flags(peers, token=token))
+        return self._start_etcd(joining_flags(peers, token=token))
 
     def start_in_place(self) -> None:
         # If the log vanishes just now, these flags make etcd fail: it has no peer to join.
-        self.process.start(joining_flags({self.node.name: peer_url(self.node)}))
+        self._start_etcd(joining_flags({self.node.name: peer_url(self.node)}))
 
     async def _join(self, sponsor: Node) -> None:
         self.report = Report(phase="joining", has_history=True, problem=self.report.problem)
-        await members.remove_identities(self.etcd, sponsor, self.node)
+        reports = await self._ask(self.others)
+        alive = [node for node in self.others if node.name in reports]
+        await members.remove_identities(self.etcd, sponsor, self.node, alive)
         await asyncio.to_thread(self.disk.begin_join)
         if not self.disk.has_room():
             raise OSError("no room for a copy of the ledger")
         log.info("%s: copying the ledger from %s as a learner", self.node.name, sponsor.name)
         member_id, peers = await members.add_learner(self.etcd, sponsor, self.node)
-        self.process.start(joining_flags(peers))
+        self._start_etcd(joining_flags(peers))
         await self._catch_up(sponsor, member_id)
         await asyncio.to_thread(self.disk.finish_join)
         self.report, self._failed_starts = Report(phase="running"), 0
@@ -204,6 +240,7 @@ class Keeper:
                 return False
         finally:
             health.cancel()
+            self.leadership.note(None)
             failed = self.process.failed_by_itself() and time.monotonic() - started_s < STEADY_S
             self.process.stop()
         if self.disk.has_room():
@@ -222,12 +259,13 @@ class Keeper:
         )
 
     async def _until_unwell(self) -> bool:
-        """True if etcd hangs. False if it must stop, so that all keepers can make a plan."""
+        """True if etcd needs a restart. False if it must stop, for all keepers to make a plan."""
         heard_at_s = quorum_at_s = time.monotonic()
         has_answered = False  # etcd answers nothing until it has seen a quorum
         while True:
             await asyncio.sleep(PROBE_S)
             status = await members.status_of(self.etcd, self.node)
+            self.leadership.note(status)
             now_s = time.monotonic()
             has_answered |= status is not None
             is_excused = self._upkeep.is_defragmenting or not has_answered
@@ -242,16 +280,22 @@ class Keeper:
             elif await self._should_give_way(now_s - quorum_at_s):
                 log.warning("%s: no quorum can form; stopping to compare disks", self.node.name)
                 return False
+            elif now_s - quorum_at_s > RETIME_S and self._is_too_hasty():
+                log.warning("%s: round trips have grown too long for an election", self.node.name)
+                return True
+
+    def _is_too_hasty(self) -> bool:
+        return self._wanted_timing().election_ms > RETIME_RATIO * self._timing.election_ms
 
     async def _should_give_way(self, leaderless_s: float) -> bool:
         self.report.stay = self.report.stay or secrets.token_hex(8)
         self.report.problem = "no quorum"
         expected = self._expected()
-        reports = await ask_keepers(self.context, expected)
+        reports = await self._ask(expected)
         phases = {report.phase for report in reports.values()}
         if len(reports) < len(expected) or "waiting" not in phases:
             return False
-        return is_stranded(self.report.plan, reports) or leaderless_s > DEADLOCK_S
+        return is_stranded(self.report.plan, reports, self._size) or leaderless_s > DEADLOCK_S
 
     def _obey(self, order: Order) -> None:
         if order.stay == self.report.stay and order != self._order:
@@ -264,3 +308,9 @@ class Keeper:
         if problem != self.report.problem:
             log.info("%s: %s", self.node.name, problem)
         self.report.problem = problem
+
+
+def _is_loopback(node: Node) -> bool:
+    with suppress(ValueError):  # a name
+        return ipaddress.ip_address(node.host).is_loopback
+    return False

@@ -1,6 +1,7 @@
 """The state of etcd's members, and changes to who they are."""
 
 import asyncio
+from collections.abc import Iterable
 
 from msgspec import Struct, field
 
@@ -48,10 +49,10 @@ async def status_of(etcd: Etcd, node: Node) -> Status | None:
         return None
 
 
-async def has_quorum(etcd: Etcd, node: Node) -> bool:
+async def has_quorum(etcd: Etcd, node: Node, timeout_s: float = PROBE_TIMEOUT_S) -> bool:
     """Whether it answers a linearizable read, and so has applied all that was committed."""
     try:
-        await etcd.ask(node, "kv/range", {"key": keys.NOTHING}, Json, PROBE_TIMEOUT_S)
+        await etcd.ask(node, "kv/range", {"key": keys.NOTHING}, Json, timeout_s)
     except Unavailable:
         return False
     return True
@@ -72,9 +73,12 @@ async def list_members(etcd: Etcd, sponsor: Node) -> list[Member]:
     return (await etcd.ask(sponsor, "cluster/member/list", {}, _Members)).members
 
 
-async def remove_identities(etcd: Etcd, sponsor: Node, node: Node) -> None:
-    """Removes whoever had this node's name or address, and learners that nobody will start."""
-    expected = {peer_url(member) for member in etcd.members}
+async def remove_identities(etcd: Etcd, sponsor: Node, node: Node, alive: Iterable[Node]) -> None:
+    """Removes whoever had this node's name or address, and learners whose keepers are not alive.
+
+    etcd takes one learner at a time, so one that died would keep every other member out.
+    """
+    expected = {peer_url(member) for member in alive}
     for member in await list_members(etcd, sponsor):
         is_orphan = member.is_learner and expected.isdisjoint(member.peer_urls)
         if member.name == node.name or peer_url(node) in member.peer_urls or is_orphan:

@@ -116,8 +116,6 @@ class EtcdProcess:
             "advertise-client-urls": url_of(node.host, node.port),
             "listen-peer-urls": url_of(address, node.peer_port),
             "initial-advertise-peer-urls": peer_url(node),
-            "heartbeat-interval": settings.heartbeat_ms,
-            "election-timeout": settings.election_ms,
             "pre-vote": "true",
             "quota-backend-bytes": settings.quota_mib << 20,
             "max-txn-ops": MAX_STEPS,

@@ -81,7 +81,9 @@ def _from_debian() -> bytes:
             "Acquire::Languages": "none",
         }
         lines = [f'{name} "{value}";' for name, value in settings.items()]
-        (folder / "apt.conf").write_text("\n".join(["#clear APT::Update;", *lines, ""]))  # its hooks
+        (folder / "apt.conf").write_text(
+            "\n".join(["#clear APT::Update;", *lines, ""])
+        )  # its hooks
         apt = ["apt-get", "-qq", "-c", str(folder / "apt.conf")]
         _run(*apt, "update")
         _run(*apt, "download", DEBIAN_PACKAGE, folder=folder)

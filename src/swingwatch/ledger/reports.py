@@ -1,6 +1,7 @@
 """How keepers and operators ask a keeper for its report."""
 
 import asyncio
+import math
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -11,7 +12,7 @@ from swingwatch.ledger.gate import Report
 from swingwatch.net.links import Limits, Link, dial, serve
 
 LIMITS = Limits(message_bytes=8192, bytes_per_s=65536, unsent_bytes=65536)
-ASK_TIMEOUT_S = 1.0
+ASK_TIMEOUT_S = 2.0  # a question takes three round trips
 
 
 class Order(Struct, kw_only=True):
@@ -52,7 +53,13 @@ async def serve_reports(
     return await serve(context, context.node.keeper_port, _Messages(answer), roles)
 
 
-async def ask_keeper(context: NodeContext, node: Node, order: Order | None = None) -> Report | None:
+async def ask_keeper(
+    context: NodeContext,
+    node: Node,
+    order: Order | None = None,
+    round_trips_s: dict[str, float] | None = None,
+) -> Report | None:
+    """Notes in `round_trips_s` what TCP measured, which is the network's share alone."""
     answers: asyncio.Queue[Report] = asyncio.Queue()
     messages = _Messages(
         lambda _, payload: answers.put_nowait(msgspec.msgpack.decode(payload, type=Report))
@@ -62,14 +69,21 @@ async def ask_keeper(context: NodeContext, node: Node, order: Order | None = Non
             link = await dial(context, node, messages, LIMITS, node.keeper_port)
             try:
                 link.send(msgspec.msgpack.encode(order or Order()))
-                return await answers.get()
+                report = await answers.get()
+                if round_trips_s is not None and math.isfinite(trip_s := link.round_trip_s()):
+                    round_trips_s[node.name] = trip_s
+                return report
             finally:
                 link.close()
     except OSError:
         return None
 
 
-async def ask_keepers(context: NodeContext, nodes: Sequence[Node]) -> dict[str, Report]:
+async def ask_keepers(
+    context: NodeContext, nodes: Sequence[Node], round_trips_s: dict[str, float] | None = None
+) -> dict[str, Report]:
     """Leaves out those that do not answer."""
-    reports = await asyncio.gather(*(ask_keeper(context, node) for node in nodes))
+    reports = await asyncio.gather(
+        *(ask_keeper(context, node, None, round_trips_s) for node in nodes)
+    )
     return {node.name: report for node, report in zip(nodes, reports, strict=True) if report}

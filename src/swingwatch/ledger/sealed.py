@@ -20,7 +20,7 @@ CACHED_SEGMENTS = 4
 CATALOGUE_PAGE = 4096
 
 
-class Shelf(Protocol):
+class SegmentStore(Protocol):
     """Raises Unavailable when the stores cannot do it."""
 
     async def put(self, name: str, content: bytes) -> None: ...
@@ -84,9 +84,9 @@ class Segment(Struct, kw_only=True):
         return [Entry(number, body) for number, body in enumerate(bodies[skipped:], sequence)]
 
 
-async def fetch_segment(shelf: Shelf, name: str) -> Segment:
+async def fetch_segment(store: SegmentStore, name: str) -> Segment:
     try:
-        segment = msgspec.msgpack.decode(await shelf.get(name), type=Segment)
+        segment = msgspec.msgpack.decode(await store.get(name), type=Segment)
     except msgspec.DecodeError as error:
         raise BrokenChain(f"{name} is damaged: {error}") from None
     if segment.format > SEGMENT_FORMAT:
@@ -96,13 +96,13 @@ async def fetch_segment(shelf: Shelf, name: str) -> Segment:
     return segment
 
 
-async def segments_after(sequence: int, etcd: Etcd, shelf: Shelf) -> AsyncIterator[Segment]:
+async def segments_after(sequence: int, etcd: Etcd, store: SegmentStore) -> AsyncIterator[Segment]:
     """Newest first, along the chain from the oldest record in etcd, whether listed or not."""
     for pair in (await etcd.range(keys.RECORDS, past(keys.RECORDS), limit=1)).kvs:
         oldest = Entry(keys.sequence_of(pair.key), pair.value)
         last, last_hash = oldest.sequence - 1, oldest.previous_hash
         while last > sequence:
-            segment = await fetch_segment(shelf, segment_name(last, last_hash))
+            segment = await fetch_segment(store, segment_name(last, last_hash))
             yield segment
             last, last_hash = segment.first_sequence - 1, segment.previous_hash
 
@@ -110,8 +110,8 @@ async def segments_after(sequence: int, etcd: Etcd, shelf: Shelf) -> AsyncIterat
 class SealedRecords:
     """Reads what has left etcd. The catalogue only grows, so it is fetched once."""
 
-    def __init__(self, etcd: Etcd, shelf: Shelf) -> None:
-        self._etcd, self._shelf = etcd, shelf
+    def __init__(self, etcd: Etcd, store: SegmentStore) -> None:
+        self._etcd, self._store = etcd, store
         self._catalogue: list[Summary] = []
         self._segments: dict[str, Segment] = {}
         self._refreshing = asyncio.Lock()
@@ -161,14 +161,14 @@ class SealedRecords:
 
     async def _add_unlisted(self) -> None:
         """Bodies leave etcd before their segment is listed: long before, if its quota is full."""
-        segments = segments_after(self._sealed_until(), self._etcd, self._shelf)
+        segments = segments_after(self._sealed_until(), self._etcd, self._store)
         unlisted = [segment.summary() async for segment in segments]
         async with self._refreshing:
             until = self._sealed_until()
             self._catalogue += [line for line in reversed(unlisted) if line.last_sequence > until]
 
     async def _segment(self, name: str) -> Segment:
-        segment = self._segments.pop(name, None) or await fetch_segment(self._shelf, name)
+        segment = self._segments.pop(name, None) or await fetch_segment(self._store, name)
         self._segments[name] = segment
         if len(self._segments) > CACHED_SEGMENTS:
             del self._segments[next(iter(self._segments))]

@@ -74,28 +74,28 @@ class Upkeep:
             await self._disarm_if_roomy()
         else:
             await self.catalogue()
-        if status.db_size_in_use > self._quota_bytes * SEALED_ABOVE and await self.shelve():
+        if status.db_size_in_use > self._quota_bytes * SEALED_ABOVE and await self.seal():
             self._compacted_at = 0
             if not is_full:
                 await self.catalogue()
 
-    async def shelve(self) -> bool:
+    async def seal(self) -> bool:
         """Moves the oldest bodies to the stores. It puts no key, so it works on a full quota."""
         entries = await self._oldest_segment()
         if not entries:
             return False
         segment = await asyncio.to_thread(_checked_segment, entries)
-        await self._ledger.shelf.put(segment.summary().name, msgspec.msgpack.encode(segment))
+        await self._ledger.segments.put(segment.summary().name, msgspec.msgpack.encode(segment))
         span = {"key": keys.RECORDS, "range_end": keys.record(entries[-1].sequence + 1)}
         await self._etcd.ask_any("kv/deleterange", span, Json)
         log.info("sealed records %d to %d", entries[0].sequence, entries[-1].sequence)
         return True
 
     async def catalogue(self) -> None:
-        """Lists the segments that were shelved, and drops their slots from etcd."""
+        """Lists the segments that were sealed, and drops their slots from etcd."""
         marks = (await self._etcd.range(keys.SEALED)).kvs
         listed, edits = (int(marks[0].value), marks[0].version) if marks else (0, 0)
-        segments = segments_after(listed, self._etcd, self._ledger.shelf)
+        segments = segments_after(listed, self._etcd, self._ledger.segments)
         unlisted = [_listing(segment) async for segment in segments]
         # Oldest first: a revision is allowed only while the version before it has its slot.
         for turn, steps in enumerate(reversed(unlisted)):
@@ -105,7 +105,7 @@ class Upkeep:
 
     async def _oldest_segment(self) -> list[Entry]:
         """Empty unless there is a whole one, so that every keeper cuts at the same place."""
-        stop = keys.record(max(0, (await self._ledger.head()).sequence - UNSEALED_RECORDS))
+        stop = keys.record(max(0, (await self._ledger.peek_head()).sequence - UNSEALED_RECORDS))
         room_bytes = min(SEGMENT_BYTES, self._quota_bytes * SEALED_ABOVE / 4)
         entries: list[Entry] = []
         start = keys.RECORDS

@@ -148,7 +148,7 @@ class CoordinatorNode:
 
 async def _perform(ledger: Ledger, request: LedgerRequest) -> LedgerAnswer:
     if isinstance(request, ReadHead):
-        return await ledger.head(timeout_s=LEDGER_TIMEOUT_S)
+        return await ledger.peek_head(timeout_s=LEDGER_TIMEOUT_S)
     if isinstance(request, Claim):
         return await ledger.claim(request.head, timeout_s=LEDGER_TIMEOUT_S)
     if isinstance(request, Append):

@@ -1,5 +1,7 @@
 """A ledger member: etcd, under its keeper."""
 
+import asyncio
+
 from swingwatch.config import NodeContext
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.client import Ledger
@@ -9,4 +11,11 @@ from swingwatch.ledger.keeper import Keeper
 async def run(context: NodeContext) -> None:
     binary = find_etcd()
     async with Ledger(context) as ledger:
-        await Keeper(context, ledger, binary).run()
+        keeper = Keeper(context, ledger, binary)
+        running = asyncio.create_task(keeper.run())
+        try:
+            await asyncio.shield(running)
+        except asyncio.CancelledError:
+            await keeper.leadership.hand_over("it is stopping")
+            running.cancel()
+            await running

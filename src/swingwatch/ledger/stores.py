@@ -9,7 +9,7 @@ from swingwatch.errors import UserError
 from swingwatch.ledger.chain import Unavailable
 
 
-class StoreShelf:
+class ArchivedSegments:
     """Dials the stores when they are first needed, and leaves `exits` to close the links."""
 
     def __init__(self, context: NodeContext, exits: AsyncExitStack) -> None:

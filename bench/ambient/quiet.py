@@ -10,7 +10,7 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.gateway.alarms.judge import alarm_events
 from swingwatch.nodes.area_ambient import PIECES_A_FIT
-from swingwatch.protocol.errands import AMBIENT_EVERY_S
+from swingwatch.protocol.background import AMBIENT_EVERY_S
 from swingwatch.record import Record, Window
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from tqdm import tqdm
 
-from bench.protocol.play import rehearse
+from bench.protocol.trial import simulate
 
 FAULTS_A_SEED = 20
 
@@ -31,7 +31,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def _tally(seed: int, storm: bool) -> Tally:
-    outcome = rehearse(seed, FAULTS_A_SEED, storm)
+    outcome = simulate(seed, FAULTS_A_SEED, storm)
     records = outcome.records
     answered = [r for r in records if r.version == 1 and r.series == "window" and r.modes]
     delays_s = [outcome.delays_s[record.window.end] for record in answered]

@@ -15,13 +15,9 @@ from swingwatch.arrays import STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.net.links import Link, serve
 from swingwatch.nodes.coordinator import LIMITS_BY_ROLE
-from swingwatch.protocol.desk import Desk
-from swingwatch.protocol.ledger_view import LedgerView
-from swingwatch.protocol.messages import Ask, FromArea, FromPeer, Opened, Reply, Subject, ToArea
-from swingwatch.protocol.ports import LedgerRequest
-from swingwatch.protocol.register import Register
+from swingwatch.protocol.messages import Ask, FromArea, Reply, Reported, Subject, ToArea
+from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.rounds import Rounds
-from swingwatch.protocol.succession import Succession
 from swingwatch.protocol.timing import Pace, latest_end
 
 EVERYBODY = Pace(grace_s=inf, patience_s=inf)
@@ -36,14 +32,10 @@ def delays_file(root: Path) -> Path:
 class SynchronousCoordinator:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._register = Register(
-            context.config.area_ids(), context.config.hostile_budget, EVERYBODY
-        )
-        name = context.name
-        self._desk = Desk(name, self._register, Succession(name), LedgerView(self), self, EVERYBODY)
+        self._roster = Roster(context.config.area_ids(), context.config.hostile_budget, EVERYBODY)
         self._links: dict[int, Link] = {}
         self._subject = Subject("window", 0)
-        self._gathering = self._register.gather(EVERYBODY, 0)
+        self._reports = self._roster.gather(EVERYBODY, 0)
         self._rounds: Rounds | None = None
 
     async def run(self) -> None:
@@ -56,51 +48,41 @@ class SynchronousCoordinator:
                     print(time.time() - end, file=file)
 
     async def _solve(self, end: int) -> bool:
-        register, self._rounds = self._register, None
-        if 2 * len(self._links) <= len(register.roster):
+        roster, self._rounds = self._roster, None
+        if 2 * len(self._links) <= len(roster.ids):
             return False
         self._subject = Subject("window", end, attempt=(EPOCH, end))
-        self._gathering = register.gather(EVERYBODY, -STEP_S)  # every linked area counts as live
+        self._reports = roster.gather(EVERYBODY, -STEP_S)  # every linked area counts as live
         for area in self._links:
             self.to_area(area, Ask(EPOCH, self._subject))
-        while self._gathering.roll.missing:
+        while self._reports.quorum.missing:
             await asyncio.sleep(LOOK_S)
-        reports = {area: body for area, body in self._gathering.reports.items() if body}
-        solve = TextbookSolve("window", register.roster, register.hostile_budget, reports)
-        self._rounds = Rounds(self._desk, EPOCH, self._subject, solve, self._gathering)
+        reports = {area: body for area, body in self._reports.by_area.items() if body}
+        solve = TextbookSolve("window", roster.ids, roster.hostile_budget, reports)
+        self._rounds = Rounds(EPOCH, self._subject, solve, roster, self._reports, EVERYBODY)
         while not solve.done:
-            self._rounds.step(time.time())
+            if self._rounds.advance(time.time()):
+                for area, target in self._rounds.targets(time.time(), is_relayed=False):
+                    self.to_area(area, target)
             await asyncio.sleep(LOOK_S)
         return bool(solve.conclude().modes)
 
     def received(self, link: Link, payload: bytes) -> None:
         message, area = msgspec.msgpack.decode(payload, type=FromArea), self._number(link)
-        if isinstance(message, Opened) and message.subject == self._subject:
-            self._gathering.add(area, message.report, time.time())
+        if isinstance(message, Reported) and message.subject == self._subject:
+            self._reports.add(area, message.report, time.time())
         elif isinstance(message, Reply) and self._rounds:
-            self._rounds.replied(area, message, time.time())
+            self._rounds.replied([(area, message)], time.time())
 
     def link_up(self, link: Link) -> None:
         self._links[self._number(link)] = link
-        self._register.link_up(self._number(link), time.time())
+        self._roster.link_up(self._number(link), time.time())
 
     def link_down(self, link: Link) -> None:
         raise SystemExit(f"{link.peer} left, and synchronous ADMM would wait for ever")
 
     def to_area(self, area: int, message: ToArea) -> None:
         self._links[area].send(msgspec.msgpack.encode(message))
-
-    def to_peers(self, message: FromPeer) -> None:
-        raise AssertionError("it has no peers")
-
-    def to_peer(self, peer: str, message: FromPeer) -> None:
-        raise AssertionError("it has no peers")
-
-    def nearby_peers(self) -> list[str]:
-        return []
-
-    def to_ledger(self, request: LedgerRequest) -> None:
-        raise AssertionError("it has no ledger")
 
     def _number(self, link: Link) -> int:
         return int(link.peer.removeprefix("area-"))

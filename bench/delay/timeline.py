@@ -13,7 +13,7 @@ from bench.delay.audience import Delivery
 from swingwatch.config import NodeContext
 from swingwatch.nodes.coordinator import CoordinatorNode
 from swingwatch.protocol.messages import FromArea, Target, ToArea, WindowClosed
-from swingwatch.protocol.ports import Append, LedgerRequest
+from swingwatch.protocol.ready import Append, LedgerRequest
 
 WRITE_AFTER_S = 0.5  # clear of the delivery
 SLOWEST_SHARE = 0.1

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from bench.protocol.network import Network
 from swingwatch.ledger.chain import Entry, Head, Slot, plan_append
-from swingwatch.protocol.ports import Append, Claim, LedgerAnswer, LedgerRequest, ReadHead
+from swingwatch.protocol.ready import Append, Claim, LedgerAnswer, LedgerRequest, ReadHead
 
 NAME = "ledger"
 TIMEOUT_S = 1.0
@@ -52,7 +52,7 @@ class MemoryLedger:
         if isinstance(request, ReadHead):
             return self.head
         if isinstance(request, Claim):
-            if request.head.epoch != self.head.epoch:
+            if (request.head.epoch, request.head.hash) != (self.head.epoch, self.head.hash):
                 return None
             self.head = replace(self.head, epoch=self.head.epoch + 1, leader=caller)
             return self.head

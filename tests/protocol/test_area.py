@@ -5,7 +5,7 @@ from swingwatch.protocol.messages import Health
 
 
 def test_the_time_that_a_fit_takes_does_not_read_as_a_clock_offset():
-    clock, sent = SimpleNamespace(wall_s=1000.5), []
+    clock = SimpleNamespace(wall_s=1000.5)
 
     def slow_fit(subject, now_s):
         clock.wall_s += 0.125
@@ -17,8 +17,8 @@ def test_the_time_that_a_fit_takes_does_not_read_as_a_clock_offset():
         take_late_span_s=lambda: None,
         health=Health,
     )
-    area = Area(["leader"], 0.5, samples, lambda _, said: sent.append(said), lambda: clock.wall_s)
+    area = Area(["leader"], 0.5, samples, lambda: clock.wall_s)
     area.poll(0.5, clock.wall_s)
     clock.wall_s = 1002.0
-    area.poll(2.0, clock.wall_s)
-    assert [(said.end, said.wall_s) for said in sent] == [(1002, 1002.125)]
+    sent = area.poll(2.0, clock.wall_s).to_coordinators
+    assert [(said.end, said.wall_s) for _, said in sent] == [(1002, 1002.125)]

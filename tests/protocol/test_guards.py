@@ -5,8 +5,8 @@ from random import Random
 
 import msgspec
 
-from bench.protocol.play import warmed_up
-from swingwatch.protocol.messages import FromArea, Health, Opened, Reply, Subject, WindowClosed
+from bench.protocol.trial import warmed_up
+from swingwatch.protocol.messages import FromArea, Health, Reply, Reported, Subject, WindowClosed
 from swingwatch.protocol.timing import latest_end
 
 EXTREMES = [0, 1, -1, 2**63 - 1, -(2**63), 2**64 - 1]
@@ -24,30 +24,30 @@ def wild_message(chance, end, epoch):
     return chance.choice(
         [
             WindowClosed(number(end), body, time_s(), time_s(), (time_s(), time_s()), Health()),
-            Opened(subject, body, number(20)),
+            Reported(subject, body, number(20)),
             Reply(number(epoch), subject, number(0), body),
         ]
     )
 
 
 def test_fuzzed_messages_are_rejected_or_harmless():
-    cast, chance, accepted = warmed_up(seed=3), Random(3), 0
-    cast.kill(cast.areas[0], noticed=True)
-    already, epoch = len(cast.ledger.written), cast.ledger.head.epoch
+    cluster, chance, accepted = warmed_up(seed=3), Random(3), 0
+    cluster.kill(cluster.areas[0], noticed=True)
+    already, epoch = len(cluster.ledger.written), cluster.ledger.head.epoch
     for _ in range(4000):
-        cast.network.run_until(cast.network.now_s + 0.005)
-        end = latest_end(cast.network.now_s + 0.1)
+        cluster.network.run_until(cluster.network.now_s + 0.005)
+        end = latest_end(cluster.network.now_s + 0.1)
         payload = bytearray(msgspec.msgpack.encode(wild_message(chance, end, epoch)))
         if chance.random() < 0.3:
             payload[chance.randrange(len(payload))] = chance.randrange(256)
         with suppress(msgspec.DecodeError, UnicodeDecodeError):
             message = msgspec.msgpack.decode(payload, type=FromArea)
             accepted += 1
-            for coordinator in cast.coordinators.values():
+            for coordinator in cluster.coordinators.values():
                 coordinator.machine.from_area(0, message, coordinator.steady_s)
-    written = [(at_s, entry.record()) for at_s, entry in cast.ledger.written[already:]]
+    written = [(at_s, entry.record()) for at_s, entry in cluster.ledger.written[already:]]
     windows = [(at_s, record) for at_s, record in written if record.series == "window"]
     assert accepted > 1000
     assert len(windows) == 10
     assert all(r.modes and 0 <= at_s - r.window.end < 0.2 for at_s, r in windows)
-    assert cast.ledger.head.epoch == epoch
+    assert cluster.ledger.head.epoch == epoch

@@ -30,8 +30,8 @@ class AreaNode:
         self._samples = AreaSamples(context, self.respondent)
         names = [node.name for node in self._coordinators]
         wait_s = context.config.estimator.sample_wait_s
-        self._area = Area(names, wait_s, self._samples, self.send, time.time)
-        self._poller = Poller(self._area.poll)
+        self._area = Area(names, wait_s, self._samples, time.time)
+        self._poller = Poller(self._poll)
         self._told_time = asyncio.Event()
 
     async def run(self) -> None:
@@ -58,6 +58,12 @@ class AreaNode:
         if link := self.links.get(coordinator):
             link.send(msgspec.msgpack.encode(message))
 
+    def _poll(self, steady_s: float, wall_s: float) -> float:
+        ready = self._area.poll(steady_s, wall_s)
+        for coordinator, message in ready.to_coordinators:
+            self.send(coordinator, message)
+        return ready.poll_at_s
+
     def link_up(self, link: Link) -> None:
         self.links[link.peer] = link
 
@@ -66,7 +72,8 @@ class AreaNode:
 
     def received(self, link: Link, payload: bytes) -> None:
         message = _decode(payload)
-        self._area.received(link.peer, message, time.monotonic(), time.time())
+        if answer := self._area.received(message, time.monotonic(), time.time()):
+            self.send(link.peer, answer)
         if isinstance(message, ClusterTime):
             self._told_time.set()
             self._poller.wake()

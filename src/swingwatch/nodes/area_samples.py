@@ -15,7 +15,7 @@ from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.streams import StreamReader
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import MAX_PROBLEM_CHARS, MAX_PROBLEMS, Health, Subject
-from swingwatch.protocol.register import REVISABLE_S
+from swingwatch.protocol.timing import REVISABLE_S
 
 log = logging.getLogger(__name__)
 

@@ -13,7 +13,7 @@ from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
 from swingwatch.protocol.coordinator import Coordinator
 from swingwatch.protocol.messages import FromArea, FromPeer, ToArea
-from swingwatch.protocol.ports import Append, Claim, LedgerAnswer, LedgerRequest, ReadHead
+from swingwatch.protocol.ready import Append, Claim, LedgerAnswer, LedgerRequest, ReadHead
 from swingwatch.protocol.timing import Pace
 
 log = logging.getLogger(__name__)
@@ -55,8 +55,9 @@ class PeerLinks:
 class CoordinatorNode:
     def __init__(self, context: NodeContext, pace: Pace | None = None) -> None:
         self._context = context
-        self._coordinator = Coordinator(context.name, context.config, self, pace)
-        self._poller = Poller(self._coordinator.poll)
+        self._coordinator = Coordinator(context.name, context.config, pace)
+        self._poller = Poller(self._poll)
+        self._started_at_s = time.time()
         self._area_of = {node.name: node.number for node in context.config.with_role("area")}
         self._areas: dict[int, Link] = {}
         self._peers = PeerLinks()
@@ -77,18 +78,25 @@ class CoordinatorNode:
         finally:
             server.close()
 
+    def _poll(self, steady_s: float, wall_s: float) -> float:
+        ready = self._coordinator.poll(steady_s, wall_s)
+        for peer, message in ready.to_peers:  # first, as they may have targets to pass on
+            self._to_peers(peer, message)
+        for area, target in ready.to_areas:
+            self.to_area(area, target)
+        if ready.to_ledger:
+            self.to_ledger(ready.to_ledger)
+        return ready.poll_at_s
+
     def to_area(self, area: int, message: ToArea) -> None:
         if link := self._areas.get(area):
             link.send(_encode(message))
 
-    def to_peers(self, message: FromPeer) -> None:
+    def _to_peers(self, only: str | None, message: FromPeer) -> None:
         payload = _encode(message)
-        for link in self._peers.open.values():
-            link.send(payload)
-
-    def to_peer(self, peer: str, message: FromPeer) -> None:
-        if link := self._peers.open.get(peer):
-            link.send(_encode(message))
+        for peer, link in self._peers.open.items():
+            if only in (None, peer):
+                link.send(payload)
 
     def nearby_peers(self) -> list[str]:
         return [peer for peer, link in self._peers.open.items() if link.round_trip_s() < NEARBY_S]
@@ -100,6 +108,7 @@ class CoordinatorNode:
         if link.role == "area":
             self._areas[self._area_of[link.peer]] = link
             self._coordinator.area_linked(self._area_of[link.peer], time.monotonic())
+            self._poller.wake()
         elif link.role != "coordinator":
             self._watchers.add(link)
 
@@ -141,7 +150,9 @@ class CoordinatorNode:
     async def _report_status(self) -> None:
         while True:
             await asyncio.sleep(STATUS_EVERY_S)
+            self._coordinator.nearby_peers = self.nearby_peers()
             if status := self._coordinator.status(time.monotonic()):
+                status.started_at = self._started_at_s
                 for link in self._watchers:
                     link.send(_encode(status))
 

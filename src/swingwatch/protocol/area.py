@@ -1,8 +1,8 @@
-"""An area's state machine. Give it messages, and call `poll` when it says."""
+"""An area's state machine. It returns what to send. Call `poll` again when it says."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from swingwatch.arrays import RATE_HZ, STEP_S
 from swingwatch.estimator.consensus.participant import Respondent
@@ -12,8 +12,8 @@ from swingwatch.protocol.messages import (
     ClusterTime,
     FromArea,
     Health,
-    Opened,
     Reply,
+    Reported,
     Subject,
     Target,
     ToArea,
@@ -30,6 +30,11 @@ KEPT_WINDOWS = 3
 class Fitted:
     respondent: Respondent
     span_s: int
+
+
+class AreaReady(NamedTuple):
+    to_coordinators: list[tuple[str, FromArea]]
+    poll_at_s: float  # monotonic
 
 
 class Samples(Protocol):
@@ -51,70 +56,70 @@ class Area:
         coordinators: Sequence[str],
         sample_wait_s: float,
         samples: Samples,
-        send: Callable[[str, FromArea], None],
         read_wall_s: Callable[[], float],
     ) -> None:
         self.clock = AreaClock()
         self._coordinators, self._sample_wait_s = coordinators, sample_wait_s
-        self._samples, self._send, self._read_wall_s = samples, send, read_wall_s
+        self._samples, self._read_wall_s = samples, read_wall_s
         self._closed_end: int | None = None
         self._windows: dict[Subject, Respondent] = {}
         self._asked: dict[Subject, Fitted | None] = {}
         self._newest_epoch = 0
 
-    def poll(self, steady_s: float, wall_s: float) -> float:
-        """Closes a window if one is due. Returns the monotonic time at which to call again."""
+    def poll(self, steady_s: float, wall_s: float) -> AreaReady:
+        """Closes a window if one is due."""
         now_s = self.clock.now(steady_s, wall_s)
         end = latest_end(now_s + FIRST_LOOK_S)
-        if self._closed_end is None:  # an earlier run of this area may have opened it already
+        if self._closed_end is None:  # an earlier run of this area may have reported it already
             self._closed_end = end
+        messages = []
         if end != self._closed_end:
             complete = self._samples.complete_until(end, now_s)
             left_s = end + self._sample_wait_s - now_s
             if not complete and left_s > 0:
-                return steady_s + min(left_s, max(LOOK_AGAIN_S, (now_s - end) / 4))
-            self._close(end, complete, now_s)
-        return steady_s + end + STEP_S - FIRST_LOOK_S - now_s
+                return AreaReady([], steady_s + min(left_s, max(LOOK_AGAIN_S, (now_s - end) / 4)))
+            messages = self._close(end, complete, now_s)
+        return AreaReady(messages, steady_s + end + STEP_S - FIRST_LOOK_S - now_s)
 
-    def received(self, coordinator: str, message: ToArea, steady_s: float, wall_s: float) -> None:
+    def received(self, message: ToArea, steady_s: float, wall_s: float) -> FromArea | None:
+        """The answer, for whichever coordinator sent it."""
         if isinstance(message, ClusterTime):
             self.clock.told(message.time_s, steady_s)
-            return
+            return None
         if message.epoch < self._newest_epoch:
-            return
+            return None
         self._newest_epoch = message.epoch
         if isinstance(message, Ask):
-            self._answer(coordinator, message.subject, self.clock.now(steady_s, wall_s))
-        else:
-            self._reply(coordinator, message)
+            return self._report(message.subject, self.clock.now(steady_s, wall_s))
+        return self._reply(message)
 
-    def _close(self, end: int, complete: bool, now_s: float) -> None:
+    def _close(self, end: int, complete: bool, now_s: float) -> list[tuple[str, FromArea]]:
         self._closed_end, subject, samples = end, Subject("window", end), self._samples
         if subject in self._windows:  # the clock stepped back, and a window has one report
-            return
+            return []
         if fitted := samples.fit(subject, now_s):
             self._windows[subject] = fitted.respondent
         if len(self._windows) > KEPT_WINDOWS:
             del self._windows[next(iter(self._windows))]
         newest_s = samples.newest_s() if complete else None
         late_span_s, health = samples.take_late_span_s(), samples.health()
+        wall_s = self._read_wall_s()  # afresh, or the fit's time would read as an offset
+        messages: list[tuple[str, FromArea]] = []
         for coordinator in self._coordinators:
             report = fitted.respondent.report if fitted else b""  # a liar's differ each time
-            wall_s = self._read_wall_s()  # as it leaves, or the fit's time would read as an offset
-            self._send(
-                coordinator, WindowClosed(end, report, wall_s, newest_s, late_span_s, health)
-            )
+            closed = WindowClosed(end, report, wall_s, newest_s, late_span_s, health)
+            messages.append((coordinator, closed))
+        return messages
 
-    def _answer(self, coordinator: str, subject: Subject, now_s: float) -> None:
+    def _report(self, subject: Subject, now_s: float) -> Reported:
         if subject not in self._asked:
             self._asked = {subject: self._samples.fit(subject, now_s)}
         fitted = self._asked[subject]
         report, span_s = (fitted.respondent.report, fitted.span_s) if fitted else (b"", 0)
-        self._send(coordinator, Opened(subject, report, span_s))
+        return Reported(subject, report, span_s)
 
-    def _reply(self, coordinator: str, target: Target) -> None:
+    def _reply(self, target: Target) -> Reply | None:
         asked = self._asked.get(target.subject)
         respondent = asked.respondent if asked else self._windows.get(target.subject)
         reply = respondent.respond(target.plan, target.target) if respondent else None
-        if reply is not None:
-            self._send(coordinator, Reply(target.epoch, target.subject, target.round, reply))
+        return None if reply is None else Reply(target.epoch, target.subject, target.round, reply)

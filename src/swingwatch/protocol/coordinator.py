@@ -1,195 +1,374 @@
-"""A coordinator's state machine. Give it events, then call `poll`, and again when it says."""
+"""A coordinator's states and rules, and every transition. It has no sockets and no clock.
+
+Give it events, then call `poll`, do what the `Ready` says, and poll again at its `poll_at_s`.
+
+    STARTING ─▶ STANDBY ◀─▶ CANDIDATE ─▶ WAITING ─▶ GATHERING ─▶ SOLVING ─▶ RECORDING ─▶ WAITING
+                   ▲                        └───────────┴─── leading ──┴──────────┘
+                   └────────────────────── a higher epoch ─────────────┘
+
+Safety rests on the ledger alone. The other rules decide only how soon an answer comes.
+
+1. To lead, a coordinator raises the ledger's epoch. The ledger refuses appends of older epochs.
+2. The leader works on the oldest window that has no record, so windows are recorded in order.
+3. It begins once enough areas have reported. If a peer hears clearly more of them, it holds
+   back until LAST_RESORT_S, so that the peer takes over.
+4. It appends only behind a fresh read, or a write could wait in a ledger with no quorum and land
+   long after. From LAST_APPEND_S it appends the refusal `missed_deadline` instead.
+5. A standby takes over, from the last checkpoint, when it could have begun a window and the
+   leader has been silent or made no progress for SILENCE_S.
+6. A leader that is new, or that is unheard but still appends, gets WHOLE_SOLVE_S. Otherwise two
+   that cannot hear each other would depose one another for ever.
+7. A leader that waits only for the ledger is deposed only once the ledger has worked for the
+   standby for LEDGER_GRACE_S. A stalled ledger is no leader's fault.
+"""
 
 import logging
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from enum import Enum, auto
 from math import inf
 
 from swingwatch.arrays import STEP_S
 from swingwatch.config import ClusterConfig
-from swingwatch.ledger.chain import Head
+from swingwatch.ledger.chain import MAX_APPEND, Head
+from swingwatch.protocol.attempt import Attempt, refusal
+from swingwatch.protocol.background import Background
 from swingwatch.protocol.clock import ClusterClock
-from swingwatch.protocol.desk import Desk
 from swingwatch.protocol.ledger_view import LedgerView
 from swingwatch.protocol.messages import (
+    Ask,
     Beat,
+    Checkpoint,
     ClusterTime,
     FromArea,
     FromPeer,
-    Opened,
     Relay,
     Relayed,
     Reply,
+    Reported,
+    Subject,
     WindowClosed,
 )
-from swingwatch.protocol.ports import Append, Claim, LedgerAnswer, Outbox
-from swingwatch.protocol.register import Presence, Register
-from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
-from swingwatch.protocol.succession import Succession
-from swingwatch.protocol.term import Term, ready_at_s
-from swingwatch.protocol.timing import BEAT_S, EARLY_S, ROUND_PACE, Pace, latest_end, report_pace
+from swingwatch.protocol.peers import Peers
+from swingwatch.protocol.ready import Append, Claim, LedgerAnswer, ReadRecent, Ready
+from swingwatch.protocol.roster import Roster
+from swingwatch.protocol.status import CoordinatorStatus
+from swingwatch.protocol.timing import (
+    BEAT_S,
+    EARLY_S,
+    HEAD_LASTS_S,
+    LAST_APPEND_S,
+    LAST_RESORT_S,
+    LEDGER_GRACE_S,
+    ROUND_PACE,
+    SILENCE_S,
+    WHOLE_SOLVE_S,
+    Pace,
+    latest_end,
+    report_pace,
+)
+from swingwatch.record import Record
 
 log = logging.getLogger(__name__)
 
-TELL_TIME_EVERY_S = 30.0
-WRONG_CLOCK_S = 0.25
+
+class State(Enum):
+    STARTING = auto()  # cluster time is not known yet
+    STANDBY = auto()
+    CANDIDATE = auto()  # its claim of the next epoch is with the ledger
+    WAITING = auto()  # for the window to close; meanwhile, the ambient series and revisions
+    GATHERING = auto()  # the areas' reports
+    SOLVING = auto()
+    RECORDING = auto()  # the record is decided, and only the ledger is needed
+
+
+# A leader is WAITING again whenever its window proves to have a record, whoever appended it.
+TRANSITIONS = {
+    State.STARTING: {State.STANDBY},
+    State.STANDBY: {State.CANDIDATE},
+    State.CANDIDATE: {State.STANDBY, State.WAITING},
+    State.WAITING: {State.STANDBY, State.WAITING, State.GATHERING},
+    State.GATHERING: {State.STANDBY, State.WAITING, State.SOLVING, State.RECORDING},
+    State.SOLVING: {State.STANDBY, State.WAITING, State.RECORDING},
+    State.RECORDING: {State.STANDBY, State.WAITING},
+}
+AGAIN = -inf  # as a time to poll at: the state has changed, and the new one has yet to run
+
+
+@dataclass
+class Term:
+    """What a leader has for one epoch."""
+
+    head: Head
+    end: int  # of the window that it works on
+    background: Background
+    attempt: Attempt | None = None
+    weights: dict[int, float] = field(default_factory=dict)  # of the last window's solve
+
+    def attempts(self) -> list[Attempt]:
+        return [attempt for attempt in (self.attempt, self.background.attempt) if attempt]
 
 
 class Coordinator:
     """`steady_s` is a monotonic clock, `wall_s` the machine's own, and `now_s` cluster time."""
 
-    def __init__(
-        self, name: str, config: ClusterConfig, outbox: Outbox, pace: Pace | None = None
-    ) -> None:
+    def __init__(self, name: str, config: ClusterConfig, pace: Pace | None = None) -> None:
         """`pace` replaces the usual waits for reports and replies, for comparisons."""
+        self.name, self.state = name, State.STARTING
+        self.nearby_peers: Sequence[str] = ()  # a detour through these costs less than it saves
         usual = report_pace(config.estimator.sample_wait_s)
-        self._register = Register(config.area_ids(), config.hostile_budget, pace or usual)
-        self._succession, self._ledger = Succession(name), LedgerView(outbox)
-        self._desk = Desk(
-            name, self._register, self._succession, self._ledger, outbox, pace or ROUND_PACE
-        )
-        self._clock = ClusterClock()
+        self._roster = Roster(config.area_ids(), config.hostile_budget, pace or usual)
+        self._round_pace = pace or ROUND_PACE
+        self._peers, self._ledger, self._clock = Peers(), LedgerView(), ClusterClock()
         self._term: Term | None = None
+        self._ready = Ready()
         self._relaying_for: str | None = None
         self._to_relay: list[tuple[int, Reply]] = []
         self._beat_at_s = -inf
-        self._told_time_at_s: dict[int, float] = {}
 
-    def area_linked(self, area: int, steady_s: float) -> None:
-        now_s = self._clock.now(steady_s)
-        self._register.link_up(area, now_s)
-        self._told_time_at_s.pop(area, None)
-        if now_s is not None:
-            self._tell_time(area, now_s)
-
-    def area_unlinked(self, area: int, steady_s: float) -> None:
-        now_s = self._clock.now(steady_s)
-        self._register.link_down(area, now_s)
-        if self._term and now_s is not None:
-            for rounds in self._term.rounds():
-                rounds.link_down(area, now_s)
-
-    def from_area(self, area: int, message: FromArea, steady_s: float) -> None:
-        now_s = self._clock.now(steady_s)
-        if isinstance(message, WindowClosed):
-            self._register.closed(area, message, steady_s, now_s)
-        elif self._term is None or now_s is None:
-            if isinstance(message, Reply):
-                self._to_relay.append((area, message))
-        elif isinstance(message, Opened):
-            self._term.errands.opened(area, message, now_s)
-        else:
-            for rounds in self._term.rounds():
-                rounds.replied(area, message, now_s)
-
-    def from_peer(self, peer: str, message: FromPeer, steady_s: float) -> None:
-        if isinstance(message, Beat):
-            self._clock.peer_said(peer, message.wall_s, steady_s)
-        if isinstance(message, Relay):
-            self._relaying_for = peer
-            for area, target in message.targets.items():
-                self._desk.outbox.to_area(area, target)
-        elif isinstance(message, Relayed):
-            for area, reply in message.replies if self._term else ():
-                self.from_area(area, reply, steady_s)
-        elif (now_s := self._clock.now(steady_s)) is not None:
-            self._succession.heard(peer, message, now_s)
-
-    def peer_unlinked(self, peer: str, steady_s: float) -> None:
+    def poll(self, steady_s: float, wall_s: float) -> Ready:
+        if self._term and self._term.head.epoch < self._peers.epoch:
+            log.info("giving way to epoch %d", self._peers.epoch)
+            self._term = None
+            self._go(State.STANDBY)
+        replies, self._to_relay = self._to_relay, []
+        if replies and self._relaying_for:
+            self._ready.to_peers.append((self._relaying_for, Relayed(replies)))
+        if steady_s >= self._beat_at_s:
+            self._beat(steady_s, wall_s)
+        poll_at_s = self._beat_at_s
         if (now_s := self._clock.now(steady_s)) is not None:
-            self._succession.link_down(peer, now_s)
+            while (due_s := self._run_state(now_s)) == AGAIN:
+                pass
+            poll_at_s = min(poll_at_s, steady_s + max(0.0, due_s - now_s))
+        ready, self._ready = self._ready, Ready()
+        ready.to_ledger, ready.poll_at_s = self._ledger.take_request(), poll_at_s
+        return ready
+
+    # Each state's method returns when it next has something to do, if no event comes first.
+
+    def _run_state(self, now_s: float) -> float:
+        match self.state, self._term:
+            case State.STARTING, _:
+                return self._go(State.STANDBY)
+            case State.STANDBY, _:
+                return self._stand_by(now_s)
+            case State.WAITING, Term() as term:
+                return self._wait(term, now_s)
+            case State.GATHERING, Term() as term:
+                return self._gather(term, now_s)
+            case State.SOLVING, Term(attempt=Attempt() as attempt) as term:
+                return self._solve(term, attempt, now_s)
+            case State.RECORDING, Term() as term:
+                return self._record(term, now_s)
+        return inf
+
+    def _go(self, state: State) -> float:
+        assert state in TRANSITIONS[self.state], f"{self.state} cannot become {state}"
+        self.state = state
+        return AGAIN
+
+    def _stand_by(self, now_s: float) -> float:
+        last_end = self._peers.last_window_end
+        end = latest_end(now_s + EARLY_S) if last_end is None else last_end + STEP_S
+        due_s = end - EARLY_S if now_s < end - EARLY_S else self._take_over_at_s(end, now_s)
+        if now_s < due_s:
+            self._ledger.confirm(now_s - 1.5 * STEP_S, now_s)  # keeps its connections warm
+            return due_s
+        if head := self._ledger.confirm(max(due_s, now_s - BEAT_S), now_s):
+            self._ledger.request(Claim(head))
+            self._go(State.CANDIDATE)
+        return inf
+
+    def _take_over_at_s(self, end: int, now_s: float) -> float:
+        peers, begin_at_s = self._peers, self._begin_at_s(end, now_s)
+        if peers.leader in ("", self.name):
+            return begin_at_s
+        stalled_s = max(begin_at_s, peers.progress_at_s)
+        due_s = max(begin_at_s, min(stalled_s, peers.leader_heard_at_s) + SILENCE_S)
+        if peers.leader_appends_unheard:
+            due_s = stalled_s + WHOLE_SOLVE_S
+        elif peers.leader_waits_for_ledger and now_s >= stalled_s + SILENCE_S - LEDGER_GRACE_S:
+            works_since_s = self._ledger.probe(stalled_s + SILENCE_S - LEDGER_GRACE_S, now_s)
+            silent_at_s = peers.leader_heard_at_s + SILENCE_S
+            due_s = max(due_s, min(works_since_s + LEDGER_GRACE_S, silent_at_s))
+        return max(due_s, peers.epoch_since_s + WHOLE_SOLVE_S)
+
+    def _begin_at_s(self, end: int, now_s: float) -> float:
+        if now_s >= end + LAST_RESORT_S:
+            return end + LAST_RESORT_S
+        closes_at_s = self._roster.reports_of(end, now_s).quorum.closes_at_s
+        if closes_at_s <= now_s:
+            best = max(self._peers.reaches(now_s).values(), default=0)
+            if best - len(self._roster.live(now_s)) > self._roster.hostile_budget // 2:
+                closes_at_s = inf
+        return min(closes_at_s, end + LAST_RESORT_S)
+
+    def _wait(self, term: Term, now_s: float) -> float:
+        if now_s >= term.end - EARLY_S:
+            return self._go(State.GATHERING)
+        background = term.background
+        match background.choose(term.head, now_s):
+            case Ask() as ask:
+                self._ready.to_areas += [(area, ask) for area in self._roster.linked]
+            case ReadRecent() as read if self._ledger.confirm(-inf, now_s):
+                self._ledger.request(read)
+        if attempt := background.attempt:
+            if now_s >= attempt.reports.quorum.closes_at_s:
+                self._step(attempt, now_s)
+            if (record := background.result()) and self._may_append(now_s):
+                background.attempt = None
+                self._append(term, [record], term.head.state, now_s)
+        return min(background.due_at_s, term.end - EARLY_S)
+
+    def _gather(self, term: Term, now_s: float) -> float:
+        if now_s >= term.end + LAST_APPEND_S:
+            return self._go(State.RECORDING)
+        self._may_append(now_s)  # asked early, so that the read overlaps the solve
+        if (begin_at_s := self._begin_at_s(term.end, now_s)) > now_s:
+            return begin_at_s
+        reports = self._roster.reports_of(term.end, now_s)
+        term.attempt = Attempt(Subject("window", term.end), term.head, self._roster, reports)
+        term.attempt.resume(self._peers.checkpoints.of(term.end))
+        return self._go(State.SOLVING)
+
+    def _solve(self, term: Term, attempt: Attempt, now_s: float) -> float:
+        if now_s >= term.end + LAST_APPEND_S:
+            return self._go(State.RECORDING)
+        self._may_append(now_s)
+        self._step(attempt, now_s)
+        if attempt.record is None:
+            return attempt.due_at_s
+        self._go(State.RECORDING)
+        return now_s  # the verdict took time, so look at the clock again
+
+    def _record(self, term: Term, now_s: float) -> float:
+        if now_s < term.end:
+            return term.end
+        if not self._may_append(now_s):
+            return inf
+        attempt = term.attempt
+        if attempt and attempt.record and now_s < term.end + LAST_APPEND_S:
+            term.weights = attempt.weights
+            self._append(term, [attempt.record], attempt.reputation, now_s)
+        else:
+            ends = range(term.end, int(now_s - LAST_APPEND_S) + 1, STEP_S)[:MAX_APPEND]
+            missed = [refusal(Subject("window", e), "missed_deadline", self._roster) for e in ends]
+            self._append(term, missed, term.head.state, now_s)
+        return inf
 
     def from_ledger(self, answer: LedgerAnswer, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)
         assert now_s is not None, "nothing is asked of the ledger before the time is known"
         request = self._ledger.answered(answer, now_s)
         if isinstance(answer, Head):
-            self._succession.read(answer, now_s)
-            if isinstance(request, Claim):
-                log.info("leading in epoch %d", answer.epoch)
-                self._term = Term(self._desk, answer, now_s)
+            self._peers.read(answer, now_s)
             if isinstance(request, Claim | Append):
                 self._beat_at_s = -inf  # standbys are waiting to hear this
-        if self._term:
-            self._term.answered(request, answer)
+        if isinstance(request, Claim):
+            if isinstance(answer, Head):
+                log.info("leading in epoch %d", answer.epoch)
+                self._term = Term(answer, latest_end(now_s + EARLY_S), Background(self._roster))
+            self._go(State.WAITING if self._term else State.STANDBY)
+        if term := self._term:
+            term.background.answered(request, answer)
+            if isinstance(answer, Head) and answer.epoch == term.head.epoch:
+                term.head, last_end = answer, answer.last_window_end
+                if last_end is not None and last_end + STEP_S != term.end:
+                    term.end, term.attempt = last_end + STEP_S, None
+                    self._go(State.WAITING)
 
-    def poll(self, steady_s: float, wall_s: float) -> float:
-        """Does what is due, and returns the monotonic time at which to call again."""
-        if self._term and self._term.epoch < self._succession.epoch:
-            log.info("giving way to epoch %d", self._succession.epoch)
-            self._term = None
-        replies, self._to_relay = self._to_relay, []
-        if replies and self._relaying_for:
-            self._desk.outbox.to_peer(self._relaying_for, Relayed(replies))
-        if steady_s >= self._beat_at_s:
-            self._beat(steady_s, wall_s)
-        if (now_s := self._clock.now(steady_s)) is None:
-            return self._beat_at_s
-        due_s = self._term.work(now_s) if self._term else self._stand_by(now_s)
-        return min(self._beat_at_s, steady_s + max(0.0, due_s - now_s))
+    # What the states send.
+
+    def _may_append(self, now_s: float) -> bool:
+        return self._ledger.confirm(now_s - HEAD_LASTS_S, now_s) is not None
+
+    def _append(self, term: Term, records: list[Record], reputation: bytes, now_s: float) -> None:
+        for record in records:
+            record.decided_at = round(now_s, 3)
+        self._ledger.request(Append(term.head, records, reputation))
+
+    def _step(self, attempt: Attempt, now_s: float) -> None:
+        """A round's time goes on one write and one read an area, so standbys take a share."""
+        if now_s < attempt.due_at_s:
+            return
+        reaches, reach = self._peers.reaches(now_s), len(self._roster.live(now_s))
+        relays = [peer for peer in self.nearby_peers if reaches.get(peer, 0) >= reach]
+        step = attempt.step(now_s, self._round_pace, len(relays))
+        self._ready.to_areas += step.direct
+        self._ready.to_peers += zip(relays, step.relayed, strict=False)
+        for checkpoint in step.checkpoints:
+            self._peers.checkpoints.add(checkpoint)
+            self._ready.to_peers.append((None, checkpoint))
+
+    def _beat(self, steady_s: float, wall_s: float) -> None:
+        self._beat_at_s = steady_s + BEAT_S
+        self._clock.vote(steady_s, wall_s, self._roster.clock_votes_s())
+        epoch = self._term.head.epoch if self._term else 0
+        beat = Beat(wall_s, epoch, self._peers.last_window_end, reach=0)
+        if (now_s := self._clock.now(steady_s)) is not None:
+            beat.reach = len(self._roster.live(now_s)) if self._ledger.reachable else 0
+            # One that hears no peer may well be what is cut off.
+            hears_peers = bool(self._peers.reaches(now_s))
+            beat.waits_for_ledger = self.state == State.RECORDING and hears_peers
+            if now_s % STEP_S > 1.0:  # between solves
+                owed = self._roster.owed_the_time(steady_s, now_s)
+                self._ready.to_areas += [(area, ClusterTime(now_s)) for area in owed]
+        self._ready.to_peers.append((None, beat))
+
+    # These events only add to what is known. The next `poll` acts on it.
+
+    def area_linked(self, area: int, steady_s: float) -> None:
+        now_s = self._clock.now(steady_s)
+        self._roster.link_up(area, now_s)
+        if now_s is not None:
+            self._ready.to_areas.append((area, ClusterTime(now_s)))
+
+    def area_unlinked(self, area: int, steady_s: float) -> None:
+        now_s = self._clock.now(steady_s)
+        self._roster.link_down(area, now_s)
+        if self._term and now_s is not None:
+            for attempt in self._term.attempts():
+                attempt.link_down(area, now_s)
+
+    def from_area(self, area: int, message: FromArea, steady_s: float) -> None:
+        now_s = self._clock.now(steady_s)
+        if isinstance(message, WindowClosed):
+            self._roster.closed(area, message, steady_s, now_s)
+        elif self._term is None or now_s is None:
+            if isinstance(message, Reply):
+                self._to_relay.append((area, message))
+        elif isinstance(message, Reported):
+            self._term.background.reported(area, message, now_s)
+        else:
+            self._replied(self._term, [(area, message)], now_s)
+
+    def _replied(self, term: Term, replies: list[tuple[int, Reply]], now_s: float) -> None:
+        for attempt in term.attempts():
+            if attempt.rounds:
+                attempt.rounds.replied(replies, now_s)
+
+    def from_peer(self, peer: str, message: FromPeer, steady_s: float) -> None:
+        now_s = self._clock.now(steady_s)
+        if isinstance(message, Beat):
+            self._clock.peer_said(peer, message.wall_s, steady_s)
+        if isinstance(message, Relay):
+            self._relaying_for = peer
+            self._ready.to_areas += message.targets.items()
+        elif now_s is not None and isinstance(message, Beat | Checkpoint):
+            self._peers.heard(peer, message, now_s)
+        elif now_s is not None and isinstance(message, Relayed) and self._term:
+            self._replied(self._term, message.replies, now_s)
+
+    def peer_unlinked(self, peer: str, steady_s: float) -> None:
+        if (now_s := self._clock.now(steady_s)) is not None:
+            self._peers.link_down(peer, now_s)
 
     def status(self, steady_s: float) -> CoordinatorStatus | None:
         if (now_s := self._clock.now(steady_s)) is None:
             return None
-        name, register, leading = self._desk.name, self._register, self._term is not None
-        status = CoordinatorStatus(
-            name, leading, self._succession.epoch, now_s, len(register.live(now_s))
-        )
+        leading, live = self._term is not None, len(self._roster.live(now_s))
+        status = CoordinatorStatus(self.name, leading, self._peers.epoch, now_s, live)
         if self._term and 1.0 <= now_s % STEP_S < 1.6:  # the long form waits for a lull
-            status.areas = [
-                _area_status(area, register.linked.get(area), self._term, now_s, steady_s)
-                for area in register.roster
-            ]
+            status.areas = self._roster.statuses(self._term.weights, steady_s, now_s)
         return status
-
-    def _stand_by(self, now_s: float) -> float:
-        last_end = self._succession.last_window_end
-        end = latest_end(now_s + EARLY_S) if last_end is None else last_end + STEP_S
-        due_s = end - EARLY_S
-        if now_s >= due_s:
-            due_s = self._succession.challenge_at_s(ready_at_s(self._desk, end, now_s))
-        if now_s < due_s:
-            self._ledger.confirmed(now_s - 1.5 * STEP_S, now_s)  # keeps its connections warm
-            return due_s
-        if head := self._ledger.confirmed(max(due_s, now_s - BEAT_S), now_s):
-            self._ledger.request(Claim(head))
-        return inf
-
-    def _beat(self, steady_s: float, wall_s: float) -> None:
-        self._beat_at_s = steady_s + BEAT_S
-        self._clock.vote(steady_s, wall_s, self._register.clock_votes_s())
-        now_s, reach = self._clock.now(steady_s), 0
-        if now_s is not None:
-            reach = len(self._register.live(now_s)) if self._ledger.reachable else 0
-            if now_s % STEP_S > 1.0:  # between solves
-                self._set_area_clocks(steady_s, now_s)
-        epoch = self._term.epoch if self._term else 0
-        self._desk.outbox.to_peers(Beat(wall_s, epoch, self._succession.last_window_end, reach))
-
-    def _set_area_clocks(self, steady_s: float, now_s: float) -> None:
-        for area, presence in self._register.linked.items():
-            offset_s = presence.wall.offset_s
-            right = offset_s is not None and abs(steady_s + offset_s - now_s) < WRONG_CLOCK_S
-            every_s = TELL_TIME_EVERY_S if right else STEP_S
-            if abs(now_s - self._told_time_at_s.get(area, 0)) > every_s:
-                self._tell_time(area, now_s)
-
-    def _tell_time(self, area: int, now_s: float) -> None:
-        self._told_time_at_s[area] = now_s
-        self._desk.outbox.to_area(area, ClusterTime(now_s))
-
-
-def _area_status(
-    area: int, presence: Presence | None, term: Term, now_s: float, steady_s: float
-) -> AreaStatus:
-    weight = term.weights.get(area, 0.0)
-    if presence is None:
-        return AreaStatus(area, weight=weight)
-    offset_s, health = presence.wall.offset_s, presence.health
-    return AreaStatus(
-        area,
-        connected=True,
-        weight=weight,
-        clock_offset_s=None if offset_s is None else round(steady_s + offset_s - now_s, 3),
-        sensors=health.sensors,
-        usable_sensors=health.usable_sensors,
-        problems=health.problems,
-    )

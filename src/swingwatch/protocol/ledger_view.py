@@ -3,44 +3,52 @@
 from math import inf
 
 from swingwatch.ledger.chain import Head
-from swingwatch.protocol.ports import LedgerAnswer, LedgerRequest, Outbox, ReadHead
+from swingwatch.protocol.ready import LedgerAnswer, LedgerRequest, ReadHead
 
 RETRY_S = 0.02
 
 
 class LedgerView:
-    def __init__(self, outbox: Outbox) -> None:
-        self.head: Head | None = None
-        self.pending: LedgerRequest | None = None
+    def __init__(self) -> None:
         self.reachable = False
-        self._outbox = outbox
-        self._confirmed_at_s = self._retry_at_s = -inf
+        self._head: Head | None = None
+        self._pending: LedgerRequest | None = None
+        self._unsent: LedgerRequest | None = None
+        self._confirmed_at_s = self._retry_at_s = self._works_since_s = -inf
 
-    def confirmed(self, since_s: float, now_s: float) -> Head | None:
-        """The head, if a quorum has vouched for it since then. If not, this asks.
-
-        Writing only behind a fresh read keeps a write from waiting in a ledger with no quorum,
-        to land long after its deadline.
-        """
-        if self.pending is not None:
+    def confirm(self, since_s: float, now_s: float) -> Head | None:
+        """The head, if a quorum has vouched for it since then. If not, this asks."""
+        if self._pending is not None:
             return None
         if self._confirmed_at_s >= since_s:
-            return self.head
+            return self._head
         if now_s >= self._retry_at_s:
             self.request(ReadHead())
         return None
 
+    def probe(self, since_s: float, now_s: float) -> float:
+        """When a quorum first answered since then, with no failure after. Until then, it asks."""
+        if self._works_since_s < since_s:
+            if self.confirm(since_s, now_s) is None:
+                return inf
+            self._works_since_s = self._confirmed_at_s
+        return self._works_since_s
+
     def request(self, request: LedgerRequest) -> None:
-        self.pending = request
-        self._outbox.to_ledger(request)
+        self._pending = self._unsent = request
+
+    def take_request(self) -> LedgerRequest | None:
+        request, self._unsent = self._unsent, None
+        return request
 
     def answered(self, answer: LedgerAnswer, now_s: float) -> LedgerRequest:
-        request, self.pending = self.pending, None
+        request, self._pending = self._pending, None
         assert request is not None
         if isinstance(request, ReadHead):
             self.reachable = answer is not None
         if answer is None:
-            self._confirmed_at_s, self._retry_at_s = -inf, now_s + RETRY_S
+            self._confirmed_at_s = self._works_since_s = -inf
+            self._retry_at_s = now_s + RETRY_S
         elif isinstance(answer, Head):
-            self.head, self._confirmed_at_s = answer, now_s
+            self._head, self._confirmed_at_s = answer, now_s
         return request

@@ -1,4 +1,7 @@
-"""What areas and coordinators send each other. The sender is known from its certificate."""
+"""What areas and coordinators send each other. The sender is known from its certificate.
+
+Tags and the order of fields are the wire format. A new field goes last, and has a default.
+"""
 
 from typing import Annotated
 
@@ -50,7 +53,7 @@ class Ask(Message):
     subject: Subject
 
 
-class Opened(Message):
+class Reported(Message, tag="Opened"):
     subject: Subject
     report: bytes
     span_s: Count  # how far back its samples reach
@@ -82,6 +85,7 @@ class Beat(Message):
     leading_epoch: int  # 0 from a standby
     last_window_end: int | None
     reach: int  # areas that it hears; 0 if it cannot reach the ledger
+    waits_for_ledger: bool = False  # a leader that has decided, and needs nothing else
 
 
 class Checkpoint(Message):
@@ -101,6 +105,6 @@ class Relayed(Message):
     replies: list[tuple[int, Reply]]
 
 
-FromArea = WindowClosed | Opened | Reply
+FromArea = WindowClosed | Reported | Reply
 ToArea = Ask | Target | ClusterTime
 FromPeer = Beat | Checkpoint | Relay | Relayed

@@ -1,6 +1,7 @@
 """Which recent windows deserve another solve, and which new answers deserve a version."""
 
-from swingwatch.protocol.register import REVISABLE_S, Register
+from swingwatch.protocol.roster import Roster
+from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Record
 
 MAX_VERSIONS = 3
@@ -8,8 +9,8 @@ NOTABLE_HZ, NOTABLE_PCT = 0.005, 0.25
 
 
 class Revisions:
-    def __init__(self, register: Register, records: list[Record]) -> None:
-        self._register = register
+    def __init__(self, roster: Roster, records: list[Record]) -> None:
+        self._roster = roster
         self.standing: dict[int, Record] = {}
         self._tried: dict[int, set[int]] = {}
         for record in sorted(records, key=lambda record: record.version):
@@ -27,15 +28,15 @@ class Revisions:
 
         Fewer cannot move a certified number out of tolerance, and so liars cannot order work.
         """
-        linked = self._register.linked
-        have_data = {area for area in self._register.live(now_s) if linked[area].has_data}
+        linked = self._roster.linked
+        have_data = {area for area in self._roster.live(now_s) if linked[area].has_data}
         for end, record in sorted(self.standing.items(), reverse=True):
             if record.version < MAX_VERSIONS and now_s - end < REVISABLE_S:
-                late = self._register.late_by_end.get(end, set())
+                late = self._roster.late_by_end.get(end, set())
                 news = have_data.intersection(record.silent) - self._tried.get(end, set()) | late
-                if len(news) > self._register.hostile_budget:
+                if len(news) > self._roster.hostile_budget:
                     self._tried.setdefault(end, set()).update(news)
-                    self._register.late_by_end.pop(end, None)
+                    self._roster.late_by_end.pop(end, None)
                     return record
         return None
 

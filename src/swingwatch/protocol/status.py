@@ -22,3 +22,4 @@ class CoordinatorStatus(Struct):
     cluster_time_s: float
     areas_connected: int
     areas: list[AreaStatus] | None = None  # from the leader, once a window
+    started_at: float | None = None  # its process, in Unix seconds by its machine's clock

@@ -6,23 +6,28 @@ from math import floor
 from swingwatch.arrays import STEP_S
 
 BEAT_S = 0.1
+SILENCE_S = 0.35  # without a beat, or without progress on a waiting window
+WHOLE_SOLVE_S = 1.0
+LEDGER_GRACE_S = 0.25  # for a leader to send its append again, and have it committed
+HEAD_LASTS_S = 0.5
 # Measured from a window's end.
 EARLY_S = 0.1  # its last frame is stamped before the end, so reports may be too
-ERRANDS_UNTIL_S = 1.2  # later ones would have areas busy as the next window closes
+BACKGROUND_UNTIL_S = 1.2  # later solves would have areas busy as the next window closes
 LAST_RESORT_S = 2.0  # stop hoping for more areas or a better placed coordinator
 LAST_APPEND_S = 3.0  # leaves a second of the deadline for a ledger election
+REVISABLE_S = 60
 
 
 @dataclass(frozen=True)
 class Pace:
-    """How long a roll call waits for the rest."""
+    """How long a quorum waits for the rest."""
 
     grace_s: float  # once all but the hostile budget have answered
     patience_s: float  # once most have
 
 
 ROUND_PACE = Pace(grace_s=0.004, patience_s=0.15)
-ERRAND_PACE = Pace(grace_s=0.1, patience_s=0.5)
+BACKGROUND_PACE = Pace(grace_s=0.1, patience_s=0.5)
 
 
 def report_pace(sample_wait_s: float) -> Pace:

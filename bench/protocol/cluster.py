@@ -11,23 +11,23 @@ from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.protocol.area import Area, Fitted
 from swingwatch.protocol.coordinator import Coordinator
 from swingwatch.protocol.messages import FromArea, FromPeer, Health, Subject, Target, ToArea
-from swingwatch.protocol.ports import LedgerRequest
+from swingwatch.protocol.ready import LedgerRequest
 
 NOTICE_CUT_S = 3.0
 REDIAL_S = 0.5
 
 
-class Cast:
-    """`scenes` holds the areas' fits of a few real windows, which repeat."""
+class Cluster:
+    """`fits` holds the areas' fits of a few real windows, which repeat."""
 
     def __init__(
         self,
         config: ClusterConfig,
-        scenes: Sequence[dict[int, Respondent]],
+        fits: Sequence[dict[int, Respondent]],
         network: Network,
         ledger: MemoryLedger,
     ) -> None:
-        self.config, self.network, self.ledger, self._scenes = config, network, ledger, scenes
+        self.config, self.network, self.ledger, self._fits = config, network, ledger, fits
         self.coordinators = {
             node.name: SimulatedCoordinator(node.name, self)
             for node in config.with_role("coordinator")
@@ -36,11 +36,11 @@ class Cast:
         self.nearby = [name for name in self.coordinators if network.chance.random() < 0.5]
         self._links: set[tuple[str, int]] = set()
 
-    def scene(self, end: int) -> int:
-        return end // STEP_S % len(self._scenes)
+    def window_number(self, end: int) -> int:
+        return end // STEP_S % len(self._fits)
 
     def respondent(self, area: int, end: int) -> Respondent | None:
-        return self._scenes[self.scene(end)].get(area)
+        return self._fits[self.window_number(end)].get(area)
 
     def start(self, process: Process) -> None:
         if not process.alive:
@@ -70,17 +70,27 @@ class Cast:
 
 
 class SimulatedCoordinator(Process):
-    def __init__(self, name: str, cast: Cast) -> None:
-        super().__init__(name, cast.network)
-        self._cast = cast
+    def __init__(self, name: str, cluster: Cluster) -> None:
+        super().__init__(name, cluster.network)
+        self._cluster = cluster
         self.last_target_s = -inf
 
     def start(self) -> None:
-        self.machine = Coordinator(self.name, self._cast.config, self)
+        self.machine = Coordinator(self.name, self._cluster.config)
         super().start()
 
     def poll(self) -> float:
-        return self.machine.poll(self.steady_s, self.wall_s)
+        peers = [peer for peer in self._cluster.coordinators if peer != self.name]
+        self.machine.nearby_peers = [peer for peer in peers if peer in self._cluster.nearby]
+        ready = self.machine.poll(self.steady_s, self.wall_s)
+        for only, said in ready.to_peers:
+            for peer in [only] if only else peers:
+                self._to_peer(peer, said)
+        for area, message in ready.to_areas:
+            self._to_area(area, message)
+        if ready.to_ledger:
+            self._to_ledger(ready.to_ledger)
+        return ready.poll_at_s
 
     def link_changed(self, area: int, up: bool) -> None:
         if self.alive:
@@ -90,25 +100,15 @@ class SimulatedCoordinator(Process):
     def lost_peer(self, peer: str) -> None:
         self.machine.peer_unlinked(peer, self.steady_s)
 
-    def to_area(self, area: int, message: ToArea) -> None:
+    def _to_area(self, area: int, message: ToArea) -> None:
         if isinstance(message, Target):
             self.last_target_s = self.network.now_s
-        to = self._cast.areas[area]
-        self.network.carry(
-            self.name, to, lambda: to.machine.received(self.name, message, to.steady_s, to.wall_s)
-        )
+        to = self._cluster.areas[area]
+        self.network.carry(self.name, to, lambda: to.received(self.name, message))
 
-    def to_peers(self, message: FromPeer) -> None:
-        for peer in self._cast.coordinators:
-            if peer != self.name:
-                self.to_peer(peer, message)
-
-    def nearby_peers(self) -> list[str]:
-        return [peer for peer in self._cast.nearby if peer != self.name]
-
-    def to_ledger(self, request: LedgerRequest) -> None:
+    def _to_ledger(self, request: LedgerRequest) -> None:
         machine = self.machine
-        self._cast.ledger.call(
+        self._cluster.ledger.call(
             self.name,
             request,
             lambda answer: (
@@ -118,35 +118,40 @@ class SimulatedCoordinator(Process):
             ),
         )
 
-    def to_peer(self, peer: str, message: FromPeer) -> None:
-        to = self._cast.coordinators[peer]
+    def _to_peer(self, peer: str, message: FromPeer) -> None:
+        to = self._cluster.coordinators[peer]
         self.network.carry(
             self.name, to, lambda: to.machine.from_peer(self.name, message, to.steady_s)
         )
 
 
 class SimulatedArea(Process):
-    def __init__(self, number: int, cast: Cast) -> None:
-        super().__init__(f"area-{number}", cast.network)
-        self._number, self._cast = number, cast
+    def __init__(self, number: int, cluster: Cluster) -> None:
+        super().__init__(f"area-{number}", cluster.network)
+        self._number, self._cluster = number, cluster
         self.held_back_s = (inf, inf)  # samples from the first time on arrive at the second
 
     def start(self) -> None:
-        wait_s = self._cast.config.estimator.sample_wait_s
-        self.machine = Area(
-            list(self._cast.coordinators), wait_s, self, self._send, lambda: self.wall_s
-        )
+        wait_s = self._cluster.config.estimator.sample_wait_s
+        self.machine = Area(list(self._cluster.coordinators), wait_s, self, lambda: self.wall_s)
         super().start()
 
     def poll(self) -> float:
-        return self.machine.poll(self.steady_s, self.wall_s)
+        ready = self.machine.poll(self.steady_s, self.wall_s)
+        for coordinator, message in ready.to_coordinators:
+            self._send(coordinator, message)
+        return ready.poll_at_s
+
+    def received(self, coordinator: str, message: ToArea) -> None:
+        if answer := self.machine.received(message, self.steady_s, self.wall_s):
+            self._send(coordinator, answer)
 
     def complete_until(self, end: int, now_s: float) -> bool:
         return self.network.now_s >= end - 1 / 30 and self._has_samples(end)
 
     def fit(self, subject: Subject, now_s: float) -> Fitted | None:
         usable = subject.series == "window" and self.complete_until(subject.end, now_s)
-        respondent = self._cast.respondent(self._number, subject.end) if usable else None
+        respondent = self._cluster.respondent(self._number, subject.end) if usable else None
         return Fitted(respondent, WINDOW_S) if respondent else None
 
     def newest_s(self) -> float | None:
@@ -165,7 +170,7 @@ class SimulatedArea(Process):
         return end <= self.held_back_s[0] or self.network.now_s >= self.held_back_s[1]
 
     def _send(self, coordinator: str, message: FromArea) -> None:
-        to = self._cast.coordinators[coordinator]
+        to = self._cluster.coordinators[coordinator]
         self.network.carry(
             self.name, to, lambda: to.machine.from_area(self._number, message, to.steady_s)
         )

@@ -5,7 +5,7 @@ from functools import cache
 from random import Random
 
 from bench.protocol import faults
-from bench.protocol.cast import Cast
+from bench.protocol.cluster import Cluster
 from bench.protocol.ledger import MemoryLedger
 from bench.protocol.network import Network
 from swingwatch.arrays import DEADLINE_S, LEAD_S, STEP_S, WINDOW_S
@@ -39,7 +39,7 @@ class Outcome:
 
 
 @cache
-def scenes() -> list[tuple[dict[int, Respondent], Verdict]]:
+def fits() -> list[tuple[dict[int, Respondent], Verdict]]:
     """Three windows of a ringdown, each with its answer when nothing goes wrong."""
     world = World(Scenario(events=[ShortCircuit(at_s=10, size_mhz=150)]), AREAS, seed=1)
     found = []
@@ -51,23 +51,23 @@ def scenes() -> list[tuple[dict[int, Respondent], Verdict]]:
     return found
 
 
-def warmed_up(seed: int, fencing: bool = True) -> Cast:
+def warmed_up(seed: int, fencing: bool = True) -> Cluster:
     network = Network(Random(seed), START_S)
     ledger = MemoryLedger(network, fencing)
-    cast = Cast(CONFIG, [respondents for respondents, _ in scenes()], network, ledger)
-    for process in (*cast.coordinators.values(), *cast.areas.values()):
-        cast.start(process)
+    cluster = Cluster(CONFIG, [respondents for respondents, _ in fits()], network, ledger)
+    for process in (*cluster.coordinators.values(), *cluster.areas.values()):
+        cluster.start(process)
     network.run_until(START_S + WARM_UP_S)
-    return cast
+    return cluster
 
 
-def rehearse(seed: int, fault_count: int, storm: bool, fencing: bool = True) -> Outcome:
+def simulate(seed: int, fault_count: int, storm: bool, fencing: bool = True) -> Outcome:
     """In a storm, faults of every kind overlap. Otherwise they hit one machine, one at a time."""
-    cast = warmed_up(seed, fencing)
-    network, ledger = cast.network, cast.ledger
+    cluster = warmed_up(seed, fencing)
+    network, ledger = cluster.network, cluster.ledger
     first_epoch, calm_at_s = ledger.head.epoch, network.now_s
     for _ in range(fault_count):
-        calm_at_s = max(calm_at_s, _strike(cast, storm))
+        calm_at_s = max(calm_at_s, _strike(cluster, storm))
         network.run_until(network.now_s + network.chance.uniform(0, 2) if storm else calm_at_s + 2)
     network.run_until(calm_at_s + (CALM_S if storm else DEADLINE_S))
     outcome = Outcome([], ledger.head.epoch - first_epoch, [e.record() for _, e in ledger.written])
@@ -75,33 +75,35 @@ def rehearse(seed: int, fault_count: int, storm: bool, fencing: bool = True) -> 
         if (record.series, record.version) == ("window", 1):
             outcome.delays_s[record.window.end] = at_s - record.window.end
     owed = window_ends(START_S + WARM_UP_S, network.now_s - STEP_S)
-    outcome.violations += check_records(_history(cast, outcome, owed), range(AREAS))
-    outcome.violations += _unanswered(cast, outcome, owed[-1:] if storm else owed)
+    outcome.violations += check_records(_history(cluster, outcome, owed), range(AREAS))
+    outcome.violations += _unanswered(cluster, outcome, owed[-1:] if storm else owed)
     for record in outcome.records:
         if len(record.silent) <= CONFIG.hostile_budget:
-            score = judge_against_honest(record.modes, scenes()[cast.scene(record.window.end)][1])
+            score = judge_against_honest(
+                record.modes, fits()[cluster.window_number(record.window.end)][1]
+            )
             outcome.violations += [Violation("P4", failure) for failure in score.failures]
     return outcome
 
 
-def _strike(cast: Cast, storm: bool) -> float:
+def _strike(cluster: Cluster, storm: bool) -> float:
     """Aims most faults at the leader while it solves. Returns when this one will be over."""
-    network, chance = cast.network, cast.network.chance
+    network, chance = cluster.network, cluster.network.chance
     if chance.random() < 0.7:
         network.run_until(latest_end(network.now_s) + STEP_S + chance.uniform(-0.03, 0.03))
     else:
         network.run_until(network.now_s + chance.uniform(0, STEP_S))
-    victim = cast.leader()
+    victim = cluster.leader()
     if victim is None or chance.random() < 0.15:
-        victim = chance.choice(list(cast.coordinators.values()))
+        victim = chance.choice(list(cluster.coordinators.values()))
     for_s = chance.choice((0.3, 1, 3, 7)) * chance.uniform(0.7, 1.3)
-    chance.choice(faults.ANY if storm else faults.ONE_MACHINE)(cast, victim, for_s)
+    chance.choice(faults.ANY if storm else faults.ONE_MACHINE)(cluster, victim, for_s)
     return network.now_s + for_s
 
 
-def _history(cast: Cast, outcome: Outcome, owed: range) -> list[seen.Observation]:
+def _history(cluster: Cluster, outcome: Outcome, owed: range) -> list[seen.Observation]:
     """What a client would have seen, of a gateway that is sent each record as it is written."""
-    written, deadlines = cast.ledger.written, Deadlines()
+    written, deadlines = cluster.ledger.written, Deadlines()
     history: list[seen.Observation] = [seen.Watched(owed[0], owed[-1])]
 
     def announce(now_s: float) -> None:
@@ -117,11 +119,11 @@ def _history(cast: Cast, outcome: Outcome, owed: range) -> list[seen.Observation
         history.append(seen.Streamed("gateway", at_s, entry.body, is_late))
         if has_deadline(record):
             deadlines.recorded(end)
-    announce(cast.network.now_s)
-    return [*history, seen.ReadBack("gateway", cast.network.now_s, [e.body for _, e in written])]
+    announce(cluster.network.now_s)
+    return [*history, seen.ReadBack("gateway", cluster.network.now_s, [e.body for _, e in written])]
 
 
-def _unanswered(cast: Cast, outcome: Outcome, ends: range) -> list[Violation]:
+def _unanswered(cluster: Cluster, outcome: Outcome, ends: range) -> list[Violation]:
     """A system that always refuses keeps every promise, so these windows must have estimates."""
     firsts = {r.window.end: r for r in outcome.records if (r.series, r.version) == ("window", 1)}
     found = [

@@ -6,7 +6,7 @@ from math import inf
 from swingwatch.protocol.timing import Pace
 
 
-class RollCall:
+class Quorum:
     """Never closes on a minority of `asked`: whoever hears so few should give way."""
 
     def __init__(self, asked: int, expected: Iterable[int], slack: int, pace: Pace) -> None:
@@ -26,10 +26,10 @@ class RollCall:
             self.closes_at_s = min(self.closes_at_s, now_s + self._wait_s())
 
     @property
-    def lacks_quorum(self) -> bool:
+    def is_lacking(self) -> bool:
         return len(self.missing) > self._slack
 
     def _wait_s(self) -> float:
         if not self.missing:
             return 0.0
-        return self._pace.patience_s if self.lacks_quorum else self._pace.grace_s
+        return self._pace.patience_s if self.is_lacking else self._pace.grace_s

@@ -1,4 +1,4 @@
-"""What a coordinator knows of the areas: who is there, and what each has opened with."""
+"""What a coordinator knows of the areas: who is there, and what each has reported."""
 
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -8,16 +8,19 @@ from statistics import median_low
 from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.protocol.clock import Ratchet
 from swingwatch.protocol.messages import Health, WindowClosed
-from swingwatch.protocol.roll_call import RollCall
-from swingwatch.protocol.timing import Pace, latest_end
+from swingwatch.protocol.quorum import Quorum
+from swingwatch.protocol.status import AreaStatus
+from swingwatch.protocol.timing import REVISABLE_S, Pace, latest_end
 
 LIVE_FOR_S = STEP_S + 1.0
-REVISABLE_S = 60
+TELL_TIME_EVERY_S = 30.0
+WRONG_CLOCK_S = 0.25
 
 
 @dataclass
 class Presence:
     heard_at_s: float = -inf
+    told_time_at_s: float = -inf
     has_data: bool = False
     health: Health = field(default_factory=Health)
     # These two are from the coordinator's monotonic clock.
@@ -26,42 +29,44 @@ class Presence:
 
 
 @dataclass
-class Gathering:
-    """Reports by area. An area's first stands, and an empty one only says not to wait for it."""
+class Reports:
+    """An area's first stands, and an empty one only says not to wait for it."""
 
-    roll: RollCall
-    reports: dict[int, bytes] = field(default_factory=dict)
+    quorum: Quorum
+    by_area: dict[int, bytes] = field(default_factory=dict)
+    spans_s: dict[int, int] = field(default_factory=dict)  # given only when they were asked for
 
     def add(self, area: int, report: bytes, now_s: float) -> None:
-        if area not in self.reports:
-            self.reports[area] = report
-            self.roll.heard(area, now_s)
+        if area not in self.by_area:
+            self.by_area[area] = report
+            self.quorum.heard(area, now_s)
 
 
-class Register:
-    def __init__(self, roster: list[int], hostile_budget: int, pace: Pace) -> None:
-        self.roster, self.hostile_budget, self._pace = roster, hostile_budget, pace
+class Roster:
+    def __init__(self, ids: list[int], hostile_budget: int, pace: Pace) -> None:
+        self.ids, self.hostile_budget, self._pace = ids, hostile_budget, pace
         self.linked: dict[int, Presence] = {}
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
-        self._windows: dict[int, Gathering] = {}
+        self._windows: dict[int, Reports] = {}
 
     def link_up(self, area: int, now_s: float | None) -> None:
-        self.linked[area] = Presence(heard_at_s=-inf if now_s is None else now_s)
+        """If the time is known, the area is told it at once."""
+        self.linked[area] = Presence() if now_s is None else Presence(now_s, now_s)
 
     def link_down(self, area: int, now_s: float | None) -> None:
         self.linked.pop(area, None)
         if now_s is not None:
-            for gathering in self._windows.values():
-                gathering.roll.excuse(area, now_s)
+            for reports in self._windows.values():
+                reports.quorum.excuse(area, now_s)
 
     def live(self, now_s: float) -> list[int]:
         since_s = now_s - LIVE_FOR_S
         return [area for area, presence in self.linked.items() if presence.heard_at_s > since_s]
 
-    def gather(self, pace: Pace, now_s: float) -> Gathering:
-        return Gathering(RollCall(len(self.roster), self.live(now_s), self.hostile_budget, pace))
+    def gather(self, pace: Pace, now_s: float) -> Reports:
+        return Reports(Quorum(len(self.ids), self.live(now_s), self.hostile_budget, pace))
 
-    def window(self, end: int, now_s: float) -> Gathering:
+    def reports_of(self, end: int, now_s: float) -> Reports:
         if end not in self._windows:
             self._forget(now_s)
             self._windows[end] = self.gather(self._pace, now_s)
@@ -75,7 +80,7 @@ class Register:
         if now_s is None or said.end % STEP_S or not -DEADLINE_S < said.end - now_s < 1:
             return
         presence.heard_at_s = now_s
-        self.window(said.end, now_s).add(area, said.report, now_s)
+        self.reports_of(said.end, now_s).add(area, said.report, now_s)
         if said.late_span_s:
             first_s, last_s = said.late_span_s
             oldest = latest_end(max(first_s, now_s - REVISABLE_S)) + STEP_S
@@ -87,7 +92,31 @@ class Register:
         present = self.linked.values()
         walls = [p.wall.offset_s for p in present if p.wall.offset_s is not None]
         samples = [p.sample_offset_s for p in present if p.sample_offset_s is not None]
-        return [median_low(v) for v in (walls, samples) if 2 * len(v) > len(self.roster)]
+        return [median_low(v) for v in (walls, samples) if 2 * len(v) > len(self.ids)]
+
+    def owed_the_time(self, steady_s: float, now_s: float) -> list[int]:
+        """They count as told from now. One whose clock is wrong is told once a window."""
+        owed = []
+        for area, presence in self.linked.items():
+            offset_s = presence.wall.offset_s
+            right = offset_s is not None and abs(steady_s + offset_s - now_s) < WRONG_CLOCK_S
+            if abs(now_s - presence.told_time_at_s) > (TELL_TIME_EVERY_S if right else STEP_S):
+                presence.told_time_at_s = now_s
+                owed.append(area)
+        return owed
+
+    def statuses(
+        self, weights: dict[int, float], steady_s: float, now_s: float
+    ) -> list[AreaStatus]:
+        statuses = [AreaStatus(area, weight=weights.get(area, 0.0)) for area in self.ids]
+        for status in statuses:
+            if presence := self.linked.get(status.area):
+                status.connected, health = True, presence.health
+                status.sensors, status.usable_sensors = health.sensors, health.usable_sensors
+                status.problems = health.problems
+                if (offset_s := presence.wall.offset_s) is not None:
+                    status.clock_offset_s = round(steady_s + offset_s - now_s, 3)
+        return statuses
 
     def _forget(self, now_s: float) -> None:
         self._windows = {end: g for end, g in self._windows.items() if now_s - end < DEADLINE_S}

@@ -1,13 +1,12 @@
-"""What a coordinator knows of the other two, and so when it should take over."""
+"""What a coordinator knows of the other two: who leads, and how that is going."""
 
 from math import inf
 
 from swingwatch.arrays import STEP_S
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.messages import Beat, Checkpoint
+from swingwatch.protocol.timing import SILENCE_S
 
-SILENCE_S = 0.35  # without a beat, or without progress on a waiting window
-WHOLE_SOLVE_S = 1.0  # or two that cannot hear each other would depose one another for ever
 MAX_CHECKPOINTS = 200
 
 
@@ -29,15 +28,15 @@ class Checkpoints:
         return list(self._deltas) if self._solve[1] == end else []
 
 
-class Succession:
-    def __init__(self, name: str) -> None:
+class Peers:
+    def __init__(self) -> None:
         self.epoch = 0
         self.last_window_end: int | None = None
         self.checkpoints = Checkpoints()
-        self._name, self._leader = name, ""
+        self.leader = ""
         self._reach_by_peer: dict[str, tuple[int, float]] = {}
-        self._epoch_since_s = self._heard_at_s = self._progress_at_s = -inf
-        self._works_unheard = False
+        self.epoch_since_s = self.leader_heard_at_s = self.progress_at_s = -inf
+        self.leader_appends_unheard = self.leader_waits_for_ledger = False
 
     def heard(self, peer: str, message: Beat | Checkpoint, now_s: float) -> None:
         if isinstance(message, Beat):
@@ -47,45 +46,36 @@ class Succession:
         if epoch < max(self.epoch, 1):
             return
         self._led_by(peer, epoch, now_s)
-        self._heard_at_s, self._works_unheard = now_s, False
+        self.leader_heard_at_s, self.leader_appends_unheard = now_s, False
         if isinstance(message, Checkpoint):
             self.checkpoints.add(message)
-            self._progress_at_s = now_s
+            self.progress_at_s = now_s
+        else:
+            self.leader_waits_for_ledger = message.waits_for_ledger
 
     def link_down(self, peer: str, now_s: float) -> None:
         self._reach_by_peer.pop(peer, None)
-        if peer == self._leader:
-            self._heard_at_s = min(self._heard_at_s, now_s - SILENCE_S)
+        if peer == self.leader:
+            self.leader_heard_at_s = min(self.leader_heard_at_s, now_s - SILENCE_S)
 
     def read(self, head: Head, now_s: float) -> None:
         self._led_by(head.leader, head.epoch, now_s)
         known = self.last_window_end is not None
         if self._recorded(head.last_window_end, now_s) and known:
-            self._works_unheard |= now_s - self._heard_at_s > STEP_S
+            self.leader_appends_unheard |= now_s - self.leader_heard_at_s > STEP_S
 
     def reaches(self, now_s: float) -> dict[str, int]:
         """How many areas each living peer hears."""
         heard = self._reach_by_peer.items()
         return {peer: reach for peer, (reach, at_s) in heard if now_s - at_s < SILENCE_S}
 
-    def challenge_at_s(self, ready_at_s: float) -> float:
-        """When to raise the epoch, given when this coordinator could have begun the window."""
-        if self._leader in ("", self._name):
-            return ready_at_s
-        stalled_s = max(ready_at_s, self._progress_at_s)
-        if self._works_unheard:
-            due_s = stalled_s + WHOLE_SOLVE_S
-        else:
-            due_s = max(ready_at_s, min(stalled_s, self._heard_at_s) + SILENCE_S)
-        return max(due_s, self._epoch_since_s + WHOLE_SOLVE_S)
-
     def _led_by(self, leader: str, epoch: int, now_s: float) -> None:
         if epoch > self.epoch:
-            self.epoch, self._leader, self._epoch_since_s = epoch, leader, now_s
-            self._works_unheard = False
+            self.epoch, self.leader, self.epoch_since_s = epoch, leader, now_s
+            self.leader_appends_unheard = self.leader_waits_for_ledger = False
 
     def _recorded(self, end: int | None, now_s: float) -> bool:
         if end is None or end <= (self.last_window_end or 0):
             return False
-        self.last_window_end, self._progress_at_s = end, now_s
+        self.last_window_end, self.progress_at_s = end, now_s
         return True

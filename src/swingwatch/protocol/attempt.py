@@ -1,0 +1,125 @@
+"""One record in the making: reports, then rounds, then a verdict."""
+
+import logging
+from dataclasses import dataclass, field
+from math import inf
+from statistics import median_low
+
+from swingwatch.arrays import WINDOW_S
+from swingwatch.estimator.solve import Solve
+from swingwatch.ledger.chain import Head
+from swingwatch.protocol.messages import Checkpoint, Relay, Subject, Target
+from swingwatch.protocol.roster import Reports, Roster
+from swingwatch.protocol.rounds import Rounds
+from swingwatch.protocol.timing import Pace
+from swingwatch.record import Record, Solver, Window
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class Step:
+    """What to send."""
+
+    direct: list[tuple[int, Target]] = field(default_factory=list)
+    relayed: list[Relay] = field(default_factory=list)  # one for each standby that relays
+    checkpoints: list[Checkpoint] = field(default_factory=list)
+
+
+class Attempt:
+    def __init__(self, subject: Subject, head: Head, roster: Roster, reports: Reports) -> None:
+        """`head` is the leader's own."""
+        self.subject, self.reports, self.reputation = subject, reports, head.state
+        self.rounds: Rounds | None = None
+        self.record: Record | None = None
+        self.weights: dict[int, float] = {}
+        self._head, self._roster = head, roster
+        self._inherited: list[bytes] = []
+        self._resumed_from_round: int | None = None
+        self._checkpoints_sent = 0
+        self._span_s = WINDOW_S
+
+    @property
+    def due_at_s(self) -> float:
+        if self.record:
+            return inf
+        return self.rounds.due_at_s if self.rounds else -inf
+
+    def resume(self, checkpoints: list[bytes]) -> None:
+        self._inherited = checkpoints
+
+    def link_down(self, area: int, now_s: float) -> None:
+        if self.rounds:
+            self.rounds.link_down(area, now_s)
+
+    def step(self, now_s: float, pace: Pace, relays: int) -> Step:
+        try:
+            return self._step(now_s, pace, relays)
+        except Exception:
+            # All three coordinators get the same reports, so a crash here would take them all.
+            log.exception("the solve of %s failed", self.subject)
+            self.record = refusal(self.subject, "solver_failed", self._roster, self._span_s)
+            return Step()
+
+    def _step(self, now_s: float, pace: Pace, relays: int) -> Step:
+        if self.rounds is None:
+            solve = self._begin()
+            self.rounds = Rounds(
+                self._head.epoch, self.subject, solve, self._roster, self.reports, pace
+            )
+        rounds, solve = self.rounds, self.rounds.solve
+        if not rounds.advance(now_s):
+            return Step(rounds.targets(now_s, is_relayed=False))
+        if solve.done:
+            step = Step()
+            self._conclude(solve)
+        else:
+            targets, shares = rounds.targets(now_s, is_relayed=relays > 0), relays + 1
+            relayed = [Relay(dict(targets[share::shares])) for share in range(1, shares)]
+            step = Step(targets[::shares], relayed)
+        # A solve with no deadline, or with no rounds, is simply done again.
+        if self.subject.attempt is None and (solve.round or not solve.done):
+            deltas, self._inherited = [*self._inherited, solve.checkpoint()], []
+            step.checkpoints = [self._numbered(delta) for delta in deltas]
+        return step
+
+    def _begin(self) -> Solve:
+        self._span_s = max(WINDOW_S, median_low(self.reports.spans_s.values() or [0]))
+        try:
+            solve = Solve.resume(self._inherited)
+        except ValueError:  # there are none, or another release wrote them
+            self._inherited, roster = [], self._roster
+            reports = {area: body for area, body in sorted(self.reports.by_area.items()) if body}
+            series = self.subject.series
+            return Solve(series, roster.ids, roster.hostile_budget, reports, self.reputation)
+        self._resumed_from_round = solve.round
+        return solve
+
+    def _numbered(self, delta: bytes) -> Checkpoint:
+        self._checkpoints_sent += 1
+        return Checkpoint(self._head.epoch, self.subject.end, self._checkpoints_sent - 1, delta)
+
+    def _conclude(self, solve: Solve) -> None:
+        verdict = solve.conclude()
+        record = verdict.as_record(Window(self.subject.end - self._span_s, self.subject.end))
+        record.version = self.subject.version
+        record.solver = Solver(
+            coordinator=self._head.leader,
+            epoch=self._head.epoch,
+            rounds=verdict.rounds,
+            rounds_sent=verdict.rounds_sent,
+            resumed_from_round=self._resumed_from_round,
+        )
+        self.record, self.reputation, self.weights = record, verdict.reputation, verdict.weights
+
+
+def refusal(subject: Subject, reason: str, roster: Roster, span_s: int = WINDOW_S) -> Record:
+    return Record(
+        series=subject.series,
+        window=Window(subject.end - span_s, subject.end),
+        version=subject.version,
+        status="no_trustworthy_estimate",
+        reason=reason,
+        hostile_budget=roster.hostile_budget,
+        silent=roster.ids,
+    )

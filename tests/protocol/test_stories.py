@@ -1,12 +1,13 @@
 """One situation a test, on the simulated network."""
 
+import numpy as np
 import pytest
 
 from bench.protocol import faults
 from bench.protocol.trial import fits, warmed_up
 from swingwatch.drill.liars import make_liar
 from swingwatch.estimator.consensus.participant import Participant
-from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.model import SWING, SWING_KINDS, LocalFit
 from swingwatch.estimator.solve import Solve
 from swingwatch.protocol.area import Area, Fitted
 from swingwatch.protocol.timing import latest_end
@@ -102,6 +103,34 @@ def test_a_quiet_window_needs_no_round_and_no_checkpoint(cluster, monkeypatch):
     [record] = versions(cluster, latest_end(cluster.network.now_s - 0.5))
     assert (record.reason, record.solver.rounds) == ("quiet", 0)
     assert cluster.leader().last_target_s == target_s
+
+
+def only_area_0_sees_a_swing(cluster, monkeypatch, late_by_s):
+    """Returns the versions of the next window."""
+    swings = np.zeros(1, SWING)
+    swings["hz"], swings["mhz"], swings["kind"] = 1.1, 9, SWING_KINDS.index("growing")
+    quiet, swinging = Participant(LocalFit("quiet")), Participant(LocalFit("quiet", swings=swings))
+    wait(cluster, 0.5)
+    monkeypatch.setattr(cluster, "respondent", lambda area, end: quiet if area else swinging)
+    end = latest_end(cluster.network.now_s) + 2
+    cluster.network.run_until(end - 0.2)
+    faults.pause(cluster, cluster.areas[0], 0.2 + late_by_s)
+    wait(cluster, 4)
+    return versions(cluster, end)
+
+
+def test_a_window_with_no_rounds_waits_for_a_slow_area(cluster, monkeypatch):
+    [record] = only_area_0_sees_a_swing(cluster, monkeypatch, late_by_s=0.04)
+    assert (record.silent, record.notices[0].areas) == ([], [0])
+
+
+def test_a_stragglers_swing_gets_a_second_version_and_no_area_fits_again(cluster, monkeypatch):
+    fit, asked = cluster.areas[1].fit, []
+    cluster.areas[1].fit = lambda subject, now_s: asked.append(subject) or fit(subject, now_s)
+    first, second = only_area_0_sees_a_swing(cluster, monkeypatch, late_by_s=0.6)
+    assert (first.silent, first.notices) == ([0], [])
+    assert (second.version, second.silent, second.notices[0].areas) == (2, [], [0])
+    assert {subject.version for subject in asked} == {1}
 
 
 def test_a_leader_that_hears_fewer_areas_gives_way(cluster):

@@ -136,8 +136,10 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
         gap = error
     if gap and gap.spans[0][0] < end_s - 0.002:
         raise Unrepeatable("some of its samples are missing from the stores")
-    wanted = (end_s, record.version)
-    marks = [m for m in found.marks if (m.window_end, m.version) == wanted]
+    marks = [m for m in found.marks if m.window_end == end_s]
+    # A second version that only adds stragglers' reports asks no area to fit again.
+    versions = {record.version} & {m.version for m in marks} or {1} & {record.version - 1}
+    marks = [m for m in marks if m.version in versions]
     if not marks:
         raise Unrepeatable("the end of its window never reached the stores")
     # A coordinator takes the first report of a window, but may ask for a revision again.

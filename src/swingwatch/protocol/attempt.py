@@ -11,7 +11,7 @@ from swingwatch.ledger.chain import Head
 from swingwatch.protocol.messages import Checkpoint, Relay, Subject, Target
 from swingwatch.protocol.roster import Reports, Roster
 from swingwatch.protocol.rounds import Rounds
-from swingwatch.protocol.timing import Pace
+from swingwatch.protocol.timing import LAST_REPORTS_S, Pace
 from swingwatch.record import Record, Solver, Window
 
 log = logging.getLogger(__name__)
@@ -29,6 +29,7 @@ class Step:
 class Attempt:
     def __init__(self, subject: Subject, head: Head, roster: Roster, reports: Reports) -> None:
         """`head` is the leader's own."""
+        self.version = subject.version
         self.subject, self.reports, self.reputation = subject, reports, head.state
         self.rounds: Rounds | None = None
         self.record: Record | None = None
@@ -38,12 +39,15 @@ class Attempt:
         self._resumed_from_round: int | None = None
         self._checkpoints_sent = 0
         self._span_s = WINDOW_S
+        self._waits_until_s = -inf
 
     @property
     def due_at_s(self) -> float:
         if self.record:
             return inf
-        return self.rounds.due_at_s if self.rounds else -inf
+        if self.rounds:
+            return self.rounds.due_at_s
+        return self._waits_until_s if self.reports.quorum.missing else -inf
 
     def resume(self, checkpoints: list[bytes]) -> None:
         self._inherited = checkpoints
@@ -59,11 +63,17 @@ class Attempt:
             # All three coordinators get the same reports, so a crash here would take them all.
             log.exception("the solve of %s failed", self.subject)
             self.record = refusal(self.subject, "solver_failed", self._roster, self._span_s)
+            self.record.version = self.version
             return Step()
 
     def _step(self, now_s: float, pace: Pace, relays: int) -> Step:
         if self.rounds is None:
             solve = self._begin()
+            is_first_try = self._waits_until_s == -inf
+            if solve.done and not solve.round and self.reports.quorum.missing and is_first_try:
+                # An area that sees a swing computes for longer, and no rounds give it the time.
+                self._waits_until_s = now_s + LAST_REPORTS_S
+                return Step()
             self.rounds = Rounds(
                 self._head.epoch, self.subject, solve, self._roster, self.reports, pace
             )
@@ -78,7 +88,7 @@ class Attempt:
             relayed = [Relay(dict(targets[share::shares])) for share in range(1, shares)]
             step = Step(targets[::shares], relayed)
         # A solve with no deadline, or with no rounds, is simply done again.
-        if self.subject.attempt is None and (solve.round or not solve.done):
+        if (self.subject.attempt, self.version) == (None, 1) and (solve.round or not solve.done):
             deltas, self._inherited = [*self._inherited, solve.checkpoint()], []
             step.checkpoints = [self._numbered(delta) for delta in deltas]
         return step
@@ -102,7 +112,7 @@ class Attempt:
     def _conclude(self, solve: Solve) -> None:
         verdict = solve.conclude()
         record = verdict.as_record(Window(self.subject.end - self._span_s, self.subject.end))
-        record.version = self.subject.version
+        record.version = self.version
         record.solver = Solver(
             coordinator=self._head.leader,
             epoch=self._head.epoch,
@@ -117,7 +127,6 @@ def refusal(subject: Subject, reason: str, roster: Roster, span_s: int = WINDOW_
     return Record(
         series=subject.series,
         window=Window(subject.end - span_s, subject.end),
-        version=subject.version,
         status="no_trustworthy_estimate",
         reason=reason,
         hostile_budget=roster.hostile_budget,

@@ -48,11 +48,21 @@ class Background:
             self._replaces = old
             subject = Subject("window", old.window.end, old.version + 1, number)
         else:
+            if old := self._revisions.next_with_untold_swing(now_s):
+                self._solve_again(old, head, now_s)
             return None
         reports = self._roster.gather(BACKGROUND_PACE, now_s)
         self.attempt = Attempt(subject, head, self._roster, reports)
         self._give_up_at_s = now_s + GIVE_UP_S
         return Ask(head.epoch, subject)
+
+    def _solve_again(self, old: Record, head: Head, now_s: float) -> None:
+        """From the reports as they are, so that one area cannot make every other fit again."""
+        subject = Subject("window", old.window.end)
+        reports = self._roster.reports_of(subject.end, now_s)
+        self.attempt = Attempt(subject, head, self._roster, reports)
+        self.attempt.version = old.version + 1
+        self._replaces, self._give_up_at_s = old, now_s + GIVE_UP_S
 
     def reported(self, area: int, said: Reported, now_s: float) -> None:
         if self.attempt and said.subject == self.attempt.subject:

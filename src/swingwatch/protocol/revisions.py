@@ -1,11 +1,20 @@
 """Which recent windows deserve another solve, and which new answers deserve a version."""
 
-from swingwatch.protocol.roster import Roster
-from swingwatch.protocol.timing import REVISABLE_S
-from swingwatch.record import Record
+import logging
+
+from swingwatch.estimator.certify.notices import list_notices
+from swingwatch.estimator.model import SWING_KINDS
+from swingwatch.estimator.report import LocalEstimates
+from swingwatch.protocol.roster import Reports, Roster
+from swingwatch.protocol.timing import REVISABLE_S, STRAGGLERS_UNTIL_S
+from swingwatch.record import Notice, Record
+
+log = logging.getLogger(__name__)
 
 MAX_VERSIONS = 3
 NOTABLE_HZ, NOTABLE_PCT = 0.005, 0.25
+SAME_SWING_HZ = 0.05
+GRAVITY = {kind: rank for rank, kind in enumerate(SWING_KINDS)}
 
 
 class Revisions:
@@ -13,6 +22,7 @@ class Revisions:
         self._roster = roster
         self.standing: dict[int, Record] = {}
         self._tried: dict[int, set[int]] = {}
+        self._looked_at_end = 0
         for record in sorted(records, key=lambda record: record.version):
             self.published(record)
 
@@ -40,12 +50,42 @@ class Revisions:
                     return record
         return None
 
+    def next_with_untold_swing(self, now_s: float) -> Record | None:
+        """A first version that lacks a swing which a straggler has reported since."""
+        for end, reports in sorted(self._roster.recent_reports().items()):
+            record = self.standing.get(end)
+            if record and self._looked_at_end < end <= now_s - STRAGGLERS_UNTIL_S:
+                self._looked_at_end = end
+                late = [area for area in record.silent if reports.by_area.get(area)]
+                if late and record.version == 1 and _lacks(record, _notices(late, reports)):
+                    return record
+        return None
+
+
+def _notices(areas: list[int], reports: Reports) -> list[Notice]:
+    try:
+        return list_notices(LocalEstimates.read(areas, reports.by_area), areas, len(areas))
+    except Exception:  # as in a solve: the next leader would have the same reports
+        log.exception("cannot read the late reports of areas %s", areas)
+        return []
+
+
+def _lacks(record: Record, notices: list[Notice]) -> bool:
+    return not all(
+        any(
+            abs(told.frequency_hz - notice.frequency_hz) <= SAME_SWING_HZ
+            and GRAVITY.get(told.kind, -1) >= GRAVITY.get(notice.kind, -1)
+            for told in record.notices
+        )
+        for notice in notices
+    )
+
 
 def supersedes(new: Record, old: Record) -> bool:
     """The highest version stands, so one from clearly fewer areas must never be written."""
     if len(new.silent) > len(old.silent) + new.hostile_budget // 2:
         return False
-    if len(new.modes) != len(old.modes):
+    if len(new.modes) != len(old.modes) or _lacks(old, new.notices):
         return True
     if new.reason != old.reason:
         return len(new.silent) < len(old.silent)

@@ -72,6 +72,10 @@ class Roster:
             self._windows[end] = self.gather(self._pace, now_s)
         return self._windows[end]
 
+    def recent_reports(self) -> dict[int, Reports]:
+        """By the window's end."""
+        return self._windows
+
     def closed(self, area: int, said: WindowClosed, steady_s: float, now_s: float | None) -> None:
         presence = self.linked.get(area) or self.linked.setdefault(area, Presence())
         presence.has_data, presence.health = bool(said.report), said.health

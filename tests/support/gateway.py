@@ -17,6 +17,7 @@ from swingwatch.gateway.api.app import serve
 from swingwatch.gateway.follow import open_session
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.chain import Head, Unavailable, plan_append
+from swingwatch.ledger.etcd import Pair
 from swingwatch.ledger.events import Event
 from swingwatch.protocol.timing import latest_end
 
@@ -43,6 +44,7 @@ class Shared:
 
     def __init__(self):
         self.head, self.entries, self.events = Head(), [], []
+        self.keys = {}
 
     def append(self, *records):
         for each in records:
@@ -58,7 +60,7 @@ class LedgerLink:
     def __init__(self, shared):
         self.shared, self.cut, self.lagging = shared, False, False
         self.events = SimpleNamespace(add=self._add, after=self._after, follow=self._follow_events)
-        self.etcd = SimpleNamespace(ask=self._no_answer)
+        self.etcd = SimpleNamespace(ask=self._no_answer, transact=self._transact)
 
     async def head(self, timeout_s=None):
         await self._travel()
@@ -103,6 +105,13 @@ class LedgerLink:
                     position = event.position
                     yield event
 
+    async def _transact(self, steps, timeout_s=None):
+        """A put, and then a read of every key."""
+        await self._travel()
+        put, keys = steps[0]["request_put"], self.shared.keys
+        keys[put["key"]] = Pair(put["key"], put["value"])
+        return SimpleNamespace(pairs=lambda _: list(keys.values()))
+
     async def _travel(self):
         await asyncio.sleep(0)
         if self.cut:
@@ -112,9 +121,19 @@ class LedgerLink:
         raise Unavailable("no members")
 
 
-class NoStores:
+class Stores:
+    """`runs_of(area, from_s, to_s)` gives their samples."""
+
+    def __init__(self):
+        self.state = ArchiveHealth([], [], True, [])
+        self.runs_of = lambda area, from_s, to_s: []
+
     async def health(self):
-        return ArchiveHealth([], [], True, [])
+        return self.state
+
+    async def replay(self, area, from_s, to_s):
+        for run in self.runs_of(area, from_s, to_s):
+            yield run
 
 
 class Rig:
@@ -122,7 +141,7 @@ class Rig:
 
     def __init__(self, root, config, session):
         self.root, self.config, self.session = root, config, session
-        self.shared = Shared()
+        self.shared, self.stores = Shared(), Stores()
         self.nodes = config.with_role("gateway")
         self.urls = [f"http://{node.host}:{node.port}" for node in self.nodes]
         self.links = [LedgerLink(self.shared) for _ in self.nodes]
@@ -133,7 +152,7 @@ class Rig:
     async def start(self, *numbers):
         for number in numbers:
             context = NodeContext(self.root, self.config, self.nodes[number].name)
-            gateway = Gateway(context, self.links[number], NoStores())
+            gateway = Gateway(context, self.links[number], self.stores)
             gateway.clock.now_s = lambda: self.now_s
             self.gateways[number] = gateway
             self._tasks[number] = task = asyncio.create_task(serve(gateway))

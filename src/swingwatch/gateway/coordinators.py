@@ -55,4 +55,5 @@ class Coordinators:
         log.info("linked to %s", link.peer)
 
     def link_down(self, link: Link) -> None:
+        self._statuses.pop(link.peer, None)
         log.info("lost the link to %s", link.peer)

@@ -1,32 +1,81 @@
-"""Asks after the ledger and the stores on a timer, so that requests for their state are free."""
+"""Asks after the other nodes on a timer, so that requests for their state are free."""
 
 import asyncio
+import logging
+import time
 
 from swingwatch.archive.client import Archive, ArchiveHealth
 from swingwatch.config import Node, NodeContext
-from swingwatch.gateway.feed import Feed
+from swingwatch.gateway.coordinators import Coordinators
+from swingwatch.gateway.feed import READ_TIMEOUT_S, Feed
+from swingwatch.gateway.history.database import Database, DiskTrouble
+from swingwatch.gateway.history.node_changes import NodeChange, NodeState, NodeWatch, save_changes
 from swingwatch.ledger.client import Unavailable
 from swingwatch.ledger.members import status_of
+from swingwatch.ledger.presence import Heartbeat, Presence
 
-PERIOD_S = 4
+log = logging.getLogger(__name__)
+
+PERIOD_S = 2
 PHASE_S = 1.0  # clear of the moment when records go out
+MISSED_AFTER_S = 7.0
 NOT_ANSWERING = "not answering"
 
 
 class Health:
-    def __init__(self, context: NodeContext, feed: Feed, archive: Archive) -> None:
+    def __init__(
+        self, context: NodeContext, feed: Feed, archive: Archive, coordinators: Coordinators
+    ) -> None:
         self.ledger_reachable = False
         self.ledger_members: dict[str, str] = {}  # each one's state, in words
         self.archive: ArchiveHealth | None = None
-        self._members = context.config.with_role("ledger")
-        self._feed, self._archive = feed, archive
+        self.gateways: dict[str, NodeState] = {}  # the others, while the ledger can tell
+        self._context, self._feed, self._archive = context, feed, archive
+        self._coordinators = coordinators
+        self._started_at = time.time()
+        self._exchanging_since_s: float | None = None
 
-    async def run(self) -> None:
+    async def run(self, database: Database) -> None:
+        watch, name, now_s = NodeWatch(), self._context.name, self._feed.clock.now_s
+        members = self._context.config.with_role("ledger")
+        changes = [NodeChange(round(now_s()), "started", [name])]
         while True:
             await asyncio.gather(
-                self._ask_quorum(), self._ask_stores(), *map(self._ask_member, self._members)
+                self._ask_quorum(),
+                self._ask_gateways(),
+                self._ask_stores(),
+                *map(self._ask_member, members),
             )
-            await asyncio.sleep(PERIOD_S - (self._feed.clock.now_s() - PHASE_S) % PERIOD_S)
+            changes += watch.changes(self._states(), now_s())
+            if changes:
+                try:
+                    await database.run(save_changes, changes)
+                except DiskTrouble as error:
+                    log.warning("left out of the nodes' history: %s", error)
+            slept_from_s, changes = now_s(), []
+            await asyncio.sleep(PERIOD_S - (slept_from_s - PHASE_S) % PERIOD_S)
+            if now_s() - slept_from_s > MISSED_AFTER_S:
+                changes.append(NodeChange(round(slept_from_s), "stalled", [name]))
+                await asyncio.sleep(PERIOD_S)  # all that it knows of the others is old
+
+    def _states(self) -> dict[str, NodeState]:
+        config, heard = self._context.config, self._coordinators.statuses()
+        states = {node.name: NodeState(False) for node in config.with_role("coordinator")}
+        states |= {name: NodeState(True, s.leading) for name, s in heard.items()}
+        states |= {
+            name: NodeState(state != NOT_ANSWERING, state == "leading")
+            for name, state in self.ledger_members.items()
+        }
+        if self.archive:
+            states |= {name: NodeState(False) for name in self.archive.unreachable}
+            states |= {store.name: NodeState(True) for store in self.archive.stores}
+        areas = self._coordinators.areas()
+        states |= {
+            node.name: NodeState(areas[node.number].connected)
+            for node in config.with_role("area")
+            if node.number in areas
+        }
+        return states | self.gateways
 
     async def _ask_quorum(self) -> None:
         try:
@@ -35,6 +84,29 @@ class Health:
             self.ledger_reachable = False
         else:
             self.ledger_reachable = True
+
+    async def _ask_gateways(self) -> None:
+        name, now_s = self._context.name, self._feed.clock.now_s()
+        others = [n.name for n in self._context.config.with_role("gateway") if n.name != name]
+        if not others:
+            return
+        try:
+            own = Heartbeat(now_s, self._started_at)
+            beats = await Presence(self._feed.ledger.etcd).exchange(name, own, READ_TIMEOUT_S)
+        except Unavailable:
+            self.gateways, self._exchanging_since_s = {}, None
+            return
+        self._exchanging_since_s = self._exchanging_since_s or now_s
+        heard = {other: beat for other, beat in beats.items() if now_s - beat.at < MISSED_AFTER_S}
+        # After an outage of the ledger, the others' heartbeats are old through no fault of theirs.
+        has_listened = now_s - self._exchanging_since_s >= MISSED_AFTER_S
+        self.gateways = {
+            other: NodeState(True, False, heard[other].started_at)
+            if other in heard
+            else NodeState(False)
+            for other in others
+            if other in heard or has_listened
+        }
 
     async def _ask_member(self, node: Node) -> None:
         status = await status_of(self._feed.ledger.etcd, node)

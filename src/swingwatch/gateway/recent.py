@@ -5,6 +5,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from swingwatch.events.sightings import is_confirmed
+from swingwatch.gateway.area_states import AreaStates
 from swingwatch.record import Mode, Record, Series, Window
 
 KEPT_RECORDS = 2400
@@ -20,6 +22,13 @@ class Point(Struct):
     amplitude_mhz: float
 
 
+class NoticePoint(Struct):
+    kind: str
+    frequency_hz: float
+    amplitude_mhz: float
+    amplitude_mw: float | None
+
+
 class Row(Struct):
     series: Series
     end: int
@@ -28,6 +37,8 @@ class Row(Struct):
     modes: list[Point]
     withheld_hz: list[float]
     excluded: int
+    silent: int
+    notices: list[NoticePoint]  # that more areas report than may lie
 
 
 class Reading(NamedTuple):
@@ -39,6 +50,7 @@ class Reading(NamedTuple):
 class Recent:
     def __init__(self) -> None:
         self.newest: dict[Series, Record] = {}
+        self.areas = AreaStates()
         self._readings: dict[tuple[int, Series], Reading] = {}
         self.sharpest: dict[int, Reading] = {}  # of each mode's last ringdown, whose tail is faint
         self._rows: dict[tuple[Series, int], Row] = {}
@@ -48,6 +60,8 @@ class Recent:
         series, end = record.series, record.window.end
         if series not in self.newest or end >= self.newest[series].window.end:
             self.newest[series] = record
+            if series == "window":
+                self.areas.add(record)
         if record.version == 1 or (series, end) in self._rows:
             self._rows[series, end] = _row(record, mode_ids)
         if len(self._rows) > KEPT_RECORDS:
@@ -109,4 +123,10 @@ def _row(record: Record, mode_ids: Sequence[int | None]) -> Row:
         points,
         [mode.frequency_hz for mode in record.withheld],
         len(record.excluded),
+        len(record.silent),
+        [
+            NoticePoint(each.kind, each.frequency_hz, each.amplitude_mhz, each.amplitude_mw)
+            for each in record.notices
+            if is_confirmed(each, record)
+        ],
     )

@@ -2,22 +2,32 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
+from contextlib import closing, suppress
 
 from swingwatch.archive.client import Archive
 from swingwatch.config import NodeContext
+from swingwatch.events import Event
+from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.alarms.service import AlarmService
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.health import NOT_ANSWERING, Health
+from swingwatch.gateway.history.alarm_copy import AlarmCopy
+from swingwatch.gateway.history.database import Database
+from swingwatch.gateway.history.event_index import EventIndex
 from swingwatch.gateway.overdue import STALE_S
 from swingwatch.gateway.recent import Recent
-from swingwatch.ledger.client import Ledger
+from swingwatch.gateway.report.reporter import Reporter
+from swingwatch.gateway.waveforms import WaveformReader
+from swingwatch.ledger.client import Ledger, Unavailable
 from swingwatch.record import Record, Series
 
 log = logging.getLogger(__name__)
 
-RESTART_ALARMS_S = 5.0
+RESTART_AFTER_S = 5.0
+COPY_ALARMS_EVERY_S = 5.0
 
 
 class Gateway:
@@ -25,27 +35,61 @@ class Gateway:
         self.context, self.archive = context, archive
         self.settings = context.config.gateway
         self.areas = {node.number: node for node in context.config.with_role("area")}
+        self.names = {area: node.label for area, node in self.areas.items()}
         self.clock = ClusterClock()
         self.coordinators = Coordinators(context, self.clock)
         self.feed = Feed(ledger, self.clock, context.data_dir)
         self.alarms = AlarmService(context, self.feed)
-        self.health = Health(context, self.feed, archive)
+        self.health = Health(context, self.feed, archive, self.coordinators)
+        self.database = Database(context.data_dir / "history.sqlite")
+        self.events = EventIndex(self.feed, self.database)
+        self.waveforms = WaveformReader(archive)
+        self.reporter = Reporter(context, self.feed, self.waveforms)
+        self._alarm_copy = AlarmCopy(self.database)
+        self._failures: dict[str, str] = {}
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for part in (self.feed, self.coordinators, self.health):
-                tasks.create_task(part.run())
-            tasks.create_task(self._run_alarms())
+        with closing(self.database):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.feed.run())
+                tasks.create_task(self.coordinators.run())
+                tasks.create_task(self.health.run(self.database))
+                tasks.create_task(self._keep_running("alarms", self._run_alarms))
+                tasks.create_task(self._keep_running("events", self._run_events))
 
-    async def _run_alarms(self) -> None:
-        """A fault in the alarms must not stop the records. The console shows that it is behind."""
+    async def _keep_running(self, part: str, run: Callable[[], Awaitable[None]]) -> None:
+        """A fault in one part must not stop the records, or another part."""
         while True:
             try:
-                await self.alarms.run()
+                await run()
             except Exception:
-                log.exception("the alarms have failed, and will start again")
-            await asyncio.sleep(RESTART_ALARMS_S)
+                log.exception("the %s have failed, and will start again", part)
+            self._failures[part] = f"This gateway's {part} have failed. Its log says why."
+            await asyncio.sleep(RESTART_AFTER_S)
+            del self._failures[part]
+
+    async def _run_alarms(self) -> None:
+        try:
+            await self.alarms.run()
+        except Exception:
             self.alarms = AlarmService(self.context, self.feed)
+            raise
+
+    async def _run_events(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.events.run())
+            tasks.create_task(self._keep_copying_alarms())
+
+    async def _keep_copying_alarms(self) -> None:
+        while True:
+            await self._alarm_copy.copy(self.alarms.log)
+            await asyncio.sleep(COPY_ALARMS_EVERY_S)
+
+    async def alarms_of(self, event: Event) -> list[AlarmEvent]:
+        with suppress(Unavailable):
+            await self.alarms.log.refresh()
+        await self._alarm_copy.copy(self.alarms.log)
+        return await self._alarm_copy.of(event, self.clock.now_s())
 
     @property
     def recent(self) -> Recent:
@@ -73,6 +117,9 @@ class Gateway:
         problems += [
             f"{name} does not answer." for name, state in members if state == NOT_ANSWERING
         ]
+        gateways = self.health.gateways.items()
+        problems += [f"{name} is not heard." for name, state in gateways if not state.is_up]
+        problems += self._failures.values()
         if self.alarms.webhook is not None and self.alarms.webhook.is_failing:
             problems.append("The webhook is not taking alarms.")
         return problems + (self.health.archive.problems if self.health.archive else [])

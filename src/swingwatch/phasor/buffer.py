@@ -65,13 +65,18 @@ class SampleBuffer:
         It depends only on the frames stamped in the span, and not on their order of arrival. It
         has a row for each sensor of each stream that has a frame in the span.
         """
+        return self.named_samples(start_s, end_s)[1]
+
+    def named_samples(self, start_s: float, end_s: float) -> tuple[list[str], Floats]:
+        """The same, with each row's station."""
         parts = [
             (stream, track.keys, track.samples(start_s, end_s))
             for stream, track in self._tracks_in(start_s, end_s)
         ]
         if not parts:
-            return np.empty((0, first_index(end_s, RATE_HZ) - first_index(start_s, RATE_HZ)))
-        return _merged(parts)[1]
+            return [], np.empty((0, first_index(end_s, RATE_HZ) - first_index(start_s, RATE_HZ)))
+        keys, samples = _merged(parts)
+        return [name for (_, name, _, _), _ in keys], samples
 
     def terminals(self, start_s: float, end_s: float) -> Terminals | None:
         """Each current with its voltage, chosen as `samples` does. None if there is no current."""

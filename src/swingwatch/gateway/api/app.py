@@ -12,9 +12,11 @@ from swingwatch.errors import UserError
 from swingwatch.gateway.api import (
     alarms,
     areas,
+    events,
     metrics,
     openapi,
     overview,
+    roster,
     spreadsheets,
     stream,
     windows,
@@ -22,6 +24,9 @@ from swingwatch.gateway.api import (
 from swingwatch.gateway.api.access import ACCESS, CONSOLE_PREFIX, Access
 from swingwatch.gateway.api.common import GATEWAY, Problem, answer
 from swingwatch.gateway.api.downloads import DOWNLOADS, Downloads
+from swingwatch.gateway.history.database import DiskTrouble
+from swingwatch.gateway.history.event_index import Behind
+from swingwatch.gateway.report.reporter import Busy
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.client import BrokenChain, Unavailable
 
@@ -39,6 +44,7 @@ HEADERS = {
     "Server": "swingwatch",
     "X-Content-Type-Options": "nosniff",
 }
+ROUTED = (stream, windows, areas, roster, overview, alarms, events, spreadsheets, metrics, openapi)
 BACKLOG = 2048
 IDLE_S = 75.0
 SHUTDOWN_S = 0.2
@@ -47,7 +53,7 @@ SHUTDOWN_S = 0.2
 def make_app(gateway: Gateway, access: Access) -> web.Application:
     app = web.Application(middlewares=[_guard], client_max_size=4096)
     app[GATEWAY], app[ACCESS], app[DOWNLOADS] = gateway, access, Downloads()
-    for module in (stream, windows, areas, overview, alarms, spreadsheets, metrics, openapi):
+    for module in ROUTED:
         app.add_routes(module.routes)
     app.router.add_get("/", _console)
     app.router.add_static(CONSOLE_PREFIX, CONSOLE)
@@ -85,7 +91,9 @@ async def _console(request: web.Request) -> web.FileResponse:
 
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
-    response.headers.update(HEADERS)
+    for name, value in HEADERS.items():
+        if name == "Server" or name not in response.headers:
+            response.headers[name] = value
     if response.status == 401:
         response.headers["WWW-Authenticate"] = "Bearer"
     elif response.status == 503:
@@ -101,7 +109,7 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         return answer({"error": str(problem)}, problem.status)
     except Unavailable:
         return answer({"error": "this gateway cannot reach the ledger, so it cannot know"}, 503)
-    except (ArchiveUnavailable, MissingSpans, BrokenChain) as error:
+    except (ArchiveUnavailable, MissingSpans, BrokenChain, Behind, Busy, DiskTrouble) as error:
         return answer({"error": str(error)}, 503)
     except UserError as error:
         return answer({"error": str(error)}, 422)

@@ -1,20 +1,18 @@
-"""Areas: their state, and their raw samples."""
+"""Areas' raw samples."""
 
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
 from aiohttp import web
-from msgspec.structs import asdict
 
 from swingwatch.archive.export import Format, stream_export
 from swingwatch.gateway.api.common import (
-    Problem,
     answer,
+    area_of,
     choice,
     fractional_seconds,
     gateway_of,
     span_of,
-    whole_number,
 )
 from swingwatch.gateway.api.downloads import download
 
@@ -28,35 +26,15 @@ FORMATS: dict[Format, tuple[str, str]] = {  # suffix, content type
 }
 
 
-@routes.get("/v1/areas")
-async def areas(request: web.Request) -> web.Response:
-    gateway = gateway_of(request)
-    record, statuses = gateway.current("window"), gateway.coordinators.areas()
-    states: dict[int, dict[str, str]] = {}
-    if record is not None:
-        states |= {area: {"state": "contributing"} for area in record.contributing}
-        states |= {area: {"state": "silent"} for area in record.silent}
-        states |= {
-            each.area: {"state": "excluded", "reason": each.reason} for each in record.excluded
-        }
-    rows = [
-        {"area": area, "label": node.label, "machine": node.machine}
-        | states.get(area, {"state": "unknown"})
-        | (asdict(statuses[area]) if area in statuses else {})
-        for area, node in sorted(gateway.areas.items())
-    ]
-    return answer({"window": record.window if record else None, "areas": rows})
-
-
 @routes.get("/v1/areas/{area}/acknowledged")
 async def acknowledged(request: web.Request) -> web.Response:
-    area = _area_of(request)
+    area = area_of(request)
     return answer({"ranges": await gateway_of(request).archive.acknowledged(area)})
 
 
 @routes.get("/v1/areas/{area}/samples", allow_head=False)
 async def samples(request: web.Request) -> web.StreamResponse:
-    archive, area = gateway_of(request).archive, _area_of(request)
+    archive, area = gateway_of(request).archive, area_of(request)
     from_s, to_s = span_of(request, fractional_seconds, LONGEST_EXPORT_S)
     form = choice(request, "format", tuple(FORMATS))
     suffix, content_type = FORMATS[form]
@@ -69,10 +47,3 @@ async def samples(request: web.Request) -> web.StreamResponse:
 
     name = f"area-{area}-{from_s:.15g}-{to_s:.15g}.{suffix}"
     return await download(request, name, content_type, whole_or_nothing())
-
-
-def _area_of(request: web.Request) -> int:
-    area = whole_number("the area", request.match_info["area"])
-    if area not in gateway_of(request).areas:
-        raise Problem(404, f"the cluster has no area {area}")
-    return area

@@ -79,11 +79,20 @@ def choice(request: web.Request, name: str, choices: tuple[Chosen, ...]) -> Chos
     return chosen
 
 
+def area_of(request: web.Request) -> int:
+    return _known_area(request, request.match_info["area"])
+
+
 def areas_of(request: web.Request) -> list[int]:
-    areas = [whole_number("each of areas", t) for t in request.query.get("areas", "").split(",")]
-    if unknown := [area for area in areas if area not in gateway_of(request).areas]:
-        raise Problem(404, f"the cluster has no area {unknown[0]}")
-    return list(dict.fromkeys(areas))
+    texts = request.query.get("areas", "").split(",")
+    return list(dict.fromkeys(_known_area(request, text) for text in texts))
+
+
+def _known_area(request: web.Request, text: str) -> int:
+    area = whole_number("the area", text)
+    if area not in gateway_of(request).areas:
+        raise Problem(404, f"the cluster has no area {area}")
+    return area
 
 
 def series_of(request: web.Request) -> Series:

@@ -7,9 +7,11 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
+from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.alarms.book import Shelved
 from swingwatch.gateway.api.common import answer
+from swingwatch.gateway.history.node_changes import NodeChange
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.gateway.recent import Row
 from swingwatch.record import Record
@@ -30,7 +32,7 @@ async def openapi(request: web.Request) -> web.Response:
 
 @cache
 def _description() -> bytes:
-    served = (Record, Overdue, AlarmEvent, Shelved, Row, Error)
+    served = (Record, Overdue, AlarmEvent, Shelved, Event, NodeChange, Row, Error)
     _, schemas = msgspec.json.schema_components(served, ref_template=SCHEMA_PLACE)
     error = {"application/json": {"schema": {"$ref": SCHEMA_PLACE.format(name="Error")}}}
     return msgspec.json.encode(

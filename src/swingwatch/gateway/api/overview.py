@@ -4,8 +4,10 @@ so these answer even with no ledger."""
 from aiohttp import web
 from msgspec.structs import asdict, replace
 
-from swingwatch.gateway.alarms.findings import is_blind
+from swingwatch.archive.client import ArchiveHealth
+from swingwatch.gateway.alarms.findings import is_blind, is_partly_unseen
 from swingwatch.gateway.api.common import answer, gateway_of, parameter
+from swingwatch.gateway.history.node_changes import KEPT_CHANGES, newest_changes
 from swingwatch.gateway.recent import KEPT_S, Reading
 from swingwatch.gateway.service import Gateway
 from swingwatch.record import REFUSALS, Record
@@ -13,21 +15,24 @@ from swingwatch.record import REFUSALS, Record
 routes = web.RouteTableDef()
 
 USUAL_TREND_S = 600
+USUAL_CHANGES = 200
 
 
 @routes.get("/v1/overview")
 async def overview(request: web.Request) -> web.Response:
     gateway = gateway_of(request)
-    settings = gateway.settings
+    settings, newest = gateway.settings, gateway.recent.newest.get("window")
     return answer(
         {
             "gateway": gateway.context.name,
             "time": gateway.clock.now_s(),
             "overdue": gateway.feed.late(),
-            "window": _summary(gateway.current("window")),
-            "ambient": _summary(gateway.current("ambient")),
+            "window": _summary(gateway, gateway.current("window")),
+            "ambient": _summary(gateway, gateway.current("ambient")),
             "modes": _modes(gateway),
             "alarms": gateway.alarms.listed(),
+            "shelved": gateway.alarms.shelved(),
+            "late_age_s": newest and gateway.feed.late_age_s(newest),
             "problems": gateway.problems(),
             "alert_below_pct": settings.alert_below_pct,
             "emergency_below_pct": settings.emergency_below_pct,
@@ -47,7 +52,9 @@ async def modes(request: web.Request) -> web.Response:
 async def trend(request: web.Request) -> web.Response:
     gateway = gateway_of(request)
     after_end = gateway.clock.now_s() - parameter(request, "seconds", USUAL_TREND_S, 1, KEPT_S)
-    return answer({"rows": list(gateway.recent.rows(after_end))})
+    rows, late = list(gateway.recent.rows(after_end)), gateway.feed.late_windows.age_s
+    late_ends = [row.end for row in rows if row.series == "window" and row.end in late]
+    return answer({"rows": rows, "late": late_ends})
 
 
 @routes.get("/v1/cluster")
@@ -72,7 +79,10 @@ async def cluster(request: web.Request) -> web.Response:
                 ],
                 "sequence": feed.sequence,
             },
-            "archive": health.archive,
+            "archive": _archive(health.archive),
+            "gateways": [
+                {"name": name, "heard": state.is_up} for name, state in health.gateways.items()
+            ],
             "gateway": {
                 "name": gateway.context.name,
                 "subscribers": len(feed.subscribers.all),
@@ -83,6 +93,12 @@ async def cluster(request: web.Request) -> web.Response:
     )
 
 
+@routes.get("/v1/cluster/changes")
+async def node_changes(request: web.Request) -> web.Response:
+    limit = parameter(request, "limit", USUAL_CHANGES, 1, KEPT_CHANGES)
+    return answer({"changes": await gateway_of(request).database.run(newest_changes, limit)})
+
+
 @routes.get("/healthz")
 async def healthz(request: web.Request) -> web.Response:
     """For a load balancer: is this gateway serving current records?"""
@@ -90,11 +106,20 @@ async def healthz(request: web.Request) -> web.Response:
     return answer(late, 503) if late else answer({"status": "ok"})
 
 
-def _summary(record: Record | None) -> dict[str, object] | None:
+def _archive(health: ArchiveHealth | None) -> dict[str, object] | None:
+    """Between nodes a store's status travels as a bare array."""
+    if health is None:
+        return None
+    return asdict(health) | {"stores": [asdict(store) for store in health.stores]}
+
+
+def _summary(gateway: Gateway, record: Record | None) -> dict[str, object] | None:
     if record is None:
         return None
     counts = {name: len(getattr(record, name)) for name in ("contributing", "excluded", "silent")}
-    return asdict(record) | counts | {"modes": len(record.modes), "blind": is_blind(record)}
+    unseen = is_partly_unseen(record, gateway.settings)
+    sight = {"blind": is_blind(record), "partly_unseen": unseen}
+    return asdict(record) | counts | {"modes": len(record.modes)} | sight
 
 
 def _modes(gateway: Gateway) -> list[dict[str, object]]:

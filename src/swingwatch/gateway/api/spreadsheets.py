@@ -10,14 +10,16 @@ from functools import partial
 from typing import TypeVar
 
 from aiohttp import web
+from msgspec.structs import asdict
 
+from swingwatch.events.words import source_words
 from swingwatch.gateway.api.common import gateway_of, parameter, series_of, span_of
 from swingwatch.gateway.api.downloads import download
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import PAGE_RECORDS, RETRY_S
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.client import Unavailable
-from swingwatch.record import Record, Series
+from swingwatch.record import Mode, Notice, Record, Series, Withheld
 
 log = logging.getLogger(__name__)
 routes = web.RouteTableDef()
@@ -30,6 +32,7 @@ RECORD_COLUMNS = (
     *("end_utc", "end", "series", "version", "status", "reason"),
     *("contributing", "excluded", "silent", "mode_id", "mode_name", "kind", "frequency_hz"),
     *("damping_pct", "damping_low_pct", "damping_high_pct", "amplitude_mhz", "witnesses"),
+    *("amplitude_mw", "confirmed", "source", "late_age_s"),
 )
 ALARM_COLUMNS = ("time_utc", "event", "alarm", "kind", "level", "text", "acknowledged_by")
 
@@ -82,21 +85,43 @@ async def _alarm_chunks(gateway: Gateway) -> AsyncGenerator[bytes]:
 
 
 def _rows(gateway: Gateway, record: Record) -> Iterator[Sequence[object]]:
-    """One a mode, withheld ones too, and one for a window that has neither."""
-    end = record.window.end
-    common = (_utc(end), end, record.series, record.version, record.status, record.reason)
-    counts = (len(record.contributing), len(record.excluded), len(record.silent))
-    details: list[tuple[object, ...]] = [
-        (
-            *(*identity, mode.kind, mode.frequency_hz, mode.damping_pct),
-            *(*mode.damping_interval_pct, mode.amplitude_mhz, mode.witnesses),
-        )
-        for identity, mode in zip(gateway.alarms.identify(record), record.modes, strict=True)
+    """One for each mode, withheld mode and notice, and one for a window that has none."""
+    window = {
+        "end_utc": _utc(record.window.end),
+        "end": record.window.end,
+        "series": record.series,
+        "version": record.version,
+        "status": record.status,
+        "reason": record.reason,
+        "contributing": len(record.contributing),
+        "excluded": len(record.excluded),
+        "silent": len(record.silent),
+        "late_age_s": gateway.feed.late_age_s(record),
+    }
+    identities = gateway.alarms.identify(record)
+    swings = [
+        _swing(gateway, mode, mode.damping_interval_pct) | {"mode_id": mode_id, "mode_name": name}
+        for (mode_id, name), mode in zip(identities, record.modes, strict=True)
     ]
-    details += [(None, None, "withheld", mode.frequency_hz) for mode in record.withheld]
-    for detail in details or [()]:
-        row = (*common, *counts, *detail)
-        yield (*row, *[None] * (len(RECORD_COLUMNS) - len(row)))
+    swings += [
+        _swing(gateway, mode, mode.damping_range_pct) | {"kind": "withheld"}
+        for mode in record.withheld
+    ]
+    swings += [_swing(gateway, notice, None) for notice in record.notices]
+    for swing in swings or [{}]:
+        yield [(swing | window).get(column) for column in RECORD_COLUMNS]
+
+
+def _swing(
+    gateway: Gateway, swing: Mode | Withheld | Notice, bounds_pct: tuple[float, float] | None
+) -> dict[str, object]:
+    low_pct, high_pct = bounds_pct or (None, None)
+    source = source_words(swing.source_areas, swing.source, gateway.names)
+    return asdict(swing) | {
+        "damping_low_pct": low_pct,
+        "damping_high_pct": high_pct,
+        "source": source,
+    }
 
 
 def _encode(rows: Iterable[Sequence[object]], encoding: str = "utf-8") -> bytes:

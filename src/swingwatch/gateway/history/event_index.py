@@ -1,0 +1,172 @@
+"""Every event of the ledger's life. The index is only the fold's saved result, so each gateway has
+the same one, and one that loses its disk works it out again."""
+
+import asyncio
+import json
+from collections.abc import Sequence
+from sqlite3 import Connection
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Struct
+
+from swingwatch.events import Event, EventFold
+from swingwatch.events.fold import FOLD_VERSION, in_order
+from swingwatch.gateway.decoding import decode_record
+from swingwatch.gateway.feed import Feed
+from swingwatch.gateway.history.database import Database, DiskTrouble
+from swingwatch.ledger.chain import FIRST_HASH, Entry
+
+CHECKPOINT_EVERY = 64  # records
+CATCH_UP_S = 2.0
+UNCONFIRMED_KEPT_S = 30 * 24 * 3600  # liars can make these without end
+
+_decode_event = msgspec.json.Decoder(Event).decode
+
+
+class Behind(Exception):
+    """The index has not reached the records that the answer needs."""
+
+
+class Query(NamedTuple):
+    """Events that overlap a span, in order of `(start, id)`, beginning beyond `after`."""
+
+    from_s: float
+    to_s: float
+    limit: int
+    kinds: Sequence[str]
+    newest_first: bool = False
+    only_confirmed: bool = False
+    after: tuple[int, str] | None = None
+
+
+class Checkpoint(Struct):
+    sequence: int = 0
+    hash: str = FIRST_HASH
+    fold: EventFold = msgspec.field(default_factory=EventFold)
+
+
+class EventIndex:
+    """Methods that take a connection run in the database's thread, which alone touches the fold."""
+
+    def __init__(self, feed: Feed, database: Database) -> None:
+        self._feed, self._database = feed, database
+        self._state = Checkpoint()
+        self._unsettled: list[Event] | None = None
+        self._generation: int | None = None  # of the database, while the index is sound
+        self._advanced = asyncio.Condition()
+
+    async def run(self) -> None:
+        await self._feed.started.wait()
+        try:
+            await self._database.run(self._load, self._feed.sequence)
+            while True:
+                first = await anext(self._feed.entries(self._state.sequence))
+                await self._database.run(self._add, await self._feed.page(first.sequence - 1))
+                async with self._advanced:
+                    self._advanced.notify_all()
+        finally:
+            self._generation = None
+
+    async def find(self, query: Query) -> list[Event]:
+        """Raises Behind, DiskTrouble or Unavailable."""
+        if not await self._database.run(self._is_final_until, query.to_s):
+            await self._catch_up()
+        return await self._database.run(self._find, query)
+
+    async def get(self, event_id: str, start: int) -> Event | None:
+        if not await self._database.run(self._is_final_until, start):
+            await self._catch_up()
+        return await self._database.run(self._get, event_id)
+
+    async def _catch_up(self) -> None:
+        wanted = (await self._feed.head()).sequence
+        try:
+            async with asyncio.timeout(CATCH_UP_S), self._advanced:
+                await self._advanced.wait_for(lambda: self._state.sequence >= wanted)
+        except TimeoutError:
+            read = f"{self._state.sequence} of {wanted} records"
+            raise Behind(f"this gateway is working out the events, and has read {read}") from None
+
+    def _load(self, connection: Connection, newest_sequence: int) -> None:
+        select = "SELECT body FROM checkpoint WHERE version = ?"
+        row = connection.execute(select, (FOLD_VERSION,)).fetchone()
+        self._state, self._unsettled = Checkpoint(), None
+        try:
+            self._state = msgspec.msgpack.decode(row[0] if row else b"", type=Checkpoint)
+        except msgspec.DecodeError:
+            self._clear(connection)
+        if self._state.sequence > newest_sequence:
+            self._clear(connection)
+        self._generation = self._database.generation
+
+    def _clear(self, connection: Connection) -> None:
+        self._state = Checkpoint()
+        connection.execute("DELETE FROM checkpoint")
+        connection.execute("DELETE FROM events")
+
+    def _add(self, connection: Connection, entries: list[Entry]) -> None:
+        self._check()
+        state, self._unsettled = self._state, None
+        if entries[0].previous_hash != state.hash:  # the file is of another ledger
+            return self._clear(connection)
+        final = [each for entry in entries for each in state.fold.add(decode_record(entry.body))]
+        connection.executemany(
+            "INSERT OR REPLACE INTO events VALUES (?, ?, ?, ?, ?, ?)",
+            [(e.id, e.start, e.end, e.kind, e.confirmed, msgspec.json.encode(e)) for e in final],
+        )
+        is_due = entries[-1].sequence // CHECKPOINT_EVERY > state.sequence // CHECKPOINT_EVERY
+        state.sequence, state.hash = entries[-1].sequence, entries[-1].hash
+        if is_due:
+            saved = FOLD_VERSION, msgspec.msgpack.encode(state)
+            connection.execute("INSERT OR REPLACE INTO checkpoint VALUES (?, ?)", saved)
+            expire = "DELETE FROM events WHERE NOT confirmed AND end < ?"
+            connection.execute(expire, ((state.fold.settled_end or 0) - UNCONFIRMED_KEPT_S,))
+        return None
+
+    def _check(self) -> None:
+        if self._generation != self._database.generation:
+            raise DiskTrouble("this gateway's index of events is not ready")
+
+    def _is_final_until(self, _: Connection, time_s: float) -> bool:
+        fold = self._state.fold
+        is_settled = fold.settled_end is not None and time_s <= fold.settled_end
+        return is_settled and all(swing.start > time_s for swing in fold.settled.open)
+
+    def _recent(self) -> list[Event]:
+        self._check()
+        if self._unsettled is None:
+            self._unsettled = self._state.fold.unsettled()
+        return self._unsettled
+
+    def _get(self, connection: Connection, event_id: str) -> Event | None:
+        recent = next((event for event in self._recent() if event.id == event_id), None)
+        row = connection.execute("SELECT body FROM events WHERE id = ?", (event_id,)).fetchone()
+        return _decode_event(row[0]) if row else recent
+
+    def _find(self, connection: Connection, query: Query) -> list[Event]:
+        beyond, order = ("<", "DESC") if query.newest_first else (">", "ASC")
+        after = query.after or (2**62 if query.newest_first else -1, "")
+        rows = connection.execute(
+            f"""SELECT body FROM events
+            WHERE start <= ? AND end >= ? AND (start, id) {beyond} (?, ?) AND confirmed >= ?
+            AND kind IN (SELECT value FROM json_each(?))
+            ORDER BY start {order}, id {order} LIMIT ?""",
+            (
+                *(query.to_s, query.from_s, *after, query.only_confirmed),
+                *(json.dumps(query.kinds), query.limit),
+            ),
+        )
+        events = {event.id: event for event in self._recent() if _answers(event, query, after)}
+        events |= {event.id: event for (body,) in rows for event in [_decode_event(body)]}
+        return sorted(events.values(), key=in_order, reverse=query.newest_first)[: query.limit]
+
+
+def _answers(event: Event, query: Query, after: tuple[int, str]) -> bool:
+    return (
+        event.start <= query.to_s
+        and (event.end is None or event.end >= query.from_s)
+        and (in_order(event) < after if query.newest_first else in_order(event) > after)
+        and event.confirmed >= query.only_confirmed
+        and event.kind in query.kinds
+    )

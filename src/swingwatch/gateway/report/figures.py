@@ -1,0 +1,202 @@
+"""A report's figures, as SVG. Each is None if there is nothing to draw it from."""
+
+import io
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
+from swingwatch.events.words import area_names, moment
+from swingwatch.gateway.report import signals
+from swingwatch.gateway.report.material import Material, sharpest_mode
+from swingwatch.gateway.waveforms import Waveforms
+
+WIDTH_IN = 8.2
+STYLE: dict[Any, Any] = {
+    "text.parse_math": False,
+    "svg.fonttype": "none",
+    "font.size": 8.5,
+    "font.sans-serif": ["DejaVu Sans", "Arial", "Helvetica"],
+    "axes.grid": True,
+    "grid.alpha": 0.25,
+    "axes.spines.top": False,
+    "axes.spines.right": False,
+    "axes.formatter.useoffset": False,
+    "lines.linewidth": 0.8,
+}
+LINES_DRAWN = 3
+BAND_HZ = (0.02, 5.0)
+LEAST_SHARE = 0.1  # of the peak: below it, an envelope is mostly noise
+AREAS_NAMED = 16
+LONGEST_NAME = 32
+
+
+def waveform_figure(material: Material) -> bytes | None:
+    if not (areas := _usable(material.waveforms)):
+        return None
+    lines = _lines(material)[:LINES_DRAWN]
+    figure = Figure((WIDTH_IN, 3.9 if lines else 2.3), layout="constrained")
+    panels = figure.subplots(2 if lines else 1, sharex=True, squeeze=False)[:, 0]
+    times_s = _times_s(material, areas[0].frequency_hz)
+    for each in areas:
+        panels[0].plot(times_s, each.frequency_hz, label=_name(material, each.area))
+    panels[0].set_ylabel("Frequency, Hz")
+    for name, mw in lines:
+        panels[1].plot(times_s, mw - np.nanmedian(mw), label=name)
+        panels[1].set_ylabel("MW, from the line's median")
+    for axes in panels:
+        _legend(axes)
+    _time_axis(panels[-1], material)
+    return _svg(figure)
+
+
+def spectrum_figure(material: Material) -> bytes | None:
+    if not (areas := _usable(material.waveforms)):
+        return None
+    figure = Figure((WIDTH_IN, 2.4), layout="constrained")
+    left, right = figure.subplots(1, 2)
+    during = slice(max(0, material.event.start - WINDOW_S - material.from_s) * RATE_HZ, None)
+    for each in areas:
+        if signals.has_samples(each.frequency_hz[during]):
+            hz, amplitude = signals.spectrum(1000 * each.frequency_hz[during])
+            shown = (hz >= BAND_HZ[0]) & (hz <= BAND_HZ[1])
+            left.semilogx(hz[shown], amplitude[shown])
+    left.set_xticks(ticks := [0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5], [f"{hz:g}" for hz in ticks])
+    left.set(xlabel="Hz", ylabel="mHz, over the event", xlim=BAND_HZ)
+    times_s = _times_s(material, areas[0].frequency_hz)
+    power, *_, image = right.specgram(
+        1000 * signals.centred(areas[0].frequency_hz),
+        NFFT=(length := min(16 * RATE_HZ, len(times_s) // 2)),
+        noverlap=length * 7 // 8,
+        pad_to=4 * length,
+        Fs=RATE_HZ,
+        detrend="linear",
+        xextent=(times_s[length // 2], times_s[-length // 2]),
+    )
+    image.set_clim((top_db := 10 * np.log10(power.max() + 1e-30)) - 50, top_db)
+    top_hz = np.clip(2.5 * material.event.frequency_hz, 1.0, BAND_HZ[1])
+    right.set(ylim=(0, top_hz), ylabel=f"Hz, in {_name(material, areas[0].area)}")
+    right.set_xlabel("Seconds from the event's start")
+    right.grid(False)
+    return _svg(figure)
+
+
+def damping_figure(material: Material) -> bytes | None:
+    figure = Figure((WIDTH_IN, 2.3), layout="constrained")
+    axes, start = figure.subplots(), material.event.start
+    modes = [(r.end - start, r.mode) for r in material.readings if r.mode]
+    if natural := [(at, mode) for at, mode in modes if mode.kind == "natural"]:
+        at_s = [at for at, _ in natural]
+        axes.vlines(at_s, *np.transpose([m.damping_interval_pct for _, m in natural]), color="C0")
+        pct = [mode.damping_pct for _, mode in natural]
+        axes.plot(at_s, pct, "o", color="C0", markersize=3, label="Certified, with 95% interval")
+    held = [(r.end - start, r.withheld.damping_range_pct) for r in material.readings if r.withheld]
+    if ranges := [(at, *backed) for at, backed in held if backed]:
+        axes.vlines(
+            *np.transpose(ranges), color="C4", linewidth=3, alpha=0.4, label="Withheld: range"
+        )
+    if clearest := _clearest(material):
+        name, values = clearest
+        amplitude = signals.envelope(values, material.event.frequency_hz)
+        apparent = signals.apparent_damping_pct(amplitude, material.event.frequency_hz)
+        apparent[~(amplitude > LEAST_SHARE * np.nan_to_num(amplitude).max())] = np.nan
+        label = f"Not certified: from the envelope of {name}"
+        axes.plot(_times_s(material, values), apparent, color="0.35", label=label)
+    if not axes.has_data():
+        return None
+    for pct_below, colour in zip(material.thresholds_pct, ("orange", "red"), strict=True):
+        axes.axhline(pct_below, color=colour, linestyle="--")
+    axes.axhline(0, color="black")
+    axes.set_ylabel("Damping, %")
+    _legend(axes)
+    _time_axis(axes, material)
+    return _svg(figure)
+
+
+def shape_figure(material: Material) -> bytes | None:
+    phasors, unit = _shape(material)
+    ranked = sorted(phasors, key=lambda area: -abs(phasors[area]))
+    if len(ranked) < 2 or not phasors[ranked[0]]:
+        return None
+    turned = np.array([phasors[area] for area in ranked]) * np.exp(
+        -1j * np.angle(phasors[ranked[0]])
+    )
+    colours = np.where(turned.real >= 0, "C0", "C1")
+    figure = Figure((WIDTH_IN, 2.7), layout="constrained")
+    compass = figure.add_subplot(1, 3, 1, projection="polar")
+    compass.scatter(np.angle(turned), np.abs(turned), s=14, c=colours, alpha=0.7, clip_on=False)
+    compass.set_yticklabels([])
+    # The largest of each side, or a mode with one loud end would seem to have no other.
+    sides = (np.flatnonzero(colours == colour) for colour in ("C0", "C1"))
+    turns = sorted((rank, at) for side in sides for rank, at in enumerate(side))
+    named = sorted((at for _, at in turns[:AREAS_NAMED]), key=lambda at: turned[at].real)
+    bars = figure.add_subplot(1, 3, (2, 3))
+    bars.barh(range(len(named)), turned.real[named], color=colours[named])
+    bars.set_yticks(range(len(named)), [_name(material, ranked[at]) for at in named])
+    bars.set_xlabel(f"With or against the largest, {unit}")
+    return _svg(figure)
+
+
+def _shape(material: Material) -> tuple[dict[int, complex], str]:
+    mode = sharpest_mode(material.readings)
+    if mode and len(mode.shape) == 2 * len(material.area_ids):
+        size, phase = np.frombuffer(mode.shape, np.uint8).reshape(-1, 2).T
+        phasors = size / 255 * np.exp(2j * np.pi * phase / 256)
+        seen = {area: each for area, each in zip(material.area_ids, phasors, strict=True) if each}
+        return seen, "as a share, by the areas' own fits"
+    return dict(_phasors_at_peak(material)), "mHz, from raw samples in the 20 s of the peak"
+
+
+def _phasors_at_peak(material: Material) -> Iterator[tuple[int, complex]]:
+    for each in (*material.waveforms, *material.at_peak):
+        first = (material.event.peak_at - WINDOW_S - each.start_s) * RATE_HZ
+        window_hz = each.frequency_hz[max(0, first) : first + WINDOW_S * RATE_HZ]
+        if signals.has_samples(window_hz):
+            yield each.area, signals.phasor_of(1000 * window_hz, material.event.frequency_hz)
+
+
+def _usable(waveforms: list[Waveforms]) -> list[Waveforms]:
+    return [each for each in waveforms if signals.has_samples(each.frequency_hz)]
+
+
+def _lines(material: Material) -> list[tuple[str, Floats]]:
+    """Those that swing most come first."""
+    hz = material.event.frequency_hz
+    lines = [
+        (name[:LONGEST_NAME], mw)
+        for each in material.waveforms
+        for name, mw in each.lines_mw.items()
+        if signals.has_samples(mw)
+    ]
+    return sorted(lines, key=lambda line: -np.nan_to_num(signals.envelope(line[1], hz)).max())
+
+
+def _clearest(material: Material) -> tuple[str, Floats] | None:
+    areas = [(_name(material, e.area), e.frequency_hz) for e in _usable(material.waveforms)]
+    return next(iter(_lines(material) + areas), None) if material.event.frequency_hz else None
+
+
+def _name(material: Material, area: int) -> str:
+    return area_names([area], material.names)[:LONGEST_NAME]
+
+
+def _times_s(material: Material, values: Floats) -> Floats:
+    return material.from_s - material.event.start + np.arange(len(values)) / RATE_HZ
+
+
+def _time_axis(axes: Axes, material: Material) -> None:
+    start = material.event.start
+    axes.set_xlim(material.from_s - start, material.to_s - start)
+    axes.set_xlabel(f"Seconds from {moment(start)}")
+
+
+def _legend(axes: Axes) -> None:
+    axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=3, frameon=False, borderaxespad=0)
+
+
+def _svg(figure: Figure) -> bytes:
+    figure.savefig(content := io.BytesIO(), format="svg", metadata={"Date": None, "Creator": None})
+    return content.getvalue()

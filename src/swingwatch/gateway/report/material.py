@@ -1,0 +1,64 @@
+"""What a report is made from, and which span and areas of an event it covers."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from swingwatch.events import Event
+from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.gateway.waveforms import LONGEST_SPAN_S, Waveforms
+from swingwatch.record import Mode, Withheld
+
+BEFORE_S, AFTER_S = 50, 20
+STORED_WITHIN_S = 2
+MOST_AREAS = 16
+
+
+class Reading(NamedTuple):
+    end: int
+    mode: Mode | None
+    withheld: Withheld | None
+
+
+@dataclass
+class Material:
+    event: Event
+    from_s: int
+    to_s: int
+    readings: list[Reading]
+    waveforms: list[Waveforms]  # of the first few areas, over the whole span
+    at_peak: list[Waveforms]  # of the others, over the window of the peak
+    alarms: list[AlarmEvent]
+    names: dict[int, str]
+    area_ids: list[int]
+    thresholds_pct: tuple[float, float]  # alert, emergency
+    gateway: str
+    made_at: float
+
+
+def span_shown(event: Event, now_s: float) -> tuple[int, int]:
+    """The whole event or, of a long one, the part around its peak."""
+    to_s = int(now_s) - STORED_WITHIN_S
+    to_s = max(event.peak_at, to_s if event.end is None else min(to_s, event.end + AFTER_S))
+    around_peak_s = min(event.peak_at - LONGEST_SPAN_S // 2, to_s - LONGEST_SPAN_S)
+    from_s = max(0, event.start - BEFORE_S, around_peak_s)
+    return from_s, min(to_s, from_s + LONGEST_SPAN_S)
+
+
+def sharpest_mode(readings: Sequence[Reading]) -> Mode | None:
+    modes = (each.mode for each in readings if each.mode and each.mode.shape)
+    return min(modes, key=lambda mode: mode.standard_error_pct, default=None)
+
+
+def areas_of_interest(event: Event, readings: Sequence[Reading], roster: list[int]) -> list[int]:
+    """Its sources, then where it is largest, then a spread of the rest."""
+    largest: list[int] = []
+    if (mode := sharpest_mode(readings)) and len(mode.shape) == 2 * len(roster):
+        sizes = np.frombuffer(mode.shape, np.uint8)[::2].astype(int)
+        largest = [roster[at] for at in np.argsort(-sizes, kind="stable")]
+    spread = roster[:: max(1, len(roster) // MOST_AREAS)]
+    half = MOST_AREAS // 2
+    ranked = [*event.source_areas, *event.areas[:half], *largest[:half], *spread]
+    return [area for area in dict.fromkeys(ranked) if area in roster][:MOST_AREAS]

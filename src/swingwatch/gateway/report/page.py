@@ -1,0 +1,127 @@
+"""The report's HTML. As a program, it reads pickled material and writes the page."""
+
+import base64
+import os
+import pickle
+import sys
+import warnings
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from xml.etree.ElementTree import Element, tostring
+
+from matplotlib import rc_context
+
+from swingwatch.events import Event
+from swingwatch.events.words import Names, area_names, moment, size_words, title_of
+from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.gateway.report import figures
+from swingwatch.gateway.report.material import Material
+
+AREAS_NAMED = 8
+NO_SAMPLES = "The stores gave no raw samples for this. They have expired, or the stores are down."
+
+
+def page_of(material: Material) -> bytes:
+    event = material.event
+    with rc_context(figures.STYLE), warnings.catch_warnings(action="ignore"):  # of missing letters
+        drawn = {
+            "Waveforms": figures.waveform_figure(material),
+            "Spectrum": figures.spectrum_figure(material),
+            "Damping over time": figures.damping_figure(material),
+            "Shape": figures.shape_figure(material),
+        }
+    head = _node(
+        "head",
+        _node("meta", charset="utf-8"),
+        _node("title", f"{title_of(event)}, {moment(event.start)}"),
+        _node("style", Path(__file__).with_name("page.css").read_text()),
+    )
+    body = _node(
+        "body",
+        _node("h1", title_of(event)),
+        _node("dl", *(n for k, v in _facts(material) for n in (_node("dt", k), _node("dd", v)))),
+        *(_section(title, _image(title, svg)) for title, svg in drawn.items()),
+        _section("Alarms and acknowledgements", _alarm_table(material.alarms)),
+        _node(
+            "footer",
+            f"swingwatch event {event.id}, drawn by {material.gateway} at"
+            f" {moment(material.made_at)}. Amplitudes are zero to peak. The event's times are the"
+            " ends of 20 s windows. Waveforms are each area's own data, and are not certified.",
+        ),
+    )
+    html = tostring(_node("html", head, body, lang="en"), "unicode", "html")
+    return f"<!doctype html>\n{html}".encode()
+
+
+def _facts(material: Material) -> Iterable[tuple[str, str]]:
+    event, names = material.event, material.names
+    if event.end is None:
+        yield "When", f"From {moment(event.start)}, and still going"
+    else:
+        yield "When", f"{moment(event.start)} to {moment(event.end)}, {event.end - event.start} s"
+    yield "Peak", f"{size_words(event.peak_mhz, event.peak_mw)}, at {moment(event.peak_at)}"
+    is_certified = event.damping_pct is not None
+    yield (
+        "Damping",
+        f"{event.damping_pct:.1f}%, certified" if is_certified else "None was certified",
+    )
+    yield "Source", _source_words(event, names)
+    if event.areas:
+        yield "Largest in", area_names(event.areas, names, AREAS_NAMED)
+    if not event.confirmed:
+        yield "Unconfirmed", "No more areas reported it than may lie. Check it by other means."
+    if material.from_s > event.start or material.to_s < (event.end or 0):
+        yield "Drawn", f"Only {moment(material.from_s)} to {moment(material.to_s)}, around the peak"
+    if partial := [each.area for each in material.waveforms if not each.is_whole]:
+        yield "Gaps", f"Some raw samples of {area_names(partial, names)} could not be had"
+
+
+def _source_words(event: Event, names: Names) -> str:
+    if not event.source_areas:
+        return "The evidence points to nobody. The loudest area is often not the source."
+    words, source = area_names(event.source_areas[:1], names), event.source
+    if source is not None:
+        backing = "Other areas' readings back it" if source.corroborated else "On its own word"
+        words += (
+            f", at {source.terminal}. Its energy flow is {source.margin:.1f} times the next"
+            f" area's. {backing}."
+        )
+    others = event.source_areas[1:]
+    return words + (f" Also named: {area_names(others, names)}." if others else "")
+
+
+def _alarm_table(changes: Sequence[AlarmEvent]) -> Element:
+    if not changes:
+        return _node("p", "No alarm is on record for this swing.")
+    rows = [("Time", "What", "Level", "Alarm")] + [
+        (moment(each.at), f"acknowledged by {each.alarm.acknowledged_by}", each.alarm.level, "")
+        if each.event == "acknowledged"
+        else (moment(each.at), each.event, each.alarm.level, each.alarm.text)
+        for each in changes
+    ]
+    return _node("table", *(_node("tr", *(_node("td", cell) for cell in row)) for row in rows))
+
+
+def _section(title: str, content: Element) -> Element:
+    return _node("section", _node("h2", title), content)
+
+
+def _image(title: str, svg: bytes | None) -> Element:
+    if svg is None:
+        return _node("p", NO_SAMPLES)
+    return _node(
+        "img", alt=title, src=f"data:image/svg+xml;base64,{base64.b64encode(svg).decode()}"
+    )
+
+
+def _node(tag: str, *content: str | Element, **attributes: str) -> Element:
+    """A tree, and never markup, so that every name stays text."""
+    node = Element(tag, attributes)
+    node.text = "".join(each for each in content if isinstance(each, str))
+    node.extend(each for each in content if isinstance(each, Element))
+    return node
+
+
+if __name__ == "__main__":
+    os.nice(10)
+    sys.stdout.buffer.write(page_of(pickle.load(sys.stdin.buffer)))

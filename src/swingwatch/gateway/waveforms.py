@@ -1,0 +1,74 @@
+"""An area's raw samples as the waveforms that a person looks at."""
+
+import asyncio
+import warnings
+from contextlib import aclosing
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from swingwatch.archive.client import Archive
+from swingwatch.archive.errors import MissingSpans
+from swingwatch.arrays import RATE_HZ, Floats
+from swingwatch.errors import UserError
+from swingwatch.phasor.buffer import SampleBuffer
+from swingwatch.phasor.raw import RawRun
+
+LONGEST_SPAN_S = 600
+MOST_BYTES = 16 << 20  # of frames, decoded at once
+MOST_TRACES = 64  # stations, and as many lines
+AT_ONCE = 2
+
+
+@dataclass
+class Waveforms:
+    """Every array is at RATE_HZ from `start_s`, and NaN where there is no good sample."""
+
+    area: int
+    start_s: int
+    frequency_hz: Floats  # the median of all its stations
+    stations_hz: dict[str, Floats] = field(default_factory=dict)
+    lines_mw: dict[str, Floats] = field(default_factory=dict)
+    is_whole: bool = True  # false if acknowledged samples could not be had
+
+
+class WaveformReader:
+    def __init__(self, archive: Archive) -> None:
+        self._archive, self._turns = archive, asyncio.Semaphore(AT_ONCE)
+
+    async def read(self, area: int, from_s: int, to_s: int) -> Waveforms:
+        """Raises ArchiveUnavailable, or UserError if that is too much to draw."""
+        runs, size, is_whole = [], 0, True
+        async with self._turns:
+            try:
+                async with aclosing(self._archive.replay(area, from_s, to_s)) as replay:
+                    async for run in replay:
+                        runs.append(run)
+                        if (size := size + len(run.frames)) > MOST_BYTES:
+                            raise UserError(f"area {area} has too many samples for so long a span")
+            except MissingSpans:
+                is_whole = False
+            waveforms = await asyncio.to_thread(_decode, area, runs, from_s, to_s)
+        waveforms.is_whole = is_whole
+        return waveforms
+
+
+def _decode(area: int, runs: list[RawRun], from_s: int, to_s: int) -> Waveforms:
+    buffer = SampleBuffer(keep_s=to_s - from_s + 1)
+    for run in runs:
+        buffer.add(run)
+    names, samples_hz = buffer.named_samples(from_s, to_s)
+    if not names:
+        return Waveforms(area, from_s, np.full((to_s - from_s) * RATE_HZ, np.nan))
+    with warnings.catch_warnings(action="ignore"):  # of instants at which no station is good
+        median_hz = np.nanmedian(samples_hz, axis=0)
+    terminals = buffer.terminals(from_s, to_s)
+    lines_mw = _by_name(list(terminals.names), terminals.mw) if terminals else {}
+    return Waveforms(area, from_s, median_hz, _by_name(names, samples_hz), lines_mw)
+
+
+def _by_name(names: list[str], rows: Floats) -> dict[str, Floats]:
+    named: dict[str, Floats] = {}
+    for number, (name, row) in enumerate(zip(names[:MOST_TRACES], rows, strict=False), 1):
+        named[name if name and name not in named else f"{name} #{number}"] = row
+    return named

@@ -105,3 +105,16 @@ def test_a_fold_that_is_saved_after_every_record_gives_the_same_events():
         fold = msgspec.json.decode(msgspec.json.encode(fold), type=EventFold)
     assert len(events) > 5
     assert sorted(events, key=lambda event: event.start) == find_events(records)
+
+
+def test_liars_have_bounded_room_and_cannot_use_an_honest_areas():
+    lies = [notice(hz=0.2 * at, areas=[3], confirmed=False) for at in range(1, 20)]
+    honest = notice("sustained", 0.4, areas=[7], confirmed=False)
+    events = find_events(windows(*[[*lies, honest]] * 5))
+    assert sorted(event.areas for event in events) == [[3], [3], [7]]
+
+
+def test_a_faint_swing_is_an_event_only_if_it_is_confirmed_and_does_not_die_away():
+    faint = [notice("oscillating", 0.3, 0.5), notice(hz=0.6, amplitude=0.5, confirmed=False)]
+    (event,) = find_events(windows(*[[*faint, notice("sustained", 0.9, 0.5)]] * 5))
+    assert event.frequency_hz == 0.9

@@ -59,7 +59,7 @@ async def test_with_tls_every_read_needs_a_token(rig, monkeypatch):
 async def test_a_slow_client_that_is_catching_up_over_tls_outlasts_a_heartbeat(rig):
     use_tls(rig)
     token = add_token(rig.root, "desk", "viewer")
-    rig.publish(mode(shape=bytes(10_000)), count=400)
+    rig.publish(mode(shape=bytes(40_000)), count=400)
     await rig.start(0)
     feed = rig.gateways[0].feed
     authority = rig.root / "certificates/cluster/authority.pem"

@@ -156,7 +156,9 @@ def test_exclusions_stay_up_through_windows_that_test_nobody(shift):
     assert shift.windows(3, mode()) == ["cleared areas_excluded alert"]
 
 
-@pytest.mark.parametrize("reason", ["quiet", "disturbance_in_progress", "too_uncertain"])
+@pytest.mark.parametrize(
+    "reason", ["quiet", "disturbance_in_progress", "too_uncertain", "unmeasured_swing"]
+)
 def test_refusals_that_describe_the_grid_raise_nothing(shift, reason):
     assert shift.windows(100, reason=reason) == []
 
@@ -197,7 +199,8 @@ def test_a_swing_whose_listing_changes_every_window_has_one_alarm_and_no_later(s
     [
         notice("oscillating", amplitude=120),
         notice("oscillating", amplitude=120, confirmed=False),
-        notice("sustained", amplitude=1.5),
+        notice("sustained", amplitude=0.9),
+        notice("growing", amplitude=0.9, confirmed=False),
         withheld(amplitude=60, backed=(7, 14)),
     ],
 )
@@ -210,7 +213,7 @@ def test_a_swing_keeps_one_alarm_from_a_minoritys_first_word_to_its_end(shift):
         "source_areas": [7],
         "source": Source(area=7, terminal="Ln:2", margin=4, corroborated=True),
     }
-    assert shift.windows(4, decoy(7, 1.12, 1)) == ["raised unconfirmed advisory"]
+    assert shift.windows(4, decoy(7, 1.12, 2)) == ["raised unconfirmed advisory"]
     assert shift.windows(3, notice(amplitude=2)) == ["escalated growing alert"]
     assert shift.windows(2, notice(amplitude=3, amplitude_mw=16)) == ["escalated growing emergency"]
     assert shift.windows(3, notice(amplitude=5, **source)) == ["updated growing emergency"]
@@ -289,7 +292,7 @@ def test_decoys_neither_delay_nor_outrank_a_real_alarm_and_cannot_fill_the_log(s
         lies = [decoy(area, chance.uniform(0.1, 5)) for area in range(40) for _ in range(4)]
         said += shift.windows(5, *lies) + shift.windows(5)
     assert 0 < len(said) <= 40
-    real = notice("growing", 0.25, 1, areas=range(100, 150))
+    real = notice("growing", 0.25, 2, areas=range(100, 150))
     said = shift.windows(2, real, *lies)
     assert said in (["raised growing alert"], ["escalated growing alert"])
     assert min(shift.book.active(), key=most_pressing_first).kind == "growing"
@@ -316,3 +319,20 @@ def test_shelving_silences_an_areas_own_word_for_a_time_and_nothing_else(shift):
     assert shift.windows(5, decoy(3), decoy(4, 2.0)) == ["raised unconfirmed alert"]
     assert shift.windows(5, decoy(3), notice(areas=[3, 5])) == ["raised growing alert"]
     assert shift.windows(20, decoy(3), notice(areas=[3, 5])) == ["raised unconfirmed alert"]
+
+
+def test_a_growing_swing_that_is_barely_above_the_noise_must_outlast_a_window(shift):
+    assert shift.windows(11, notice(amplitude=0.5)) == []
+    assert shift.windows(1, notice(amplitude=0.5)) == ["raised growing alert"]
+
+
+def test_a_confirmed_alarm_goes_by_the_size_that_liars_cannot_inflate(shift):
+    inflated = notice("sustained", 0.7, 900, confirmed_mhz=6, over_ambient=8)
+    assert shift.windows(30, inflated) == ["raised sustained alert"]
+    assert "900.0 mHz, of which 6.0 mHz is confirmed" in shift.book.active()[0].text
+
+
+def test_liars_cannot_mute_a_large_local_swing_by_confirming_it_as_a_faint_one(shift):
+    muted = notice("sustained", 1.6, 80, areas=[7, 1, 2], confirmed_mhz=0.1, over_ambient=4)
+    assert shift.windows(10, muted) == ["raised unconfirmed alert"]
+    assert shift.book.active()[0].areas == [7]

@@ -36,7 +36,7 @@ def notice(kind="growing", hz=1.13, amplitude=3.0, areas=(0, 1), confirmed=True,
         witnesses=len(areas),
         confirmed=confirmed,
         areas=list(areas),
-        **{"over_ambient": amplitude / 0.5} | fields,
+        **{"over_ambient": amplitude / 0.1} | fields,
     )
 
 

@@ -25,6 +25,7 @@ class Event(Struct, kw_only=True):
     peak_mhz: float
     peak_mw: float | None
     peak_at: int
+    confirmed_mhz: float | None
     damping_pct: float | None
     source_areas: list[int]
     source: Source | None
@@ -33,17 +34,19 @@ class Event(Struct, kw_only=True):
 
 
 class Swing(Struct, kw_only=True):
-    """Confirmed and unconfirmed sightings never share one, so liars cannot alter its figures."""
+    """Confirmed and unconfirmed sightings never share one, so liars cannot rename or prolong it."""
 
     id: str
     start: int
     last: int
     confirmed: bool
     frequency_hz: float  # the newest, which follows a swing that wanders
-    amplitude_mhz: float = 0.0  # the newest
+    amplitude_mhz: float = 0.0  # the newest that liars cannot inflate
     windows: int = 0
     kinds: dict[Kind, int] = {}  # in how many windows each applied
-    peak_mhz: float = -1.0
+    stands_out: bool = False
+    highest_mhz: float = -1.0  # of the amplitudes that liars cannot inflate
+    peak_mhz: float = 0.0  # of all
     peak_mw: float | None = None
     peak_at: int = 0
     peak_hz: float = 0.0
@@ -53,32 +56,36 @@ class Swing(Struct, kw_only=True):
     areas: list[int] = []
 
     def fits(self, sighting: Sighting) -> bool:
-        return (
-            same_swing(self.frequency_hz, sighting.frequency_hz)
-            and self.confirmed == sighting.confirmed
-            and ("split" in self.kinds) == (sighting.kind == "split")
-            and (self.confirmed or not set(self.areas).isdisjoint(sighting.areas))
+        return same_swing(self.frequency_hz, sighting.frequency_hz) and ("split" in self.kinds) == (
+            sighting.kind == "split"
         )
 
     def is_struck_again(self, sightings: Sequence[Sighting]) -> bool:
-        loudest_mhz = max(each.amplitude_mhz for each in sightings)
+        loudest_mhz = max(each.confirmed_mhz for each in sightings)
         is_dying = GRAVITY[self.kind()] <= GRAVITY["poorly_damped"]
-        return is_dying and FRESH_DISTURBANCE * self.amplitude_mhz < min(self.peak_mhz, loudest_mhz)
+        return is_dying and FRESH_DISTURBANCE * self.amplitude_mhz < min(
+            self.highest_mhz, loudest_mhz
+        )
 
     def add(self, end: int, sightings: Sequence[Sighting]) -> None:
         """All that one window says of it."""
-        loudest = max(sightings, key=lambda each: each.amplitude_mhz)
+        loudest = max(sightings, key=lambda each: each.confirmed_mhz)
         self.last, self.windows = end, self.windows + 1
-        self.frequency_hz, self.amplitude_mhz = loudest.frequency_hz, loudest.amplitude_mhz
-        is_peak = loudest.amplitude_mhz > self.peak_mhz
-        if is_peak:
-            self.peak_mhz, self.peak_at, self.peak_hz = self.amplitude_mhz, end, self.frequency_hz
+        self.frequency_hz, self.amplitude_mhz = loudest.frequency_hz, loudest.confirmed_mhz
+        if is_peak := self.amplitude_mhz > self.highest_mhz:
+            self.highest_mhz, self.peak_at, self.peak_hz = (
+                self.amplitude_mhz,
+                end,
+                self.frequency_hz,
+            )
+        self.peak_mhz = max(self.peak_mhz, *(each.amplitude_mhz for each in sightings))
+        self.stands_out |= any(each.stands_out for each in sightings)
         for kind in dict.fromkeys(each.kind for each in sightings):
             self.kinds[kind] = self.kinds.get(kind, 0) + 1
         for area in dict.fromkeys(each.source_areas[0] for each in sightings if each.source_areas):
             self.source_votes[area] = self.source_votes.get(area, 0) + 1
         for each in sightings:
-            if each.areas and (is_peak or not self.areas):
+            if each.areas and (is_peak or not self.areas or not self.confirmed):
                 self.areas = each.areas
             if each.amplitude_mw is not None:
                 self.peak_mw = max(self.peak_mw or 0.0, each.amplitude_mw)
@@ -99,7 +106,8 @@ class Swing(Struct, kw_only=True):
         return gravest
 
     def is_event(self) -> bool:
-        return self.windows >= WINDOWS_TO_COUNT or self.sharpest is not None
+        is_plain = self.stands_out or (self.confirmed and self.kind() != "oscillating")
+        return self.sharpest is not None or (self.windows >= WINDOWS_TO_COUNT and is_plain)
 
     def as_event(self, has_ended: bool) -> Event:
         named = sorted(self.source_votes, key=lambda area: (-self.source_votes[area], area))
@@ -114,6 +122,7 @@ class Swing(Struct, kw_only=True):
             peak_mhz=self.peak_mhz,
             peak_mw=self.peak_mw,
             peak_at=self.peak_at,
+            confirmed_mhz=self.highest_mhz if self.confirmed else None,
             damping_pct=self.sharpest.damping_pct if self.sharpest else None,
             source_areas=named[:MOST_SOURCES],
             source=self.sources.get(named[0]) if named else None,

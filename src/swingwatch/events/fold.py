@@ -1,5 +1,6 @@
 """Records in, events out. The same records in the same order give the same events anywhere."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -14,6 +15,9 @@ FOLD_VERSION = 1  # raise it when the same records would give other events
 GAP_S = WINDOW_S  # a swing that no record names for longer has ended
 REVISABLE_S = 90  # coordinators revise only the last minute
 EARLY_WORD_S = 60  # how long before its confirmation a minority may have seen a swing
+ROOM_OF_AN_AREA = 2  # unconfirmed swings at once, not counting milder ones
+
+Seen = dict[str, tuple[Swing, list[Sighting]]]  # by the swing's id
 
 
 class Swings(Struct):
@@ -25,21 +29,43 @@ class Swings(Struct):
         """Takes the windows in order, and returns the events that have ended."""
         ended = [swing for swing in self.open if end - swing.last > GAP_S]
         self.open = [swing for swing in self.open if end - swing.last <= GAP_S]
-        confirmed = [each for each in sightings if each.confirmed]
-        ended += self._follow(end, confirmed)
-        ended += self._follow(end, self._minority_words(sightings))
+        seen: Seen = {}
+        confirmed = [swing for swing in self.open if swing.confirmed]
+        for sighting in (each for each in sightings if each.confirmed):
+            swing = _nearest(confirmed, sighting)
+            if swing is None:
+                confirmed.append(swing := self._begin(end, sighting))
+            seen.setdefault(swing.id, (swing, []))[1].append(sighting)
+        ended += self._add(end, seen)
+        ended += self._add(end, self._of_minorities(end, sightings))
         self._join_early_words(end)
         return [swing.as_event(has_ended=True) for swing in ended if swing.is_event()]
 
-    def _follow(self, end: int, sightings: Sequence[Sighting]) -> list[Swing]:
+    def _of_minorities(self, end: int, sightings: Sequence[Sighting]) -> Seen:
+        """Unconfirmed dangers that no confirmed swing stands for. Each area has room of its own."""
+        confirmed = [swing for swing in self.open if swing.confirmed]
+        of_area: dict[int, list[Swing]] = defaultdict(list)
+        for swing in (each for each in self.open if not each.confirmed):
+            for area in swing.areas:
+                of_area[area].append(swing)
+        seen: Seen = {}
+        for each in sightings:
+            gravity = GRAVITY[each.kind]
+            if each.confirmed or each.kind == "oscillating":
+                continue
+            if any(_covers(swing, each.frequency_hz, gravity) for swing in confirmed):
+                continue
+            own = _nearest((swing for area in each.areas for swing in of_area[area]), each)
+            if own is None and any(_has_room(of_area[area], gravity) for area in each.areas):
+                own = self._begin(end, each)
+                for area in each.areas:
+                    of_area[area].append(own)
+            if own is not None:
+                seen.setdefault(own.id, (own, []))[1].append(each)
+        return seen
+
+    def _add(self, end: int, seen: Seen) -> list[Swing]:
         """Returns the swings that a fresh disturbance has ended."""
-        seen: dict[str, tuple[Swing, list[Sighting]]] = {}
-        for sighting in sightings:
-            hz = sighting.frequency_hz
-            fitting = (swing for swing in self.open if swing.fits(sighting))
-            swing = min(fitting, key=lambda each: abs(each.frequency_hz - hz), default=None)
-            swing = swing or self._begin(end, sighting)
-            seen.setdefault(swing.id, (swing, []))[1].append(sighting)
         struck = []
         for swing, own in seen.values():
             if swing.windows and swing.is_struck_again(own):
@@ -66,24 +92,11 @@ class Swings(Struct):
         self.open.append(swing)
         return swing
 
-    def _minority_words(self, sightings: Sequence[Sighting]) -> list[Sighting]:
-        """Unconfirmed dangers, other than those that a confirmed swing already stands for."""
-        confirmed = [swing for swing in self.open if swing.confirmed]
-        return [
-            each
-            for each in sightings
-            if not each.confirmed
-            and each.kind != "oscillating"
-            and not any(
-                _covers(swing, each.frequency_hz, GRAVITY[each.kind]) for swing in confirmed
-            )
-        ]
-
     def _join_early_words(self, end: int) -> None:
         """A swing that spreads is one event, from its first word, with the confirmed figures."""
         confirmed = [swing for swing in self.open if swing.confirmed]
         for early in [swing for swing in self.open if not swing.confirmed]:
-            gravity = GRAVITY[early.kind()]
+            gravity = _gravest(early)
             heir = next((s for s in confirmed if _covers(s, early.frequency_hz, gravity)), None)
             if heir is not None and end - early.start <= EARLY_WORD_S:
                 self.open.remove(early)
@@ -91,9 +104,21 @@ class Swings(Struct):
                     heir.id, heir.start = early.id, early.start
 
 
+def _nearest(swings: Iterable[Swing], sighting: Sighting) -> Swing | None:
+    fitting = (swing for swing in swings if swing.fits(sighting))
+    return min(fitting, key=lambda s: abs(s.frequency_hz - sighting.frequency_hz), default=None)
+
+
+def _gravest(swing: Swing) -> int:
+    return max(GRAVITY[kind] for kind in swing.kinds)
+
+
 def _covers(swing: Swing, frequency_hz: float, gravity: int) -> bool:
-    is_as_grave = max(GRAVITY[kind] for kind in swing.kinds) >= gravity
-    return is_as_grave and same_swing(swing.frequency_hz, frequency_hz)
+    return same_swing(swing.frequency_hz, frequency_hz) and _gravest(swing) >= gravity
+
+
+def _has_room(own: Sequence[Swing], gravity: int) -> bool:
+    return sum(_gravest(swing) >= gravity for swing in own) < ROOM_OF_AN_AREA
 
 
 class EventFold(Struct):

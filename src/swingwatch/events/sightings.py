@@ -14,6 +14,7 @@ POORLY_DAMPED_BELOW_PCT = 3.0
 # A frequency read from 20 s without a model is this uncertain, and real swings wander.
 SAME_SWING_HZ = 0.03
 SAME_SWING_SHARE = 0.04
+STANDS_OUT = 10.0  # times the ambient level, which noise does not reach
 
 
 class Sighting(Struct, kw_only=True, omit_defaults=True):
@@ -21,6 +22,8 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     frequency_hz: float
     amplitude_mhz: float
     amplitude_mw: float | None = None
+    confirmed_mhz: float  # the amplitude that liars cannot inflate
+    stands_out: bool = False
     confirmed: bool = True  # more areas report it than may lie
     damping_pct: float | None = None  # only if certified
     standard_error_pct: float | None = None
@@ -35,7 +38,7 @@ def same_swing(one_hz: float, other_hz: float) -> bool:
 
 def is_confirmed(notice: Notice, record: Record) -> bool:
     """Records of 0.2.0 have no `confirmed`, and no `over_ambient` either."""
-    is_old = notice.over_ambient is None
+    is_old = notice.over_ambient is None and notice.kind != "split"
     return notice.confirmed or (is_old and notice.witnesses > record.hostile_budget)
 
 
@@ -53,6 +56,8 @@ def _of_mode(mode: Mode) -> Sighting:
         kind=_kind_below(mode.damping_interval_pct[1], "ringdown") if natural else "forced",
         frequency_hz=mode.frequency_hz,
         amplitude_mhz=mode.amplitude_mhz,
+        confirmed_mhz=mode.amplitude_mhz,
+        stands_out=True,
         damping_pct=mode.damping_pct if natural else None,
         standard_error_pct=mode.standard_error_pct if natural else None,
         source_areas=mode.source_areas,
@@ -66,6 +71,7 @@ def _of_withheld(mode: Withheld) -> Sighting:
         kind=_kind_below(backed[1], "oscillating") if backed else "oscillating",
         frequency_hz=mode.frequency_hz,
         amplitude_mhz=mode.amplitude_mhz or 0.0,
+        confirmed_mhz=mode.amplitude_mhz or 0.0,
         source_areas=mode.source_areas,
         source=mode.source,
     )
@@ -77,6 +83,8 @@ def _of_notice(notice: Notice, confirmed: bool) -> Sighting:
         frequency_hz=notice.frequency_hz,
         amplitude_mhz=notice.amplitude_mhz,
         amplitude_mw=notice.amplitude_mw,
+        confirmed_mhz=notice.confirmed_mhz or notice.amplitude_mhz,
+        stands_out=notice.kind == "split" or (notice.over_ambient or STANDS_OUT) >= STANDS_OUT,
         confirmed=confirmed,
         areas=notice.areas,
         source_areas=notice.source_areas,

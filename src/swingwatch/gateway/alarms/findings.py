@@ -4,15 +4,16 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from swingwatch.config import GatewaySettings
-from swingwatch.events.sightings import is_confirmed
+from swingwatch.events.sightings import STANDS_OUT, is_confirmed
 from swingwatch.events.words import KIND_WORDS, Names, area_names, size_words, source_words
 from swingwatch.gateway.alarms.alarm import Kind, Level
 from swingwatch.record import REFUSALS, Mode, Notice, Record, Series, Source, Withheld
 
 HYSTERESIS_PCT = 0.5
-STANDS_OUT = 10.0  # times the ambient level: such a swing alarms on however stiff a grid
+HYSTERESIS_FACTOR = 2.0  # in size
+DISPUTED_FACTOR = 4.0
 # These refusals describe the grid. Every other one means that the monitor could not see.
-GRID_REASONS = frozenset({"quiet", "disturbance_in_progress", "too_uncertain"})
+GRID_REASONS = frozenset({"quiet", "disturbance_in_progress", "too_uncertain", "unmeasured_swing"})
 
 
 class Finding(NamedTuple):
@@ -26,6 +27,16 @@ class Finding(NamedTuple):
     areas: Sequence[int] = ()
     source_areas: Sequence[int] = ()
     source: Source | None = None
+    is_faint: bool = False  # barely above the noise, so it must last longer
+
+
+class Size(NamedTuple):
+    mhz: float
+    mw: float = 0.0
+    over_ambient: float = 0.0
+
+    def times(self, factor: float) -> "Size":
+        return Size(*(factor * each for each in self))
 
 
 def is_blind(record: Record) -> bool:
@@ -55,21 +66,30 @@ class Examiner:
         return findings + list(self._of_monitor(record))
 
     def unconfirmed(self, record: Record) -> list[Finding]:
-        """One level below what the same notice would raise if it were confirmed."""
-        notices = (each for each in record.notices if not is_confirmed(each, record))
-        return [
-            found._replace(kind="unconfirmed", raises=level, holds=level)
-            for found in map(self._of_notice, notices)
-            if found is not None and found.raises and (level := Level(found.raises - 1))
-        ]
+        """What rests on a minority's word is one level below what it would be if confirmed: a
+        whole notice, or the size that its loudest area gives a confirmed one."""
+        findings = []
+        for notice in record.notices:
+            claimed = _size_claimed(notice)
+            level = Level(max(0, self._grade(notice, claimed) - 1))
+            if is_confirmed(notice, record):
+                is_told = level <= self._grade(notice, _size_backed(notice))
+                areas = notice.areas[:1]
+            else:
+                is_told, areas = not level or self._is_faint(notice), notice.areas
+            if not is_told:
+                found = self._finding(notice, "unconfirmed", level, level, KIND_WORDS[notice.kind])
+                findings.append(found._replace(areas=areas))
+        return findings
 
     def _of_mode(self, mode: Mode, name: str, series: Series) -> Finding:
+        is_large = self._is_large(Size(mode.amplitude_mhz))
         if mode.kind == "forced":
-            level = Level.EMERGENCY if self._is_large(mode) else Level.ALERT
+            level = Level.EMERGENCY if is_large else Level.ALERT
             return self._finding(mode, "forced", level, level, "Forced oscillation")
         low, high = mode.damping_interval_pct
         # A small swing gets the benefit of the doubt. A large one does not.
-        judged_pct = mode.damping_pct if self._is_large(mode) else high
+        judged_pct = mode.damping_pct if is_large else high
         is_growing = series == "window" and judged_pct < 0
         return self._finding(
             mode,
@@ -82,19 +102,19 @@ class Examiner:
 
     def _of_withheld(self, mode: Withheld) -> Finding | None:
         """The range that the areas back is judged as a certified interval would be."""
-        level, detail = Level.NONE, "not certified"
+        level, detail, size = Level.NONE, "not certified", Size(mode.amplitude_mhz or 0.0)
         if mode.damping_range_pct is not None:
             low, high = mode.damping_range_pct
-            judged_pct = (low + high) / 2 if self._is_large(mode) else high
+            judged_pct = (low + high) / 2 if self._is_large(size) else high
             level, detail = self._level_of(judged_pct), _range_words(low, high)
             if judged_pct < 0:
                 return self._finding(mode, "growing", level, level, "A mode is growing", detail)
         if not level and not mode.may_be_poorly_damped:
             return None
         # Every ringdown's faint tail may be poorly damped, for all that 20 s can tell.
-        raises = level or (Level.ALERT if self._is_noticeable(mode) else Level.NONE)
+        raises = level or (Level.ALERT if self._is_noticeable(size) else Level.NONE)
         # A large swing that can no longer be measured has not gone away.
-        holds = Level.EMERGENCY if self._is_large(mode) else max(level, Level.ALERT)
+        holds = Level.EMERGENCY if self._is_large(size) else max(level, Level.ALERT)
         verdict = "A mode is poorly damped" if level else "A mode may be poorly damped"
         return self._finding(mode, "withheld", raises, holds, verdict, detail)
 
@@ -113,18 +133,35 @@ class Examiner:
     def _of_notice(self, notice: Notice) -> Finding | None:
         if notice.kind == "oscillating":  # as every healthy ringdown is
             return None
-        is_noticeable = self._is_noticeable(notice)
-        if notice.kind == "split":
-            level = Level.EMERGENCY
-        elif notice.kind == "growing":
-            level = Level.EMERGENCY if is_noticeable else Level.ALERT
-        elif self._is_large(notice):
-            level = Level.EMERGENCY
-        else:
-            stands_out = (notice.over_ambient or 0.0) >= STANDS_OUT
-            level = Level.ALERT if is_noticeable or stands_out else Level.NONE
-        holds = max(level, Level.ALERT)
-        return self._finding(notice, notice.kind, level, holds, KIND_WORDS[notice.kind])
+        size = _size_backed(notice)
+        raises, holds = (
+            self._grade(notice, size),
+            self._grade(notice, size.times(HYSTERESIS_FACTOR)),
+        )
+        is_disputed = notice.amplitude_mhz > DISPUTED_FACTOR * size.mhz
+        detail = f"of which {size.mhz:.1f} mHz is confirmed" if is_disputed else ""
+        found = self._finding(notice, notice.kind, raises, holds, KIND_WORDS[notice.kind], detail)
+        if notice.areas and not notice.source_areas:
+            place = "Moving apart" if notice.kind == "split" else "Largest in"
+            found = found._replace(
+                text=f"{found.text} {place}: {area_names(notice.areas, self._names)}."
+            )
+        return found._replace(is_faint=self._is_faint(notice))
+
+    def _grade(self, notice: Notice, size: Size) -> Level:
+        if notice.kind == "oscillating":
+            return Level.NONE
+        if notice.kind == "split" or self._is_large(size):
+            return Level.EMERGENCY
+        if notice.kind == "growing":
+            return Level.EMERGENCY if self._is_noticeable(size) else Level.ALERT
+        stands_out = size.over_ambient >= STANDS_OUT
+        return Level.ALERT if stands_out or self._is_noticeable(size) else Level.NONE
+
+    def _is_faint(self, notice: Notice) -> bool:
+        size = _size_claimed(notice)
+        is_plain = size.over_ambient >= STANDS_OUT or self._is_noticeable(size)
+        return notice.kind != "split" and not is_plain
 
     def _of_monitor(self, record: Record) -> Iterator[Finding]:
         if areas := [exclusion.area for exclusion in record.excluded]:
@@ -152,16 +189,13 @@ class Examiner:
         verdict: str,
         detail: str = "",
     ) -> Finding:
-        hz, mhz, mw = swing.frequency_hz, swing.amplitude_mhz, _megawatts(swing)
-        loudest = swing.areas if isinstance(swing, Notice) else []
+        hz, mhz = swing.frequency_hz, swing.amplitude_mhz
+        mw, loudest = (swing.amplitude_mw, swing.areas) if isinstance(swing, Notice) else (None, [])
         figures = (f"{hz:.2f} Hz" if hz else "", "" if mhz is None else size_words(mhz, mw), detail)
         text = f"{verdict}: {', '.join(filter(None, figures))}."
         if swing.source_areas:
             named = source_words(swing.source_areas, swing.source, self._names)
             text += f" Likeliest source: {named}."
-        elif loudest and isinstance(swing, Notice) and swing.confirmed:
-            place = "Moving apart" if kind == "split" else "Largest in"
-            text += f" {place}: {area_names(loudest, self._names)}."
         areas = loudest or swing.source_areas
         return Finding(
             kind, raises, holds, text, hz, mhz, mw, areas, swing.source_areas, swing.source
@@ -172,20 +206,25 @@ class Examiner:
             return Level.EMERGENCY
         return Level.ALERT if damping_pct < self._settings.alert_below_pct else Level.NONE
 
-    def _is_large(self, swing: Mode | Withheld | Notice) -> bool:
-        return _reaches(swing, self._settings.large_swing_mhz, self._settings.large_swing_mw)
+    def _is_large(self, size: Size) -> bool:
+        return (
+            size.mhz >= self._settings.large_swing_mhz or size.mw >= self._settings.large_swing_mw
+        )
 
-    def _is_noticeable(self, swing: Withheld | Notice) -> bool:
-        least = self._settings.least_uncertified_mhz, self._settings.least_uncertified_mw
-        return swing.amplitude_mhz is None or _reaches(swing, *least)
-
-
-def _megawatts(swing: Mode | Withheld | Notice) -> float | None:
-    return swing.amplitude_mw if isinstance(swing, Notice) else None
+    def _is_noticeable(self, size: Size) -> bool:
+        least = self._settings
+        return size.mhz >= least.least_uncertified_mhz or size.mw >= least.least_uncertified_mw
 
 
-def _reaches(swing: Mode | Withheld | Notice, mhz: float, mw: float) -> bool:
-    return (swing.amplitude_mhz or 0.0) >= mhz or (_megawatts(swing) or 0.0) >= mw
+def _size_claimed(notice: Notice) -> Size:
+    return Size(notice.amplitude_mhz, notice.amplitude_mw or 0.0, notice.over_ambient or 0.0)
+
+
+def _size_backed(notice: Notice) -> Size:
+    """Liars cannot inflate it."""
+    if notice.confirmed_mhz is None:
+        return _size_claimed(notice)
+    return Size(notice.confirmed_mhz, notice.confirmed_mw or 0.0, notice.over_ambient or 0.0)
 
 
 def _range_words(low_pct: float, high_pct: float) -> str:

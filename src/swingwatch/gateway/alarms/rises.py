@@ -24,6 +24,7 @@ WINDOWS_TO_RAISE: dict[Kind, int] = {
     "unseen": 10,
     "blind": 20,
 }
+FAINT_WINDOWS_TO_RAISE = 12  # longer than a window, so that one burst of noise cannot fill them
 AMBIENT_RECORDS_TO_RAISE = 2  # each already spans minutes
 FLICKER = 3  # the agreeing windows may be spread over this many times as many
 WINDOWS_TO_NAME_SOURCE = 3
@@ -59,18 +60,20 @@ def gravity(finding: Finding) -> tuple[Level, int]:
 def _persistent_level(evidence: Evidence, seen: Assessment, finding: Finding) -> Level:
     """The highest level that the newest windows with an opinion agree on, up to the finding's."""
 
-    def needed(kind: Kind) -> int:
-        return WINDOWS_TO_RAISE[kind] if seen.series == "window" else AMBIENT_RECORDS_TO_RAISE
+    def needed(each: Finding) -> int:
+        if seen.series == "ambient":
+            return AMBIENT_RECORDS_TO_RAISE
+        return FAINT_WINDOWS_TO_RAISE if each.is_faint else WINDOWS_TO_RAISE[each.kind]
 
     if not finding.raises:
         return Level.NONE
     own = (each for each in evidence.newest_first() if each.series == seen.series)
     opinions = dropwhile(lambda said: said is None, (_opinion(each, finding) for each in own))
-    recent = [said for said in islice(opinions, FLICKER * needed(finding.kind)) if said is not None]
+    recent = [said for said in islice(opinions, FLICKER * needed(finding)) if said is not None]
     for level in (Level.EMERGENCY, Level.ALERT):
         share = Fraction(0)
         for said in recent if finding.raises >= level else ():
-            counts = [needed(each.kind) for each in said if each.raises >= level]
+            counts = [needed(each) for each in said if each.raises >= level]
             if not counts:
                 break
             share += Fraction(1, min(counts))

@@ -1,0 +1,256 @@
+"""Events, reports, waveforms and the nodes' history, through the API."""
+
+import base64
+import re
+import shutil
+
+import msgspec
+import numpy as np
+import pytest
+from support import pmu
+from support.gateway import Shared, until
+from support.records import mode, notice, record, withheld
+
+from swingwatch.archive.client import ArchiveHealth
+from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.events import find_events
+from swingwatch.gateway import health
+from swingwatch.gateway.decoding import decode_record
+from swingwatch.gateway.history import event_index
+from swingwatch.gateway.history.node_changes import NodeState, NodeWatch
+from swingwatch.gateway.report import signals
+from swingwatch.gateway.tokens import add_token
+from swingwatch.record import Exclusion, Source
+
+MARKUP = "<img src=x onerror=alert(1)> $x^$"
+
+
+def a_busy_hour(rig):
+    for turn in range(6):
+        rig.publish(mode(damping=6 + turn), mode(0.6), count=5)
+        rig.publish(count=20)
+        rig.publish(notice(amplitude=2 + turn), count=8)
+        rig.shared.append(record(rig.end - 2, notice(amplitude=30), version=2))
+        rig.publish(count=40)
+    rig.publish(notice("sustained", 0.7), count=4)
+
+
+def folded(rig):
+    events = find_events(decode_record(entry.body) for entry in rig.shared.entries)
+    return msgspec.json.decode(msgspec.json.encode(events))
+
+
+async def listed(rig, query="", number=0):
+    while (reply := await rig.get(f"/v1/events?{query}", number)).status == 503:
+        assert "events" in reply.json["error"]
+    return reply.json["events"]
+
+
+def tone(area, from_s, to_s):
+    config = pmu.configuration()
+    return [pmu.run_of(config, pmu.frames(config, from_s, to_s, origin_s=0))]
+
+
+async def test_every_gateway_lists_what_the_fold_gives_whatever_became_of_its_disk(rig):
+    await rig.start(0)
+    a_busy_hour(rig)
+    assert len(expected := folded(rig)) == 19 and expected[-1]["end"] is None
+    assert await listed(rig) == expected
+    await rig.start(1)
+    assert await listed(rig, number=1) == expected
+
+    await rig.stop(0)
+    a_busy_hour(rig)
+    await rig.start(0)
+    assert await listed(rig) == await listed(rig, number=1) == folded(rig)
+
+    await rig.stop()
+    shutil.rmtree(rig.root / "data/gateway-0")
+    await rig.start(0)
+    assert await listed(rig) == folded(rig)
+
+
+async def test_a_restart_carries_on_from_its_checkpoint(rig, monkeypatch):
+    a_busy_hour(rig)
+    await rig.start(0)
+    await listed(rig)
+    await rig.stop(0)
+    decoded = []
+    monkeypatch.setattr(
+        event_index, "decode_record", lambda b: decoded.append(b) or decode_record(b)
+    )
+    await rig.start(0)
+    assert await listed(rig) == folded(rig)
+    assert len(decoded) < event_index.CHECKPOINT_EVERY
+
+
+@pytest.mark.parametrize("fault", ["damaged", "of another ledger"])
+async def test_an_index_that_cannot_be_trusted_is_worked_out_again(rig, fault, monkeypatch):
+    monkeypatch.setattr("swingwatch.gateway.service.RESTART_AFTER_S", 0.05)
+    a_busy_hour(rig)
+    await rig.start(0)
+    await listed(rig)
+    await rig.stop(0)
+    folder = rig.root / "data/gateway-0"
+    await until(lambda: not (folder / "history.sqlite-wal").exists())
+    if fault == "damaged":
+        (folder / "history.sqlite").write_bytes(b"not a database" * 999)
+    else:
+        rig.shared = rig.links[0].shared = Shared()
+        rig.publish(mode(0.9), count=600)
+    await rig.start(0)
+    while (reply := await rig.get("/v1/events")).status == 503:
+        pass
+    assert reply.json["events"] == folded(rig)
+
+
+async def test_a_lagging_gateway_says_so_but_answers_for_the_past(rig, monkeypatch):
+    a_busy_hour(rig)
+    await rig.start(0)
+    first = (await listed(rig))[0]
+    monkeypatch.setattr(event_index, "CATCH_UP_S", 0.05)
+    rig.links[0].lagging = True
+    rig.publish(mode())
+    assert (await rig.get("/v1/events")).status == 503
+    assert (await rig.get(f"/v1/events/{rig.end}-250")).status == 503
+    rig.links[0].cut = True
+    assert first in await listed(rig, f"from={first['start']}&to={first['end']}")
+
+
+async def test_spans_filters_and_pages(rig):
+    a_busy_hour(rig)
+    await rig.start(0)
+    events = folded(rig)
+    inside = events[2]["start"] + 1
+    assert await listed(rig, f"from={inside}&to={inside}.5") == [events[2]]
+    assert await listed(rig, f"from={rig.end + 99}") == events[-1:]
+    assert await listed(rig, "kinds=growing") == [e for e in events if e["kind"] == "growing"]
+    for order, expected in [("oldest", events), ("newest", events[::-1])]:
+        pages, after = [], ""
+        while after is not None:
+            page = (await rig.get(f"/v1/events?limit=4&order={order}{after}")).json
+            pages += page["events"]
+            after = page["next_after"] and f"&after={page['next_after']}"
+        assert pages == expected
+    for path in ("?from=5&to=4", "?kinds=x", "?after=x", "?from=noon", "/x", "/x/report"):
+        assert (await rig.get(f"/v1/events{path}")).status == 400
+    assert (await rig.get("/v1/events/5-5")).status == 404
+
+
+async def test_a_report_stands_alone_and_names_the_source_and_who_acknowledged(rig):
+    rig.config.named("area-1").label = MARKUP
+    rig.stores.runs_of = tone
+    token = add_token(rig.root, "day desk", "operator")
+    source = Source(area=1, terminal="Unit <2>", margin=3.2, corroborated=False)
+    await rig.start(0)
+    rig.publish(notice(hz=0.7, amplitude=20, source_areas=[1], source=source), count=5)
+    rig.publish(mode(0.7, 4), count=2)
+    rig.publish(withheld(0.7, backed=(2, 9)), mode(0.25, 2), count=3)
+    await rig.settled()
+    alarm = (await rig.get("/v1/alarms")).json["alarms"][-1]
+    url = f"{rig.urls[0]}/v1/alarms/{alarm['id']}/acknowledge"
+    (await rig.session.post(url, headers={"Authorization": f"Bearer {token}"})).release()
+    rig.publish(count=15)
+    event = (await listed(rig))[0]
+    reply = await rig.get(f"/v1/events/{event['id']}/report")
+    page = reply.body.decode()
+    assert "<h1>Growing oscillation at 0.70 Hz</h1>" in page
+    assert "&lt;img src=x onerror=alert(1)&gt; $x^$, at Unit &lt;2&gt;" in page
+    assert "acknowledged by day desk" in page and "0.25 Hz" not in page
+    links = re.findall(r'(?:src|href)="([^"]*)"', page)
+    assert [link.partition(",")[0] for link in links] == ["data:image/svg+xml;base64"] * 4
+    assert b"Withheld: range" in base64.b64decode(links[2].partition(",")[2])
+    assert "sandbox" in reply.headers["Content-Security-Policy"]
+
+
+async def test_a_report_is_still_made_without_the_stores_or_the_logs_old_entries(rig):
+    def down(*_):
+        raise ArchiveUnavailable("no store answers")
+
+    rig.stores.runs_of = down
+    await rig.start(0)
+    rig.publish(mode(damping=2), count=5)
+    await rig.settled()
+    (event,) = await listed(rig)
+    assert len((await rig.get(f"/v1/events/{event['id']}")).json["alarms"]) == 1
+    rig.gateways[0].alarms.log.history.clear()
+    page = (await rig.get(f"/v1/events/{event['id']}/report")).body.decode()
+    assert page.count("The stores gave no raw samples") == 3
+    assert "2.0%, certified" in page and "is poorly damped" in page
+
+
+def test_a_reports_envelope_gives_a_free_modes_damping():
+    times_s = np.arange(60 * 30) / 30
+    swing = np.exp(0.017 * 2 * np.pi * 1.13 * (times_s - 60)) * np.cos(2 * np.pi * 1.13 * times_s)
+    amplitude = signals.envelope(swing, 1.13)
+    assert amplitude[50 * 30] == pytest.approx(np.exp(-0.017 * 2 * np.pi * 11.3), rel=0.03)
+    assert signals.apparent_damping_pct(amplitude, 1.13)[45 * 30] == pytest.approx(-1.7, abs=0.05)
+
+
+async def test_waveforms_come_from_the_raw_samples_with_gaps_left_open(rig):
+    rig.stores.runs_of = lambda area, from_s, to_s: tone(area, from_s, to_s - 2)
+    await rig.start(0)
+    path = f"/v1/areas/1/waveforms?from={rig.end - 10}&to={rig.end}"
+    read = (await rig.get(path)).json
+    assert [station["name"] for station in read["stations"]] == ["PMU 0", "PMU 1", "PMU 2"]
+    sent_hz = 60 + pmu.swing(rig.end - 10 + np.arange(240) / 30)[0]
+    assert read["frequency_hz"][:240] == pytest.approx(np.median(sent_hz, axis=0), abs=1e-3)
+    assert read["frequency_hz"][240:] == [None] * 60
+    for bad in ("1/waveforms?from=0&to=601", "1/waveforms?from=5&to=5", "x/waveforms"):
+        assert (await rig.get(f"/v1/areas/{bad}")).status == 400
+
+
+async def test_an_area_is_excluded_since_its_first_exclusion_until_it_passes(rig):
+    async def area_3():
+        await rig.settled()
+        return (await rig.get("/v1/areas")).json["areas"][3]
+
+    out = {"contributing": [0, 1, 2], "excluded": [Exclusion(3, "poor_reputation")]}
+    await rig.start(0)
+    rig.publish()
+    rig.publish(mode(), **out)
+    first_end = rig.end
+    rig.publish(count=5)
+    rig.publish(mode(), **out)
+    area = await area_3()
+    assert (area["since"], area["or_earlier"]) == (first_end, False)
+    assert "far from the other areas" in area["why"]
+    rig.publish(mode())
+    rig.publish(mode(), **out)
+    assert (await area_3())["since"] == rig.end
+
+
+def test_nodes_that_start_slowly_are_not_called_lost():
+    up, down, watch = NodeState(True), NodeState(False), NodeWatch()
+    looks = [
+        (100, {"a": down, "b": down, "c": NodeState(True, started_at=1)}),
+        (110, {"a": up, "b": down, "c": NodeState(True, started_at=1)}),
+        (170, {"a": down, "b": down}),
+        (180, {"a": NodeState(True, is_leading=True), "c": NodeState(True, started_at=2)}),
+    ]
+    said = [(c.at, c.change, c.nodes) for at, states in looks for c in watch.changes(states, at)]
+    assert said == [
+        *((170, "lost", ["a", "b"]), (180, "back", ["a"])),
+        *((180, "leading", ["a"]), (180, "restarted", ["c"])),
+    ]
+
+
+async def test_a_dead_store_and_a_dead_gateway_are_on_record_after_a_restart(rig, monkeypatch):
+    monkeypatch.setattr(health, "PERIOD_S", 0.03)
+    monkeypatch.setattr("swingwatch.gateway.history.node_changes.START_UP_S", 0)
+
+    async def lost():
+        changes = (await rig.get("/v1/cluster/changes")).json["changes"]
+        return {node for each in changes if each["change"] == "lost" for node in each["nodes"]}
+
+    await rig.start(0, 1)
+    await until(lambda: rig.gateways[0].health.gateways)
+    await rig.stop(1)
+    rig.stores.state = ArchiveHealth([], ["store-2"], True, [])
+    rig.publish(count=5)
+    while not {"gateway-1", "store-2"} <= await lost():
+        pass
+    assert "gateway-1 is not heard." in (await rig.get("/v1/cluster")).json["problems"]
+    await rig.stop(0)
+    await rig.start(0)
+    assert "gateway-1" in await lost()

@@ -39,10 +39,10 @@ class PlainMean(Consensus):
     def advance(self, trust: Floats) -> None:
         self.close(trust)
 
-    def _weigh(self, pulls: Floats, trust: Floats) -> Floats:
+    def _weigh(self, steps: Floats, trust: Floats) -> Floats:
         fresh = self._answered == self.round
         self.weights = fresh.astype(float)
-        return np.where(fresh[:, None], pulls, 0)
+        return np.where(fresh[:, None], steps, 0)
 
 
 class TextbookSolve(Solve):

@@ -1,7 +1,7 @@
 """Runs one case's windows through the estimator, once without attack and once for each attack."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from bench.accuracy.cases import FIRST_END_S, NO_ATTACK, OVER_BUDGET, Case
@@ -10,7 +10,7 @@ from bench.textbook import TextbookSolve
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S, Floats
 from swingwatch.drill.liars import make_liar
 from swingwatch.drill.scoring import Score, judge, judge_against_honest, moves_pct
-from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.area.monitor import Monitor as AreaMonitor
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.in_process import solve_in_process
@@ -49,15 +49,19 @@ class Monitor:
             liar.area: make_liar(liar.attack, liar.strength, liar.area, liar.colluders, case.seed)
             for liar in self.world.liars
         }
+        self._monitors: dict[int, AreaMonitor] = defaultdict(AreaMonitor)
         self._reputation = b""
         self._named: set[int] = set()
 
     def samples(self, area: int, end_s: int) -> Floats:
         return self.world.samples(area, end_s - WINDOW_S - LEAD_S, end_s, end_s + SAMPLE_WAIT_S)
 
+    def observe(self, areas: Iterable[int], end_s: int) -> dict[int, LocalFit | None]:
+        """From frequency alone, as currents change no damping."""
+        return {a: self._monitors[a].observe(end_s, self.samples(a, end_s), None) for a in areas}
+
     def solve(self, end_s: int, honest: Mapping[int, LocalFit | None]) -> Verdict:
-        forged = {area: fit_window(self.samples(area, end_s)) for area in self.world.forgers}
-        self._fits = {**honest, **forged}
+        self._fits = {**honest, **self.observe(self.world.forgers, end_s)}
         verdict = solve_in_process(
             "window", self.roster, self._budget, self._respondents(), self._reputation
         )
@@ -99,30 +103,32 @@ class Monitor:
 def run_case(case: Case, with_peers: bool) -> list[Run]:
     clean = Monitor(case, NO_ATTACK)
     attacked = [Monitor(case, attack, clean.world.grid) for attack in case.attacks]
-    within_budget = [monitor for monitor in attacked if monitor.run.attack != OVER_BUDGET]
+    within_budget = [trial for trial in attacked if trial.run.attack != OVER_BUDGET]
     honest_only = Monitor(case, NO_ATTACK, clean.world.grid)
     if within_budget:
         honest_only.roster = sorted(set(clean.roster) - within_budget[0].world.hostile)
-    monitors = [clean, *attacked]
-    for end_s in range(FIRST_END_S, case.last_end_s + 1, STEP_S):
+    trials = [clean, *attacked]
+    for end_s in range(WINDOW_S + LEAD_S, case.last_end_s + 1, STEP_S):
         window = Window(end_s - WINDOW_S, end_s)
-        fits = {area: fit_window(clean.samples(area, end_s)) for area in clean.roster}
+        fits = clean.observe(clean.roster, end_s)
         reference = honest_only.solve(end_s, fits)
-        ours = [monitor.solve(end_s, fits) for monitor in monitors]
+        ours = [trial.solve(end_s, fits) for trial in trials]
+        if end_s < FIRST_END_S:  # these show the grid as it was before the event
+            continue
         peers_turn = with_peers and (end_s // STEP_S + case.seed) % PEER_EVERY == 0
         peers_turn = peers_turn and bool(clean.world.answerable(end_s))
-        plain = [monitor.solve_plainly() for monitor in monitors if peers_turn]
-        for number, monitor in enumerate(monitors):
-            truth = monitor.world.truth(end_s)
+        plain = [trial.solve_plainly() for trial in trials if peers_turn]
+        for number, trial in enumerate(trials):
+            truth = trial.world.truth(end_s)
             score = _score(ours, number, window, truth)
-            if monitor in within_budget:
+            if trial in within_budget:
                 score.add(judge_against_honest(ours[number].modes, reference))
             if peers_turn:
-                monitor.run.beside[OURS].add(score)
-                monitor.run.beside[PLAIN_ADMM].add(_score(plain, number, window, truth))
-                _run_central_peers(monitor, window, truth)
-            monitor.note(end_s, ours[number], score)
-    return [monitor.run for monitor in monitors]
+                trial.run.beside[OURS].add(score)
+                trial.run.beside[PLAIN_ADMM].add(_score(plain, number, window, truth))
+                _run_central_peers(trial, window, truth)
+            trial.note(end_s, ours[number], score)
+    return [trial.run for trial in trials]
 
 
 def _score(verdicts: list[Verdict], number: int, window: Window, truth: WindowTruth) -> Score:
@@ -133,10 +139,10 @@ def _score(verdicts: list[Verdict], number: int, window: Window, truth: WindowTr
     return score
 
 
-def _run_central_peers(monitor: Monitor, window: Window, truth: WindowTruth) -> None:
-    if monitor.world.liars:  # a central estimator has no area processes to lie to it
+def _run_central_peers(trial: Monitor, window: Window, truth: WindowTruth) -> None:
+    if trial.world.liars:  # a central estimator has no area processes to lie to it
         return
-    samples = [monitor.samples(area, window.end) for area in monitor.roster]
+    samples = [trial.samples(area, window.end) for area in trial.roster]
     for name, peer in CENTRAL_PEERS.items():
         record = central_record(peer, samples, window, truth.free_s, len(truth.modes))
-        monitor.run.beside[name].add(judge(record, truth))
+        trial.run.beside[name].add(judge(record, truth))

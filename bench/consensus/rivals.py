@@ -12,7 +12,7 @@ from swingwatch.estimator.consensus.admm import Consensus
 from swingwatch.estimator.consensus.constraints import Constraints
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.consensus.plan import TAG_BYTES
-from swingwatch.estimator.consensus.resilience import judge_pulls
+from swingwatch.estimator.consensus.resilience import restrain
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.solve import Solve
@@ -88,10 +88,8 @@ def one_shot(areas: Mapping[int, Participant], hostile: int) -> Outcome:
     curvatures, slopes = (np.array(part) for part in zip(*quadratics, strict=True))
     vector = np.zeros(size)
     for _ in range(REWEIGHINGS):
-        judgement = judge_pulls(
-            slopes - curvatures @ vector, constraints.penalty, ~np.isnan(constraints.votes)
-        )
-        weights = judgement.restraint * judgement.say
+        pulls = slopes - curvatures @ vector
+        weights, _ = restrain(pulls / constraints.penalty, pulls, constraints.penalty)
         total = np.tensordot(weights, curvatures, 1) + 1e-9 * np.eye(size)
         vector = constraints.constrain(np.linalg.solve(total, weights @ slopes))
     return Outcome(_roots(constraints, vector), 1, 8 * size * (size + 3) // 2)
@@ -109,7 +107,7 @@ def _constraints(areas: Mapping[int, Participant], hostile: int) -> Constraints:
     estimates = LocalEstimates.read(
         sorted(areas), {number: area.report for number, area in areas.items()}
     )
-    return Constraints(survey_window(estimates, hostile, []).candidates, estimates)
+    return Constraints(survey_window(estimates, hostile, [], []).candidates, estimates)
 
 
 def _roots(constraints: Constraints, vector: Floats) -> list[tuple[float, float]]:

@@ -9,7 +9,6 @@ from typing import TypeVar
 
 from bench.accuracy.cases import FAMILIES, HELD_OUT_FAMILY, NO_ATTACK, Case
 from bench.accuracy.trial import Monitor
-from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.model import LocalFit
 from swingwatch.simulator.truth import WindowMode
 
@@ -25,10 +24,10 @@ def add_arguments(parser: argparse.ArgumentParser, grids: int) -> None:
 
 def ringdowns(case: Case) -> Iterator[tuple[dict[int, LocalFit], list[WindowMode]]]:
     """Every area's fit, and the answerable modes, for the windows that have any."""
-    monitor = Monitor(case, NO_ATTACK)
+    trial = Monitor(case, NO_ATTACK)
     for end_s in ENDS_S:
-        if answerable := monitor.world.answerable(end_s):
-            fits = {area: fit_window(monitor.samples(area, end_s)) for area in range(case.areas)}
+        if answerable := trial.world.answerable(end_s):
+            fits = trial.observe(range(case.areas), end_s)
             yield {area: fit for area, fit in fits.items() if fit}, answerable
 
 

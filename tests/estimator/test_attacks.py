@@ -1,5 +1,7 @@
 """Lying areas against the product, and against textbook ADMM to show that each lie has teeth."""
 
+from dataclasses import replace
+
 import pytest
 from support.estimates import MODES, fit_of, honest_fits, participants, verdict_of
 
@@ -68,7 +70,7 @@ def test_poisoners_cannot_hide_behind_honest_outliers():
 def test_an_informed_poisoner_loses_weight_before_its_place_and_never_gains_much():
     verdicts = [
         verdict_of(FITS, HOSTILE, liars=liars("informed_poisoning", tenths / 10))
-        for tenths in range(2, 30, 3)
+        for tenths in (2, 5, 6.5, 7, 8, 15, 29)
     ]
     weights = [verdict.weights[0] for verdict in verdicts]
     assert weights == sorted(weights, reverse=True)
@@ -157,17 +159,48 @@ def test_a_poisoner_that_pulls_further_than_it_voted_is_named_among_rough_votes(
     assert named(verdict) == dict.fromkeys(range(HOSTILE), "outlying_pull")
 
 
-@pytest.mark.parametrize("points", [1.6, -2])
-def test_a_lie_about_one_mode_costs_an_area_its_say_and_a_calming_one_needs_less(points):
-    lie = fit_of([(hz, pct + points * (n == 1), 0.3) for n, (hz, pct) in enumerate(MODES)])
-    reputation = b""
+@pytest.mark.parametrize(("points", "excluded"), [(1.6, True), (-1.6, False), (-6, False)])
+def test_a_calming_vote_is_held_against_an_area_and_an_alarming_one_never(points, excluded):
+    odd = fit_of([(hz, pct + points * (n == 1), 0.3) for n, (hz, pct) in enumerate(MODES)])
+    reputation, seen = b"", set()
     for _ in range(5):
-        verdict = verdict_of(FITS | {0: lie}, HOSTILE, reputation=reputation)
+        verdict = verdict_of(FITS | {0: odd}, HOSTILE, reputation=reputation)
+        reputation, seen = verdict.reputation, seen | set(named(verdict))
+        assert shift_pct(verdict) < 0.1
+    assert seen == ({0} if excluded else set())
+
+
+def test_a_liar_that_behaves_in_every_other_window_is_still_named():
+    lie, reputation = fit_of([(hz, pct + 2, 0.3) for hz, pct in MODES]), b""
+    for window in range(7):
+        verdict = verdict_of(
+            FITS | ({} if window % 2 else {0: lie}), HOSTILE, reputation=reputation
+        )
         reputation = verdict.reputation
-    assert verdict_of(FITS | {0: fit_of([])}, HOSTILE, reputation=reputation).weights[0] == 0
+    assert named(verdict) == {0: "poor_reputation"}
 
 
 def test_an_area_that_errs_as_it_voted_loses_its_say_before_it_is_named():
-    astray = {0: fit_of([(hz, pct + 1.3, 0.1) for hz, pct in MODES])}
+    astray = {0: fit_of([(hz, pct + 1.8, 0.1) for hz, pct in MODES])}
     verdict = verdict_of(FITS | astray, HOSTILE)
     assert (verdict.weights[0], named(verdict)) == (0, {})
+
+
+@pytest.mark.parametrize("points", [-3, 4])
+def test_an_island_is_not_blamed_for_its_own_modes(points):
+    own = honest_fits(8, [(hz, pct + points) for hz, pct in MODES], seed=1)
+    fits = {a: replace(fit, mean_hz=59.8 if a in own else 60) for a, fit in (FITS | own).items()}
+    reputation = b""
+    for _ in range(5):
+        verdict = verdict_of(fits, HOSTILE, reputation=reputation)
+        reputation = verdict.reputation
+        assert (len(verdict.modes), named(verdict)) == (len(MODES), {})
+
+
+def test_an_area_that_sees_a_mode_faintly_or_not_at_all_is_not_blamed():
+    faint = {0: fit_of([(hz, pct + 3, 3, 0.5) for hz, pct in MODES]), 1: fit_of([])}
+    reputation = b""
+    for _ in range(10):
+        verdict = verdict_of(FITS | faint, HOSTILE, reputation=reputation)
+        reputation = verdict.reputation
+        assert named(verdict) == {}

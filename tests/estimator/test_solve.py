@@ -145,7 +145,7 @@ def test_nothing_is_published_without_replies():
 @given(st.binary(max_size=60), st.binary(min_size=REPORT.itemsize - 2, max_size=REPORT.itemsize))
 def test_arbitrary_bytes_from_one_area_change_nothing_else(reply, report):
     respondents = participants(honest_fits(10))
-    reports = {area: r.report for area, r in respondents.items()} | {0: b"\x01\x00" + report}
+    reports = {area: r.report for area, r in respondents.items()} | {0: b"\x02\x00" + report}
     solve = Solve("window", range(10), 1, reports, reputation=reply)
     while not solve.done:
         tag = reply_tag(respondents[0].report, solve.plan, solve.targets()[0])

@@ -37,10 +37,10 @@ def test_islands_far_apart_in_damping_are_refused_with_a_warning(areas, hz):
     assert any(withheld.may_be_poorly_damped for withheld in verdict.withheld)
 
 
-def test_a_small_island_is_taken_for_liars():
+def test_a_small_island_is_outvoted_and_not_taken_for_liars():
     verdict = split(5, (0.4, 2))
     assert readings(verdict) == [(0.4, 8)]
-    assert [exclusion.area for exclusion in verdict.excluded] == list(range(5))
+    assert verdict.excluded == []
 
 
 @pytest.mark.parametrize("pct", [2.5, 3])

@@ -9,9 +9,8 @@ import numpy as np
 from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify import findings
 from swingwatch.estimator.certify.ambient import survey_ambient
-from swingwatch.estimator.certify.dissent import largest_plot
 from swingwatch.estimator.certify.notices import list_notices
-from swingwatch.estimator.certify.split import split_notices
+from swingwatch.estimator.certify.split import islands, split_notices
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.consensus import reputation as standing
@@ -27,7 +26,6 @@ from swingwatch.estimator.consensus.checkpoint import (
 from swingwatch.estimator.consensus.constraints import Constraints
 from swingwatch.estimator.consensus.memory import Memory, decode_memory
 from swingwatch.estimator.consensus.plan import TAG_BYTES, reply_tag
-from swingwatch.estimator.consensus.resilience import NAMED_SCORE, outlying
 from swingwatch.estimator.report import REPORT, LocalEstimates, is_foreign
 from swingwatch.record import Exclusion, Series
 
@@ -139,9 +137,7 @@ class Solve:
         roots = self._constraints.publishable(self._consensus.vector) if backed else []
         modes = [findings.describe_mode(root, len(roster), survey.hostile) for root in roots]
         withheld = findings.list_withheld(survey, roots)
-        notices = split_notices(estimates, roster, hostile) + list_notices(
-            estimates, roster, hostile
-        )
+        notices = split_notices(estimates, roster, hostile) + self._notices
         reasons = self._exclusions()
         weights = self._consensus.weights if self.round else standing.trust(self._suspicion)
         heard = estimates.valid | estimates.malformed
@@ -174,21 +170,27 @@ class Solve:
         offenders = self._garbled | self._consensus.inconsistent
         suspicion = standing.after_offences(self._suspicion, offenders)
         return Memory(
-            suspicion=standing.suspicion_by_area(suspicion, self._roster), tones=self._survey.tones
+            suspicion=standing.suspicion_by_area(suspicion, self._roster),
+            tracks=self._survey.tracks,
         )
 
     def _count_estimates(self) -> None:
         self._counted = len(self._reports)
         self._estimates = LocalEstimates.read(self._roster, self._reports)
+        self._notices = list_notices(self._estimates, self._roster, self._hostile)
         if self._series == "ambient":
             self._survey = survey_ambient(self._estimates, self._hostile)
         else:
-            self._survey = survey_window(self._estimates, self._hostile, self._memory.tones)
+            self._survey = survey_window(
+                self._estimates, self._hostile, self._notices, self._memory.tracks
+            )
 
     def _weigh_estimates(self) -> None:
         suspicion = standing.suspicion_by_row(self._memory.suspicion, self._roster)
-        modes = self._constraints.certified if self._survey.judges_areas else []
-        self._suspicion = standing.after_votes(suspicion, modes)
+        self._judged = self._estimates.valid & self._survey.judges_areas
+        for rows in islands(self._estimates):  # their modes are their own
+            self._judged[rows] = False
+        self._suspicion = standing.after_votes(suspicion, self._constraints.certified, self._judged)
 
     def _encode_targets(self) -> bytes:
         points = self._consensus.targets(self.round)
@@ -212,12 +214,9 @@ class Solve:
 
     def _exclusions(self) -> dict[int, str]:
         """Where several reasons hold, the last stands."""
-        plot, consensus = largest_plot(len(self._roster), self._hostile), self._consensus
-        far_out = outlying(consensus.scores, plot, NAMED_SCORE)
-        far_out |= outlying(consensus.excess_scores, plot)
         grounds = {
             "poor_reputation": self._estimates.valid & (standing.trust(self._suspicion) == 0),
-            "outlying_pull": self._estimates.valid & far_out & self._survey.judges_areas,
+            "outlying_pull": self._judged & self._consensus.outlying,
             "inconsistent_updates": self._estimates.valid & self._consensus.inconsistent,
             "malformed_reply": self._estimates.valid & self._garbled,
             "malformed_opening": self._estimates.malformed,

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Certificate, Peak, Poll
-from swingwatch.estimator.consensus.memory import Tone
+from swingwatch.estimator.consensus.memory import Track
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT
 from swingwatch.estimator.report import MAX_DAMPING_PCT, LocalEstimates
 from swingwatch.estimator.tuning.certify import SHARED_SCATTER
@@ -46,7 +46,7 @@ class Survey:
     hostile: int  # the votes that liars can spoil
     silent: int  # the honest votes that may be missing
     judges_areas: bool = True  # each vote is its area's own, so the area answers for it
-    tones: list[Tone] = field(default_factory=list)  # for the next window
+    tracks: list[Track] = field(default_factory=list)  # for the next window
 
     def damping_range_pct(self, candidate: Candidate) -> tuple[float, float] | None:
         """Holds the honest areas' own estimate, and the 95% interval about the median."""

@@ -20,7 +20,7 @@ MOST_BETWEEN = 0.15  # votes in the middle third of the gap, as a share of the s
 MOST_SIDEWAYS = 0.25  # the gap in frequency, as a share of the gap in damping
 
 
-def largest_plot(roster_size: int, hostile: int) -> int:
+def _largest_plot(roster_size: int, hostile: int) -> int:
     """The most dissenters that liars explain: they can join a few honest areas that erred."""
     return max(hostile + hostile // 4, hostile + 1, roster_size // 8)
 
@@ -50,7 +50,7 @@ def _divided(peaks: list[Peak], roster_size: int, hostile: int) -> Flags:
     hz = np.array([peak.hz for peak in peaks])
     shared = camps @ camps.T * (abs(hz[:, None] - hz) > TOLERANCE_HZ)
     twice = (shared > max(hostile, roster_size // 10, 1)).any(1)
-    return np.asarray(twice | (camps.sum(1) > largest_plot(roster_size, hostile)))
+    return np.asarray(twice | (camps.sum(1) > _largest_plot(roster_size, hostile)))
 
 
 def _second_camp(votes: Floats) -> Ints:

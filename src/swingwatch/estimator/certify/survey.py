@@ -11,28 +11,32 @@ from swingwatch.estimator.certify.candidate import (
     without_rivals,
 )
 from swingwatch.estimator.certify.dissent import with_dissent
-from swingwatch.estimator.certify.kind import is_forced
-from swingwatch.estimator.certify.tones import carried_over, tones_heard, without_blurs
+from swingwatch.estimator.certify.kind import classify, interrupted, with_sustained
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Peak, Poll
-from swingwatch.estimator.consensus.memory import Tone
+from swingwatch.estimator.consensus.memory import Track
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.certify import MAX_ERROR_PCT, MAX_ERROR_SHARE, SHARED_ERROR_FACTOR
+from swingwatch.record import Notice
 
-UNDAMPED_PCT = 2.0
 
-
-def survey_window(estimates: LocalEstimates, hostile: int, earlier: list[Tone]) -> Survey:
+def survey_window(
+    estimates: LocalEstimates, hostile: int, notices: list[Notice], earlier: list[Track]
+) -> Survey:
     """Examines every peak that the hostile areas could not have made alone."""
     poll = Poll(estimates.entries)
     candidates = [_examine(poll, peak, estimates, hostile) for peak in poll.peaks(hostile)]
     candidates = without_rivals(with_dissent(candidates, len(estimates.valid), hostile))
-    tones = carried_over(earlier, tones_heard(estimates, candidates, hostile))
+    if estimates.in_state("disturbance_in_progress") >= quorum(len(estimates.valid), hostile):
+        tracks = interrupted(earlier)
+    else:
+        candidates, tracks = classify(candidates, earlier, hostile)
+        tracks = with_sustained(tracks, notices)
     return Survey(
         poll=poll,
-        candidates=without_blurs(candidates, tones, hostile),
+        candidates=candidates,
         hostile=hostile,
         silent=estimates.unknown(hostile),
-        tones=tones,
+        tracks=tracks,
     )
 
 
@@ -41,15 +45,12 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
     error_pct = standard_error_pct(peak, hostile, SHARED_ERROR_FACTOR)
     disturbed = estimates.in_state("disturbance_in_progress")
     disturbed_share = min(disturbed / quorum(len(estimates.valid), hostile), 1)
-    forced = None if certificate is None else is_forced(peak, certificate, error_pct, hostile)
     if objection == "too_few_witnesses":
         pass
     elif disturbed_share == 1:
         objection = "disturbance_in_progress"
     elif error_pct > _useful_error_pct(peak):
         objection = "too_uncertain"
-    elif certificate and forced is None:
-        objection = "forced_or_undamped" if abs(peak.median_pct) < UNDAMPED_PCT else "too_uncertain"
     # The areas that missed an onset fit across it, and do not know how wrong they are.
     error_pct *= 1 + disturbed_share
     return Candidate(
@@ -59,7 +60,6 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
         error_pct=error_pct,
         margins_pct=(ERRORS_IN_95 * error_pct,) * 2,
         may_be_poorly_damped=may_be_poorly_damped(peak, hostile),
-        forced=bool(forced),
     )
 
 

@@ -6,9 +6,9 @@ a weighted mean of the proposals, and u_i = v_i - z. A late area's proposal simp
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.arrays import Floats, Ints
 from swingwatch.estimator.consensus.constraints import Constraints
-from swingwatch.estimator.consensus.resilience import Reciprocity, beyond_votes, judge_pulls
+from swingwatch.estimator.consensus.resilience import Reciprocity, pulls_falsely, restrain
 from swingwatch.estimator.tuning.certify import MAX_ROUNDS, RELAXATION, SETTLED_PCT
 
 ASKED_ROUNDS = 3  # reciprocity needs three replies, and those foretell the rest
@@ -22,8 +22,8 @@ class Consensus:
     def __init__(self, areas: int, constraints: Constraints) -> None:
         self.penalty = constraints.penalty
         self.vector = np.zeros(len(self.penalty))
-        self.weights, self.scores, self.excess_scores = np.zeros((3, areas))
-        self.inconsistent = np.zeros(areas, dtype=bool)
+        self.weights = np.zeros(areas)
+        self.inconsistent, self.outlying = np.zeros((2, areas), dtype=bool)
         self.moved_pct = np.inf
         self._constraints = constraints
         self._proposals = np.zeros((areas, len(self.penalty)))
@@ -64,12 +64,12 @@ class Consensus:
     def close(self, trust: Floats) -> None:
         """The z-update and the dual update."""
         replied = self._answered >= 0
-        pulls = self._weigh(np.where(replied[:, None], self._proposals - self.vector, 0), trust)
+        steps = self._weigh(np.where(replied[:, None], self._proposals - self.vector, 0), trust)
         self.weights *= replied
         total = self.weights.sum()
-        vector = self.vector + (self.weights @ pulls / total if total else 0)
+        vector = self.vector + (self.weights @ steps / total if total else 0)
         vector = self._constraints.constrain(vector)
-        self._duals.append(np.where(replied[:, None], self.vector + pulls - vector, 0))
+        self._duals.append(np.where(replied[:, None], self.vector + steps - vector, 0))
         self._vectors.append(vector)
         self.moved_pct = float(abs(vector - self.vector).max())
         self.vector = vector
@@ -79,12 +79,10 @@ class Consensus:
         self._proposals[areas] = vector + duals + self.relaxation * (replies - vector)
         self._answered[areas] = round_
 
-    def _weigh(self, pulls: Floats, trust: Floats) -> Floats:
-        """Sets each area's weight, and returns the pulls as they are kept."""
-        votes, weights = self._constraints.votes, trust * ~self.inconsistent
-        peers: Flags = ~np.isnan(votes) & ((weights > 0) & (self._answered >= 0))[:, None]
-        slopes = self._reciprocity.slopes_at(self.vector)
-        self.excess_scores = beyond_votes(slopes, self.vector[: votes.shape[1]] - votes)
-        judgement = judge_pulls(pulls * self.penalty, self.penalty, peers, self.excess_scores)
-        self.weights, self.scores = weights * judgement.restraint * judgement.say, judgement.scores
-        return pulls * judgement.clip[:, None]
+    def _weigh(self, steps: Floats, trust: Floats) -> Floats:
+        """Sets each area's weight, and returns the steps as they are kept."""
+        votes, slopes = self._constraints.votes, self._reciprocity.slopes_at(self.vector)
+        self.outlying = pulls_falsely(slopes, self.vector[: votes.shape[1]] - votes)
+        say, steps = restrain(steps, slopes, self.penalty)
+        self.weights = trust * say * ~(self.inconsistent | self.outlying)
+        return steps

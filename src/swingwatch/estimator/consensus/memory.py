@@ -3,22 +3,26 @@
 import msgspec
 from msgspec import Struct
 
-MEMORY_FORMAT = 4
+MEMORY_FORMAT = 5
 
 
-class Tone(Struct, array_like=True, frozen=True):
-    """A forced oscillation that was seen lately."""
+class Track(Struct, array_like=True, frozen=True):
+    """One swing, followed from window to window."""
 
     frequency_hz: float
-    amplitude_mhz: float
-    windows_left: int
-    before_blow_mhz: float = 0.0  # its amplitude before the last disturbance, if heard then
+    # Its damping and standard error in the latest windows since the last disturbance, oldest first.
+    readings_pct: tuple[tuple[float, float], ...] = ()
+    amplitude_mhz: float = 0.0  # at the end of the last window that saw it
+    rung: bool = False  # it began in a ringdown of other modes
+    driven: bool = False  # it has been steady, or has grown ever more slowly
+    tone_mhz: float = 0.0  # its amplitude when a disturbance came, if it was driven then
+    windows_unseen: int = 0
 
 
 class Memory(Struct, array_like=True):
     format: int = MEMORY_FORMAT
     suspicion: dict[int, int] = {}  # by area; absent means none
-    tones: list[Tone] = []
+    tracks: list[Track] = []
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

@@ -1,71 +1,50 @@
 """How the coordinator judges replies: by the size of an area's pull, and by their consistency."""
 
-from typing import NamedTuple
-
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.estimator.tuning.certify import (
+    FREQUENCY_SHARE,
+    FULL_SAY_PULL,
+    LONGEST_REACH_PCT,
+    NAMED_EXCESS_PULL,
+    NAMED_PULL,
+    NAMED_UNVOTED_PULL,
+)
 
-# A pull is the slope of an area's cost at the consensus: about its disagreement in points, times
-# its curvature. It is scored in units of the usual pull on the same mode.
-LEAST_USUAL_PULL, MOST_USUAL_PULL = 0.14, 0.3
-FREQUENCY_SHARE = 0.4  # the tolerance in frequency is two to ten times as wide, in these units
-FULL_SAY_SCORE, NO_SAY_SCORE, CLIP_SCORE = 4.0, 7.0, 14.0
-NAMED_SCORE = 10.0  # of a pull that the area's vote accounts for: honest areas err that far
-# No area's weighted proposal is further than this from the consensus, so a tenth of the areas
-# can move a root by about a tenth of it.
-LONGEST_REACH_PCT = 1.5
-# An honest area pulls no further than it voted. These excesses score 1, with a vote and without.
-USUAL_EXCESS_PULL, USUAL_UNVOTED_PULL = 0.1, 0.2
 ROUNDING = 1e-9
 
 
-class Judgement(NamedTuple):
-    """Each area's score, and three factors from 0 to 1 that take hold in turn as it grows."""
+def restrain(steps: Floats, slopes: Floats, penalty: Floats) -> tuple[Floats, Floats]:
+    """Each area's say, from 0 to 1, and its step clipped so that one wild reply does not linger.
 
-    scores: Floats
-    restraint: Floats  # of its weight, to keep it within reach
-    say: Floats  # of its weight again; an area with none may be named
-    clip: Floats  # of its dual, so that one wild reply does not linger
-
-
-def judge_pulls(
-    pulls: Floats, penalty: Floats, peers: Flags, least_scores: Floats | float = 0
-) -> Judgement:
-    """`peers` is [area, mode]: those whose pulls on each mode set what is usual."""
-    on_damping, on_frequency = np.split(pulls, 2, axis=1)
-    sizes = np.hypot(on_damping, FREQUENCY_SHARE * on_frequency)
-    usual = [
-        np.median(size[among]) if among.any() else 0.0
-        for size, among in zip(sizes.T, peers.T, strict=True)
-    ]
-    scores = (sizes / np.clip(usual, LEAST_USUAL_PULL, MOST_USUAL_PULL)).max(1)
-    scores = np.maximum(scores, least_scores)
-    reaches_pct = (sizes / penalty[: sizes.shape[1]]).max(1)
-    return Judgement(
-        scores=scores,
-        restraint=LONGEST_REACH_PCT / np.maximum(reaches_pct, LONGEST_REACH_PCT),
-        say=((NO_SAY_SCORE - scores) / (NO_SAY_SCORE - FULL_SAY_SCORE)).clip(0, 1),
-        clip=CLIP_SCORE / np.maximum(scores, CLIP_SCORE),
-    )
+    Both are [area, coefficient]. A step is the area's proposal less the consensus. Its pull is the
+    slope of its cost there: its disagreement in points, times its curvature.
+    """
+    say = (2 - _sizes(slopes) / FULL_SAY_PULL).clip(0, 1)
+    say *= LONGEST_REACH_PCT / np.maximum(_sizes(steps), LONGEST_REACH_PCT)
+    clip = NAMED_PULL / np.maximum(_sizes(steps * penalty), NAMED_PULL)
+    return say, steps * clip[:, None]
 
 
-def beyond_votes(slopes: Floats, voted: Floats) -> Floats:
-    """Scores each area's pull on damping by what its own ballot does not account for.
+def _sizes(vectors: Floats) -> Floats:
+    """Of each row, on the mode where it is largest."""
+    modes = vectors.shape[1] // 2
+    squares = vectors[:, :modes] ** 2 + (FREQUENCY_SHARE * vectors[:, modes:]) ** 2
+    return np.asarray(np.sqrt(squares.max(1)))
+
+
+def pulls_falsely(slopes: Floats, voted: Floats) -> Flags:
+    """Which areas pull further than they voted, or far towards more damping.
 
     `voted` is [area, mode]: the consensus less the area's vote, or NaN. With a curvature from 0 to
-    1, the slope lies between zero and that.
+    1, an honest slope lies between zero and that. A positive one asks for more damping. An area
+    with no vote may have another swing nearby, so only a calming pull counts against it.
     """
     slopes, most = slopes[:, : voted.shape[1]], np.nan_to_num(voted)
-    excess = abs(slopes - slopes.clip(np.minimum(most, 0), np.maximum(most, 0)))
-    usual = np.where(np.isnan(voted), USUAL_UNVOTED_PULL, USUAL_EXCESS_PULL)
-    return np.asarray((excess / usual).max(1))
-
-
-def outlying(scores: Floats, largest_plot: int, least: float = NO_SAY_SCORE) -> Flags:
-    """If more areas lost their say than liars explain, only those far beyond the rest are named."""
-    rest = np.sort(scores)[: max(len(scores) - largest_plot, 0)].max(initial=0)
-    return np.asarray(scores >= (2 * rest if rest >= NO_SAY_SCORE else least))
+    excess = slopes - slopes.clip(np.minimum(most, 0), np.maximum(most, 0))
+    false = np.where(np.isnan(voted), excess > NAMED_UNVOTED_PULL, abs(excess) > NAMED_EXCESS_PULL)
+    return np.asarray((false | (slopes > NAMED_PULL)).any(1))
 
 
 class Reciprocity:

@@ -1,0 +1,147 @@
+"""Forced or natural, over the windows of a swing's life."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from support.estimates import fit_of, verdict_of
+
+from swingwatch.estimator.model import SUSTAINED, SWING, LocalFit
+
+AREAS, HOSTILE, HZ = 50, 5, 0.7
+STANDING, TRAVELLING = 0.0, 1.5  # radians of lag from the first area to the last
+QUIET = dict.fromkeys(range(AREAS), LocalFit("quiet"))
+FAULT = [dict.fromkeys(range(AREAS), LocalFit("disturbance_in_progress"))] * 4
+OTHER_MODE = (0.3, 6.0, 0.2, 10.0)
+
+
+def swing(pct, mhz=10.0, error=0.1, lag_rad=TRAVELLING, beside=()):
+    rng = np.random.default_rng(0)
+    return {
+        area: fit_of(
+            [(HZ, pct + rng.normal(0, 0.02), error, mhz, -lag_rad * area / AREAS), *beside]
+        )
+        for area in range(AREAS)
+    }
+
+
+def rung(pct, mhz=10.0, error=0.1, lag_rad=STANDING):
+    return swing(pct, mhz, error, lag_rad, beside=[OTHER_MODE])
+
+
+def last_verdict(windows):
+    memory = b""
+    for fits in windows:
+        verdict = verdict_of(fits, HOSTILE, reputation=memory)
+        memory = verdict.reputation
+    return verdict
+
+
+def told(*windows):
+    """What the last window says of the swing: its kind, or why it is withheld."""
+    verdict = last_verdict(windows)
+    kinds = [(m.frequency_hz, m.kind) for m in verdict.modes]
+    kinds += [(w.frequency_hz, w.reason) for w in verdict.withheld]
+    (kind,) = [kind for hz, kind in kinds if abs(hz - HZ) < 0.02]
+    return kind
+
+
+@pytest.mark.parametrize("lag_rad", [STANDING, TRAVELLING])
+def test_a_steady_swing_is_forced_and_its_shape_names_no_source(lag_rad):
+    (mode,) = last_verdict([swing(0, lag_rad=lag_rad)]).modes
+    assert (mode.kind, mode.source_areas) == ("forced", [])
+
+
+@pytest.mark.parametrize("pct", [-2, -0.5, -0.1, 0.1, 0.2, 0.4, 0.7, 1.5])
+def test_a_mode_that_a_fault_rang_is_natural_however_slowly_it_dies(pct):
+    alone = swing(pct, lag_rad=STANDING)
+    assert told(QUIET, *FAULT, *[rung(pct)] * 3) == "natural"
+    assert told(QUIET, *FAULT, *[rung(pct)] * 3, *[alone] * 20) == "natural"
+
+
+def test_a_second_fault_does_not_turn_a_slowly_dying_mode_into_a_tone():
+    assert told(*FAULT, *[rung(0.2)] * 12, *FAULT, *[rung(0.2, 20)] * 3) == "natural"
+
+
+def test_a_tone_that_switches_on_and_rings_the_modes_is_told_by_its_phases():
+    assert told(QUIET, *FAULT, *[rung(0.08, lag_rad=TRAVELLING)] * 3) == "forced"
+
+
+def test_or_by_its_harmonics():
+    square = swing(0.08, lag_rad=STANDING, beside=[OTHER_MODE, (HZ / 3, 0.0, 0.1, 30.0)])
+    assert told(QUIET, *FAULT, *[square] * 3) == "forced"
+
+
+def test_or_by_never_dying_away():
+    wobble = [rung(0.03), rung(-0.03)]
+    assert told(QUIET, *FAULT, *wobble * 6, rung(0.08)) == "forced"
+
+
+def test_a_tone_that_builds_up_a_resonance_is_never_a_growing_mode():
+    windows = [swing(-6 * 0.85**step, lag_rad=STANDING) for step in range(30)]
+    kinds = [told(QUIET, *windows[:count]) for count in range(1, 31, 2)]
+    assert set(kinds) == {"forced_or_undamped", "forced"}
+
+
+def test_a_swing_that_grows_unprovoked_at_one_rate_is_natural():
+    assert told(QUIET, *[swing(-1.7)] * 12) == "natural"
+
+
+def test_a_tone_that_swells_and_fades_is_never_natural():
+    windows = [swing(-3 * np.cos(step / 4)) for step in range(40)]
+    assert "natural" not in {told(*windows[:count]) for count in range(1, 41, 2)}
+
+
+@pytest.mark.parametrize("pct", [-1.7, -0.2, 0.2])
+def test_doubt_about_the_kind_hides_no_figure(pct):
+    (withheld,) = last_verdict([swing(pct, mhz=200)]).withheld
+    assert (withheld.reason, withheld.may_be_poorly_damped) == ("forced_or_undamped", True)
+    assert (withheld.frequency_hz, withheld.amplitude_mhz) == (HZ, 200)
+    assert withheld.damping_range_pct == pytest.approx((pct - 0.25, pct + 0.25), abs=0.05)
+
+
+@pytest.mark.parametrize("pct", [-2, 2])
+def test_a_ringdown_over_a_tone_is_withheld(pct):
+    assert told(swing(0), *FAULT, *[rung(pct, mhz=40)] * 4) == "near_forced_tone"
+
+
+def test_so_is_one_over_a_tone_that_was_too_faint_to_fit():
+    heard = np.array([(HZ, 0.05, 10, np.nan, np.nan, 5, 0, 0, SUSTAINED)], SWING)
+    hum = {area: replace(fit, swings=heard) for area, fit in QUIET.items()}
+    assert told(hum, *FAULT, *[rung(2, mhz=40)] * 4) == "near_forced_tone"
+    planted = QUIET | {area: hum[area] for area in range(HOSTILE)}
+    assert told(planted, *FAULT, *[rung(2, mhz=40)] * 4) == "natural"
+
+
+def test_a_ringdown_that_dies_away_below_the_tone_shows_that_it_has_stopped():
+    assert told(swing(0), *FAULT, *[rung(4)] * 3) == "natural"
+
+
+def test_a_tone_is_forgotten_soon_after_it_was_last_heard():
+    assert told(swing(0), *[QUIET] * 6, *FAULT, *[rung(2, mhz=40)] * 3) == "natural"
+
+
+def test_votes_that_split_over_a_tone_do_not_refuse_the_window():
+    fits = {area: fit_of([OTHER_MODE, (HZ, 0.1 if area % 3 else 7, 0.1)]) for area in range(AREAS)}
+    assert last_verdict([fits]).reason == "second_camp"
+    verdict = last_verdict([swing(0), *FAULT, fits])
+    assert [round(mode.frequency_hz, 1) for mode in verdict.modes] == [0.3]
+    assert [entry.reason for entry in verdict.withheld] == ["near_forced_tone"]
+
+
+@pytest.mark.parametrize("lag_rad", [STANDING, TRAVELLING])
+def test_liars_alone_cannot_change_the_kind(lag_rad):
+    honest = rung(0.08, lag_rad=lag_rad)
+    for pct in (-3, 0, 3):
+        lie = fit_of([(HZ, pct, 0.01, 9000, np.pi / 2), (HZ / 2, 0, 0.01, 9000)])
+        attacked = honest | dict.fromkeys(range(HOSTILE), lie)
+        assert told(*FAULT, *[attacked] * 3) == told(*FAULT, *[honest] * 3)
+
+
+def test_a_rough_mode_is_published_if_its_interval_rules_out_a_tone():
+    assert told(swing(3, error=0.97)) == "natural"
+    assert told(swing(2.5, error=0.97)) == "too_uncertain"
+
+
+def test_a_rough_swell_is_not_published_as_a_growing_mode():
+    assert told(*FAULT, rung(-1.8, error=0.9)) == "forced_or_undamped"

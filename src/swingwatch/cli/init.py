@@ -38,6 +38,9 @@ def run(options: argparse.Namespace) -> None:
     claim_folder(root, "init")
     if description.simulation:
         _simulate(root, description.simulation, options.description.parent)
+        simulation = load_simulation(root)
+        for node in config.with_role("area")[: simulation.areas]:
+            node.lines = simulation.line_settings(node.number)
     revoked = deploy(root, config, before, renew=options.renew, rekey=options.rekey)
     _report(root, config, revoked)
 

@@ -21,7 +21,7 @@ from swingwatch.cluster.local import (
 from swingwatch.cluster.preflight import check_machine, claim_folder
 from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.survey import gateway_urls
-from swingwatch.config import ClusterConfig, NodeContext, load_toml, save_config
+from swingwatch.config import ClusterConfig, NodeContext, load_config, load_toml, save_config
 from swingwatch.drill import lying_area
 from swingwatch.drill.scripted_faults import act_out, check_targets, load_playable
 from swingwatch.errors import UserError
@@ -68,8 +68,9 @@ def run(options: argparse.Namespace) -> int:
     config = _configure(root, areas, options.port)
     check_targets(scenario.faults if scenario else [], config)
     with check_machine(root, config, config.nodes):
-        _name_areas(root, config, recording)
+        was_replay = has_simulation(root) and load_simulation(root).replay
         simulation = _simulate(root, len(config.area_ids()), scenario, options.seed, recording)
+        _describe_areas(root, config, simulation, recording, was_replay)
         supervisor = Supervisor(root, config, config.nodes, lying_area.runners(simulation))
         _announce(root, config)
         if simulation.ends_s:
@@ -124,11 +125,19 @@ def _configure(root: Path, areas: int | None, port: int | None) -> ClusterConfig
     return resume_local(root, config, port)
 
 
-def _name_areas(root: Path, config: ClusterConfig, play: Recording | None) -> None:
-    """After a recording's stations, until a simulated grid takes its place."""
-    if play or (has_simulation(root) and load_simulation(root).replay):
-        for node in config.with_role("area"):
+def _describe_areas(
+    root: Path,
+    config: ClusterConfig,
+    simulation: Simulation,
+    play: Recording | None,
+    was_replay: bool,
+) -> None:
+    """A recording names its areas for as long as it is the source. A simulated grid has lines."""
+    for node in config.with_role("area"):
+        node.lines = simulation.line_settings(node.number)
+        if play or was_replay:
             node.label = play.area_names[play.area_ids[node.number]] if play else ""
+    if config != load_config(root):
         save_config(root, config)
 
 

@@ -56,7 +56,6 @@ class Keeper:
         self.report = Report()
         self.leadership = Leadership(self.etcd, self.node)
         self._upkeep = Upkeep(context, ledger)
-        self._timing = Timing(0, 0)  # that etcd runs with
         self._longest_trip_s = 0.0  # between any two members, as last reported
         self._order = Order()
         self._failed_starts = 0
@@ -70,7 +69,7 @@ class Keeper:
                 tasks.create_task(self._upkeep.run())
                 tasks.create_task(self.leadership.keep_heir())
                 if not all(map(_is_loopback, self.others)):  # or there is no network to fail
-                    tasks.create_task(self.leadership.watch())
+                    tasks.create_task(self.leadership.watch_quorum())
                 while True:
                     await self._one_life()
         except* Exception as errors:
@@ -89,16 +88,22 @@ class Keeper:
         return reports
 
     def _wanted_timing(self) -> Timing:
-        return timing_for(self._longest_trip_s, self.context.config.ledger)
+        is_last = self.node == self.etcd.members[-1]
+        return timing_for(self._longest_trip_s, self.context.config.ledger, is_last_member=is_last)
 
     def _start_etcd(self, flags: Mapping[str, object]) -> None:
-        heartbeat_ms, election_ms = self._timing = self._wanted_timing()
+        timing = self.leadership.timing = self._wanted_timing()
         log.info(
             "%s: starting etcd with %s, for round trips up to %.0f ms; it logs to %s",
-            *(self.node.name, self._timing, 1000 * self._longest_trip_s, self.process.log_file),
+            *(
+                self.node.name,
+                self.leadership.timing,
+                1000 * self._longest_trip_s,
+                self.process.log_file,
+            ),
         )
-        timing = {"heartbeat-interval": heartbeat_ms, "election-timeout": election_ms}
-        self.process.start({**flags, **timing})
+        waits = {"heartbeat-interval": timing.heartbeat_ms, "election-timeout": timing.election_ms}
+        self.process.start({**flags, **waits})
 
     async def _one_life(self) -> None:
         try:
@@ -285,7 +290,7 @@ class Keeper:
                 return True
 
     def _is_too_hasty(self) -> bool:
-        return self._wanted_timing().election_ms > RETIME_RATIO * self._timing.election_ms
+        return self._wanted_timing().election_ms > RETIME_RATIO * self.leadership.timing.election_ms
 
     async def _should_give_way(self, leaderless_s: float) -> bool:
         self.report.stay = self.report.stay or secrets.token_hex(8)

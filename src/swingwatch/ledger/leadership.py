@@ -1,11 +1,21 @@
-"""etcd's timing, and moving its lead before an election would. See journal/ledger-elections.md."""
+"""Keeps the gaps between etcd's leaders short. journal/ledger-elections.md has the measurements.
+
+- Elections wait a few of the measured round trips.
+- Two distant followers often stand together and split the vote, again and again. So one member,
+  the tie-breaker, waits half as long: after a split it always stands first. It leads only while
+  another member is away, so that it is among the followers when a leader fails.
+- A leader that hears nobody would hold the election off with its heartbeats. The others still
+  hear it, so it tells one of them to take over at once.
+"""
 
 import asyncio
 import logging
 import math
+import time
 from contextlib import suppress
 from typing import NamedTuple
 
+from swingwatch.arrays import STEP_S
 from swingwatch.config import LedgerSettings, Node
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
@@ -13,23 +23,28 @@ from swingwatch.ledger.etcd import Etcd, Json
 
 log = logging.getLogger(__name__)
 
-ROUND_TRIPS_AN_ELECTION = 3  # a pre-vote and a vote take two
-HEARTBEATS_AN_ELECTION = 10
+ROUND_TRIPS_AN_ELECTION = 3  # so that even the tie-breaker's wait outlasts a vote
+HEARTBEATS_AN_ELECTION, FEWEST_HEARTBEATS = 10, 5  # etcd refuses fewer
+DISTANT_S = 0.005  # with shorter round trips, votes hardly ever split
 PROBE_EVERY_S = 0.04
 SLACK_S = 0.05  # beyond the longest round trip, before a leader's quorum counts as silent
-REST_S = 5.0  # after a hand-over, so that a ledger that is slow everywhere is left alone
+REST_S = 3.0  # after a hand-over, so that a ledger that is slow everywhere is left alone
 HAND_OVER_S = 0.5
 HEIR_EVERY_S = 0.5
+LULL_S = 1.4  # after a window's end, when its records are in
 
 
 class Timing(NamedTuple):
     heartbeat_ms: int
     election_ms: int
+    breaks_ties: bool = False
 
 
-def timing_for(round_trip_s: float, least: LedgerSettings) -> Timing:
+def timing_for(round_trip_s: float, least: LedgerSettings, *, is_last_member: bool) -> Timing:
     election_ms = max(least.election_ms, round(ROUND_TRIPS_AN_ELECTION * round_trip_s * 1000))
     heartbeat_ms = max(least.heartbeat_ms, election_ms // HEARTBEATS_AN_ELECTION)
+    if is_last_member and round_trip_s > DISTANT_S:
+        return Timing(heartbeat_ms, max(election_ms // 2, FEWEST_HEARTBEATS * heartbeat_ms), True)
     return Timing(heartbeat_ms, election_ms)
 
 
@@ -37,16 +52,18 @@ class Leadership:
     """What one keeper knows of who leads, and of how far away the others are."""
 
     def __init__(self, etcd: Etcd, node: Node) -> None:
+        self.timing = Timing(0, 0)  # that etcd runs with
         self.round_trips_s: dict[str, float] = {}
         self._etcd, self._node = etcd, node
+        self._others = [member for member in etcd.members if member != node]
         self._leads = asyncio.Event()
-        self._seen = (0, 0)
+        self._term = self._leader = 0
         self._heir: int | None = None
 
     def note(self, status: members.Status | None) -> None:
         """Call it with each status of this member."""
-        if status and (status.raft_term, status.leader) != self._seen:
-            self._seen, self._heir = (status.raft_term, status.leader), None
+        if status and (status.raft_term, status.leader) != (self._term, self._leader):
+            self._term, self._leader, self._heir = status.raft_term, status.leader, None
             who = "this member" if status.is_leader else f"member {status.leader:x}"
             leader = who if status.leader else "nobody"
             log.info("%s: %s leads in term %d", self._node.name, leader, status.raft_term)
@@ -59,14 +76,14 @@ class Leadership:
         """Chosen ahead of time, as a leader that is cut off can ask nobody."""
         while True:
             await self._leads.wait()
-            self._heir = await self._nearest_voter() or self._heir
+            followers = await self._followers()
+            self._heir = followers[0] if followers else self._heir
+            if self.timing.breaks_ties and len(followers) == len(self._others):
+                await asyncio.sleep((LULL_S - time.time()) % STEP_S)
+                await self.hand_over("this member breaks ties")
             await asyncio.sleep(HEIR_EVERY_S)
 
-    async def watch(self) -> None:
-        """A leader that hears nobody would hold the election off with its heartbeats.
-
-        The others still hear it, so it can tell one of them to take over at once.
-        """
+    async def watch_quorum(self) -> None:
         while True:
             await self._leads.wait()
             await asyncio.sleep(PROBE_EVERY_S)
@@ -83,11 +100,12 @@ class Leadership:
                 path, heir = "maintenance/transfer-leadership", {"targetID": str(self._heir)}
                 await self._etcd.ask(self._node, path, heir, Json, HAND_OVER_S)
 
-    async def _nearest_voter(self) -> int | None:
-        others = [node for node in self._etcd.members if node != self._node]
-        others.sort(key=lambda node: self.round_trips_s.get(node.name, math.inf))
-        for node in others:
-            status = await members.status_of(self._etcd, node)
-            if status and not status.is_learner and status.raft_term == self._seen[0]:
-                return status.header.member_id
-        return None
+    async def _followers(self) -> list[int]:
+        """The ids of the voters that follow this member, nearest first."""
+        nodes = sorted(self._others, key=lambda n: self.round_trips_s.get(n.name, math.inf))
+        statuses = await asyncio.gather(*(members.status_of(self._etcd, n) for n in nodes))
+        return [
+            status.header.member_id
+            for status in statuses
+            if status and status.leader == self._leader and not status.is_learner
+        ]

@@ -29,6 +29,7 @@ from swingwatch.ledger.sealed import Segment, Summary
 from swingwatch.ledger.upkeep import SEGMENT_RECORDS
 
 WINDOWS_A_DAY = 43_200
+HOURS = 36
 
 
 async def append(rig: LedgerRig, ledger: Ledger) -> None:
@@ -70,13 +71,22 @@ async def catch_up(rig: LedgerRig, ledger: Ledger) -> None:
 
 async def growth(rig: LedgerRig, ledger: Ledger) -> None:
     head = await ledger.claim(await ledger.head())
-    for quarter in range(1, 5):
-        while head.sequence < quarter * WINDOWS_A_DAY // 4:
+    print("hour  database  sealed records  etcd's own memory  its mapped files  keeper")
+    for hour in (1, 2, *range(4, HOURS + 1, 4)):
+        while head.sequence < hour * WINDOWS_A_DAY // 24:
             head = await ledger.append(head, next_records(head), STATE, timeout_s=PATIENCE_S)
         status = await status_of(ledger.etcd, ledger.etcd.members[0])
-        memory = max(psutil.Process(rig.etcd_pid(name)).memory_info().rss for name in rig.members)
+        etcds = [psutil.Process(rig.etcd_pid(name)).memory_info() for name in rig.members]
+        keepers = [psutil.Process(rig.processes[name].pid).memory_info() for name in rig.members]
+        sealed = sum(int(pair.value) for pair in (await ledger.etcd.range(keys.SEALED)).kvs)
         assert status
-        print(f"hour {6 * quarter}: database {status.db_size >> 20} MiB, memory {memory >> 20} MiB")
+        print(
+            f"{hour:4}{status.db_size >> 20:10}{sealed:16}"
+            f"{max(m.rss - m.shared for m in etcds) >> 20:19}"
+            f"{max(m.shared for m in etcds) >> 20:18}"
+            f"{max(m.rss for m in keepers) >> 20:8}",
+            flush=True,
+        )
     started_s = time.perf_counter()
     assert await ledger.verify_chain() == head
     print(f"verified {head.sequence} records in {time.perf_counter() - started_s:.1f} s")

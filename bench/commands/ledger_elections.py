@@ -35,7 +35,8 @@ CUTS = ("deaf", "mute", "isolated")
 KINDS = (*CUTS, "paused", "killed", "stopped")
 SITES = 3
 WRITE_EVERY_S, FAULT_S = 0.05, 2.0
-MENDING_S = 5.0  # after a cut, TCP's back-off keeps some of etcd's streams stalled this long
+SETTLING_S = 3.5  # for the tie-breaker to give the lead back
+MENDING_S = 2.0  # after a cut, TCP's back-off keeps some of etcd's streams stalled
 _TUNSETIFF, _TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 
 
@@ -128,10 +129,11 @@ async def _measure(rig: LedgerRig, network: Network, options: argparse.Namespace
             longest_s, usual_s = [], []
             for _ in range(options.each):
                 await rig.all_vote()
+                await asyncio.sleep(SETTLING_S)
                 leader = await leading_member(rig.context("operator")) or rig.members[0]
                 site = rig.members.index(leader)
                 network.client_site.value = (site + chance.randint(1, 2)) % SITES
-                await asyncio.sleep(chance.uniform(1.5, 2))
+                await asyncio.sleep(chance.uniform(0.5, 0.7))
                 usual_s += waits_s[-5:]
                 waits_s.clear()
                 failed_at_s = time.time()

@@ -80,7 +80,7 @@ class Day:
                     due[node.name, batch.name.slot].append(batch)
         for (name, slot), batches in due.items():
             disk = self._stores[name].disk
-            disk.shelf.add(slot, batches)
+            disk.samples.add(slot, batches)
             disk.promises.add((b.name.area, *claim) for b in batches for claim in b.claims)
         self._now_s += STEP_S
 

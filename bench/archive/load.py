@@ -71,7 +71,7 @@ def _write_history(root: Path, config: ClusterConfig, traffic: Traffic) -> int:
         batches = [p.pack([traffic.second(area, second)], [])[0] for area, p in packers.items()]
         for node in stores:
             held = [batch for batch in batches if node in homes(batch.name.area, stores)]
-            disks[node.name].shelf.add(batches[0].name.slot, held)
+            disks[node.name].samples.add(batches[0].name.slot, held)
             disks[node.name].promises.add((b.name.area, *c) for b in held for c in b.claims)
     for disk in disks.values():
         disk.close()

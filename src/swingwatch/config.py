@@ -76,6 +76,7 @@ class ArchiveSettings(Settings, kw_only=True):
     largest_share: Annotated[float, msgspec.Meta(ge=1)] = 4.0
     absent_s: Annotated[float, msgspec.Meta(ge=5)] = 60.0
     scrub_bytes_per_s: Annotated[int, msgspec.Meta(ge=100_000)] = 30_000_000
+    held_bytes: Annotated[int, msgspec.Meta(ge=0)] = 16 << 30  # for events, on each store
     retiring: list[str] = []  # stores that take no new samples and hand over their old ones
 
 

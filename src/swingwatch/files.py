@@ -1,7 +1,11 @@
-"""Writing a file so that a power cut leaves the old content or the new."""
+"""Writing files so that a power cut leaves the old content or the new, and keeping them private."""
 
 import os
+import stat
+from contextlib import suppress
 from pathlib import Path
+
+OWNER_ONLY = 0o600
 
 
 def write_durably(path: Path, content: bytes, mode: int = 0o644) -> None:
@@ -12,6 +16,21 @@ def write_durably(path: Path, content: bytes, mode: int = 0o644) -> None:
         os.fsync(file.fileno())
     draft.replace(path)
     sync_folder(path.parent)
+
+
+def make_private(folder: Path) -> None:
+    """Creates it if need be, and leaves it and all that it holds to their owner alone."""
+    folder.mkdir(stat.S_IRWXU, parents=True, exist_ok=True)
+    for path in (folder, *folder.rglob("*")):
+        with suppress(FileNotFoundError, PermissionError):  # gone since, or another's: lost+found
+            is_inside = path == folder or not path.is_symlink()
+            if is_inside and (mode := stat.S_IMODE(path.stat().st_mode)) & ~stat.S_IRWXU:
+                path.chmod(mode & stat.S_IRWXU)
+
+
+def open_private(path: str, flags: int) -> int:
+    """An `opener` for `open`."""
+    return os.open(path, flags, OWNER_ONLY)
 
 
 def sync_folder(folder: Path) -> None:

@@ -9,26 +9,26 @@ import pytest
 
 from swingwatch.archive import store
 from swingwatch.archive.store.promises import Promises
-from swingwatch.archive.store.shelf import Shelf, SlotDamaged
+from swingwatch.archive.store.slots import SlotDamaged, Slots
 
 SLOT = 7
 
 
 @pytest.fixture
-def shelf(tmp_path):
-    shelf = Shelf(tmp_path / "samples")
-    shelf.add(SLOT, [], {b"peer": 5})
-    shelf.close()
-    yield (shelf := Shelf(tmp_path / "samples"))
-    shelf.close()
+def samples(tmp_path):
+    samples = Slots(tmp_path / "samples")
+    samples.add(SLOT, [], {b"peer": 5})
+    samples.close()
+    yield (samples := Slots(tmp_path / "samples"))
+    samples.close()
 
 
 @pytest.mark.parametrize("statement", ["SELECT FROM WHERE", "SELECT too_new()"])
-def test_an_sql_error_does_not_cost_the_slot(shelf, statement):
-    with pytest.raises(OSError) as raised, shelf.using(SLOT):
+def test_an_sql_error_does_not_cost_the_slot(samples, statement):
+    with pytest.raises(OSError) as raised, samples.using(SLOT):
         sqlite3.connect(":memory:").execute(statement)
     assert not isinstance(raised.value, SlotDamaged)
-    with shelf.using(SLOT) as file:
+    with samples.using(SLOT) as file:
         assert file.cursors() == {b"peer": 5}
 
 
@@ -42,12 +42,12 @@ def test_an_sql_error_does_not_cost_the_slot(shelf, statement):
         (b"\0\0\0\4\0\0\0\0\0\0\0\0\0\0\0\1", b"\0\0\0\5\0\0\0\0\0\0\0\0\0\0\0\1"),  # the format
     ],
 )
-def test_a_damaged_schema_is_still_damage(shelf, good, bad):
-    path = shelf.path(SLOT)
+def test_a_damaged_schema_is_still_damage(samples, good, bad):
+    path = samples.path(SLOT)
     assert good in path.read_bytes()
     path.write_bytes(path.read_bytes().replace(good, bad))
     with pytest.raises(SlotDamaged):
-        shelf.add(SLOT, [])
+        samples.add(SLOT, [])
 
 
 def flip_write_version(path):
@@ -56,12 +56,12 @@ def flip_write_version(path):
     path.write_bytes(content)
 
 
-def test_an_index_whose_header_forbids_writing_is_replaced(shelf):
-    flip_write_version(shelf.path(SLOT))
+def test_an_index_whose_header_forbids_writing_is_replaced(samples):
+    flip_write_version(samples.path(SLOT))
     with pytest.raises(SlotDamaged):
-        shelf.add(SLOT, [], {b"peer": 6})
-    shelf.add(SLOT, [], {b"peer": 6})
-    assert shelf.state(SLOT).cursors == {b"peer": 6}
+        samples.add(SLOT, [], {b"peer": 6})
+    samples.add(SLOT, [], {b"peer": 6})
+    assert samples.state(SLOT).cursors == {b"peer": 6}
 
 
 def test_promises_whose_header_forbids_writing_are_replaced(tmp_path):
@@ -75,11 +75,11 @@ def test_promises_whose_header_forbids_writing_are_replaced(tmp_path):
         assert promises.within(0, (3, 4)) == [(0, 3, 4)]
 
 
-def test_a_sound_index_that_cannot_be_written_is_kept(shelf):
-    read_only = sqlite3.connect(f"{shelf.path(SLOT).as_uri()}?mode=ro", uri=True)
-    with closing(read_only), pytest.raises(OSError, match="readonly"), shelf.using(SLOT):
+def test_a_sound_index_that_cannot_be_written_is_kept(samples):
+    read_only = sqlite3.connect(f"{samples.path(SLOT).as_uri()}?mode=ro", uri=True)
+    with closing(read_only), pytest.raises(OSError, match="readonly"), samples.using(SLOT):
         read_only.execute("DELETE FROM cursors")
-    assert shelf.state(SLOT).cursors == {b"peer": 5}
+    assert samples.state(SLOT).cursors == {b"peer": 5}
 
 
 def test_every_upsert_names_its_target_as_sqlite_before_3_35_requires():
@@ -87,15 +87,15 @@ def test_every_upsert_names_its_target_as_sqlite_before_3_35_requires():
     assert set(re.findall(r"ON CONFLICT\s*(\S)", source)) == {"("}
 
 
-def test_an_idle_file_is_closed_and_opens_again_whole(shelf, monkeypatch):
-    journal = Path(f"{shelf.path(SLOT)}-wal")  # there for as long as the file is open
-    shelf.add(SLOT, [], {b"peer": 6})
-    shelf.close_idle()
+def test_an_idle_file_is_closed_and_opens_again_whole(samples, monkeypatch):
+    journal = Path(f"{samples.path(SLOT)}-wal")  # there for as long as the file is open
+    samples.add(SLOT, [], {b"peer": 6})
+    samples.close_idle()
     assert journal.exists()
-    monkeypatch.setattr("swingwatch.archive.store.shelf.IDLE_S", 0)
-    shelf.close_idle()
+    monkeypatch.setattr("swingwatch.archive.store.slots.IDLE_S", 0)
+    samples.close_idle()
     assert not journal.exists()
-    with shelf.using(SLOT) as file:
+    with samples.using(SLOT) as file:
         assert file.cursors() == {b"peer": 6}
 
 

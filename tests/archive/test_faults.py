@@ -117,11 +117,11 @@ async def test_flipped_bits_anywhere_on_one_disk_are_found_and_mended(rig, seed)
 
     async def mended():
         await store.scrubber.scrub(paced=False)
-        with_damage = store.disk.shelf.states.keys() != store.disk.shelf.slots
+        with_damage = store.disk.samples.states.keys() != store.disk.samples.slots
         return not with_damage and set(rig.held(name)) == set(names)
 
     await eventually(mended)
-    await eventually(lambda: all(map(store.disk.shelf.get, names)))
+    await eventually(lambda: all(map(store.disk.samples.get, names)))
 
 
 async def test_the_last_copies_are_salvaged_from_a_file_with_a_wrecked_index(rig):
@@ -137,7 +137,7 @@ async def test_the_last_copies_are_salvaged_from_a_file_with_a_wrecked_index(rig
             file.write(os.urandom(page_bytes))
     rig.start(name)
     await rig.stores[name].scrubber.scrub(paced=False)
-    assert list(rig.stores[name].disk.shelf.folder.glob("*.damaged"))
+    assert list(rig.stores[name].disk.samples.folder.glob("*.damaged"))
     await eventually(lambda: len(rig.held(name)) == 12)
 
 
@@ -199,7 +199,7 @@ async def test_files_deleted_under_a_running_store_are_copied_afresh(rig):
     await three_copies(rig, 3)
     store = rig.stores[rig.homes()[0]]
     repaired = store.repairer.repaired_batches
-    for path in store.disk.shelf.folder.iterdir():
+    for path in store.disk.samples.folder.iterdir():
         path.unlink()
     await eventually(lambda: store.repairer.repaired_batches == repaired + 3)
 

@@ -65,8 +65,8 @@ async def test_nonsense_and_floods_cost_an_area_its_link(rig, liar):
 async def test_an_area_cannot_take_more_than_its_share(rig, liar, monkeypatch):
     rig.config.archive.largest_share = 1.0
     store = rig.homes()[0]
-    shelf = rig.stores[store].disk.shelf
-    room = lambda *_: 400_000 - shelf.usage.total()  # noqa: E731
+    samples = rig.stores[store].disk.samples
+    room = lambda *_: 400_000 - samples.usage.total()  # noqa: E731
     monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", room)
     await eventually(lambda: rig.stores[store].disk.share_bytes == 200_000)
     replies = [await liar.ask(store, messages.Put(junk(rig, 1, 50_000).blob), 10) for _ in range(6)]
@@ -80,7 +80,7 @@ async def test_a_second_batch_for_the_same_time_replaces_nothing(rig, liar):
     first, second = junk(rig, 1), junk(rig, 1)
     for batch in (first, second):
         await liar.ask_all(messages.Put(batch.blob), messages.Done, 10)
-    assert rig.stores["store-0"].disk.shelf.get(first.name) == first
+    assert rig.stores["store-0"].disk.samples.get(first.name) == first
 
 
 async def test_a_batch_that_unpacks_to_gigabytes_is_reported_missing_unread(rig, liar):

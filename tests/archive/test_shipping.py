@@ -33,9 +33,9 @@ async def test_a_healthy_cluster_makes_three_copies_and_leaves_the_spare_empty(r
     spare = rig.stores[rig.spare()]
 
     def has_been_through(home):
-        tips = {slot: state.tip for slot, state in rig.stores[home].disk.shelf.states.items()}
+        tips = {slot: state.tip for slot, state in rig.stores[home].disk.samples.states.items()}
         return all(
-            tip in spare.disk.shelf.state(slot).cursors.values()
+            tip in spare.disk.samples.state(slot).cursors.values()
             for slot, tip in tips.items()
             if tip
         )

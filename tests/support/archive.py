@@ -14,7 +14,7 @@ from swingwatch.archive.placement import homes, writable_stores
 from swingwatch.archive.shipper import Shipper
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.server import Store
-from swingwatch.archive.store.shelf import Shelf
+from swingwatch.archive.store.slots import Slots
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
 
@@ -142,18 +142,20 @@ class Rig:
 
     def held(self, name, area=0):
         origin_ms = self.origin_s * 1000
-        return self.stores[name].disk.shelf.find(area, (origin_ms - 1, origin_ms + 600_000), 10_000)
+        return self.stores[name].disk.samples.find(
+            area, (origin_ms - 1, origin_ms + 600_000), 10_000
+        )
 
     async def lose(self, at_s, area=0):
         """Destroys every copy of the batch that holds that instant."""
         await self.stop()
         at_ms = round((self.origin_s + at_s) * 1000)
         for node in self.config.with_role("store"):
-            shelf = Shelf(self.context(node.name).data_dir / "samples")
-            for name in shelf.find(area, (at_ms, at_ms + 1), 9):
-                with shelf.using(name.slot) as file:
+            samples = Slots(self.context(node.name).data_dir / "samples")
+            for name in samples.find(area, (at_ms, at_ms + 1), 9):
+                with samples.using(name.slot) as file:
                     file.forget([file.get(name)[0]])
-            shelf.close()
+            samples.close()
         self.start()
         await self.settled()
 

@@ -46,7 +46,7 @@ class BatchName(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Mark(Struct, frozen=True, array_like=True):
-    """The area's opening for this window and version used what had arrived by the cutoff."""
+    """The area's report for this window and version used what had arrived by the cutoff."""
 
     window_end: int
     version: int

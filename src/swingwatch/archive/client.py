@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import AsyncGenerator, Iterator, Mapping
+from collections.abc import AsyncGenerator, Iterable, Iterator, Mapping
 from contextlib import aclosing
 from typing import Self
 
@@ -12,7 +12,7 @@ from msgspec import Struct
 from swingwatch.archive import messages
 from swingwatch.archive.batch import MAX_CLAIMS, MAX_EXTENT_MS, SLOT_MS, Contents, digest_of
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, UncertainRanges
-from swingwatch.archive.links import StoreLinks
+from swingwatch.archive.links import R, StoreLinks
 from swingwatch.archive.messages import Description, Done, Refused, StoreStatus
 from swingwatch.archive.placement import COPIES, COPIES_TO_ACKNOWLEDGE, writable_stores
 from swingwatch.archive.reader import Scan, in_time_order
@@ -118,6 +118,7 @@ class Archive:
                 found = joined(found + reader.claims())
                 yield max(from_s, start_ms / 1000), min(to_s, end_ms / 1000), reader.contents()
         if doubt := self._doubt(descriptions):
+            bounds = asked  # whatever has expired may be held
             promised.append((AREA_LANE, *bounds))
         if missing := unmet(promised, found, bounds):
             raise MissingSpans(area, in_seconds(missing), doubt)
@@ -142,6 +143,45 @@ class Archive:
             state = "can now be removed" if done >= writable else "is still needed"
             problems.append(f"{name} is retiring, and {state}")
         return ArchiveHealth(stores, unreachable, acknowledging, problems)
+
+    async def retain(
+        self,
+        name: str,
+        from_s: float,
+        to_s: float,
+        areas: Iterable[int] | None = None,
+        rank: int = 0,
+    ) -> None:
+        """Keeps up to half an hour of samples beyond the retention, within `archive.held_bytes`.
+
+        Calls with one name add up, so it is safe to repeat. The lowest rank is released first.
+        Returns once two machines have synced it, and raises ArchiveUnavailable if they do not.
+        """
+        msgspec.convert(name, messages.SealedName)
+        named = None if areas is None else sorted(self._areas.intersection(areas))
+        hold = messages.Hold(name, *_span_of(from_s, to_s), named, rank)
+        done = await self._ask_holders(messages.PutHold(hold), Done)
+        if len(self._links.machines(done)) < COPIES_TO_ACKNOWLEDGE:
+            raise ArchiveUnavailable(f"fewer than two machines have recorded the hold of {name}")
+
+    async def retained(self) -> set[str]:
+        """The names whose samples are still held. Raises ArchiveUnavailable."""
+        listings = await self._ask_holders(messages.ListHolds(), messages.Held)
+        if not listings:
+            raise ArchiveUnavailable("no store says which samples are held")
+        holds = [hold for listing in listings.values() for hold in listing.holds]
+        return {hold.name for hold in holds} - {hold.name for hold in holds if hold.released}
+
+    async def _ask_holders(self, request: messages.Request, kind: type[R]) -> dict[str, R]:
+        """A store of a release with no holds would drop our link for asking."""
+
+        def enough(replies: Mapping[str, messages.Message]) -> bool:
+            return len(self._links.machines(replies)) >= COPIES_TO_ACKNOWLEDGE
+
+        statuses = await self._links.ask_all(messages.GetStatus(), StoreStatus, ANSWER_S, enough)
+        able = [store for store, status in statuses.items() if status.held_bytes is not None]
+        replies = await asyncio.gather(*(self._links.ask(s, request, ANSWER_S) for s in able))
+        return {s: reply for s, reply in zip(able, replies, strict=True) if isinstance(reply, kind)}
 
     async def put_sealed(self, name: str, content: bytes) -> None:
         """Returns once three machines have synced it and read it back. Safe to repeat."""

@@ -14,6 +14,8 @@ from swingwatch.archive.spans import Claim
 MAX_SEALED_BYTES: Final = 24 << 20
 MAX_MESSAGE_BYTES: Final = MAX_SEALED_BYTES + 4096
 MAX_NAMES: Final = 4096
+MAX_HOLDS: Final = 2000
+MAX_HOLD_MS: Final = 1_800_000
 
 Count = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 SealedName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]{0,127}\Z")]
@@ -90,6 +92,7 @@ class Polled(Message):
     tips: dict[int, int]  # the last sequence number in each slot
     surveyed: bool  # `tips` has every slot
     sealed_digest: bytes
+    holds_digest: bytes = b""  # empty from a release that has no holds
 
 
 class Tail(Message):
@@ -125,6 +128,29 @@ class SealedNames(Message):
     names: list[str]
 
 
+class Hold(Struct, array_like=True):
+    """A span whose samples are kept beyond the retention."""
+
+    name: SealedName
+    from_ms: Millisecond
+    to_ms: Millisecond
+    areas: list[Count] | None  # None: all
+    rank: int  # the lowest are released first, and of those the oldest
+    released: bool = False
+
+
+class PutHold(Message):
+    hold: Hold
+
+
+class ListHolds(Message):
+    pass
+
+
+class Held(Message):
+    holds: list[Hold]
+
+
 class GetStatus(Message):
     pass
 
@@ -142,15 +168,17 @@ class StoreStatus(Message):
     repaired_batches: int
     damaged_batches: int
     problems: list[str]
+    started_at: float | None = None  # its process, in Unix seconds by its machine's clock
+    held_bytes: int | None = None  # beyond the retention. None from a release that has no holds
 
 
 Request = (
     Put | Promise | Describe | Find | Fetch | Poll | Tail
-    | PutSealed | GetSealed | ListSealed | GetStatus
+    | PutSealed | GetSealed | ListSealed | GetStatus | PutHold | ListHolds
 )  # fmt: skip
 Reply = (
     Done | Refused | Description | Found | Fetched | Polled | Tailed
-    | Sealed | SealedNames | StoreStatus
+    | Sealed | SealedNames | StoreStatus | Held
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder().encode

@@ -3,11 +3,13 @@
 import asyncio
 import logging
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from swingwatch.archive.batch import Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.limits import room_bytes
 from swingwatch.config import ArchiveSettings
+from swingwatch.files import make_private, open_private
 
 log = logging.getLogger(__name__)
 
@@ -22,6 +24,8 @@ class Spool:
         self.problem = ""
         self._folder, self._settings = folder, settings
         self.sizes: dict[BatchName, int] = {}  # oldest first
+        with suppress(OSError):  # an area can do without a disk
+            make_private(folder.parent)
         for path in sorted(folder.glob("*.batch")) if folder.exists() else []:
             try:
                 start, end, area, digest = path.stem.split("-")
@@ -63,11 +67,12 @@ class Spool:
         return self._folder / f"{stem}.batch"
 
     def _write(self, batches: list[Batch]) -> None:
-        self._folder.mkdir(parents=True, exist_ok=True)
+        self._folder.mkdir(0o700, parents=True, exist_ok=True)
         if room_bytes(self._folder, self._settings) <= 0:
             raise OSError("the disk is down to its reserve")
         for batch in batches:
-            self._path(batch.name).write_bytes(batch.blob)
+            with open(self._path(batch.name), "wb", opener=open_private) as file:
+                file.write(batch.blob)
 
     def _read(self, names: list[BatchName]) -> list[Batch]:
         batches = []

@@ -5,7 +5,7 @@ import sqlite3
 from pathlib import Path
 
 from swingwatch.errors import UserError
-from swingwatch.files import sync_folder
+from swingwatch.files import OWNER_ONLY, sync_folder
 
 FORMAT = 2
 DAMAGE_CODES = {sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CONSTRAINT}
@@ -18,7 +18,8 @@ WRITE_VERSION_AT, NEWEST_WRITE_VERSION = 18, 2  # in a SQLite file's header
 
 def connect(path: Path, schema: str) -> sqlite3.Connection:
     """Every commit is synced."""
-    new = not path.exists()
+    if new := not path.exists():
+        path.touch(OWNER_ONLY)  # SQLite gives its other files the same mode
     connection = sqlite3.connect(path)
     connection.text_factory = bytes
     try:
@@ -65,4 +66,4 @@ def check_format(folder: Path) -> None:
     for marker in folder.glob("format-*"):
         if marker.name != f"format-{FORMAT}":
             raise UserError(f"{folder} is in {marker.name}, which needs another swingwatch")
-    (folder / f"format-{FORMAT}").touch()
+    (folder / f"format-{FORMAT}").touch(OWNER_ONLY)

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+from collections import Counter
 
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, BatchName
 from swingwatch.archive.limits import backlog_ms, room_bytes
@@ -9,12 +10,13 @@ from swingwatch.archive.messages import Refusal
 from swingwatch.archive.spans import Span
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.database import check_format
+from swingwatch.archive.store.holds import Holds
 from swingwatch.archive.store.promises import Promises
 from swingwatch.archive.store.sealed import SealedFiles
-from swingwatch.archive.store.shelf import Shelf
+from swingwatch.archive.store.slots import Slots
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
-from swingwatch.files import sync_folder
+from swingwatch.files import make_private, open_private, sync_folder
 
 FUTURE_MS = 1_200_000
 REPAIR_SHARE = 1.25  # repair may exceed an area's share by this much, as stores differ a little
@@ -24,17 +26,19 @@ class Disk:
     def __init__(self, context: NodeContext, clock: StoreClock) -> None:
         self.folder, self.clock, self.settings = context.data_dir, clock, context.config.archive
         self.areas = set(context.config.area_ids())
-        self.folder.mkdir(parents=True, exist_ok=True)
-        self._lock = (self.folder / "lock").open("a")
+        make_private(self.folder)
+        self._lock = open(self.folder / "lock", "a", opener=open_private)  # noqa: SIM115
         try:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             self._lock.close()
             raise UserError(f"another store is using {self.folder}") from None
         check_format(self.folder)
-        self.shelf = Shelf(self.folder / "samples")
+        self.samples = Slots(self.folder / "samples")
         self.promises = Promises(self.folder / "promises.sqlite", self.settings.retention_s)
         self.sealed = SealedFiles(self.folder / "sealed")
+        self.holds = Holds(self.folder / "holds")
+        self.held_usage: Counter[int] = Counter()  # by area, in slots that have expired
         for folder in (self.folder, self.folder.parent, self.folder.parent.parent):
             sync_folder(folder)
         self.first_slot = 0  # earlier ones have expired
@@ -43,13 +47,13 @@ class Disk:
         self.measure()
 
     def close(self) -> None:
-        self.shelf.close()
+        self.samples.close()
         self.promises.close()
         self._lock.close()
 
     def measure(self) -> None:
         self.room_bytes = room_bytes(self.folder, self.settings)
-        capacity = self.shelf.usage.total() + max(0, self.room_bytes)
+        capacity = self.samples.usage.total() - self.held_usage.total() + max(0, self.room_bytes)
         self.share_bytes = capacity * self.settings.largest_share / max(1, len(self.areas))
         now_ms = round(self.clock.consensus_s() * 1000)
         earliest_ms = max(now_ms - backlog_ms(self.settings), self.expired_before_ms)
@@ -74,10 +78,19 @@ class Disk:
             return "out_of_time"
         if self.room_bytes <= 0:
             return "full"
-        return "over_share" if self.shelf.usage[name.area] >= self.share_bytes else None
+        return "over_share" if self.used_bytes(name.area) >= self.share_bytes else None
 
-    def may_repair(self, area: int) -> bool:
-        return self.shelf.usage[area] < REPAIR_SHARE * self.share_bytes
+    def used_bytes(self, area: int) -> int:
+        """Of its share. What is held has a budget of its own."""
+        return self.samples.usage[area] - self.held_usage[area]
+
+    def keeps(self, slot: int) -> bool:
+        return slot >= self.first_slot or slot in self.holds.by_slot
+
+    def may_repair(self, name: BatchName) -> bool:
+        if name.slot < self.first_slot:
+            return self.holds.covers(name)
+        return self.used_bytes(name.area) < REPAIR_SHARE * self.share_bytes
 
     async def expire(self) -> None:
         """Even a sample that was acknowledged as late as can be has had its whole retention."""
@@ -88,5 +101,5 @@ class Disk:
         if first_slot > self.first_slot:
             self.first_slot = first_slot
             self.promises.expire(self.expired_before_ms)
-        for slot in [slot for slot in self.shelf.slots if slot < self.first_slot]:
-            await self.shelf.remove(slot)
+        for slot in [slot for slot in self.samples.slots if not self.keeps(slot)]:
+            await self.samples.remove(slot)

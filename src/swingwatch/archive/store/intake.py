@@ -80,7 +80,7 @@ class Intake:
     def _commit_batches(self, slot: int, entries: list[tuple[Batch, Asker]]) -> None:
         failure = None
         try:
-            gained = self._disk.shelf.add(slot, [batch for batch, _ in entries])
+            gained = self._disk.samples.add(slot, [batch for batch, _ in entries])
         except OSError as error:
             failure = error
         else:

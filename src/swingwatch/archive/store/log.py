@@ -11,6 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from swingwatch.archive.batch import MAX_BATCH_BYTES, Batch, DamagedBatch, verify
+from swingwatch.files import open_private
 
 SEPARATOR_BYTES, LENGTH_BYTES = 8, 4
 SCAN_BYTES = 1 << 20
@@ -20,7 +21,7 @@ class BatchLog:
     """Whatever a crash leaves at the end is in no index, and is simply written after."""
 
     def __init__(self, path: Path) -> None:
-        self._file = path.open("a+b", buffering=0)
+        self._file = open(path, "a+b", buffering=0, opener=open_private)  # noqa: SIM115
         self._separator = self.read(0, SEPARATOR_BYTES)
         if len(self._separator) < SEPARATOR_BYTES:
             self._file.truncate(0)

@@ -44,6 +44,7 @@ class Repairer:
             for peer in self._peers.all:
                 name = peer.node.name
                 try:
+                    await self._copy_holds(peer)
                     done = await self._copy_samples(peer) & await self._copy_sealed(peer)
                 except OSError as error:
                     log.log(
@@ -55,8 +56,8 @@ class Repairer:
             await asyncio.sleep(POLL_S / 2)
 
     def _notice_losses(self) -> None:
-        if self._losses != self._disk.shelf.losses:
-            self._losses = self._disk.shelf.losses
+        if self._losses != self._disk.samples.losses:
+            self._losses = self._disk.samples.losses
             self.caught_up_with.clear()
 
     def _place(self) -> None:
@@ -75,10 +76,13 @@ class Repairer:
     async def _copy_samples(self, peer: Peer) -> bool:
         if (polled := peer.settled) is None:
             return False
-        source, until_s = self._placement + peer.node.name.encode(), time.monotonic() + TURN_S
+        until_s = time.monotonic() + TURN_S
         for slot, tip in sorted(polled.tips.items(), reverse=True) if self._areas else []:
-            while tip and slot >= self._disk.first_slot:
-                state = self._disk.shelf.state(slot)
+            while tip and self._disk.keeps(slot):
+                source = self._placement + peer.node.name.encode()
+                if slot < self._disk.first_slot:
+                    source += self._disk.holds.digest_at(slot)
+                state = self._disk.samples.state(slot)
                 if (reached := state.cursors.get(source, 0)) >= tip:
                     break
                 if self._disk.room_bytes <= 0 or time.monotonic() > until_s:
@@ -87,24 +91,24 @@ class Repairer:
                 if tail.reached < tip:
                     self.caught_up_with.discard(peer.node.name)
                 await self._copy(peer, slot, tail.names)
-                if self._disk.shelf.states.get(slot) is state:  # no damage was found meanwhile
+                if self._disk.samples.states.get(slot) is state:  # no damage was found meanwhile
                     self._advance(slot, source, tail.reached, newest=slot >= max(polled.tips))
             await asyncio.sleep(0)
         return polled.surveyed
 
     def _advance(self, slot: int, source: bytes, reached: int, newest: bool) -> None:
         """A cursor that is behind costs only some listing, so most moves are not worth a sync."""
-        cursors = self._disk.shelf.state(slot).cursors
+        cursors = self._disk.samples.state(slot).cursors
         if newest and reached >> 24 == cursors.get(source, 0) >> 24:  # within 17 s of each other
             cursors[source] = reached
         else:
-            self._disk.shelf.add(slot, [], {source: reached})
+            self._disk.samples.add(slot, [], {source: reached})
 
     async def _copy(self, peer: Peer, slot: int, names: list[BatchName]) -> None:
-        if slot < self._disk.first_slot:
+        if not self._disk.keeps(slot):
             return
-        wanted = [n for n in names if n.area in self._areas and self._disk.may_repair(n.area)]
-        with self._disk.shelf.using(slot) as file:
+        wanted = [n for n in names if n.area in self._areas and self._disk.may_repair(n)]
+        with self._disk.samples.using(slot) as file:
             wanted = file.missing(wanted)
         share = max(NAMES_PER_FETCH // 8, math.ceil(len(wanted) / FETCHES_AT_ONCE))
         parts = [wanted[first : first + share] for first in range(0, len(wanted), share)]
@@ -124,11 +128,16 @@ class Repairer:
                     batches.append(verify(blob, name))
                 except DamagedBatch:  # it has lost its copy, and will list it again once mended
                     continue
-            if slot < self._disk.first_slot:
+            if not self._disk.keeps(slot):
                 return
-            self._disk.room_bytes -= self._disk.shelf.add(slot, batches)
+            self._disk.room_bytes -= self._disk.samples.add(slot, batches)
             self.repaired_batches += len(batches)
             names = names[len(reply.blobs) :]
+
+    async def _copy_holds(self, peer: Peer) -> None:
+        holds = self._disk.holds
+        if peer.settled and peer.latest and peer.latest.holds_digest not in (b"", holds.digest):
+            holds.merge((await self._ask(peer, messages.ListHolds(), messages.Held)).holds)
 
     async def _copy_sealed(self, peer: Peer) -> bool:
         sealed = self._disk.sealed

@@ -12,7 +12,7 @@ from pathlib import Path
 from swingwatch.archive.store.database import is_damage
 from swingwatch.archive.store.disk import Disk
 from swingwatch.archive.store.log import BatchLog
-from swingwatch.archive.store.shelf import well_formed
+from swingwatch.archive.store.slots import well_formed
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +25,7 @@ REST_S = 30.0
 
 class Scrubber:
     def __init__(self, disk: Disk) -> None:
-        self._disk, self._shelf = disk, disk.shelf
+        self._disk, self._samples = disk, disk.samples
 
     async def run(self) -> None:
         while True:
@@ -36,7 +36,7 @@ class Scrubber:
         """Least recently scrubbed first, so that restarts cannot keep a file from its turn."""
         with _logged():
             self._disk.promises.verify()
-        for slot in sorted(self._shelf.slots, key=self._scrubbed_s):
+        for slot in sorted(self._samples.slots, key=self._scrubbed_s):
             with _logged():
                 await self._scrub_slot(slot, paced)
         for name in sorted(self._disk.sealed.names, key=lambda name: hash((name, os.getpid()))):
@@ -45,48 +45,50 @@ class Scrubber:
 
     async def salvage(self) -> None:
         """Saves what can still be read from the files that were set aside."""
-        for path in self._shelf.folder.glob("*.damaged"):
+        for path in self._samples.folder.glob("*.damaged"):
             slot = int(path.name.split(".")[0])
             with _logged(), contextlib.closing(BatchLog(path)) as damaged:
                 for batches in damaged.whole_batches():
-                    if slot < self._disk.first_slot:
+                    if not self._disk.keeps(slot):
                         break
                     if self._disk.room_bytes <= 0:
                         return
-                    self._disk.room_bytes -= self._shelf.add(slot, batches)
+                    is_expired, holds = slot < self._disk.first_slot, self._disk.holds
+                    wanted = [each for each in batches if not is_expired or holds.covers(each.name)]
+                    self._disk.room_bytes -= self._samples.add(slot, wanted)
                     await asyncio.sleep(0)
                 await asyncio.to_thread(path.unlink)
 
     def _scrubbed_s(self, slot: int) -> float:
-        state = self._shelf.states.get(slot)
+        state = self._samples.states.get(slot)
         return state.cursors.get(b"scrubbed", 0) if state else 0
 
     async def _scrub_slot(self, slot: int, paced: bool) -> None:
-        if slot not in self._shelf.slots:
+        if slot not in self._samples.slots:
             return
-        path, reached = self._shelf.path(slot), 0
-        tip = self._shelf.state(slot).tip
+        path, reached = self._samples.path(slot), 0
+        tip = self._samples.state(slot).tip
         if fault := await asyncio.to_thread(_structural_fault, path):
-            if slot in self._shelf.slots:
-                self._shelf.set_aside(slot, fault)
+            if slot in self._samples.slots:
+                self._samples.set_aside(slot, fault)
             return
-        while slot in self._shelf.slots:
-            with self._shelf.using(slot) as file:
+        while slot in self._samples.slots:
+            with self._samples.using(slot) as file:
                 rows = file.names_after(reached, tip, NAMES_PER_STEP)
                 well_formed([name for _, name in rows])
             if not rows:
-                self._shelf.add(slot, [], {b"scrubbed": round(time.time())})
+                self._samples.add(slot, [], {b"scrubbed": round(time.time())})
                 return
             read_bytes = 0
             for sequence, name in rows:
                 reached = sequence
-                read_bytes += len(batch.blob) if (batch := self._shelf.get(name)) else 0
+                read_bytes += len(batch.blob) if (batch := self._samples.get(name)) else 0
                 if read_bytes > STEP_BYTES:
                     break
             await self._pace(read_bytes, paced)
 
     async def _pace(self, read_bytes: int, paced: bool) -> None:
-        wanted = max(SLOWEST_BYTES_PER_S, self._shelf.usage.total() / CYCLE_S)
+        wanted = max(SLOWEST_BYTES_PER_S, self._samples.usage.total() / CYCLE_S)
         rate = min(wanted, self._disk.settings.scrub_bytes_per_s)
         await asyncio.sleep(read_bytes / rate if paced else 0)
 

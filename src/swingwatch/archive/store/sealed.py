@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 from swingwatch.archive.batch import DIGEST_BYTES, FORMAT, digest_of
-from swingwatch.files import write_durably
+from swingwatch.files import OWNER_ONLY, make_private, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -14,7 +14,7 @@ class SealedFiles:
     """A file is one byte of format, 16 of SHA-256, and the content."""
 
     def __init__(self, folder: Path) -> None:
-        folder.mkdir(exist_ok=True)
+        make_private(folder)
         self._folder = folder
         self.names = {path.name for path in folder.iterdir() if not path.name.startswith(".")}
         self._digest = b""
@@ -29,7 +29,7 @@ class SealedFiles:
         if (held := self.get(name)) is not None:
             return held == content
         path = self._folder / name
-        write_durably(path, FORMAT + digest_of(content) + content)
+        write_durably(path, FORMAT + digest_of(content) + content, OWNER_ONLY)
         with path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         self.names.add(name)

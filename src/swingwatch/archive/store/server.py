@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections import defaultdict
 
 import msgspec
@@ -16,7 +17,8 @@ from swingwatch.archive.store.intake import Intake
 from swingwatch.archive.store.peers import Peers
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.scrub import Scrubber
-from swingwatch.archive.store.shelf import well_formed
+from swingwatch.archive.store.slots import well_formed
+from swingwatch.archive.store.trim import Trimmer
 from swingwatch.config import NodeContext
 from swingwatch.net.links import Limits, Link, serve
 
@@ -32,13 +34,14 @@ AREA_NAMES = 256  # in one listing, which is plenty for a window
 CLOCK_ERROR_S = 60.0
 READERS = (messages.Describe, messages.Find, messages.Fetch, messages.Promise, messages.GetStatus)
 SEALED_READERS = (messages.GetSealed, messages.ListSealed)
+HOLDERS = (messages.PutHold, messages.ListHolds)
 REQUESTS_BY_ROLE: dict[str, tuple[type, ...]] = {
     "area": (messages.Put, messages.Promise, messages.Find, messages.Fetch),
-    "store": (messages.Poll, messages.Tail, messages.Fetch, *SEALED_READERS),
-    "gateway": (*READERS, *SEALED_READERS),
+    "store": (messages.Poll, messages.Tail, messages.Fetch, messages.ListHolds, *SEALED_READERS),
+    "gateway": (*READERS, *SEALED_READERS, *HOLDERS),
     "coordinator": (*READERS, *SEALED_READERS),
     "ledger": (*READERS, *SEALED_READERS, messages.PutSealed),
-    "operator": (*READERS, *SEALED_READERS, messages.PutSealed),
+    "operator": (*READERS, *SEALED_READERS, *HOLDERS, messages.PutSealed),
 }
 
 
@@ -48,7 +51,8 @@ class Store:
         self.disk = Disk(context, clock or StoreClock(context.node.machine, settings.retention_s))
         self.intake, self.peers = Intake(self.disk), Peers(context, self.disk)
         self.repairer, self.scrubber = Repairer(context, self.disk, self.peers), Scrubber(self.disk)
-        self._context = context
+        self.trimmer = Trimmer(self.disk)
+        self._context, self._started_at_s = context, time.time()
         self._area_of = {node.name: node.number for node in context.config.with_role("area")}
         self._links: set[Link] = set()
         rate = settings.area_bytes_per_s
@@ -73,7 +77,7 @@ class Store:
                     for part in (self.intake, self.peers, self.repairer, self.scrubber):
                         group.create_task(part.run())
                     group.create_task(self._keep_up())
-                    group.create_task(self._salvage())
+                    group.create_task(self._rewrite())
             except ExceptionGroup as errors:
                 raise errors.exceptions[0] from None
             finally:
@@ -131,13 +135,13 @@ class Store:
                 return self._promise(link, request)
             case messages.Describe(area=area, span=span):
                 promised = disk.promises.within(area, span)
-                slots, stores = sorted(disk.shelf.slots), list(self.peers.links.stores)
+                slots, stores = sorted(disk.samples.slots), list(self.peers.links.stores)
                 return messages.Description(
                     promised, slots, disk.expired_before_ms, self.peers.current, stores
                 )
             case messages.Find(area=area, span=span):
                 limit = AREA_NAMES if link.role == "area" else messages.MAX_NAMES
-                return messages.Found(disk.shelf.find(area, span, limit))
+                return messages.Found(disk.samples.find(area, span, limit))
             case messages.Fetch():
                 return self._fetch(link, request)
             case messages.Poll():
@@ -153,6 +157,11 @@ class Store:
             case messages.ListSealed(only=only):
                 names = disk.sealed.names
                 return messages.SealedNames(sorted(names if only is None else names & {only}))
+            case messages.PutHold(hold=hold):
+                disk.holds.merge([hold])
+                return Done()
+            case messages.ListHolds():
+                return messages.Held(disk.holds.all)
             case messages.GetStatus():
                 return self.status()
 
@@ -180,7 +189,7 @@ class Store:
     def _fetch(self, link: Link, request: messages.Fetch) -> Reply:
         blobs, size = [], 0
         for name in request.names:
-            batch = self.disk.shelf.get(name)
+            batch = self.disk.samples.get(name)
             blobs.append(batch.blob if batch else b"")
             size += len(blobs[-1])
             if link.role == "area" and not self._reading[name.area].spend(len(blobs[-1])):
@@ -200,35 +209,39 @@ class Store:
             last_change=last_change,
             promises=rows,
             more_promises=len(rows) == PROMISES_PER_POLL,
-            tips={slot: state.tip for slot, state in disk.shelf.states.items()},
-            surveyed=disk.shelf.states.keys() >= disk.shelf.slots,
+            tips={slot: state.tip for slot, state in disk.samples.states.items()},
+            surveyed=disk.samples.states.keys() >= disk.samples.slots,
             sealed_digest=disk.sealed.digest(),
+            holds_digest=disk.holds.digest,
         )
 
     def _tail(self, request: messages.Tail) -> Reply:
-        if request.slot not in self.disk.shelf.slots:
+        if request.slot not in self.disk.samples.slots:
             return Refused("absent")
-        with self.disk.shelf.using(request.slot) as file:
+        with self.disk.samples.using(request.slot) as file:
             rows = file.names_after(request.after, request.until, messages.MAX_NAMES)
             names = well_formed([name for _, name in rows])
         more = len(rows) == messages.MAX_NAMES
         return messages.Tailed(names, rows[-1][0] if more else request.until)
 
     def status(self) -> messages.StoreStatus:
-        shelf = self.disk.shelf
+        samples = self.disk.samples
+        unexpired = [slot for slot in samples.slots if slot >= self.disk.first_slot]
         return messages.StoreStatus(
             name=self._context.name,
             current=self.peers.current,
             linked_areas=sum(link.role == "area" for link in self._links),
-            stored_bytes=shelf.usage.total(),
+            stored_bytes=samples.usage.total(),
             room_bytes=self.disk.room_bytes,
             ingest_bytes_per_s=self.intake.bytes_per_s(),
-            oldest_s=min(shelf.slots) * SLOT_MS / 1000 if shelf.slots else None,
+            oldest_s=min(unexpired) * SLOT_MS / 1000 if unexpired else None,
             caught_up_with=sorted(self.repairer.caught_up_with),
             retiring=self.disk.settings.retiring,
             repaired_batches=self.repairer.repaired_batches,
-            damaged_batches=shelf.damaged_batches,
+            damaged_batches=samples.damaged_batches,
             problems=[problem for problem in self._problems() if problem],
+            started_at=self._started_at_s,
+            held_bytes=self.disk.held_usage.total(),
         )
 
     def _problems(self) -> list[str]:
@@ -240,12 +253,12 @@ class Store:
                 "its disk is full, so it takes no samples; nothing acknowledged is deleted early. "
                 "Free some space, add stores, or lower archive.retention_s"
             )
-        elif rate * keep_s > disk.shelf.usage.total() + disk.room_bytes:
+        elif rate * keep_s > disk.samples.usage.total() - disk.held_usage.total() + disk.room_bytes:
             hours = disk.room_bytes / rate / 3600
             problems.append(
                 f"at this rate its disk is full in {hours:.1f} h, before samples expire"
             )
-        if greedy := [a for a, size in disk.shelf.usage.items() if size >= disk.share_bytes]:
+        if greedy := [a for a in disk.samples.usage if disk.used_bytes(a) >= disk.share_bytes]:
             problems.append(f"areas {sorted(greedy)} have used up their share of its disk")
         if abs(disk.clock.wall() - disk.clock.consensus_s()) > CLOCK_ERROR_S:
             problems.append("its clock is more than a minute from the other stores'")
@@ -259,18 +272,22 @@ class Store:
             disk.check_in_place()
             try:
                 disk.measure()
-                disk.shelf.notice_removals()
-                disk.shelf.close_idle()
+                disk.samples.notice_removals()
+                disk.samples.close_idle()
                 await disk.expire()
-                for slot in sorted(disk.shelf.slots - disk.shelf.states.keys(), reverse=True):
-                    if slot in disk.shelf.slots:
-                        disk.shelf.state(slot)
+                for slot in sorted(disk.samples.slots - disk.samples.states.keys(), reverse=True):
+                    if slot in disk.samples.slots:
+                        disk.samples.state(slot)
                     await asyncio.sleep(0)
             except OSError as error:
                 log.error("upkeep failed: %s", error)
             await asyncio.sleep(UPKEEP_S)
 
-    async def _salvage(self) -> None:
+    async def _rewrite(self) -> None:
         while True:
             await self.scrubber.salvage()
+            try:
+                await self.trimmer.trim()
+            except OSError as error:
+                log.error("cannot trim the samples that are held: %s", error)
             await asyncio.sleep(UPKEEP_S)

@@ -18,6 +18,7 @@ from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName, D
 from swingwatch.archive.spans import Span
 from swingwatch.archive.store.database import is_damage, parts_of
 from swingwatch.archive.store.slot import Cursors, SlotFile
+from swingwatch.files import make_private, sync_folder
 
 log = logging.getLogger(__name__)
 
@@ -38,11 +39,11 @@ class SlotState:
     usage: Counter[int] = field(repr=False)
 
 
-class Shelf:
+class Slots:
     """Opens a file only when it is needed, so starting takes no longer as the disk fills."""
 
     def __init__(self, folder: Path) -> None:
-        folder.mkdir(exist_ok=True)
+        make_private(folder)
         self.folder = folder
         stems = (name.removesuffix(".sqlite").removesuffix(".log") for name in self._listing())
         self.slots = {int(stem) for stem in stems if stem.isdecimal()}
@@ -146,6 +147,19 @@ class Shelf:
         self._release(slot)
         for part in self._files(slot):  # gigabytes take a while to free
             await asyncio.to_thread(part.unlink, missing_ok=True)
+
+    async def replace(self, slot: int, drafts: "Slots") -> None:
+        """A crash half-way leaves a log that is shorter than its index, and so is salvaged."""
+        self._release(slot)
+        old_log = self._files(slot)[0].open("rb")  # gigabytes are freed only as this closes
+        for draft, part in zip(drafts._files(slot), self._files(slot), strict=True):
+            if draft.exists():
+                draft.replace(part)
+            else:
+                part.unlink(missing_ok=True)
+            sync_folder(self.folder)
+        self.state(slot)
+        await asyncio.to_thread(old_log.close)
 
     def notice_removals(self) -> None:
         """A file that someone deletes must be forgotten too, or it would never be repaired."""

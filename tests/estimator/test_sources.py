@@ -4,14 +4,29 @@ import pytest
 
 from swingwatch.arrays import RATE_HZ, Terminals
 from swingwatch.config import Line
-from swingwatch.estimator.area.energy_flow import MAX_FLOWS, Flow, Flows, energy_flows
+from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.certify.sources import find_source
+from swingwatch.estimator.flows import (
+    MAX_FLOW_BYTES,
+    MAX_FLOWS,
+    Flow,
+    SwingFlows,
+    decode_flows,
+    encode_flows,
+)
+from swingwatch.estimator.model import GROWING, OSCILLATING, SWING, LocalFit
+from swingwatch.estimator.report import encode_report
+from swingwatch.estimator.solve import Solve
 from swingwatch.simulator.scenario import Forced, GridSettings, LimitCycle, Scenario
 from swingwatch.simulator.world import World
 
 HZ = 0.8
 TIMES_S = np.arange(20 * RATE_HZ) / RATE_HZ
 WAVE = np.exp(2j * np.pi * HZ * TIMES_S)
+
+
+def flows_at(terminals, hz):
+    return energy_flows(terminals, [hz])[0].flows
 
 
 def terminal(mw=0, speed_rad_s=0, mvar=0, log_v=0):
@@ -33,9 +48,9 @@ def terminal(mw=0, speed_rad_s=0, mvar=0, log_v=0):
     ],
 )
 def test_flows_have_the_size_and_sign_of_the_physics(swing, expected):
-    [flow] = energy_flows(terminal(**swing), HZ)
+    [flow] = flows_at(terminal(**swing), HZ)
     assert flow.mw_rad_s == pytest.approx(expected, abs=0.01)
-    assert flow.mean_mw == pytest.approx(500, abs=0.1)
+    assert not flow.draws_power
 
 
 def test_gaps_and_a_jump_of_the_clock_do_not_bend_a_flow():
@@ -43,22 +58,43 @@ def test_gaps_and_a_jump_of_the_clock_do_not_bend_a_flow():
     read.angle_rad[:, 310:] += 1.5
     read.mw[:, np.random.default_rng(0).choice(600, 40)] = np.nan
     read.angle_rad[:, 100:160] = np.nan
-    assert energy_flows(read, HZ)[0].mw_rad_s == pytest.approx(1, abs=0.05)
+    assert flows_at(read, HZ)[0].mw_rad_s == pytest.approx(1, abs=0.05)
     read.mw[:, 250:] = np.nan
-    assert energy_flows(read, HZ) == ()
+    assert flows_at(read, HZ) == ()
 
 
 def test_an_honest_report_is_always_valid():
     rows = np.random.default_rng(0).normal(100, 1, (4, 40, 600))
     rows[0, 0], rows[2, 1], rows[1, 2], rows[0, 3] = np.nan, 0, np.inf, 1e300
-    flows = energy_flows(Terminals(("x" * 300,) * 40, *rows), HZ)
-    assert len(flows) == MAX_FLOWS
-    assert msgspec.msgpack.decode(msgspec.msgpack.encode(flows), type=Flows) == flows
-    assert energy_flows(None, HZ) == ()
+    swings = energy_flows(Terminals(("Я" * 300,) * 40, *rows), [0.3, HZ, 1, 2])
+    assert len(swings[0].flows) == MAX_FLOWS
+    assert len(encode_flows(swings)) <= MAX_FLOW_BYTES
+    assert decode_flows(encode_flows(swings)) == swings[:2]
+    assert energy_flows(None, [HZ]) == []
 
 
-def plants(*flows, mean_mw=500):
-    return {area: (Flow("unit", flow, mean_mw),) for area, flow in enumerate(flows)}
+@pytest.mark.parametrize(
+    ("tail", "named"),
+    [
+        (encode_flows([SwingFlows(HZ + 0.01, (Flow("unit", 1.0, False),))]), [3]),
+        (encode_flows([SwingFlows(HZ + 0.2, (Flow("unit", 1.0, False),))]), []),
+        (encode_flows([SwingFlows(HZ, (Flow("unit", np.nan, False),))]), []),
+        (b"\x91\x92junk", []),
+    ],
+)
+@pytest.mark.parametrize("kind", [GROWING, OSCILLATING])
+def test_a_source_reaches_the_record_unless_the_swing_dies_away(tail, named, kind):
+    swings = np.zeros(1, SWING)
+    swings["hz"], swings["mhz"], swings["kind"] = HZ, 10, kind
+    reports = dict.fromkeys(range(10), encode_report(LocalFit("too_uncertain", swings=swings)))
+    reports[3] += tail
+    verdict = Solve("window", range(10), 1, reports).conclude()
+    assert verdict.notices[0].source_areas == (named if kind == GROWING else [])
+    assert verdict.excluded == []
+
+
+def plants(*flows, draws_power=False):
+    return {area: (Flow("unit", flow, draws_power),) for area, flow in enumerate(flows)}
 
 
 def test_the_plant_that_supplies_the_swing_is_named_on_its_own_word():
@@ -73,16 +109,16 @@ def test_nobody_is_named_without_a_clear_winner(flows):
 
 def test_currents_counted_inwards_are_recognised_or_configured():
     inwards = -1, 0.8, 0.1, 0.05, 0.05
-    assert find_source(plants(*inwards, mean_mw=-500), {}).area == 0
+    assert find_source(plants(*inwards, draws_power=True), {}).area == 0
     lines = {area: [Line(terminal="unit", current="in")] for area in range(5)}
     assert find_source(plants(*inwards), lines).area == 0
 
 
 def test_energy_from_outside_is_placed_where_it_enters():
     flows = {
-        0: (Flow("in", -0.5, 1), Flow("on", 0.4, 1)),
-        1: (Flow("south", 1, 1), Flow("border", -2.4, 1)),
-        2: (Flow("west", 0.3, 1),),
+        0: (Flow("in", -0.5, False), Flow("on", 0.4, False)),
+        1: (Flow("south", 1, False), Flow("border", -2.4, False)),
+        2: (Flow("west", 0.3, False),),
     }
     source = find_source(flows, {})
     assert (source.area, source.terminal) == (1, "border")
@@ -94,7 +130,7 @@ def star(**lies):
     true |= {(far, near): -flow for (near, far), flow in true.items()}
     flows, lines = {}, {}
     for (near, far), flow in true.items():
-        reading = Flow(f"to {far}", lies.get(f"a{near}_{far}", flow), 100)
+        reading = Flow(f"to {far}", lies.get(f"a{near}_{far}", flow), False)
         flows[near] = (*flows.get(near, ()), reading)
         lines.setdefault(near, []).append(Line(terminal=f"to {far}", to_area=far))
     return flows, lines
@@ -123,7 +159,7 @@ def test_one_lie_about_a_line_with_two_ends_frames_nobody(lie, sign, size):
 
 def test_a_claim_that_no_far_end_can_check_is_marked():
     flows, lines = star()
-    source = find_source(flows | {4: (Flow("invented", 50, 1),)}, lines)
+    source = find_source(flows | {4: (Flow("invented", 50, False),)}, lines)
     assert (source.area, source.corroborated) == (4, False)
 
 
@@ -133,6 +169,6 @@ def test_the_simulated_source_is_found(event, seed):
     world = World(Scenario(grid=GridSettings(ambient_mhz=0.25), events=[event]), 20, seed)
     [injection] = world.events.injections(30, 50)
     hz = injection.rates[0].imag / (2 * np.pi)
-    flows = {area: energy_flows(world.terminals(area, 30, 50), hz) for area in range(20)}
+    flows = {area: flows_at(world.terminals(area, 30, 50), hz) for area in range(20)}
     lines = {area: world.line_settings(area) for area in range(20)}
     assert find_source(flows, lines).area == injection.area

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swingwatch.arrays import Complexes, Floats
+from swingwatch.estimator.flows import SwingFlows
 from swingwatch.record import NoticeKind
 
 ESTIMATOR = 2  # it rises with each release that fits the same samples to other figures
@@ -65,6 +66,7 @@ class LocalFit:
     swings: Swings = field(default_factory=lambda: np.empty(0, SWING))
     stirred: bool = False  # something is above the ambient level, swing or not
     mean_hz: float = np.nan  # the area's frequency, which tells islands apart
+    flows: list[SwingFlows] = field(default_factory=list)  # of energy, at the swings' frequencies
 
 
 def roots(plan_poles: Complexes, coefficients: Floats) -> Complexes:

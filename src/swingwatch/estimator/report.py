@@ -7,6 +7,7 @@ from typing import Self
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.estimator.flows import MAX_FLOW_BYTES, encode_flows
 from swingwatch.estimator.model import (
     AMPLITUDE_MHZ,
     BAND_HZ,
@@ -44,7 +45,7 @@ OPTIONAL_SWING_LIMITS = {
 }
 MAX_MEAN_HZ = 100
 
-# Every report has the same size, so that a thousand are read as one array. Unused rows are zero.
+# Every report starts with this, so that a thousand are read as one array. Unused rows are zero.
 REPORT = np.dtype(
     [
         ("format", "u1"),
@@ -94,12 +95,16 @@ def encode_report(fit: LocalFit) -> bytes:
             swings[name] = swings[name].clip(*limits)
         swings = swings[_swings_in_range(swings)]
         report["swings"][0, : len(swings)] = swings
-    return report.tobytes()
+    return report.tobytes() + encode_flows(fit.flows)
 
 
 def is_foreign(report: bytes) -> bool:
     """From another release. Its area counts as silent, which a liar could choose to be anyway."""
     return len(report) not in (0, REPORT.itemsize) and abs(report[0] - REPORT_FORMAT) == 1
+
+
+def has_report_size(report: bytes) -> bool:
+    return REPORT.itemsize <= len(report) <= REPORT.itemsize + MAX_FLOW_BYTES
 
 
 @dataclass(frozen=True)
@@ -117,7 +122,7 @@ class LocalEstimates:
     @classmethod
     def read(cls, roster: list[int], reports: Mapping[int, bytes]) -> Self:
         blank = bytes(REPORT.itemsize)
-        sent = [reports.get(area, blank) for area in roster]
+        sent = [reports.get(area, blank)[: len(blank)] for area in roster]
         table = np.frombuffer(b"".join(o if len(o) == len(blank) else blank for o in sent), REPORT)
         swings = table["swings"].copy()
         with np.errstate(invalid="ignore"):  # a signalling NaN warns

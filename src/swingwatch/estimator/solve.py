@@ -10,6 +10,7 @@ from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify import findings
 from swingwatch.estimator.certify.ambient import survey_ambient
 from swingwatch.estimator.certify.notices import list_notices
+from swingwatch.estimator.certify.sources import Lines, name_sources
 from swingwatch.estimator.certify.split import islands, split_notices
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
@@ -26,7 +27,7 @@ from swingwatch.estimator.consensus.checkpoint import (
 from swingwatch.estimator.consensus.constraints import Constraints
 from swingwatch.estimator.consensus.memory import Memory, decode_memory
 from swingwatch.estimator.consensus.plan import TAG_BYTES, reply_tag
-from swingwatch.estimator.report import REPORT, LocalEstimates, is_foreign
+from swingwatch.estimator.report import REPORT, LocalEstimates, has_report_size, is_foreign
 from swingwatch.record import Exclusion, Series
 
 LARGEST_REPLY = 1e6
@@ -129,7 +130,7 @@ class Solve:
         events, self._events = self._events, []
         return encode_events(events)
 
-    def conclude(self) -> Verdict:
+    def conclude(self, lines: Lines | None = None) -> Verdict:
         """The verdict as of the last closed round. It is safe to call before `done`."""
         roster, hostile, estimates = self._roster, self._hostile, self._estimates
         survey = self._survey
@@ -138,6 +139,8 @@ class Solve:
         modes = [findings.describe_mode(root, len(roster), survey.hostile) for root in roots]
         withheld = findings.list_withheld(survey, roots)
         notices = split_notices(estimates, roster, hostile) + self._notices
+        flows = {a: self._reports[a][REPORT.itemsize :] for a in self._areas(estimates.valid)}
+        name_sources(modes, withheld, notices, flows, lines or {})
         reasons = self._exclusions()
         weights = self._consensus.weights if self.round else standing.trust(self._suspicion)
         heard = estimates.valid | estimates.malformed
@@ -229,4 +232,4 @@ class Solve:
 
 def _bounded(report: bytes) -> bytes:
     """Keeps a flood out of the checkpoints. An empty report is just as malformed."""
-    return report if len(report) == REPORT.itemsize else b""
+    return report if has_report_size(report) else b""

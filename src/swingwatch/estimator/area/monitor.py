@@ -9,6 +9,7 @@ from swingwatch.estimator.area.algebra import middle
 from swingwatch.estimator.area.conditioning import PLAUSIBLE_HZ, condition
 from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.detection.kinds import Classifier
+from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.model import LocalFit
 
@@ -32,7 +33,8 @@ class Monitor:
             return None
         sightings, stirred = self.detector.look(end, conditioned, terminals)
         swings = self._classifier.swings(end, sightings, fit.modes)
-        return replace(fit, swings=swings, stirred=stirred, mean_hz=_mean_hz(samples))
+        flows = energy_flows(terminals, swings["hz"].tolist())
+        return replace(fit, swings=swings, stirred=stirred, mean_hz=_mean_hz(samples), flows=flows)
 
 
 def _mean_hz(samples: Floats) -> float:

@@ -10,11 +10,15 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from swingwatch.config import Line
-from swingwatch.estimator.area.energy_flow import MAX_FLOWS, Flows
-from swingwatch.estimator.tuning.sources import CLEAR_MARGIN, LEAST_SHARE, PASSED_ON
-from swingwatch.record import Source
+from swingwatch.estimator.flows import MAX_FLOWS, Flows, SwingFlows, decode_flows
+from swingwatch.estimator.model import MAX_SWINGS
+from swingwatch.estimator.tuning.sources import CLEAR_MARGIN, LEAST_SHARE, PASSED_ON, SAME_HZ
+from swingwatch.record import Mode, Notice, Source, Withheld
+
+Lines = Mapping[int, Sequence[Line]]  # what each area's terminals meter
 
 MAX_MARGIN = 100.0
+MAX_SOUGHT = 8  # swings in one record. Confirmed ones come first
 FEWEST_PLANTS = 5  # that all seem to draw power, before their currents are taken as reversed
 
 
@@ -50,8 +54,39 @@ class _Balance:
         return sum(self.told.values()) - max([0.0, *self.told.values()])
 
 
-def find_source(flows: Mapping[int, Flows], lines: Mapping[int, Sequence[Line]]) -> Source | None:
-    """Both are by area: its flows at one swing's frequency, and what its terminals meter."""
+def name_sources(
+    modes: list[Mode],
+    withheld: list[Withheld],
+    notices: list[Notice],
+    reported: Mapping[int, bytes],
+    lines: Lines,
+) -> None:
+    """Fills in the source of what is forced, sustained or growing. A ringdown has none."""
+    driven: list[Mode | Notice] = [m for m in modes if m.kind == "forced" or m.damping_pct < 0]
+    driven += [notice for notice in notices if notice.kind in ("growing", "sustained")]
+    if not driven:
+        return
+    swings = {area: decode_flows(content)[:MAX_SWINGS] for area, content in reported.items()}
+    found: dict[float, Source | None] = {}
+    for entry in [*driven, *withheld]:
+        hz = next((hz for hz in found if _same(hz, entry.frequency_hz)), entry.frequency_hz)
+        if hz not in found and len(found) < MAX_SOUGHT and not isinstance(entry, Withheld):
+            found[hz] = find_source({area: _at(own, hz) for area, own in swings.items()}, lines)
+        if source := found.get(hz):
+            entry.source, entry.source_areas = source, [source.area]
+
+
+def _same(hz: float, other_hz: float) -> bool:
+    return abs(hz - other_hz) <= SAME_HZ
+
+
+def _at(swings: list[SwingFlows], hz: float) -> Flows:
+    near = [swing for swing in swings if _same(hz, swing.hz)]
+    return min(near, key=lambda swing: abs(swing.hz - hz)).flows if near else ()
+
+
+def find_source(flows: Mapping[int, Flows], lines: Lines) -> Source | None:
+    """From each area's flows at one swing's frequency."""
     flows = {area: own for area, own in sorted(flows.items()) if own}
     if not flows:
         return None
@@ -76,9 +111,7 @@ def find_source(flows: Mapping[int, Flows], lines: Mapping[int, Sequence[Line]])
     )
 
 
-def _balances(
-    flows: Mapping[int, Flows], lines: Mapping[int, Sequence[Line]]
-) -> dict[int, _Balance]:
+def _balances(flows: Mapping[int, Flows], lines: Lines) -> dict[int, _Balance]:
     balances: dict[int, _Balance] = defaultdict(_Balance)
     usual_sign = _usual_sign(flows, lines)
     for area, own in flows.items():
@@ -104,7 +137,7 @@ def _balances(
 _SIGN = {"out": 1, "in": -1}
 
 
-def _usual_sign(flows: Mapping[int, Flows], lines: Mapping[int, Sequence[Line]]) -> int:
+def _usual_sign(flows: Mapping[int, Flows], lines: Lines) -> int:
     """Currents count outwards. But no grid only draws power: those are plants, counted inwards."""
-    means_mw = [flow.mean_mw for area, own in flows.items() if not lines.get(area) for flow in own]
-    return -1 if len(means_mw) >= FEWEST_PLANTS and max(means_mw) < 0 else 1
+    draw = [flow.draws_power for area, own in flows.items() if not lines.get(area) for flow in own]
+    return -1 if len(draw) >= FEWEST_PLANTS and all(draw) else 1

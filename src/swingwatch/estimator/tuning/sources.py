@@ -2,6 +2,7 @@
 
 # Of the mean change in an angle's rate: what goes further is a clock or a switch, and no swing.
 JUMP = 8.0
+SAME_HZ = 0.04  # flows this close in frequency belong to one swing: what 20 s can resolve
 # An area is named if it supplies this many times as much as the next, and this share of the
 # largest flow anywhere. Set on forced cases from three outside grids, and on the simulator.
 CLEAR_MARGIN = 3.0

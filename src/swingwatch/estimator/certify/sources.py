@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from swingwatch.config import Line
 from swingwatch.estimator.flows import MAX_FLOWS, Flows, SwingFlows, decode_flows
 from swingwatch.estimator.model import MAX_SWINGS
-from swingwatch.estimator.tuning.sources import CLEAR_MARGIN, LEAST_SHARE, PASSED_ON, SAME_HZ
+from swingwatch.estimator.tuning.sources import CLEAR_MARGIN, CLEAR_OVER_AMBIENT, LEAST_SHARE, PASSED_ON, SAME_HZ
 from swingwatch.record import Mode, Notice, Source, Withheld
 
 Lines = Mapping[int, Sequence[Line]]  # what each area's terminals meter
@@ -63,7 +63,12 @@ def name_sources(
 ) -> None:
     """Fills in the source of what is forced, sustained or growing. A ringdown has none."""
     driven: list[Mode | Notice] = [m for m in modes if m.kind == "forced" or m.damping_pct < 0]
-    driven += [notice for notice in notices if notice.kind in ("growing", "sustained")]
+    driven += [
+        notice
+        for notice in notices
+        if notice.kind in ("growing", "sustained")
+        and (notice.confirmed or (notice.over_ambient or 0) >= CLEAR_OVER_AMBIENT)
+    ]
     if not driven:
         return
     swings = {area: decode_flows(content)[:MAX_SWINGS] for area, content in reported.items()}

@@ -3,6 +3,8 @@
 # Of the mean change in an angle's rate: what goes further is a clock or a switch, and no swing.
 JUMP = 8.0
 SAME_HZ = 0.04  # flows this close in frequency belong to one swing: what 20 s can resolve
+# Below this, the flows of a swing that few areas see may be load noise, which reached 5.7.
+CLEAR_OVER_AMBIENT = 8.0
 # An area is named if it supplies this many times as much as the next, and this share of the
 # largest flow anywhere. Set on forced cases from three outside grids, and on the simulator.
 CLEAR_MARGIN = 3.0

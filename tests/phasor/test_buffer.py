@@ -12,6 +12,7 @@ from swingwatch.phasor.codec.framing import FrameError
 CONFIG = configuration()
 TIMES_S = np.arange(600) / 30
 TRUTH = 60 + swing(TIMES_S)[0]
+ABSENT = [(f"PMU {number}", "absent") for number in range(3)]
 NEW_YEAR_S = 1_483_228_800  # a second was inserted before it
 
 
@@ -98,8 +99,8 @@ def test_a_bad_station_is_blanked_counted_and_named(name, bad, good, words):
     content = frames(CONFIG, 0, 20, **{name: np.where(spoiled, bad, good)})
     buffer = buffer_of(run_of(CONFIG, content))
     assert_close(buffer.samples(ORIGIN_S, ORIGIN_S + 20), np.where(spoiled, np.nan, TRUTH))
-    sensors, usable, [problem] = buffer.quality()
-    assert (sensors, usable) == (3, 2)
+    sensors, [problem], [(ailing, _)] = buffer.quality()
+    assert (sensors, ailing) == (3, "PMU 1")
     assert words in problem and "PMU 1" in problem
 
 
@@ -121,11 +122,51 @@ def test_a_frozen_sensor_is_blanked():
     assert_close(window(frequency_hz=60 + deviation, angle_rad=angle), expected)
 
 
+def freeze_both(hz, angle):
+    hz[1, 400:], angle[1, 400:] = hz[1, 399], angle[1, 399]
+
+
+def freeze_frequency(hz, angle):
+    hz[1, 250:] = 60.0
+
+
+def spike(hz, angle):
+    hz[1, [100, 350, 351, 500]] += 0.05
+
+
+def fault_and_clearing(hz, angle):
+    hz[:, [300, 301, 310, 311]] += 0.5
+
+
+def whole_millihertz(hz, angle):
+    hz[:], angle[:] = 60.013, np.nan
+    hz[:, ::90] = 60.014
+
+
+@pytest.mark.parametrize(
+    ("spoil", "state"),
+    [
+        (freeze_both, "frozen"),
+        (freeze_frequency, "frozen"),
+        (spike, "spiking"),
+        (fault_and_clearing, None),
+        (whole_millihertz, None),
+    ],
+)
+def test_frozen_and_spiking_sensors_are_named_and_healthy_ones_are_not(spoil, state):
+    hz, angle = swing(TIMES_S, amplitude_hz=0.005)
+    hz += 60
+    spoil(hz, angle)
+    run = run_of(CONFIG, frames(CONFIG, 0, 20, frequency_hz=hz, angle_rad=angle))
+    expected = ([f"a: {state}: PMU 1"], [("PMU 1", state)]) if state else ([], [])
+    assert buffer_of(run).quality() == (3, *expected)
+
+
 def test_jittered_stamps_snap_and_stamps_off_the_grid_are_a_clock_fault():
     jitter_s = np.random.default_rng(0).uniform(-0.005, 0.005, 600)
     assert_close(window(times_s=ORIGIN_S + TIMES_S + jitter_s), TRUTH)
     drifting = frames(CONFIG, 0, 20, times_s=ORIGIN_S + np.arange(600) / 29.75)
-    assert "clock fault" in " ".join(buffer_of(run_of(CONFIG, drifting)).quality()[2])
+    assert "clock fault" in " ".join(buffer_of(run_of(CONFIG, drifting)).quality().problems)
 
 
 @pytest.mark.parametrize(
@@ -192,7 +233,7 @@ def test_a_window_waits_for_live_streams_only():
     assert buffer.complete_until(ORIGIN_S + 10)
     buffer.add(run_of(CONFIG, frames(CONFIG, 10, 14), "a"))
     assert buffer.complete_until(ORIGIN_S + 14)
-    assert buffer.quality() == (6, 3, ["b: its newest frame is 4 s behind the others"])
+    assert buffer.quality() == (6, ["b: its newest frame is 4 s behind the others"], ABSENT)
 
 
 @pytest.mark.parametrize("offset_s", [-37, 18])
@@ -207,8 +248,8 @@ def test_a_rate_too_low_for_the_band_is_reported():
     slow = configuration(rate=1)
     assert buffer_of(run_of(slow, frames(slow, 0, 10))).quality() == (
         3,
-        0,
         ["a: its rate is outside 10 to 240 frames a second"],
+        ABSENT,
     )
 
 

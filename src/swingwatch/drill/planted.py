@@ -70,7 +70,7 @@ def _publishing(spoil: Callable[[Verdict], Verdict]) -> Runner:
     conclude = Solve.conclude
 
     async def run(context: NodeContext) -> None:
-        with patch.object(Solve, "conclude", lambda self: spoil(conclude(self))):
+        with patch.object(Solve, "conclude", lambda *given: spoil(conclude(*given))):
             await coordinator.run(context)
 
     return run

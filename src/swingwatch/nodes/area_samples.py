@@ -14,7 +14,14 @@ from swingwatch.nodes.area_levels import LevelsFile
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.streams import StreamReader
 from swingwatch.protocol.area import Fitted
-from swingwatch.protocol.messages import MAX_PROBLEM_CHARS, MAX_PROBLEMS, Health, Subject
+from swingwatch.protocol.messages import (
+    MAX_AILING,
+    MAX_NAME_CHARS,
+    MAX_PROBLEM_CHARS,
+    MAX_PROBLEMS,
+    Health,
+    Subject,
+)
 from swingwatch.protocol.timing import REVISABLE_S
 
 log = logging.getLogger(__name__)
@@ -96,9 +103,14 @@ class AreaSamples:
         return self._health
 
     def _assess(self) -> Health:
-        sensors, usable, problems = self._buffer.quality()
+        sensors, problems, ailing = self._buffer.quality()
         problems = [*self.shipper.problems(), *self.reader.problems(), *problems]
-        return Health(sensors, usable, [p[:MAX_PROBLEM_CHARS] for p in problems[:MAX_PROBLEMS]])
+        return Health(
+            sensors,
+            sensors - len(ailing),
+            [problem[:MAX_PROBLEM_CHARS] for problem in problems[:MAX_PROBLEMS]],
+            [(name[:MAX_NAME_CHARS], state) for name, state in ailing[:MAX_AILING]],
+        )
 
     def _note_late(self, times_s: list[float]) -> None:
         times_s += self._late_span_s or ()

@@ -1,7 +1,6 @@
 """An area's recent samples, from all its streams, on one time base."""
 
 import math
-from collections import defaultdict
 from dataclasses import dataclass, field
 from statistics import median
 from typing import TypeVar
@@ -13,14 +12,13 @@ from swingwatch.phasor.clock import AGREEMENT_S
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE, SNAP_TOLERANCE
+from swingwatch.phasor.quality import RECENT_S, STATE_WORDS, Quality, ailing_stations
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.resample import first_index
 from swingwatch.phasor.track import Track
-from swingwatch.phasor.validity import FAULT_WORDS, Fault
 
 MAX_CONFIGURATIONS = 4  # kept for one stream
 LIVE_S = 3.0  # a stream this far behind the others is not waited for
-QUALITY_S = 2
 NAMES_SHOWN = 3
 
 Key = TypeVar("Key")
@@ -103,17 +101,15 @@ class SampleBuffer:
         tracks = (track for feed in self._feeds.values() for track in feed.tracks.values())
         return sum(track.frames_in(start_s, end_s) for track in tracks)
 
-    def quality(self) -> tuple[int, int, list[str]]:
-        """How many sensors there are, how many are usable now, and what ails the rest."""
-        sensors = usable = 0
-        problems = []
+    def quality(self) -> Quality:
+        sensors, problems, ailing = 0, [], []
         newest_s = self.newest_s or 0.0
         for stream, feed in self._feeds.items():
-            sensors += len(feed.layout.configuration.stations)
-            count, troubles = _assess(feed, newest_s)
-            usable += count
-            problems += [f"{stream}: {trouble}" for trouble in troubles]
-        return sensors, usable, problems
+            own = _assess(feed, newest_s)
+            sensors += own.sensors
+            problems += [f"{stream}: {problem}" for problem in own.problems]
+            ailing += own.ailing
+        return Quality(sensors, problems, ailing)
 
     def _track(self, feed: _Feed, layout: Layout) -> Track:
         tracks, configuration = feed.tracks, layout.configuration
@@ -168,27 +164,28 @@ def _has_usable_rate(layout: Layout) -> bool:
     return MIN_RATE <= layout.configuration.rate <= MAX_STREAM_RATE
 
 
-def _assess(feed: _Feed, newest_s: float) -> tuple[int, list[str]]:
-    configuration = feed.layout.configuration
-    track = feed.tracks.get(configuration)
-    if track is None:
-        return 0, [f"its rate is outside {MIN_RATE} to {MAX_STREAM_RATE} frames a second"]
-    if feed.newest_s < newest_s - LIVE_S:
-        return 0, [f"its newest frame is {newest_s - feed.newest_s:.0f} s behind the others"]
+def _assess(feed: _Feed, newest_s: float) -> Quality:
+    names = [station.name for station in feed.layout.configuration.stations]
+    track = feed.tracks.get(feed.layout.configuration)
+    if track is None or feed.newest_s < newest_s - LIVE_S:
+        problem = (
+            f"its newest frame is {newest_s - feed.newest_s:.0f} s behind the others"
+            if track
+            else f"its rate is outside {MIN_RATE} to {MAX_STREAM_RATE} frames a second"
+        )
+        return Quality(len(names), [problem], [(name, "absent") for name in names])
     end_s = math.floor(feed.newest_s) + 1
-    start_s = end_s - QUALITY_S - 1
-    known = np.isfinite(track.deviations(start_s, end_s)).sum(axis=1)
-    usable = 2 * known > track.frames_in(start_s, end_s)
-    names = defaultdict(list)
-    if len(unusable := np.flatnonzero(~usable)):
-        for index, fault in zip(unusable, track.newest_faults()[unusable], strict=True):
-            names[Fault(fault)].append(configuration.stations[index].name)
-    troubles = [f"{FAULT_WORDS[fault]}: {_some(ailing)}" for fault, ailing in names.items()]
-    if track.off_grid_at_s >= start_s:
-        troubles.append(f"clock fault: timestamps are not evenly spaced at {track.rate} a second")
-    if track.clash_at_s >= start_s:
-        troubles.append("timestamps repeat: a leap second, or its clock stepped back")
-    return int(usable.sum()), troubles
+    ailing = [(names[at], state) for at, state in ailing_stations(track, end_s).items()]
+    problems = [
+        f"{words}: {_some(alike)}"
+        for state, words in STATE_WORDS.items()
+        if (alike := [name for name, own in ailing if own == state])
+    ]
+    if track.off_grid_at_s >= end_s - RECENT_S:
+        problems.append(f"clock fault: timestamps are not evenly spaced at {track.rate} a second")
+    if track.clash_at_s >= end_s - RECENT_S:
+        problems.append("timestamps repeat: a leap second, or its clock stepped back")
+    return Quality(len(names), problems, ailing)
 
 
 def _some(names: list[str]) -> str:

@@ -78,6 +78,10 @@ class Track:
         deviation_hz, angle_rad = self._held(self._values, start_s, end_s)
         return believable(deviation_hz, angle_rad, self.rate, self.layout.nominal_hz)
 
+    def sent_hz(self, start_s: float, end_s: float) -> Floats:
+        """As `deviations`, with what is frozen or implausible left in."""
+        return self._held(self._values[0], start_s, end_s).astype(np.float64)
+
     def samples(self, start_s: float, end_s: float) -> Floats:
         """[station, sample] in absolute Hz at RATE_HZ."""
         values = resample(self.deviations(start_s, end_s), self.rate)

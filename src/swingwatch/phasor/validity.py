@@ -26,14 +26,6 @@ class Fault(IntEnum):
     INVALID = 3
 
 
-FAULT_WORDS = {
-    Fault.NONE: "no plausible frequency",
-    Fault.NO_VOLTAGE: "no voltage",
-    Fault.CLOCK: "clock not synchronised",
-    Fault.INVALID: "marked invalid by the sender",
-}
-
-
 def faults(measured: Measurements, time_quality: NDArray[np.uint8]) -> NDArray[np.uint8]:
     """[station, frame]."""
     found = (measured.magnitude_v == 0).astype(np.uint8) * np.uint8(Fault.NO_VOLTAGE)

@@ -110,7 +110,7 @@ class Attempt:
         return Checkpoint(self._head.epoch, self.subject.end, self._checkpoints_sent - 1, delta)
 
     def _conclude(self, solve: Solve) -> None:
-        verdict = solve.conclude()
+        verdict = solve.conclude(self._roster.lines)
         record = verdict.as_record(Window(self.subject.end - self._span_s, self.subject.end))
         record.version = self.version
         record.solver = Solver(

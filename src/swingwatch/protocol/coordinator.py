@@ -118,6 +118,7 @@ class Coordinator:
         self.nearby_peers: Sequence[str] = ()  # a detour through these costs less than it saves
         usual = report_pace(config.estimator.sample_wait_s)
         self._roster = Roster(config.area_ids(), config.hostile_budget, pace or usual)
+        self._roster.lines = {node.number: node.lines for node in config.with_role("area")}
         self._round_pace = pace or ROUND_PACE
         self._peers, self._ledger, self._clock = Peers(), LedgerView(), ClusterClock()
         self._term: Term | None = None

@@ -12,6 +12,8 @@ from swingwatch.record import Series
 Count = Annotated[int, Meta(ge=0, le=10**6)]
 Time = Annotated[float, Meta(ge=0, le=1e11)]
 MAX_PROBLEMS, MAX_PROBLEM_CHARS = 8, 200
+MAX_AILING, MAX_NAME_CHARS = 32, 32
+Name = Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
 
 
 class Message(Struct, array_like=True, tag=True):
@@ -33,6 +35,7 @@ class Health(Struct, array_like=True):
     problems: Annotated[
         list[Annotated[str, Meta(max_length=MAX_PROBLEM_CHARS)]], Meta(max_length=MAX_PROBLEMS)
     ] = []
+    ailing: Annotated[list[tuple[Name, Name]], Meta(max_length=MAX_AILING)] = []  # sensor, state
 
 
 class WindowClosed(Message):

@@ -6,6 +6,7 @@ from math import inf
 from statistics import median_low
 
 from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
+from swingwatch.estimator.certify.sources import Lines
 from swingwatch.protocol.clock import Ratchet
 from swingwatch.protocol.messages import Health, WindowClosed
 from swingwatch.protocol.quorum import Quorum
@@ -45,6 +46,7 @@ class Reports:
 class Roster:
     def __init__(self, ids: list[int], hostile_budget: int, pace: Pace) -> None:
         self.ids, self.hostile_budget, self._pace = ids, hostile_budget, pace
+        self.lines: Lines = {}
         self.linked: dict[int, Presence] = {}
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
         self._windows: dict[int, Reports] = {}
@@ -118,6 +120,7 @@ class Roster:
                 status.connected, health = True, presence.health
                 status.sensors, status.usable_sensors = health.sensors, health.usable_sensors
                 status.problems = health.problems
+                status.ailing = health.ailing
                 if (offset_s := presence.wall.offset_s) is not None:
                     status.clock_offset_s = round(steady_s + offset_s - now_s, 3)
         return statuses

@@ -11,6 +11,7 @@ class AreaStatus(Struct, array_like=True):
     sensors: int = 0
     usable_sensors: int = 0
     problems: list[str] = []  # short sentences from the area itself: untrusted text
+    ailing: list[tuple[str, str]] = []  # its first unusable sensors and their states: untrusted too
 
 
 class CoordinatorStatus(Struct):

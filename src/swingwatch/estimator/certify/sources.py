@@ -12,7 +12,13 @@ from dataclasses import dataclass, field
 from swingwatch.config import Line
 from swingwatch.estimator.flows import MAX_FLOWS, Flows, SwingFlows, decode_flows
 from swingwatch.estimator.model import MAX_SWINGS
-from swingwatch.estimator.tuning.sources import CLEAR_MARGIN, CLEAR_OVER_AMBIENT, LEAST_SHARE, PASSED_ON, SAME_HZ
+from swingwatch.estimator.tuning.sources import (
+    CLEAR_MARGIN,
+    CLEAR_OVER_AMBIENT,
+    LEAST_SHARE,
+    PASSED_ON,
+    SAME_HZ,
+)
 from swingwatch.record import Mode, Notice, Source, Withheld
 
 Lines = Mapping[int, Sequence[Line]]  # what each area's terminals meter

@@ -234,6 +234,7 @@ def test_a_window_waits_for_live_streams_only():
     buffer.add(run_of(CONFIG, frames(CONFIG, 10, 14), "a"))
     assert buffer.complete_until(ORIGIN_S + 14)
     assert buffer.quality() == (6, ["b: its newest frame is 4 s behind the others"], ABSENT)
+    assert buffer.quality(ORIGIN_S + 18).ailing == 2 * ABSENT
 
 
 @pytest.mark.parametrize("offset_s", [-37, 18])

@@ -103,7 +103,7 @@ class AreaSamples:
         return self._health
 
     def _assess(self) -> Health:
-        sensors, problems, ailing = self._buffer.quality()
+        sensors, problems, ailing = self._buffer.quality(self._collected_at_s)
         problems = [*self.shipper.problems(), *self.reader.problems(), *problems]
         return Health(
             sensors,

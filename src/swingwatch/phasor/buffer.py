@@ -101,11 +101,12 @@ class SampleBuffer:
         tracks = (track for feed in self._feeds.values() for track in feed.tracks.values())
         return sum(track.frames_in(start_s, end_s) for track in tracks)
 
-    def quality(self) -> Quality:
+    def quality(self, now_s: float = -math.inf) -> Quality:
+        """`now_s` is on the clock of the runs' arrivals."""
         sensors, problems, ailing = 0, [], []
         newest_s = self.newest_s or 0.0
         for stream, feed in self._feeds.items():
-            own = _assess(feed, newest_s)
+            own = _assess(feed, newest_s, now_s)
             sensors += own.sensors
             problems += [f"{stream}: {problem}" for problem in own.problems]
             ailing += own.ailing
@@ -164,16 +165,19 @@ def _has_usable_rate(layout: Layout) -> bool:
     return MIN_RATE <= layout.configuration.rate <= MAX_STREAM_RATE
 
 
-def _assess(feed: _Feed, newest_s: float) -> Quality:
+def _assess(feed: _Feed, newest_s: float, now_s: float) -> Quality:
     names = [station.name for station in feed.layout.configuration.stations]
     track = feed.tracks.get(feed.layout.configuration)
-    if track is None or feed.newest_s < newest_s - LIVE_S:
-        problem = (
-            f"its newest frame is {newest_s - feed.newest_s:.0f} s behind the others"
-            if track
-            else f"its rate is outside {MIN_RATE} to {MAX_STREAM_RATE} frames a second"
-        )
-        return Quality(len(names), [problem], [(name, "absent") for name in names])
+
+    def absent(*problems: str) -> Quality:
+        return Quality(len(names), list(problems), [(name, "absent") for name in names])
+
+    if track is None:
+        return absent(f"its rate is outside {MIN_RATE} to {MAX_STREAM_RATE} frames a second")
+    if feed.newest_s < newest_s - LIVE_S:
+        return absent(f"its newest frame is {newest_s - feed.newest_s:.0f} s behind the others")
+    if feed.arrival_s < now_s - LIVE_S:
+        return absent()  # the stream's reader says why
     end_s = math.floor(feed.newest_s) + 1
     ailing = [(names[at], state) for at, state in ailing_stations(track, end_s).items()]
     problems = [

@@ -12,7 +12,7 @@ import numpy as np
 from swingwatch.arrays import RATE_HZ, STEP_S
 from swingwatch.config import Line, load_versioned
 from swingwatch.errors import UserError
-from swingwatch.files import write_durably
+from swingwatch.files import make_private, write_durably
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import STAT_INVALID, Layout
 from swingwatch.simulator.dynamics import BLOCK, block_times_s, first_sample
@@ -111,7 +111,7 @@ def save_simulation(
 ) -> None:
     """The origin is rounded down to a window's end. A recording's areas are numbered in order."""
     folder = root / FOLDER
-    folder.mkdir(parents=True, exist_ok=True)
+    make_private(folder)  # it may hold a real recording
     if play is None:
         grid, content = World(scenario, areas, seed).grid, io.BytesIO()
         np.savez(content, **{field.name: getattr(grid, field.name) for field in fields(grid)})

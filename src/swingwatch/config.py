@@ -1,5 +1,6 @@
 """A cluster's configuration, and one node's view of it."""
 
+import ipaddress
 import tomllib
 from dataclasses import dataclass
 from functools import cached_property
@@ -92,6 +93,20 @@ class NamedMode(Settings, kw_only=True):
             raise ValueError("from_hz must be below to_hz")
 
 
+class C37Output(Settings, kw_only=True):
+    """docs/c37-output.md explains each."""
+
+    port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = 4712
+    idcode: Annotated[int, msgspec.Meta(ge=1, le=65534)] = 1
+    rate: Annotated[int, msgspec.Meta(ge=1, le=60)] = 10
+    nominal_hz: Literal[50, 60] = 60
+    allow: list[str] = []  # addresses and networks that may connect, besides loopback
+
+    def __post_init__(self) -> None:
+        for network in self.allow:
+            ipaddress.ip_network(network)  # its ValueError names the entry
+
+
 class GatewaySettings(Settings, kw_only=True):
     alert_below_pct: float = 5.0
     emergency_below_pct: float = 3.0
@@ -101,6 +116,7 @@ class GatewaySettings(Settings, kw_only=True):
     least_uncertified_mw: float = 10.0
     unseen_above_pct: Annotated[float, msgspec.Meta(ge=0, le=100)] = 20.0  # of the areas, silent
     modes: list[NamedMode] = []
+    c37: C37Output | None = None
     webhook_url: str | None = None
     # Files on each gateway's machine: absolute, or relative to the cluster's folder.
     webhook_token_file: str | None = None

@@ -4,12 +4,15 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
+from functools import partial
 
 from swingwatch.archive.client import Archive
-from swingwatch.config import NodeContext
+from swingwatch.config import C37Output, NodeContext
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.alarms.service import AlarmService
+from swingwatch.gateway.c37.frames import Snapshot
+from swingwatch.gateway.c37.server import ResultServer
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
@@ -56,6 +59,9 @@ class Gateway:
                 tasks.create_task(self.health.run(self.database))
                 tasks.create_task(self._keep_running("alarms", self._run_alarms))
                 tasks.create_task(self._keep_running("events", self._run_events))
+                if output := self.settings.c37:
+                    run = partial(self._run_c37, output)
+                    tasks.create_task(self._keep_running("C37.118 frames", run))
 
     async def _keep_running(self, part: str, run: Callable[[], Awaitable[None]]) -> None:
         """A fault in one part must not stop the records, or another part."""
@@ -67,6 +73,13 @@ class Gateway:
             self._failures[part] = f"This gateway's {part} have failed. Its log says why."
             await asyncio.sleep(RESTART_AFTER_S)
             del self._failures[part]
+
+    async def _run_c37(self, output: C37Output) -> None:
+        def snapshot() -> Snapshot:
+            return Snapshot(self.current("window"), self.current("ambient"), self.alarms.listed())
+
+        server = ResultServer(output, self.settings.modes, self.clock.now_s, snapshot)
+        await server.run(self.context.node.host)
 
     async def _run_alarms(self) -> None:
         try:

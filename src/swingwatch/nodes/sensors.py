@@ -3,19 +3,12 @@
 import asyncio
 import math
 import time
-from typing import cast
 
 from swingwatch.arrays import RATE_HZ
 from swingwatch.config import NodeContext
 from swingwatch.phasor.codec.configuration import encode_configuration
-from swingwatch.phasor.codec.framing import (
-    Command,
-    FrameError,
-    FrameSplitter,
-    Kind,
-    decode_command,
-    encode_frame,
-)
+from swingwatch.phasor.codec.framing import Command, Kind, encode_frame
+from swingwatch.phasor.server import CONFIGURATION_KINDS, Subscriber
 from swingwatch.simulator.dynamics import BLOCK
 from swingwatch.simulator.outbox import Outbox
 from swingwatch.simulator.setup import Simulation, load_simulation
@@ -24,24 +17,19 @@ from swingwatch.simulator.setup import Simulation, load_simulation
 AHEAD_TICKS = round(3.4 * RATE_HZ)
 TICK_MARGIN_S = 0.003
 MAX_BACKLOG_TICKS = 30 * RATE_HZ  # after a longer stall, or a step of the clock, frames are lost
-MAX_UNSENT_BYTES = 1 << 20
 MAX_CLIENTS_PER_AREA = 4
 CACHE_MIB = 64
-CONFIGURATION_KINDS: dict[int, Kind] = {
-    Command.SEND_CFG1: Kind.CFG1,
-    Command.SEND_CFG2: Kind.CFG2,
-    Command.SEND_CFG3: Kind.CFG3,
-}
 
 
-class Client(asyncio.Protocol):
+class Client(Subscriber):
     def __init__(self, server: "SensorServer") -> None:
-        self._server, self._splitter = server, FrameSplitter()
+        super().__init__()
+        self._server = server
         self.area = 0
         self.outbox: Outbox | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast(asyncio.Transport, transport)
+        super().connection_made(transport)
         if len(self._server.clients) >= MAX_CLIENTS_PER_AREA * self._server.simulation.areas:
             self.transport.abort()
         else:
@@ -50,23 +38,10 @@ class Client(asyncio.Protocol):
     def connection_lost(self, error: Exception | None) -> None:
         self._server.clients.discard(self)
 
-    def data_received(self, received: bytes) -> None:
-        for frame in self._splitter.feed(received):
-            try:
-                idcode, command = decode_command(frame)
-            except FrameError:
-                continue
-            if 1 <= idcode <= self._server.simulation.areas and not self.transport.is_closing():
-                self._obey(idcode - 1, command)
-
-    def send(self, content: bytes) -> None:
-        if self.transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
-            self.transport.abort()
-        elif content and not self.transport.is_closing():
-            self.transport.write(content)
-
-    def _obey(self, area: int, command: int) -> None:
-        simulation, second = self._server.simulation, int(time.time())
+    def obey(self, idcode: int, command: int) -> None:
+        simulation, second, area = self._server.simulation, int(time.time()), idcode - 1
+        if not 0 <= area < simulation.areas or self.transport.is_closing():
+            return
         if command == Command.START and (self.outbox is None or area != self.area):
             self.area, self.outbox = area, Outbox(simulation, area, self._server.tick() + 1)
         elif command == Command.STOP:

@@ -49,6 +49,7 @@ class Station(Struct, frozen=True, order=True):
     analogs: tuple[str, ...] = ()
     digital_words: int = 0
     change_count: int = 0
+    bit_names: tuple[str, ...] = ()  # of the first digital bits. Sent, but not read
 
 
 class Configuration(Struct, frozen=True, order=True, cache_hash=True):
@@ -171,6 +172,7 @@ def _clipped(name: str, size: int) -> bytes:
 
 def _channel_names(station: Station) -> list[str]:
     bits = [""] * (BITS_IN_DIGITAL_WORD * station.digital_words)
+    bits[: len(station.bit_names)] = station.bit_names
     return [*(phasor.name for phasor in station.phasors), *station.analogs, *bits]
 
 

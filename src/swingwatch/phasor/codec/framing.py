@@ -58,12 +58,12 @@ def body_of(frame: bytes) -> bytes:
     return frame[HEADER.size : -CHECKSUM_BYTES]
 
 
-def encode_frame(kind: Kind, idcode: int, body: bytes, second: int = 0) -> bytes:
+def encode_frame(kind: Kind, idcode: int, body: bytes, second: int = 0, fraction: int = 0) -> bytes:
     size = MIN_FRAME_BYTES + len(body)
     if size > MAX_FRAME_BYTES:
         raise FrameError(f"a frame holds at most {MAX_FRAME_BYTES} bytes, not {size}")
     version = VERSION_2011 if kind == Kind.CFG3 else VERSION_2005
-    content = HEADER.pack(SYNC, kind << 4 | version, size, idcode, second, 0) + body
+    content = HEADER.pack(SYNC, kind << 4 | version, size, idcode, second, fraction) + body
     return content + checksum(content).to_bytes(CHECKSUM_BYTES)
 
 

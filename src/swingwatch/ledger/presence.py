@@ -25,6 +25,8 @@ class Presence:
         ]
         outcome = await self._etcd.transact(steps, timeout_s=timeout_s)
         return {
-            pair.key.removeprefix(PRESENCE).decode(): msgspec.json.decode(pair.value, type=Heartbeat)
+            pair.key.removeprefix(PRESENCE).decode(): msgspec.json.decode(
+                pair.value, type=Heartbeat
+            )
             for pair in outcome.pairs(-1)
         }

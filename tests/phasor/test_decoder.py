@@ -10,7 +10,15 @@ from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import ClockCheck
 from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, layout_of
-from swingwatch.phasor.codec.framing import FrameError, FrameSplitter, Kind, body_of, encode_frame
+from swingwatch.phasor.codec.framing import (
+    HEADER,
+    FrameError,
+    FrameSplitter,
+    Kind,
+    body_of,
+    checksum,
+    encode_frame,
+)
 from swingwatch.phasor.decoder import MAX_HELD_BYTES, StreamDecoder
 
 CONFIG = configuration()
@@ -168,3 +176,27 @@ def test_a_stream_is_usable_at_once_when_its_clock_is_put_right():
     buffer.add(run_of(CONFIG, frames(CONFIG, 0, 2)))
     assert np.isfinite(buffer.samples(ORIGIN_S, ORIGIN_S + 2)).all()
     assert not buffer.complete_until(ORIGIN_S + 4)
+
+
+def under_one_checksum(body, room):
+    def head(index, size):
+        return HEADER.pack(0xAA, 0x52, 16 + size, 7, 0, 0) + index.to_bytes(2)
+
+    body += checksum(head(1, room) + body).to_bytes(2)
+    parts = [body[at : at + room] for at in range(0, len(body), room)]
+    indexes = [*range(1, len(parts)), 0xFFFF]
+    return b"".join(head(n, len(part)) + part for n, part in zip(indexes, parts, strict=True))
+
+
+@pytest.mark.parametrize("read_bytes", [1, 37, 10**6])
+@pytest.mark.parametrize("room", [50, 200])
+def test_cfg3_fragments_under_one_checksum(read_bytes, room):
+    config = configuration(stations=5)
+    sent = under_one_checksum(encode_configuration(config, Kind.CFG3)[16:-2], room)
+    damaged = sent[:-9] + b"?" + sent[-8:]
+    content, splitter = damaged + sent[:-20] + frames(config, 0, 1) + sent, FrameSplitter()
+    reads = (content[at : at + read_bytes] for at in range(0, len(content), read_bytes))
+    found = [frame for read in reads for frame in splitter.feed(read)]
+    [(cfg3, data)] = StreamDecoder().feed(found)
+    assert (layout_of(cfg3).configuration, data) == (config, frames(config, 0, 1))
+    assert len(found) == 31

@@ -97,10 +97,22 @@ async def test_a_device_that_has_only_cfg3_is_asked_for_that(monkeypatch):
 
 async def test_a_device_that_never_answers_is_named_and_dialled_again(monkeypatch):
     monkeypatch.setattr(streams, "SILENCE_S", 0.1)
+    monkeypatch.setattr(streams, "CONFIGURATION_S", 0.2)
     device = Device(CONFIG, answers=[])
     async with device.on_tcp() as port, reading({"port": port}) as reader:
         await until(lambda: device.connections >= 2)
         await until(lambda: reader.problems() == [f"127.0.0.1:{port}/7: no data for 0.1 s"])
+
+
+async def test_a_slow_configuration_is_waited_for_on_the_same_connection(monkeypatch):
+    monkeypatch.setattr(streams, "SILENCE_S", 0.1)
+    device = Device(CONFIG, answers=[])
+    async with device.on_tcp() as port, reading({"port": port}) as reader:
+        await until(lambda: "no data for" in reader.problems()[0])
+        await asyncio.sleep(0.2)
+        device.send(encode_configuration(CONFIG) + SECOND)
+        assert content(await drained(reader, 30)) == SECOND
+        assert device.connections == 1
 
 
 async def test_a_wrong_idcode_is_named(monkeypatch):

@@ -3,17 +3,20 @@
 from collections import deque
 from itertools import groupby
 
-from swingwatch.phasor.codec.configuration import (
+from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, Layout, layout_of
+from swingwatch.phasor.codec.framing import (
     FIRST_FRAGMENT,
     LAST_FRAGMENT,
+    MAX_FRAGMENTS,
     ONLY_FRAGMENT,
+    FrameError,
+    Kind,
     fragment_index,
+    head_of,
+    kind_of,
 )
-from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, Layout, layout_of
-from swingwatch.phasor.codec.framing import FrameError, Kind, head_of, kind_of
 
 MAX_HELD_BYTES = 2 << 20  # of data frames that wait for their configuration
-MAX_FRAGMENTS = 32
 ABSENT_STATION = 0xFFFF  # some concentrators set every STAT bit
 
 

@@ -22,7 +22,8 @@ from swingwatch.phasor.transport import (
 )
 
 SILENCE_S = 5.0  # without a data frame for this long, a stream is connected afresh
-ANSWER_S = 1.0  # how long a request for the configuration is given
+ANSWER_S = 1.0  # before the configuration is asked for again. It doubles each time
+CONFIGURATION_S = 30.0  # a busy concentrator may take this long, and starts over on each connection
 POLL_S = 0.05  # during a handshake; and for UDP, where the kernel drops what does not fit
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.1, 2.0
 TROUBLE_SHOWN_S = 60.0
@@ -146,15 +147,18 @@ class _Link:
 
     async def _fetch_configuration(self) -> None:
         """Never asks for the header frame, which some devices do not answer."""
-        requests = [Command.SEND_CFG2]
+        requests, answer_s = [Command.SEND_CFG2], ANSWER_S
         while self._decoder.wants_configuration:
             self._send(*requests)
-            ask_again_at = time.monotonic() + ANSWER_S
+            ask_again_at = time.monotonic() + answer_s
             while self._decoder.wants_configuration and time.monotonic() < ask_again_at:
                 await self._wait(POLL_S)
             requests = [Command.SEND_CFG3, Command.SEND_CFG2, Command.START]
+            answer_s = min(2 * answer_s, CONFIGURATION_S)
+        self._heard_at = time.monotonic()
 
     async def _wait(self, longest_s: float) -> None:
+        was_unconfigured = self._decoder.wants_configuration
         timer = asyncio.get_running_loop().call_later(longest_s, self._attention.set)
         await self._attention.wait()
         timer.cancel()
@@ -163,9 +167,10 @@ class _Link:
         self._attention.clear()
         if self._failure:
             raise self._failure
-        if time.monotonic() - self._heard_at > SILENCE_S:
+        if (silent_s := time.monotonic() - self._heard_at) > SILENCE_S:
             self._outage = self._silence()
-            if self._stream.transport != "udp-listen":  # it would lose its configuration
+            is_due = silent_s > CONFIGURATION_S or not was_unconfigured
+            if is_due and self._stream.transport != "udp-listen":  # it would lose its configuration
                 raise TimeoutError(self._outage)
 
     def _silence(self) -> str:

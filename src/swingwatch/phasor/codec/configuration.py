@@ -8,13 +8,14 @@ from typing import Any
 from msgspec import Struct
 
 from swingwatch.phasor.codec.framing import (
-    MAX_FRAME_BYTES,
-    MIN_FRAME_BYTES,
     FrameError,
     FrameSplitter,
     Kind,
     body_of,
+    encode_fragments,
     encode_frame,
+    fragment_index,
+    fragment_indexes,
     idcode_of,
     kind_of,
 )
@@ -23,7 +24,6 @@ from swingwatch.phasor.codec.framing import (
 POLAR, FLOAT_PHASORS, FLOAT_ANALOGS, FLOAT_FREQUENCY = 1, 2, 4, 8
 ALL_FLOAT_POLAR = POLAR | FLOAT_PHASORS | FLOAT_ANALOGS | FLOAT_FREQUENCY
 
-ONLY_FRAGMENT, FIRST_FRAGMENT, LAST_FRAGMENT = 0, 1, 0xFFFF  # CFG-3's CONT_IDX
 NAME_BYTES = 16
 BITS_IN_DIGITAL_WORD = 16
 CFG2_SCALE_UNIT = 1e-5
@@ -67,8 +67,9 @@ def encode_configuration(
     body = struct.pack(">IH", configuration.time_base, len(configuration.stations))
     body += b"".join(map(encode_station, configuration.stations))
     body += struct.pack(">h", configuration.rate)
-    bodies = _fragments(body) if kind == Kind.CFG3 else [body]
-    return b"".join(encode_frame(kind, configuration.idcode, part, second) for part in bodies)
+    if kind == Kind.CFG3:
+        return b"".join(encode_fragments(configuration.idcode, body, second))
+    return encode_frame(kind, configuration.idcode, body, second)
 
 
 def decode_configuration(content: bytes) -> Configuration:
@@ -88,23 +89,8 @@ def decode_configuration(content: bytes) -> Configuration:
     return Configuration(idcode_of(frames[0]), stations, rate, time_base)
 
 
-def fragment_index(frame: bytes) -> int:
-    return int.from_bytes(body_of(frame)[:2]) if kind_of(frame) == Kind.CFG3 else ONLY_FRAGMENT
-
-
-def _fragment_indexes(count: int) -> list[int]:
-    return [ONLY_FRAGMENT] if count == 1 else [*range(FIRST_FRAGMENT, count), LAST_FRAGMENT]
-
-
-def _fragments(body: bytes) -> list[bytes]:
-    room = MAX_FRAME_BYTES - MIN_FRAME_BYTES - 2
-    parts = [body[at : at + room] for at in range(0, len(body), room)]
-    indexes = _fragment_indexes(len(parts))
-    return [index.to_bytes(2) + part for index, part in zip(indexes, parts, strict=True)]
-
-
 def _joined(fragments: Sequence[bytes]) -> bytes:
-    if list(map(fragment_index, fragments)) != _fragment_indexes(len(fragments)):
+    if list(map(fragment_index, fragments)) != fragment_indexes(len(fragments)):
         raise FrameError("a fragment of the CFG-3 frame is missing")
     return b"".join(body_of(fragment)[2:] for fragment in fragments)
 

@@ -11,6 +11,9 @@ HEADER = struct.Struct(">BBHHII")  # sync, kind and version, size, idcode, secon
 CHECKSUM_BYTES = 2
 MIN_FRAME_BYTES = HEADER.size + CHECKSUM_BYTES
 MAX_FRAME_BYTES = 65535
+ONLY_FRAGMENT, FIRST_FRAGMENT, LAST_FRAGMENT = 0, 1, 0xFFFF  # CFG-3's CONT_IDX
+FRAGMENT_HEAD_BYTES = HEADER.size + 2
+MAX_FRAGMENTS = 32
 
 
 class FrameError(ValueError):
@@ -67,6 +70,25 @@ def encode_frame(kind: Kind, idcode: int, body: bytes, second: int = 0, fraction
     return content + checksum(content).to_bytes(CHECKSUM_BYTES)
 
 
+def fragment_index(frame: bytes) -> int:
+    is_cfg3 = kind_of(frame) == Kind.CFG3
+    return int.from_bytes(frame[HEADER.size : FRAGMENT_HEAD_BYTES]) if is_cfg3 else ONLY_FRAGMENT
+
+
+def fragment_indexes(count: int) -> list[int]:
+    return [ONLY_FRAGMENT] if count == 1 else [*range(FIRST_FRAGMENT, count), LAST_FRAGMENT]
+
+
+def encode_fragments(idcode: int, body: bytes, second: int) -> list[bytes]:
+    """A CFG-3 frame, in as many fragments as it takes."""
+    room = MAX_FRAME_BYTES - FRAGMENT_HEAD_BYTES - CHECKSUM_BYTES
+    parts = [body[at : at + room] for at in range(0, len(body), room)]
+    return [
+        encode_frame(Kind.CFG3, idcode, index.to_bytes(2) + part, second)
+        for index, part in zip(fragment_indexes(len(parts)), parts, strict=True)
+    ]
+
+
 def encode_command(idcode: int, command: Command, second: int = 0) -> bytes:
     return encode_frame(Kind.COMMAND, idcode, command.to_bytes(2), second)
 
@@ -103,9 +125,15 @@ class FrameSplitter:
                 at += size * len(alike)
                 if kind_of(frame) == Kind.DATA:
                     self._last_size = size
-            elif len(frame) < size and (size == self._last_size or not _holds_frames(frame)):
+            elif (len(frame) < size and (size == self._last_size or not _holds_frames(frame))) or (
+                end := _end_under_one_checksum(content, at)
+            ) > len(content):
                 break
+            elif end and (fragments := _with_own_checksums(content[at:end])):
+                frames += fragments
+                at = end
             else:
+                patience_bytes -= max(end - at, 0)
                 patience_bytes -= len(frame)
                 resume = content.find(SYNC, at + 1) if patience_bytes > 0 else -1
                 resume = len(content) if resume < 0 else resume
@@ -133,6 +161,39 @@ def _frames_like(first: bytes, content: bytes, start: int) -> list[bytes]:
             break
         frames.append(frame)
     return frames
+
+
+def _end_under_one_checksum(content: bytes, start: int) -> int:
+    """Where the CFG-3 fragments that start here end, which may be past the content; or 0.
+
+    Concentrators built on GPA's library give a fragment no checksum of its own.
+    """
+    at = start
+    for number in range(FIRST_FRAGMENT, MAX_FRAGMENTS + 1):
+        head = content[at : at + FRAGMENT_HEAD_BYTES]
+        if len(head) < FRAGMENT_HEAD_BYTES:
+            return len(content) + 1
+        size, index = _declared_size(content, at), fragment_index(head)
+        is_last = index == LAST_FRAGMENT and at > start
+        if not size or not (index == number or is_last):
+            return 0
+        if at + size > len(content) and _holds_frames(content[at:]):
+            return 0
+        at += size
+        if is_last:
+            return at
+    return 0
+
+
+def _with_own_checksums(content: bytes) -> list[bytes]:
+    """The same configuration in the standard's fragments, or none if the one checksum is wrong."""
+    whole, at = content[:FRAGMENT_HEAD_BYTES], 0
+    while size := _declared_size(content, at):
+        whole += content[at + FRAGMENT_HEAD_BYTES : at + size]
+        at += size
+    _, _, _, idcode, second, _ = HEADER.unpack_from(whole)
+    body = whole[FRAGMENT_HEAD_BYTES:-CHECKSUM_BYTES]
+    return [] if checksum(whole) else encode_fragments(idcode, body, second)
 
 
 def _declared_size(content: bytes, at: int) -> int:

@@ -1,6 +1,21 @@
 """Inter-area oscillation modes by resilient distributed Prony analysis."""
 
 import os
+from importlib import import_module
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from swingwatch.errors import UserError
+    from swingwatch.offline.study import Analysis, analyze
+
+__all__ = ["Analysis", "UserError", "analyze"]
 
 # The matrices are tiny and the processes many, so BLAS threads only fight each other.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+
+def __getattr__(name: str) -> Any:
+    """Every cluster node imports this package, and none needs what `analyze` does."""
+    if name not in __all__:
+        raise AttributeError(f"module 'swingwatch' has no attribute {name!r}")
+    return getattr(import_module("swingwatch.offline.study"), name)

@@ -233,3 +233,7 @@ class NodeContext:
         return Credentials(
             folder / "authority.pem", folder / f"{self.name}.pem", folder / f"{self.name}.key"
         )
+
+
+def default_hostile_budget(areas: int) -> int:
+    return areas // 10

@@ -5,26 +5,16 @@ from pathlib import Path
 import numpy as np
 import pytest
 from scipy.signal import lfilter
-from support.recordings import save, table
+from support.recordings import ringdown, save, table
 
 from swingwatch.cli.main import dispatch
 from swingwatch.errors import UserError
-from swingwatch.offline import analysis
+from swingwatch.offline import analysis, windows
 from swingwatch.offline.workers import in_turn
 from swingwatch.phasor.recording import open_recording
 
 DATA = Path(__file__).parents[3] / "shared/data"
 needs_data = pytest.mark.skipif(not DATA.is_dir(), reason=f"{DATA} is absent")
-
-
-def ringdown(hz=0.5, damping_pct=6.0, amplitude_hz=0.03, areas=10, seconds=26, onset_s=1):
-    """[area, sample]: the same amplitude everywhere, half the areas against the other half."""
-    ratio = damping_pct / 100
-    pole = 2 * np.pi * hz * (1j - ratio / np.sqrt(1 - ratio**2))
-    elapsed_s = (np.arange(seconds * 30) / 30 - onset_s).clip(0)
-    sides = np.resize([1, -1], areas)[:, None]
-    noise = np.random.default_rng(0).normal(0, 2e-5, (areas, seconds * 30))
-    return 60 + sides * amplitude_hz * np.exp(pole * elapsed_s).imag + noise
 
 
 def as_npz(path, frequency_hz):
@@ -87,21 +77,17 @@ def test_the_frequency_is_the_damped_one_even_at_high_damping(analyze, tmp_path)
 
 
 @pytest.mark.parametrize("amplitude_mhz", [5, 100])
-def test_amplitude_is_physical_and_samples_are_left_as_they_were(analyze, tmp_path, amplitude_mhz):
+def test_amplitude_is_physical(analyze, tmp_path, amplitude_mhz):
     sent = ringdown(0.5, 0, amplitude_mhz / 1000, seconds=20, onset_s=0)
     path = as_npz(tmp_path / "a.npz", sent)
     assert analyze(path)[0]["modes"][0]["amplitude_mhz"] == pytest.approx(amplitude_mhz, rel=0.1)
-    samples = open_recording([path]).samples(0, -8, 20)
-    before = samples.copy()
-    analysis.fit_window(samples)
-    np.testing.assert_array_equal(samples, before)
 
 
 def test_windows_end_on_even_seconds_of_the_files_own_time(analyze, tmp_path):
     times_s = 1_288_416_353.5 + np.arange(26 * 30) / 30
     path = save(tmp_path / "a.csv", table(["time,A,B,C"], times_s, *ringdown(areas=3)))
-    windows = [record["window"] for record in analyze(path)]
-    assert windows == [{"start": 1_288_416_354 + n, "end": 1_288_416_374 + n} for n in (0, 2, 4)]
+    spans = [record["window"] for record in analyze(path)]
+    assert spans == [{"start": 1_288_416_354 + n, "end": 1_288_416_374 + n} for n in (0, 2, 4)]
 
 
 def test_absent_areas_are_in_no_list_and_the_budget_stays(analyze, tmp_path):
@@ -119,6 +105,11 @@ def test_absent_areas_are_in_no_list_and_the_budget_stays(analyze, tmp_path):
         (["--without", "10"], "no area '10'"),
         (["--max-hostile", "5"], "from 0 to 4"),
         (["--plot", "a.csv"], "writes a .png"),
+        (["--timezone", "Mars/Olympus"], "is no zone"),
+        (["--rate", "0"], "--rate must be"),
+        (["--from", "noon"], "neither seconds nor"),
+        (["--from", "10"], "covers 16.0 s between --from and --to"),
+        (["--pooled", "--from", "24"], "needs 4 s"),
         (["missing.csv"], "missing.csv: No such file"),
     ],
 )
@@ -135,7 +126,7 @@ def test_areas_are_listed_and_can_be_left_out_by_name(analyze, tmp_path, capsys)
 
 
 def test_a_short_recording_says_how_long_it_is(analyze, tmp_path):
-    with pytest.raises(UserError, match=r"covers 19\.0 s"):
+    with pytest.raises(UserError, match=r"covers 19\.0 s.*--pooled"):
         analyze(as_npz(tmp_path / "a.npz", ringdown(seconds=19)))
 
 
@@ -146,8 +137,8 @@ def test_workers_give_the_same_records_and_reputation_is_carried(tmp_path, monke
     arguments = recording, analysis.plan_jobs(recording), recording.area_ids, 1
     monkeypatch.setattr(analysis, "FITS_WORTH_A_PROCESS", 1)
     in_parallel = list(analysis.analyze(*arguments, processes=3))
-    given, solve = [], analysis.solve_in_process
-    monkeypatch.setattr(analysis, "solve_in_process", lambda *a: given.append(a[-1]) or solve(*a))
+    given, solve = [], windows.Solve
+    monkeypatch.setattr(windows, "Solve", lambda *a: given.append(a[-1]) or solve(*a))
     assert list(analysis.analyze(*arguments, processes=1)) == in_parallel
     assert given == [b"", *(verdict.reputation for _, verdict in in_parallel[:-1])]
 

@@ -4,6 +4,7 @@ import csv
 import gzip
 import io
 import random
+import zipfile
 
 import comtrade
 import dpkt
@@ -113,6 +114,12 @@ COMTRADE = {
     "padded ascii": (cfg_text() + "\x1a", ascii_data() + b"\x1a" * 40),
     "padded binary": (cfg_text("BINARY") + "\x1a\x1a", binary_data("<i2") + b"\x1a" * 40),
     "empty time column": (cfg_text(), ascii_data([""] * 180)),
+    "counted from 0": (cfg_text(rates="1\n30,179"), ascii_data()),
+    "no fraction in its start": (cfg_text().replace("00.000000", "00"), ascii_data()),
+    "1991, with mm/dd/yy": (
+        cfg_text().replace(",2013", "").replace("15/01/2027,02:30", "01/15/27,08:00"),
+        ascii_data(),
+    ),
     "times without a rate": (cfg_text(rates="0\n0,180"), ascii_data()),
 }
 
@@ -124,6 +131,26 @@ def test_comtrade(tmp_path, kind):
     single = f"--- file type: CFG ---\n{cfg}\n--- file type: DAT X: 1 ---\n".encode() + dat
     for paths in (pair[:1], pair[1:], pair, [save(tmp_path / "b.cff", single)]):
         assert_reads_as(paths, start_s=ORIGIN_S)
+
+
+@pytest.mark.parametrize("data_format", ["ASCII", "BINARY"])
+def test_comtrade_status_bits_rule_out_their_stations_samples(tmp_path, data_format):
+    expected, raised = FREQUENCY_HZ.copy(), (TIMES_S >= 2) & (TIMES_S < 3)
+    expected[1, raised] = np.nan
+    rows = np.frombuffer(binary_data("<i2"), "<u2").reshape(180, -1).copy()
+    rows[:, -1] = raised
+    text = zip(ascii_data().splitlines(), raised, strict=True)
+    data = b"\n".join(line[:-1] + b"%d" % bit for line, bit in text)
+    save(tmp_path / "a.dat", data if data_format == "ASCII" else rows.tobytes())
+    cfg = save(tmp_path / "a.cfg", cfg_text(data_format).replace("Trip", "Süd:DTVLD"))
+    assert_reads_as([cfg], expected, ORIGIN_S)
+
+
+def test_comtrade_in_a_zip(tmp_path):
+    with zipfile.ZipFile(tmp_path / "a.zip", "w") as bundle:
+        for name, content in (("a.cfg", cfg_text()), ("a.dat", ascii_data()), ("a.hdr", "notes")):
+            bundle.writestr(name, content)
+    assert_reads_as([tmp_path / "a.zip"], start_s=ORIGIN_S)
 
 
 def test_comtrade_names_in_cp1251_stay_distinct(tmp_path):
@@ -271,6 +298,13 @@ FUZZED = {
     "a.csv": table(["Time,A,A,B", "T,F,VA,F"], TIMES_S, FREQUENCY_HZ[0], *ANGLE_RAD[:2]).encode(),
     "b.csv": table(
         ["t;A"], [f"1/2/2027 8:00:{s:06.3f}" for s in TIMES_S], FREQUENCY_HZ[0], delimiter=";"
+    ).encode(),
+    "c.csv": table(
+        ["time,tag,value,quality"],
+        TIMES_S.repeat(2)[:180] // 0.1 / 10,
+        ["A", "B"] * 90,
+        FREQUENCY_HZ[0],
+        ["Good"] * 180,
     ).encode(),
     "a.npz": npz(),
     "a.cfg": cfg_text().encode(),

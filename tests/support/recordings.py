@@ -31,8 +31,8 @@ def all_samples(recording, start_s=0, seconds=SECONDS):
     return np.concatenate(list(spans))
 
 
-def assert_reads_as(paths, expected=FREQUENCY_HZ, start_s=0, names=STATIONS, hz=1e-5):
-    recording = open_recording(paths)
+def assert_reads_as(paths, expected=FREQUENCY_HZ, start_s=0, names=STATIONS, hz=1e-5, hints=None):
+    recording = open_recording(paths, hints=hints)
     assert list(recording.area_names.values()) == names
     assert abs(recording.start_s - start_s) < 1e-3
     assert abs(recording.end_s - start_s - SECONDS) < 1e-3
@@ -60,3 +60,13 @@ def capture(segments, writer=dpkt.pcap.Writer):
         ip = dpkt.ip.IP(src=b"\x7f\0\0\2", dst=b"\x7f\0\0\1", p=protocol, data=segment)
         packets.writepkt(bytes(dpkt.ethernet.Ethernet(data=ip)), ts=ORIGIN_S)
     return file.getvalue()
+
+
+def ringdown(hz=0.5, damping_pct=6.0, amplitude_hz=0.03, areas=10, seconds=26, onset_s=1):
+    """[area, sample]: the same amplitude everywhere, half the areas against the other half."""
+    ratio = damping_pct / 100
+    pole = 2 * np.pi * hz * (1j - ratio / np.sqrt(1 - ratio**2))
+    elapsed_s = (np.arange(seconds * 30) / 30 - onset_s).clip(0)
+    sides = np.resize([1, -1], areas)[:, None]
+    noise = np.random.default_rng(0).normal(0, 2e-5, (areas, seconds * 30))
+    return 60 + sides * amplitude_hz * np.exp(pole * elapsed_s).imag + noise

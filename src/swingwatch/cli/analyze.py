@@ -1,134 +1,112 @@
 """`analyze`: the cluster's estimator over a recording."""
 
 import argparse
+import logging
 import os
 import sys
+from collections.abc import Iterable
 from dataclasses import fields
 from pathlib import Path
+from typing import TextIO
 
 import msgspec
 from tqdm import tqdm
 
-from swingwatch.arrays import WINDOW_S
 from swingwatch.cli.arguments import between
-from swingwatch.cluster.layout import default_hostile_budget
-from swingwatch.errors import UserError
 from swingwatch.estimator.certify.verdict import Verdict
+from swingwatch.events.words import describe_event
 from swingwatch.gateway.lines import describe
-from swingwatch.offline.analysis import analyze, plan_jobs
-from swingwatch.offline.trend import Trend
-from swingwatch.phasor.readers.source import MAX_SENSORS, MAX_SPAN_S, UNITS, Hints
-from swingwatch.phasor.readers.timeline import moment
-from swingwatch.phasor.recording import Recording, open_recording
+from swingwatch.offline.story import pooled_lines
+from swingwatch.offline.study import Options, Study, record_as_json
+from swingwatch.phasor.readers.source import MAX_SENSORS, UNITS
 from swingwatch.record import Record
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("files", nargs="+", type=Path, metavar="FILE", help="CSV, NPZ, COMTRADE, pcap or .c37")
-    add("--json", action="store_true", help="print one record a line")
-    add(
-        "--max-hostile",
-        type=between(0, MAX_SENSORS),
-        metavar="F",
-        help="areas that may lie (default: a tenth)",
-    )
-    add("--without", default="", metavar="AREA,...", help="ids or names of areas to leave out")
-    add("--area-map", type=Path, metavar="CSV", help="rows of station,area")
+    add("files", nargs="+", type=Path, metavar="FILE",
+        help="CSV, .xlsx, .mat, Parquet, NPZ, COMTRADE, pcap or .c37; zipped or not")  # fmt: skip
+    add("--json", action="store_true", help="print one record, or one event, a line")
     add("--plot", nargs="?", const=Path("analysis.png"), type=Path, metavar="PICTURE",
         help="draw waveforms, the fit and the damping trend (.png, .svg or .pdf)")  # fmt: skip
-    add("--list-areas", action="store_true", help="print each area's id and name, and stop")
-    add("--jobs", type=between(1, 256), metavar="N", help="processes to use (default: one a core)")
-    add("--rate", type=float, metavar="N")
-    add("--unit", type=str.lower, choices=UNITS)
-    add("--nominal", type=int, choices=(50, 60))
-    add("--timezone", metavar="ZONE")
-    add("--day-first", action="store_true", default=None)
+    add("--from", dest="from_", metavar="T", help="the file's own seconds, or ISO 8601")
+    add("--to", metavar="T")
+    add("--area-map", type=Path, metavar="CSV", help="rows of station,area")
+    add("--without", default="", metavar="AREA,...", help="ids or names of areas to leave out")
+    add("--max-hostile", type=between(0, MAX_SENSORS), metavar="F",
+        help="areas that may lie (default: a tenth)")  # fmt: skip
+    add("--jobs", type=between(1, 256), default=len(os.sched_getaffinity(0)), metavar="N",
+        help="processes to use (default: one a core)")  # fmt: skip
 
-
-def run(options: argparse.Namespace) -> None:
-    if options.plot:
-        _check_picture(options.plot)
-    processes = options.jobs or len(os.sched_getaffinity(0))
-    hints = Hints(**{field.name: getattr(options, field.name) for field in fields(Hints)})
-    recording = open_recording(options.files, options.area_map, hints, MAX_SPAN_S)
-    print(*recording.describe(), sep="\n", file=sys.stderr)
-    if options.list_areas:
-        for area in recording.area_ids:
-            name = recording.area_names[area]
-            line = f"{area}\t{name if name.isprintable() else ascii(name)}\n"
-            sys.stdout.buffer.write(line.encode())
-    else:
-        _analyze(recording, options, processes)
-
-
-def _analyze(recording: Recording, options: argparse.Namespace, processes: int) -> None:
-    roster = _roster(recording, options.without)
-    hostile_budget = _hostile_budget(options.max_hostile, len(recording.area_ids))
-    jobs = plan_jobs(recording)
-    span = f"{moment(recording.start_s)} to {moment(recording.end_s)}"
-    if not jobs:
-        raise UserError(
-            f"the recording covers {recording.end_s - recording.start_s:.1f} s ({span}), but a"
-            f" window needs {WINDOW_S} s that end on an even second"
-        )
-    print(
-        f"areas: {len(roster)}, sensors: {recording.sensor_count}, hostile budget:"
-        f" {hostile_budget}, {span}",
-        file=sys.stderr,
+    add = (
+        parser.add_argument_group("in place of the summary")
+        .add_mutually_exclusive_group()
+        .add_argument
     )
-    results = analyze(recording, jobs, roster, hostile_budget, processes)
-    shows_progress = sys.stderr.isatty() and not sys.stdout.isatty()
-    trend = Trend()
-    for job, verdict in tqdm(results, total=len(jobs), unit="window", disable=not shows_progress):
-        record = verdict.as_record(job.window)
-        print((_as_json if options.json else _as_text)(record, verdict), flush=True)
-        if options.plot:
-            trend.add(record)
-    if options.plot:
-        from swingwatch.offline.plot import draw  # matplotlib takes half a second to import
+    add("--events", action="store_true", help="print each swing, from its start to its end")
+    add("--windows", action="store_true", help="print a line for each window")
+    add("--pooled", action="store_true", help="fit all signals together over any span, uncertified")
+    add("--list-areas", action="store_true", help="print each area's id and name")
 
-        draw(recording, roster, trend, options.plot)
-        print(f"wrote {options.plot}", file=sys.stderr)
-
-
-def _check_picture(path: Path) -> None:
-    if path.suffix.lower() not in (".png", ".svg", ".pdf"):
-        raise UserError(f"--plot writes a .png, .svg or .pdf file, not {path}")
-    if not path.parent.is_dir():
-        raise UserError(f"--plot: there is no folder {path.parent}")
+    add = parser.add_argument_group("what a file may leave unsaid").add_argument
+    add("--rate", type=float, metavar="N", help="rows a second, where there are no usable times")
+    add("--unit", type=str.lower, choices=UNITS, help="of its frequencies, speeds or angles")
+    add("--nominal", type=int, metavar="HZ", help="50 or 60 (the default), for per-unit values")
+    add("--timezone", metavar="ZONE", help="of its times, such as Europe/Oslo (default: UTC)")
+    add("--day-first", action="store_true", default=None, help="01/02/2024 is 1 February")
+    add("--month-first", action="store_false", default=None, dest="day_first", help="2 January")
 
 
-def _roster(recording: Recording, without: str) -> list[int]:
-    ids = {name: area for area, name in recording.area_names.items()}
-    ids |= {str(area): area for area in recording.area_ids}
-    absent = [name.strip() for name in without.split(",") if name.strip()]
-    for name in absent:
-        if name not in ids:
-            raise UserError(f"--without: there is no area {name!r}; --list-areas shows them")
-    roster = sorted(set(recording.area_ids) - {ids[name] for name in absent})
-    if not roster:
-        raise UserError("--without leaves no area")
-    return roster
+def run(arguments: argparse.Namespace) -> None:
+    for handler in logging.getLogger().handlers:  # the readers' warnings are for a person
+        handler.setFormatter(logging.Formatter("%(message)s"))
+    options = Options(**{field.name: getattr(arguments, field.name) for field in fields(Options)})
+    study = Study(arguments.files, options)
+    _say(study.recording.describe(), sys.stderr)
+    if arguments.list_areas:
+        for area in study.recording.area_ids:
+            _say([f"{area}\t{study.recording.area_names[area]}"])
+    elif arguments.pooled:
+        record = study.pooled().record
+        _say([msgspec.json.encode(record)] if arguments.json else ["", *pooled_lines(record)])
+    else:
+        _tell(study, arguments)
+    if arguments.plot and not arguments.list_areas:
+        _say([f"wrote {arguments.plot}"], sys.stderr)
 
 
-def _hostile_budget(asked: int | None, areas: int) -> int:
-    """The default counts absent areas too, so that an honest-only run has the same budget."""
-    if asked is None:
-        return default_hostile_budget(areas)
-    if 2 * asked >= areas:
-        raise UserError(f"--max-hostile must be from 0 to {(areas - 1) // 2} for {areas} areas")
-    return asked
+def _tell(study: Study, arguments: argparse.Namespace) -> None:
+    jobs = study.plan()
+    _say([f"hostile budget: {study.hostile_budget}"], sys.stderr)
+    tells_each = not arguments.events and (arguments.json or arguments.windows)
+    is_hidden = not sys.stderr.isatty() or (tells_each and sys.stdout.isatty())
+    records = study.records(jobs)
+    for record, verdict in tqdm(records, "", len(jobs), False, unit="window", disable=is_hidden):
+        if tells_each:
+            _say([record_as_json(record, verdict)] if arguments.json else _window(record, verdict))
+    if arguments.events and arguments.json:
+        _say(map(msgspec.json.encode, study.story.events()))
+    elif arguments.events:
+        _say(describe_event(event, study.recording.area_names) for event in study.story.events())
+    elif not tells_each:
+        _say(["", *study.story.lines()])
 
 
-def _as_json(record: Record, verdict: Verdict) -> str:
-    fields = msgspec.structs.asdict(record) | {"own_estimates": verdict.own_estimates}
-    return msgspec.json.encode(fields).decode()
-
-
-def _as_text(record: Record, verdict: Verdict) -> str:
+def _window(record: Record, verdict: Verdict) -> list[str]:
     own = " | ".join(
         f"{estimate.frequency_hz:.3f} Hz {estimate.damping_pct:.1f}% by {estimate.witnesses}"
         for estimate in verdict.own_estimates
     )
-    return describe(record) + (f"\n{'':9}areas' own medians, uncertified: {own}" if own else "")
+    return [describe(record), *[f"{'':9}areas' own medians, uncertified: {own}"] * bool(own)]
+
+
+def _say(lines: Iterable[str | bytes], stream: TextIO | None = None) -> None:
+    """In UTF-8 whatever the locale. A file's names must not steer the terminal."""
+    stream = stream or sys.stdout
+    for line in lines:
+        if isinstance(line, str):
+            line = "".join(
+                c if c.isprintable() or c == "\t" else ascii(c)[1:-1] for c in line
+            ).encode()
+        stream.buffer.write(line + b"\n")
+    stream.buffer.flush()

@@ -13,7 +13,6 @@ from swingwatch.cluster.layout import (
     API_PORT,
     FIRST_PORT,
     Ports,
-    default_hostile_budget,
     simulated_areas,
 )
 from swingwatch.config import (
@@ -27,6 +26,7 @@ from swingwatch.config import (
     Role,
     Settings,
     Stream,
+    default_hostile_budget,
 )
 from swingwatch.errors import UserError
 

@@ -24,10 +24,6 @@ def own_machine(root: Path) -> str:
         raise UserError(f"{root} is not one machine's bundle: name a node or a machine") from None
 
 
-def default_hostile_budget(areas: int) -> int:
-    return areas // 10
-
-
 @dataclass(frozen=True)
 class Ports:
     first: int = FIRST_PORT

@@ -22,10 +22,15 @@ from swingwatch.cluster.layout import (
     FIRST_PORT,
     MACHINE_FILE,
     Ports,
-    default_hostile_budget,
 )
 from swingwatch.cluster.placement import check_hostile_budget
-from swingwatch.config import CONFIG_FILE, ClusterConfig, load_config, save_config
+from swingwatch.config import (
+    CONFIG_FILE,
+    ClusterConfig,
+    default_hostile_budget,
+    load_config,
+    save_config,
+)
 from swingwatch.errors import UserError
 
 SERVICE_COUNTS: dict[MachineRole, int] = {"coordinator": 3, "ledger": 3, "store": 4, "gateway": 2}

@@ -4,6 +4,7 @@ import math
 import warnings
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from matplotlib import rc_context
@@ -25,7 +26,8 @@ WAVEFORM_BINS = 2000
 READ_S = 600
 SHORTEST_FIT_S = 8
 SPIKE_SAMPLES = 9
-LEGEND = {"loc": "upper left", "bbox_to_anchor": (1.005, 1), "fontsize": 8, "frameon": False}
+STYLE: Any = {"text.parse_math": False, "axes.grid": True, "grid.alpha": 0.25}
+LEGEND: Any = {"loc": "upper left", "bbox_to_anchor": (1.005, 1), "fontsize": 8, "frameon": False}
 
 
 def draw(recording: Recording, roster: Sequence[int], trend: Trend, path: Path) -> None:
@@ -33,7 +35,7 @@ def draw(recording: Recording, roster: Sequence[int], trend: Trend, path: Path) 
     origin_s = math.floor(recording.start_s) if is_unix else 0
     areas = _telling_areas(recording, trend.clearest, roster)
     with (
-        rc_context({"text.parse_math": False, "axes.grid": True, "grid.alpha": 0.25}),
+        rc_context(STYLE),
         warnings.catch_warnings(action="ignore"),  # of letters that the font lacks
     ):
         figure = Figure(figsize=(12, 9), layout="constrained")

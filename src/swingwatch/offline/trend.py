@@ -1,4 +1,4 @@
-"""The few numbers of each record that a picture of a whole recording needs."""
+"""The few numbers of each record that the picture and the story of a recording need."""
 
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -24,6 +24,10 @@ class Line:
     kind: str
     points: list[Point] = field(default_factory=list)
 
+    @property
+    def hz(self) -> float:
+        return self.points[-1].frequency_hz
+
 
 class Trend:
     def __init__(self) -> None:
@@ -46,7 +50,7 @@ class Trend:
 
     def _line_for(self, series: Series, kind: str, point: Point) -> Line:
         def distance_hz(line: Line) -> float:
-            return abs(line.points[-1].frequency_hz - point.frequency_hz)
+            return abs(line.hz - point.frequency_hz)
 
         near = [
             line

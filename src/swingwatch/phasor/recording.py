@@ -45,7 +45,10 @@ class Recording:
     """Times are Unix seconds, or the files' own. Forked processes may share it."""
 
     def __init__(
-        self, sources: Iterable[tuple[Path, Source]], area_map: dict[str, str] | None = None
+        self,
+        sources: Iterable[tuple[Path, Source]],
+        area_map: dict[str, str] | None = None,
+        longest_s: int = WEEK_S,
     ) -> None:
         """Without a map, each station is an area."""
         roll, self._summaries = _Roll(), defaultdict(list)
@@ -61,6 +64,11 @@ class Recording:
         self.spans = joined(span for source in used for span in source.spans)  # with samples
         self.start_s, self.end_s = self.spans[0][0], self.spans[-1][1]
         self.sensor_count = sum(map(len, self._rows.values()))
+        if self.end_s - self.start_s > longest_s:
+            raise UserError(
+                f"the samples run from {moment(self.start_s)} to {moment(self.end_s)},"
+                f" but the limit is {longest_s // 86400} days"
+            )
 
     def samples(self, area: int, start_s: float, end_s: float) -> Floats:
         """[sensor, sample] in absolute Hz at RATE_HZ, NaN where missing, for any span."""
@@ -119,22 +127,13 @@ class Recording:
 
 
 def open_recording(
-    paths: Sequence[Path],
-    area_map: Path | None = None,
-    hints: Hints | None = None,
-    longest_s: int = WEEK_S,
+    paths: Sequence[Path], area_map: Path | None = None, hints: Hints | None = None
 ) -> Recording:
     """Raises UserError. Cluster nodes import this module, and must not pay for the readers."""
     from swingwatch.phasor.readers.files import read_files, read_map
 
     mapping = read_map(area_map) if area_map else None
-    recording = Recording(read_files(paths, hints or Hints()), mapping)
-    if recording.end_s - recording.start_s > longest_s:
-        raise UserError(
-            f"the samples run from {moment(recording.start_s)} to {moment(recording.end_s)},"
-            f" but the limit is {longest_s // 86400} days"
-        )
-    return recording
+    return Recording(read_files(paths, hints or Hints()), mapping)
 
 
 def _count(start_s: float, end_s: float) -> int:

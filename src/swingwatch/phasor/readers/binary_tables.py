@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
-from itertools import chain, islice
+from itertools import chain, islice, zip_longest
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +31,15 @@ def frame_sheet(frames: Callable[[], Iterable[pd.DataFrame]]) -> Sheet:
     return Sheet([list(map(str, first.columns))], _as_text(first[:HEAD_ROWS].values), numbered)
 
 
+def array_sheet(samples: Any) -> Sheet:
+    """A DataFrame, a mapping of names to columns, or [sensor, sample]."""
+    if isinstance(samples, np.ndarray):
+        if samples.ndim > 2 or samples.shape[0] > samples.shape[-1]:
+            raise BadFile(f"its shape is {samples.shape}, but must be [sensor, sample]")
+        samples = pd.DataFrame(np.atleast_2d(samples).T)
+    return frame_sheet(lambda: [pd.DataFrame(samples)])
+
+
 def workbook_sheet(path: Path) -> Sheet:
     """The sheet with the most cells."""
     import openpyxl
@@ -42,14 +51,15 @@ def workbook_sheet(path: Path) -> Sheet:
             sheet.reset_dimensions()  # some writers give wrong ones
             yield from sheet.iter_rows(values_only=True)
 
-    head = _as_text(pd.DataFrame(islice(rows(), HEAD_ROWS), dtype=object).values)
+    head = _as_text(zip(*zip_longest(*islice(rows(), HEAD_ROWS)), strict=True))
     start, width = first_data_row(head), len(head[0])
+    blanks = (None,) * width
 
     def frames() -> Iterator[pd.DataFrame]:
         remaining, line = islice(rows(), start, None), start + 1
         while block := list(islice(remaining, BLOCK_CELLS // width + 1)):
-            frame = pd.DataFrame(block, range(line, line := line + len(block)))
-            yield _flattened(frame.reindex(columns=range(width)))
+            whole = [(*row, *blanks)[:width] for row in block]
+            yield _flattened(pd.DataFrame(whole, range(line, line := line + len(block))))
 
     return Sheet(head[:start], [row for row in head[start:] if any(row)], frames)
 

@@ -135,11 +135,13 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
         owners = {column.label.name, column.label.station, _parent(column.label.station, stations)}
         column.flags = [flag for owner in owners | {""} for flag in flags.get(owner, [])]
     wirings, seen = [], Counter[str]()
-    is_nameless = len(mains) > 1 and len({column.label.name for column in mains}) == 1
+    names = Counter(column.label.name for column in mains)
     for main in mains:
         label = main.label
         seen[label.name] += 1
-        station = f"{label.station} {seen[label.name]}".strip() if is_nameless else label.station
+        station = label.station
+        if names[label.name] > max(0.9 * len(mains), 1):  # a name that all share is no station's
+            station = f"{station or 'station'} {seen[label.name]}"
         digest = main.survey.digests[main.place].digest() if main.varies else b""
         sensor = Sensor(station, f"{label.name} {seen[label.name]}", digest)
         angle = owned[label.station].get("angle") if frequencies else main

@@ -113,11 +113,14 @@ def _label(channel: Any) -> Label:
 
 def _status_words(cfg: Any) -> tuple[list[str], list[tuple[int, int, int]]]:
     """The stations whose STAT bits are status channels, and each one's (channel, station, bit)."""
+    frequencies = (c for c in cfg.analog_channels if c.ccbm and _label(c).quantity == "frequency")
+    named = {channel.ccbm: _label(channel).station for channel in frequencies}
     stations: dict[str, int] = {}
     bits = []
     for number, channel in enumerate(cfg.status_channels):
         if match := _STAT_BIT.fullmatch(channel.name.strip()):
-            station = stations.setdefault(match[1] or channel.ccbm, len(stations))
+            name = named.get(channel.ccbm) or match[1] or channel.ccbm
+            station = stations.setdefault(name, len(stations))
             bits.append((number, station, STAT_BITS[match[2].upper()]))
     return list(stations), bits
 

@@ -6,6 +6,7 @@ import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 from zipfile import BadZipFile, ZipFile
 
 from swingwatch.errors import UserError
@@ -37,6 +38,12 @@ _SHEETS = {b"MATL": binary_tables.matlab_sheet, b"PAR1": binary_tables.parquet_s
 def read_map(path: Path) -> dict[str, str]:
     with _reading(path):
         return read_area_map(path)
+
+
+def read_samples(samples: Any, hints: Hints) -> tuple[Path, Source]:
+    with _reading(name := Path("samples")):
+        sheet = binary_tables.array_sheet(samples)
+        return name, read_sheet(name.name, name.name, sheet, Scratch(), hints)
 
 
 def read_files(

@@ -22,7 +22,7 @@ _TIME_NAME = re.compile(
     re.IGNORECASE,
 )
 _TAG_NAME = re.compile(
-    r"(?:tag|point|signal|channel|station|substation|pmu|term|terminal|bus|device|sensor|name|id"
+    r"_?(?:tag|point|signal|channel|station|substation|pmu|term|terminal|bus|device|sensor|name|id"
     r"|type|measurement|variable|quantity|field|item)(?:[ _]?(?:name|id|tag|type|code))?",
     re.IGNORECASE,
 )
@@ -75,15 +75,16 @@ def read_layout(above: Rows, data: Rows, needs_time: bool) -> Layout:
     heads = _header_rows(above, times[0][-1] if times else 0)
     timed = {column for columns in times for column in columns}
     headings = heads[-1] if heads else [""] * len(firsts)
-    tags = [c for c, cell in enumerate(headings) if c not in timed and _TAG_NAME.fullmatch(cell)]
-    tags = [c for c in tags if not _is_measured(firsts[c]) and not _counts_rows(data, c)]
-    if len(times) > 1:  # then a tag's name stands beside each of its values, and is no heading
-        tags = []
     units = [c for c, cell in enumerate(headings) if cell.lower() in ("unit", "units", "uom")]
-    labels = _labels(heads, [c for c in range(len(firsts)) if c not in {*timed, *tags, *units}])
-    if not tags and any(_VALUE_NAME.fullmatch(label.name) for label in labels.values()):
-        tags = [c for c in labels if not labels[c].quantity and firsts[c][:1].isalpha()][:1]
-        labels = {c: label for c, label in labels.items() if c not in tags}
+    labels = _labels(heads, [c for c in range(len(firsts)) if c not in {*timed, *units}])
+    tags = _tag_columns(labels, data) if len(times) < 2 else []
+    labels = {column: label for column, label in labels.items() if column not in tags}
+    if tags and any(map(_is_plain, labels.values())):  # beside a value, only its quality matters
+        labels = {
+            column: replace(label, quantity="quality") if label.quantity in FLAGS else label
+            for column, label in labels.items()
+            if label.quantity in FLAGS or _is_plain(label)
+        }
     blocks: dict[int, dict[int, Label]] = {}
     follows = bool(times) and times[-1][-1] == len(firsts) - 1 and 0 not in timed
     for column, label in labels.items():
@@ -106,18 +107,45 @@ def tagged(label: Label, tag: str, unit: str) -> Label:
     """What a column holds in the rows of one tag."""
     if label.quantity:
         return replace(label, name=f"{tag} {label.name}", station=tag, by_name_only=False)
-    is_plain = _VALUE_NAME.fullmatch(label.station)
-    return read_label(tag if is_plain else f"{tag} {label.name}", unit_cell=unit or label.unit)
+    name = tag if _is_plain(label) else f"{tag} {label.name}"
+    return read_label(name, unit_cell=unit or label.unit)
+
+
+def _is_plain(label: Label) -> bool:
+    return bool(_VALUE_NAME.fullmatch(label.station or label.name.partition(" ")[0]))
+
+
+def _tag_columns(labels: dict[int, Label], data: Rows) -> list[int]:
+    """Those named so, and text beside values that name no station. A signal's type goes last."""
+    cells = {column: [row[column] for row in data] for column in labels}
+    measured = [c for c in labels if any(map(_is_measured, cells[c]))]
+    are_bare = all(_is_plain(labels[c]) or not labels[c].station for c in measured)
+    named = [c for c in labels if _TAG_NAME.fullmatch(labels[c].name) and c not in measured]
+    named = [
+        c for c in named if cells[c][:3] not in (["0", "1", "2"], ["1", "2", "3"]) or _repeats(data)
+    ]
+    texts = [
+        column
+        for column, label in labels.items()
+        if not label.quantity
+        and are_bare
+        and column not in named
+        and all(cell[:1].isalpha() for cell in cells[column])
+    ]
+    names_station = any(not is_type(cells[column][0]) for column in named)
+    return sorted({*named, *texts[: not names_station]}, key=lambda c: (is_type(cells[c][0]), c))
+
+
+def _repeats(data: Rows) -> bool:
+    """Whether the first rows share a time, so that 1, 2, 3 beside it count stations."""
+    return any(
+        one == other and (":" in one or _is_measured(one))
+        for one, other in zip(*data[:2], strict=False)
+    )
 
 
 def _is_measured(cell: str) -> bool:
     return bool(re.fullmatch(r"-?\d+[.,]\d+(?:[eE][-+]?\d+)?", cell))
-
-
-def _counts_rows(data: Rows, column: int) -> bool:
-    return [row[column] for row in data[:3]] in (["0", "1", "2"], ["1", "2", "3"]) and (
-        len({row[0] for row in data[:3]}) == len({row[1] for row in data[:3]}) == 3
-    )
 
 
 def _mostly(test: Callable[[str], object], cells: Sequence[str]) -> bool:
@@ -127,6 +155,8 @@ def _mostly(test: Callable[[str], object], cells: Sequence[str]) -> bool:
 
 def _time_columns(above: Rows, firsts: Sequence[str]) -> list[list[int]]:
     """Of neighbours, such as a local and a UTC time, the first stands for all."""
+    headings = above[-1] if above else firsts  # a query's bounds may stand in every row
+    firsts = ["" if h in ("_start", "_stop") else x for h, x in zip(headings, firsts, strict=True)]
     dates = [c for c, cell in enumerate(firsts) if _DATE.fullmatch(cell)]
     clocks = [c for c, cell in enumerate(firsts) if _CLOCK.fullmatch(cell) and c not in dates]
     named = [c for c in range(len(firsts)) if any(_TIME_NAME.match(row[c]) for row in above[-4:])]

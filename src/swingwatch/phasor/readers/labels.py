@@ -37,7 +37,9 @@ _PATTERNS = [
     for quantity, words in _WORDS.items()
 ]
 _UNIT_IN_NAME = re.compile(r"\s*[(\[]([^()\[\]]*)[)\]]$| in (\S+)$|[ _](m?hz|deg|rad|pu|kv)$", re.I)
-_POINT_ID = re.compile(r"^\[\d+\] *|^'|^\d+ - ")
+_PADDING = re.compile(
+    r"^\[\d+\] *|^'|^\d+ - |(?<=\w)[ _.:-]+value$", re.IGNORECASE
+)  # point ids too
 _PHASOR_PART = re.compile(r"-P[MA](?=\d+$)")  # GPA's names for the two halves of one phasor
 # A unit: the quantity that it implies, and its size in Hz, rad, kV, A or MW.
 UNITS = {
@@ -75,7 +77,7 @@ def is_type(cell: str) -> bool:
 
 @lru_cache(maxsize=256)
 def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
-    stem, unit = _POINT_ID.sub("", name), _bare(unit_cell)
+    stem, unit = _PADDING.sub("", name), _bare(unit_cell)
     if (match := _UNIT_IN_NAME.search(stem)) and is_unit(written := match[match.lastindex or 0]):
         stem, unit = stem[: match.start()], unit or _bare(written)
     label = _from_name(name, stem, unit)

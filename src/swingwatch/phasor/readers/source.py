@@ -1,13 +1,18 @@
 """What every reader gives, and the limits that all of them keep."""
 
 import gzip
+import re
 import unicodedata
 from collections.abc import Sequence
 from dataclasses import dataclass
+from datetime import timedelta, timezone, tzinfo
 from pathlib import Path
 from typing import IO, cast
+from zoneinfo import ZoneInfo
 
 from swingwatch.arrays import Floats
+from swingwatch.errors import UserError
+from swingwatch.phasor.frequency import MIN_RATE
 
 MAX_FILE_BYTES = 16 << 30  # also once unpacked
 MAX_SENSORS = 100_000
@@ -15,6 +20,9 @@ MAX_SPAN_S = 366 * 86400
 MAX_FILE_RATE = 12_000
 UNITS = ("hz", "mhz", "pu", "rad/s", "deg", "rad")
 TOO_LARGE = f"it holds more than {MAX_FILE_BYTES >> 30} GiB; split it by time"
+_OFFSET = re.compile(r"(?:UTC|GMT)? ?([-+])(\d\d?)(?:[:h]?(\d\d))?", re.IGNORECASE)
+ZONE_HOURS = {"Z": 0, "UTC": 0, "GMT": 0, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "EDT": -4}
+ZONE_HOURS |= {"EST": -5, "CDT": -5, "MDT": -6, "MST": -7, "PDT": -7, "PST": -8}  # CST is several
 
 Span = tuple[float, float]  # half-open, in seconds
 
@@ -32,6 +40,18 @@ class Hints:
     nominal: int | None = None  # Hz, of per-unit values
     timezone: str | None = None
     day_first: bool | None = None
+
+    def __post_init__(self) -> None:
+        if self.rate is not None and not MIN_RATE <= self.rate <= MAX_FILE_RATE:
+            raise UserError(f"--rate must be from {MIN_RATE} to {MAX_FILE_RATE} rows a second")
+        if self.unit not in (None, *UNITS):
+            raise UserError(f"--unit must be one of {', '.join(UNITS)}")
+        if self.nominal not in (None, 50, 60):
+            raise UserError("--nominal must be 50 or 60")
+        if self.timezone is not None and not zone_named(self.timezone):
+            raise UserError(
+                f"--timezone: {shown(self.timezone)} is no zone like Europe/Oslo or UTC-05:00"
+            )
 
 
 @dataclass(frozen=True)
@@ -56,6 +76,19 @@ class Source:
     def terminals(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         """[MW, Mvar, kV or rad; each terminal of these rows; sample]. Only if they have any."""
         raise NotImplementedError
+
+
+def zone_named(text: str) -> tzinfo | None:
+    """UTC-05:00 is five hours behind UTC, as everywhere but in POSIX."""
+    try:
+        if text.upper() in ZONE_HOURS:
+            return timezone(timedelta(hours=ZONE_HOURS[text.upper()]))
+        if match := _OFFSET.fullmatch(text):
+            offset = timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
+            return timezone(-offset if match[1] == "-" else offset)
+        return ZoneInfo(text)
+    except (KeyError, ValueError, OSError):
+        return None
 
 
 def open_binary(path: Path) -> IO[bytes]:

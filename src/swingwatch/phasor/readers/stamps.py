@@ -2,23 +2,18 @@
 
 import re
 from collections.abc import Hashable
-from datetime import timedelta, timezone, tzinfo
-from zoneinfo import ZoneInfo
 
 import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import Floats
-from swingwatch.phasor.readers.source import BadFile, Hints, shown
+from swingwatch.phasor.readers.source import ZONE_HOURS, BadFile, Hints, shown, zone_named
 from swingwatch.phasor.readers.timeline import moment
 
-_STAMP = r"(?i)^(.*?\d:\d\d:\d\d)(?:[.,:](\d+))?\s*([ap]m)?\s*(.*)$"  # and fraction, half, zone
-_OFFSET = re.compile(r"(?:UTC|GMT)? ?([-+])(\d\d?)(?:[:h]?(\d\d))?", re.IGNORECASE)
-_ZONE_HOURS = {"Z": 0, "UTC": 0, "GMT": 0, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "EDT": -4}
-_ZONE_HOURS |= {"EST": -5, "CDT": -5, "MDT": -6, "MST": -7, "PDT": -7, "PST": -8}  # CST is several
+_STAMP = r"(?i)^(.*?\d:\d\d:\d\d)(?:[.,:](\d+))?\s*([ap]m\b)?\s*(.*)$"  # and fraction, half, zone
 _IN_HEADING = re.compile(
     rf"(?<![A-Za-z])(?:(?:UTC|GMT) ?[-+][\d:]+|[-+]\d\d:\d\d|[A-Z][a-z]+/[A-Z]\w+"
-    rf"|{'|'.join(_ZONE_HOURS)})(?![A-Za-z])"
+    rf"|{'|'.join(ZONE_HOURS)})(?![A-Za-z])"
 )
 _YEAR_LAST = r"^(\d\d?)([-/.])(\d\d?)[-/.]\d{2,4}\b"
 _UNIT = re.compile(r"(?<![a-z])(ms|msec|millis\w*|us|µs|micros\w*|ns|nanos\w*)(?![a-z])", re.I)
@@ -35,19 +30,6 @@ class OtherDateOrder(Exception):
 
     def __init__(self, day_first: bool) -> None:
         self.day_first = day_first
-
-
-def zone_named(text: str) -> tzinfo | None:
-    """UTC-05:00 is five hours behind UTC, as everywhere but in POSIX."""
-    try:
-        if text.upper() in _ZONE_HOURS:
-            return timezone(timedelta(hours=_ZONE_HOURS[text.upper()]))
-        if match := _OFFSET.fullmatch(text):
-            offset = timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
-            return timezone(-offset if match[1] == "-" else offset)
-        return ZoneInfo(text)
-    except (KeyError, ValueError, OSError):
-        return None
 
 
 def numbers(cells: pd.Series) -> Floats:
@@ -85,7 +67,7 @@ class TimeColumn:
         """[2, row]. The two differ in the hour that the end of daylight saving repeats."""
         if not self._is_text:
             return np.tile(numbers(cells) * self._scale_s - self._epoch_s, (2, 1))
-        codes, distinct = pd.factorize(cells.fillna("").astype(str))
+        codes, distinct = pd.factorize(cells.astype(str).fillna(""))
         parts = pd.Series(distinct).str.strip().str.extract(_STAMP).fillna("")
         # A leap second clashes with the one before it, and both are dropped.
         clocks = (parts[0].str.replace(r":60$", ":59", regex=True) + " " + parts[2]).str.strip()

@@ -80,7 +80,8 @@ class Grid:
 
     def span(self, first_s: float, last_s: float) -> Span:
         ends, _ = snap(np.array([first_s, last_s]) - self.shift_s, self.rate)
-        return int(ends[0]) / self.rate, int(ends[1]) / self.rate + (self.tick_s or 1 / self.rate)
+        step_s = max(self.tick_s, 1 / self.rate)
+        return int(ends[0]) / self.rate, int(ends[1]) / self.rate + step_s
 
     def place(self, times_s: Floats, values: Floats, start_s: int, end_s: int) -> Floats:
         """[column, sample]. Where two rows give different values for one time, neither counts."""

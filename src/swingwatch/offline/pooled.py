@@ -1,0 +1,193 @@
+"""The analyst's fit of a recording's sensors together: which span, which signals, what it gave."""
+
+import math
+import warnings
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+from numpy.lib.stride_tricks import sliding_window_view
+
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
+from swingwatch.errors import UserError
+from swingwatch.estimator.model import hz_and_pct
+from swingwatch.estimator.pooled import SHORTEST_S, PooledFit, fit_pooled
+from swingwatch.phasor.power import mend_spikes
+from swingwatch.phasor.readers.timeline import moment
+from swingwatch.phasor.recording import Recording
+
+MOST_SAMPLES = 50_000_000
+LEAST_PRESENT = 0.8  # of a sensor's samples in the span
+LONGEST_GAP_S = 0.5  # that a straight line may bridge
+SCANNED_AREAS, SCANNED_S = 40, 300
+CYCLES = 8  # by then a mode at 5% has fallen to a tenth
+SETTLING_S = 0.5  # after the steepest change, for a brake or a fault to clear
+
+
+class Span(Struct):
+    start: float
+    end: float
+
+
+class Share(Struct):
+    """One sensor's part in a mode."""
+
+    area: int
+    station: str
+    amplitude_mhz: float  # zero to peak, at the span's start
+    phase_deg: float  # from the largest
+
+
+class PooledMode(Struct, kw_only=True):
+    frequency_hz: float
+    damping_pct: float
+    damping_interval_pct: tuple[float, float]
+    standard_error_pct: float
+    amplitude_mhz: float  # of the sensors' upper quartile, as in a record
+    kind: Literal["natural"] = "natural"  # a forced swing shows as one with no damping
+    witnesses: int
+    energy_share: float  # of the reported modes' energy
+    shares: list[Share]  # the mode's shape, largest first
+
+
+class PooledRecord(Struct, kw_only=True):
+    series: Literal["pooled"] = "pooled"
+    certified: bool = False
+    window: Span
+    status: Literal["estimate", "no_trustworthy_estimate"]
+    reason: str | None
+    modes: list[PooledMode]
+    explained_pct: float  # of the signals' energy about their trends, by these modes
+    residual_mhz: float  # root mean square
+    sensors: int
+    contributing: list[int]
+    silent: list[int]
+
+
+@dataclass(frozen=True)
+class Pooled:
+    record: PooledRecord
+    stations: list[str]
+    signals_mhz: Floats
+    fit: PooledFit
+
+
+def pool(
+    recording: Recording, roster: Sequence[int], start_s: float | None, end_s: float | None
+) -> Pooled:
+    """By default from just after the steepest change, for a window or for CYCLES if longer."""
+    if start_s is None:
+        start_s = _after_steepest_change(recording, roster, end_s or recording.end_s)
+    start_s = max(start_s, recording.start_s)
+    if end_s is not None:
+        return _fit_span(recording, roster, start_s, end_s)
+    found = _fit_span(recording, roster, start_s, start_s + WINDOW_S)
+    strongest = max(found.record.modes, key=lambda mode: mode.energy_share, default=None)
+    if strongest and (length_s := CYCLES // strongest.frequency_hz) > WINDOW_S:
+        with suppress(UserError):  # the samples may end before that
+            longer = _fit_span(recording, roster, start_s, start_s + length_s)
+            if longer.record.explained_pct > found.record.explained_pct / 2:
+                return longer  # no other disturbance has spoilt it
+    return found
+
+
+def _fit_span(recording: Recording, roster: Sequence[int], start_s: float, end_s: float) -> Pooled:
+    end_s = min(end_s, next((end for _, end in recording.spans if end > start_s), start_s))
+    if end_s - start_s < SHORTEST_S:
+        raise UserError(
+            f"--pooled needs {SHORTEST_S} s of samples between --from and --to; the recording runs"
+            f" from {moment(recording.start_s)} to {moment(recording.end_s)}"
+        )
+    if (end_s - start_s) * RATE_HZ * recording.sensor_count > MOST_SAMPLES:
+        raise UserError(f"--pooled fits up to {MOST_SAMPLES:,} samples; shorten the span")
+    sensors, rows = [], []
+    for area in roster:
+        samples = recording.samples(area, start_s, end_s)
+        for station, row in zip(recording.sensor_names(area), samples, strict=True):
+            if (signal := _bridged_mhz(row)) is not None:
+                sensors.append((area, station))
+                rows.append(signal)
+    if not rows:
+        raise UserError(
+            f"no sensor has samples throughout {moment(start_s)} to {moment(end_s)}; choose"
+            " another span with --from and --to"
+        )
+    signals = np.array(rows)
+    mend_spikes(signals)
+    fit = fit_pooled(signals)
+    swings, residuals = signals - fit.trend, signals - fit.trend - fit.modelled
+    used = {area for area, _ in sensors}
+    record = PooledRecord(
+        window=Span(round(float(start_s), 3), round(float(end_s), 3)),
+        status="estimate" if len(fit.poles) else "no_trustworthy_estimate",
+        reason=None if len(fit.poles) else "too_uncertain",
+        modes=_modes(fit, sensors),
+        explained_pct=round(100 * max(1 - float(residuals.var() / (swings.var() + 1e-18)), 0), 1),
+        residual_mhz=round(float(residuals.std()), 4),
+        sensors=len(sensors),
+        contributing=sorted(used),
+        silent=sorted(set(roster) - used),
+    )
+    return Pooled(record, [station for _, station in sensors], signals, fit)
+
+
+def _bridged_mhz(samples_hz: Floats) -> Floats | None:
+    known = np.flatnonzero(np.isfinite(samples_hz))
+    gaps = np.diff(known, prepend=-1, append=len(samples_hz))
+    if len(known) < LEAST_PRESENT * len(samples_hz) or gaps.max() > LONGEST_GAP_S * RATE_HZ:
+        return None
+    nominal_hz = 50 if samples_hz[known[0]] < 55 else 60
+    return np.asarray(
+        1000 * (np.interp(range(len(samples_hz)), known, samples_hz[known]) - nominal_hz)
+    )
+
+
+def _after_steepest_change(recording: Recording, roster: Sequence[int], until_s: float) -> float:
+    areas, lag = roster[:: math.ceil(len(roster) / SCANNED_AREAS)], RATE_HZ // 2
+    steepest = 0.0, recording.start_s
+    for first_s, last_s in recording.spans:
+        last_s = min(last_s, until_s) - 2 * SHORTEST_S
+        for at_s in np.arange(first_s, last_s - 2, SCANNED_S).tolist():
+            end_s = min(at_s + SCANNED_S + 2, last_s)
+            samples = np.concatenate([recording.samples(area, at_s, end_s)[:3] for area in areas])
+            with warnings.catch_warnings(action="ignore"):  # of sensors with no samples
+                smooth = np.median(sliding_window_view(samples, 7, axis=1), axis=2)
+                sizes = np.nan_to_num(np.nanmean(np.abs(smooth[:, lag:] - smooth[:, :-lag]), 0))
+            steepest = max(steepest, (sizes.max(), at_s + (int(sizes.argmax()) + lag) / RATE_HZ))
+    return math.ceil(10 * (steepest[1] + SETTLING_S)) / 10 if steepest[0] else steepest[1]
+
+
+def _modes(fit: PooledFit, sensors: list[tuple[int, str]]) -> list[PooledMode]:
+    modes = []
+    for hz, pct, error_pct, shape, energy in zip(
+        *hz_and_pct(fit.poles), fit.errors_pct, fit.shapes, fit.energy_shares, strict=True
+    ):
+        sizes = np.abs(shape)
+        phases_deg = np.degrees(np.angle(shape * shape[sizes.argmax()].conj()))
+        modes.append(
+            PooledMode(
+                frequency_hz=round(float(hz), 4),
+                damping_pct=round(float(pct), 2),
+                damping_interval_pct=(
+                    round(float(pct - 2 * error_pct), 2),
+                    round(float(pct + 2 * error_pct), 2),
+                ),
+                standard_error_pct=round(float(error_pct), 3),
+                amplitude_mhz=round(float(np.quantile(sizes, 0.75)), 3),
+                witnesses=len({area for area, _ in sensors}),
+                energy_share=round(float(energy), 3),
+                shares=[
+                    Share(
+                        sensors[at][0],
+                        sensors[at][1],
+                        round(float(sizes[at]), 3),
+                        round(float(phases_deg[at]), 1),
+                    )
+                    for at in np.argsort(-sizes).tolist()
+                ],
+            )
+        )
+    return modes

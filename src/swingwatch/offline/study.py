@@ -1,0 +1,199 @@
+"""What `analyze` does, for the command and for Python: options in, records and events out."""
+
+import json
+import math
+import os
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from swingwatch.arrays import WINDOW_S
+from swingwatch.config import default_hostile_budget
+from swingwatch.errors import UserError
+from swingwatch.estimator.certify.verdict import Verdict
+from swingwatch.offline import analysis
+from swingwatch.offline.pooled import Pooled, pool
+from swingwatch.offline.story import Story, pooled_lines
+from swingwatch.phasor.readers.files import read_files, read_map, read_samples
+from swingwatch.phasor.readers.source import MAX_SPAN_S, Hints, folded, zone_named
+from swingwatch.phasor.readers.timeline import moment
+from swingwatch.phasor.recording import Recording
+from swingwatch.record import Record
+
+Time = float | str | datetime
+FileName = str | os.PathLike[str]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Options(Hints):
+    """The command's options. `from_` is `--from`."""
+
+    area_map: FileName | Mapping[Any, Any] | None = None
+    without: str | Iterable[str | int] = ()
+    max_hostile: int | None = None
+    from_: Time | None = None
+    to: Time | None = None
+    pooled: bool = False
+    plot: FileName | None = None
+    jobs: int = 1
+
+
+class Study:
+    """A recording that has been read, and the areas and span that were chosen from it."""
+
+    def __init__(self, given: Iterable[Any], options: Options) -> None:
+        self._options = options
+        self._picture = _checked_picture(Path(options.plot)) if options.plot else None
+        self._from_s = _seconds("--from", options.from_, options.timezone)
+        self._to_s = _seconds("--to", options.to, options.timezone)
+        self.recording = _read(given, options)
+        self.roster = _roster(self.recording, options.without)
+        self.hostile_budget = _hostile_budget(options.max_hostile, len(self.recording.area_ids))
+        self.story = Story(self.recording.area_names)
+
+    def plan(self) -> list[analysis.Job]:
+        recording = self.recording
+        from_s = -math.inf if self._from_s is None else self._from_s
+        to_s = math.inf if self._to_s is None else self._to_s
+        jobs = analysis.plan_jobs(recording)
+        if not (jobs := [j for j in jobs if from_s <= j.window.start and j.window.end <= to_s]):
+            longest_s = max(min(end, to_s) - max(start, from_s) for start, end in recording.spans)
+            raise UserError(
+                f"the recording covers {max(longest_s, 0):.1f} s"
+                f"{' between --from and --to' * (math.isfinite(from_s) or math.isfinite(to_s))}"
+                f" ({moment(recording.start_s)} to {moment(recording.end_s)}), but a window needs"
+                f" {WINDOW_S} s that end on an even second; --pooled fits shorter spans"
+            )
+        return jobs
+
+    def records(self, jobs: list[analysis.Job]) -> Iterator[tuple[Record, Verdict]]:
+        """Fills in the story as it goes, and draws the picture at the end."""
+        recording, processes = self.recording, self._options.jobs
+        solved = analysis.analyze(recording, jobs, self.roster, self.hostile_budget, processes)
+        for job, verdict in solved:
+            self.story.add(record := verdict.as_record(job.window), verdict.own_estimates)
+            yield record, verdict
+        if self._picture:
+            from swingwatch.offline.plot import draw  # matplotlib takes half a second to import
+
+            draw(recording, self.roster, self.story.trend, self._picture)
+
+    def pooled(self) -> Pooled:
+        found = pool(self.recording, self.roster, self._from_s, self._to_s)
+        if self._picture:
+            from swingwatch.offline.plot_pooled import draw_pooled
+
+            draw_pooled(found, self._picture)
+        return found
+
+
+class Fields(dict[str, Any]):
+    """A JSON object whose keys are attributes too."""
+
+    def __getattr__(self, name: str) -> Any:
+        if name not in self:
+            raise AttributeError(name)
+        return self[name]
+
+
+@dataclass(frozen=True)
+class Analysis:
+    """`records` and `events` are what `--json` prints. Printing it gives the text output."""
+
+    records: list[Fields] = field(repr=False)
+    events: list[Fields]
+    areas: dict[int, str] = field(repr=False)  # names, by id
+    text: str = field(repr=False)
+
+    def __str__(self) -> str:
+        return self.text
+
+
+def analyze(*recordings: Any, **options: Any) -> Analysis:
+    """Runs the estimator over files or samples, and raises UserError if they cannot be used.
+
+    A recording is a path, a list of paths, an array of [sensor, sample] (with `rate`), a pandas
+    DataFrame, or a dict of columns. The keywords are the command's options: see `Options`.
+    """
+    chosen = Options(**options)
+    study = Study(recordings, chosen)
+    if chosen.pooled:
+        record = study.pooled().record
+        encoded, lines = [msgspec.json.encode(record)], pooled_lines(record)
+    else:
+        encoded = [record_as_json(*pair) for pair in study.records(study.plan())]
+        lines = study.story.lines()
+    return Analysis(
+        [json.loads(record, object_hook=Fields) for record in encoded],
+        json.loads(msgspec.json.encode(study.story.events()), object_hook=Fields),
+        study.recording.area_names,
+        "\n".join([*study.recording.describe(), "", *lines]),
+    )
+
+
+def record_as_json(record: Record, verdict: Verdict) -> bytes:
+    own = {"own_estimates": verdict.own_estimates}
+    return msgspec.json.encode(msgspec.structs.asdict(record) | own)
+
+
+def _read(given: Iterable[Any], options: Options) -> Recording:
+    each = [one for part in given for one in (part if isinstance(part, list | tuple) else [part])]
+    if not each:
+        raise UserError("there is no recording to analyze")
+    if isinstance(options.area_map, Mapping):
+        area_map = {folded(str(station)): str(area) for station, area in options.area_map.items()}
+    else:
+        area_map = read_map(Path(options.area_map)) if options.area_map else {}
+    paths = [Path(one) for one in each if isinstance(one, str | os.PathLike)]
+    if paths and len(paths) < len(each):
+        raise UserError("give either files or samples")
+    sources = read_files(paths, options) if paths else (read_samples(one, options) for one in each)
+    return Recording(sources, area_map, longest_s=MAX_SPAN_S)
+
+
+def _seconds(option: str, time: Time | None, zone: str | None) -> float | None:
+    if time is None:
+        return None
+    with suppress(ValueError, TypeError):
+        if math.isfinite(seconds := float(time)):  # type: ignore[arg-type]
+            return seconds
+    with suppress(ValueError):
+        stamp = datetime.fromisoformat(str(time))
+        return stamp.replace(tzinfo=stamp.tzinfo or zone_named(zone or "") or UTC).timestamp()
+    raise UserError(f"{option}: {time!r} is neither seconds nor an ISO 8601 time")
+
+
+def _checked_picture(path: Path) -> Path:
+    if path.suffix.lower() not in (".png", ".svg", ".pdf"):
+        raise UserError(f"--plot writes a .png, .svg or .pdf file, not {path}")
+    if not path.parent.is_dir():
+        raise UserError(f"--plot: there is no folder {path.parent}")
+    return path
+
+
+def _roster(recording: Recording, without: str | Iterable[str | int]) -> list[int]:
+    ids = {name: area for area, name in recording.area_names.items()}
+    ids |= {str(area): area for area in recording.area_ids}
+    named = without.split(",") if isinstance(without, str) else map(str, without)
+    absent = [name.strip() for name in named if name.strip()]
+    for name in absent:
+        if name not in ids:
+            raise UserError(f"--without: there is no area {name!r}; --list-areas shows them")
+    roster = sorted(set(recording.area_ids) - {ids[name] for name in absent})
+    if not roster:
+        raise UserError("--without leaves no area")
+    return roster
+
+
+def _hostile_budget(asked: int | None, areas: int) -> int:
+    """The default counts absent areas too, so that an honest-only run has the same budget."""
+    if asked is None:
+        return default_hostile_budget(areas)
+    if not 0 <= 2 * asked < areas:
+        raise UserError(f"--max-hostile must be from 0 to {(areas - 1) // 2} for {areas} areas")
+    return asked

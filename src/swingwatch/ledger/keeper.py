@@ -54,7 +54,7 @@ class Keeper:
         self.disk = Disk(context.data_dir)
         self.process = EtcdProcess(context, binary, self.disk.etcd)
         self.report = Report()
-        self.leadership = Leadership(self.etcd, self.node)
+        self.leadership = Leadership(self.etcd, self.node, self.process)
         self._upkeep = Upkeep(context, ledger)
         self._longest_trip_s = 0.0  # between any two members, as last reported
         self._order = Order()

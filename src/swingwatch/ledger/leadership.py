@@ -5,7 +5,8 @@
   the tie-breaker, waits half as long: after a split it always stands first. It leads only while
   another member is away, so that it is among the followers when a leader fails.
 - A leader that hears nobody would hold the election off with its heartbeats. The others still
-  hear it, so it tells one of them to take over at once.
+  hear it, so it tells one of them to take over at once. etcd does not pass that on while an entry
+  is unacknowledged, so the leader also falls silent.
 """
 
 import asyncio
@@ -20,6 +21,7 @@ from swingwatch.config import LedgerSettings, Node
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd, Json
+from swingwatch.ledger.process import EtcdProcess
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +32,7 @@ PROBE_EVERY_S = 0.04
 SLACK_S = 0.05  # beyond the longest round trip, before a leader's quorum counts as silent
 REST_S = 3.0  # after a hand-over, so that a ledger that is slow everywhere is left alone
 HAND_OVER_S = 0.5
+SILENT_ELECTIONS = 2  # a follower stands after one to two
 HEIR_EVERY_S = 0.5
 LULL_S = 1.4  # after a window's end, when its records are in
 
@@ -51,10 +54,10 @@ def timing_for(round_trip_s: float, least: LedgerSettings, *, is_last_member: bo
 class Leadership:
     """What one keeper knows of who leads, and of how far away the others are."""
 
-    def __init__(self, etcd: Etcd, node: Node) -> None:
+    def __init__(self, etcd: Etcd, node: Node, process: EtcdProcess) -> None:
         self.timing = Timing(0, 0)  # that etcd runs with
         self.round_trips_s: dict[str, float] = {}
-        self._etcd, self._node = etcd, node
+        self._etcd, self._node, self._process = etcd, node, process
         self._others = [member for member in etcd.members if member != node]
         self._leads = asyncio.Event()
         self._term = self._leader = 0
@@ -87,10 +90,23 @@ class Leadership:
         while True:
             await self._leads.wait()
             await asyncio.sleep(PROBE_EVERY_S)
-            patience_s = max(self.round_trips_s.values(), default=0.0) + SLACK_S
-            if not await members.has_quorum(self._etcd, self._node, patience_s) and self._heir:
-                await self.hand_over("its quorum is slow to answer")
+            if not await self._check_quorum():
                 await asyncio.sleep(REST_S)
+
+    async def _check_quorum(self) -> bool:
+        patience_s = max(self.round_trips_s.values(), default=0.0) + SLACK_S
+        election_s = self.timing.election_ms / 1000
+        async with asyncio.TaskGroup() as tasks:
+            probe = tasks.create_task(members.has_quorum(self._etcd, self._node))
+            if (await asyncio.wait([probe], timeout=patience_s))[0] or self._heir is None:
+                return True
+            tasks.create_task(self.hand_over("its quorum is slow to answer"))
+            if not (await asyncio.wait([probe], timeout=max(SLACK_S, election_s - patience_s)))[0]:
+                log.warning(
+                    "%s: no quorum answers; pausing etcd for an election", self._node.name
+                )
+                await self._process.pause(SILENT_ELECTIONS * election_s)
+        return False
 
     async def hand_over(self, why: str) -> None:
         """Does nothing unless this member leads, and etcd knows its heir to have the whole log."""

@@ -49,10 +49,10 @@ async def status_of(etcd: Etcd, node: Node) -> Status | None:
         return None
 
 
-async def has_quorum(etcd: Etcd, node: Node, timeout_s: float = PROBE_TIMEOUT_S) -> bool:
+async def has_quorum(etcd: Etcd, node: Node) -> bool:
     """Whether it answers a linearizable read, and so has applied all that was committed."""
     try:
-        await etcd.ask(node, "kv/range", {"key": keys.NOTHING}, Json, timeout_s)
+        await etcd.ask(node, "kv/range", {"key": keys.NOTHING}, Json, PROBE_TIMEOUT_S)
     except Unavailable:
         return False
     return True

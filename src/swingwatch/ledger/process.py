@@ -93,6 +93,14 @@ class EtcdProcess:
             return False
         return psutil.Process(self._child.pid).status() == psutil.STATUS_STOPPED
 
+    async def pause(self, for_s: float) -> None:
+        if (child := self._child) and not self.is_paused():  # another's pause is not ours to end
+            child.send_signal(signal.SIGSTOP)
+            try:
+                await asyncio.sleep(for_s)
+            finally:
+                child.send_signal(signal.SIGCONT)
+
     def failed_by_itself(self) -> bool:
         """False if it runs, or a signal ended it."""
         status = self._child.poll() if self._child else None

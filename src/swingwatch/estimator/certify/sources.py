@@ -2,7 +2,7 @@
 
 An area's supply is what it sends out, less what it got from other areas. A line that is read at
 both ends counts against each end at the worse of the two readings, so neither can raise the
-supply of the other, or its own.
+supply of the other, or its own. An area that its far ends contradict is judged by theirs alone.
 """
 
 from collections import defaultdict
@@ -51,6 +51,12 @@ class _Balance:
         lines = self._lines().items()
         both = sum(v for far, v in lines if v < 0 or (far in self.own and far in self.told))
         return max(both, self._by_neighbours())
+
+    def is_contradicted(self) -> bool:
+        """By more than one far end: the one that differs most is left out, as it may lie."""
+        pairs = [(flow, self.told[far]) for far, flow in self.own.items() if far in self.told]
+        rest = sorted((abs(own - told), max(abs(own), abs(told))) for own, told in pairs)[:-1]
+        return 2 * sum(gap for gap, _ in rest) > sum(size for _, size in rest)
 
     def _lines(self) -> dict[int, float]:
         return self.told | {far: min(v, self.told.get(far, v)) for far, v in self.own.items()}
@@ -102,6 +108,11 @@ def find_source(flows: Mapping[int, Flows], lines: Lines) -> Source | None:
     if not flows:
         return None
     balances = _balances(flows, lines)
+    doubted = {area for area, balance in balances.items() if balance.is_contradicted()}
+    for area in doubted:
+        for far in balances[area].own:
+            del balances[far].told[area]
+    balances |= {area: _Balance(told=balances[area].told) for area in doubted}
     first, second, *_ = sorted([0.0, *(b.outflow for b in balances.values())], reverse=True)
     supplies = {
         area: balance.supply(second if balance.outflow == first else first)
@@ -110,7 +121,8 @@ def find_source(flows: Mapping[int, Flows], lines: Lines) -> Source | None:
     area = max(supplies, key=supplies.__getitem__)
     supply = supplies.pop(area)
     rival = max([supply / MAX_MARGIN, *supplies.values()])
-    largest = max(abs(flow.mw_rad_s) for own in flows.values() for flow in own)
+    believed = (flow for area, own in flows.items() if area not in doubted for flow in own)
+    largest = max((abs(flow.mw_rad_s) for flow in believed), default=0.0)
     if supply <= LEAST_SHARE * largest or supply < CLEAR_MARGIN * rival:
         return None
     heaviest = max(flows.get(area, ()), key=lambda flow: abs(flow.mw_rad_s), default=None)

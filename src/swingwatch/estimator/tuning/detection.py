@@ -6,16 +6,18 @@ SWING_OVER_AMBIENT = 4.0
 # The filter bank sees 0.7 of a swing that is two cycles old, and then starts the search for it.
 STIRRED_OVER_AMBIENT = 3.2
 # Ambient is never taken for less: real PMUs hum and round at a few tenths of a mHz and a MW.
-LEAST_AMBIENT_MHZ, LEAST_AMBIENT_MW = 0.2, 0.25
+LEAST_AMBIENT_MHZ, LEAST_AMBIENT_MW = 0.2, 0.5
+WANDER_HZ = 0.3  # below it those rise with the period, as load wanders in every real recording
 # Nor for more than this times the spectrum's floor, which a narrow swing cannot lift. Load noise
 # on a mode of 2% stands 3.5 times above it.
 MOST_AMBIENT_OVER_FLOOR = 3.0
+DEFAULT_AMBIENT_MHZ = 1.1  # at most, until it is learnt: 5 mHz is then a swing in the first window
 AMBIENT_MEMORY_S = 600  # long against a mode's own beats, and short against the day's load
 
 # The spectrum falls to this share of a peak on both sides, which an impulse's or a step's does not.
 PEAK_VALLEY_SHARE = 0.5
-LEAKAGE_SHARE = 0.1  # of a neighbouring peak: three times a Hann window's first side lobe
-LEAST_HALF_CYCLES = 2.7  # two tapered cycles count 2.8, and two spikes 2
+LEAKAGE_SHARE = 0.2  # of a neighbouring peak: what its onset and its side lobes may leave
+LEAST_HALF_CYCLES = 3.4  # two cycles count 3.6 to 4, and two spikes 2
 
 # An envelope may stray from one exponential by this much of itself, and of the ambient amplitude.
 ENVELOPE_SHARE, ENVELOPE_AMBIENTS = 0.12, 2.0

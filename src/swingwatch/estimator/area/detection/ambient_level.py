@@ -1,18 +1,28 @@
 """What each filter of the bank usually reads in this area.
 
 It is the mean power of the windows in which nothing stood out there. A swing that creeps up over
-hours would carry that mean along, so it is capped by a multiple of the spectrum's floor. The same
-cap is the level before anything has been learnt.
+hours would carry that mean along, so it is capped by a multiple of the spectrum's floor, which a
+narrow swing cannot lift. Until it is learnt, a default stands in.
 """
 
 import numpy as np
 
-from swingwatch.arrays import STEP_S, Flags, Floats
-from swingwatch.estimator.area.detection.bank import LENGTHS, TURNS
-from swingwatch.estimator.tuning.detection import AMBIENT_MEMORY_S, MOST_AMBIENT_OVER_FLOOR
+from swingwatch.arrays import STEP_S, Flags, Floats, Ints
+from swingwatch.estimator.area.detection.bank import LENGTHS, TURNS, WHITE_POWERS
+from swingwatch.estimator.area.detection.signals import MHZ
+from swingwatch.estimator.tuning.detection import (
+    AMBIENT_MEMORY_S,
+    DEFAULT_AMBIENT_MHZ,
+    LEAST_AMBIENT_MHZ,
+    LEAST_AMBIENT_MW,
+    MOST_AMBIENT_OVER_FLOOR,
+    WANDER_HZ,
+)
 
 MEAN, MEAN_LOOKS, LOG_FLOOR, FLOOR_LOOKS = range(4)
 FLOOR_EVERY_S = 10
+LEAST_MEMORY_LOOKS = 30
+DEFAULT_LOOKS = 2  # what the default is worth
 
 
 class AmbientLevel:
@@ -21,18 +31,26 @@ class AmbientLevel:
     def __init__(self, channels: int, rate_hz: float) -> None:
         self.table = np.zeros((channels, 4, len(TURNS)))
         self._looks_a_window = np.minimum(STEP_S * rate_hz / LENGTHS, 1)
-        # Slow filters need longer than that for enough looks.
-        self._most_looks = np.maximum(self._looks_a_window * AMBIENT_MEMORY_S / STEP_S, 30)
+        memory = self._looks_a_window * AMBIENT_MEMORY_S / STEP_S
+        self._most_looks = np.maximum(memory, LEAST_MEMORY_LOOKS)
+        self._wander = np.maximum(WANDER_HZ / (TURNS * rate_hz), 1)
 
     @property
     def has_floor(self) -> bool:
         return bool(self.table[:, FLOOR_LOOKS, -1].all())
 
-    def powers(self) -> Floats:
-        """[channel, filter]. The cap counts as one more look, so few looks leave a margin."""
-        mean, looks, log_floor, _ = self.table.transpose(1, 0, 2)
-        cap = MOST_AMBIENT_OVER_FLOOR**2 * np.exp(log_floor)
-        return np.asarray(np.minimum((mean * looks + cap) / (looks + 1), cap))
+    def amplitudes(self, quantities: Ints) -> Floats:
+        """[channel, filter], in each channel's unit."""
+        mean, looks, log_floor, floor_looks = self.table.transpose(1, 0, 2)
+        floor = np.exp(log_floor)
+        cap = floor * (MOST_AMBIENT_OVER_FLOOR * (1 + 1 / np.maximum(floor_looks, 1))) ** 2
+        default = cap.copy()
+        # The first window may hold a disturbance, but not in the top filter, which reads noise.
+        noise = 2 * floor[0, -1] * WHITE_POWERS / WHITE_POWERS[-1]
+        default[0] = np.minimum(cap[0], np.maximum(DEFAULT_AMBIENT_MHZ**2, noise))
+        powers = np.minimum((mean * looks + default * DEFAULT_LOOKS) / (looks + DEFAULT_LOOKS), cap)
+        least = np.where(quantities == MHZ, LEAST_AMBIENT_MHZ, LEAST_AMBIENT_MW)
+        return np.asarray(np.maximum(np.sqrt(powers), least[:, None] * self._wander))
 
     def learn_mean(self, powers: Floats, usable: Flags) -> None:
         mean, looks = self.table[:, MEAN], self.table[:, MEAN_LOOKS]

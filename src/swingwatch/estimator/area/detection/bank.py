@@ -34,7 +34,7 @@ FILTERS = _filters()
 _TAPER = np.hanning(REACH + 2)[1:-1]
 # The power that each filter would read from sensor noise, for each unit of it in one bin.
 _ON_SAMPLES = np.diff(FILTERS, axis=0, append=0)
-_WIDTHS = (_ON_SAMPLES**2).sum((0, 1))
+WHITE_POWERS = (_ON_SAMPLES**2).sum((0, 1))
 
 
 def powers(view: View) -> Floats:
@@ -51,14 +51,17 @@ def coverage(view: View) -> Floats:
 
 
 def floor_powers(view: View) -> Floats:
-    """[channel, filter]: what each would read if the spectrum had no peaks."""
+    """[channel, filter]: what each would read if the spectrum had no peaks.
+
+    Each octave of a grid's ambient holds about the same power, so bins are compared on that basis.
+    """
     known = view.known[:, -REACH:]
     length = REACH - int(known.any(0).argmax())
     taper = _TAPER if length == REACH else np.hanning(length + 2)[1:-1]
     changes = view.changes[:, -length:]
     changes = (changes - (changes @ taper / taper.sum())[:, None]) * taper
     turns = np.arange(1, length // 4) / length
-    density = abs(np.fft.rfft(changes)[:, 1 : length // 4] / gain(turns)) ** 2
+    density = abs(np.fft.rfft(changes)[:, 1 : length // 4] / gain(turns)) ** 2 * turns
     density = np.concatenate([density[: view.sensors].mean(0)[None], density[view.sensors :]])
     density /= (known[:, -length:] @ taper**2 + 1e-9)[:, None]
     floors = np.empty((len(density), len(TURNS)))
@@ -67,4 +70,4 @@ def floor_powers(view: View) -> Floats:
         near = density[:, low:high]
         rank = int(FLOOR_QUANTILE * near.shape[1])
         floors[:, place] = np.partition(near, rank)[:, rank]
-    return np.asarray(floors * _WIDTHS / -np.log(1 - FLOOR_QUANTILE))
+    return np.asarray(floors * WHITE_POWERS / TURNS / -np.log(1 - FLOOR_QUANTILE))

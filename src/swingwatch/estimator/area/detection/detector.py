@@ -9,12 +9,7 @@ from swingwatch.arrays import RATE_HZ, Floats, Terminals
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.detection import bank
 from swingwatch.estimator.area.detection.ambient_level import FLOOR_EVERY_S, AmbientLevel
-from swingwatch.estimator.area.detection.envelope import (
-    Trend,
-    demodulator,
-    frame_length,
-    trend_of,
-)
+from swingwatch.estimator.area.detection.envelope import Envelope, Trend, amplitudes
 from swingwatch.estimator.area.detection.peaks import find_peaks
 from swingwatch.estimator.area.detection.signals import (
     MHZ,
@@ -29,18 +24,17 @@ from swingwatch.estimator.area.detection.signals import (
 )
 from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.estimator.tuning.detection import (
-    LEAST_AMBIENT_MHZ,
-    LEAST_AMBIENT_MW,
     STIRRED_OVER_AMBIENT,
 )
 
 LEVELS_FORMAT = 1
 HANDOVER_HZ = 0.15  # slower swings are sought in the slow view
-SLOW_TREND_HZ = 0.3  # and slower ones than this have too few cycles in the fast one for a trend
+SLOW_TREND_HZ = 0.4  # and below this, a trend that fills the fast view is followed into it
 LEAST_COVERAGE, FULL_COVERAGE = 0.5, 0.95
 MAX_SEARCHED = 3  # rows a view
 SAME_SWING_HZ = 0.04
-_LEAST_POWERS = np.array([LEAST_AMBIENT_MHZ, LEAST_AMBIENT_MW, LEAST_AMBIENT_MW]) ** 2
+YOUNG_HZ = 1 / 7
+LEAST_TREND_CYCLES = 4
 
 
 @dataclass(frozen=True)
@@ -130,7 +124,7 @@ class _Reading:
         self._seen = self._coverage[:, -1] > LEAST_COVERAGE
         if not level.has_floor:
             level.learn_floor(bank.floor_powers(view), self._seen, calm=False)
-        self.ambient = np.sqrt(np.maximum(level.powers(), _LEAST_POWERS[channels.quantities, None]))
+        self.ambient = level.amplitudes(channels.quantities)
         self._row_powers = bank.powers(view)
         self._powers = view.by_channel(self._row_powers)
         self._ratios = np.sqrt(self._powers) / self.ambient * (self._coverage > LEAST_COVERAGE)
@@ -175,19 +169,20 @@ class _Reading:
             calm = not swings_hz and not self.stirred.any()
             self._level.learn_floor(bank.floor_powers(self.view), self._seen, calm)
 
-    def trend(self, row: int, hz: float) -> Trend:
-        view, turns = self.view, hz / self.view.rate_hz
-        channel = int(view.channel_of(np.array(row)))
-        weights = demodulator(turns, frame_length(turns, view.rate_hz, self.reach(channel)))
-        ambient = float(np.interp(hz, self._hz, self.ambient[channel]))
-        return trend_of(view.changes[row], view.known[channel], weights, ambient, view.rate_hz)
+    def envelope(self, row: int, hz: float) -> tuple[Envelope, float]:
+        """With the ambient amplitude there."""
+        view = self.view
+        channel = view.channel_of(row)
+        envelope = Envelope(view.changes[row], view.known[channel], hz / view.rate_hz, view.rate_hz)
+        return envelope, float(np.interp(hz, self._hz, self.ambient[channel]))
 
     def amplitudes(self, hz: float, width_hz: float) -> Floats:
         """By quantity. A swing younger than three cycles is measured over its own life."""
         view, turns = self.view, hz / self.view.rate_hz
         life = round(1.5 * view.rate_hz / width_hz)
-        weights = demodulator(turns, frame_length(turns, view.rate_hz, min(life, self.reach(0))))
-        sizes = view.by_channel(np.hypot(*(view.changes[:, -len(weights) :] @ weights).T))
+        sizes = view.by_channel(
+            amplitudes(view.changes, turns, view.rate_hz, min(life, self.reach(0)))
+        )
         quantities = self.channels.quantities
         return np.array(
             [np.fmax.reduce(sizes[quantities == q], initial=np.nan) for q in (MHZ, MW, MVAR)]
@@ -198,7 +193,7 @@ def _sightings(
     reading: _Reading, row: int, readings: list[_Reading], known: list[Sighting]
 ) -> list[tuple[int, Sighting]]:
     view, (fast, slow) = reading.view, readings
-    channel = int(view.channel_of(np.array(row)))
+    channel = view.channel_of(row)
     found = []
     for peak in find_peaks(
         view.changes[row], reading.reach(channel), reading.ambient[channel], reading.band()
@@ -209,9 +204,18 @@ def _sightings(
             for s in known
         ):
             continue
-        trend = reading.trend(row, hz)
-        if reading is fast and hz < SLOW_TREND_HZ:
-            trend = max(trend, slow.trend(channel, hz), key=lambda t: t.span_s)
+        envelope, ambient = reading.envelope(row, hz)
+        if peak.is_old and envelope.is_over(STIRRED_OVER_AMBIENT * ambient):
+            continue
+        if width_hz > YOUNG_HZ and not (peak.is_clearest and envelope.is_alone(ambient)):
+            continue
+        if reading is fast:
+            trend = envelope.trend(ambient, LEAST_TREND_CYCLES)
+            if hz < SLOW_TREND_HZ and not 0 < trend.span_s < 0.6 * SAMPLES / RATE_HZ:
+                longer = slow.envelope(channel, hz)[0].trend(ambient, LEAST_TREND_CYCLES)
+                trend = max(trend, longer, key=lambda t: t.span_s)
+        else:
+            trend = envelope.trend(ambient, 0)
         mhz, mw, mvar = reading.amplitudes(hz, width_hz).tolist()
         found.append((channel, Sighting(hz, width_hz, peak.over_ambient, mhz, mw, mvar, trend)))
     return found

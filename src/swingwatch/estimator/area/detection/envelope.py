@@ -1,17 +1,19 @@
 """A swing's amplitude over time, and whether it is growing, steady or dying."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Complexes, Floats
 from swingwatch.estimator.area.detection.bank import CYCLES, gain
-from swingwatch.estimator.tuning.detection import ENVELOPE_AMBIENTS, ENVELOPE_SHARE
+from swingwatch.estimator.tuning.detection import ENVELOPE_AMBIENTS, ENVELOPE_SHARE, LEAST_TREND_S
 
-LEAST_FRAME_S = 4.0
-HOPS_A_FRAME = 4
-LOOK_BACK_FRAMES = 7
+LEAST_AMPLITUDE_S, LEAST_FRAME_S = 4.0, 1.0
+MOST_FRAMES = 28
 HEARD = 2.0  # times the ambient amplitude; below it, an envelope is the noise's own
+# Each is longer than the last, and so deafer to neighbouring swings and blinder to a jump.
+SMOOTHINGS = [np.hanning(length + 2)[1:-1] * 2 / (length + 1) for length in (1, 3, 7)]
 
 
 class Trend(NamedTuple):
@@ -19,57 +21,104 @@ class Trend(NamedTuple):
 
     growth_per_s: float
     error_per_s: float
-    span_s: float  # between the middles of its first and last frames
-    frames: float  # the same, in frame lengths
+    span_s: float
 
 
-UNKNOWN = Trend(0.0, np.inf, 0.0, 0.0)
+UNKNOWN = Trend(math.nan, math.inf, 0.0)
 
 
-def frame_length(turns: float, rate_hz: float, known: int) -> int:
-    return min(round(max(CYCLES / turns, LEAST_FRAME_S * rate_hz)), known)
-
-
-def demodulator(turns: float, length: int) -> Floats:
-    """[sample, 2]: weights on changes that give a swing's cosine and sine, whatever the drift."""
+def amplitudes(changes: Floats, turns: float, rate_hz: float, most: int) -> Floats:
+    """Each row's, over the last three cycles or 4 s, but `most` samples at most."""
+    length = min(round(max(CYCLES / turns, LEAST_AMPLITUDE_S * rate_hz)), most)
     taper = np.sin(np.pi / length * (np.arange(length) + 0.5)) ** 2
     wave = np.exp(2j * np.pi * turns * np.arange(length))
     weights = taper * (wave - taper @ wave / (length / 2)) * (4 / length / gain(turns))
-    return np.asarray(weights.view(np.float64).reshape(-1, 2))
+    return np.asarray(np.hypot(*(changes[:, -length:] @ weights.view(np.float64).reshape(-1, 2)).T))
 
 
-def trend_of(
-    changes: Floats, known: Floats, weights: Floats, ambient: float, rate_hz: float
-) -> Trend:
-    length = len(weights)
-    hop = length // HOPS_A_FRAME
-    starts = np.arange(len(changes) - length, -1, -hop)[: HOPS_A_FRAME * LOOK_BACK_FRAMES]
-    if not known.all():
-        counted = np.r_[0, known.cumsum()]
-        starts = starts[counted[starts + length] - counted[starts] > 0.9 * length]
-    if len(starts) < 3:
+class Envelope:
+    """A swing's phasor in frames of whole cycles that overlap by half, newest first."""
+
+    def __init__(self, changes: Floats, known: Floats, turns: float, rate_hz: float) -> None:
+        frame = math.ceil(LEAST_FRAME_S * rate_hz * turns) / turns
+        self._hop_s = frame / 2 / rate_hz
+        length = min(len(changes) - int(known.argmax()), math.ceil(MOST_FRAMES * frame))
+        edges, time = np.arange(0, length + 1e-9, frame / 2), np.arange(length + 1)
+        turned = changes[: -length - 1 : -1] * np.exp(2j * np.pi * turns * time[:-1])
+        sums = np.interp(edges, time, np.r_[0, turned.cumsum()])
+        self._phasors: Complexes = (sums[2:] - sums[:-2]) * (2 / frame / gain(turns))
+        if not known[-length:].all():
+            counts = np.interp(edges, time, np.r_[0, known[: -length - 1 : -1].cumsum()])
+            self._phasors[counts[2:] - counts[:-2] < 0.9 * frame] = np.nan
+
+    def is_over(self, least: float) -> bool:
+        """Whether it has stayed below `least` for three frames, which a beat does not."""
+        recent = self._phasors[: 2 * CYCLES + 1]
+        return len(recent) > 2 * CYCLES and bool(
+            abs(np.convolve(recent, SMOOTHINGS[1], "valid")).max() < least
+        )
+
+    def is_alone(self, ambient: float) -> bool:
+        """Whether its last two frames are those of one swing that is not dying fast.
+
+        In their first seconds, the modes of a ringdown blend into a peak where none of them is.
+        """
+        if len(self._phasors) < 3:
+            return False
+        newest, middle, oldest = self._phasors[:3].tolist()
+        bend = abs(newest - 2 * middle + oldest)
+        return bool(
+            bend < ENVELOPE_SHARE * abs(newest) + 0.7 * ambient and abs(newest) > 0.8 * abs(oldest)
+        )
+
+    def trend(self, ambient: float, least_frames: int) -> Trend:
+        """A stretch must be two of its frames long, so that a jump within it shows in full."""
+        phasors = self._since_jump(ambient)
+        for smoothing in SMOOTHINGS:
+            hops = len(smoothing) + 1
+            least = max(2 * hops, 2 * least_frames, round(LEAST_TREND_S / self._hop_s))
+            if len(phasors) < least + len(smoothing):
+                break
+            sizes = np.abs(np.convolve(phasors, smoothing, "valid")).astype(np.float64)
+            if trend := _longest_exponential(sizes, ambient, least, max(hops, CYCLES)):
+                growth, error, span = trend
+                return Trend(growth / self._hop_s, error / self._hop_s, span * self._hop_s)
         return UNKNOWN
-    envelope = np.hypot(*(changes[starts[:, None] + np.arange(length)] @ weights).T) + 1e-12
-    return _longest_exponential(starts / rate_hz, envelope, ambient, length / rate_hz)
+
+    def _since_jump(self, ambient: float) -> Complexes:
+        """A disturbance bends the phasor's path far more than is usual for it."""
+        bends = abs(np.diff(self._phasors, 2))
+        if not len(bends):
+            return self._phasors
+        usual = np.sort(bends)[len(bends) // 4]
+        allowed = ENVELOPE_AMBIENTS * ambient + ENVELOPE_SHARE * abs(self._phasors[1:-1])
+        jumps = bends > 6 * usual + allowed
+        return self._phasors[: jumps.argmax() + 2] if jumps.any() else self._phasors
 
 
-def _longest_exponential(time_s: Floats, envelope: Floats, ambient: float, frame_s: float) -> Trend:
-    """Newest first. Each stretch from the newest frame back gets a weighted line through logs."""
-    time_s, logs = time_s - time_s[0], np.log(envelope)
-    weights = 1 / ((ambient / envelope) ** 2 / 2 + (ENVELOPE_SHARE / 4) ** 2)
-    terms = weights * np.array([time_s**0, time_s, time_s**2, logs, time_s * logs])
-    total, by_time, by_square, by_log, by_both = terms.cumsum(1)
-    spreads = by_square - by_time**2 / total + 1e-12
+def _longest_exponential(sizes: Floats, ambient: float, least: int, alike: int) -> Trend | None:
+    """In hops. Each stretch back from the newest frame gets a weighted line through the logs.
+
+    The errors of `alike` neighbouring frames count as one.
+    """
+    ago = np.flatnonzero(sizes > 0)  # a gap's frames are NaN
+    sizes = sizes[ago]
+    if len(ago) <= least or sizes[: least + 1].min() < HEARD * ambient:
+        return None
+    logs, weights = np.log(sizes), 1 / ((ambient / sizes) ** 2 / 2 + (ENVELOPE_SHARE / 4) ** 2)
+    terms = weights * np.array([ago**0, ago, ago**2, logs, ago * logs])
+    total, by_time, by_square, by_log, by_both = terms.cumsum(1)[:, least:]
+    spreads = by_square - by_time**2 / total
     slopes = (by_both - by_time * by_log / total) / spreads
-    lines = ((by_log - slopes * by_time) / total)[:, None] + slopes[:, None] * time_s
-    fitted = np.exp(lines.clip(max=30))
-    within = abs(envelope - fitted) < ENVELOPE_AMBIENTS * ambient + ENVELOPE_SHARE * fitted
-    holds = (within | ~np.tri(len(logs), dtype=bool)).all(1) & (envelope > HEARD * ambient)
-    if not holds[2:].any():
-        return UNKNOWN
-    last = int(np.flatnonzero(holds)[-1])
-    # Frames overlap, so about two of them make one independent reading.
-    misfit = weights[: last + 1] @ (logs - lines[last])[: last + 1] ** 2 / (last - 1)
-    error = np.sqrt(HOPS_A_FRAME / 2 * max(misfit, 1) / spreads[last])
-    span_s = float(-time_s[last])
-    return Trend(float(slopes[last]), float(error), span_s, span_s / frame_s)
+    lines = ((by_log - slopes * by_time) / total)[:, None] + slopes[:, None] * ago
+    fitted = np.exp(np.minimum(lines, 30))
+    strays = abs(sizes - fitted) > ENVELOPE_AMBIENTS * ambient + ENVELOPE_SHARE * fitted
+    strays |= sizes < HEARD * ambient
+    first_strays = np.where(strays.any(1), strays.argmax(1), len(ago))
+    holding = np.flatnonzero(first_strays > least + np.arange(len(slopes)))
+    if not len(holding):
+        return None
+    best, count = int(holding[-1]), least + int(holding[-1]) + 1
+    misfit = weights[:count] @ (logs - lines[best])[:count] ** 2 / (count - 2)
+    error = math.sqrt(alike * max(misfit, 1) / spreads[best])
+    return Trend(-float(slopes[best]), error, float(ago[count - 1]))

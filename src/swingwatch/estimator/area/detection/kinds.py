@@ -21,7 +21,6 @@ from swingwatch.estimator.model import (
     Swings,
 )
 from swingwatch.estimator.tuning.detection import (
-    LEAST_TREND_S,
     POORLY_DAMPED_PCT,
     STEADY_PCT,
     SURE_ERRORS,
@@ -57,7 +56,7 @@ class Classifier:
             kind, damping_pct = warning.judgement if warning else (OSCILLATING, math.nan)
             if warning and kind != OSCILLATING:
                 standing.append(warning)
-            growth_per_s = sighting.trend.growth_per_s if sighting.trend.span_s else math.nan
+            growth_per_s = sighting.trend.growth_per_s
             sizes = sighting.mhz, sighting.mw, sighting.mvar, sighting.over_ambient
             rows.append((sighting.hz, sighting.width_hz, *sizes, growth_per_s, damping_pct, kind))
         if all(end >= warning.end for warning in self._warnings):  # and so is no revision
@@ -79,8 +78,6 @@ def _judge(sighting: Sighting, modes: Floats) -> _Judgement | None:
     """None if neither the envelope nor the fit can tell."""
     trend, pct_a_rate = sighting.trend, -100 / (2 * math.pi * sighting.hz)
     pct, error_pct = trend.growth_per_s * pct_a_rate, -trend.error_per_s * pct_a_rate
-    if trend.span_s < LEAST_TREND_S or trend.frames < 1:
-        error_pct = math.inf
     near = modes[(abs(modes[:, HZ] - sighting.hz) < SAME_SWING_HZ) & (modes[:, MODEL_HOLDS] > 0)]
     fitted = near[near[:, DAMPING_PCT].argmin()] if len(near) else None
     if (
@@ -93,14 +90,15 @@ def _judge(sighting: Sighting, modes: Floats) -> _Judgement | None:
     highest_pct = pct + SURE_ERRORS * error_pct
     if highest_pct < 0 and trend.growth_per_s * trend.span_s > 0.2:
         return _Judgement(GROWING, pct)
-    if highest_pct < POORLY_DAMPED_PCT and pct < STEADY_PCT:
+    if (
+        highest_pct < POORLY_DAMPED_PCT
+        and pct < STEADY_PCT
+        and trend.growth_per_s * trend.span_s > -0.3
+    ):
         return _Judgement(SUSTAINED, pct)
     if fitted is not None:
         pct, error_pct = fitted[DAMPING_PCT], fitted[ERROR_PCT]
-        if (
-            pct < POORLY_DAMPED_PCT + 0.3
-            and pct + SURE_ERRORS * error_pct < POORLY_DAMPED_PCT + 1.5
-        ):
+        if pct < POORLY_DAMPED_PCT + 0.3 and pct + SURE_ERRORS * error_pct < POORLY_DAMPED_PCT + 1:
             return _Judgement(POORLY_DAMPED, pct)
     elif highest_pct < POORLY_DAMPED_PCT:
         return _Judgement(POORLY_DAMPED, pct)

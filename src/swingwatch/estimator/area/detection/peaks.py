@@ -30,6 +30,8 @@ class Peak(NamedTuple):
     turns: float  # cycles a sample
     width: float  # the same: one over how long it has swung
     over_ambient: float
+    is_clearest: bool  # in its span's spectrum
+    is_old: bool  # its span is longer than the last few cycles
 
 
 def _tapers(spans: np.ndarray) -> Floats:
@@ -50,8 +52,8 @@ def find_peaks(
     if known < SAMPLES:
         spans = np.r_[known, SPANS[0.85 * known > SPANS]]
         tapers = _tapers(spans)
-    tapered = tapers * (changes - (tapers @ changes)[:, None])
-    sizes: Floats = 2 * np.abs(np.fft.rfft(tapered, PADDED)[:, : len(BINS)])
+    centred = changes - (tapers @ changes)[:, None]
+    sizes: Floats = 2 * np.abs(np.fft.rfft(tapers * centred, PADDED)[:, : len(BINS)])
     ratios = sizes / (_GAINS * np.interp(BINS, TURNS, ambient))
     tops = (sizes[:, 1:-1] > sizes[:, :-2]) & (sizes[:, 1:-1] >= sizes[:, 2:])
     tops &= ratios[:, 1:-1] > SWING_OVER_AMBIENT
@@ -64,9 +66,13 @@ def find_peaks(
         if _stands_out(size, at, PADDED / span):
             below, top, above = size[at - 1 : at + 2].tolist()
             turns = (at + (above - below) / (2 * (2 * top - below - above))) / PADDED
-            half_cycles = _half_cycles(tapered[place, -span:], turns)
+            half_cycles = _half_cycles(centred[place, -span:], turns)
             if half_cycles > LEAST_HALF_CYCLES:
-                peaks.append(Peak(turns, 2 * turns / half_cycles, float(ratios[place, at])))
+                ratio = float(ratios[place, at])
+                clearest = ratio > 0.8 * ratios[place, PADDED // span :].max()
+                peaks.append(
+                    Peak(turns, 2 * turns / half_cycles, ratio, clearest, turns * span > 5)
+                )
     return peaks
 
 
@@ -84,10 +90,10 @@ def _stands_out(sizes: Floats, at: int, bins_a_cycle: float) -> bool:
     return bool(valley < PEAK_VALLEY_SHARE * sizes[at])
 
 
-def _half_cycles(tapered: Floats, turns: float) -> float:
+def _half_cycles(changes: Floats, turns: float) -> float:
     """How many half cycles share in the peak. A spike or a step puts all of it into one."""
-    phases = turns * _TIME[: len(tapered)]
-    terms = tapered * np.exp(-2j * np.pi * phases)
+    phases = turns * _TIME[: len(changes)]
+    terms = changes * np.exp(-2j * np.pi * phases)
     total = complex(terms.sum())
     halves = (2 * phases + np.angle(total) / np.pi + 1.5).astype(np.int64)
     shares = np.bincount(halves, (terms / total).real)

@@ -37,8 +37,8 @@ class View:
     sensors: int  # the first rows, which together are channel 0; each further row is a channel
     known: Floats  # [channel, sample]: 1 or 0
 
-    def channel_of(self, rows: Ints) -> Ints:
-        return np.maximum(rows - self.sensors + 1, 0)
+    def channel_of(self, row: int) -> int:
+        return max(row - self.sensors + 1, 0)
 
     def by_channel(self, sizes: Floats) -> Floats:
         """The frequency channel is its loudest sensor, as a swing may show at one plant alone."""

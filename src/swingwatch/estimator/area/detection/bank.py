@@ -2,13 +2,13 @@
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Floats
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
 from swingwatch.estimator.area.detection.signals import View
 
 CYCLES = 3
 REACH = WINDOW_S * RATE_HZ
 TURNS = np.geomspace(CYCLES / REACH, 5 / RATE_HZ, 26)  # cycles a sample
-LENGTHS = np.maximum(np.rint(CYCLES / TURNS), STEP_S * RATE_HZ).astype(np.int64)
+LENGTHS = np.rint(CYCLES / TURNS).astype(np.int64)
 FLOOR_QUANTILE = 0.3
 FLOOR_BINS = 8  # at least, to each side; a tone fills four
 

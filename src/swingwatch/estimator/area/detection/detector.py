@@ -9,7 +9,7 @@ from swingwatch.arrays import RATE_HZ, Floats, Terminals
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.detection import bank
 from swingwatch.estimator.area.detection.ambient_level import FLOOR_EVERY_S, AmbientLevel
-from swingwatch.estimator.area.detection.envelope import Envelope, Trend, amplitudes
+from swingwatch.estimator.area.detection.envelope import Envelope, Trend, amplitudes, is_alone
 from swingwatch.estimator.area.detection.peaks import find_peaks
 from swingwatch.estimator.area.detection.signals import (
     MHZ,
@@ -33,7 +33,7 @@ SLOW_TREND_HZ = 0.4  # and below this, a trend that fills the fast view is follo
 LEAST_COVERAGE, FULL_COVERAGE = 0.5, 0.95
 MAX_SEARCHED = 3  # rows a view
 SAME_SWING_HZ = 0.04
-YOUNG_HZ = 1 / 7
+YOUNG_HZ, BLENDS_BELOW_HZ = 1 / 7, 1.5
 LEAST_TREND_CYCLES = 4
 
 
@@ -207,8 +207,10 @@ def _sightings(
         envelope, ambient = reading.envelope(row, hz)
         if peak.is_old and envelope.is_over(STIRRED_OVER_AMBIENT * ambient):
             continue
-        if width_hz > YOUNG_HZ and not (peak.is_clearest and envelope.is_alone(ambient)):
-            continue
+        if width_hz > YOUNG_HZ and hz < BLENDS_BELOW_HZ:
+            life = round(max(0.8 / peak.width, 2 / peak.turns))
+            if not (peak.is_clearest and is_alone(view.changes[row], peak.turns, life, ambient)):
+                continue
         if reading is fast:
             trend = envelope.trend(ambient, LEAST_TREND_CYCLES)
             if hz < SLOW_TREND_HZ and not 0 < trend.span_s < 0.6 * SAMPLES / RATE_HZ:

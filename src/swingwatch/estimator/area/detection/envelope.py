@@ -36,6 +36,23 @@ def amplitudes(changes: Floats, turns: float, rate_hz: float, most: int) -> Floa
     return np.asarray(np.hypot(*(changes[:, -length:] @ weights.view(np.float64).reshape(-1, 2)).T))
 
 
+def is_alone(changes: Floats, turns: float, life: int, ambient: float) -> bool:
+    """Whether the last `life` samples are those of one swing, which is not dying fast.
+
+    In their first seconds, the modes of a ringdown blend into a peak where none of them is.
+    """
+    third = round(1 / 3 / turns)  # a mean over it has no third harmonic, and little noise
+    signal = np.convolve(changes[-life:].cumsum(), np.ones(third) / third, "valid")
+    time = np.linspace(-0.5, 0.5, len(signal))
+    wave = np.exp(2j * np.pi * turns * np.arange(len(signal)))
+    terms = np.array([wave.real, wave.imag, time**0, time])
+    cosine, sine, *_ = np.linalg.solve(terms @ terms.T, terms @ signal)
+    terms = np.vstack([terms, time * (cosine * wave.real + sine * wave.imag)])
+    sizes = np.linalg.lstsq(terms.T, signal)[0]
+    left = np.sqrt(2 * np.mean((signal - sizes @ terms) ** 2))
+    return bool(left < ENVELOPE_SHARE * np.hypot(*sizes[:2]) + 0.7 * ambient and sizes[-1] > -0.4)
+
+
 class Envelope:
     """A swing's phasor in frames of whole cycles that overlap by half, newest first."""
 
@@ -56,19 +73,6 @@ class Envelope:
         recent = self._phasors[: 2 * CYCLES + 1]
         return len(recent) > 2 * CYCLES and bool(
             abs(np.convolve(recent, SMOOTHINGS[1], "valid")).max() < least
-        )
-
-    def is_alone(self, ambient: float) -> bool:
-        """Whether its last two frames are those of one swing that is not dying fast.
-
-        In their first seconds, the modes of a ringdown blend into a peak where none of them is.
-        """
-        if len(self._phasors) < 3:
-            return False
-        newest, middle, oldest = self._phasors[:3].tolist()
-        bend = abs(newest - 2 * middle + oldest)
-        return bool(
-            bend < ENVELOPE_SHARE * abs(newest) + 0.7 * ambient and abs(newest) > 0.8 * abs(oldest)
         )
 
     def trend(self, ambient: float, least_frames: int) -> Trend:

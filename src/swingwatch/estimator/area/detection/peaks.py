@@ -18,7 +18,7 @@ from swingwatch.estimator.tuning.detection import (
     SWING_OVER_AMBIENT,
 )
 
-SPANS = np.rint(SAMPLES * 2 ** (-np.arange(9) / 2)).astype(np.int64)
+SPANS = np.rint(SAMPLES * 2 ** (-np.arange(13) / 2)).astype(np.int64)
 PADDED = 2048
 BINS = np.arange(int(1.1 * TURNS[-1] * PADDED)) / PADDED  # cycles a sample
 _GAINS = gain(BINS) + 1e-9

@@ -1,0 +1,65 @@
+"""How soon one area names a swing, and how often it names one on a quiet night."""
+
+import argparse
+from concurrent.futures import ProcessPoolExecutor
+from itertools import product
+
+import numpy as np
+
+from bench.detection.signals import SHAPES, ambient_mhz, level_mhz, watch
+from swingwatch.arrays import RATE_HZ
+from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.model import OSCILLATING
+
+FREQUENCIES_HZ = (0.025, 0.06, 0.12, 0.25, 0.5, 1.1, 2.3, 4.7)
+LEARNT_S, NIGHT_S = 400, 3600
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--seed", type=int, default=1000, help="seeds under 1000 were tuned on")
+    parser.add_argument("--trials", type=int, default=4, help="of each shape and frequency")
+    parser.add_argument("--hours", type=int, default=24, help="of quiet, each in another area")
+    parser.add_argument("--jobs", type=int, default=4)
+
+
+def first_word(shape: str, hz: float, times: float, seed: int) -> float:
+    """Seconds from the swing's start to its naming, beyond two cycles. Infinite if never."""
+    rng = np.random.default_rng([seed, list(SHAPES).index(shape), round(1000 * hz)])
+    start_s = LEARNT_S + rng.uniform(0, 2)
+    mhz = ambient_mhz(LEARNT_S + round(8 / hz) + 14, rng)
+    first = round(start_s * RATE_HZ)
+    time_s = np.arange(mhz.shape[1] - first) / RATE_HZ
+    mhz[:, first:] += times * level_mhz(mhz, hz) * SHAPES[shape](time_s, hz, rng)
+    within_hz = min(max(0.05, 0.05 * hz), hz / 3)
+    for end, fit in watch(mhz, Monitor()):
+        if end > start_s and (abs(fit.swings["hz"] - hz) < within_hz).any():
+            return end - start_s - 2 / hz
+    return np.inf
+
+
+def quiet_hour(seed: int) -> tuple[int, int, int]:
+    """Windows, those with a swing, and those with a warning. Grids are 0.3 to 3 times as loud."""
+    rng = np.random.default_rng([seed, NIGHT_S])
+    mhz = ambient_mhz(NIGHT_S, rng, loudness=3 ** rng.uniform(-1, 1))
+    kinds = [fit.swings["kind"] for _, fit in watch(mhz, Monitor())]
+    return (
+        len(kinds),
+        sum(len(k) > 0 for k in kinds),
+        sum(k.max(initial=0).item() > OSCILLATING for k in kinds),
+    )
+
+
+def run(options: argparse.Namespace) -> None:
+    seeds = range(options.seed, options.seed + options.trials)
+    with ProcessPoolExecutor(options.jobs) as pool:
+        print("| Times ambient | Shape | Named in 2 cycles + 2 s | In 4 cycles + 2 s | Ever |")
+        print("|---|---|---|---|---|")
+        for times, shape in product((5, 8, 30), SHAPES):
+            cases = [(shape, hz, times, seed) for hz, seed in product(FREQUENCIES_HZ, seeds)]
+            late_s = np.array(list(pool.map(first_word, *zip(*cases, strict=True))))
+            cycles_s = np.array([2 / case[1] for case in cases])
+            counts = (late_s <= 2).sum(), (late_s <= 2 + cycles_s).sum(), np.isfinite(late_s).sum()
+            print(f"| {times} | {shape} |", " | ".join(f"{n} of {len(cases)}" for n in counts), "|")
+        hours = pool.map(quiet_hour, range(options.seed, options.seed + options.hours))
+        windows, swings, warnings = np.sum(list(hours), axis=0)
+    print(f"\nOf {windows} quiet windows, {swings} had a swing and {warnings} a warning.")

@@ -12,7 +12,7 @@ from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import OSCILLATING
 
 FREQUENCIES_HZ = (0.025, 0.06, 0.12, 0.25, 0.5, 1.1, 2.3, 4.7)
-LEARNT_S, NIGHT_S = 400, 3600
+LEARNT_S, NIGHT_S = 300, 3600
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -102,9 +102,7 @@ class Leadership:
                 return True
             tasks.create_task(self.hand_over("its quorum is slow to answer"))
             if not (await asyncio.wait([probe], timeout=max(SLACK_S, election_s - patience_s)))[0]:
-                log.warning(
-                    "%s: no quorum answers; pausing etcd for an election", self._node.name
-                )
+                log.warning("%s: no quorum answers; pausing etcd for an election", self._node.name)
                 await self._process.pause(SILENT_ELECTIONS * election_s)
         return False
 

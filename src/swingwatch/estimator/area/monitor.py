@@ -31,7 +31,9 @@ class Monitor:
         fit = fit_window(samples)
         if conditioned is None or fit is None:
             return None
-        sightings, stirred = self.detector.look(end, conditioned, terminals)
+        sightings, stirred = self.detector.look(
+            end, conditioned, terminals, fit.state == "disturbance_in_progress"
+        )
         swings = self._classifier.swings(end, sightings, fit.modes)
         flows = energy_flows(terminals, swings["hz"].tolist())
         return replace(fit, swings=swings, stirred=stirred, mean_hz=_mean_hz(samples), flows=flows)

@@ -64,7 +64,7 @@ class Detector:
         self._followed: list[tuple[str, float]] = []  # the last window's swings: channel and Hz
 
     def look(
-        self, end: int, conditioned: Conditioned, terminals: Terminals | None
+        self, end: int, conditioned: Conditioned, terminals: Terminals | None, disturbed: bool
     ) -> tuple[list[Sighting], bool]:
         """The swings, and whether anything at all is above ambient. Only a new window teaches."""
         channels, fast = fast_view(conditioned, terminals)
@@ -78,7 +78,9 @@ class Detector:
         found: list[tuple[int, Sighting]] = []
         for reading in readings:
             for row in reading.rows_to_search(self._followed):
-                found += _sightings(reading, row, readings, [sighting for _, sighting in found])
+                found += _sightings(
+                    reading, row, readings, [sighting for _, sighting in found], disturbed
+                )
         stirred = any(reading.stirred.any() for reading in readings)
         if end != self._end and not 0 < self._end - end < SAMPLES:  # or the clock was put right
             self._end = end
@@ -190,7 +192,7 @@ class _Reading:
 
 
 def _sightings(
-    reading: _Reading, row: int, readings: list[_Reading], known: list[Sighting]
+    reading: _Reading, row: int, readings: list[_Reading], known: list[Sighting], disturbed: bool
 ) -> list[tuple[int, Sighting]]:
     view, (fast, slow) = reading.view, readings
     channel = view.channel_of(row)
@@ -207,10 +209,9 @@ def _sightings(
         envelope, ambient = reading.envelope(row, hz)
         if peak.is_old and envelope.is_over(STIRRED_OVER_AMBIENT * ambient):
             continue
-        if width_hz > YOUNG_HZ and hz < BLENDS_BELOW_HZ:
-            life = round(max(0.8 / peak.width, 2 / peak.turns))
-            if not (peak.is_clearest and is_alone(view.changes[row], peak.turns, life, ambient)):
-                continue
+        young = disturbed and width_hz > YOUNG_HZ and hz < BLENDS_BELOW_HZ
+        if young and not (peak.is_clearest and is_alone(view.changes[row], peak.turns, ambient)):
+            continue
         if reading is fast:
             trend = envelope.trend(ambient, LEAST_TREND_CYCLES)
             if hz < SLOW_TREND_HZ and not 0 < trend.span_s < 0.6 * SAMPLES / RATE_HZ:

@@ -36,13 +36,13 @@ def amplitudes(changes: Floats, turns: float, rate_hz: float, most: int) -> Floa
     return np.asarray(np.hypot(*(changes[:, -length:] @ weights.view(np.float64).reshape(-1, 2)).T))
 
 
-def is_alone(changes: Floats, turns: float, life: int, ambient: float) -> bool:
-    """Whether the last `life` samples are those of one swing, which is not dying fast.
+def is_alone(changes: Floats, turns: float, ambient: float) -> bool:
+    """Whether the last two cycles are those of one swing, which is not dying fast.
 
     In their first seconds, the modes of a ringdown blend into a peak where none of them is.
     """
     third = round(1 / 3 / turns)  # a mean over it has no third harmonic, and little noise
-    signal = np.convolve(changes[-life:].cumsum(), np.ones(third) / third, "valid")
+    signal = np.convolve(changes[-round(2 / turns) :].cumsum(), np.ones(third) / third, "valid")
     time = np.linspace(-0.5, 0.5, len(signal))
     wave = np.exp(2j * np.pi * turns * np.arange(len(signal)))
     terms = np.array([wave.real, wave.imag, time**0, time])
@@ -50,13 +50,18 @@ def is_alone(changes: Floats, turns: float, life: int, ambient: float) -> bool:
     terms = np.vstack([terms, time * (cosine * wave.real + sine * wave.imag)])
     sizes = np.linalg.lstsq(terms.T, signal)[0]
     left = np.sqrt(2 * np.mean((signal - sizes @ terms) ** 2))
-    return bool(left < ENVELOPE_SHARE * np.hypot(*sizes[:2]) + 0.7 * ambient and sizes[-1] > -0.4)
+    return bool(
+        left < 0.7 * ENVELOPE_SHARE * np.hypot(*sizes[:2]) + 0.5 * ambient and sizes[-1] > -0.25
+    )
 
 
 class Envelope:
     """A swing's phasor in frames of whole cycles that overlap by half, newest first."""
 
     def __init__(self, changes: Floats, known: Floats, turns: float, rate_hz: float) -> None:
+        # Frames have sharp edges, which would let in noise and hum from far above the swing.
+        taps = np.hanning(round(0.25 / turns) + 2)[1:-1]
+        changes = np.convolve(changes, taps / taps.sum())[: len(changes)]
         frame = math.ceil(LEAST_FRAME_S * rate_hz * turns) / turns
         self._hop_s = frame / 2 / rate_hz
         length = min(len(changes) - int(known.argmax()), math.ceil(MOST_FRAMES * frame))

@@ -102,4 +102,6 @@ def _judge(sighting: Sighting, modes: Floats) -> _Judgement | None:
             return _Judgement(POORLY_DAMPED, pct)
     elif highest_pct < POORLY_DAMPED_PCT:
         return _Judgement(POORLY_DAMPED, pct)
+    if pct > POORLY_DAMPED_PCT and pct - SURE_ERRORS * error_pct > STEADY_PCT:
+        return _Judgement(OSCILLATING, math.nan)
     return None

@@ -16,6 +16,7 @@ from swingwatch.simulator.scenario import (
     Forgery,
     GridSettings,
     Liars,
+    LimitCycle,
     LinkFault,
     Scenario,
     SensorFault,
@@ -26,6 +27,14 @@ from swingwatch.simulator.scenario import (
 HELD_OUT_FAMILY: FamilyName = "meshed"
 FIRST_HELD_OUT_SEED = 1000
 FAMILIES: tuple[FamilyName, ...] = get_args(FamilyName)
+# Each with the size of its events. Heavily damped grids need harder ones to have anything
+# answerable, and real ones are a fifth of the usual.
+GRIDS: dict[str, tuple[GridSettings, float]] = {
+    **{name: (GridSettings(family=name), 2 if name == "damped" else 1) for name in FAMILIES},
+    "scattered": (GridSettings(family="crowded", damping_range_pct=(2, 20)), 1),
+    "fast": (GridSettings(family="stiff", top_hz=1.9), 1),
+    "faint": (GridSettings(damping_range_pct=(4, 15), ambient_mhz=0.3, noise_mhz=2), 0.2),
+}
 FIRST_END_S, LAST_END_S = 32, 62
 NO_ATTACK, MIXED, OVER_BUDGET = "none", "mixed", "over_budget"
 OVER_BUDGET_SHARE = 0.3
@@ -37,7 +46,7 @@ class Draw:
 
     rng: np.random.Generator
     onset_s: float
-    scale: float  # heavily damped grids need harder blows to have anything answerable
+    scale: float
 
     def between(self, low: float, high: float) -> float:
         return float(self.rng.uniform(low, high))
@@ -47,7 +56,7 @@ class Draw:
         return ShortCircuit(at_s=self.onset_s + after_s, size_mhz=size_mhz)
 
     def tone(self) -> Forced:
-        return Forced(at_s=0, size_mhz=self.between(8, 30))
+        return Forced(at_s=0, size_mhz=self.between(8, 30) * min(self.scale, 1))
 
 
 def _changing(draw: Draw) -> Scenario:
@@ -65,7 +74,9 @@ def _left_at(draw: Draw, least_pct: float, most_pct: float, size_mhz: float) -> 
     change = DampingChange(
         at_s=draw.onset_s, for_s=40, damping_pct=draw.between(least_pct, most_pct)
     )
-    return Scenario(events=[ShortCircuit(at_s=draw.onset_s, size_mhz=size_mhz), change])
+    return Scenario(
+        events=[ShortCircuit(at_s=draw.onset_s, size_mhz=size_mhz * min(draw.scale, 1)), change]
+    )
 
 
 def _tone_starts(draw: Draw) -> Scenario:
@@ -100,10 +111,32 @@ def _with_tone(draw: Draw, **how: object) -> Scenario:
     return Scenario(events=[draw.short_circuit(), replace(draw.tone(), **how)])
 
 
+def _small_trip(draw: Draw) -> Scenario:
+    swing_mhz = draw.between(5, 25)
+    fall_mhz = swing_mhz * draw.between(2, 6)
+    return Scenario(events=[Trip(at_s=draw.onset_s, size_mhz=fall_mhz, swing_mhz=swing_mhz)])
+
+
+def _limit_cycle(draw: Draw) -> Scenario:
+    growth = LimitCycle(at_s=0, size_mhz=draw.tone().size_mhz, damping_pct=draw.between(-6, -2))
+    return Scenario(events=[growth])
+
+
+def _local_mode(draw: Draw) -> Scenario:
+    """One plant's mode loses its damping as a fault rings the grid."""
+    mode = int(draw.rng.integers(6, 12))
+    change = DampingChange(
+        at_s=draw.onset_s, for_s=40, damping_pct=draw.between(-0.5, 2), mode=mode
+    )
+    return Scenario(events=[draw.short_circuit(), change])
+
+
 STORIES: dict[str, Callable[[Draw], Scenario]] = {
     "ringdown": lambda d: Scenario(events=[d.short_circuit()]),
     "overlap": lambda d: Scenario(events=[d.short_circuit(), d.short_circuit(d.between(2, 16), 5)]),
-    "trip": lambda d: Scenario(events=[Trip(at_s=d.onset_s, size_mhz=d.between(150, 600))]),
+    "trip": lambda d: Scenario(
+        events=[Trip(at_s=d.onset_s, size_mhz=d.between(150, 600) * min(d.scale, 1))]
+    ),
     "changing": _changing,
     "unstable": lambda d: _left_at(d, -1.5, -0.2, 30),
     "bad_sensors": _bad_sensors,
@@ -112,10 +145,16 @@ STORIES: dict[str, Callable[[Draw], Scenario]] = {
     "resonant": lambda d: _with_tone(d, mode=int(d.rng.integers(3))),
     "square": lambda d: _with_tone(d, waveform="square", frequency_hz=d.between(0.15, 0.9)),
     "above_band": lambda d: _with_tone(d, frequency_hz=d.between(1.2, 2.4)),
+}
+PLAIN_STORIES = tuple(STORIES)  # on the five families, these are the benchmark's core
+STORIES |= {
     "near_zero": lambda d: _left_at(d, -0.2, 1, 30),
-    "any_damping": lambda d: _left_at(d, -2, 20, d.short_circuit().size_mhz / 2),
+    "any_damping": lambda d: _left_at(d, -2, 20, d.between(20, 80)),
     "tone_starts": _tone_starts,
     "tone_stops": _tone_stops,
+    "small_trip": _small_trip,
+    "limit_cycle": _limit_cycle,
+    "local_mode": _local_mode,
 }
 QUIET = "quiet"
 
@@ -139,7 +178,7 @@ ATTACKS = (*FORGERIES, *LIES, MIXED, OVER_BUDGET)
 
 @dataclass(frozen=True)
 class Case:
-    family: FamilyName
+    family: str  # one of GRIDS
     story: str
     areas: int
     seed: int
@@ -150,12 +189,16 @@ class Case:
         return f"{self.family}/{self.story}/{self.areas}/{self.seed}"
 
     @property
+    def is_core(self) -> bool:
+        return self.family in FAMILIES and self.story in (*PLAIN_STORIES, QUIET)
+
+    @property
     def onset_s(self) -> float:
         return generator(self.seed, "onset").uniform(FIRST_END_S - 4, FIRST_END_S - 2)
 
     def scenario(self, attack: str = NO_ATTACK) -> Scenario:
         """Every attack within the budget falls on the same areas: a third of the time at random."""
-        scale = 2 if self.family == "damped" else 1
+        grid, scale = GRIDS[self.family]
         draw = Draw(generator(self.seed, self.story), self.onset_s, scale)
         scenario = Scenario() if self.story == QUIET else STORIES[self.story](draw)
         choose = "random" if generator(self.seed, "choice").random() < 1 / 3 else "leverage"
@@ -167,7 +210,7 @@ class Case:
             forgeries = [replace(FORGERIES["calm_10"], share=OVER_BUDGET_SHARE)]
         return replace(
             scenario,
-            grid=GridSettings(family=self.family),
+            grid=grid,
             forgeries=[replace(forgery, choose=choose) for forgery in forgeries],
             liars=[replace(LIES[name], choose=choose) for name in names if name in LIES],
         )

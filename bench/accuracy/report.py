@@ -55,8 +55,10 @@ def report(runs: Sequence[Run]) -> str:
 def _overall(runs: Sequence[Run]) -> str:
     columns = {"All": _measures(runs)}
     headline = [run for run in runs if run.case.areas == HEADLINE_AREAS]
-    if 0 < len(headline) < len(runs):
-        columns[f"{HEADLINE_AREAS} areas"] = _measures(headline)
+    core = [run for run in runs if run.case.is_core]
+    for title, some in (("Core", core), (f"{HEADLINE_AREAS} areas", headline)):
+        if 0 < len(some) < len(runs):
+            columns[title] = _measures(some)
     rows = [[name, *(column[name] for column in columns.values())] for name in columns["All"]]
     return table(["Measure", *columns], rows)
 
@@ -75,6 +77,10 @@ def _measures(runs: Sequence[Run]) -> dict[str, object]:
         "Furthest from the honest-only run": f"{attacked.largest_shift_pct:.2f} points",
         "Misleading modes": _with_interval(runs, "misleading", "published", 2),
         "95% intervals that cover the truth": _with_interval(runs, "covered", "published", 1),
+        "Ranges that hold the truth": out_of(everything, "range holds", "ranges"),
+        "Ranges under 10 points wide": out_of(everything, "range narrow", "ranges"),
+        "Answerable modes answered, or in such a range": out_of(everything, "told", "answerable"),
+        "Ranges that miss the honest estimate": out_of(attacked, "range breach", "ranges compared"),
         "Onset to first right estimate": _first_right(runs),
         "Honest areas excluded": out_of(everything, "honest excluded", "honest", 2),
         "Quiet windows with a mode, no attack": out_of(clean, "mode in a quiet window", "quiet"),
@@ -84,7 +90,6 @@ def _measures(runs: Sequence[Run]) -> dict[str, object]:
         "Tones in band published as forced": out_of(everything, "forced", "tones in band"),
         "Tones published as natural": counts["tone published as natural"],
         "Forced modes with no tone behind them": counts["falsely forced"],
-        "Source among the first three named": out_of(everything, "source named", "forced"),
         "Source excluded, no attack": out_of(clean, "source excluded", "tones"),
         "Tones that the operator is not told of": out_of(everything, "tone untold", "tones"),
         "Modes under 1% not told of": out_of(everything, "danger untold", "dangers"),

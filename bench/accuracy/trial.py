@@ -9,7 +9,13 @@ from bench.accuracy.peers import CENTRAL_PEERS, central_record
 from bench.textbook import TextbookSolve
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S, Floats
 from swingwatch.drill.liars import make_liar
-from swingwatch.drill.scoring import Score, judge, judge_against_honest, moves_pct
+from swingwatch.drill.scoring import (
+    Score,
+    judge,
+    judge_against_honest,
+    judge_ranges_against_honest,
+    moves_pct,
+)
 from swingwatch.estimator.area.monitor import Monitor as AreaMonitor
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
@@ -123,6 +129,7 @@ def run_case(case: Case, with_peers: bool) -> list[Run]:
             score = _score(ours, number, window, truth)
             if trial in within_budget:
                 score.add(judge_against_honest(ours[number].modes, reference))
+                score.add(judge_ranges_against_honest(ours[number].withheld, reference))
             if peers_turn:
                 trial.run.beside[OURS].add(score)
                 trial.run.beside[PLAIN_ADMM].add(_score(plain, number, window, truth))

@@ -13,7 +13,7 @@ from typing import TypeVar
 from tqdm import tqdm
 
 from bench.accuracy import cases
-from bench.accuracy.cases import ATTACKS, FAMILIES, QUIET, STORIES, Case
+from bench.accuracy.cases import ATTACKS, GRIDS, QUIET, STORIES, Case
 from bench.accuracy.report import report, total
 from bench.accuracy.second_simulator import SYSTEMS, score_system, tabulate
 from bench.accuracy.trial import run_case
@@ -34,8 +34,8 @@ class Suite:
 
 
 SUITES = {
-    "quick": Suite({40: 44}, attacks=2, quiet_grids={40: 2}),
-    "tuning": Suite({40: 88, 100: 44, 400: 11}, attacks=3, quiet_grids={40: 10}),
+    "quick": Suite({40: 36}, attacks=2, quiet_grids={40: 2}),
+    "tuning": Suite({40: 126, 100: 36, 400: 9}, attacks=3, quiet_grids={40: 10}),
     "tops": Suite({}, attacks=0, quiet_grids={}, tops_faults=4),
     "held-out": Suite(
         {40: 110, 100: 55, 400: 88, 1000: 5},
@@ -55,7 +55,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--grids", type=int, help="this many grids of each size, and no quiet ones")
     add("--fraction", type=float, default=1, help="only this much of the suite, such as 0.25")
     add("--seed", type=int, default=0, help="added to every seed")
-    add("--family", nargs="+", choices=FAMILIES)
+    add("--family", nargs="+", choices=GRIDS)
     add("--story", nargs="+", choices=[*STORIES, QUIET])
     add("--attack", nargs="*", choices=ATTACKS, help="these on every grid; none if left empty")
     add("--case", metavar="FAMILY/STORY/AREAS/SEED", help="one case, as --failures names it")
@@ -65,7 +65,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(options: argparse.Namespace) -> int:
-    """Exits with 1 if P4 was breached."""
+    """Exits with 1 if P4 was breached, or a range missed the honest estimate."""
     suite = SUITES[options.suite]
     if options.jobs < 1 or not 0 < options.fraction <= 1:
         raise UserError("--jobs must be at least 1, and --fraction between 0 and 1")
@@ -83,7 +83,7 @@ def run(options: argparse.Namespace) -> int:
         print(*(line for line in failures if options.failures in line), "", sep="\n")
     tables = [report(runs) if runs else "", tabulate(on_tops) if on_tops else ""]
     print(*filter(None, tables), sep="\n\n")
-    return int(any(run.score.counts["breach"] for run in runs))
+    return int(any(run.score.counts["breach"] + run.score.counts["range breach"] for run in runs))
 
 
 def plan(suite: Suite, options: argparse.Namespace) -> list[Case]:
@@ -92,8 +92,8 @@ def plan(suite: Suite, options: argparse.Namespace) -> list[Case]:
     def part_of(grids: int) -> int:
         return math.ceil(grids * float(options.fraction))
 
-    tuned = [family for family in FAMILIES if family != cases.HELD_OUT_FAMILY]
-    families = options.family or (FAMILIES if suite.held_out else tuned)
+    tuned = [family for family in GRIDS if family != cases.HELD_OUT_FAMILY]
+    families = options.family or (list(GRIDS) if suite.held_out else tuned)
     sizes = [options.areas] if options.areas else suite.grids
     wanted = [
         (areas, options.story or list(STORIES))
@@ -139,7 +139,7 @@ def _first_seed(suite: Suite, options: argparse.Namespace) -> int:
 def _named_case(name: str) -> Case:
     match name.split("/"):
         case [family, story, areas, seed] if (
-            family in FAMILIES and story in (*STORIES, QUIET) and (areas + seed).isdecimal()
+            family in GRIDS and story in (*STORIES, QUIET) and (areas + seed).isdecimal()
         ):
             return Case(family, story, int(areas or 0), int(seed or 0))
     raise UserError(f"{name!r} is not a case such as stiff/ringdown/40/0")

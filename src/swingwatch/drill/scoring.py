@@ -3,11 +3,12 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import product
 from typing import Protocol
 
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.model import NOTICE_TOP_HZ
-from swingwatch.record import Mode, Record
+from swingwatch.record import Mode, Record, Withheld
 from swingwatch.simulator.grid import BAND_HZ, damping_pct, frequency_hz
 from swingwatch.simulator.setup import Simulation
 from swingwatch.simulator.truth import FREE_S, Tone, WindowMode, WindowTruth
@@ -18,7 +19,7 @@ TOLD_HZ = 0.05
 MISLEADING_ERRORS = 3
 DANGER_PCT, DANGER_MHZ = 1.0, 5.0  # an operator must hear of a mode this poorly damped and large
 POORLY_DAMPED_PCT, ALARMING_PCT = 5.0, 3.0
-LIKELIEST_SOURCES = 3
+USEFUL_RANGE_PCT = 10.0
 
 
 class HasFrequency(Protocol):
@@ -63,6 +64,8 @@ def judge(record: Record, truth: WindowTruth) -> Score:
     natural = [mode for mode in record.modes if mode.kind == "natural"]
     for mode in natural:
         _judge_natural(mode, truth, score)
+    for withheld in record.withheld:
+        _judge_range(withheld, truth, score)
     for true in truth.modes:
         _judge_true_mode(true, natural, record, truth, score)
     for tone in truth.tones:
@@ -105,6 +108,17 @@ def judge_against_honest(modes: Sequence[Mode], honest: Verdict) -> Score:
     return score
 
 
+def judge_ranges_against_honest(withheld: Sequence[Withheld], honest: Verdict) -> Score:
+    """A range holds every own estimate of the honest areas near it."""
+    score = Score()
+    for entry, own in product(withheld, honest.own_estimates):
+        if entry.damping_range_pct and _near(own.frequency_hz, [entry], RIGHT_HZ):
+            score.counts["ranges compared"] += 1
+            if not entry.damping_range_pct[0] <= own.damping_pct <= entry.damping_range_pct[1]:
+                score.fail("range breach", f"{entry.damping_range_pct}; honest {own}")
+    return score
+
+
 def moves_pct(modes: Sequence[Mode], unattacked: Sequence[Mode]) -> list[float]:
     """How far an attack moved each mode from where it is when the same areas behave."""
     moves = []
@@ -131,6 +145,28 @@ def _judge_natural(mode: Mode, truth: WindowTruth, score: Score) -> None:
         score.counts["covered"] += lowest <= high and low <= highest
 
 
+def _judge_range(withheld: Withheld, truth: WindowTruth, score: Score) -> None:
+    """Only where there is a damping to hold: a mode's, or a tone's, which is 0."""
+    truths = [*_truths(truth), *((tone.frequency_hz, (0.0, 0.0)) for tone in truth.tones)]
+    near = [pct for hz, pct in truths if abs(hz - withheld.frequency_hz) <= SAME_MODE_HZ]
+    if near and withheld.damping_range_pct:
+        low, high = withheld.damping_range_pct
+        score.counts.update({"ranges": 1, "range narrow": int(high - low <= USEFUL_RANGE_PCT)})
+        if any(low <= most and least <= high for least, most in near):
+            score.counts["range holds"] += 1
+        else:
+            score.fail(
+                "range misses",
+                f"{withheld.frequency_hz:.3f} Hz {low} to {high}%; true {near[0][0]:.2f}%",
+            )
+
+
+def _brackets(withheld: Withheld, true: WindowMode) -> bool:
+    low, high = withheld.damping_range_pct or (1, 0)
+    near = _near(true.frequency_hz, [withheld], SAME_MODE_HZ)
+    return near and low <= true.damping_pct <= high <= low + USEFUL_RANGE_PCT
+
+
 def _truths(truth: WindowTruth) -> Iterator[tuple[float, tuple[float, float]]]:
     """Each true mode's frequency and damping. Just after a change, any value it had will do."""
     for true in truth.modes:
@@ -155,6 +191,7 @@ def _judge_true_mode(
     score.counts["right"] += bool(hits)
     if true.answerable:
         score.counts.update(answerable=1, answered=int(bool(hits)))
+        score.counts["told"] += bool(hits) or any(_brackets(w, true) for w in record.withheld)
         if not hits:
             given = f"; published {_describe(own[0])}" if own else ""
             cause = "outside tolerance" if own else _why_absent(true, record)
@@ -188,7 +225,6 @@ def _judge_tone(tone: Tone, record: Record, score: Score) -> None:
     forced = [mode for mode in modes if mode.kind == "forced"]
     if forced:
         score.counts["forced"] += 1
-        score.counts["source named"] += tone.area in forced[0].source_areas[:LIKELIEST_SOURCES]
     elif any(abs(mode.damping_pct) < RIGHT_PCT for mode in modes):
         score.fail("tone published as natural", detail)
     else:

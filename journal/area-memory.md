@@ -42,7 +42,7 @@ The fourth row was built, and gives 10.6. On top of it:
 
 ## The choice
 
-From 32 areas up, areas fork from a deputy that is a fresh interpreter (`cluster/deputy.py`). It is
+From 32 areas up, areas fork from a fork server that is a fresh interpreter (`cluster/fork_server.py`). It is
 about 40 MiB by itself, so a machine with a few areas forks them from the supervisor. Either parent
 is prepared by `cluster/sharing.py`. None of its steps can change what a node does, and an allocator
 that works differently would only lose the saving. Lying areas need the lab's code, and fork from
@@ -63,6 +63,20 @@ areas. The tables above were measured with glibc's own thresholds.
 
 The rest is the price of reference counts. A supported way to make objects immortal should meet the
 target.
+
+### Is `sharing.py` still worth its tricks?
+
+It was to stay only if it saved a fifth. Mean private memory of 60 areas under `up`, after 56 s, once the
+areas also ran the swing detector:
+
+| The parent | MiB |
+|---|---|
+| `gc.freeze` alone | 16.0 |
+| and the late imports | 15.3 |
+| and the TLS handshake | 13.8 |
+| and the plugged heaps and cleared type cache | 12.8 |
+
+That is a fifth on top of `gc.freeze`, or 1.2 GiB at 400 areas, so it stays.
 
 ## What grew with time
 

@@ -25,7 +25,8 @@ has the log. Whatever the old id voted for or acknowledged no longer matters.
 | **Read the three logs, and start the two most advanced** | Loses nothing in any of those histories. Chosen |
 
 etcd has no way to report its log's end without joining an election, so `ledger/wal.py` reads the
-write-ahead log. Its format is the same in 3.4 and 3.5.
+write-ahead log. Its format is the same in 3.4 and 3.5, and later series are refused until it is tested with them.
+`etcd-dump-logs` reads it too, but Debian's server package lacks that tool.
 
 ### The rule
 
@@ -60,6 +61,17 @@ A torn write could make a log look one batch longer than it is. The reader check
 the rule has slack besides: if the intact holder of `e` is left out, two logs rank at or above it, and
 one true rank is enough.
 
+### Five members
+
+The rule is the same with three in place of two: start the three most advanced logs, and any that tie with
+the first. At most two starters are behind M, so every quorum of starters holds M's equal. An entry is on
+three disks, so one bad disk and one member declared lost still leave an intact holder. `test_gate.py` checks
+both together. We did not use that slack to restart without asking for the fifth keeper: two groups of four
+could then plan at once, and the proof would have to cover their union.
+
+etcd takes one learner at a time. With three members that never mattered. With five, a member that died
+while copying would have kept every other out, so a joining keeper removes any learner whose keeper is silent.
+
 ### Founding
 
 A new cluster is founded only if all three keepers answer, and no disk has an entry past term 1, a
@@ -87,6 +99,6 @@ is writing the log that it is about to rank.
 A keeper that restarts while another machine is down stops the ledger, though two good disks are
 there: that state cannot be told from the one that lost 100 records. `ledger lost` lets an operator,
 who knows whether a disk was restored, say so. Each rejoin also leaves two voters for about a second, or
-about six when the new etcd is slow to serve. That matches its 5.5 s timeout for announcing itself, but
-the cause is not confirmed.
+about six when the new etcd is slow to serve. Its log shows why: it announces itself through Raft just as it
+takes in a snapshot, never sees that entry applied, and tries again only after its 5.4 s timeout.
 [The manual](../docs/ledger.md#measurements) has the timings.

@@ -187,7 +187,6 @@ async def test_elections_slow_down_when_round_trips_outgrow_them(cluster, ledger
 
     assert election_ms() == [str(cluster.config.ledger.election_ms)]
     monkeypatch.setattr(Link, "round_trip_s", lambda _: 0.2)
-    monkeypatch.setattr(keeper, "RETIME_S", 0)
     head = await append_refusals(ledger, 10)
     for name in (B, C):
         cluster.signal(name, signal.SIGSTOP)

@@ -25,6 +25,7 @@ from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.gate import SIZES, Plan, Report, decide, is_stranded, plan_for
 from swingwatch.ledger.leadership import Leadership, Timing, timing_for
+from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
 from swingwatch.ledger.upkeep import Upkeep
@@ -38,9 +39,9 @@ SETTLE_S = 0.3  # between etcd's exit and its restart; the log must not change m
 UNWATCHED_S = 2.0  # a keeper that was held up this long did not see etcd's exit
 HUNG_S = 10.0  # of silence, before a running etcd is killed and started again
 DEADLOCK_S = 60.0  # without a quorum, before giving way to a waiting keeper whoever else runs
-JOIN_PATIENCE_S = 3.0  # without a quorum, before a join is given up
 FAILED_STARTS = 3  # in a row, before a disk counts as damaged
-RETIME_S, RETIME_RATIO = 2.0, 1.25  # without a leader, and how much longer elections must be
+ELECTING_S = 1.2  # without a leader, before anything is suspected
+RETIME_RATIO = 1.25  # how much longer elections must become to be worth a restart
 STEADY_S = 30.0  # an etcd that ran this long did not fail to start
 
 
@@ -204,29 +205,10 @@ class Keeper:
         log.info("%s: copying the ledger from %s as a learner", self.node.name, sponsor.name)
         member_id, peers = await members.add_learner(self.etcd, sponsor, self.node)
         self._start_etcd(joining_flags(peers))
-        await self._catch_up(sponsor, member_id)
+        await catch_up(self.etcd, self.process, sponsor, self.node, member_id)
         await asyncio.to_thread(self.disk.finish_join)
         self.report, self._failed_starts = Report(phase="running"), 0
         log.info("%s: caught up, and voting", self.node.name)
-
-    async def _catch_up(self, sponsor: Node, member_id: int) -> None:
-        """etcd alone would promote a learner that has nine tenths of the log."""
-        goal = await members.status_of(self.etcd, sponsor)
-        quorum_at_s = heard_at_s = time.monotonic()
-        while goal and self.process.is_alive():
-            status = await members.status_of(self.etcd, self.node)
-            if status and status.raft_index >= goal.raft_index:
-                with suppress(Unavailable):
-                    return await members.promote(self.etcd, sponsor, self.node, member_id)
-            now_s = time.monotonic()
-            if await members.has_quorum(self.etcd, sponsor):
-                quorum_at_s = now_s
-            if not self.process.is_paused():
-                heard_at_s = now_s
-            if now_s - quorum_at_s > JOIN_PATIENCE_S or now_s - heard_at_s > HUNG_S:
-                break
-            await asyncio.sleep(POLL_S)
-        raise Unavailable("the copy was interrupted, and starts again")
 
     async def _supervise(self) -> bool:
         """Returns with etcd stopped. True if it may start again without the gate."""
@@ -282,10 +264,12 @@ class Keeper:
             if status and status.leader:
                 self._seen_index, quorum_at_s = status.raft_index, now_s
                 self._order, self.report = Order(), Report(phase="running", plan=self.report.plan)
+            elif now_s - quorum_at_s < ELECTING_S:
+                continue  # asking a keeper that is down would hold up the news of a leader
             elif await self._should_give_way(now_s - quorum_at_s):
                 log.warning("%s: no quorum can form; stopping to compare disks", self.node.name)
                 return False
-            elif now_s - quorum_at_s > RETIME_S and self._is_too_hasty():
+            elif self._is_too_hasty():
                 log.warning("%s: round trips have grown too long for an election", self.node.name)
                 return True
 

@@ -29,7 +29,7 @@ ROUND_TRIPS_AN_ELECTION = 3  # so that even the tie-breaker's wait outlasts a vo
 HEARTBEATS_AN_ELECTION, FEWEST_HEARTBEATS = 10, 5  # etcd refuses fewer
 DISTANT_S = 0.005  # with shorter round trips, votes hardly ever split
 PROBE_EVERY_S = 0.04
-SLACK_S = 0.05  # beyond the longest round trip, before a leader's quorum counts as silent
+SLACK_S = 0.04  # beyond the round trips, before a leader's quorum counts as silent
 REST_S = 3.0  # after a hand-over, so that a ledger that is slow everywhere is left alone
 HAND_OVER_S = 0.5
 SILENT_ELECTIONS = 2  # a follower stands after one to two
@@ -94,7 +94,8 @@ class Leadership:
                 await asyncio.sleep(REST_S)
 
     async def _check_quorum(self) -> bool:
-        patience_s = max(self.round_trips_s.values(), default=0.0) + SLACK_S
+        # A read may first wait for another's round trip.
+        patience_s = 2 * max(self.round_trips_s.values(), default=0.0) + SLACK_S
         election_s = self.timing.election_ms / 1000
         async with asyncio.TaskGroup() as tasks:
             probe = tasks.create_task(members.has_quorum(self._etcd, self._node))

@@ -1,0 +1,37 @@
+"""Sees a new member through from learner to voter."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from swingwatch.config import Node
+from swingwatch.ledger import members
+from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.etcd import Etcd
+from swingwatch.ledger.process import EtcdProcess
+
+POLL_S = 0.1
+JOIN_PATIENCE_S = 3.0  # without a quorum, before a join is given up
+PAUSED_S = 10.0  # likewise, for a learner that is stopped
+
+
+async def catch_up(
+    etcd: Etcd, process: EtcdProcess, sponsor: Node, node: Node, member_id: int
+) -> None:
+    """etcd alone would promote a learner that has nine tenths of the log."""
+    goal = await members.status_of(etcd, sponsor)
+    quorum_at_s = heard_at_s = time.monotonic()
+    while goal and process.is_alive():
+        status = await members.status_of(etcd, node)
+        if status and status.raft_index >= goal.raft_index:
+            with suppress(Unavailable):
+                return await members.promote(etcd, sponsor, node, member_id)
+        now_s = time.monotonic()
+        if await members.has_quorum(etcd, sponsor):
+            quorum_at_s = now_s
+        if not process.is_paused():
+            heard_at_s = now_s
+        if now_s - quorum_at_s > JOIN_PATIENCE_S or now_s - heard_at_s > PAUSED_S:
+            break
+        await asyncio.sleep(POLL_S)
+    raise Unavailable("the copy was interrupted, and starts again")

@@ -59,6 +59,17 @@ SHAPES = {
     "quoted decimal commas": text(
         *(",".join(f'"{c}"' for c in line.replace(".", "|").split(",")) for line in LINES)
     ).replace("|", ","),
+    "a heading on two lines": table([each_station('"{}\n(Hz)"')], TIMES_S, *FREQUENCY_HZ),
+    "negatives in brackets": table(
+        [each_station("{} (mHz)")],
+        TIMES_S,
+        *([f"({-v:.4f})" if v < 0 else f"{v:.4f}" for v in row] for row in DEVIATION_HZ * 1e3),
+    ),
+    "thousands": table(
+        [each_station("{} (mHz)")],
+        TIMES_S,
+        *([f'"{v:,.4f}"' for v in r] for r in FREQUENCY_HZ * 1e3),
+    ),
     "tabs": CLEAN.replace(",", "\t"),
     "trailing delimiters": CLEAN.replace("\n", ",\n"),
     "newest first": text(HEAD, *LINES[:0:-1]),

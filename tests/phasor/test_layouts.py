@@ -316,7 +316,15 @@ def zipped(path):
             bundle.writestr(f"event/{station}.csv", FRAME[["time", station]].to_csv())
 
 
+def a_sheet_each(path):
+    with pd.ExcelWriter(path) as book:
+        pd.DataFrame({"item": ["rate", "stations", "rows"], "": [30, 3, 180]}).to_excel(book)
+        for station in STATIONS:
+            FRAME[["time", station]].to_excel(book, sheet_name=station, header=["time", "F"])
+
+
 WRITERS = {
+    "c.xlsx": a_sheet_each,
     "a.xlsx": lambda path: FRAME.to_excel(path, index=False, startrow=2, startcol=1),
     "b.xlsx": lambda path: FRAME.assign(
         date=FRAME.time.dt.date, clock=FRAME.time.dt.time, time=None
@@ -384,3 +392,11 @@ def test_voltages_and_currents_give_each_terminals_power(tmp_path, head, columns
     ):
         np.testing.assert_allclose(values[-1, 30:], expected, atol=1e-3)
     assert read(tmp_path, table([HEAD], TIMES_S, *FREQUENCY_HZ)).terminals(0, 0, 6) is None
+
+
+def test_what_is_not_used_is_named_and_power_needs_its_unit(tmp_path):
+    head = "t,A:F,B:F,A:DFDT,A Real Power"
+    recording = read(tmp_path, table([head], TIMES_S, FREQUENCY_HZ[0], 0 * MW, MVAR, 1e6 * MW))
+    assert recording.terminals(0, 0, 6) is None
+    first, *_, last = recording.describe()
+    assert "not used (2): 'A:DFDT', 'A Real Power'" in first and last.endswith("(1): 'B'")

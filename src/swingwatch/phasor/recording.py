@@ -123,7 +123,22 @@ class Recording:
             f"areas: {len(self.area_ids)} ({some_of(list(self.area_names.values()))}), sensors:"
             f" {self.sensor_count}, terminals with power: {metered}",
             spans + f" and {len(self.spans) - 3} more stretches" * (len(self.spans) > 3),
+            *self._describe_dead(),
         ]
+
+    def _describe_dead(self) -> list[str]:
+        start_s, end_s = max(self.spans, key=lambda span: span[1] - span[0])
+        midway_s = (start_s + end_s) // 2
+        dead = [
+            name
+            for area in self.area_ids
+            for name, samples in zip(
+                self.sensor_names(area), self.samples(area, midway_s - 2, midway_s + 2), strict=True
+            )
+            if np.isnan(samples).all()
+        ]
+        causes = "missing, flagged, frozen or implausible"
+        return [f"{causes} around {moment(midway_s)} ({len(dead)}): {some_of(dead)}"] * bool(dead)
 
 
 def open_recording(

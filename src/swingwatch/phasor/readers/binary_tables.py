@@ -1,7 +1,9 @@
 """Workbooks, MATLAB files, Parquet and arrays in memory, as sheets."""
 
+import io
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import chain, islice, zip_longest
 from pathlib import Path
 from typing import Any
@@ -40,31 +42,35 @@ def array_sheet(samples: Any) -> Sheet:
     return frame_sheet(lambda: [pd.DataFrame(samples)])
 
 
-def workbook_sheet(path: Path) -> Sheet:
-    """The sheet with the most cells."""
+def workbook_sheets(path: Path) -> dict[str, Sheet]:
+    """Those with rows of numbers, by title."""
     import openpyxl
 
-    def rows() -> Iterator[tuple[Any, ...]]:
-        with _library("an Excel workbook"), open_binary(path) as file:
-            sheets = openpyxl.load_workbook(file, read_only=True, data_only=True).worksheets
-            sheet = max(sheets, key=lambda s: (s.max_row or 1) * (s.max_column or 1))
-            sheet.reset_dimensions()  # some writers give wrong ones
-            yield from sheet.iter_rows(values_only=True)
-
-    head = _as_text(zip(*zip_longest(*islice(rows(), HEAD_ROWS)), strict=True))
-    start, width = first_data_row(head), len(head[0])
-    blanks = (None,) * width
-
-    def frames() -> Iterator[pd.DataFrame]:
-        remaining, line = islice(rows(), start, None), start + 1
-        while block := list(islice(remaining, BLOCK_CELLS // width + 1)):
-            whole = [(*row, *blanks)[:width] for row in block]
-            yield _flattened(pd.DataFrame(whole, range(line, line := line + len(block))))
-
-    return Sheet(head[:start], [row for row in head[start:] if any(row)], frames)
+    with _library("an Excel workbook"), open_binary(path) as file:
+        book = openpyxl.load_workbook(io.BytesIO(file.read()), read_only=True, data_only=True)
+    found = {}
+    for sheet in book.worksheets:
+        sheet.reset_dimensions()  # some writers give wrong ones
+        head = _as_text(zip(*zip_longest(*islice(_rows(sheet), HEAD_ROWS)), strict=True))
+        with suppress(BadFile):
+            start = first_data_row(head)
+            frames = partial(_sheet_frames, sheet, start, len(head[0]))
+            found[sheet.title] = Sheet(head[:start], list(filter(any, head[start:])), frames)
+    return found
 
 
-def matlab_sheet(path: Path) -> Sheet:
+def _rows(sheet: Any) -> Iterator[tuple[Any, ...]]:
+    with _library("an Excel workbook"):
+        yield from sheet.iter_rows(values_only=True)
+
+
+def _sheet_frames(sheet: Any, line: int, width: int) -> Iterator[pd.DataFrame]:
+    rows = ((*row, *(None,) * width)[:width] for row in islice(_rows(sheet), line, None))
+    while block := list(islice(rows, BLOCK_CELLS // width + 1)):
+        yield _flattened(pd.DataFrame(block, range(line + 1, (line := line + len(block)) + 1)))
+
+
+def matlab_sheets(path: Path) -> dict[str, Sheet]:
     """Each vector is a column, and each matrix several, if as long as the longest. Read whole."""
     from scipy.io import loadmat
 
@@ -86,10 +92,10 @@ def matlab_sheet(path: Path) -> Sheet:
         if len(value) == length
     )
     frame = pd.DataFrame({name: column.astype(np.float64) for name, column in columns})
-    return frame_sheet(lambda: [frame])
+    return {"": frame_sheet(lambda: [frame])}
 
 
-def parquet_sheet(path: Path) -> Sheet:
+def parquet_sheets(path: Path) -> dict[str, Sheet]:
     try:
         from pyarrow import parquet
     except ImportError:
@@ -103,7 +109,7 @@ def parquet_sheet(path: Path) -> Sheet:
             rows = max(BLOCK_CELLS // len(table.schema), 200)
             yield from (batch.to_pandas() for batch in table.iter_batches(rows))
 
-    return frame_sheet(frames)
+    return {"": frame_sheet(frames)}
 
 
 @contextmanager

@@ -5,7 +5,7 @@ import logging
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 
 import numpy as np
@@ -105,6 +105,12 @@ def useful_columns(labels: dict[int, Label]) -> dict[int, Label]:
     if len(labels) > 6 * MAX_SENSORS:
         raise BadFile(f"it has more than {MAX_SENSORS} sensors")
     return {column: label for column, label in labels.items() if label.quantity != "other"}
+
+
+def unused(labels: Iterable[Label]) -> list[str]:
+    """For a source's summary."""
+    names = [label.name for label in labels if label.quantity == "other" and label.name]
+    return [f"other quantities, not used ({len(names)}): {some_of(names, 2)}"] * bool(names)
 
 
 def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], list[str]]:

@@ -14,7 +14,7 @@ import pandas as pd
 
 from swingwatch.arrays import Floats
 from swingwatch.phasor.export import comtrade_row
-from swingwatch.phasor.readers.columns import useful_columns
+from swingwatch.phasor.readers.columns import unused, useful_columns
 from swingwatch.phasor.readers.labels import Label, read_label
 from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.readers.source import (
@@ -38,7 +38,7 @@ MISSING_IN_ASCII = 99999
 _NUMBER_TYPES = {"BINARY": "<i2", "BINARY32": "<i4", "FLOAT32": "<f4"}
 _CFF_SECTION = re.compile(rb"--- *file type: *(\w+)", re.IGNORECASE)
 _ZONE = re.compile(r"^([+-]?)(\d{1,2}(?:h\d\d)?)$")
-_STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d:\d\d)(\.\d*)? *(?=\r?$)", re.M)
+_STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d:\d\d)(\.\d*)? *$", re.M)
 STAT_BITS = {"SEC1": 6, "SEC2": 7, "SEC3": 8, "SORT": 12, "SYNC": 13, "PMUERR": 14, "DTVLD": 15}
 _STAT_BIT = re.compile(rf"(?:(.*)[ _.:])?({'|'.join(STAT_BITS)})", re.IGNORECASE)
 CHUNK_CELLS = 1 << 20
@@ -54,7 +54,8 @@ def companion(path: Path, suffix: str) -> Path | None:
 def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[Source]:
     is_single = plain_name(path).suffix.lower() == ".cff"
     with open_binary(path) as file:
-        text = _cfg_text(file).decode("utf-8-sig", "backslashreplace").strip(PADDING.decode())
+        text = _cfg_text(file).decode("utf-8-sig", "backslashreplace")
+        text = re.sub(r"\r\n?", "\n", text).strip(PADDING.decode())
         cfg = _parse_cfg(text)
         labels = useful_columns(dict(enumerate(map(_label, cfg.analog_channels))))
         stations, bits = _status_words(cfg)
@@ -62,11 +63,12 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[Source]:
         if data_path is None:
             raise BadFile("its .dat file is not beside it")
         table, (start_s, doubts) = Table(path.name, scratch, hints), _start_s(cfg, text, hints)
+        notes = unused(map(_label, cfg.analog_channels)) + doubts
         table.declare(0, [*labels.values(), *(Label(s, s, "status") for s in stations)])
         with file if is_single else open_binary(data_path) as data:
             for times_s, values in _chunks(cfg, data, list(labels), bits):
                 table.add(0, start_s + times_s, values)
-        return [table.finish(cfg.station_name or plain_name(path).stem, doubts)]
+        return [table.finish(cfg.station_name or plain_name(path).stem, notes)]
 
 
 def _cfg_text(file: IO[bytes]) -> bytes:
@@ -89,7 +91,7 @@ def _parse_cfg(text: str) -> Any:
     if not counts or max(map(len, counts.groups())) > 6:
         raise BadFile("it is not a COMTRADE configuration: line 2 must count the channels")
     cfg = comtrade.Cfg(ignore_warnings=True)
-    lines = io.StringIO(text, newline=None)
+    lines = io.StringIO(text)
     try:
         cfg.read(lines)
     except (ValueError, TypeError, IndexError, OverflowError):
@@ -179,11 +181,11 @@ def _ascii_rows(cfg: Any, data: IO[bytes], most: int) -> Iterator[tuple[Any, Any
     while chunk := list(islice(lines, most)):
         text = io.BytesIO(b"\n".join(line.strip(PADDING) for line in chunk))
         try:
-            rows = pd.read_csv(
-                text, names=range(2 + cfg.channels_count), index_col=False, dtype=float,
-                skipinitialspace=True,
-            ).to_numpy()  # fmt: skip
-        except ValueError:
+            rows = pd.read_csv(text, header=None, dtype=float, skipinitialspace=True).to_numpy()
+            rows = rows[:, range(2 + cfg.channels_count)]
+        except pd.errors.EmptyDataError:
+            continue
+        except (ValueError, IndexError):
             where = f"from line {done + 1} of its data"
             raise BadFile(f"a row {where} is not {2 + cfg.channels_count} numbers") from None
         done += len(chunk)

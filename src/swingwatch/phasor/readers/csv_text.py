@@ -33,14 +33,20 @@ def read_rows(path: Path, most: int) -> tuple[list[list[str]], str]:
     ]
     found = Counter(mark for line in filled for mark in "\t;|, " if mark in line)
     delimiter = next((mark for mark in "\t;|, " if 2 * found[mark] > len(filled)), ",")
+    reader = csv.reader((f"{line}\n" for line in lines), delimiter=delimiter, skipinitialspace=True)
+    rows: list[list[str]] = []
     try:
-        rows = (next(csv.reader([x], delimiter=delimiter, skipinitialspace=True)) for x in lines)
-        return [[cell.strip() for cell in row] for row in rows], delimiter
+        for row in reader:  # a quoted cell may take several lines
+            rows += [
+                [" ".join(cell.split()) for cell in row],
+                *[[]] * (reader.line_num - len(rows) - 1),
+            ]
     except csv.Error as error:
         raise BadFile(f"{error}; is it a table?") from None
+    return rows, delimiter
 
 
-def csv_sheet(path: Path) -> Sheet:
+def csv_sheets(path: Path) -> dict[str, Sheet]:
     rows, delimiter = read_rows(path, HEAD_LINES)
     start = first_data_row(rows)
     above, first = [row for row in rows[:start] if any(row)], [r for r in rows[start:] if any(r)]
@@ -56,7 +62,7 @@ def csv_sheet(path: Path) -> Sheet:
     width = max(filled, len(above[-1]) if above else 0)
     decimal = "," if delimiter != "," and re.search(r"\d,\d", first[-1][-1] + first[0][-1]) else "."
     above, first = ([(row + [""] * width)[:width] for row in part] for part in (above, first))
-    return Sheet(above, first, partial(_frames, path, start, width, delimiter, decimal))
+    return {"": Sheet(above, first, partial(_frames, path, start, width, delimiter, decimal))}
 
 
 def _frames(

@@ -1,6 +1,7 @@
 """Chooses each file's reader by its content, and names the file in errors."""
 
 import gzip
+import logging
 import tempfile
 import zlib
 from collections.abc import Iterable, Iterator
@@ -14,11 +15,11 @@ from swingwatch.phasor.readers import binary_tables
 from swingwatch.phasor.readers.area_map import read_area_map
 from swingwatch.phasor.readers.capture import CAPTURE_MAGICS, read_capture
 from swingwatch.phasor.readers.comtrade_table import companion, read_comtrade
-from swingwatch.phasor.readers.csv_text import csv_sheet
+from swingwatch.phasor.readers.csv_text import csv_sheets
 from swingwatch.phasor.readers.frames import read_raw_frames
 from swingwatch.phasor.readers.npz import read_npz
 from swingwatch.phasor.readers.scratch import Scratch
-from swingwatch.phasor.readers.sheet import read_sheet
+from swingwatch.phasor.readers.sheet import Sheet, read_sheet
 from swingwatch.phasor.readers.source import (
     MAX_FILE_BYTES,
     MAX_SENSORS,
@@ -28,11 +29,14 @@ from swingwatch.phasor.readers.source import (
     Source,
     open_binary,
     plain_name,
+    shown,
 )
 
 ENCRYPTED = 1  # a zip member's flag
 NOT_RECORDINGS = ("", ".hdr", ".inf", ".md", ".pdf", ".png", ".jpg", ".docx", ".json", ".m", ".zip")
-_SHEETS = {b"MATL": binary_tables.matlab_sheet, b"PAR1": binary_tables.parquet_sheet}
+_SHEETS = {b"MATL": binary_tables.matlab_sheets, b"PAR1": binary_tables.parquet_sheets}
+
+log = logging.getLogger(__name__)
 
 
 def read_map(path: Path) -> dict[str, str]:
@@ -97,9 +101,28 @@ def _read(
     elif name.suffix.lower() in (".cfg", ".cff"):
         sources = read_comtrade(path, scratch, hints)
     else:
-        sheet = (binary_tables.workbook_sheet if members else _SHEETS.get(magic, csv_sheet))(path)
-        sources = [read_sheet(path.name, name.stem, sheet, scratch, hints)]
+        read = binary_tables.workbook_sheets if members else _SHEETS.get(magic, csv_sheets)
+        sources = _read_sheets(path, read(path), scratch, hints)
     return [(path, source) for source in sources]
+
+
+def _read_sheets(
+    path: Path, sheets: dict[str, Sheet], scratch: Scratch, hints: Hints
+) -> list[Source]:
+    """A workbook may have a sheet for each station, and others with no recording."""
+    sources: list[Source] = []
+    errors = {}
+    for title, sheet in sheets.items():
+        station = title if len(sheets) > 1 else plain_name(path).stem
+        try:
+            sources.append(read_sheet(path.name, station, sheet, scratch, hints))
+        except BadFile as error:
+            errors[title] = error
+    if not sources:
+        raise next(iter(errors.values()), BadFile("no sheet has rows with a time and a value"))
+    for title, cause in errors.items():
+        log.warning("%s: left out the sheet %s: %s", path.name, shown(title), cause)
+    return sources
 
 
 def _members(path: Path) -> list[str]:

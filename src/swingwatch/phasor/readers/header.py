@@ -68,7 +68,9 @@ def first_data_row(rows: Rows) -> int:
 def read_layout(above: Rows, data: Rows, needs_time: bool) -> Layout:
     """All rows have one width. `above` may hold titles and notes as well as the header."""
     above = [row for row in above if sum(map(bool, row)) >= min(len(row), 2)]
-    firsts = [next(filter(None, column), "") for column in zip(*data, strict=True)]
+    firsts = [
+        next(filter(is_value, column[:8]), "") or max(column) for column in zip(*data, strict=True)
+    ]
     times = _time_columns(above, firsts)
     if not times and needs_time and _is_monotonic([row[0] for row in data]):
         times = [[0]]
@@ -203,6 +205,14 @@ def _is_generic(row: Sequence[str]) -> bool:
 def _labels(heads: list[Sequence[str]], columns: list[int]) -> dict[int, Label]:
     if not heads:
         return {column: read_label(f"column {column + 1}") for column in columns}
+    if (
+        sum(
+            bool(_TAG_NAME.fullmatch(cell) or _VALUE_NAME.fullmatch(cell))
+            for cell in set(heads[-1])
+        )
+        > 1
+    ):
+        heads = heads[-1:]  # it says all: each row has a tag and a value
     names = list(min(heads, key=_is_generic))
     types = units = [""] * len(names)
     for row in reversed(heads):

@@ -12,14 +12,14 @@ _WORDS = {
     "other": (
         f"[vi][02bc][ _.:]*(?:{_MAGNITUDE}|{_ANGLE})|[vi]1?[ _.:]*[ri]|d[ _]?f(?:req)?(?:[ _/]?dt)?"
         "|rocof|digitals?|digi|analogs?|alog|oth|term[ _]?id|time[ _]?code|id|index|row|sample"
-        "|frac_?sec|(?:rotor|load)[ _]angle|apparent[ _]power"
+        "|frac_?sec|(?:rotor|load)[ _]angle|(?:real|imag|imaginary)[ _.]*(?:voltage|current)"
     ),
     "current_angle": f"{_I}{_ANGLE}|m:phii1?",
     "current": f"{_I}{_MAGNITUDE}|current|(?<=:)i",
     "angle": f"{_V}{_ANGLE}|ang|angl|angle|theta|pa\\d+|m:phiu1?",
     "voltage": f"{_V}{_MAGNITUDE}|mag|magnitude|volt|voltage|(?<=:)[vu]1?",
-    "mvar": "mvar|vars|reactive[ _]?power",
-    "mw": "mw|powr|(?:active[ _]?|real[ _]?)?power",
+    "mvar": "mvar|reactive[ _]?power",
+    "mw": "mw|(?:active[ _]?|real[ _]?)?power",
     "frequency": "(?:electrical |[mn]:)?(?:f|fq|frq|freq|frequency|fe|fehz)|frequenz|fr[eé]quence"
     "|hz|frequency[ _]deviation",
     "speed": "(?:rotor[ _]|s:x?)?speed(?:[ _]deviation)?|spd|omega",
@@ -86,6 +86,8 @@ def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
         station = label.station if label.quantity == typed.quantity and label.station else stem
         return Label(name, station, typed.quantity or "other", typed.unit)
     by_unit = UNITS.get(unit, ("",))[0]
+    if label.quantity in ("mw", "mvar") and not by_unit and not re.search("(?i)mw|mvar", stem):
+        return replace(label, quantity="other")  # it may be in watts, or per unit
     if not by_unit or label.quantity in ("other", *FLAGS):
         return label
     agrees = _IMPLIED.get(by_unit, by_unit) == _IMPLIED.get(label.quantity, label.quantity)

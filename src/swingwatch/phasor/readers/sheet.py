@@ -8,11 +8,11 @@ import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import Flags, Floats
-from swingwatch.phasor.readers.columns import BAD_FLAG, useful_columns
+from swingwatch.phasor.readers.columns import BAD_FLAG, unused, useful_columns
 from swingwatch.phasor.readers.header import Block, Rows, read_layout, tagged
 from swingwatch.phasor.readers.labels import FLAGS, Label
 from swingwatch.phasor.readers.scratch import Scratch
-from swingwatch.phasor.readers.source import BadFile, Hints, shown
+from swingwatch.phasor.readers.source import BadFile, Hints, folded, shown
 from swingwatch.phasor.readers.stamps import OtherDateOrder, TimeColumn, numbers
 from swingwatch.phasor.readers.table import Table
 from swingwatch.phasor.readers.timeline import TOLERATED_SHARE
@@ -43,8 +43,11 @@ class _Reading:
         self._layout = read_layout(sheet.above, sheet.first, needs_time=not hints.rate)
         self._table = Table(name, scratch, hints)
         first, blocks = pd.DataFrame(sheet.first), self._layout.blocks
+        self._notes: list[str] = []
         if not self._layout.tag_columns:
-            useful = useful_columns({c: label for b in blocks for c, label in b.labels.items()})
+            every = {column: label for b in blocks for column, label in b.labels.items()}
+            useful = useful_columns(every)
+            self._notes = unused(label for column, label in every.items() if column not in useful)
             blocks = [
                 replace(b, labels={c: useful[c] for c in b.labels if c in useful}) for b in blocks
             ]
@@ -78,7 +81,7 @@ class _Reading:
             if count:
                 log.warning("%s: left out %d %s; %s", self._name, count, what, where)
         doubts = {doubt: 0 for _, times in self._blocks if times for doubt in times.doubts()}
-        table = self._table.finish(station, list(doubts))
+        table = self._table.finish(station, [*self._notes, *doubts])
         if len(self._rows) == 1 and all(tag.isdigit() for _, tag in self._rows):
             # One terminal's own file names it better than a column with its number does.
             table.sensors = [
@@ -101,8 +104,11 @@ class _Reading:
         groups = {"": np.arange(len(frame))}
         if tags := self._layout.tag_columns:
             groups = frame.groupby(tags, sort=False).indices
+            self._note(
+                "rows", kept & frame[tags].isna().any(axis=1).to_numpy(), frame[tags[0]], "its tag"
+            )
         for tag, rows in groups.items():
-            key, rows = (number, _tag_text(tag)), rows[kept[rows]]
+            key, rows = (number, folded(_tag_text(tag))), rows[kept[rows]]
             if not len(rows):
                 continue
             done = self._rows.get(key, 0)
@@ -111,7 +117,9 @@ class _Reading:
                 column = self._layout.unit_column
                 unit = "" if column is None else str(frame[column].iloc[rows[0]])
                 labels = block.labels.values()
-                self._table.declare(key, [tagged(x, key[1], unit) if tags else x for x in labels])
+                self._table.declare(
+                    key, [tagged(x, _tag_text(tag), unit) if tags else x for x in labels]
+                )
             if times:
                 times_s = times.in_sequence(readings[:, rows], key)
             else:

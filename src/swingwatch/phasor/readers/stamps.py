@@ -10,11 +10,14 @@ from swingwatch.arrays import Floats
 from swingwatch.phasor.readers.source import ZONE_HOURS, BadFile, Hints, shown, zone_named
 from swingwatch.phasor.readers.timeline import moment
 
-_STAMP = r"(?i)^(.*?\d:\d\d:\d\d)(?:[.,:](\d+))?\s*([ap]m\b)?\s*(.*)$"  # and fraction, half, zone
+_STAMP = (
+    r"(?i)^(.*?\d:\d\d:\d\d)(?:[.,:]([0-9]+))?\s*([ap]m\b)?\s*(.*)$"  # and fraction, half, zone
+)
 _IN_HEADING = re.compile(
     rf"(?<![A-Za-z])(?:(?:UTC|GMT) ?[-+][\d:]+|[-+]\d\d:\d\d|[A-Z][a-z]+/[A-Z]\w+"
     rf"|{'|'.join(ZONE_HOURS)})(?![A-Za-z])"
 )
+_NEGATIVE = re.compile(r"^(?:\N{MINUS SIGN}(.*)|\((.*)\)|(.*\d)-)$")
 _YEAR_LAST = r"^(\d\d?)([-/.])(\d\d?)[-/.]\d{2,4}\b"
 _UNIT = re.compile(r"(?<![a-z])(ms|msec|millis\w*|us|µs|micros\w*|ns|nanos\w*)(?![a-z])", re.I)
 _UNIT_S = {"ms": 1e-3, "mil": 1e-3, "us": 1e-6, "µs": 1e-6, "mic": 1e-6, "ns": 1e-9, "nan": 1e-9}
@@ -33,9 +36,14 @@ class OtherDateOrder(Exception):
 
 
 def numbers(cells: pd.Series) -> Floats:
-    """Takes decimal points or commas. Anything else becomes NaN."""
+    """Takes decimal points or commas, and a spreadsheet's formats. Anything else becomes NaN."""
     if not pd.api.types.is_numeric_dtype(cells):
-        text = cells.astype(str).str.replace(",", ".").str.replace("\N{MINUS SIGN}", "-")
+        text = cells.astype(str).str.normalize("NFKC")
+        has_points = (
+            text.str.contains(r"\d\.\d+\)?-?$").mean() > text.str.contains(r"\d,\d+\)?-?$").mean()
+        )
+        text = text.str.replace("[ ',]" if has_points else "[ '.](?=\\d{3}[ '.,])", "", regex=True)
+        text = text.str.replace(",", ".").str.replace(_NEGATIVE, r"-\1\2\3", regex=True)
         cells = pd.to_numeric(text, errors="coerce")
     values = np.array(cells, np.float64)
     values[np.abs(values) > 1e30] = np.nan
@@ -75,7 +83,7 @@ class TimeColumn:
         for written, rows in parts.groupby(3).indices.items():
             places, wholes = pd.factorize(clocks.iloc[rows])
             seconds[:, rows] = self._whole_seconds(pd.Series(wholes), written)[:, places]
-        return np.asarray((seconds + numbers("0." + parts[1] + "0"))[:, codes])
+        return np.asarray((seconds + ("0." + parts[1] + "0").to_numpy(float))[:, codes])
 
     def in_sequence(self, readings: Floats, series: Hashable) -> Floats:
         """Follows one series of readings over midnight and changes of daylight saving."""

@@ -10,7 +10,15 @@ import numpy as np
 from swingwatch.arrays import Flags, Floats
 from swingwatch.phasor.frequency import deviation_from_angle, in_absolute_hz, snap
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
-from swingwatch.phasor.readers.columns import BAD_FLAG, OPC_GOOD, Column, Survey, Wiring, wire
+from swingwatch.phasor.readers.columns import (
+    BAD_FLAG,
+    OPC_GOOD,
+    Column,
+    Survey,
+    Wiring,
+    unused,
+    wire,
+)
 from swingwatch.phasor.readers.labels import Label
 from swingwatch.phasor.readers.scratch import Scratch, Spool
 from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Hints, Source, Span
@@ -88,7 +96,7 @@ class Table(Source):
     def add(self, key: Hashable, times_s: Floats, values: Floats) -> None:
         self._blocks[self._numbers[key]].add(times_s, values)
 
-    def finish(self, default_station: str, doubts: Sequence[str] = ()) -> "Table":
+    def finish(self, default_station: str, notes: Sequence[str] = ()) -> "Table":
         if not any(block.survey.rows for block in self._blocks):
             raise BadFile("it has no samples")
         self._wirings, channels = wire(self._name, self._columns, self._hints)
@@ -107,7 +115,9 @@ class Table(Source):
                 self.spans = joined(self.spans + own)
         self._good_code = _good_code([c for c in self._columns if c.label.quantity == "quality"])
         rates = ", ".join(dict.fromkeys(map(str, self._grids.values())))
-        self.summary = "; ".join([", ".join(channels), rates, *doubts])
+        self.summary = "; ".join(
+            [", ".join(channels), rates, *unused(c.label for c in self._columns), *notes]
+        )
         return self
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:

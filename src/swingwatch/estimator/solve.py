@@ -1,12 +1,13 @@
 """A coordinator's side of one window's solve. It has no sockets and no clock."""
 
 from collections.abc import Mapping, Sequence
+from itertools import compress
 from typing import Self
 
 import msgspec
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats
+from swingwatch.arrays import Flags
 from swingwatch.estimator.certify import findings
 from swingwatch.estimator.certify.ambient import survey_ambient
 from swingwatch.estimator.certify.notices import list_notices
@@ -15,7 +16,7 @@ from swingwatch.estimator.certify.split import islands, split_notices
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.consensus import reputation as standing
-from swingwatch.estimator.consensus.admm import Consensus
+from swingwatch.estimator.consensus.admm import ASKED_ROUNDS, Consensus
 from swingwatch.estimator.consensus.checkpoint import (
     Admitted,
     Closed,
@@ -25,8 +26,8 @@ from swingwatch.estimator.consensus.checkpoint import (
     encode_events,
 )
 from swingwatch.estimator.consensus.constraints import Constraints
+from swingwatch.estimator.consensus.exchange import Exchange
 from swingwatch.estimator.consensus.memory import Memory, decode_memory
-from swingwatch.estimator.consensus.plan import TAG_BYTES, reply_tag
 from swingwatch.estimator.report import REPORT, LocalEstimates, has_report_size, is_foreign
 from swingwatch.record import Exclusion, Series
 
@@ -54,13 +55,13 @@ class Solve:
         ]
         self._memory = decode_memory(reputation)
         self._garbled = np.zeros(len(self._roster), dtype=bool)
-        self._pending: dict[int, dict[int, bytes]] = {}
         self._count_estimates()
         self._constraints = self.constraints_type(self._survey.candidates, self._estimates)
         self._weigh_estimates()
         self._consensus = self.consensus_type(len(self._roster), self._constraints)
-        self._sent = [self._encode_targets()]
         self.plan = self._constraints.plan.encode()
+        self._exchange = Exchange(self.plan, self._rows, self._reports)
+        self._open_round()
 
     @classmethod
     def resume(cls, checkpoints: Sequence[bytes]) -> Self:
@@ -88,10 +89,7 @@ class Solve:
         return not self.plan or self._consensus.settled
 
     def targets(self) -> dict[int, bytes]:
-        if self.done:
-            return {}
-        current = self.round
-        return {area: self._target(area, current) for area in self._reports}
+        return {} if self.done else self._exchange.targets()
 
     def admit(self, area: int, report: bytes) -> None:
         """Counts a late report. The plan stays, and so does an area's first report."""
@@ -101,29 +99,26 @@ class Solve:
 
     def accept(self, area: int, round: int, reply: bytes) -> None:
         """Keeps an area's first reply to a target of this solve, and drops anything else."""
-        if area not in self._reports or not 0 <= round < len(self._sent):
-            return
-        tag = reply_tag(self._reports[area], self.plan, self._target(area, round))
-        if reply[:TAG_BYTES] == tag:
-            kept = reply if len(reply) == TAG_BYTES + len(self.plan) else tag
-            self._pending.setdefault(round, {}).setdefault(area, kept)
+        self._exchange.accept(area, round, reply)
 
     def advance(self) -> None:
         """Closes the round with the replies that have come."""
         if self.done:
             return
-        if len(self._reports) > self._counted:
+        # A count costs as much as three rounds, so late reports wait for the last that is asked.
+        if len(self._reports) > self._counted and self.round >= ASKED_ROUNDS - 1:
             self._count_estimates()
             self._constraints.follow(self._survey.candidates)
             self._weigh_estimates()
-        for round_, replies in sorted(self._pending.items()):
-            self._take(round_, replies)
-        self._events.append(Closed(self._pending))
-        self._pending = {}
+        replies = self._exchange.close_round()
+        self._events.append(Closed(replies))
+        for round_, rows, vectors in self._exchange.decode(replies):
+            sound = (abs(vectors) <= LARGEST_REPLY).all(1)
+            self._garbled[rows[~sound]] = True
+            self._consensus.take(round_, rows[sound], vectors[sound])
         trust = standing.trust(self._suspicion) * (self._estimates.valid & ~self._garbled)
         self._consensus.advance(trust)
-        if not self.done:
-            self._sent.append(self._encode_targets())
+        self._open_round()
 
     def checkpoint(self) -> bytes:
         """What has changed since the last call, or since `resume`."""
@@ -163,7 +158,7 @@ class Solve:
             ),
             reputation=self._next_memory().encode(),
             rounds=self.round,
-            rounds_sent=min(self.round, len(self._sent)),
+            rounds_sent=min(self.round, self._exchange.rounds_sent),
         )
 
     def _counts(self, area: int, report: bytes) -> bool:
@@ -195,25 +190,9 @@ class Solve:
             self._judged[rows] = False
         self._suspicion = standing.after_votes(suspicion, self._constraints.certified, self._judged)
 
-    def _encode_targets(self) -> bytes:
-        points = self._consensus.targets(self.round)
-        penalties = np.broadcast_to(self._consensus.penalty, points.shape)
-        return np.hstack([points, penalties]).astype("<f8").tobytes()
-
-    def _target(self, area: int, round_: int) -> bytes:
-        size = 2 * len(self.plan)
-        start = self._rows[area] * size
-        return self._sent[round_][start : start + size]
-
-    def _take(self, round_: int, replies: dict[int, bytes]) -> None:
-        size = len(self.plan)
-        unreadable = b"\xff" * size  # NaN
-        rows = np.array([self._rows[area] for area in replies])
-        joined = b"".join(reply[TAG_BYTES:] or unreadable for reply in replies.values())
-        vectors: Floats = np.frombuffer(joined, "<f8").reshape(len(rows), -1)
-        sound = (abs(vectors) <= LARGEST_REPLY).all(1)
-        self._garbled[rows[~sound]] = True
-        self._consensus.take(round_, rows[sound], vectors[sound])
+    def _open_round(self) -> None:
+        if not self.done:
+            self._exchange.open_round(self._consensus.targets(self.round), self._consensus.penalty)
 
     def _exclusions(self) -> dict[int, str]:
         """Where several reasons hold, the last stands."""
@@ -227,7 +206,7 @@ class Solve:
         return {area: reason for reason, flags in grounds.items() for area in self._areas(flags)}
 
     def _areas(self, flags: Flags) -> list[int]:
-        return [self._roster[row] for row in np.flatnonzero(flags).tolist()]
+        return list(compress(self._roster, flags.tolist()))
 
 
 def _bounded(report: bytes) -> bytes:

@@ -162,16 +162,20 @@ class _Dampings:
     """The votes on damping at some ticks. `cast` is [tick, entry]."""
 
     def __init__(self, pct: Floats, cast: Flags) -> None:
+        self.turnout = np.count_nonzero(cast, axis=1)
         order = np.argsort(pct)
-        self._pct, self._counted = pct[order], cast[:, order].cumsum(1, dtype=np.int32)
-        self.turnout = cast.sum(1)
+        self._pct, self._cast = pct[order], cast[:, order]
 
     def spread(self, ranks: Ints) -> tuple[float, float]:
         """Over the ticks, the least vote of this rank from the top and the most from the bottom."""
         return float(self._at(self.turnout - 1 - ranks).min()), float(self._at(ranks).max())
 
     def _at(self, ranks: Ints) -> Floats:
-        return np.asarray(self._pct[(self._counted <= ranks[:, None]).sum(1)])
+        """A vote's place among all the entries exceeds its rank by at most those not cast."""
+        first, last = ranks.min(), (ranks + len(self._pct) - self.turnout).max()
+        before = np.count_nonzero(self._cast[:, :first], axis=1)
+        counted = self._cast[:, first : last + 1].cumsum(1, dtype=np.int32)
+        return np.asarray(self._pct[first + (counted <= (ranks - before)[:, None]).sum(1)])
 
 
 def _allowed_hz(peak: Peak, trap: tuple[int, int]) -> tuple[float, float]:

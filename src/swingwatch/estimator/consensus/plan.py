@@ -48,9 +48,13 @@ class Plan:
         return np.asarray(np.r_[shifts.real, shifts.imag] / self.unit_rad_s)
 
 
+def tag_seed(report: bytes, plan: bytes) -> int:
+    return crc32(plan, crc32(report))
+
+
 def reply_tag(report: bytes, plan: bytes, target: bytes) -> bytes:
     """Ties a reply to what it answers, so that a restart or failover cannot mispair the two."""
-    return crc32(target, crc32(plan, crc32(report))).to_bytes(TAG_BYTES, "little")
+    return crc32(target, tag_seed(report, plan)).to_bytes(TAG_BYTES, "little")
 
 
 def encode_reply(report: bytes, plan: bytes, target: bytes, vector: Floats) -> bytes:

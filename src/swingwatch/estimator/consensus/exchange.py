@@ -1,0 +1,57 @@
+"""The bytes of the rounds: each area's target, and the replies that answer them."""
+
+from collections.abc import Iterator, Mapping
+from zlib import crc32
+
+import numpy as np
+
+from swingwatch.arrays import Floats, Ints
+from swingwatch.estimator.consensus.plan import TAG_BYTES, tag_seed
+
+Replies = dict[int, dict[int, bytes]]  # by round, then by area
+
+
+class Exchange:
+    """Its cost for each area and round is one checksum, which counts at thousands of areas."""
+
+    def __init__(self, plan: bytes, rows: Mapping[int, int], reports: Mapping[int, bytes]) -> None:
+        """`reports` may grow. `rows` gives each area's place in the roster."""
+        self._plan, self._rows, self._reports = plan, rows, reports
+        self._targets: list[list[bytes]] = []  # by round, then by row
+        self._seeds: dict[int, int] = {}
+        self._pending: Replies = {}
+
+    @property
+    def rounds_sent(self) -> int:
+        return len(self._targets)
+
+    def open_round(self, points: Floats, penalty: Floats) -> None:
+        table = np.hstack([points, np.broadcast_to(penalty, points.shape)]).astype("<f8")
+        self._targets.append(table.view(f"V{table[0].nbytes}").ravel().tolist())
+
+    def targets(self) -> dict[int, bytes]:
+        latest, rows = self._targets[-1], self._rows
+        return {area: latest[rows[area]] for area in self._reports}
+
+    def accept(self, area: int, round_: int, reply: bytes) -> None:
+        if area not in self._reports or not 0 <= round_ < len(self._targets):
+            return
+        if (seed := self._seeds.get(area)) is None:
+            seed = self._seeds[area] = tag_seed(self._reports[area], self._plan)
+        tag = crc32(self._targets[round_][self._rows[area]], seed).to_bytes(TAG_BYTES, "little")
+        if reply.startswith(tag):
+            if len(reply) != TAG_BYTES + len(self._plan):
+                reply = tag + b"\xff" * len(self._plan)  # NaN
+            self._pending.setdefault(round_, {}).setdefault(area, reply)
+
+    def close_round(self) -> Replies:
+        """The replies that have come since the last call."""
+        replies, self._pending = self._pending, {}
+        return replies
+
+    def decode(self, replies: Replies) -> Iterator[tuple[int, Ints, Floats]]:
+        """For each round in turn: its number, the rows that replied, and their vectors."""
+        layout = np.dtype([("tag", f"V{TAG_BYTES}"), ("vector", "<f8", (len(self._plan) // 8,))])
+        for round_, by_area in sorted(replies.items()):
+            rows = np.array([self._rows[area] for area in by_area])
+            yield round_, rows, np.frombuffer(b"".join(by_area.values()), layout)["vector"].copy()

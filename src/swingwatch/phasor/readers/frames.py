@@ -26,7 +26,7 @@ from swingwatch.phasor.readers.source import (
 )
 from swingwatch.phasor.readers.timeline import stretches
 from swingwatch.phasor.track import Track
-from swingwatch.phasor.validity import FAULT_WORDS, Fault, faults
+from swingwatch.phasor.validity import Fault, faults
 
 READ_BYTES = 1 << 16
 CHUNK_BYTES = 1 << 18
@@ -148,7 +148,9 @@ class _FrameSource(Source):
         if frames := stored.between(midway_s, midway_s + 1):
             worst = faults(layout.decode(frames), layout.time_quality(frames)).min(axis=1)
             for fault, count in Counter(worst[worst > 0].tolist()).items():
-                self.summary += f"; {FAULT_WORDS[Fault(fault)]} ({count})"
+                self.summary += (
+                    f"; flagged: {Fault(fault).name.lower().replace('_', ' ')} ({count})"
+                )
         self._read = lru_cache(maxsize=4)(self._read_span)  # its stations may be many areas
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:

@@ -15,6 +15,8 @@ ROUNDS = 50
 
 
 class Unconstrained(Constraints):
+    unsolved: tuple[str, ...] = ("too_few_witnesses", "too_uncertain")
+
     def constrain(self, vector: Floats) -> Floats:
         return vector
 
@@ -22,7 +24,7 @@ class Unconstrained(Constraints):
         return list(self.roots(vector).values())
 
     def _worth_solving(self, candidates: list[Candidate]) -> list[Candidate]:
-        return [c for c in candidates if c.objection not in ("too_few_witnesses", "too_uncertain")]
+        return [c for c in candidates if c.objection not in self.unsolved]
 
 
 class PlainMean(Consensus):

@@ -19,7 +19,7 @@ from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import AMPLITUDE_MHZ, LocalFit
-from swingwatch.simulator.truth import WindowMode
+from swingwatch.simulator.truth import WindowMode, WindowTruth
 
 WEAKER = [("slow_poisoning", 0.01), *(("informed_poisoning", points) for points in (1, 2, 4))]
 LIES: list[tuple[str, float | None]] = [
@@ -64,8 +64,9 @@ def _harms(trials: int, case: Case) -> list[Harm]:
 
 
 def _attack(
-    fits: dict[int, LocalFit], answerable: list[WindowMode], seed: int, trials: int
+    fits: dict[int, LocalFit], truth: WindowTruth, seed: int, trials: int
 ) -> Iterator[Harm]:
+    answerable = [mode for mode in truth.modes if mode.answerable]
     loudest = sorted(fits, key=lambda area: -fits[area].modes[:, AMPLITUDE_MHZ].sum())
     hostile = loudest[: len(fits) // 10]
     honest = {area: Participant(fit) for area, fit in fits.items() if area not in hostile}

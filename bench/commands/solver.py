@@ -9,7 +9,7 @@ import numpy as np
 from bench.accuracy.cases import Case
 from bench.accuracy.report import table
 from bench.consensus import windows
-from bench.consensus.rivals import CONVERGED, RIVALS, Outcome
+from bench.consensus.rivals import CONVERGED, PRODUCT, RIVALS, VOTES, Outcome
 from swingwatch.drill.scoring import RIGHT_HZ, RIGHT_PCT
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.solve import Solve
@@ -21,6 +21,7 @@ STEPS = ("Reading the estimates", "A round", "The verdict")
 @dataclass(frozen=True)
 class Trial:
     answerable: list[WindowMode]
+    modes: list[WindowMode]
     outcomes: dict[str, Outcome]
     steps_ms: tuple[float, float, float] | None
 
@@ -34,8 +35,22 @@ def run(options: argparse.Namespace) -> None:
     modes = sum(len(trial.answerable) for trial in trials)
     print(f"{len(trials)} windows of {options.areas} areas, {modes} answerable modes\n")
     header = ["Solver", "Rounds, mean", "most", "Bytes from an area", "Answered"]
-    header += ["Error, rms points", "From converged, p99 points"]
+    header += [
+        "Error, rms points",
+        "Roots over 1 point from any mode",
+        "From converged, p99 points",
+    ]
     print(table(header, [[name, *_row(name, trials)] for name in RIVALS]), end="\n\n")
+    moves = [
+        _gap_pct(trial.outcomes[VOTES].modes, *mode)
+        for trial in trials
+        for mode in trial.outcomes[PRODUCT].modes
+    ]
+    median, p95, most = np.nanquantile(moves, [0.5, 0.95, 1])
+    print(
+        f"The rounds move a damping from the votes' median by {median:.3f} point in the median,"
+        f" {p95:.3f} at the 95th percentile and {most:.3f} at most.\n"
+    )
     steps_ms = np.array([trial.steps_ms for trial in trials if trial.steps_ms]).T
     rows = [
         (s, f"{np.median(ms):.1f}", f"{ms.max():.1f}")
@@ -46,10 +61,11 @@ def run(options: argparse.Namespace) -> None:
 
 def _trials(case: Case) -> list[Trial]:
     trials, hostile = [], case.areas // 10
-    for fits, answerable in windows.ringdowns(case):
+    for fits, truth in windows.ringdowns(case):
+        answerable = [mode for mode in truth.modes if mode.answerable]
         areas = {area: Participant(fit) for area, fit in fits.items()}
         outcomes = {name: rival(areas, hostile) for name, rival in RIVALS.items()}
-        trials.append(Trial(answerable, outcomes, _time_steps_ms(areas, hostile)))
+        trials.append(Trial(answerable, truth.modes, outcomes, _time_steps_ms(areas, hostile)))
     return trials
 
 
@@ -74,12 +90,14 @@ def _time_steps_ms(
 
 
 def _row(name: str, trials: list[Trial]) -> list[str]:
-    errors, gaps = [], []
+    errors, gaps, strays = [], [], []
     for trial in trials:
         modes, converged = trial.outcomes[name].modes, trial.outcomes[CONVERGED].modes
         errors += [
             _gap_pct(modes, true.frequency_hz, true.damping_pct) for true in trial.answerable
         ]
+        true_modes = [(true.frequency_hz, true.damping_pct) for true in trial.modes]
+        strays += [not _gap_pct(true_modes, *mode) <= RIGHT_PCT for mode in modes]
         gaps += [_gap_pct(modes, *mode) for mode in converged]
     solved = [trial.outcomes[name] for trial in trials if trial.outcomes[name].modes]
     return [
@@ -88,6 +106,7 @@ def _row(name: str, trials: list[Trial]) -> list[str]:
         f"{np.mean([outcome.bytes_an_area for outcome in solved]):.0f}",
         f"{np.mean(np.array(errors) <= RIGHT_PCT):.1%}",
         f"{np.sqrt(np.nanmean(np.square(errors))):.3f}",
+        f"{np.mean(strays):.1%} of {len(strays)}",
         f"{np.nanquantile(gaps, 0.99):.3f}",
     ]
 

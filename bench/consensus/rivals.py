@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from bench.consensus.scores import pooled_roots
 from bench.textbook import TextbookSolve
 from swingwatch.arrays import Floats
 from swingwatch.estimator.certify.survey import survey_window
@@ -103,6 +104,10 @@ def median_of_votes(areas: Mapping[int, Participant], hostile: int) -> Outcome:
     )
 
 
+def bounded_scores(full_pull: float, own_scale: bool) -> Rival:
+    return lambda areas, hostile: Outcome(pooled_roots(areas, hostile, full_pull, own_scale), 1, 0)
+
+
 def _constraints(areas: Mapping[int, Participant], hostile: int) -> Constraints:
     estimates = LocalEstimates.read(
         sorted(areas), {number: area.report for number, area in areas.items()}
@@ -114,14 +119,17 @@ def _roots(constraints: Constraints, vector: Floats) -> list[tuple[float, float]
     return [(hz, pct) for _, hz, pct in constraints.publishable(vector)]
 
 
+PRODUCT, VOTES = "**Product**", "Median of the votes"
 CONVERGED = "Rounds fixed at 50"
 RIVALS: dict[str, Rival] = {
-    "**Product**: matrix penalty, stops once settled": iterating(Solve),
+    PRODUCT: iterating(Solve),
     "Every round asked of the areas": varied(AlwaysAsking),
     "No over-relaxation": varied(Unrelaxed),
     **{f"Scalar penalty {rho:g}": varied(scalar_penalty(rho)) for rho in (0.05, 0.5, 5)},
     **{f"Rounds fixed at {count}": varied(fixed_rounds(count)) for count in (1, 3, 12, 50)},
     "One-shot Gram matrices": one_shot,
-    "Median of the estimates": median_of_votes,
+    VOTES: median_of_votes,
+    **{f"Bounded scores, full at {p:g}": bounded_scores(p, False) for p in (0.02, 0.1)},
+    "Bounded scores, on each area's own scale": bounded_scores(0.3, True),
     "Textbook ADMM, unchecked roots": iterating(TextbookSolve),
 }

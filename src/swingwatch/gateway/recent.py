@@ -5,6 +5,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from swingwatch.config import GatewaySettings
+from swingwatch.gateway.alarms.findings import is_partly_unseen
 from swingwatch.events.sightings import is_confirmed
 from swingwatch.gateway.area_states import AreaStates
 from swingwatch.record import Mode, Record, Series, Window
@@ -38,6 +40,7 @@ class Row(Struct):
     withheld_hz: list[float]
     excluded: int
     silent: int
+    partly_unseen: bool
     notices: list[NoticePoint]  # that more areas report than may lie
 
 
@@ -48,7 +51,8 @@ class Reading(NamedTuple):
 
 
 class Recent:
-    def __init__(self) -> None:
+    def __init__(self, settings: GatewaySettings) -> None:
+        self._settings = settings
         self.newest: dict[Series, Record] = {}
         self.areas = AreaStates()
         self._readings: dict[tuple[int, Series], Reading] = {}
@@ -63,7 +67,7 @@ class Recent:
             if series == "window":
                 self.areas.add(record)
         if record.version == 1 or (series, end) in self._rows:
-            self._rows[series, end] = _row(record, mode_ids)
+            self._rows[series, end] = _row(record, mode_ids, self._settings)
         if len(self._rows) > KEPT_RECORDS:
             del self._rows[next(iter(self._rows))]
         self.sharpest = {
@@ -103,7 +107,7 @@ class Recent:
         return (row for row in self._rows.values() if row.end > after_end)
 
 
-def _row(record: Record, mode_ids: Sequence[int | None]) -> Row:
+def _row(record: Record, mode_ids: Sequence[int | None], settings: GatewaySettings) -> Row:
     points = [
         Point(
             mode_id,
@@ -124,6 +128,7 @@ def _row(record: Record, mode_ids: Sequence[int | None]) -> Row:
         [mode.frequency_hz for mode in record.withheld],
         len(record.excluded),
         len(record.silent),
+        is_partly_unseen(record, settings),
         [
             NoticePoint(each.kind, each.frequency_hz, each.amplitude_mhz, each.amplitude_mw)
             for each in record.notices

@@ -30,7 +30,7 @@ class AlarmService:
     def __init__(self, context: NodeContext, feed: Feed) -> None:
         self._feed, self._settings = feed, context.config.gateway
         self.log = AlarmLog(feed.ledger.events, context.name, bool(self._settings.webhook_url))
-        self.recent = Recent()
+        self.recent = Recent(self._settings)
         self.silence = SilenceAlarm(feed, self.log, context.name)
         self.webhook = None
         if url := self._settings.webhook_url:

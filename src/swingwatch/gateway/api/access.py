@@ -59,9 +59,12 @@ class Access:
             raise Problem(403, "this needs an operator's token")
         return holder.name
 
-    def _holder(self, request: web.Request) -> Holder:
+    def signed_in(self, request: web.Request) -> Holder | None:
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        holder = self._tokens.holder(token.strip()) if scheme.lower() == "bearer" else None
+        return self._tokens.holder(token.strip()) if scheme.lower() == "bearer" else None
+
+    def _holder(self, request: web.Request) -> Holder:
+        holder = self.signed_in(request)
         if holder is None:
             raise Problem(401, "this needs a valid token: see `swingwatch token`")
         return holder

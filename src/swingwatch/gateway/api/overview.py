@@ -6,6 +6,7 @@ from msgspec.structs import asdict, replace
 
 from swingwatch.archive.client import ArchiveHealth
 from swingwatch.gateway.alarms.findings import is_blind, is_partly_unseen
+from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.common import answer, gateway_of, parameter
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, newest_changes
 from swingwatch.gateway.recent import KEPT_S, Reading
@@ -21,11 +22,13 @@ USUAL_CHANGES = 200
 @routes.get("/v1/overview")
 async def overview(request: web.Request) -> web.Response:
     gateway = gateway_of(request)
+    holder = request.app[ACCESS].signed_in(request)
     settings, newest = gateway.settings, gateway.recent.newest.get("window")
     return answer(
         {
             "gateway": gateway.context.name,
             "time": gateway.clock.now_s(),
+            "holder": holder and {"name": holder.name, "role": holder.role},
             "overdue": gateway.feed.late(),
             "window": _summary(gateway, gateway.current("window")),
             "ambient": _summary(gateway, gateway.current("ambient")),

@@ -1,10 +1,11 @@
 // Requests to the gateway that served this page.
 import { byId, el, setText } from "./dom.js";
 
-const TIMEOUT_MS = 2500;
-const PATIENT_MS = 120_000;
+export const QUICK_MS = 2500;
+const USUAL_MS = 15_000;
+const PATIENT_MS = 600_000;
 
-async function request(path, { method = "GET", timeoutMs = TIMEOUT_MS } = {}) {
+async function request(path, { method = "GET", timeoutMs = USUAL_MS } = {}) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, {
     method,
@@ -16,12 +17,12 @@ async function request(path, { method = "GET", timeoutMs = TIMEOUT_MS } = {}) {
   throw Object.assign(new Error(error ?? `HTTP ${response.status}`), { status: response.status });
 }
 
-export const get = async (path) => (await request(path)).json();
+export const get = async (path, timeoutMs) => (await request(path, { timeoutMs })).json();
 
 export async function post(path) {
   for (let why = "This needs an operator's token."; ; why = "That is not an operator's token.") {
     try {
-      return await request(path, { method: "POST", timeoutMs: PATIENT_MS });
+      return await request(path, { method: "POST" });
     } catch (error) {
       if (![401, 403].includes(error.status) || !(await askForToken(why))) throw error;
     }
@@ -37,7 +38,7 @@ export async function download(path, name) {
 
 let asking = null;
 
-// Resolves to whether one was given. It is kept until the tab closes.
+// Resolves to whether one was given. It is kept until the tab closes, or the operator signs out.
 export function askForToken(why) {
   const dialog = byId("token-dialog");
   const input = byId("token");
@@ -55,13 +56,25 @@ export function askForToken(why) {
   return asking;
 }
 
-// Runs something that the operator asked for, and says so if it fails.
+export async function signIn() {
+  for (let why = "Sign in to acknowledge and shelve."; await askForToken(why); why = "That token is not valid.") {
+    if ((await get("v1/overview")).holder) return;
+  }
+}
+
+export function signOut() {
+  sessionStorage.removeItem("token");
+  location.reload(); // so that nothing it could read stays on the screen
+}
+
+export const clearFailure = () => setText("failure", "");
+
+// Runs something that the operator asked for. A failure is shown until their next move.
 export async function attempt(what, action) {
+  clearFailure();
   try {
     await action();
-    byId("notice").hidden = true;
   } catch (error) {
-    setText("notice", `Could not ${what}: ${error.message}.`);
-    byId("notice").hidden = false;
+    setText("failure", `Could not ${what}: ${error.message}.`);
   }
 }

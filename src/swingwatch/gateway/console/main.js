@@ -1,106 +1,107 @@
-// Polls the gateway, and hands what it says to each part of the page.
-import { showAlarmLog, showAlarms } from "./alarms.js";
-import { askForToken, get } from "./api.js";
-import { showAreaGrid, showAreaTable } from "./areas.js";
-import { showCluster } from "./cluster.js";
-import { byId, setText } from "./dom.js";
-import { openHistory } from "./history.js";
-import { showModes, shownModes } from "./modes.js";
-import { showShape } from "./shape.js";
-import { showStatus, showStrip } from "./status.js";
-import { showTrend } from "./trend.js";
-import { areaName, clockTime } from "./words.js";
+// Polls the gateway, and hands what it says to the frame and to the view that is open.
+import { QUICK_MS, askForToken, attempt, clearFailure, get, signIn, signOut } from "./api.js";
+import { byId, el, patch, setText } from "./dom.js";
+import { checkLiveness, markLive } from "./liveness.js";
+import { showAlarmBanner } from "./panels/alarm-banner.js";
+import { showStatus, showStrip } from "./panels/status.js";
+import { Remote, arrivals } from "./remote.js";
+import { Roster } from "./roster.js";
+import { bindControls, currentRoute } from "./route.js";
+import { showAlarmsView } from "./views/alarms.js";
+import { showAreasView } from "./views/areas.js";
+import { showClusterView } from "./views/cluster.js";
+import { showEventsView } from "./views/events.js";
+import { showHistoryView } from "./views/history.js";
+import { showOverview } from "./views/overview.js";
+import { showWaveformsView } from "./views/waveforms.js";
+import { clockTime } from "./words.js";
 
+const VIEWS = {
+  overview: showOverview,
+  events: showEventsView,
+  waveforms: showWaveformsView,
+  areas: showAreasView,
+  history: showHistoryView,
+  alarms: showAlarmsView,
+  cluster: showClusterView,
+};
 const POLL_MS = 500;
-const LOST_AFTER_MS = 4000; // as in the stylesheet's animation
 const TREND_S = 3600;
 const REVISED_WITHIN_S = 120;
 const FULL_TREND_EVERY_S = 60;
 
 let overview = null;
-let heardMs = 0;
-let areas = [];
-let rows = [];
-let fullTrendS = -Infinity;
-let fetchedFor = "";
-let selectedId = null;
-let view = "overview";
+let roster = new Roster([]);
+let openedAt = null; // cluster time at the last navigation, which views of the past stay at
+let revealed = "";
 
-const nameOf = (number) => areaName(areas.find((area) => area.area === number) ?? { area: number });
+async function loadTrend(path, previous) {
+  const { time } = overview;
+  const isFull = !previous || Math.abs(time - previous.fullAt) > FULL_TREND_EVERY_S;
+  const fresh = await get(`${path}?seconds=${isFull ? TREND_S : REVISED_WITHIN_S}`);
+  const late = new Set(fresh.late);
+  const marked = fresh.rows.map((row) => ({ ...row, isLate: row.series === "window" && late.has(row.end) }));
+  const keyed = [...(isFull ? [] : previous.rows), ...marked].map((row) => [`${row.series} ${row.end}`, row]);
+  // While the gateway has no current record, whatever fills the gap may be old.
+  const fullAt = !overview.window ? 0 : isFull ? time : previous.fullAt;
+  return { fullAt, rows: [...new Map(keyed).values()].sort((a, b) => a.end - b.end) };
+}
+
+const trend = new Remote(loadTrend);
+const areas = new Remote();
 
 function draw() {
+  const route = currentRoute();
+  const view = Object.hasOwn(VIEWS, route.view) ? route.view : "overview";
+  for (const each of document.querySelectorAll(".view")) each.hidden = each.id !== `view-${view}`;
+  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${view}` ? "page" : null;
   if (!overview) return;
-  showStatus(overview);
-  showStrip(overview, rows);
-  showAlarms(overview.alarms, view === "alarms");
+  // Changes with each window, so that requests follow the records and never crowd ahead of them.
+  const version = `${overview.window?.sequence ?? Math.floor(overview.time / 2)} ${overview.ambient?.sequence}`;
+  const listed = areas.at("v1/areas", version).value?.areas;
+  if (listed && listed !== roster.areas) roster = new Roster(listed);
+  openedAt ??= Math.floor(overview.time);
+  const rows = trend.at("v1/trend", version).value?.rows ?? [];
+  const page = { ...route, view, overview, roster, rows, version, openedAt };
+  showFrame(page);
+  VIEWS[view](page);
+  revealDetail(page);
+}
+
+function showFrame(page) {
+  showAlarmBanner(page);
+  showStatus(page);
+  showStrip(page);
   setText("gateway", overview.gateway);
   setText("clock", clockTime(overview.time)); // the gateway's, so it stops when the answers do
   setText("problem-count", overview.problems.length || "");
-  if (view === "areas") showAreaTable(areas);
-  if (view !== "overview") return;
-  const modes = shownModes(overview);
-  const selected = modes.find((mode) => mode.id === selectedId) ?? modes[0];
-  showModes(overview, selected?.id, select, nameOf);
-  showTrend(overview, rows);
-  showShape(selected, areas);
-  showAreaGrid(areas);
+  const onclick = overview.holder ? signOut : () => attempt("sign in", signIn);
+  patch(byId("session"), overview.holder?.name, el("button", { onclick }, overview.holder ? "Sign out" : "Sign in"));
 }
 
-function select(modeId) {
-  selectedId = modeId;
+// Once for each subject. On a narrow screen the detail comes before its list.
+function revealDetail({ view, subject }) {
+  const detail = document.querySelector(`#view-${view} .detail`);
+  if (detail) detail.classList.toggle("vacant", !subject);
+  if (detail && subject && revealed !== `${view}/${subject}`) {
+    const { top } = detail.getBoundingClientRect();
+    if (top < 0 || top > innerHeight / 2) detail.scrollIntoView();
+  }
+  revealed = `${view}/${subject}`;
+}
+
+function navigate() {
+  clearFailure();
+  if (!revealed.startsWith(`${currentRoute().view}/`)) openedAt = null;
   draw();
-}
-
-async function fetchRows({ time }) {
-  const isFull = Math.abs(time - fullTrendS) > FULL_TREND_EVERY_S;
-  const fresh = (await get(`v1/trend?seconds=${isFull ? TREND_S : REVISED_WITHIN_S}`)).rows;
-  if (isFull) fullTrendS = time;
-  const keyed = [...(isFull ? [] : rows), ...fresh].map((row) => [`${row.series} ${row.end}`, row]);
-  return [...new Map(keyed).values()];
-}
-
-async function refresh() {
-  const askedMs = Date.now();
-  const latest = await get("v1/overview");
-  const state = JSON.stringify([latest.window?.sequence, latest.ambient?.sequence, latest.overdue]);
-  if (state !== fetchedFor) {
-    [rows, { areas }] = await Promise.all([fetchRows(latest), get("v1/areas")]);
-    if (view === "alarms") showAlarmLog();
-    if (view === "cluster") await showCluster();
-    fetchedFor = state;
-  }
-  if (!latest.window) fullTrendS = -Infinity; // whatever fills the gap may be old
-  const isFirst = overview === null;
-  overview = latest;
-  draw();
-  if (isFirst) navigate();
-  markLive(askedMs);
-}
-
-// Only a page that has just been drawn from a fresh answer counts as live.
-function markLive(askedMs) {
-  heardMs = askedMs;
-  for (const animation of byId("not-live").getAnimations()) {
-    animation.currentTime = Date.now() - askedMs;
-    if (animation.currentTime < LOST_AFTER_MS) animation.play();
-  }
-  setText("not-live-since", `The last word from ${overview.gateway} was at ${clockTime(overview.time)} UTC.`);
-  checkLiveness();
-}
-
-function checkLiveness() {
-  const isLost = Math.abs(Date.now() - heardMs) > LOST_AFTER_MS;
-  document.body.classList.toggle("lost", isLost);
-  if (isLost && overview) {
-    for (const animation of byId("not-live").getAnimations()) animation.finish(); // after a sleep
-    fullTrendS = -Infinity;
-  }
-  document.title = isLost ? "NOT LIVE · swingwatch" : "swingwatch";
 }
 
 async function poll() {
+  const askedMs = Date.now();
   try {
-    await refresh();
+    overview = await get("v1/overview", QUICK_MS);
+    draw();
+    markLive(askedMs, overview); // only a page that has just been drawn from a fresh answer
   } catch (error) {
     if (error.status === 401) await askForToken("This gateway needs a token.");
     else console.warn(error);
@@ -108,23 +109,14 @@ async function poll() {
   setTimeout(poll, POLL_MS);
 }
 
-function navigate() {
-  const [name, subject = ""] = location.hash.slice(1).split("/");
-  view = byId(`view-${name}`) ? name : "overview";
-  for (const each of document.querySelectorAll(".view")) each.hidden = each.id !== `view-${view}`;
-  for (const link of document.querySelectorAll("nav a")) {
-    link.ariaCurrent = link.hash === `#${view}` ? "page" : null;
-  }
-  byId("area-filter").value = subject;
-  if (view === "history" && overview) openHistory(() => overview.time);
-  fetchedFor = "";
-  draw();
-}
-
-for (const id of ["trend-quantity", "trend-span", "area-filter"]) byId(id).oninput = draw;
-addEventListener("hashchange", navigate);
+bindControls(navigate);
+addEventListener("popstate", () => {
+  if (document.activeElement.matches("input")) document.activeElement.blur(); // so that Back resets it
+  navigate();
+});
 addEventListener("resize", draw);
+arrivals.addEventListener("arrival", draw);
 document.addEventListener("visibilitychange", checkLiveness);
 setInterval(checkLiveness, POLL_MS / 2);
-navigate();
+draw();
 poll();

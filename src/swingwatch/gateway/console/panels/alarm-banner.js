@@ -1,0 +1,70 @@
+// The alarms that need attention, above every view.
+import { attempt, post } from "../api.js";
+import { byId, classes, el, patch, setText } from "../dom.js";
+import { href } from "../route.js";
+import { clockTime, counted } from "../words.js";
+
+const RANKS = { emergency: 0, alert: 1, advisory: 2 };
+const UNCONFIRMED_SHOWN = 2; // outside the Alarms view, so that decoys cannot fill the screen
+const READING_MS = 1000;
+
+const isUnconfirmed = (alarm) => alarm.kind === "unconfirmed";
+const isEnded = (alarm) => alarm.ended_at != null;
+
+// Acknowledging moves nothing, or the next alarm would come under the pointer.
+const inSteadyOrder = (a, b) =>
+  isEnded(a) - isEnded(b) || isUnconfirmed(a) - isUnconfirmed(b) || RANKS[a.level] - RANKS[b.level] || b.raised_at - a.raised_at || a.id.localeCompare(b.id);
+
+// What each place last showed. A click there just after it changed was meant for what it showed before.
+let places = [];
+
+function notePlaces(alarms) {
+  places = alarms.map((alarm, index) => {
+    const shows = `${alarm.id} ${alarm.escalations}`;
+    const before = places[index];
+    return before?.shows === shows ? before : { shows, readyMs: before ? Date.now() + READING_MS : 0 };
+  });
+}
+
+export const shelve = (areas, seconds) =>
+  attempt(seconds === 0 ? "put them back" : "shelve them", () =>
+    post(`v1/alarms/shelve?areas=${areas}${seconds == null ? "" : `&seconds=${seconds}`}`),
+  );
+
+const acknowledge = ({ id, escalations }) =>
+  attempt("acknowledge the alarm", () => post(`v1/alarms/${encodeURIComponent(id)}/acknowledge?escalations=${escalations}`));
+
+function guardedButton(key, label, isReady, action) {
+  const onclick = (click) => isReady && click.detail < 2 && action();
+  return el("button", { key, onclick, "aria-disabled": !isReady }, label);
+}
+
+function alarmRow(alarm, index) {
+  const isAcknowledged = alarm.acknowledged_at != null;
+  const isReady = Date.now() >= places[index].readyMs;
+  const since = clockTime(alarm.raised_at);
+  const changed = alarm.changed_at > alarm.raised_at ? `, as of ${clockTime(alarm.changed_at)}` : "";
+  const label = isAcknowledged ? `acknowledged by ${alarm.acknowledged_by}` : "Acknowledge";
+  const canShelve = isUnconfirmed(alarm) && !isEnded(alarm);
+  return el(
+    "div",
+    { key: alarm.id, class: classes("alarm", alarm.level, alarm.kind, isEnded(alarm) && "ended", isAcknowledged && "acknowledged") },
+    el("b", {}, isEnded(alarm) ? "ended" : alarm.level),
+    el("p", {}, alarm.text),
+    el("span", { class: "dim" }, isEnded(alarm) ? `${since} to ${clockTime(alarm.ended_at)}` : `raised ${since}${changed}`),
+    canShelve && guardedButton("shelve", `Shelve ${counted(alarm.areas.length, "area")} for 8 h`, isReady, () => shelve(alarm.areas)),
+    guardedButton("acknowledge", label, isReady && !isAcknowledged, () => acknowledge(alarm)),
+  );
+}
+
+// Alarms that have ended wait for their acknowledgement in the Alarms view only.
+export function showAlarmBanner({ overview: { alarms }, view }) {
+  const isWhole = view === "alarms";
+  const listed = alarms.filter((alarm) => isWhole || !isEnded(alarm)).sort(inSteadyOrder);
+  const folded = isWhole ? [] : listed.filter(isUnconfirmed).slice(UNCONFIRMED_SHOWN);
+  const shown = listed.filter((alarm) => !folded.includes(alarm));
+  notePlaces(shown);
+  const more = folded.length > 0 && el("a", { href: href("alarms") }, `and ${counted(folded.length, "more unconfirmed alarm")}`);
+  patch(byId("active-alarms"), shown.map(alarmRow), more);
+  setText("alarm-count", alarms.filter((alarm) => alarm.acknowledged_at == null).length || "");
+}

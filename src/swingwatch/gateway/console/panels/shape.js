@@ -1,0 +1,77 @@
+// Who swings against whom: each area's amplitude and phase in one mode.
+import { el, svg } from "../dom.js";
+import { counted } from "../words.js";
+
+const RADIUS = 100;
+
+// Turns the picture so that the two groups lie left and right. Every area has one vote, so a liar
+// or a bad clock moves only its own dot.
+function align(swings) {
+  const total = (part) => swings.reduce((sum, swing) => sum + part(2 * swing.phase), 0);
+  let axis = Math.atan2(total(Math.sin), total(Math.cos)) / 2;
+  const behind = swings.filter((swing) => Math.cos(swing.phase - axis) < 0);
+  if (2 * behind.length > swings.length) axis += Math.PI;
+  return swings.map((swing) => {
+    const phase = swing.phase - axis;
+    return { ...swing, phase, side: swing.isExcluded ? "excluded" : Math.cos(phase) >= 0 ? "with" : "against" };
+  });
+}
+
+export function swingsOf({ shape, excluded }, { areas }) {
+  const bytes = Uint8Array.from(atob(shape), (character) => character.charCodeAt(0));
+  if (bytes.length !== 2 * areas.length) return [];
+  const swings = areas.map(({ area }, index) => ({
+    area,
+    index,
+    isExcluded: excluded.includes(area),
+    size: bytes[2 * index] / 255,
+    phase: (bytes[2 * index + 1] / 256) * 2 * Math.PI,
+  }));
+  return align(swings.filter((swing) => swing.size > 0));
+}
+
+export const largestOf = (swings, side) =>
+  swings.filter((swing) => swing.side === side).sort((a, b) => b.size - a.size).map((swing) => swing.area);
+
+export function compass(swings, roster) {
+  const edge = RADIUS + 6;
+  const dots = swings.map(({ area, size, phase, side }) => {
+    const place = { cx: RADIUS * size * Math.cos(phase), cy: -RADIUS * size * Math.sin(phase) };
+    return svg("circle", { class: side, ...place, r: swings.length > 100 ? 3 : 5 }, svg("title", {}, roster.name(area)));
+  });
+  return svg(
+    "svg",
+    { key: "compass", class: "compass", viewBox: `${-edge} ${-edge} ${2 * edge} ${2 * edge}`, role: "img", "aria-label": "Each area's amplitude and phase" },
+    svg("circle", { class: "ring", r: RADIUS }),
+    svg("circle", { class: "ring", r: RADIUS / 2 }),
+    svg("path", { class: "ring", d: `M${-RADIUS} 0H${RADIUS}M0 ${-RADIUS}V${RADIUS}` }),
+    dots,
+  );
+}
+
+// In order of the areas' numbers: up for one group, down for the other.
+export function bars(swings, roster) {
+  const columns = swings.map(({ area, index, size, phase, side }) => {
+    const swing = size * Math.cos(phase);
+    const place = { x: index + 0.1, y: Math.min(0, -swing), width: 0.8, height: Math.abs(swing) };
+    return svg("rect", { class: side, ...place }, svg("title", {}, roster.name(area)));
+  });
+  const width = roster.areas.length;
+  return svg(
+    "svg",
+    { key: "bars", class: "bars", viewBox: `0 -1 ${width} 2`, preserveAspectRatio: "none", role: "img", "aria-label": "Each area's swing" },
+    svg("path", { class: "ring", d: `M0 0H${width}` }),
+    columns,
+  );
+}
+
+export function groups(swings, roster) {
+  const group = (side, heading) => {
+    const members = largestOf(swings, side);
+    return [
+      el("h4", { class: side }, heading(counted(members.length, "area"))),
+      el("p", {}, members.length > 0 && ["Most: ", roster.links(members.slice(0, 3))]),
+    ];
+  };
+  return el("div", { key: "groups", class: "groups" }, group("with", (count) => `${count} swinging`), group("against", (count) => `against ${count}`));
+}

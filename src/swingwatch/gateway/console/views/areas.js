@@ -1,0 +1,73 @@
+// Every area's state, and one area's in full.
+import { byId, classes, el, empty, factList, patch, patchWhenChanged, stacked, table } from "../dom.js";
+import { shelve } from "../panels/alarm-banner.js";
+import { Remote } from "../remote.js";
+import { STATES, stateOfArea, whyOf } from "../roster.js";
+import { href, hrefWith, showIn, wholeNumber } from "../route.js";
+import { age, clockTime, dateTime, fixed } from "../words.js";
+import { unshelveButton } from "./alarms.js";
+
+const sensors = new Remote();
+
+const usableOf = (area) => (area.sensors == null ? "—" : `${area.usable_sensors} of ${area.sensors}`);
+
+function matches(area, filter, roster) {
+  if (wholeNumber(filter) === area.area) return true;
+  const words = [roster.name(area.area), area.machine, STATES[stateOfArea(area)], whyOf(area), ...(area.problems ?? [])];
+  return words.join(" ").toLowerCase().includes(filter.toLowerCase());
+}
+
+function areaTable(roster, filter, chosen) {
+  const rank = (area) => Object.keys(STATES).indexOf(stateOfArea(area));
+  const rows = roster.areas
+    .filter((area) => matches(area, filter, roster))
+    .sort((a, b) => rank(a) - rank(b))
+    .map((area) => ({
+      key: area.area,
+      class: classes(area.state, area === chosen && "chosen"),
+      cells: [
+        el("a", { href: hrefWith({}, area.area) }, roster.name(area.area)),
+        area.state,
+        area.since && clockTime(area.since),
+        usableOf(area),
+        whyOf(area) || area.problems?.[0],
+      ],
+    }));
+  return rows.length ? table(["Area", "State", "Since", "Usable sensors", "Why"], rows) : empty("No area matches.");
+}
+
+function sensorTable({ sensors: listed }) {
+  const ailingFirst = listed.toSorted((a, b) => a.usable - b.usable);
+  const rows = ailingFirst.map(({ name, state, usable }) => ({ key: name, class: usable ? null : "untrusted", cells: [name, state] }));
+  return rows.length ? table(["Sensor", "State"], rows) : empty("No sensor of it is known.");
+}
+
+function areaDetail(area, { overview, roster, version }) {
+  const shelved = overview.shelved.find((each) => each.area === area.area);
+  const facts = {
+    State: STATES[stateOfArea(area)],
+    Since: area.since && `${dateTime(area.since)} UTC${area.or_earlier ? " or earlier" : ""}, ${age(overview.time - area.since)} ago`,
+    Why: whyOf(area),
+    "It reports": stacked(area.problems ?? []),
+    Shelved: shelved && `by ${shelved.by}, until ${dateTime(shelved.until)} UTC`,
+    Node: `area-${area.area}, on ${area.machine}`,
+    Weight: area.weight?.toFixed(2),
+    "Clock offset": area.clock_offset_s != null && `${fixed(area.clock_offset_s * 1000, 0)} ms`,
+    "Usable sensors": usableOf(area),
+  };
+  const shelveButton = el("button", { key: "shelve", onclick: (click) => click.detail < 2 && shelve([area.area]) }, "Shelve its unconfirmed notices for 8 h");
+  return [
+    el("h3", {}, roster.name(area.area)),
+    factList(facts),
+    el("p", { class: "actions" }, el("a", { class: "button", href: href("waveforms", area.area) }, "Waveforms"), shelved ? unshelveButton([area.area], "Put it back") : shelveButton),
+    sensors.at(`v1/areas/${area.area}/sensors`, version).shown(sensorTable),
+  ];
+}
+
+export function showAreasView(page) {
+  const { roster, options: { filter = "" } } = page;
+  const chosen = roster.byNumber.get(wholeNumber(page.subject));
+  showIn(byId("area-filter"), filter);
+  patchWhenChanged(byId("area-table"), [roster, location.hash], () => areaTable(roster, filter.trim(), chosen));
+  patch(byId("area-detail"), chosen ? areaDetail(chosen, page) : empty("Choose an area."));
+}

@@ -1,0 +1,84 @@
+// Each swing from its first record to its last, and its report.
+import { attempt, download } from "../api.js";
+import { byId, classes, el, empty, factList, patch, table } from "../dom.js";
+import { Remote } from "../remote.js";
+import { chosenIn, href, hrefWith, showIn, wholeNumber } from "../route.js";
+import { age, capital, clockTime, dateTime, evidenceOf, hertz, percent, plain, size } from "../words.js";
+import { alarmLogTable } from "./alarms.js";
+
+const PAGE = 50;
+const FILTERS = {
+  confirmed: { only: "confirmed" },
+  dangers: { only: "confirmed", kinds: "poorly_damped,sustained,forced,growing,split" },
+  all: {},
+};
+const SPANS_S = [60, 120, 300, 600];
+const [list, detail] = [new Remote(), new Remote()];
+
+const titleOf = (event) => capital(plain(event.kind)) + (event.confirmed ? "" : ", unconfirmed");
+const lasted = (event) => (event.end == null ? "still going" : age(event.end - event.start));
+const isRoutine = (event) => !event.confirmed || ["ringdown", "oscillating"].includes(event.kind);
+
+function eventTable({ events, next_after: next }, { roster, subject }) {
+  const rows = events.map((event) => ({
+    key: event.id,
+    class: classes(!isRoutine(event) && "alert", event.id === subject && "chosen"),
+    cells: [
+      el("a", { href: hrefWith({}, event.id) }, dateTime(event.start)),
+      lasted(event),
+      titleOf(event),
+      hertz(event.frequency_hz, 2),
+      size(event.peak_mhz, event.peak_mw),
+      event.damping_pct != null && percent(event.damping_pct),
+      roster.sourceName(event),
+    ],
+  }));
+  if (!rows.length) return empty("No such event is on record.");
+  const older = next && el("p", { class: "empty" }, el("a", { href: hrefWith({ after: next }) }, "Older events"));
+  return [table(["Start (UTC)", "Lasted", "Kind", "Frequency", "Peak", "Damping", "Source"], rows), older];
+}
+
+function actions(event) {
+  const path = `v1/events/${event.id}/report`;
+  const save = (click) => click.detail < 2 && attempt("make the report", () => download(path, `event-${event.id}.html`));
+  const span = SPANS_S.find((seconds) => seconds >= (event.end ?? Infinity) - event.start + 60) ?? SPANS_S.at(-1);
+  const until = event.end && Math.min(event.end + 20, event.peak_at + span / 2);
+  return el(
+    "p",
+    { class: "actions" },
+    el("button", { onclick: save }, "Download the report"),
+    // A new tab cannot carry the token that TLS asks for.
+    location.protocol === "http:" && el("a", { class: "button", href: path, target: "_blank" }, "Open the report"),
+    el("a", { class: "button", href: href("waveforms", event.source_areas[0] ?? event.areas[0], { until, span }) }, "Waveforms"),
+    el("a", { class: "button", href: href("history", event.peak_at) }, "The peak's record"),
+  );
+}
+
+function eventDetail({ event, alarms }, { roster }) {
+  const facts = {
+    When: `${dateTime(event.start)}${event.end == null ? "" : ` to ${clockTime(event.end)}`} UTC, ${lasted(event)}`,
+    Peak: `${size(event.peak_mhz, event.peak_mw)}, at ${clockTime(event.peak_at)}`,
+    Damping: event.damping_pct == null ? "None was certified" : percent(event.damping_pct),
+    Source: event.source_areas.length ? `${roster.sourceName(event)}. ${event.source ? evidenceOf(event.source) : ""}` : "Nobody is named",
+    "Largest in": roster.links(event.areas, 8),
+  };
+  return [
+    el("h3", {}, `${titleOf(event)} at ${hertz(event.frequency_hz, 2)}`),
+    factList(facts),
+    actions(event),
+    alarms.length ? alarmLogTable(alarms, clockTime) : empty("No alarm is on record for it."),
+  ];
+}
+
+export function showEventsView(page) {
+  const { options, subject, version } = page;
+  const untilS = wholeNumber(options.until);
+  showIn(byId("events-until"), untilS ?? "");
+  byId("events-now").href = hrefWith({ until: null, after: null });
+  const query = new URLSearchParams({ order: "newest", limit: PAGE, ...FILTERS[chosenIn(byId("events-show"), options)] });
+  if (untilS != null) query.set("to", untilS);
+  if (options.after) query.set("after", options.after);
+  patch(byId("events-table"), list.at(`v1/events?${query}`, version).shown((read) => eventTable(read, page)));
+  const shown = subject && detail.at(`v1/events/${encodeURIComponent(subject)}`, version).shown((read) => eventDetail(read, page));
+  patch(byId("events-detail"), shown || empty("Choose an event."));
+}

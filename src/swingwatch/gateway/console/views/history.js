@@ -1,0 +1,110 @@
+// Past windows from the ledger, with every version.
+import { download } from "../api.js";
+import { byId, classes, el, empty, factList, patch, patchWhenChanged, stacked, table } from "../dom.js";
+import { bindExport, showExport, showPaging } from "../panels/spans.js";
+import { isDanger } from "../panels/status.js";
+import { Remote } from "../remote.js";
+import { chosenIn, href, hrefWith, wholeNumber } from "../route.js";
+import { clockTime, dateTime, hertz, interval, millihertz, percent, plain, size, stateOf, verdictOf } from "../words.js";
+
+const PAGE_S = { window: 60, ambient: 300 };
+const EXPORT_S = 3600;
+const REVISED_WITHIN_S = 120;
+const [list, detail] = [new Remote(), new Remote()];
+
+const highestFirst = (versions) => versions.toSorted((a, b) => b.version - a.version);
+const lateOf = (record, late) => record.version === 1 && record.status === "estimate" && late?.[record.window.end];
+
+function summary(record) {
+  const modes = record.modes.map((mode) => `${hertz(mode.frequency_hz)} ${mode.kind === "forced" ? "forced" : percent(mode.damping_pct)}`);
+  const dangers = record.notices.filter((each) => each.confirmed && isDanger(each)).map((each) => `${hertz(each.frequency_hz, 2)} ${plain(each.kind)}`);
+  const withheld = record.withheld.length ? [`${record.withheld.length} withheld`] : [];
+  return [...(record.reason ? [`no estimate: ${plain(record.reason)}`] : modes), ...dangers, ...withheld].join("  ·  ");
+}
+
+function modeTable(modes, roster) {
+  const rows = modes.map((mode) => ({
+    cells: [
+      hertz(mode.frequency_hz),
+      mode.kind === "forced" ? "forced" : `${percent(mode.damping_pct)} (${interval(mode.damping_interval_pct)})`,
+      millihertz(mode.amplitude_mhz),
+      mode.witnesses,
+      roster.sourceName(mode),
+    ],
+  }));
+  return table(["Frequency", "Damping", "Amplitude", "Witnesses", "Source"], rows);
+}
+
+function noticeWords(notice, roster) {
+  const source = roster.sourceName(notice);
+  const what = `${hertz(notice.frequency_hz, 2)} ${plain(notice.kind)}, ${size(notice.amplitude_mhz, notice.amplitude_mw)}, in `;
+  return [what, roster.links(notice.areas, 3, notice.witnesses), source && `; source ${source}`];
+}
+
+function versionDetail(record, stands, late, { overview, roster }) {
+  const { solver } = record;
+  const resumed = solver?.resumed_from_round == null ? "" : `, resumed from round ${solver.resumed_from_round}`;
+  const notices = (isConfirmed) => stacked(record.notices.filter((each) => Boolean(each.confirmed) === isConfirmed).map((each) => noticeWords(each, roster)));
+  const byReason = [...Map.groupBy(record.excluded, (each) => each.reason)];
+  const facts = {
+    Late: lateOf(record, late) && `It reached this gateway ${lateOf(record, late).toFixed(1)} s after the window's end, and was never current.`,
+    Refused: record.reason && (overview.refusals[record.reason] ?? plain(record.reason)),
+    Withheld: stacked(record.withheld.map((mode) => `${hertz(mode.frequency_hz, 2)}: ${verdictOf(mode)}`)),
+    Notices: notices(true),
+    Unconfirmed: notices(false),
+    Contributing: `${record.contributing.length} areas, with a hostile budget of ${record.hostile_budget}`,
+    Excluded: stacked(byReason.map(([reason, each]) => [roster.links(each.map(({ area }) => area), 100), ` (${plain(reason)})`])),
+    Silent: roster.links(record.silent, 100),
+    Solved: solver && `by ${solver.coordinator}, epoch ${solver.epoch}, in ${solver.rounds} rounds${resumed}`,
+    Decided: record.decided_at && `${(record.decided_at - record.window.end).toFixed(2)} s after the window's end`,
+    Ledger: `record ${record.sequence}, after hash ${record.previous_hash.slice(0, 16)}…`,
+  };
+  const heading = el("h4", {}, `Version ${record.version}, ${stands ? "standing" : "superseded"}`);
+  return el("article", { key: record.version }, heading, record.modes.length > 0 && modeTable(record.modes, roster), factList(facts));
+}
+
+function windowDetail({ records, late }, page) {
+  if (!records.length) return empty("The ledger has no record of that window.");
+  const { start, end } = records[0].window;
+  return [
+    el("h3", {}, `${dateTime(start)} to ${clockTime(end)} UTC`),
+    el("p", {}, el("a", { href: href("waveforms", records[0].notices[0]?.areas[0], { until: end + 20 }) }, "Waveforms")),
+    highestFirst(records).map((record, index) => versionDetail(record, index === 0, late, page)),
+  ];
+}
+
+function windowTable({ records, late }, untilS, chosenEnd) {
+  const windows = [...Map.groupBy(records, (record) => record.window.end).values()].map((versions) => highestFirst(versions)[0]);
+  const rows = windows.reverse().map((record) => ({
+    key: record.window.end,
+    class: classes(lateOf(record, late) ? "untrusted" : stateOf(record.reason), record.window.end === chosenEnd && "chosen"),
+    cells: [
+      el("a", { href: hrefWith({ until: untilS }, record.window.end) }, clockTime(record.window.end)),
+      record.version,
+      (lateOf(record, late) ? "late: " : "") + summary(record),
+      `${record.contributing.length} / ${record.excluded.length} / ${record.silent.length}`,
+    ],
+  }));
+  return rows.length ? table(["Window's end", "Version", "Result", "Used / excluded / silent"], rows) : empty("The ledger has no records here.");
+}
+
+export function showHistoryView(page) {
+  const { overview, options } = page;
+  const series = chosenIn(byId("history-series"), options);
+  const end = wholeNumber(page.subject);
+  const untilS = wholeNumber(options.until) ?? end ?? page.openedAt;
+  showPaging("history", untilS, PAGE_S[series], Math.floor(overview.time));
+  showExport("history", options, [untilS - EXPORT_S, untilS]);
+  // Read again for as long as a revision may come, and once more after that.
+  const versionFor = (timeS) => (overview.time - timeS < REVISED_WITHIN_S ? page.version : "final");
+  const path = (fromS, toS) => `v1/windows?series=${series}&from=${Math.max(0, fromS)}&to=${toS}&limit=500`;
+  list.at(path(untilS - PAGE_S[series] + 1, untilS), versionFor(untilS));
+  patchWhenChanged(byId("history-table"), [list.value, list.error, location.hash], () => list.shown((read) => windowTable(read, untilS, end)));
+  if (end == null) patch(byId("history-detail"), empty("Choose a window."));
+  else patch(byId("history-detail"), detail.at(path(end, end), versionFor(end)).shown((read) => windowDetail(read, page)));
+}
+
+bindExport("history", "export the records", (fromS, toS) => {
+  const series = byId("history-series").value;
+  return download(`v1/export.csv?series=${series}&from=${fromS}&to=${toS}`, `${series}-${fromS}-${toS}.csv`);
+});

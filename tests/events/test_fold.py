@@ -37,7 +37,7 @@ def test_a_swing_is_one_event_however_it_is_listed():
     assert (event.frequency_hz, event.peak_mhz, event.peak_mw) == (1.13, 15, 60)
     assert describe_event(event, {1: "Sub 2"}) == (
         "100 s  Growing oscillation at 1.13 Hz, for 50 s; peak 15.0 mHz, 60 MW;"
-        " source Sub 2 (Ln:2, on its own word)"
+        " source Sub 2 (Ln:2, on one area's word)"
     )
 
 
@@ -116,5 +116,5 @@ def test_liars_have_bounded_room_and_cannot_use_an_honest_areas():
 
 def test_a_faint_swing_is_an_event_only_if_it_is_confirmed_and_does_not_die_away():
     faint = [notice("oscillating", 0.3, 0.5), notice(hz=0.6, amplitude=0.5, confirmed=False)]
-    (event,) = find_events(windows(*[[*faint, notice("sustained", 0.9, 0.5)]] * 5))
+    (event,) = find_events(windows(*[[*faint, notice("sustained", 0.9, 0.5)]] * 12))
     assert event.frequency_hz == 0.9

@@ -222,7 +222,7 @@ def test_a_swing_keeps_one_alarm_from_a_minoritys_first_word_to_its_end(shift):
         alarm.text == "Growing oscillation: 1.13 Hz, 5.0 mHz. Likeliest source: Hydro North (Ln:2)."
     )
     assert shift.windows(5, notice(amplitude=15)) == ["updated growing emergency"]
-    assert shift.book.active()[0].source_areas == [7]
+    assert shift.book.active()[0].text.endswith("Likeliest source: Hydro North (Ln:2).")
     assert shift.windows(4, notice("poorly_damped", amplitude=6)) == []
     assert shift.windows(5, decoy(7, 1.12, 1)) == []
     assert shift.windows(80)[-1].startswith("cleared")
@@ -268,8 +268,8 @@ def test_revised_windows_alarm_with_their_age_unless_newer_ones_differ(shift, si
     shift.windows(15, *since)
     for end in missed:
         shift.see(record(end, mode(damping=2), version=2), age_s=shift.end - end)
-    ages = [(alarm.age_s, alarm.text[-20:]) for alarm in shift.book.active()]
-    assert ages == [(30, "This came 30 s late.")] * alarms
+    ages = [(alarm.age_s, alarm.text[:16]) for alarm in shift.book.active()]
+    assert ages == [(30, "Known 30 s late.")] * alarms
 
 
 def test_a_quiet_grid_alarms_when_a_third_of_it_is_unseen(shift):

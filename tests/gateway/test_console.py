@@ -3,20 +3,29 @@
 import asyncio
 import base64
 import io
+import re
 import shutil
 
 import pytest
 from matplotlib.image import imread
 from playwright.async_api import async_playwright, expect
-from support.gateway import PATIENCE_S, mode, record
+from support.gateway import PATIENCE_S, tone, until
+from support.records import mode, notice, record, withheld
 
+from swingwatch.archive.client import ArchiveHealth
+from swingwatch.archive.messages import StoreStatus
 from swingwatch.config import NamedMode
 from swingwatch.gateway.tokens import add_token
-from swingwatch.record import Exclusion, Withheld
+from swingwatch.protocol.status import AreaStatus
+from swingwatch.record import Exclusion, Source
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 MARKUP = "<img src=x onerror=alert(1)>"
 SHAPE = bytes([255, 10, 200, 12, 180, 140, 0, 0])
+SOURCE = {
+    "source_areas": [2],
+    "source": Source(area=2, terminal="Unit 4", margin=6, corroborated=True),
+}
 
 pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="needs chromium on PATH")
 expect.set_options(timeout=PATIENCE_S * 1000)
@@ -38,27 +47,40 @@ async def page(rig):
     assert faults == []
 
 
+async def sign_in(rig, page):
+    await page.get_by_role("button", name="Sign in").click()
+    await page.get_by_label("Token").fill(add_token(rig.root, "day desk", "operator"))
+    await page.get_by_role("button", name="Use").click()
+    await expect(page.locator("#session")).to_contain_text("day desk")
+
+
+async def refreshed(rig, page, *swings, **fields):
+    """Publishes a window, and waits until the page has drawn it and all that it asked for."""
+    rig.publish(*swings, **fields)
+    await rig.settled()
+    for _ in range(2):
+        await page.wait_for_event("response", lambda reply: reply.url.endswith("/overview"))
+
+
+def acknowledged(rig):
+    return [a.frequency_hz for a in rig.gateways[0].alarms.listed() if a.acknowledged_at]
+
+
 async def test_an_operator_reads_the_grid_acknowledges_an_alarm_and_exports(rig, page):
     rig.config.gateway.modes = [NamedMode(name=MARKUP, from_hz=0.2, to_hz=0.3)]
     rig.config.named("area-2").label = MARKUP
     token = add_token(rig.root, MARKUP, "operator")
     await rig.start(0)
     rig.publish()
-    rig.shared.append(record(rig.end, mode(), version=2))
-    rig.publish(
-        mode(damping=4.0, shape=SHAPE),
-        count=3,
-        withheld=[Withheld(frequency_hz=0.62, reason="too_uncertain", may_be_poorly_damped=True)],
-        contributing=[0, 1, 2],
-        excluded=[Exclusion(3, "inconsistent_updates")],
-    )
+    first_end = rig.end
+    out = {"contributing": [0, 1, 2], "excluded": [Exclusion(3, "inconsistent_updates")]}
+    rig.publish(mode(damping=4.0, shape=SHAPE), withheld(0.62, 1, (2, 9)), count=3, **out)
     await page.goto(rig.urls[0])
     await expect(page.locator("#headline")).to_have_text("1 mode measured, 1 mode withheld")
-    await expect(page.locator("button.card .name")).to_have_text(f"{MARKUP}0.250 Hz")
+    await expect(page.locator("a.card .name")).to_have_text(f"{MARKUP}0.250 Hz")
     await expect(page.locator(".reading.window.alert")).to_contain_text("4.0%3.4 to 4.6")
-    await expect(page.locator("#uncertified")).to_contain_text("0.62 Hz may be poorly damped")
+    await expect(page.locator("#uncertified")).to_contain_text("2.0 to 9.0%, may be poorly damped")
     await expect(page.locator("#shape")).to_contain_text(f"against 1 areaMost: {MARKUP}")
-    await expect(page.locator("#trend canvas")).to_be_visible()
 
     await page.get_by_role("button", name="Acknowledge").click()
     await page.get_by_label("Token").fill(token)
@@ -66,21 +88,232 @@ async def test_an_operator_reads_the_grid_acknowledges_an_alarm_and_exports(rig,
     await expect(page.locator(".alarm")).to_contain_text(f"acknowledged by {MARKUP}")
 
     await page.locator("#area-grid .excluded").click()
-    await expect(page.locator("#area-table tbody tr")).to_contain_text(["inconsistent updates"])
+    await expect(page.locator("#area-detail")).to_contain_text("Its replies contradict each other")
+    await expect(page.locator("#area-detail")).to_contain_text("4 s ago")
     await page.get_by_role("link", name="Alarms").click()
     await expect(page.locator("#alarm-log tbody tr")).to_have_count(2)
-    await page.get_by_role("link", name="Cluster").click()
-    await expect(page.locator("#view-cluster")).to_contain_text("coordinator-0 is not heard.")
-    await page.get_by_role("link", name="History").click()
-    await page.locator("#history-table a").last.click()
-    await expect(page.locator("#detail h4")).to_have_text(["Version 2", "Version 1, superseded"])
+    await page.goto(f"{rig.urls[0]}/#history?from={first_end + 1}&to={rig.end - 1}")
     async with page.expect_download() as download:
-        await page.get_by_role("button", name="Export the hour").click()
-    assert len((await (await download.value).path()).read_text().splitlines()) == 1 + 1 + 3 * 2
+        await page.get_by_role("button", name="Export records").click()
+    assert len((await (await download.value).path()).read_text().splitlines()) == 1 + 2 * 2
     await expect(page.locator("main img")).to_have_count(0)
 
+    await page.get_by_role("button", name="Sign out").click()
+    await expect(page.get_by_role("button", name="Sign in")).to_be_visible()
+    assert await page.evaluate("sessionStorage.length") == 0
 
-async def test_quiet_untrusted_and_frozen_each_look_different(rig, page):
+
+async def test_from_alarm_to_source_to_report(rig, page):
+    for node in rig.config.with_role("area"):
+        node.label = f"Sub {node.number}"
+        node.latitude_deg, node.longitude_deg = 42 + node.number % 2, -72 + node.number
+    rig.stores.runs_of = tone
+    await rig.start(0)
+    rig.publish(notice(hz=0.7, amplitude=20, amplitude_mw=62, **SOURCE), count=5)
+    await page.goto(rig.urls[0])
+    await expect(page.locator("#headline")).to_have_text("Growing oscillation at 0.70 Hz")
+    await expect(page.locator(".alarm.emergency")).to_contain_text("source: Sub 2 (Unit 4)")
+    await expect(page.locator(".source-block strong")).to_have_text("Sub 2 Unit 4")
+    await expect(page.locator(".map text.source")).to_have_text("Sub 2")
+    await expect(page.locator("#live-spectrogram")).to_contain_text(
+        re.compile(r"Sub 2\. .* 1\d\.\d mHz")
+    )
+
+    await page.get_by_role("link", name="Events").click()
+    await page.locator("#events-table a").click()
+    await expect(page.locator("#events-detail")).to_contain_text("20.0 mHz, 62 MW")
+    async with page.expect_download() as download:
+        await page.get_by_role("button", name="Download the report").click()
+    assert "Sub 2, at Unit 4" in (await (await download.value).path()).read_text()
+    await page.locator("#events-detail").get_by_role("link", name="Waveforms").click()
+    await expect(page.locator("#wave-area")).to_have_value("2")
+    await expect(page.locator("#wave-frequency .legend")).to_have_text("PMU 0PMU 1PMU 2")
+
+
+async def test_a_double_click_acknowledges_one_alarm(rig, page):
+    await rig.start(0)
+    rig.publish(mode(0.25, 4), mode(0.6, 4), count=3)
+    await page.goto(rig.urls[0])
+    await sign_in(rig, page)
+    box = await page.get_by_role("button", name="Acknowledge").first.bounding_box()
+    for clicks in (1, 2, 1):  # slowly, so that the page is drawn again between them
+        await page.mouse.move(box["x"] + box["width"] - 9, box["y"] + 9)
+        await page.mouse.down(click_count=clicks)
+        await page.mouse.up(click_count=clicks)
+        await expect(page.locator(".alarm.acknowledged")).to_have_count(1)
+    await refreshed(rig, page, mode(0.25, 4), mode(0.6, 4))
+    assert acknowledged(rig) == [0.25]
+
+
+async def test_an_alert_that_escalates_under_the_click_stays_unacknowledged(rig, page):
+    await rig.start(0)
+    rig.publish(mode(damping=4), count=3)
+    await page.goto(rig.urls[0])
+    await sign_in(rig, page)
+
+    async def escalate_first(route):
+        rig.publish(mode(damping=1), count=3)
+        await until(lambda: rig.gateways[0].alarms.listed()[0].level == "emergency")
+        await route.continue_()
+
+    await page.route("**/acknowledge?*", escalate_first, times=1)
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page.locator("#failure")).to_contain_text("it has escalated")
+    await expect(page.locator(".alarm.emergency")).to_be_visible()
+    assert acknowledged(rig) == []
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page.locator(".alarm.emergency.acknowledged")).to_be_visible()
+    await expect(page.locator("#failure")).to_be_hidden()
+
+
+async def test_a_click_in_the_instant_that_an_alarm_changes_is_ignored(rig, page):
+    await rig.start(0)
+    rig.publish(mode(damping=4), count=3)
+    await page.goto(rig.urls[0])
+    await sign_in(rig, page)
+    await page.evaluate("""new MutationObserver((_, observer) => {
+        const button = document.querySelector(".alarm.emergency button");
+        if (button) { button.click(); observer.disconnect(); document.body.id = "clicked"; }
+    }).observe(document.body, { subtree: true, attributes: true })""")
+    rig.publish(mode(damping=1), count=3)
+    await expect(page.locator("#clicked")).to_be_visible()
+    await refreshed(rig, page, mode(damping=1))
+    assert acknowledged(rig) == []
+
+
+async def test_decoys_stay_below_a_real_alarm_and_can_be_shelved(rig, page):
+    lies = [notice(hz=1.5 + area, amplitude=90, areas=[area], confirmed=False) for area in range(4)]
+    await rig.start(0)
+    rig.publish(mode(damping=4), *lies, count=5)
+    await page.goto(rig.urls[0])
+    await sign_in(rig, page)
+    await expect(page.locator(".alarm")).to_contain_text(["poorly damped", *["Unconfirmed"] * 2])
+    await expect(page.locator("#active-alarms > a")).to_have_text("and 2 more unconfirmed alarms")
+    await page.get_by_role("button", name="Shelve 1 area").first.click()
+    await until(rig.gateways[0].alarms.shelved)
+    rig.publish(mode(damping=4), *lies)
+    await page.locator("#active-alarms > a", has_text="1 more").click()
+    await page.get_by_role("button", name="Put back").click()
+    await expect(page.locator("#shelved-panel")).to_be_hidden()
+
+
+async def test_a_revision_takes_over_in_an_open_window_on_a_narrow_screen(rig, page):
+    await page.set_viewport_size({"width": 900, "height": 600})
+    await rig.start(0)
+    rig.publish(count=30)
+    await page.goto(f"{rig.urls[0]}/#history")
+    await page.locator("#history-table a").last.click()
+    await expect(page.locator("#history-detail h4")).to_have_text("Version 1, standing")
+    await expect(page.locator("#history-detail h4")).to_be_in_viewport()
+    rig.shared.append(record(rig.end - 58, mode(), version=2))
+    rig.publish()
+    versions = ["Version 2, standing", "Version 1, superseded"]
+    await expect(page.locator("#history-detail h4")).to_have_text(versions)
+    await expect(page.locator("#history-table tr.chosen")).to_contain_text("0.250 Hz 8.0%")
+
+
+async def test_back_and_reload_restore_every_choice(rig, page):
+    await rig.start(0)
+    rig.publish(mode(), mode(0.6, 12), count=3)
+    await page.goto(rig.urls[0])
+    await page.locator("a.card").last.click()
+    await page.get_by_label("Quantity").select_option("frequency_hz")
+    await page.get_by_role("link", name="Areas", exact=True).click()
+    await page.get_by_label("Filter").press_sequentially("area 3")
+    await page.reload()
+    await expect(page.locator("#area-table tbody tr")).to_contain_text(["Area 3"])
+    await expect(page.get_by_label("Filter")).to_have_value("area 3")
+    await page.go_back()
+    await expect(page.locator("#area-table tbody tr")).to_have_count(4)
+    await page.go_back()
+    await expect(page.get_by_label("Quantity")).to_have_value("frequency_hz")
+    await expect(page.locator('a.card[aria-current="true"]')).to_contain_text("0.600 Hz")
+    for nonsense in ("history/x?until=-1&series=y", "waveforms/99?span=7&until=0", "events/x", "?"):
+        await page.goto(f"{rig.urls[0]}/#{nonsense}")
+        await refreshed(rig, page)
+
+
+async def test_refreshes_leave_typing_and_focus_alone(rig, page):
+    await rig.start(0)
+    rig.publish(mode(damping=4), count=3)
+    await page.goto(f"{rig.urls[0]}/#history")
+    until_input = page.locator("#history-until")
+    await expect(until_input).not_to_have_value("")
+    await until_input.focus()
+    await page.keyboard.type("03")
+    await refreshed(rig, page, mode(damping=4))
+    await page.keyboard.type("0320")
+    await refreshed(rig, page, mode(damping=4))
+    await page.keyboard.type("21")
+    await expect(until_input).to_have_value(re.compile("^2021-03-03T"))
+    await expect(page.locator("#history-table")).to_have_text("The ledger has no records here.")
+
+    await page.get_by_role("button", name="Acknowledge").focus()
+    await refreshed(rig, page, mode(damping=4), mode(0.6, 1), count=3)
+    await expect(page.locator(".alarm")).to_have_count(2)
+    await expect(page.locator(".alarm.alert button")).to_be_focused()
+
+
+async def test_an_error_and_a_notice_go_when_their_causes_do(rig, page):
+    await rig.start(0)
+    rig.publish(notice("sustained", amplitude=9), notice(hz=2, areas=[3], confirmed=False))
+    await page.goto(rig.urls[0])
+    await expect(page.locator("#modes")).to_contain_text("Sustained1.13 Hz")
+    await expect(page.locator("#uncertified")).to_contain_text("Unconfirmed near 2.00 Hz")
+    rig.publish()
+    await expect(page.locator("#uncertified")).to_be_hidden()
+    await expect(page.locator("#view-overview")).not_to_contain_text("1.13")
+
+    rig.links[0].cut = True
+    await page.get_by_role("link", name="History").click()
+    await expect(page.locator("#history-table")).to_contain_text("cannot reach the ledger")
+    await page.get_by_role("button", name="Export records").click()
+    await expect(page.locator("#failure")).to_contain_text("Could not export")
+    rig.links[0].cut = False
+    await expect(page.locator("#history-table tbody tr")).to_have_count(2)
+    await page.get_by_role("link", name="Earlier").click()
+    await expect(page.locator("#failure")).to_be_hidden()
+
+
+async def test_the_trend_has_a_gap_at_a_refusal_and_where_records_are_lacking(rig, page):
+    await rig.start(0)
+    for step in "mmrmm---mm":
+        rig.publish(count=4)
+        if step != "-":
+            rig.shared.append(record(rig.end, *[mode()] * (step == "m"), series="ambient"))
+    rig.publish()
+    await rig.settled()
+    await page.goto(rig.urls[0])
+    joined = await page.evaluate("""async () => {
+        const { marksOf } = await import("./console/panels/trend.js");
+        const { rows } = await (await fetch("v1/trend")).json();
+        return marksOf(rows, "damping_pct").map((mark) => Boolean(mark.from));
+    }""")
+    assert joined == [False, True] * 3
+
+
+async def test_stores_sensors_and_lost_nodes_are_shown(rig, page):
+    figures = {"stored_bytes": 3 << 30, "room_bytes": 5 << 29, "ingest_bytes_per_s": 12e3}
+    rest = dict.fromkeys(("caught_up_with", "retiring", "problems"), ())
+    rest |= dict.fromkeys(("linked_areas", "repaired_batches", "damaged_batches"), 0)
+    store = StoreStatus(name="store-0", current=True, oldest_s=None, **figures, **rest)
+    rig.stores.state, rig.stores.runs_of = ArchiveHealth([store], [], True, []), tone
+    await rig.start(0)
+    status = AreaStatus(1, True, sensors=3, usable_sensors=2, ailing=[("PMU 1", "frozen")])
+    rig.gateways[0].coordinators.areas = lambda: {1: status}
+    rig.publish()
+    await page.goto(f"{rig.urls[0]}/#cluster")
+    await expect(page.locator("#view-cluster")).to_contain_text("answering3.0 GiB2.5 GiB12 kB/s")
+    rig.stores.state = ArchiveHealth([], ["store-0"], False, [])
+    await until(lambda: rig.gateways[0].health.archive.unreachable)
+    await refreshed(rig, page)
+    await expect(page.locator("#view-cluster")).to_contain_text("store-0stopped answering")
+    await page.goto(f"{rig.urls[0]}/#areas/1")
+    states = ["PMU 1frozen", "PMU 0usable", "PMU 2usable"]
+    await expect(page.locator("#area-detail tbody tr")).to_have_text(states)
+
+
+async def test_quiet_unseen_untrusted_late_and_frozen_each_look_different(rig, page):
     await rig.start(0)
     rig.publish(mode())
     rig.publish()
@@ -88,12 +321,17 @@ async def test_quiet_untrusted_and_frozen_each_look_different(rig, page):
     status = page.locator("#status")
     await expect(status).to_have_class("quiet")
     await expect(page.locator(".reading.window.past")).to_contain_text("not current")
+    rig.publish(contributing=[0, 1], silent=[2, 3])
+    await expect(page.locator("#headline")).to_have_text("50% of the grid is unseen")
     rig.publish(reason="witnesses_disagree")
+    await expect(page.locator("#headline")).to_have_text("No trustworthy estimate")
     await expect(status).to_have_class("untrusted")
     rig.publish(mode())
     await expect(status).to_have_class("estimate")
-    rig.now_s += 6
+    rig.now_s += 5.2
     await expect(status).to_contain_text("overdue")
+    rig.publish(mode(damping=12))
+    await expect(status).to_contain_text("came 3.7 s after its window")
     await expect(page.locator(".reading.window.past")).to_have_count(1)
 
     # With no script running, only the stylesheet can cover the page.

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import pytest
 from support import pmu
-from support.gateway import Shared, until
+from support.gateway import Shared, tone, until
 from support.records import mode, notice, record, withheld
 
 from swingwatch.archive.client import ArchiveHealth
@@ -44,11 +44,6 @@ async def listed(rig, query="", number=0):
     while (reply := await rig.get(f"/v1/events?{query}", number)).status == 503:
         assert "events" in reply.json["error"]
     return reply.json["events"]
-
-
-def tone(area, from_s, to_s):
-    config = pmu.configuration()
-    return [pmu.run_of(config, pmu.frames(config, from_s, to_s, origin_s=0))]
 
 
 async def test_every_gateway_lists_what_the_fold_gives_whatever_became_of_its_disk(rig):
@@ -254,3 +249,21 @@ async def test_a_dead_store_and_a_dead_gateway_are_on_record_after_a_restart(rig
     await rig.stop(0)
     await rig.start(0)
     assert "gateway-1" in await lost()
+
+
+async def test_the_stores_are_asked_to_keep_each_events_samples_by_its_gravity(rig, monkeypatch):
+    monkeypatch.setattr("swingwatch.gateway.history.retention.PASS_EVERY_S", 0.02)
+    start = rig.end + 2
+    rig.publish(mode(), notice(hz=2.0, areas=[3], confirmed=False), count=5)
+    rig.publish(notice(amplitude=2), count=1000)
+    rig.publish(notice(amplitude=9))
+    last = rig.end
+    rig.publish(count=20)
+    await rig.start(0)
+    await until(lambda: len(rig.stores.holds) == 4)
+    assert rig.stores.holds == {
+        f"event-{start}-250": (start - 50, start + 28, None, 1),
+        f"event-{start}-2000": (start - 50, start + 28, (3,), 0),
+        f"event-{start + 10}-1130": (start - 40, start - 40 + 1800, None, 2),
+        f"event-{start + 10}-1130-peak": (last + 20 - 600, last + 20, None, 2),
+    }

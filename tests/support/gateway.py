@@ -7,6 +7,7 @@ import time
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from types import SimpleNamespace
 
+from support import pmu
 from support.records import AREAS, mode, record
 
 from swingwatch.archive.client import ArchiveHealth
@@ -121,15 +122,24 @@ class LedgerLink:
         raise Unavailable("no members")
 
 
+def tone(area, from_s, to_s):
+    config = pmu.configuration()
+    return [pmu.run_of(config, pmu.frames(config, from_s, to_s, origin_s=0))]
+
+
 class Stores:
     """`runs_of(area, from_s, to_s)` gives their samples."""
 
     def __init__(self):
         self.state = ArchiveHealth([], [], True, [])
+        self.holds = {}
         self.runs_of = lambda area, from_s, to_s: []
 
     async def health(self):
         return self.state
+
+    async def retain(self, name, from_s, to_s, areas, rank):
+        self.holds[name] = from_s, to_s, areas, rank
 
     async def replay(self, area, from_s, to_s):
         for run in self.runs_of(area, from_s, to_s):

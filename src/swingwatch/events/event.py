@@ -11,6 +11,7 @@ from swingwatch.record import Source
 GRAVITY: dict[Kind, int] = {kind: rank for rank, kind in enumerate(get_args(Kind))}
 WINDOWS_TO_COUNT = 3  # a kind that no model certifies must last this long to describe an event
 FRESH_DISTURBANCE = 3.0  # a dying swing that falls and then jumps by this factor is a new one
+FAINT_WINDOWS = 12  # longer than a window, so that one burst of noise cannot fill them
 MOST_SOURCES = 3
 
 
@@ -52,7 +53,7 @@ class Swing(Struct, kw_only=True):
     peak_hz: float = 0.0
     sharpest: Sighting | None = None
     source_votes: dict[int, int] = {}
-    sources: dict[int, Source] = {}  # the clearest evidence for each area that was named
+    sources: dict[int, Source] = {}  # for each area that was named, the evidence nearest the peak
     areas: list[int] = []
 
     def fits(self, sighting: Sighting) -> bool:
@@ -91,9 +92,8 @@ class Swing(Struct, kw_only=True):
                 self.peak_mw = max(self.peak_mw or 0.0, each.amplitude_mw)
             if each.damping_pct is not None:
                 self.sharpest = min(self.sharpest or each, each, key=_error_pct)
-            if each.source is not None:
-                known = self.sources.get(each.source.area, each.source)
-                self.sources[known.area] = max(known, each.source, key=_clarity)
+            if each.source is not None and (is_peak or each.source.area not in self.sources):
+                self.sources[each.source.area] = each.source
 
     def kind(self) -> Kind:
         """The gravest that applied. A forced swing looks like a growing one while it builds up."""
@@ -106,8 +106,9 @@ class Swing(Struct, kw_only=True):
         return gravest
 
     def is_event(self) -> bool:
-        is_plain = self.stands_out or (self.confirmed and self.kind() != "oscillating")
-        return self.sharpest is not None or (self.windows >= WINDOWS_TO_COUNT and is_plain)
+        if self.stands_out:
+            return self.sharpest is not None or self.windows >= WINDOWS_TO_COUNT
+        return self.confirmed and self.kind() != "oscillating" and self.windows >= FAINT_WINDOWS
 
     def as_event(self, has_ended: bool) -> Event:
         named = sorted(self.source_votes, key=lambda area: (-self.source_votes[area], area))
@@ -136,7 +137,3 @@ class Swing(Struct, kw_only=True):
 
 def _error_pct(sighting: Sighting) -> float:
     return sighting.standard_error_pct or 0.0
-
-
-def _clarity(source: Source) -> tuple[bool, float]:
-    return source.corroborated, source.margin

@@ -18,6 +18,7 @@ KIND_WORDS: dict[Kind, str] = {
     "growing": "Growing oscillation",
     "split": "Split grid",
 }
+ONE_WORD = "on one area's word"
 
 Names = Mapping[int, str]
 
@@ -35,8 +36,8 @@ def source_words(source_areas: Sequence[int], source: Source | None, names: Name
     """Empty if nobody is named."""
     if source is None:
         return area_names(source_areas, names)
-    backing = "" if source.corroborated else ", on its own word"
-    return f"{area_names([source.area], names)} ({source.terminal}{backing})"
+    detail = ", ".join(filter(None, (source.terminal, "" if source.corroborated else ONE_WORD)))
+    return area_names([source.area], names) + (f" ({detail})" if detail else "")
 
 
 def moment(time_s: float) -> str:

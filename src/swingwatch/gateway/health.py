@@ -61,14 +61,14 @@ class Health:
     def _states(self) -> dict[str, NodeState]:
         config, heard = self._context.config, self._coordinators.statuses()
         states = {node.name: NodeState(False) for node in config.with_role("coordinator")}
-        states |= {name: NodeState(True, s.leading) for name, s in heard.items()}
+        states |= {name: NodeState(True, s.leading, s.started_at) for name, s in heard.items()}
         states |= {
             name: NodeState(state != NOT_ANSWERING, state == "leading")
             for name, state in self.ledger_members.items()
         }
         if self.archive:
             states |= {name: NodeState(False) for name in self.archive.unreachable}
-            states |= {store.name: NodeState(True) for store in self.archive.stores}
+            states |= {s.name: NodeState(True, False, s.started_at) for s in self.archive.stores}
         areas = self._coordinators.areas()
         states |= {
             node.name: NodeState(areas[node.number].connected)

@@ -6,8 +6,9 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from swingwatch.config import GatewaySettings
-from swingwatch.gateway.alarms.findings import is_partly_unseen
 from swingwatch.events.sightings import is_confirmed
+from swingwatch.gateway.alarms.findings import is_partly_unseen
+from swingwatch.gateway.alarms.sizes import is_danger
 from swingwatch.gateway.area_states import AreaStates
 from swingwatch.record import Mode, Record, Series, Window
 
@@ -41,7 +42,7 @@ class Row(Struct):
     excluded: int
     silent: int
     partly_unseen: bool
-    notices: list[NoticePoint]  # that more areas report than may lie
+    notices: list[NoticePoint]  # those that are confirmed, and a danger
 
 
 class Reading(NamedTuple):
@@ -132,6 +133,6 @@ def _row(record: Record, mode_ids: Sequence[int | None], settings: GatewaySettin
         [
             NoticePoint(each.kind, each.frequency_hz, each.amplitude_mhz, each.amplitude_mw)
             for each in record.notices
-            if is_confirmed(each, record)
+            if is_confirmed(each, record) and is_danger(each, settings)
         ],
     )

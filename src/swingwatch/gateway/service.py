@@ -20,6 +20,7 @@ from swingwatch.gateway.health import NOT_ANSWERING, Health
 from swingwatch.gateway.history.alarm_copy import AlarmCopy
 from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.event_index import EventIndex
+from swingwatch.gateway.history.retention import keep_retaining
 from swingwatch.gateway.overdue import STALE_S
 from swingwatch.gateway.recent import Recent
 from swingwatch.gateway.report.reporter import Reporter
@@ -89,9 +90,11 @@ class Gateway:
             raise
 
     async def _run_events(self) -> None:
+        retention_s = self.context.config.archive.retention_s
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.events.run())
             tasks.create_task(self._keep_copying_alarms())
+            tasks.create_task(keep_retaining(self.events, self.archive, self.clock, retention_s))
 
     async def _keep_copying_alarms(self) -> None:
         while True:

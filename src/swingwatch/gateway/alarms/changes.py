@@ -5,7 +5,7 @@ from collections.abc import Container
 from msgspec.structs import replace
 
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Happening, Level, alarm_event
-from swingwatch.gateway.alarms.findings import Finding
+from swingwatch.gateway.alarms.findings import SOURCE_LEAD, Finding
 
 
 def raised(finding: Finding, level: Level, end: int, taken_ids: Container[str]) -> AlarmEvent:
@@ -30,6 +30,8 @@ def restated(
     event: Happening, alarm: Alarm, finding: Finding, level: Level, end: int
 ) -> AlarmEvent:
     """The alarm, in the words and figures of this finding."""
+    if alarm.confirmed and alarm.source_areas and not finding.source_areas:
+        finding = _with_source_of(alarm, finding)
     changed = replace(
         alarm,
         kind=finding.kind,
@@ -45,6 +47,12 @@ def restated(
         age_s=None,
     )
     return alarm_event(event, end, changed)
+
+
+def _with_source_of(alarm: Alarm, finding: Finding) -> Finding:
+    """A window without evidence does not take back a source that was named."""
+    text = finding.text + "".join(alarm.text.rpartition(SOURCE_LEAD)[1:])
+    return finding._replace(text=text, source_areas=alarm.source_areas, source=alarm.source)
 
 
 def ended(event: Happening, alarm: Alarm, end: int) -> AlarmEvent:

@@ -4,14 +4,16 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from swingwatch.config import GatewaySettings
-from swingwatch.events.sightings import STANDS_OUT, is_confirmed
+from swingwatch.events.sightings import is_confirmed
 from swingwatch.events.words import KIND_WORDS, Names, area_names, size_words, source_words
 from swingwatch.gateway.alarms.alarm import Kind, Level
+from swingwatch.gateway.alarms.sizes import Size, grade, size_backed, size_claimed
 from swingwatch.record import REFUSALS, Mode, Notice, Record, Series, Source, Withheld
 
 HYSTERESIS_PCT = 0.5
 HYSTERESIS_FACTOR = 2.0  # in size
 DISPUTED_FACTOR = 4.0
+SOURCE_LEAD = " Likeliest source: "  # of a text's last sentence
 # These refusals describe the grid. Every other one means that the monitor could not see.
 GRID_REASONS = frozenset({"quiet", "disturbance_in_progress", "too_uncertain", "unmeasured_swing"})
 
@@ -28,15 +30,6 @@ class Finding(NamedTuple):
     source_areas: Sequence[int] = ()
     source: Source | None = None
     is_faint: bool = False  # barely above the noise, so it must last longer
-
-
-class Size(NamedTuple):
-    mhz: float
-    mw: float = 0.0
-    over_ambient: float = 0.0
-
-    def times(self, factor: float) -> "Size":
-        return Size(*(factor * each for each in self))
 
 
 def is_blind(record: Record) -> bool:
@@ -70,10 +63,10 @@ class Examiner:
         whole notice, or the size that its loudest area gives a confirmed one."""
         findings = []
         for notice in record.notices:
-            claimed = _size_claimed(notice)
-            level = Level(max(0, self._grade(notice, claimed) - 1))
+            claimed = size_claimed(notice)
+            level = Level(max(0, grade(notice, claimed, self._settings) - 1))
             if is_confirmed(notice, record):
-                is_told = level <= self._grade(notice, _size_backed(notice))
+                is_told = level <= grade(notice, size_backed(notice), self._settings)
                 areas = notice.areas[:1]
             else:
                 is_told, areas = not level or self._is_faint(notice), notice.areas
@@ -83,7 +76,7 @@ class Examiner:
         return findings
 
     def _of_mode(self, mode: Mode, name: str, series: Series) -> Finding:
-        is_large = self._is_large(Size(mode.amplitude_mhz))
+        is_large = Size(mode.amplitude_mhz).is_large(self._settings)
         if mode.kind == "forced":
             level = Level.EMERGENCY if is_large else Level.ALERT
             return self._finding(mode, "forced", level, level, "Forced oscillation")
@@ -105,16 +98,16 @@ class Examiner:
         level, detail, size = Level.NONE, "not certified", Size(mode.amplitude_mhz or 0.0)
         if mode.damping_range_pct is not None:
             low, high = mode.damping_range_pct
-            judged_pct = (low + high) / 2 if self._is_large(size) else high
+            judged_pct = (low + high) / 2 if size.is_large(self._settings) else high
             level, detail = self._level_of(judged_pct), _range_words(low, high)
             if judged_pct < 0:
                 return self._finding(mode, "growing", level, level, "A mode is growing", detail)
         if not level and not mode.may_be_poorly_damped:
             return None
         # Every ringdown's faint tail may be poorly damped, for all that 20 s can tell.
-        raises = level or (Level.ALERT if self._is_noticeable(size) else Level.NONE)
+        raises = level or (Level.ALERT if size.is_noticeable(self._settings) else Level.NONE)
         # A large swing that can no longer be measured has not gone away.
-        holds = Level.EMERGENCY if self._is_large(size) else max(level, Level.ALERT)
+        holds = Level.EMERGENCY if size.is_large(self._settings) else max(level, Level.ALERT)
         verdict = "A mode is poorly damped" if level else "A mode may be poorly damped"
         return self._finding(mode, "withheld", raises, holds, verdict, detail)
 
@@ -131,12 +124,12 @@ class Examiner:
         return self._finding(mode, "low_damping", raises, holds, "A mode is poorly damped", detail)
 
     def _of_notice(self, notice: Notice) -> Finding | None:
-        if notice.kind == "oscillating":  # as every healthy ringdown is
+        if notice.kind == "oscillating":
             return None
-        size = _size_backed(notice)
+        size = size_backed(notice)
         raises, holds = (
-            self._grade(notice, size),
-            self._grade(notice, size.times(HYSTERESIS_FACTOR)),
+            grade(notice, size, self._settings),
+            grade(notice, size.times(HYSTERESIS_FACTOR), self._settings),
         )
         is_disputed = notice.amplitude_mhz > DISPUTED_FACTOR * size.mhz
         detail = f"of which {size.mhz:.1f} mHz is confirmed" if is_disputed else ""
@@ -148,20 +141,8 @@ class Examiner:
             )
         return found._replace(is_faint=self._is_faint(notice))
 
-    def _grade(self, notice: Notice, size: Size) -> Level:
-        if notice.kind == "oscillating":
-            return Level.NONE
-        if notice.kind == "split" or self._is_large(size):
-            return Level.EMERGENCY
-        if notice.kind == "growing":
-            return Level.EMERGENCY if self._is_noticeable(size) else Level.ALERT
-        stands_out = size.over_ambient >= STANDS_OUT
-        return Level.ALERT if stands_out or self._is_noticeable(size) else Level.NONE
-
     def _is_faint(self, notice: Notice) -> bool:
-        size = _size_claimed(notice)
-        is_plain = size.over_ambient >= STANDS_OUT or self._is_noticeable(size)
-        return notice.kind != "split" and not is_plain
+        return notice.kind != "split" and size_claimed(notice).is_faint(self._settings)
 
     def _of_monitor(self, record: Record) -> Iterator[Finding]:
         if areas := [exclusion.area for exclusion in record.excluded]:
@@ -195,7 +176,7 @@ class Examiner:
         text = f"{verdict}: {', '.join(filter(None, figures))}."
         if swing.source_areas:
             named = source_words(swing.source_areas, swing.source, self._names)
-            text += f" Likeliest source: {named}."
+            text += f"{SOURCE_LEAD}{named}."
         areas = loudest or swing.source_areas
         return Finding(
             kind, raises, holds, text, hz, mhz, mw, areas, swing.source_areas, swing.source
@@ -205,26 +186,6 @@ class Examiner:
         if damping_pct < self._settings.emergency_below_pct:
             return Level.EMERGENCY
         return Level.ALERT if damping_pct < self._settings.alert_below_pct else Level.NONE
-
-    def _is_large(self, size: Size) -> bool:
-        return (
-            size.mhz >= self._settings.large_swing_mhz or size.mw >= self._settings.large_swing_mw
-        )
-
-    def _is_noticeable(self, size: Size) -> bool:
-        least = self._settings
-        return size.mhz >= least.least_uncertified_mhz or size.mw >= least.least_uncertified_mw
-
-
-def _size_claimed(notice: Notice) -> Size:
-    return Size(notice.amplitude_mhz, notice.amplitude_mw or 0.0, notice.over_ambient or 0.0)
-
-
-def _size_backed(notice: Notice) -> Size:
-    """Liars cannot inflate it."""
-    if notice.confirmed_mhz is None:
-        return _size_claimed(notice)
-    return Size(notice.confirmed_mhz, notice.confirmed_mw or 0.0, notice.over_ambient or 0.0)
 
 
 def _range_words(low_pct: float, high_pct: float) -> str:

@@ -56,7 +56,7 @@ class Judge:
     def _with_age(self, event: AlarmEvent) -> AlarmEvent:
         if self._age_s is None or event.alarm.kind == "blind":
             return event
-        text = f"{event.alarm.text} This came {self._age_s:.0f} s late."
+        text = f"Known {self._age_s:.0f} s late. {event.alarm.text}"
         return replace(event, alarm=replace(event.alarm, text=text, age_s=round(self._age_s, 1)))
 
 

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 from fractions import Fraction
 from itertools import dropwhile, islice
 
+from swingwatch.events.event import FAINT_WINDOWS
 from swingwatch.gateway.alarms.alarm import SWING_KINDS, Alarm, AlarmEvent, Kind, Level
 from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.changes import escalated, raised, restated
@@ -24,7 +25,6 @@ WINDOWS_TO_RAISE: dict[Kind, int] = {
     "unseen": 10,
     "blind": 20,
 }
-FAINT_WINDOWS_TO_RAISE = 12  # longer than a window, so that one burst of noise cannot fill them
 AMBIENT_RECORDS_TO_RAISE = 2  # each already spans minutes
 FLICKER = 3  # the agreeing windows may be spread over this many times as many
 WINDOWS_TO_NAME_SOURCE = 3
@@ -48,9 +48,9 @@ def rises(evidence: Evidence, seen: Assessment, book: Book) -> Iterator[AlarmEve
             else:
                 yield raised(finding, level, end, book.alarms)
         elif level > alarm.rank or _starts_growing(finding, level, up):
-            yield escalated(alarm, _with_source(finding, alarm), level, end)
+            yield escalated(alarm, finding, level, end)
         elif seen.window.end == end > alarm.changed_at and _is_news(evidence, finding, alarm):
-            yield restated("updated", alarm, _with_source(finding, alarm), alarm.rank, end)
+            yield restated("updated", alarm, finding, alarm.rank, end)
 
 
 def gravity(finding: Finding) -> tuple[Level, int]:
@@ -63,7 +63,7 @@ def _persistent_level(evidence: Evidence, seen: Assessment, finding: Finding) ->
     def needed(each: Finding) -> int:
         if seen.series == "ambient":
             return AMBIENT_RECORDS_TO_RAISE
-        return FAINT_WINDOWS_TO_RAISE if each.is_faint else WINDOWS_TO_RAISE[each.kind]
+        return FAINT_WINDOWS if each.is_faint else WINDOWS_TO_RAISE[each.kind]
 
     if not finding.raises:
         return Level.NONE
@@ -130,10 +130,3 @@ def _names_new_source(evidence: Evidence, finding: Finding, alarm: Alarm) -> boo
         }:
             return False
     return True
-
-
-def _with_source(finding: Finding, alarm: Alarm) -> Finding:
-    """One window without evidence does not take back a source that was named."""
-    if finding.source_areas:
-        return finding
-    return finding._replace(source_areas=alarm.source_areas, source=alarm.source)

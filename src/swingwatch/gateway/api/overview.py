@@ -6,6 +6,7 @@ from msgspec.structs import asdict, replace
 
 from swingwatch.archive.client import ArchiveHealth
 from swingwatch.gateway.alarms.findings import is_blind, is_partly_unseen
+from swingwatch.gateway.alarms.sizes import is_danger
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.common import answer, gateway_of, parameter
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, newest_changes
@@ -122,7 +123,8 @@ def _summary(gateway: Gateway, record: Record | None) -> dict[str, object] | Non
     counts = {name: len(getattr(record, name)) for name in ("contributing", "excluded", "silent")}
     unseen = is_partly_unseen(record, gateway.settings)
     sight = {"blind": is_blind(record), "partly_unseen": unseen}
-    return asdict(record) | counts | {"modes": len(record.modes)} | sight
+    notices = [asdict(n) | {"danger": is_danger(n, gateway.settings)} for n in record.notices]
+    return asdict(record) | counts | sight | {"modes": len(record.modes), "notices": notices}
 
 
 def _modes(gateway: Gateway) -> list[dict[str, object]]:

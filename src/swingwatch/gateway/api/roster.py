@@ -1,16 +1,22 @@
 """The areas as an operator sees them: their states, and their waveforms."""
 
+from contextlib import suppress
+from typing import cast
+
 import numpy as np
 from aiohttp import web
 from msgspec.structs import asdict
 
+from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.arrays import RATE_HZ, Floats
 from swingwatch.gateway.api.common import Problem, answer, area_of, gateway_of, parameter, span_of
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, MOST_TRACES
+from swingwatch.phasor.quality import STATE_WORDS
 
 routes = web.RouteTableDef()
 
 HZ_DECIMALS, MW_DECIMALS = 5, 2
+NAMES_FROM_S = 4
 
 
 @routes.get("/v1/areas")
@@ -26,6 +32,28 @@ async def areas(request: web.Request) -> web.Response:
         for area, node in sorted(gateway.areas.items())
     ]
     return answer({"window": record.window if record else None, "areas": rows})
+
+
+@routes.get("/v1/areas/{area}/sensors")
+async def sensors(request: web.Request) -> web.Response:
+    """The area names only its ailing sensors. The others' names are in its newest samples."""
+    gateway, area = gateway_of(request), area_of(request)
+    status = gateway.coordinators.areas().get(area)
+    if status is None or not status.connected:
+        raise Problem(503, "the area is not reporting")
+    ailing, names = dict(status.ailing), []
+    with suppress(ArchiveUnavailable):
+        now_s = int(gateway.clock.now_s())
+        names = list((await gateway.waveforms.read(area, now_s - NAMES_FROM_S, now_s)).stations_hz)
+    is_whole = len(status.ailing) >= status.sensors - status.usable_sensors
+    words = cast(dict[str, str], STATE_WORDS)
+    rows = [{"name": n, "usable": False, "state": words.get(s, s)} for n, s in ailing.items()]
+    rest = (
+        {"usable": True, "state": "usable"} if is_whole else {"usable": False, "state": "unknown"}
+    )
+    return answer(
+        {"sensors": rows + [{"name": name} | rest for name in names if name not in ailing]}
+    )
 
 
 @routes.get("/v1/areas/{area}/waveforms")

@@ -43,6 +43,6 @@ export class Roster {
   // Of a mode, a notice, an alarm or an event. Empty if it names nobody.
   sourceName({ source, source_areas: [first] = [] }) {
     if (first == null) return "";
-    return source ? `${this.name(source.area)}, ${source.terminal}` : this.name(first);
+    return source?.terminal ? `${this.name(source.area)}, ${source.terminal}` : this.name(first);
   }
 }

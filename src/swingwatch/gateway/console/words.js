@@ -28,8 +28,8 @@ export function verdictOf({ damping_range_pct: range, may_be_poorly_damped: isDo
 }
 
 export function evidenceOf({ margin, corroborated }) {
-  const backing = corroborated ? "Other areas' readings back it." : "It rests on that area's own word.";
-  return `Its energy flow is ${margin.toFixed(1)} times the next area's. ${backing}`;
+  const backing = corroborated ? "Other areas back it." : "It rests on one area's word.";
+  return `It supplies ${margin.toFixed(margin < 10 ? 1 : 0)} times the energy of the next area. ${backing}`;
 }
 
 const SETTLING = ["disturbance_in_progress", "too_uncertain", "unmeasured_swing"];

@@ -43,7 +43,7 @@ def waveform_figure(material: Material) -> bytes | None:
     times_s = _times_s(material, areas[0].frequency_hz)
     for each in areas:
         panels[0].plot(times_s, each.frequency_hz, label=_name(material, each.area))
-    panels[0].set_ylabel("Frequency, Hz")
+    panels[0].set(ylabel="Frequency, Hz", ylim=_range_without_spikes(areas))
     for name, mw in lines:
         panels[1].plot(times_s, mw - np.nanmedian(mw), label=name)
         panels[1].set_ylabel("MW, from the line's median")
@@ -156,6 +156,12 @@ def _phasors_at_peak(material: Material) -> Iterator[tuple[int, complex]]:
         window_hz = each.frequency_hz[max(0, first) : first + WINDOW_S * RATE_HZ]
         if signals.has_samples(window_hz):
             yield each.area, signals.phasor_of(1000 * window_hz, material.event.frequency_hz)
+
+
+def _range_without_spikes(areas: list[Waveforms]) -> tuple[float, float]:
+    low, high = np.nanpercentile([each.frequency_hz for each in areas], (0.3, 99.7))
+    margin = 0.25 * (high - low) + 1e-4
+    return low - margin, high + margin
 
 
 def _usable(waveforms: list[Waveforms]) -> list[Waveforms]:

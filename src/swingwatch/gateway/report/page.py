@@ -81,11 +81,9 @@ def _source_words(event: Event, names: Names) -> str:
         return "The evidence points to nobody. The loudest area is often not the source."
     words, source = area_names(event.source_areas[:1], names), event.source
     if source is not None:
-        backing = "Other areas' readings back it" if source.corroborated else "On its own word"
-        words += (
-            f", at {source.terminal}. Its energy flow is {source.margin:.1f} times the next"
-            f" area's. {backing}."
-        )
+        backing = "Other areas back it" if source.corroborated else "It rests on one area's word"
+        words += f", at {source.terminal}" if source.terminal else ""
+        words += f". It supplies {source.margin:.3g} times the energy of the next area. {backing}."
     others = event.source_areas[1:]
     return words + (f" Also named: {area_names(others, names)}." if others else "")
 

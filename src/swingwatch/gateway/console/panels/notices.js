@@ -1,17 +1,15 @@
-// Swings that no mode's card shows: a card if confirmed, and otherwise a line.
+// Swings that no mode's card shows: a card for a confirmed danger, and otherwise a line.
 import { el } from "../dom.js";
 import { href } from "../route.js";
 import { capital, counted, hertz, megawatts, millihertz, percent, plain, sameSwing, size, verdictOf } from "../words.js";
 import { SERIES_NAMES, isOf, readingBlock } from "./modes.js";
-import { isDanger } from "./status.js";
 
 const UNCONFIRMED_SHOWN = 3;
 const CARDS_SHOWN = 4;
 
-// `oscillating` gets no card, since every ringdown is.
 export function noticesWithCards({ overdue, window: record }) {
-  const confirmed = overdue ? [] : (record?.notices.filter((notice) => notice.confirmed) ?? []);
-  return confirmed.filter(isDanger).slice(0, CARDS_SHOWN);
+  const notices = overdue ? [] : (record?.notices ?? []);
+  return notices.filter((notice) => notice.confirmed && notice.danger).slice(0, CARDS_SHOWN);
 }
 
 export function noticeCard(notice, { overview, roster }) {
@@ -51,8 +49,8 @@ export function uncertifiedLines({ overview, roster }, modes) {
   const carded = noticesWithCards(overview);
   const shelved = new Set(overview.shelved.map(({ area }) => area));
   const isNamed = (notice) => modes.some((mode) => mode.window?.window.end === record.window.end && sameSwing(mode.window.frequency_hz, notice.frequency_hz));
-  const notices = (record?.notices ?? []).filter((notice) => !carded.includes(notice) && (isDanger(notice) || !isNamed(notice)));
-  const unconfirmed = notices.filter((notice) => !notice.confirmed && !notice.areas.every((area) => shelved.has(area)));
+  const notices = (record?.notices ?? []).filter((notice) => !carded.includes(notice) && (notice.danger || !isNamed(notice)));
+  const unconfirmed = notices.filter((notice) => !notice.confirmed && !notice.areas.every((area) => shelved.has(area))).sort((a, b) => b.danger - a.danger);
   const shown = [...notices.filter((notice) => notice.confirmed), ...unconfirmed.slice(0, UNCONFIRMED_SHOWN)];
   const lines = [...records.flatMap((each) => withheldLines(each, modes)), ...shown.map((notice) => noticeLine(notice, roster))];
   const more = notices.length - shown.length;

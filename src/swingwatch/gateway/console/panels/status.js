@@ -12,8 +12,6 @@ const HEADLINES = {
   unmeasured_swing: "A swing, with no damping figure",
 };
 
-export const isDanger = (notice) => notice.kind !== "oscillating";
-
 function whyNoRecord({ overdue, late_age_s: lateS }) {
   if (overdue) return `The window ending ${clockTime(overdue.window.end)} is overdue. No record of it has reached this gateway.`;
   return lateS ? `The newest estimate came ${lateS.toFixed(1)} s after its window, so it is history.` : "The gateway is catching up.";
@@ -23,7 +21,7 @@ function describeGrid(record, refusals) {
   const state = stateOf(record.reason);
   const withheld = record.withheld.length ? `, ${counted(record.withheld.length, "mode")} withheld` : "";
   const areas = record.contributing + record.excluded + record.silent;
-  const danger = record.notices.find((notice) => notice.confirmed && isDanger(notice));
+  const danger = record.notices.find((notice) => notice.confirmed && notice.danger);
   const window = `in the 20 s to ${clockTime(record.window.end)}`;
   if (danger && state === "settling") {
     const headline = danger.kind === "split" ? "The grid has split" : `${capital(plain(danger.kind))} oscillation at ${hertz(danger.frequency_hz, 2)}`;
@@ -57,7 +55,7 @@ function tickOf(row) {
   const state = stateOf(row.reason);
   if (state === "untrusted") return [state, plain(row.reason)];
   if (row.partly_unseen) return ["untrusted", `${row.silent} areas silent`];
-  const danger = row.notices.find(isDanger);
+  const danger = row.notices[0];
   return danger ? ["swinging", plain(danger.kind)] : [state, plain(row.reason ?? "estimate")];
 }
 

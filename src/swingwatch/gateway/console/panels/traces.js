@@ -9,6 +9,7 @@ export const RATE_HZ = 30;
 export const STORED_WITHIN_S = 2;
 const REREAD_S = 4; // the newest samples may not all have been stored
 const NAMED = 7;
+const SPIKES = 0.002; // this share of the samples may run off each edge
 
 // Follows a span that moves, and asks only for the part that is new.
 export class Traces {
@@ -63,9 +64,9 @@ export function showLines(figure, label, spanS, lines, leastHeight) {
     const offset = (spanS[0] - line.spanS[0]) * RATE_HZ;
     return { colour: colourOf(index + 1), values: timesS.map((_, at) => line.values[at + offset] ?? null) };
   });
-  const values = drawn.flatMap((line) => known(line.values));
-  const [least, most] = [Math.min, Math.max].map((pick) => values.reduce((a, b) => pick(a, b), values[0] ?? 0));
-  const margin = Math.max(0.05 * (most - least), (leastHeight - (most - least)) / 2);
+  const sorted = Float64Array.from(drawn.flatMap((line) => known(line.values))).sort();
+  const [least, most] = [SPIKES, 1 - SPIKES].map((share) => sorted[Math.floor(share * sorted.length)] ?? 0);
+  const margin = Math.max(0.15 * (most - least), (leastHeight - (most - least)) / 2);
   showChart(figure.querySelector(".chart"), { label, spanS, timesS, lines: drawn, range: [least - margin, most + margin] });
   const names = lines.slice(0, NAMED).map(({ name }, index) => el("span", {}, el("i", { style: { background: drawn[index].colour } }), name));
   patch(figure.querySelector(".legend"), names, lines.length > NAMED && el("span", {}, `and ${lines.length - NAMED} more`));

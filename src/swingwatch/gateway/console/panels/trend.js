@@ -3,7 +3,6 @@ import { byId } from "../dom.js";
 import { chosenIn } from "../route.js";
 import { colourOf, stateOf } from "../words.js";
 import { showChart, themed } from "./chart.js";
-import { isDanger } from "./status.js";
 
 const AMBIENT_JOINED_S = 20; // its records come every 8 s
 const LABELS = { damping_pct: "%", frequency_hz: "Hz", amplitude_mhz: "mHz" };
@@ -25,7 +24,7 @@ export function marksOf(rows, quantity) {
       from: series === "ambient" && before.find((mark) => mark.id === mode.id && end - mark.end <= AMBIENT_JOINED_S),
     }));
     if (series === "ambient") before = own;
-    const swings = notices.filter((notice) => isDanger(notice) && quantity in notice);
+    const swings = notices.filter((notice) => quantity in notice);
     marks.push(...own, ...swings.map((notice) => ({ series, end, value: notice[quantity], colour: themed("alert") })));
   }
   return marks;
@@ -59,7 +58,7 @@ function painter({ overview }, rows, marks, quantity, spanS) {
 
 export function showTrend(page) {
   const { overview, options } = page;
-  const hasOnlyNotices = !overview.modes.length && page.rows.some((row) => row.notices.some(isDanger));
+  const hasOnlyNotices = !overview.modes.length && page.rows.some((row) => row.notices.length);
   const quantity = chosenIn(byId("trend-quantity"), options, hasOnlyNotices ? "amplitude_mhz" : "damping_pct");
   const spanS = [overview.time - Number(chosenIn(byId("trend-span"), options)), overview.time];
   const rows = page.rows.filter((row) => row.end >= spanS[0]);

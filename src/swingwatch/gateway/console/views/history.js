@@ -2,7 +2,6 @@
 import { download } from "../api.js";
 import { byId, classes, el, empty, factList, patch, patchWhenChanged, stacked, table } from "../dom.js";
 import { bindExport, showExport, showPaging } from "../panels/spans.js";
-import { isDanger } from "../panels/status.js";
 import { Remote } from "../remote.js";
 import { chosenIn, href, hrefWith, wholeNumber } from "../route.js";
 import { clockTime, dateTime, hertz, interval, millihertz, percent, plain, size, stateOf, verdictOf } from "../words.js";
@@ -17,7 +16,7 @@ const lateOf = (record, late) => record.version === 1 && record.status === "esti
 
 function summary(record) {
   const modes = record.modes.map((mode) => `${hertz(mode.frequency_hz)} ${mode.kind === "forced" ? "forced" : percent(mode.damping_pct)}`);
-  const dangers = record.notices.filter((each) => each.confirmed && isDanger(each)).map((each) => `${hertz(each.frequency_hz, 2)} ${plain(each.kind)}`);
+  const dangers = record.notices.filter((each) => each.confirmed && each.kind !== "oscillating").map((each) => `${hertz(each.frequency_hz, 2)} ${plain(each.kind)}`);
   const withheld = record.withheld.length ? [`${record.withheld.length} withheld`] : [];
   return [...(record.reason ? [`no estimate: ${plain(record.reason)}`] : modes), ...dangers, ...withheld].join("  ·  ");
 }

@@ -1,0 +1,70 @@
+"""Asks the stores to keep events' raw samples beyond the retention. They keep to the budget."""
+
+import asyncio
+import logging
+from collections.abc import Iterator
+from typing import NamedTuple, get_args
+
+from swingwatch.archive.client import Archive
+from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.archive.messages import MAX_HOLD_MS, MAX_HOLDS
+from swingwatch.events import Event
+from swingwatch.events.sightings import Kind
+from swingwatch.gateway.clock import ClusterClock
+from swingwatch.gateway.history.database import DiskTrouble
+from swingwatch.gateway.history.event_index import Behind, EventIndex, Query
+from swingwatch.gateway.report.material import AFTER_S, BEFORE_S, span_shown
+from swingwatch.ledger.client import Unavailable
+
+log = logging.getLogger(__name__)
+
+PASS_EVERY_S = 30.0
+HOLDS_A_PASS = 30  # each is a synced write on every store
+ROUTINE: tuple[Kind, ...] = ("oscillating", "ringdown")
+DANGEROUS: tuple[Kind, ...] = tuple(kind for kind in get_args(Kind) if kind not in ROUTINE)
+
+
+class WantedHold(NamedTuple):
+    name: str
+    from_s: int
+    to_s: int
+    areas: tuple[int, ...] | None  # None for all
+    rank: int
+
+
+def holds_of(event: Event, now_s: float) -> Iterator[WantedHold]:
+    """Its first half hour and, if that misses it, its peak."""
+    areas = None if event.confirmed else tuple(event.areas)
+    rank = (2 if event.kind in DANGEROUS else 1) if event.confirmed else 0
+    from_s = event.start - BEFORE_S
+    last_s = int(now_s) if event.end is None else event.end
+    to_s = min(last_s + AFTER_S, from_s + MAX_HOLD_MS // 1000)
+    yield WantedHold(f"event-{event.id}", from_s, to_s, areas, rank)
+    if event.end is not None and (shown := span_shown(event, now_s))[1] > to_s:
+        yield WantedHold(f"event-{event.id}-peak", *shown, areas, rank)
+
+
+async def keep_retaining(
+    events: EventIndex, archive: Archive, clock: ClusterClock, retention_s: int
+) -> None:
+    """Every gateway asks for the same holds, so losing one loses none."""
+    asked: set[WantedHold] = set()
+    while True:
+        await asyncio.sleep(min(PASS_EVERY_S, retention_s / 4))
+        try:
+            wanted = await _wanted(events, clock.now_s(), retention_s)
+            asked &= wanted
+            due = sorted(wanted - asked, key=lambda hold: (hold.rank, hold.from_s), reverse=True)
+            for hold in due[:HOLDS_A_PASS]:
+                await archive.retain(*hold)
+                asked.add(hold)
+        except (ArchiveUnavailable, Behind, DiskTrouble, Unavailable) as error:
+            log.warning("cannot have events' samples kept just now: %s", error)
+
+
+async def _wanted(events: EventIndex, now_s: float, retention_s: int) -> set[WantedHold]:
+    """Asked for apart, so that routine events and liars' cannot push the dangerous ones out."""
+    recent = Query(now_s - retention_s, now_s, MAX_HOLDS // 2, get_args(Kind), newest_first=True)
+    dangerous = recent._replace(kinds=DANGEROUS, only_confirmed=True)
+    found = await events.find(dangerous) + await events.find(recent)
+    return {hold for event in found for hold in holds_of(event, now_s)}

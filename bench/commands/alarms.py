@@ -74,7 +74,14 @@ def _run_grid(options: argparse.Namespace, seed: int) -> Tally:
 
 
 def _records(world: World, seconds: int) -> Iterator[Record]:
-    source = SimpleNamespace(start_s=0.0, end_s=float(seconds), samples=world.samples)
+    span_s = 0.0, float(seconds)
+    source = SimpleNamespace(
+        start_s=0.0,
+        end_s=span_s[1],
+        spans=[span_s],
+        samples=world.samples,
+        terminals=world.terminals,
+    )
     recording, roster = cast(Recording, source), range(world.areas)
     for job, verdict in analyze(recording, plan_jobs(recording), roster, world.areas // 10):
         yield verdict.as_record(job.window)

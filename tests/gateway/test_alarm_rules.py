@@ -132,8 +132,8 @@ def test_an_ambient_mode_alarms_by_its_damping_however_faint(shift, reading, exp
 
 def test_a_growing_mode_that_is_then_withheld_stays_up(shift):
     shift.windows(2, mode(damping=-2))
-    assert shift.windows(40, mode(hz=0.6), withheld(amplitude=25)) == []
-    assert shift.windows(20) == ["cleared growing emergency"]
+    assert shift.windows(40, mode(hz=0.6), withheld(amplitude=25)) == ["updated withheld emergency"]
+    assert shift.windows(20) == ["cleared withheld emergency"]
 
 
 @pytest.mark.parametrize(("amplitude", "alarms"), [(4.0, 0), (6.0, 1)])
@@ -190,8 +190,7 @@ def test_a_swing_whose_listing_changes_every_window_has_one_alarm_and_no_later(s
     ]
     said = [shift.windows(1, listings[at % 3]) for at in range(60)]
     assert said[4] == ["raised withheld emergency"]
-    later = [each for window in said[5:] for each in window]
-    assert later == ["updated sustained emergency", "updated forced emergency"]
+    assert not any(said[5:])
 
 
 @pytest.mark.parametrize(
@@ -336,3 +335,11 @@ def test_liars_cannot_mute_a_large_local_swing_by_confirming_it_as_a_faint_one(s
     muted = notice("sustained", 1.6, 80, areas=[7, 1, 2], confirmed_mhz=0.1, over_ambient=4)
     assert shift.windows(10, muted) == ["raised unconfirmed alert"]
     assert shift.book.active()[0].areas == [7]
+
+
+def test_a_forced_swing_is_called_growing_only_at_first_and_one_odd_window_is_no_news(shift):
+    forced = mode(0.7, 0, amplitude=25, kind="forced")
+    assert shift.windows(4, notice(hz=0.7, amplitude=25)) == ["raised growing emergency"]
+    assert shift.windows(20, forced) == ["updated forced emergency"]
+    assert shift.windows(1, notice(hz=0.7, amplitude=25)) + shift.windows(5, forced) == []
+    assert shift.windows(2, notice(hz=0.7, amplitude=25)) == ["escalated growing emergency"]

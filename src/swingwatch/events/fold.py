@@ -93,11 +93,12 @@ class Swings(Struct):
         return swing
 
     def _join_early_words(self, end: int) -> None:
-        """A swing that spreads is one event, from its first word, with the confirmed figures."""
-        confirmed = [swing for swing in self.open if swing.confirmed]
-        for early in [swing for swing in self.open if not swing.confirmed]:
+        """The first words of a swing may be a minority's, or place it only roughly. It is one
+        event from the first of them, with the figures of its confirmed successor."""
+        heirs = [swing for swing in self.open if swing.confirmed and swing.last == end]
+        for early in [s for s in self.open if not s.confirmed or (s.last < end and not s.sharpest)]:
             gravity = _gravest(early)
-            heir = next((s for s in confirmed if _covers(s, early.frequency_hz, gravity)), None)
+            heir = next((s for s in heirs if _covers(s, early.frequency_hz, gravity)), None)
             if heir is not None and end - early.start <= EARLY_WORD_S:
                 self.open.remove(early)
                 if early.start < heir.start:

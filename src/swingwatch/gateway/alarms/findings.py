@@ -105,9 +105,10 @@ class Examiner:
         if not level and not mode.may_be_poorly_damped:
             return None
         # Every ringdown's faint tail may be poorly damped, for all that 20 s can tell.
-        raises = level or (Level.ALERT if size.is_noticeable(self._settings) else Level.NONE)
+        is_noticeable = size.is_noticeable(self._settings)
+        raises = max(level, Level.ALERT) if is_noticeable else min(level, Level.ALERT)
         # A large swing that can no longer be measured has not gone away.
-        holds = Level.EMERGENCY if size.is_large(self._settings) else max(level, Level.ALERT)
+        holds = Level.EMERGENCY if size.is_large(self._settings) else max(raises, Level.ALERT)
         verdict = "A mode is poorly damped" if level else "A mode may be poorly damped"
         return self._finding(mode, "withheld", raises, holds, verdict, detail)
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from fractions import Fraction
-from itertools import dropwhile, islice
+from itertools import dropwhile, islice, takewhile
 
 from swingwatch.events.event import FAINT_WINDOWS
 from swingwatch.gateway.alarms.alarm import SWING_KINDS, Alarm, AlarmEvent, Kind, Level
@@ -29,6 +29,7 @@ AMBIENT_RECORDS_TO_RAISE = 2  # each already spans minutes
 FLICKER = 3  # the agreeing windows may be spread over this many times as many
 WINDOWS_TO_NAME_SOURCE = 3
 RESTATE_EVERY_S = 6
+KIND_KEPT_S = 20
 MOVED_HZ = 0.02  # the alarm follows a wandering swing before it is out of reach
 NEWS_FACTOR = 2  # an alarm is restated when its swing, or its count of areas, has grown this much
 
@@ -36,25 +37,33 @@ NEWS_FACTOR = 2  # an alarm is restated when its swing, or its count of areas, h
 def rises(evidence: Evidence, seen: Assessment, book: Book) -> Iterator[AlarmEvent]:
     """`seen` has just come. It may be the revision of an older window."""
     end = evidence.newest_end
-    for finding in sorted(seen.findings, key=gravity, reverse=True):
-        level = _persistent_level(evidence, seen, finding)
-        if not level:
+    for finding in seen.findings:
+        if not (level := _persistent_level(evidence, seen, finding)):
             continue
+        said = [each for each in seen.about(finding.kind, finding.frequency_hz) if each.raises]
+        told = _best_told(evidence, said)
         up = [a for a in book.active() if same_subject(a.kind, a.frequency_hz, finding)]
         alarm = max(up, key=lambda each: each.rank, default=None)
         if alarm is None:
+            level = max(_persistent_level(evidence, seen, each) for each in said)
             if early := _unconfirmed_alarm_of(finding, book.active()):
-                yield escalated(early, finding, max(level, early.rank), end)
+                yield escalated(early, told, max(level, early.rank), end)
             else:
-                yield raised(finding, level, end, book.alarms)
-        elif level > alarm.rank or _starts_growing(finding, level, up):
-            yield escalated(alarm, finding, level, end)
-        elif seen.window.end == end > alarm.changed_at and _is_news(evidence, finding, alarm):
-            yield restated("updated", alarm, finding, alarm.rank, end)
+                yield raised(told, level, end, book.alarms)
+        elif level > alarm.rank or _starts_growing(evidence, told, level, up):
+            yield escalated(alarm, told, level, end)
+        elif seen.window.end == end > alarm.changed_at and _is_news(evidence, told, alarm):
+            yield restated("updated", alarm, told, alarm.rank, end)
 
 
-def gravity(finding: Finding) -> tuple[Level, int]:
-    return finding.raises, SWING_KINDS.index(finding.kind) if finding.kind in SWING_KINDS else 0
+def _best_told(evidence: Evidence, said: Sequence[Finding]) -> Finding:
+    """Of one swing's listings, the gravest that has lasted, or else the mildest."""
+    ranked = sorted(said, key=lambda each: _gravity(each.kind))
+    return next((each for each in reversed(ranked) if _has_lasted(evidence, each)), ranked[0])
+
+
+def _gravity(kind: Kind) -> int:
+    return SWING_KINDS.index(kind) if kind in SWING_KINDS else 0
 
 
 def _persistent_level(evidence: Evidence, seen: Assessment, finding: Finding) -> Level:
@@ -101,9 +110,16 @@ def _unconfirmed_alarm_of(finding: Finding, active: Sequence[Alarm]) -> Alarm | 
     return next((a for a in early if same_subject(finding.kind, a.frequency_hz, finding)), None)
 
 
-def _starts_growing(finding: Finding, level: Level, up: Sequence[Alarm]) -> bool:
+def _starts_growing(evidence: Evidence, told: Finding, level: Level, up: Sequence[Alarm]) -> bool:
     is_new = all(alarm.kind != "growing" and alarm.rank <= level for alarm in up)
-    return finding.kind == "growing" and is_new
+    return told.kind == "growing" and is_new and _has_lasted(evidence, told)
+
+
+def _has_lasted(evidence: Evidence, finding: Finding) -> bool:
+    """Whether the newest two windows both list the swing that way."""
+    windows = (each for each in evidence.newest_first() if each.series == "window")
+    listings = (each.about(finding.kind, finding.frequency_hz) for each in islice(windows, 2))
+    return all(finding.kind in {each.kind for each in said} for said in listings)
 
 
 def _is_news(evidence: Evidence, finding: Finding, alarm: Alarm) -> bool:
@@ -111,12 +127,21 @@ def _is_news(evidence: Evidence, finding: Finding, alarm: Alarm) -> bool:
         return len(finding.areas) >= NEWS_FACTOR * max(1, len(alarm.areas))
     if _names_new_source(evidence, finding, alarm):
         return True
-    if gravity(finding) < (alarm.rank, SWING_KINDS.index(alarm.kind)):
-        return False
+    if _gravity(finding.kind) < _gravity(alarm.kind):
+        return _has_outlived_its_kind(evidence, alarm)
     has_grown = (finding.amplitude_mhz or 0.0) > NEWS_FACTOR * (alarm.amplitude_mhz or 0.0)
     has_moved = abs((finding.frequency_hz or 0.0) - (alarm.frequency_hz or 0.0)) > MOVED_HZ
     is_due = evidence.newest_end - alarm.changed_at >= RESTATE_EVERY_S
-    return is_due and (has_grown or has_moved or finding.kind != alarm.kind)
+    is_same_or_lasting = finding.kind == alarm.kind or _has_lasted(evidence, finding)
+    return is_due and is_same_or_lasting and (has_grown or has_moved or finding.kind != alarm.kind)
+
+
+def _has_outlived_its_kind(evidence: Evidence, alarm: Alarm) -> bool:
+    """A forced swing looks like a growing one only at first. Poor damping stays what it is."""
+    since = evidence.newest_end - KIND_KEPT_S
+    recent = takewhile(lambda each: each.window.end > since, evidence.newest_first())
+    kinds = {found.kind for each in recent for found in each.about(alarm.kind, alarm.frequency_hz)}
+    return alarm.kind not in {"low_damping", *kinds} and alarm.changed_at <= since
 
 
 def _names_new_source(evidence: Evidence, finding: Finding, alarm: Alarm) -> bool:

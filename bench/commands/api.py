@@ -9,24 +9,19 @@ from contextlib import aclosing, suppress
 
 import aiohttp
 import psutil
-from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from bench.delay.audience import listening
-from bench.ledger_rig import STATE, make_record, open_ledger_rig, spread
-from swingwatch.arrays import STEP_S, WINDOW_S
+from bench.ledger_rig import open_ledger_rig, spread
+from bench.publisher import Publisher
+from swingwatch.arrays import STEP_S
 from swingwatch.config import save_config
 from swingwatch.drill.live import free_port
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session, read_stream
-from swingwatch.ledger.client import Head, Ledger
-from swingwatch.protocol.timing import latest_end
-from swingwatch.record import Record, Window
+from swingwatch.ledger.client import Ledger
 
-BATCH = 128
-MODES = 4
 ASKED = 200
-APPEND_AFTER_S = 0.1
 SETTLE_S = 8
 
 
@@ -44,41 +39,13 @@ def run(options: argparse.Namespace) -> None:
     asyncio.run(_measure(options))
 
 
-class _Publisher:
-    """Stands in for the coordinator."""
-
-    def __init__(self, ledger: Ledger, head: Head, areas: int, records: int) -> None:
-        self.first_end = latest_end(time.time()) - STEP_S * records
-        self.appended_s: dict[int, float] = {}
-        self._ledger, self._head, self._areas = ledger, head, areas
-
-    def _record(self, number: int) -> Record:
-        end, made = self.first_end + STEP_S * number, make_record(number, self._areas, MODES)
-        modes = [
-            replace(mode, frequency_hz=0.2 * (k + 1), damping_pct=9, damping_interval_pct=(8, 10))
-            for k, mode in enumerate(made.modes)
-        ]
-        return replace(made, window=Window(end - WINDOW_S, end), modes=modes)
-
-    async def catch_up(self) -> None:
-        while due := (latest_end(time.time()) - self.first_end) // STEP_S + 1 - self._head.sequence:
-            records = [self._record(self._head.sequence + k) for k in range(min(due, BATCH))]
-            self.appended_s[self._head.sequence + len(records)] = time.time()
-            self._head = await self._ledger.append(self._head, records, STATE, timeout_s=30)
-
-    async def keep_up(self) -> None:
-        while True:
-            await asyncio.sleep(STEP_S - (time.time() - APPEND_AFTER_S) % STEP_S)
-            await self.catch_up()
-
-
 async def _measure(options: argparse.Namespace) -> None:
     async with open_ledger_rig() as rig, Ledger(rig.context("coordinator-0")) as ledger:
         node = rig.config.named("gateway-0")
         node.port = free_port()
         save_config(rig.root, rig.config)
         head = await ledger.claim(await ledger.head())
-        publisher = _Publisher(ledger, head, options.areas, options.records)
+        publisher = Publisher(ledger, head, options.areas, options.records)
         await publisher.catch_up()
         publishing = asyncio.create_task(publisher.keep_up())
         url = f"http://{node.host}:{node.port}"
@@ -150,7 +117,7 @@ async def _time_resume(session: aiohttp.ClientSession, url: str, records: int) -
 
 
 async def _time_stream(
-    session: aiohttp.ClientSession, url: str, publisher: _Publisher, options: argparse.Namespace
+    session: aiohttp.ClientSession, url: str, publisher: Publisher, options: argparse.Namespace
 ) -> None:
     from_s = time.time() + SETTLE_S
     until_s = from_s + STEP_S * options.windows

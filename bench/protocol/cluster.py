@@ -1,6 +1,7 @@
 """Coordinators and areas as simulated processes."""
 
 from collections.abc import Sequence
+from itertools import product
 from math import inf
 
 from bench.protocol.ledger import MemoryLedger
@@ -83,9 +84,8 @@ class SimulatedCoordinator(Process):
         peers = [peer for peer in self._cluster.coordinators if peer != self.name]
         self.machine.nearby_peers = [peer for peer in peers if peer in self._cluster.nearby]
         ready = self.machine.poll(self.steady_s, self.wall_s)
-        for only, said in ready.to_peers:
-            for peer in [only] if only else peers:
-                self._to_peer(peer, said)
+        for peer, said in [*ready.to_one_peer, *product(peers, ready.to_all_peers)]:
+            self._to_peer(peer, said)
         for area, message in ready.to_areas:
             self._to_area(area, message)
         if ready.to_ledger:

@@ -80,10 +80,14 @@ class CoordinatorNode:
 
     def _poll(self, steady_s: float, wall_s: float) -> float:
         ready = self._coordinator.poll(steady_s, wall_s)
-        for peer, message in ready.to_peers:  # first, as they may have targets to pass on
-            self._to_peers(peer, message)
+        for peer, message in ready.to_one_peer:
+            if link := self._peers.open.get(peer):
+                link.send(_encode(message))
         for area, target in ready.to_areas:
             self.to_area(area, target)
+        for payload in map(_encode, ready.to_all_peers):
+            for link in self._peers.open.values():
+                link.send(payload)
         if ready.to_ledger:
             self.to_ledger(ready.to_ledger)
         return ready.poll_at_s
@@ -91,12 +95,6 @@ class CoordinatorNode:
     def to_area(self, area: int, message: ToArea) -> None:
         if link := self._areas.get(area):
             link.send(_encode(message))
-
-    def _to_peers(self, only: str | None, message: FromPeer) -> None:
-        payload = _encode(message)
-        for peer, link in self._peers.open.items():
-            if only in (None, peer):
-                link.send(payload)
 
     def nearby_peers(self) -> list[str]:
         return [peer for peer, link in self._peers.open.items() if link.round_trip_s() < NEARBY_S]

@@ -126,6 +126,7 @@ class Coordinator:
         self._relaying_for: str | None = None
         self._to_relay: list[tuple[int, Reply]] = []
         self._beat_at_s = -inf
+        self._area_clock_votes_s: list[float] = []
 
     def poll(self, steady_s: float, wall_s: float) -> Ready:
         if self._term and self._term.head.epoch < self._peers.epoch:
@@ -134,7 +135,7 @@ class Coordinator:
             self._go(State.STANDBY)
         replies, self._to_relay = self._to_relay, []
         if replies and self._relaying_for:
-            self._ready.to_peers.append((self._relaying_for, Relayed(replies)))
+            self._ready.to_one_peer.append((self._relaying_for, Relayed(replies)))
         if steady_s >= self._beat_at_s:
             self._beat(steady_s, wall_s)
         poll_at_s = self._beat_at_s
@@ -297,14 +298,20 @@ class Coordinator:
         relays = [peer for peer in self.nearby_peers if reaches.get(peer, 0) >= reach]
         step = attempt.step(now_s, self._round_pace, len(relays))
         self._ready.to_areas += step.direct
-        self._ready.to_peers += zip(relays, step.relayed, strict=False)
+        self._ready.to_one_peer += zip(relays, step.relayed, strict=False)
         for checkpoint in step.checkpoints:
             self._peers.checkpoints.add(checkpoint)
-            self._ready.to_peers.append((None, checkpoint))
+        self._ready.to_all_peers += step.checkpoints
 
     def _beat(self, steady_s: float, wall_s: float) -> None:
         self._beat_at_s = steady_s + BEAT_S
-        self._clock.vote(steady_s, wall_s, self._roster.clock_votes_s())
+        now_s = self._clock.now(steady_s)
+        if now_s is None or self._roster.is_time_for_clocks(now_s):
+            self._area_clock_votes_s = self._roster.clock_votes_s()
+            if now_s is not None:
+                owed = self._roster.owed_the_time(steady_s, now_s)
+                self._ready.to_areas += [(area, ClusterTime(now_s)) for area in owed]
+        self._clock.vote(steady_s, wall_s, self._area_clock_votes_s)
         epoch = self._term.head.epoch if self._term else 0
         beat = Beat(wall_s, epoch, self._peers.last_window_end, reach=0)
         if (now_s := self._clock.now(steady_s)) is not None:
@@ -312,10 +319,7 @@ class Coordinator:
             # One that hears no peer may well be what is cut off.
             hears_peers = bool(self._peers.reaches(now_s))
             beat.waits_for_ledger = self.state == State.RECORDING and hears_peers
-            if now_s % STEP_S > 1.0:  # between solves
-                owed = self._roster.owed_the_time(steady_s, now_s)
-                self._ready.to_areas += [(area, ClusterTime(now_s)) for area in owed]
-        self._ready.to_peers.append((None, beat))
+        self._ready.to_all_peers.append(beat)
 
     # These events only add to what is known. The next `poll` acts on it.
 

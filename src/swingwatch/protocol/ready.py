@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from swingwatch.ledger.chain import Head
-from swingwatch.protocol.messages import FromPeer, ToArea
+from swingwatch.protocol.messages import Beat, Checkpoint, Relay, Relayed, ToArea
 from swingwatch.record import Record
 
 
@@ -39,9 +39,10 @@ LedgerAnswer = Head | list[Record] | None  # None: fenced, or the outcome is unk
 
 @dataclass
 class Ready:
-    """Messages may be lost. A ledger request must get exactly one answer."""
+    """The most urgent come first. Messages may be lost; a ledger request gets one answer."""
 
-    to_peers: list[tuple[str | None, FromPeer]] = field(default_factory=list)  # None: to all
+    to_one_peer: list[tuple[str, Relay | Relayed]] = field(default_factory=list)
     to_areas: list[tuple[int, ToArea]] = field(default_factory=list)
+    to_all_peers: list[Beat | Checkpoint] = field(default_factory=list)
     to_ledger: LedgerRequest | None = None
     poll_at_s: float = inf  # monotonic; also poll after any event

@@ -50,6 +50,7 @@ class Roster:
         self.linked: dict[int, Presence] = {}
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
         self._windows: dict[int, Reports] = {}
+        self._clocks_end = 0
 
     def link_up(self, area: int, now_s: float | None) -> None:
         """If the time is known, the area is told it at once."""
@@ -93,6 +94,11 @@ class Roster:
             for end in range(oldest, min(said.end, int(last_s) + WINDOW_S + 1), STEP_S):
                 self.late_by_end[end].add(area)
 
+    def is_time_for_clocks(self, now_s: float) -> bool:
+        """True once a window, between solves: that is how often the areas say their time."""
+        end, self._clocks_end = self._clocks_end, latest_end(now_s - STEP_S / 2)
+        return end != self._clocks_end
+
     def clock_votes_s(self) -> list[float]:
         """The median machine clock and the median sample time, where liars cannot set them."""
         present = self.linked.values()
@@ -106,7 +112,7 @@ class Roster:
         for area, presence in self.linked.items():
             offset_s = presence.wall.offset_s
             right = offset_s is not None and abs(steady_s + offset_s - now_s) < WRONG_CLOCK_S
-            if abs(now_s - presence.told_time_at_s) > (TELL_TIME_EVERY_S if right else STEP_S):
+            if abs(now_s - presence.told_time_at_s) > (TELL_TIME_EVERY_S if right else 0):
                 presence.told_time_at_s = now_s
                 owed.append(area)
         return owed

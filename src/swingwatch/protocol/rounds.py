@@ -27,7 +27,6 @@ class Rounds:
         self._epoch, self._roster, self._reports, self._pace = epoch, roster, reports, pace
         self._quorum: Quorum | None = None
         self._unanswered: dict[int, bytes] = {}
-        self._replies: dict[tuple[int, int], bytes] = {}
         self._offered: set[int] = set()
         self._mute: set[int] = set()  # waited for in vain once, so not again until they reply
         self._repeat_at_s = inf
@@ -42,7 +41,7 @@ class Rounds:
             if not self._quorum or reply.epoch != self._epoch or reply.subject != self.subject:
                 continue
             if 0 <= reply.round <= current:
-                self._replies.setdefault((reply.round, area), reply.reply)
+                self.solve.accept(area, reply.round, reply.reply)
                 self._mute.discard(area)
             if reply.round == current and self._unanswered.pop(area, None) is not None:
                 self._quorum.heard(area, now_s)
@@ -77,9 +76,6 @@ class Rounds:
     def _close_round(self, quorum: Quorum) -> None:
         if quorum.is_lacking:
             self._mute |= quorum.missing
-        for (number, area), reply in self._replies.items():
-            self.solve.accept(area, number, reply)
-        self._replies.clear()
         self._quorum = None
         self.solve.advance()
 

@@ -98,7 +98,9 @@ SHAPES = {
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-def test_each_shape_gives_the_clean_files_samples(tmp_path, shape):
+@pytest.mark.parametrize("wide", [0, 1000])
+def test_each_shape_gives_the_clean_files_samples(tmp_path, monkeypatch, shape, wide):
+    monkeypatch.setattr(csv_text, "WIDE", wide)
     assert_reads_as([save(tmp_path / "a.csv", SHAPES[shape])])
 
 

@@ -111,7 +111,7 @@ def test_rows_of_time_tag_and_value(tmp_path, head, row, by_time):
     np.testing.assert_allclose(all_samples(recording, ORIGIN_S)[order], HOLED, atol=1e-5, rtol=0)
 
 
-@pytest.mark.parametrize("heading", ["quality", "Status"])
+@pytest.mark.parametrize("heading", ["quality", "Status", "OPCQuality", "valid"])
 @pytest.mark.parametrize(
     ("good", "bad"),
     [("Good", "Bad"), ("OK", "Questionable"), ("192", "0"), ("0", "32768"), ("True", "False")],
@@ -171,6 +171,7 @@ def test_a_row_of_objects_over_a_row_of_variables(tmp_path, variable, values):
         ("{} speed", FREQUENCY_HZ / 60, {}),
         ("SPD {}", DEVIATION_HZ / 60, {}),
         ("{} freq (pu)", DEVIATION_HZ / 60, {}),
+        ("{} df (pu)", DEVIATION_HZ / 60, {}),
         ("{} omega", FREQUENCY_HZ * 2 * np.pi, {}),
         ("{} speed (rad/s)", DEVIATION_HZ * 2 * np.pi, {}),
         ("FREQ {}", DEVIATION_HZ / 60, {"unit": "pu"}),
@@ -207,6 +208,7 @@ CHICAGO = ZoneInfo("America/Chicago")
         ("Time (UTC-06:00)", "", {}),
         ("Time [America/Chicago]", "", {}),
         ("Timestamp_MDT", "", {}),
+        ("# Time zone: UTC-06:00\nTime", "", {}),
         ("time", "", {"timezone": "UTC-6"}),
     ],
 )
@@ -255,6 +257,14 @@ def test_rounded_stamps(tmp_path, rate, rounding, decimals):
     lags_s = np.arange(-1, 9) / rate if rounding is np.rint else [0]
     found = all_samples(recording, ORIGIN_S + 2)
     assert min(np.abs(found - 60 - swing(2 + TIMES_S - lag)[0]).max() for lag in lags_s) < 1e-4
+
+
+def test_stations_in_one_column_are_not_taken_for_rounded_stamps(tmp_path):
+    times_s, numbers = np.tile(np.arange(60) / 10, 3), np.repeat(["11", "12", "13"], 60).tolist()
+    values = (60 + swing(times_s[:60])[0]).ravel()
+    assert read(tmp_path, table(["t,Bus No,F"], times_s, numbers, values)).area_ids == [11, 12, 13]
+    with pytest.raises(UserError, match="repeat a time"):
+        read(tmp_path, table(["t,F"], times_s, values))
 
 
 def test_a_second_that_lacks_rows_is_missing_and_shifts_no_other(tmp_path):

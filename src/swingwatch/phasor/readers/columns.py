@@ -161,6 +161,11 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
             wiring.terminals.append(parts)
             wiring.sensor = replace(wiring.sensor, terminals=(*wiring.sensor.terminals, owner))
     units += [f"{quantity} flags" for quantity in FLAGS for _ in by_quantity[quantity]]
+    units += [
+        "speeds, not used beside frequencies"
+        for _ in by_quantity["speed"]
+        if by_quantity["frequency"]
+    ]
     units += ["MW" for _ in by_quantity["mw"]]
     return wirings, [f"{words} ({count})" for words, count in Counter(units).items()]
 

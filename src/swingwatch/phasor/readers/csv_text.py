@@ -5,10 +5,12 @@ import io
 import re
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
 
+import numpy as np
 import pandas as pd
 
 from swingwatch.phasor.readers.header import first_data_row
@@ -18,7 +20,8 @@ from swingwatch.phasor.readers.source import MAX_FILE_BYTES, TOO_LARGE, BadFile,
 MAX_LINE_CHARACTERS = 8 << 20
 HEAD_LINES = 100
 BLOCK_ROWS = 200  # pandas has a cost for each column of each block
-BLOCK_CHARACTERS = 2 << 20, 32 << 20
+BLOCK_CHARACTERS = 1 << 20, 32 << 20
+WIDE = 1000  # columns, above which numpy reads plain numbers three times as fast
 MISSING_MARKS = ["", "-", "--", "?", "NA", "N/A", "#N/A", "NaN", "nan", "null", "NULL", "None"]
 
 
@@ -68,7 +71,6 @@ def csv_sheets(path: Path) -> dict[str, Sheet]:
 def _frames(
     path: Path, line: int, width: int, delimiter: str, decimal: str
 ) -> Iterator[pd.DataFrame]:
-    """One column more than the header has, which shows the rows whose cells have shifted."""
     with _opened(path) as file:
         for _ in range(line):
             _line(file)
@@ -79,25 +81,37 @@ def _frames(
             if (total := total + len(text)) > MAX_FILE_BYTES:
                 raise BadFile(TOO_LARGE)
             try:
-                frame = pd.read_csv(
-                    io.BytesIO((delimiter.join(["0"] * (width + 1)) + "\n" + text).encode()),
-                    sep=r"\s+" if delimiter == " " else delimiter,
-                    decimal=decimal,
-                    header=0,
-                    names=range(width + 1),
-                    usecols=range(width + 1),
-                    index_col=False,
-                    na_values=MISSING_MARKS,
-                    skipinitialspace=True,
-                    skip_blank_lines=False,
-                    low_memory=False,
-                )
+                frame = _parsed(text, width, delimiter, decimal)
             except (pd.errors.ParserError, OverflowError):
                 raise BadFile(f"a quote after line {line} is left open") from None
             frame.index += line + 1
             line += text.count("\n")
             size = max(min(BLOCK_ROWS * len(text) // max(len(frame), 1), BLOCK_CHARACTERS[1]), size)
             yield frame
+
+
+def _parsed(text: str, width: int, delimiter: str, decimal: str) -> pd.DataFrame:
+    """pandas gives one column more than the header has, which shows rows whose cells shifted."""
+    if width > WIDE:
+        with suppress(ValueError, IndexError):  # a cell that is blank, or no plain number
+            times, _, rest = zip(
+                *(row.partition(delimiter) for row in text.splitlines()), strict=True
+            )
+            values = np.loadtxt(rest, delimiter=delimiter, comments=None, ndmin=2)
+            frame = pd.DataFrame(values, columns=range(1, width))
+            frame.insert(0, 0, [time.strip(' "') for time in times])
+            return frame
+    return pd.read_csv(
+        io.BytesIO(f"{delimiter.join(map(str, range(width + 1)))}\n{text}".encode()),
+        sep=r"\s+" if delimiter == " " else delimiter,
+        decimal=decimal,
+        usecols=range(width + 1),
+        index_col=False,
+        na_values=MISSING_MARKS,
+        skipinitialspace=True,
+        skip_blank_lines=False,
+        low_memory=False,
+    ).rename(columns=int)
 
 
 def _opened(path: Path) -> io.TextIOWrapper:

@@ -23,7 +23,8 @@ _TIME_NAME = re.compile(
 )
 _TAG_NAME = re.compile(
     r"_?(?:tag|point|signal|channel|station|substation|pmu|term|terminal|bus|device|sensor|name|id"
-    r"|type|measurement|variable|quantity|field|item)(?:[ _]?(?:name|id|tag|type|code))?",
+    r"|type|measurement|variable|quantity|field|item|site|location|source|gen|generator|machine)"
+    r"(?:[ _]?(?:name|id|tag|type|code|no\.?|num|number|key|#))?|unit[ _]?id",
     re.IGNORECASE,
 )
 _VALUE_NAME = re.compile(r"_?(?:values?|val|reading|data)(?:[ _.]?\d+)?", re.IGNORECASE)
@@ -67,6 +68,7 @@ def first_data_row(rows: Rows) -> int:
 
 def read_layout(above: Rows, data: Rows, needs_time: bool) -> Layout:
     """All rows have one width. `above` may hold titles and notes as well as the header."""
+    zones = [" ".join(row) for row in above if re.match(r"(?i)\W*time[ _]?zone", row[0])]
     above = [row for row in above if sum(map(bool, row)) >= min(len(row), 2)]
     firsts = [
         next(filter(is_value, column[:8]), "") or max(column) for column in zip(*data, strict=True)
@@ -78,14 +80,15 @@ def read_layout(above: Rows, data: Rows, needs_time: bool) -> Layout:
     timed = {column for columns in times for column in columns}
     headings = heads[-1] if heads else [""] * len(firsts)
     units = [c for c, cell in enumerate(headings) if cell.lower() in ("unit", "units", "uom")]
-    labels = _labels(heads, [c for c in range(len(firsts)) if c not in {*timed, *units}])
+    labels = _labels(heads, sorted(set(range(len(firsts))) - timed - set(units)))
     tags = _tag_columns(labels, data) if len(times) < 2 else []
     labels = {column: label for column, label in labels.items() if column not in tags}
     if tags and any(map(_is_plain, labels.values())):  # beside a value, only its quality matters
         labels = {
-            column: replace(label, quantity="quality") if label.quantity in FLAGS else label
+            column: label
+            if _is_plain(label)
+            else replace(label, quantity="quality" if label.quantity in FLAGS else "other")
             for column, label in labels.items()
-            if label.quantity in FLAGS or _is_plain(label)
         }
     blocks: dict[int, dict[int, Label]] = {}
     follows = bool(times) and times[-1][-1] == len(firsts) - 1 and 0 not in timed
@@ -95,7 +98,7 @@ def read_layout(above: Rows, data: Rows, needs_time: bool) -> Layout:
             blocks.setdefault(owner, {})[column] = label
     return Layout(
         [
-            Block(times[n], " ".join(row[times[n][-1]] for row in heads), own)
+            Block(times[n], " ".join([*(row[times[n][-1]] for row in heads), *zones]), own)
             if times
             else Block([], "", own)
             for n, own in blocks.items()
@@ -120,7 +123,7 @@ def _is_plain(label: Label) -> bool:
 def _tag_columns(labels: dict[int, Label], data: Rows) -> list[int]:
     """Those named so, and text beside values that name no station. A signal's type goes last."""
     cells = {column: [row[column] for row in data] for column in labels}
-    measured = [c for c in labels if any(map(_is_measured, cells[c]))]
+    measured = {c for c in labels if any(map(_is_measured, cells[c]))}
     are_bare = all(_is_plain(labels[c]) or not labels[c].station for c in measured)
     named = [c for c in labels if _TAG_NAME.fullmatch(labels[c].name) and c not in measured]
     named = [
@@ -225,7 +228,7 @@ def _labels(heads: list[Sequence[str]], columns: list[int]) -> dict[int, Label]:
         names[column] = names[column] or names[column - 1]
     for column in columns:
         label = read_label(names[column], types[column], units[column])
-        if label.quantity in FLAGS and names.count(label.name) > 1 and not label.station:
+        if label.quantity in FLAGS and not label.station and names.count(label.name) > 1:
             label = replace(label, station=labels.get(column - 1, label).name)
         labels[column] = label
     return labels

@@ -12,7 +12,8 @@ _WORDS = {
     "other": (
         f"[vi][02bc][ _.:]*(?:{_MAGNITUDE}|{_ANGLE})|[vi]1?[ _.:]*[ri]|d[ _]?f(?:req)?(?:[ _/]?dt)?"
         "|rocof|digitals?|digi|analogs?|alog|oth|term[ _]?id|time[ _]?code|id|index|row|sample"
-        "|frac_?sec|(?:rotor|load)[ _]angle|(?:real|imag|imaginary)[ _.]*(?:voltage|current)"
+        "|time[ _]?zone|tz|remarks?|comments?|notes?|description|frac_?sec"
+        "|(?:rotor|load)[ _]angle|(?:real|imag|imaginary)[ _.]*(?:voltage|current)"
     ),
     "current_angle": f"{_I}{_ANGLE}|m:phii1?",
     "current": f"{_I}{_MAGNITUDE}|current|(?<=:)i",
@@ -24,7 +25,8 @@ _WORDS = {
     "|hz|frequency[ _]deviation",
     "speed": "(?:rotor[ _]|s:x?)?speed(?:[ _]deviation)?|spd|omega",
     "status": "stat|status(?:[ _]?(?:flags?|word))?|flags?|(?<=:)s|sf",
-    "quality": "quality(?:[ _]?(?:code|flags?))?|(?:is[ _]?)?good|questionable",
+    "quality": "(?:opc|data)?qual(?:ity)?(?:[ _]?(?:code|flags?))?|(?:is[ _]?)?(?:good|(?:in)?valid)"
+    "|validity|questionable",
 }
 _SEPARATORS = " _.:/-"
 _CAMEL = "(?-i:(?<=[a-z])(?=[A-Z][a-z]))"
@@ -86,6 +88,8 @@ def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
         station = label.station if label.quantity == typed.quantity and label.station else stem
         return Label(name, station, typed.quantity or "other", typed.unit)
     by_unit = UNITS.get(unit, ("",))[0]
+    if unit in ("hz", "mhz", "pu") and re.search(r"(?i)(?<![a-z])df(?![a-z/])", stem):
+        return replace(label, quantity="speed")  # a deviation, and not a rate of change
     if label.quantity in ("mw", "mvar") and not by_unit and not re.search("(?i)mw|mvar", stem):
         return replace(label, quantity="other")  # it may be in watts, or per unit
     if not by_unit or label.quantity in ("other", *FLAGS):

@@ -42,15 +42,16 @@ class _Reading:
         self._name, self._sheet, self._rate = name, sheet, hints.rate
         self._layout = read_layout(sheet.above, sheet.first, needs_time=not hints.rate)
         self._table = Table(name, scratch, hints)
-        first, blocks = pd.DataFrame(sheet.first), self._layout.blocks
-        self._notes: list[str] = []
-        if not self._layout.tag_columns:
-            every = {column: label for b in blocks for column, label in b.labels.items()}
-            useful = useful_columns(every)
-            self._notes = unused(label for column, label in every.items() if column not in useful)
-            blocks = [
-                replace(b, labels={c: useful[c] for c in b.labels if c in useful}) for b in blocks
-            ]
+        first, blocks = (
+            pd.DataFrame(np.array(sheet.first, object), dtype=object),
+            self._layout.blocks,
+        )
+        every = {column: label for block in blocks for column, label in block.labels.items()}
+        useful = useful_columns(every)
+        self._notes = unused(label for column, label in every.items() if column not in useful)
+        blocks = [
+            replace(b, labels={c: useful[c] for c in b.labels if c in useful}) for b in blocks
+        ]
         self._blocks: list[tuple[Block, TimeColumn | None]] = []
         for block in blocks:
             if hints.rate and not _is_usable_time(block, first):
@@ -129,13 +130,16 @@ class _Reading:
 
     def _values(self, labels: dict[int, Label], frame: pd.DataFrame) -> Floats:
         """[column, row]. A historian writes words for missing values, such as I/O Timeout."""
-        own = frame[list(labels)]
-        texts = own.select_dtypes(exclude=["number", "bool"])
-        values = np.empty(own.shape[::-1])
-        is_text = own.columns.isin(texts.columns)
-        values[~is_text] = own.loc[:, ~is_text].to_numpy(np.float64).T
-        for place, (column, cells) in zip(np.flatnonzero(is_text), texts.items(), strict=True):
-            label, values[place] = labels[column], numbers(cells)
+        columns = np.array(list(labels))
+        is_text = np.array([dtype.kind not in "fiub" for dtype in frame.dtypes])
+        # One copy of all that is numeric costs far less than one for each column.
+        numeric = frame.copy(deep=False)
+        for column in np.flatnonzero(is_text).tolist():
+            numeric[column] = np.nan
+        values: Floats = numeric.to_numpy(np.float64).T[columns]
+        for place in np.flatnonzero(is_text[columns]):
+            label, cells = labels[columns[place]], frame[columns[place]]
+            values[place] = numbers(cells)
             unread = np.isnan(values[place]) & cells.notna().to_numpy()
             if label.quantity in FLAGS:
                 values[place, unread] = _flag_words(cells[unread].astype(str))

@@ -129,7 +129,8 @@ def find_grid(some_s: Floats, repeats: float, told_rate: float | None) -> Grid:
     # Steps rounded to 0.033 and 0.034 average out; absent and repeated rows do not count.
     is_usual = (steps_s > usual_s / 2) & (steps_s < 1.6 * usual_s)
     ticks_s = (t for t in (1, 0.1, 0.01) if np.abs(steps_s / t - np.rint(steps_s / t)).max() < 0.01)
-    if (tick_s := next(ticks_s, 0)) and (repeats > TOLERATED_SHARE or usual_s < 0.015):
+    in_order = abs(np.sign(np.diff(some_s)).sum()) == np.count_nonzero(np.diff(some_s))
+    if in_order and (tick_s := next(ticks_s, 0)) and (repeats > TOLERATED_SHARE or usual_s < 0.015):
         is_near = steps_s < 2.5 * tick_s
         sizes = np.unique(some_s, return_counts=True)[1][:-1][is_near][1:]
         rate = told_rate or sizes.sum() / max(steps_s[is_near][1:].sum(), tick_s)

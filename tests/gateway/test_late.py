@@ -83,6 +83,12 @@ async def test_a_gateway_that_starts_cut_off_holds_no_history(rig):
     assert names(events) == ["overdue", "late"]
 
 
+async def test_windows_from_before_a_gateway_started_are_not_counted_as_overdue(rig):
+    await rig.start(0)
+    assert (await rig.get("/v1/windows/latest")).status == 503
+    assert rig.gateways[0].feed.overdue_count == 0
+
+
 async def test_a_client_that_connects_to_a_paused_gateway_did_not_ask_for_what_it_reads_first(rig):
     rig.publish()
     await rig.start(0)

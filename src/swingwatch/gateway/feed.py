@@ -60,7 +60,7 @@ class Feed:
         self._bulk_reads = asyncio.Semaphore(BULK_READS)  # history must not starve the appends
         self._recent: deque[_Held] = deque()
         self._older: dict[int, Entry] = {}
-        self._older_is_in_use = False
+        self._older_is_in_use = self._has_looked = False
         self._started_at_s = math.inf
         self._versions: dict[tuple[Series, int], dict[int, Entry]] = {}
         self._grew = asyncio.Event()
@@ -82,7 +82,7 @@ class Feed:
     def late(self) -> Overdue | None:
         """The newest overdue window. What one client is told, every stream is told too."""
         now_s = self.clock.now_s()
-        for due_end in self._deadlines.newly_overdue(now_s):
+        for due_end in self._deadlines.newly_overdue(now_s) if self._has_looked else ():
             self.overdue_count += 1
             self.subscribers.announce(overdue_event(overdue(due_end)))
         end = self._deadlines.overdue_end(now_s)
@@ -220,6 +220,7 @@ class Feed:
         await self.first_look()
         beaten_end = 0
         self._deadlines.newly_overdue(self.clock.now_s())  # clients are told these as they connect
+        self._has_looked = True
         while True:
             await tick(self.clock)
             self.late()

@@ -1,17 +1,20 @@
 """Simulated grids for the ambient series, and what could be known of their modes."""
 
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Floats
 from swingwatch.simulator.grid import Grid
-from swingwatch.simulator.scenario import Scenario
+from swingwatch.simulator.scenario import FamilyName, Scenario
 from swingwatch.simulator.world import World
 
 SEEN_SHARE = 0.5  # an area sees a mode that makes this much of its spectrum at the mode's peak
+# `mixed` has no law of damping, which tests the prior that a grid's modes are damped alike.
+GRIDS: dict[str, dict[str, Any]] = {family: {"family": family} for family in get_args(FamilyName)}
+GRIDS["mixed"] = {"family": "stiff", "damping_range_pct": (2, 20)}
 
 
 def _tone(size_mhz: float, **more: object) -> dict[str, Any]:
@@ -68,7 +71,7 @@ class Case:
 
     def world(self) -> World:
         """Every other grid is healthy, and the rest have modes down to about 2%."""
-        grid = {"family": self.family, "least_damping_pct": 6.0 * (self.seed % 2)}
+        grid = GRIDS[self.family] | {"least_damping_pct": 6.0 * (self.seed % 2)}
         grid["ambient_mhz"] = 1.0 if self.trouble != "none" or self.seed % 3 else 0.25
         hostile = [{"attack": "any", "count": self.areas // 10}]
         table = {"grid": grid, "liars": hostile, **TROUBLES[self.trouble]}
@@ -91,26 +94,6 @@ def seen_by(world: World) -> list[int]:
 def limit_pct(pole: complex, span_s: float) -> float:
     """The least error for one who could watch the mode alone, with no noise: √(ζ / ωT)."""
     return float(100 * np.sqrt(-pole.real / span_s) / abs(pole))
-
-
-def area_bounds(world: World) -> list[float]:
-    """For each mode that is seen, the median Cramér-Rao bound of those who see it, over the limit.
-
-    Only the inter-area modes' poles and heights are unknown, and there is no sensor noise.
-    """
-    grid, modes = world.grid, world.grid.modes
-    poles, omega = grid.poles[:modes, None], np.arange(0.5, 8.2, 0.03)
-    whole = np.array([_density(grid, 1j * w) for w in omega]).T
-    x = (omega**2 - abs(poles) ** 2) / (-2 * poles.real * omega)
-    own = (grid.ambient_variance[:, :modes, None] / -poles.real) / (1 + x * x)
-    by_x = 2 * x / (1 + x * x) * own
-    slopes = np.concatenate([by_x * x, by_x * (x - abs(poles) ** 2 / poles.real / omega), own], 1)
-    slopes /= whole[:, None]
-    information = slopes @ slopes.mT * (omega[1] - omega[0]) / (2 * np.pi)  # a second
-    variances = np.linalg.pinv(information).diagonal(axis1=1, axis2=2)[:, :modes]
-    ratios = np.sqrt(variances * -poles.real.T)
-    sees = (own / whole[:, None]).max(2) >= SEEN_SHARE
-    return [float(np.median(ratios[sees[:, m], m])) for m in range(modes) if sees[:, m].any()]
 
 
 def _density(grid: Grid, rate: complex) -> Floats:

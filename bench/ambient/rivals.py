@@ -1,90 +1,86 @@
-"""Subspace identification on the same traces: in each area, and in one place that has them all."""
+"""Other ways to use the same traces. The two subspace fits must trust every area."""
 
 import numpy as np
-import pandas as pd
-from nfoursid.nfoursid import NFourSID
 from numpy.lib.stride_tricks import sliding_window_view
 
+from bench.ambient import trial
 from bench.ambient.cases import limit_pct
-from bench.ambient.trial import Recorded
+from bench.ambient.trial import SPAN_S, Outcome, Recorded
 from swingwatch.arrays import Complexes, Floats
-from swingwatch.estimator.area.algebra import principal_axes
-from swingwatch.estimator.area.ambient.estimate import MAX_DAMPING_PCT, MeasuredPoles
 from swingwatch.estimator.area.ambient.trace import TICK_HZ
-from swingwatch.estimator.model import (
-    AMPLITUDE_MHZ,
-    BAND_HZ,
-    COLUMNS,
-    DAMPING_PCT,
-    ERROR_PCT,
-    HZ,
-    LocalFit,
-    hz_and_pct,
-    poles_of,
-)
+from swingwatch.estimator.model import hz_and_pct
 from swingwatch.record import Mode
 
-AREA_LAGS, AREA_ORDER = 30, 16
-CENTRAL_CHANNELS, CENTRAL_LAGS, CENTRAL_ORDER = 6, 12, 20
+# The best of a small search on the tuning grids.
+CENTRAL_CHANNELS, CENTRAL_LAGS, CENTRAL_ORDER = 10, 10, 36
+POOLED_LAGS, POOLED_ORDER = 24, 24
 ASSUMED_LIMITS = 2.0  # these methods give no error, so they are lent this multiple of the limit
 
 
-def n4sid_in_area(trace: Floats) -> LocalFit:
-    return _as_fit(_n4sid(trace[None], AREA_LAGS, AREA_ORDER), len(trace))
+def compare(recorded: Recorded) -> dict[str, Outcome]:
+    areas, hostile, seed = recorded.case.areas, recorded.hostile, recorded.case.seed
+    opposite = {area: (area + areas // 2) % areas for area in range(areas)}
+    # A liar then spoils one vote, which the ambient rule allows for at half the budget.
+    fits = [trial.fit(trace) for trace in recorded.traces]
+    alone = trial.solve_attacked(fits, hostile, seed, -(-len(hostile) // 2))
+    traces = np.nan_to_num(recorded.traces)
+
+    def judged(modes: list[Mode]) -> Outcome:
+        return trial.judge(str(recorded.case), recorded.truth, modes, [], SPAN_S)
+
+    return {
+        "a ring of pairs": trial.attacked(recorded),
+        "disjoint pairs": trial.attacked(recorded, pairs=opposite),
+        "each area alone": trial.judge("", recorded.truth, alone.modes, alone.withheld, SPAN_S),
+        "pooled covariances, no liars": judged(_picked(pooled_covariances(traces), recorded)),
+        "central subspace, no liars": judged(_picked(central_subspace(traces), recorded)),
+    }
 
 
-def covariances_in_area(trace: Floats) -> LocalFit:
-    """Covariance-driven, with canonical weights."""
-    rows = sliding_window_view(np.nan_to_num(trace), 2 * AREA_LAGS)
-    gram = rows.T @ rows
-    root = np.linalg.cholesky(gram[:AREA_LAGS, :AREA_LAGS])
-    whitening = np.linalg.inv(root)
-    axes = np.linalg.svd(whitening @ gram[AREA_LAGS:, :AREA_LAGS] @ whitening.T)[0]
-    seen = root @ axes[:, :AREA_ORDER]
-    shorter = whitening[:-1, :-1]
-    return _as_fit(np.linalg.lstsq(shorter @ seen[:-1], shorter @ seen[1:])[0], len(trace))
+def pooled_covariances(traces: Floats) -> Complexes:
+    """What consensus would converge to: one predictor of every area's own covariances.
+
+    The areas' traces never meet, so it knows nothing of who swings against whom.
+    """
+    rows = sliding_window_view(traces / traces.std(1, keepdims=True), 2 * POOLED_LAGS, 1)
+    grams = rows.mT @ rows
+    past = np.linalg.cholesky(grams[:, :POOLED_LAGS, :POOLED_LAGS])
+    hankels = np.linalg.solve(past, grams[:, :POOLED_LAGS, POOLED_LAGS:])
+    stacked = hankels.reshape(-1, POOLED_LAGS)
+    return _poles(np.linalg.svd(stacked, full_matrices=False)[2][: POOLED_ORDER - 6].T, 1)
 
 
-def n4sid_central(traces: Floats) -> list[Mode]:
-    """It must trust every area."""
-    known = np.nan_to_num(traces)
-    channels = principal_axes(known.cumsum(1), CENTRAL_CHANNELS) @ known
-    ballot = _as_fit(_n4sid(channels, CENTRAL_LAGS, CENTRAL_ORDER), known.shape[1]).modes
-    return [
-        Mode(
-            frequency_hz=hz,
-            damping_pct=pct,
-            damping_interval_pct=(pct - 1.96 * error_pct, pct + 1.96 * error_pct),
-            standard_error_pct=error_pct,
-            amplitude_mhz=0,
-            kind="natural",
-            witnesses=0,
-        )
-        for hz, pct, error_pct in ballot[:, [HZ, DAMPING_PCT, ERROR_PCT]].tolist()
-    ]
+def central_subspace(traces: Floats) -> Complexes:
+    """Covariance-driven, with canonical weights, on the traces' principal components."""
+    channels = np.linalg.svd(traces, full_matrices=False)[2][:CENTRAL_CHANNELS]
+    rows = sliding_window_view(channels, 2 * CENTRAL_LAGS, 1).transpose(1, 2, 0)
+    rows = rows.reshape(len(rows), -1)
+    gram, half = rows.T @ rows, rows.shape[1] // 2
+    past, future = np.linalg.cholesky(gram[:half, :half]), np.linalg.cholesky(gram[half:, half:])
+    weighted = np.linalg.solve(future, np.linalg.solve(past, gram[:half, half:]).T)
+    return _poles(future @ np.linalg.svd(weighted)[0][:, :CENTRAL_ORDER], len(channels))
 
 
-def picked(modes: list[Mode], recorded: Recorded) -> list[Mode]:
-    """The nearest to each inter-area mode. N4SID itself cannot tell them from its other poles."""
-    found = poles_of(*np.array([(mode.frequency_hz, mode.damping_pct) for mode in modes]).T)
-    return [modes[abs(found - pole).argmin()] for pole in recorded.poles[: len(recorded.seen)]]
+def _poles(observability: Floats, channels: int) -> Complexes:
+    step = np.linalg.lstsq(observability[:-channels], observability[channels:])[0]
+    return np.asarray(TICK_HZ * np.log(np.linalg.eigvals(step).astype(complex)))
 
 
-def _n4sid(channels: Floats, lags: int, order: int) -> Floats:
-    table = pd.DataFrame(np.nan_to_num(channels).T).rename(columns=str)
-    identifier = NFourSID(table, output_columns=list(table.columns), num_block_rows=lags)
-    identifier.subspace_identification()
-    return np.asarray(identifier.system_identification(rank=order)[0].a)
-
-
-def _as_fit(transition: Floats, ticks: int) -> LocalFit:
-    poles: Complexes = TICK_HZ * np.log(np.linalg.eigvals(transition).astype(complex))
-    hz, pct = hz_and_pct(poles)
-    kept = np.flatnonzero(
-        (hz > BAND_HZ[0]) & (hz < BAND_HZ[1]) & (pct > 0) & (pct < MAX_DAMPING_PCT)
-    )
-    kept = kept[hz[kept].argsort()]
-    ballot = np.zeros((len(kept), COLUMNS))
-    ballot[:, HZ], ballot[:, DAMPING_PCT], ballot[:, AMPLITUDE_MHZ] = hz[kept], pct[kept], 1
-    ballot[:, ERROR_PCT] = [ASSUMED_LIMITS * limit_pct(p, ticks / TICK_HZ) for p in poles[kept]]
-    return LocalFit("too_uncertain", ballot, problem=MeasuredPoles(ballot) if len(kept) else None)
+def _picked(poles: Complexes, recorded: Recorded) -> list[Mode]:
+    """The truth picks the nearest to each mode that is seen, which makes these ceilings."""
+    modes = []
+    for true, seen in zip(recorded.truth.poles, recorded.truth.seen, strict=False):
+        hz, pct = map(float, hz_and_pct(poles[abs(poles - true).argmin()]))
+        error_pct = ASSUMED_LIMITS * limit_pct(true, SPAN_S)
+        modes += seen * [
+            Mode(
+                frequency_hz=hz,
+                damping_pct=pct,
+                damping_interval_pct=(pct - 1.96 * error_pct, pct + 1.96 * error_pct),
+                standard_error_pct=error_pct,
+                amplitude_mhz=0,
+                kind="natural",
+                witnesses=0,
+            )
+        ]
+    return modes

@@ -1,6 +1,8 @@
 """One grid's ambient record, under attack, against the truth."""
 
-from dataclasses import dataclass
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
@@ -9,113 +11,168 @@ from bench.ambient.cases import Case, limit_pct, seen_by
 from swingwatch.arrays import Floats
 from swingwatch.drill.liars import ATTACKS, make_liar
 from swingwatch.drill.scoring import judge_against_honest
-from swingwatch.estimator.area.ambient.estimate import fit_trace
-from swingwatch.estimator.area.ambient.trace import PIECE_S, TICK_HZ, make_piece
+from swingwatch.estimator.area.ambient.estimate import fit_traces
+from swingwatch.estimator.area.ambient.pairs import partners
+from swingwatch.estimator.area.ambient.trace import PIECE_S, TICK_HZ, make_piece, ticks
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.in_process import solve_in_process
-from swingwatch.estimator.model import LocalFit
-from swingwatch.record import Mode
+from swingwatch.estimator.model import LocalFit, poles_of
+from swingwatch.record import Mode, Withheld
 from swingwatch.simulator.grid import damping_pct, frequency_hz
+from swingwatch.simulator.world import World
 
 SPAN_S = 1200 // PIECE_S * PIECE_S
 SAME_MODE_HZ, SAME_MODE_WIDTHS = 0.03, 0.5
+USEFUL_RANGE_PCT = 12.0
+
+
+@dataclass(frozen=True)
+class Truth:
+    poles: list[complex]  # every swing below 2 Hz, the inter-area modes first
+    seen: list[bool]  # for each inter-area mode: by more than 2f honest areas
+
+    @classmethod
+    def of(cls, world: World, at_s: float) -> "Truth":
+        poles = np.r_[world.events.poles(np.array([at_s]))[:, 0], world.grid.local_poles]
+        swings = poles[(frequency_hz(poles) > 0.1) & (frequency_hz(poles) < 2)]
+        return cls(swings.tolist(), [count > 2 * len(world.hostile) for count in seen_by(world)])
 
 
 @dataclass(frozen=True)
 class Recorded:
     case: Case
     traces: Floats  # [area, tick]
-    poles: list[complex]  # every swing below 2 Hz, the inter-area modes first
-    seen: list[bool]  # for each inter-area mode: by more than 2f honest areas
+    truth: Truth
     hostile: list[int]
 
 
-@dataclass(frozen=True)
-class Match:
-    error_pct: float
-    limit_pct: float
-    claimed_pct: float
-    covered: bool
-
-
-@dataclass(frozen=True)
+@dataclass
 class Outcome:
-    seen: int
-    answered: int
-    matches: list[Match]
-    misleading: list[str]
-    breaches: list[str]
+    counts: Counter[str] = field(default_factory=Counter)
+    errors_pct: list[tuple[float, float]] = field(default_factory=list)  # each with its limit
+    misleading: list[str] = field(default_factory=list)
+    breaches: list[str] = field(default_factory=list)
 
 
-def record(case: Case, span_s: int = SPAN_S) -> Recorded:
-    world, numbers = case.world(), range(1, 1 + span_s // PIECE_S)
+def record(case: Case) -> Recorded:
+    world, numbers = case.world(), range(1, 1 + SPAN_S // PIECE_S)
     traces = [
         np.concatenate([make_piece(partial(world.samples, area), number) for number in numbers])
         for area in range(case.areas)
     ]
-    poles = np.r_[world.events.poles(np.array([float(span_s)]))[:, 0], world.grid.local_poles]
-    swings = poles[(frequency_hz(poles) > 0.1) & (frequency_hz(poles) < 2)]
-    seen = [count > 2 * len(world.hostile) for count in seen_by(world)]
-    return Recorded(case, np.array(traces), swings.tolist(), seen, sorted(world.hostile))
+    return Recorded(case, np.array(traces), Truth.of(world, SPAN_S), sorted(world.hostile))
 
 
-def latest(recorded: Recorded, span_s: int) -> Floats:
-    return recorded.traces[:, -round(span_s * TICK_HZ) :]
+def fit(own: Floats, partner: Floats | None = None) -> LocalFit:
+    found = fit_traces(own, partner)
+    return found.local if found else LocalFit("too_uncertain")
 
 
-def attacked(recorded: Recorded, span_s: int = SPAN_S) -> Outcome:
-    """The attack is picked by the seed. P4 is checked against the honest areas' own solve."""
-    fits = [fit_trace(trace) for trace in latest(recorded, span_s)]
-    hostile, seed = recorded.hostile, recorded.case.seed
+def attacked(
+    recorded: Recorded, span_s: int = SPAN_S, pairs: Mapping[int, int] | None = None
+) -> Outcome:
+    """Liars forge the traces that they give, and attack the rounds. The seed picks how."""
+    hostile, seed, areas = recorded.hostile, recorded.case.seed, range(recorded.case.areas)
+    pairs = pairs or partners(areas)
+    traces = recorded.traces[:, -ticks(span_s) :]
+    given = traces.copy()
+    given[hostile] = _forged(traces[hostile], recorded.truth, seed)
+    fits = [fit(traces[area], given[pairs[area]]) for area in areas]
+    verdict = solve_attacked(fits, hostile, seed, len(hostile))
+    honest = {
+        area: Participant(LocalFit("too_uncertain") if pairs[area] in hostile else fits[area])
+        for area in areas
+        if area not in hostile
+    }
+    reference = solve_in_process("ambient", list(honest), len(hostile), honest)
+    outcome = judge(str(recorded.case), recorded.truth, verdict.modes, verdict.withheld, span_s)
+    outcome.breaches = judge_against_honest(verdict.modes, reference).failures
+    outcome.counts["honest excluded"] = sum(e.area not in hostile for e in verdict.excluded)
+    return outcome
+
+
+def solve_attacked(fits: Sequence[LocalFit], hostile: list[int], seed: int, budget: int) -> Verdict:
     attack = ATTACKS[seed % len(ATTACKS)]
-    areas: dict[int, Respondent] = {area: Participant(fit) for area, fit in enumerate(fits)}
+    areas: dict[int, Respondent] = {area: Participant(local) for area, local in enumerate(fits)}
     areas |= {area: make_liar(attack, None, area, hostile, seed)(fits[area]) for area in hostile}
-    modes = solve_in_process("ambient", list(areas), len(hostile), areas).modes
-    breaches = judge_against_honest(modes, solve_honest(recorded, fits)).failures
-    return judge(recorded, modes, span_s, breaches)
+    return solve_in_process("ambient", list(areas), budget, areas)
 
 
-def solve_honest(recorded: Recorded, fits: list[LocalFit]) -> Verdict:
-    areas = {a: Participant(fit) for a, fit in enumerate(fits) if a not in recorded.hostile}
-    return solve_in_process("ambient", list(areas), len(recorded.hostile), areas)
+def _forged(traces: Floats, truth: Truth, seed: int) -> Floats:
+    """With every mode blunted, or played backwards with an invented sharp mode."""
+    transforms, rng = np.fft.rfft(np.nan_to_num(traces)), np.random.default_rng(seed)
+    s = 2j * np.pi * np.fft.rfftfreq(traces.shape[1], 1 / TICK_HZ)
+    modes = np.array(truth.poles[: len(truth.seen)])
+    if seed % 3:
+        blunt = poles_of(frequency_hz(modes), damping_pct(modes) + 10)
+        for pole, forged in zip(modes, blunt, strict=True):
+            transforms *= (s - pole) * (s - pole.conj()) / ((s - forged) * (s - forged.conj()))
+    else:
+        pole = poles_of(frequency_hz(modes[1:2]) + 0.04, np.array([1.0]))[0]
+        noise = np.fft.rfft(rng.standard_normal(traces.shape[1])) * np.nanstd(traces)
+        transforms = transforms.conj() + 10 * noise * pole.real / (s - pole)
+    return np.fft.irfft(transforms, traces.shape[1])
 
 
-def judge(recorded: Recorded, modes: list[Mode], span_s: int, breaches: list[str]) -> Outcome:
-    poles = np.array(recorded.poles)
+def judge(
+    name: str, truth: Truth, modes: list[Mode], withheld: list[Withheld], span_s: int
+) -> Outcome:
+    poles, outcome = np.array(truth.poles), Outcome()
     true_hz, true_pct = frequency_hz(poles), damping_pct(poles)
     reach_hz = np.maximum(SAME_MODE_HZ, SAME_MODE_WIDTHS * true_hz * true_pct / 100)
-    matches: dict[int, Match] = {}
-    misleading = []
+
+    def nearest(hz: float) -> tuple[int, bool]:
+        true = int(abs(true_hz - hz).argmin())
+        return true, abs(true_hz[true] - hz) <= reach_hz[true]
+
+    published, ranged = set(), set()
     for mode in modes:
-        true = int(abs(true_hz - mode.frequency_hz).argmin())
+        true, is_near = nearest(mode.frequency_hz)
         error_pct, (low, high) = mode.damping_pct - true_pct[true], mode.damping_interval_pct
-        is_near = abs(true_hz[true] - mode.frequency_hz) <= reach_hz[true]
-        # Of several estimates of one mode, the best counts, which is kind to the rivals.
-        if is_near and (true not in matches or abs(error_pct) < abs(matches[true].error_pct)):
-            limit, covered = limit_pct(poles[true], span_s), low <= true_pct[true] <= high
-            matches[true] = Match(error_pct, limit, mode.standard_error_pct, covered)
+        if is_near:
+            published.add(true)
+            outcome.errors_pct.append((error_pct, limit_pct(poles[true], span_s)))
+            outcome.counts.update(intervals=1, covered=int(low <= true_pct[true] <= high))
         if not is_near or abs(error_pct) > max(1, 3 * mode.standard_error_pct):
-            misleading.append(
-                f"{recorded.case}: {mode.frequency_hz:.3f} Hz {mode.damping_pct:.1f}%"
+            outcome.misleading.append(
+                f"{name}: {mode.frequency_hz:.3f} Hz {mode.damping_pct:.1f}%"
                 f" ±{mode.standard_error_pct:.1f};"
                 f" true {true_hz[true]:.3f} Hz {true_pct[true]:.1f}%"
             )
-    answered = sum(seen and true in matches for true, seen in enumerate(recorded.seen))
-    return Outcome(sum(recorded.seen), answered, list(matches.values()), misleading, breaches)
+    for entry in withheld:
+        true, is_near = nearest(entry.frequency_hz)
+        outcome.counts["phantoms"] += not is_near
+        if is_near and entry.damping_range_pct:
+            low, high = entry.damping_range_pct
+            outcome.counts.update(intervals=1, covered=int(low <= true_pct[true] <= high))
+            if low <= true_pct[true] <= high < low + USEFUL_RANGE_PCT:
+                ranged.add(true)
+    seen = set(np.flatnonzero(truth.seen).tolist())
+    outcome.counts.update(
+        seen=len(seen), published=len(seen & published), told=len(seen & (published | ranged))
+    )
+    return outcome
 
 
-HEADER = ["Seen", "Published", "Error, rms points", "Error / limit", "Covered", "Misleading"]
+HEADER = [
+    *("Seen", "Published", "Or a range", "Error, rms points", "Error / limit", "Covered"),
+    *("Misleading", "Phantoms"),
+]
 
 
 def summary(outcomes: list[Outcome]) -> list[str]:
-    seen, answered = sum(o.seen for o in outcomes), sum(o.answered for o in outcomes)
-    matches = [match for outcome in outcomes for match in outcome.matches]
-    counts = [str(seen), f"{answered / max(seen, 1):.0%}"]
-    misleading = str(sum(len(outcome.misleading) for outcome in outcomes))
-    if not matches:
-        return [*counts, "", "", "", misleading]
-    errors = np.array([(match.error_pct, match.error_pct / match.limit_pct) for match in matches])
-    points, limits = np.sqrt((errors**2).mean(0))
-    covered = f"{sum(match.covered for match in matches)} of {len(matches)}"
-    return [*counts, f"{points:.2f}", f"{limits:.1f}", covered, misleading]
+    counts = sum((outcome.counts for outcome in outcomes), Counter[str]())
+    cells = [str(counts["seen"])]
+    cells += [f"{counts[key] / max(counts['seen'], 1):.0%}" for key in ("published", "told")]
+    if errors := [(e, e / limit) for outcome in outcomes for e, limit in outcome.errors_pct]:
+        points, limits = np.sqrt((np.array(errors) ** 2).mean(0))
+        cells += [
+            f"{points:.2f}",
+            f"{limits:.1f}",
+            f"{counts['covered'] / counts['intervals']:.0%}",
+        ]
+    else:
+        cells += [""] * 3
+    misleading = sum(len(outcome.misleading) for outcome in outcomes)
+    return [*cells, str(misleading), str(counts["phantoms"])]

@@ -1,27 +1,21 @@
-"""The ambient series against the truth: by grid, by trouble, by span, and beside N4SID."""
+"""The ambient series against the truth: by grid and trouble, beside its rivals, and live."""
 
 import argparse
 import os
-import time
-import tracemalloc
+from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from importlib.util import find_spec
 from multiprocessing import get_context
 from typing import TypeVar
 
 import numpy as np
 
-from bench.accuracy.cases import FAMILIES
 from bench.accuracy.report import table
-from bench.ambient import trial
-from bench.ambient.cases import TROUBLES, Case, area_bounds
-from bench.ambient.quiet import alarms_raised
+from bench.ambient import live, paced, rivals, trial
+from bench.ambient.cases import GRIDS, TROUBLES, Case
 from bench.ambient.trial import HEADER, SPAN_S, Outcome
 from swingwatch.errors import UserError
-from swingwatch.estimator.area.ambient.estimate import fit_trace
-from swingwatch.estimator.area.ambient.trace import make_piece
 
 SPANS_S = (300, 600, SPAN_S)
 QUIET_S = 3 * 3600
@@ -36,17 +30,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--areas", type=int, default=40, help="a tenth lie; default: 40")
     add("--grids", type=int, default=8, help="of each kind; default: 8")
     add("--seed", type=int, default=1000, help="of the first grid")
+    add("--family", default="damped", choices=list(GRIDS)[:-1], help="for live; default: damped")
 
 
 def run(options: argparse.Namespace) -> int:
-    """Exits with 1 after a breach of P4 or a nuisance alarm."""
+    """Exits with 1 after a breach of P4, a nuisance alarm, or an alarm before a fall."""
     if options.areas < 10 or options.grids < 1 or options.seed < 0:
         raise UserError("--areas must be at least 10, --grids at least 1, and --seed at least 0")
     return int(PARTS[options.part](options) > 0)
 
 
 def _grids(options: argparse.Namespace) -> int:
-    return _report(_in_parallel(_by_span, _cases(options, FAMILIES, ["none"])))
+    return _report(_in_parallel(_by_span, _cases(options, list(GRIDS), ["none"])))
 
 
 def _troubles(options: argparse.Namespace) -> int:
@@ -54,37 +49,60 @@ def _troubles(options: argparse.Namespace) -> int:
 
 
 def _rivals(options: argparse.Namespace) -> int:
-    if find_spec("nfoursid") is None:
-        raise UserError("this comparison needs the `peers` extra, which has nfoursid")
-    cases = _cases(options, ["stiff", "crowded"], ["none"])
-    _report(_in_parallel(_by_method, cases), lists_misleading=False)
-    low, median, high = np.percentile(np.concatenate(_in_parallel(_bounds, cases)), [25, 50, 75])
-    print(f"an area's own bound over the limit: {median:.1f} (quartiles {low:.1f}, {high:.1f})")
-    return 0
+    cases = _cases(options, ["damped", "meshed"], ["none"])
+    return _report(_in_parallel(_by_method, cases), lists_misleading=False)
 
 
 def _quiet(options: argparse.Namespace) -> int:
     seeds = range(options.seed, options.seed + options.grids)
-    raised = _in_parallel(partial(alarms_raised, options.areas, QUIET_S), seeds)
-    alarms = [alarm for of_grid in raised for alarm in of_grid]
+    results = _in_parallel(partial(paced.quiet_hours, options.areas, QUIET_S), seeds)
+    alarms = [alarm for raised, _ in results for alarm in raised]
+    counts = sum((of_grid for _, of_grid in results), Counter[str]())
     print(*alarms, f"{len(alarms)} nuisance alarms in {len(seeds) * QUIET_S // 3600} h", sep="\n")
+    print(
+        f"of {counts['records']} records, {counts['warning']} say that a mode may be poorly damped,"
+        f" and {counts['noticed']} have a notice"
+    )
     return len(alarms)
 
 
+def _fall(options: argparse.Namespace) -> int:
+    seeds = range(options.seed, options.seed + options.grids)
+    falls = sorted(_in_parallel(partial(paced.fall, options.areas), seeds))
+    print(table(["Mode, Hz", "Alarm after, s"], [[f"{hz:.2f}", f"{s:.0f}"] for hz, s in falls]))
+    delays_s = np.array([delay_s for _, delay_s in falls])
+    print(
+        f"median {np.median(delays_s):.0f} s; within 180 s: {np.sum(delays_s <= 180)},"
+        f" 300 s: {np.sum(delays_s <= 300)}, {paced.WATCHED_S} s: {np.sum(delays_s < np.inf)},"
+        f" of {len(falls)}"
+    )
+    return int(np.sum(delays_s < 0))
+
+
+def _live(options: argparse.Namespace) -> int:
+    outcomes, alarms = live.run_live(options.areas, options.family, options.seed)
+    print(*alarms, sep="\n")
+    return _report([{f"{len(outcomes)} records": outcome} for outcome in outcomes])
+
+
 def _cost(options: argparse.Namespace) -> int:
-    case = Case("stiff", "none", options.areas, options.seed)
-    world = case.world()
-    spans = [world.samples(area, 100, 123) for area in range(case.areas)]
-    steps: dict[str, list[Callable[[], object]]] = {
-        "A piece, each 18 s": [partial(make_piece, partial(_given, span), 0) for span in spans],
-        "A fit, each 36 s": [partial(fit_trace, trace) for trace in trial.record(case).traces],
-    }
-    rows = [[name, *_measure(calls)] for name, calls in steps.items()]
-    print(table(["An area's work", "CPU, mean ms", "Most, ms", "Peak memory, median KiB"], rows))
+    rows = []
+    for family in ("stiff", "damped"):
+        mean_ms, most_ms = paced.cost_ms(Case(family, "none", options.areas, options.seed).world())
+        rows.append([family, f"{mean_ms:.2f}", f"{most_ms:.0f}"])
+    print(table(["Grid", "An area's CPU, ms each 2 s", "Longest step, ms"], rows))
     return 0
 
 
-PARTS = {"grids": _grids, "troubles": _troubles, "rivals": _rivals, "quiet": _quiet, "cost": _cost}
+PARTS = {
+    "grids": _grids,
+    "troubles": _troubles,
+    "rivals": _rivals,
+    "quiet": _quiet,
+    "fall": _fall,
+    "live": _live,
+    "cost": _cost,
+}
 
 
 def _cases(
@@ -115,51 +133,20 @@ def _by_trouble(case: Case) -> Rows:
 
 
 def _by_method(case: Case) -> Rows:
-    """Nobody lies here, since the central method has no defence."""
-    from bench.ambient import rivals  # needs the `peers` extra
-
-    recorded = trial.record(case)
-    in_areas = {
-        "Whittle in each area": fit_trace,
-        "N4SID in each area": rivals.n4sid_in_area,
-        "Covariance subspace in each area": rivals.covariances_in_area,
-    }
-    modes = {
-        name: trial.solve_honest(recorded, [fit(trace) for trace in recorded.traces]).modes
-        for name, fit in in_areas.items()
-    }
-    central = modes["N4SID on all areas' traces"] = rivals.n4sid_central(recorded.traces)
-    modes["The same, with the truth to pick its poles"] = rivals.picked(central, recorded)
-    return {name: trial.judge(recorded, found, SPAN_S, []) for name, found in modes.items()}
-
-
-def _bounds(case: Case) -> list[float]:
-    return area_bounds(case.world())
+    outcomes = rivals.compare(trial.record(case))
+    return {f"{case.family}: {method}": outcome for method, outcome in outcomes.items()}
 
 
 def _report(results: list[Rows], lists_misleading: bool = True) -> int:
     names = dict.fromkeys(name for rows in results for name in rows)
     groups = {name: [rows[name] for rows in results if name in rows] for name in names}
     print(table(["", *HEADER], [[name, *trial.summary(group)] for name, group in groups.items()]))
-    outcomes = [outcome for group in groups.values() for outcome in group]
-    misleading = {line for outcome in outcomes for line in outcome.misleading if lists_misleading}
-    breaches = {line for outcome in outcomes for line in outcome.breaches}
-    print(*sorted(misleading), *breaches, f"breaches of P4: {len(breaches)}", sep="\n")
+    outcomes = list(
+        {id(outcome): outcome for rows in results for outcome in rows.values()}.values()
+    )
+    misleading = [line for outcome in outcomes for line in outcome.misleading if lists_misleading]
+    breaches = [line for outcome in outcomes for line in outcome.breaches]
+    excluded = sum(outcome.counts["honest excluded"] for outcome in outcomes)
+    print(*misleading, *breaches, f"honest areas excluded: {excluded}", sep="\n")
+    print(f"breaches of P4: {len(breaches)}")
     return len(breaches)
-
-
-def _given(samples: Result, *_: float) -> Result:
-    return samples
-
-
-def _measure(calls: list[Callable[[], object]]) -> list[str]:
-    cpu_ms, peak_kib = [], []
-    for call in calls:
-        began = time.thread_time()
-        call()
-        cpu_ms.append(1e3 * (time.thread_time() - began))
-        tracemalloc.start()
-        call()
-        peak_kib.append(tracemalloc.get_traced_memory()[1] / 1024)
-        tracemalloc.stop()
-    return [f"{np.mean(cpu_ms):.1f}", f"{max(cpu_ms):.1f}", f"{np.median(peak_kib):.0f}"]

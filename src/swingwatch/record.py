@@ -44,6 +44,7 @@ class Mode(Struct, kw_only=True):
     amplitude_mhz: float
     kind: Literal["natural", "forced"]
     witnesses: int
+    span_s: int | None = None  # ambient: the latest seconds that this reading covers
     source_areas: list[int] = []  # likeliest first
     source: Source | None = None
     # Two bytes for each area in ascending order: amplitude (0 unseen, 255 the largest), and
@@ -59,6 +60,7 @@ class Withheld(Struct, kw_only=True):
     may_be_poorly_damped: bool = False
     amplitude_mhz: float | None = None
     damping_range_pct: tuple[float, float] | None = None
+    span_s: int | None = None
     source_areas: list[int] = []
     source: Source | None = None
 

@@ -19,6 +19,7 @@ MAX_NOTICES = 2
 # The columns of an area's local estimates. MODEL_HOLDS is 0 for a mode that failed the check.
 HZ, DAMPING_PCT, ERROR_PCT, AMPLITUDE_MHZ, PHASE_RAD, MODEL_HOLDS = range(6)
 COLUMNS = 6
+SPAN_H = MODEL_HOLDS  # in the ambient series it says for how long the model has held, in hours
 
 SWING_BAND_HZ = (0.02, 5.0)
 MAX_SWINGS = 4

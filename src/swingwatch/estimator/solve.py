@@ -175,10 +175,11 @@ class Solve:
     def _count_estimates(self) -> None:
         self._counted = len(self._reports)
         self._estimates = LocalEstimates.read(self._roster, self._reports)
-        self._notices = list_notices(self._estimates, self._roster, self._hostile)
         if self._series == "ambient":
             self._survey = survey_ambient(self._estimates, self._hostile)
+            self._notices = list_notices(self._estimates, self._roster, self._survey.hostile)
         else:
+            self._notices = list_notices(self._estimates, self._roster, self._hostile)
             self._survey = survey_window(
                 self._estimates, self._hostile, self._notices, self._memory.tracks
             )

@@ -7,7 +7,7 @@ import socket
 import ssl
 import struct
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass
 from math import inf
 from typing import Any, Protocol, cast
@@ -47,8 +47,11 @@ class Handler(Protocol):
 class Gate:
     """Decides which certified peers may hold a link, and within what limits."""
 
-    def __init__(self, context: NodeContext, limits_by_role: Mapping[str, Limits]) -> None:
-        roles: dict[str, str] = {node.name: node.role for node in context.config.nodes}
+    def __init__(
+        self, context: NodeContext, limits_by_role: Mapping[str, Limits], only: Collection[str] = ()
+    ) -> None:
+        nodes = [node for node in context.config.nodes if not only or node.name in only]
+        roles: dict[str, str] = {node.name: node.role for node in nodes}
         self._roles = roles | {"operator": "operator"}
         self._limits_by_role = limits_by_role
         self._revoked = {int(serial, 16) for serial in context.config.revoked}
@@ -222,10 +225,18 @@ def _notice_dead_peers(connection: socket.socket) -> None:
 
 
 async def serve(
-    context: NodeContext, port: int, handler: Handler, limits_by_role: Mapping[str, Limits]
+    context: NodeContext,
+    port: int,
+    handler: Handler,
+    limits_by_role: Mapping[str, Limits],
+    only: Collection[str] = (),
 ) -> asyncio.Server:
-    """Accepts the listed roles only. Commands have the role `operator`."""
-    gate, tls = Gate(context, limits_by_role), tls_context(context.credentials(), server=True)
+    """Accepts the listed roles only, and `only` these nodes if any are named.
+
+    Commands have the role `operator`.
+    """
+    gate = Gate(context, limits_by_role, only)
+    tls = tls_context(context.credentials(), server=True)
     return await asyncio.get_running_loop().create_server(
         lambda: Link(gate, handler, Session(tls, None)), context.node.host, port, backlog=2048
     )
@@ -235,7 +246,8 @@ async def dial(
     context: NodeContext, node: Node, handler: Handler, limits: Limits, port: int | None = None
 ) -> Link:
     """Raises OSError (TimeoutError is one) if `node` cannot be reached."""
-    gate, tls = Gate(context, {node.role: limits}), tls_context(context.credentials(), server=False)
+    gate = Gate(context, {node.role: limits}, {node.name})
+    tls = tls_context(context.credentials(), server=False)
     link, loop = Link(gate, handler, Session(tls, node.name)), asyncio.get_running_loop()
     try:
         async with asyncio.timeout(DIAL_TIMEOUT_S):

@@ -11,6 +11,7 @@ from swingwatch.config import NodeContext
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.model import LocalFit
 from swingwatch.net.links import Limits, Link, keep_linked
+from swingwatch.nodes.area_partner import exchange_traces
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.nodes.poller import Poller
 from swingwatch.protocol.area import Area
@@ -46,6 +47,7 @@ class AreaNode:
                 self._samples.shipper.run(lambda: self._samples.between_windows(self.now_s()))
             )
             tasks.create_task(self._poller.run())
+            tasks.create_task(exchange_traces(self.context, self._samples.ambient))
             tasks.create_task(self._samples.reload(self.now_s()))
 
     def now_s(self) -> float:

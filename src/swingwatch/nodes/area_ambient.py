@@ -1,53 +1,64 @@
 """An area's side of the ambient series. All the work is done before anyone asks."""
 
 import logging
+import math
 import os
+from collections.abc import Callable
 from pathlib import Path
 
-from swingwatch.estimator.area.ambient.history import SETTLE_S, History
+from swingwatch.estimator.area.ambient.estimate import AmbientFit, fit_traces
+from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.trace import PIECE_S, Samples, make_piece, newest_piece
+from swingwatch.estimator.area.ambient.votes import with_phases
 from swingwatch.estimator.model import LocalFit
 
 log = logging.getLogger(__name__)
 
-WAIT_S = SETTLE_S - PIECE_S - 2  # for late frames
-PIECES_A_FIT = 2
+WAIT_S = 2  # for late frames, and again for the partner's piece
+# Areas that share a machine take turns, so that their fits never come all at once.
+TURNS_S = 12
+PIECES_A_BASELINE = 8
 OLDEST_FIT_S = 4 * PIECE_S
 MAX_FILE_BYTES = 1 << 20
 
 
 class AreaAmbient:
-    def __init__(self, area: int, span_s: int, path: Path, samples: Samples) -> None:
-        self._samples, self._path = samples, path
-        # Areas that share a machine take turns, so that their fits never come all at once.
-        self._turn, self._delay_s = area // PIECE_S % PIECES_A_FIT, WAIT_S + area % PIECE_S
-        self._history = History(span_s, self._read())
+    def __init__(self, area: int, span_s: int, path: Path | None, samples: Samples) -> None:
+        """With no path, nothing is kept over a restart."""
+        self._samples, self._path, self._span_s = samples, path, span_s
+        self._delay_s, self._turn = 2 * WAIT_S + area % TURNS_S, area // TURNS_S + area
+        self.own, self.partner = History(span_s, self._read()), History(span_s)
+        self.share: Callable[[bytes], object] = len  # given each new slot of its own trace
+        self.newest: int | None = None  # the number of the piece that was due last
         self._file_is_whole, self._warned = False, False
-        self._newest: int | None = None
-        self._fitted: tuple[LocalFit, float] | None = None
-        self._fitted_until_s = 0.0
+        self._fit: AmbientFit | None = None
+        self._fitted = 0  # the number of its last piece
 
     def tend(self, now_s: float) -> None:
         """Call about once a second. A call makes one piece or one fit at most."""
-        newest = newest_piece(now_s - self._delay_s)
-        until_s = (newest + 1) * PIECE_S
-        if newest != self._newest:
-            self._newest = newest
-            if newest not in self._history:
-                self._save(*self._history.add(newest, make_piece(self._samples, newest)))
-        elif until_s != self._fitted_until_s and (
-            newest % PIECES_A_FIT == self._turn or abs(until_s - self._fitted_until_s) > PIECE_S
-        ):
-            self._fitted, self._fitted_until_s = self._history.fit(newest), until_s
+        if (newest := newest_piece(now_s - WAIT_S)) != self.newest:
+            self.newest = newest
+            if newest not in self.own:
+                offset, slot = self.own.add(newest, make_piece(self._samples, newest))
+                self.share(slot)
+                self._save(offset, slot)
+        elif (due := newest_piece(now_s - self._delay_s)) != self._fitted:
+            eras = {(number + self._turn) // PIECES_A_BASELINE for number in (due, self._fitted)}
+            baseline = self._fit.baseline if self._fit and len(eras) == 1 else None
+            self._fit = fit_traces(self.own.trace(due), self.partner.trace(due), baseline)
+            self._fitted = due
 
     def fit(self, end: int) -> tuple[LocalFit, int] | None:
         """The newest fit and its span, unless it is too old to speak for `end`."""
-        if self._fitted is None or not 0 <= end - self._fitted_until_s <= OLDEST_FIT_S:
+        age_s = end - (self._fitted + 1) * PIECE_S
+        if self._fit is None or not 0 <= age_s <= OLDEST_FIT_S:
             return None
-        fit, start_s = self._fitted
-        return self._history.phased(fit, end), self._history.span_s(start_s, end)
+        span_s = min(math.ceil(self._fit.span_s + age_s), self._span_s)
+        return with_phases(self._fit.local, self.own, end - 2 * WAIT_S), span_s
 
     def _read(self) -> bytes:
+        if self._path is None:
+            return b""
         try:
             with self._path.open("rb") as file:
                 return file.read(MAX_FILE_BYTES)
@@ -56,12 +67,14 @@ class AreaAmbient:
 
     def _save(self, offset: int, content: bytes) -> None:
         """Never synced, so it does not wait for the disk. A power cut costs a gap in the trace."""
+        if self._path is None:
+            return
         if not self._file_is_whole:
-            offset, content = 0, self._history.to_bytes()
+            offset, content = 0, self.own.to_bytes()
         self._file_is_whole = False
         try:
-            self._path.parent.mkdir(parents=True, exist_ok=True)
-            descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o644)
+            self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
             try:
                 self._file_is_whole = os.pwrite(descriptor, content, offset) == len(content)
             finally:

@@ -34,7 +34,7 @@ class AreaSamples:
     def __init__(self, context: NodeContext, respondent: Callable[[LocalFit], Respondent]) -> None:
         self.reader, self.shipper = StreamReader(context.node.streams), Shipper(context)
         self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S)
-        self._ambient = AreaAmbient(
+        self.ambient = AreaAmbient(
             context.node.number,
             context.config.estimator.ambient_window_s,
             context.data_dir / "ambient.trace",
@@ -54,7 +54,7 @@ class AreaSamples:
             self._health, self._assessed_at_s = self._assess(), now_s
         self._all_decoded = False
         self._collect(now_s)
-        self._ambient.tend(now_s)
+        self.ambient.tend(now_s)
         self._levels.tend(now_s, self._monitor.detector.stored_levels)
 
     def _collect(self, now_s: float) -> None:
@@ -87,7 +87,7 @@ class AreaSamples:
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S)
 
     def _fit_ambient(self, end: int) -> Fitted | None:
-        if fitted := self._ambient.fit(end):
+        if fitted := self.ambient.fit(end):
             return Fitted(self._respondent(fitted[0]), fitted[1])
         just_begun = self._buffer.frames_in(end - WINDOW_S, end) > 0
         return Fitted(self._respondent(LocalFit("too_uncertain")), WINDOW_S) if just_begun else None

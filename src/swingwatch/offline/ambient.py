@@ -8,7 +8,10 @@ from functools import partial
 from itertools import product
 
 from swingwatch.config import EstimatorSettings
+from swingwatch.estimator.area.ambient.estimate import fit_traces
 from swingwatch.estimator.area.ambient.history import History
+from swingwatch.estimator.area.ambient.pairs import partners
+from swingwatch.estimator.area.ambient.votes import with_phases
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
@@ -32,13 +35,25 @@ def ambient_solver(
     """Spans overlap, so each worker keeps to its own areas and makes their traces only once."""
     shares = max(2, math.ceil(processes * AMBIENT_SHARE)) if spans and processes > 1 else 1
     histories: dict[int, History] = defaultdict(lambda: History(AMBIENT_SPAN_S))
+    # Areas that are left out keep their places, as in the run that P4 compares with.
+    pairs, present = partners(recording.area_ids if hostile_budget else roster), set(roster)
+
+    def fit_area(area: int, span: Window) -> LocalFit | None:
+        pair = [area, pairs[area]] if pairs else [area]
+        if not present.issuperset(pair):
+            return LocalFit("too_uncertain")
+        traces = [
+            histories[a].trace(
+                histories[a].extend(partial(recording.samples, a), span.start, span.end)
+            )
+            for a in pair
+        ]
+        fit = fit_traces(traces[0], traces[1] if pairs else None)
+        return with_phases(fit.local, histories[area], span.end) if fit else None
 
     def fit_share(task: tuple[Window, int]) -> Callable[[bytes], list[tuple[int, LocalFit | None]]]:
         span, share = task
-        fits = [
-            (a, histories[a].fit_samples(partial(recording.samples, a), span.start, span.end))
-            for a in roster[share::shares]
-        ]
+        fits = [(area, fit_area(area, span)) for area in roster[share::shares]]
         return lambda _: fits
 
     def solve(reputation: bytes) -> Verdict:

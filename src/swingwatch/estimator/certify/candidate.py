@@ -27,6 +27,7 @@ class Candidate:
     may_be_poorly_damped: bool
     forced: bool = False
     has_damping: bool = True  # false if the votes do not measure a mode's damping at all
+    span_s: int | None = None  # of the samples, where modes differ in that
 
 
 class Root(NamedTuple):

@@ -23,6 +23,7 @@ def describe_mode(root: Root, roster_size: int, hostile: int) -> Mode:
         amplitude_mhz=amplitude_mhz(candidate.peak, hostile),
         kind="forced" if candidate.forced else "natural",
         witnesses=len(candidate.peak.areas),
+        span_s=candidate.span_s,
         shape=encode_shape(candidate.peak, roster_size, hostile),
     )
 
@@ -40,6 +41,7 @@ def list_withheld(survey: Survey, roots: list[Root]) -> list[Withheld]:
                     amplitude_mhz=amplitude_mhz(candidate.peak, survey.hostile),
                     may_be_poorly_damped=candidate.may_be_poorly_damped,
                     damping_range_pct=survey.damping_range_pct(candidate),
+                    span_s=candidate.span_s,
                 )
             )
     return sorted(withheld, key=lambda entry: entry.frequency_hz)

@@ -1,26 +1,21 @@
 """Keeps the part of a trace that load noise alone has shaped.
 
-Loud stretches are cut out in time, and steady tones in frequency.
+Disturbances are cut out in time, and steady tones in frequency.
 """
 
 from dataclasses import dataclass
 
 import numpy as np
 
-from swingwatch.arrays import Complexes, Flags, Floats, Ints
-from swingwatch.estimator.area.ambient.trace import TICK_HZ, gain
+from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.estimator.area.ambient.spectrum import frequencies_hz, transform
+from swingwatch.estimator.area.ambient.trace import TICK_HZ, gain, ticks
+from swingwatch.estimator.tuning import ambient as tuning
 
-# Power over so many seconds is loud at this multiple of its lower quartile, and stays so until
-# it is back under SETTLED times that.
-LOUDNESS = ((4.0, 14.0), (40.0, 4.5))
-SETTLED = 2.5
 FROZEN_MHZ = 1e-5
-SHORTEST_RUN_S, TAPER_S = 30.0, 4.0
-STALE_S = 120.0
-MAX_TONES, LOWEST_TONE_HZ = 4, 0.08
-NOTCH_HZ = (0.01, 0.025)  # nothing is left within the first of a tone, and all beyond the second
-LINE_OVER_RING, RING_BINS = 32.0, np.r_[-14:-2, 3:15]
-LINE_SHARE = 0.5  # of a loud stretch's power
+MAX_TONES = 4
+PREDICTOR_TAPS = 10
+RING_BINS = np.r_[-14:-2, 3:15]  # about a line, and clear of its window's main lobe
 
 
 @dataclass(frozen=True)
@@ -31,88 +26,75 @@ class Tone:
 
 @dataclass(frozen=True)
 class Calm:
-    signal: Floats  # the trace less its tones, times `weights`
-    weights: Floats  # 1 where calm, tapering to 0 where loud or unknown
+    signal: Floats  # the trace less its tones, and 0 where it is unknown
+    flags: Flags  # where it is calm
     tones: list[Tone]
-
-    @property
-    def known_s(self) -> float:
-        return float(self.weights @ self.weights) / TICK_HZ
-
-    @property
-    def blur_per_s(self) -> float:
-        """Each cut widens every peak, just as this much more decay would."""
-        return len(_runs(self.weights > 0)) / self.known_s
-
-    @property
-    def is_current(self) -> bool:
-        return bool(self.weights[-_ticks(STALE_S) :].any())
 
 
 def find_calm(trace: Floats) -> Calm:
     signal = np.nan_to_num(trace, posinf=0, neginf=0)
-    is_lively = _power(np.diff(signal, prepend=signal[0]), LOUDNESS[0][0]) > FROZEN_MHZ**2
-    known = np.isfinite(trace) & is_lively
+    known = np.isfinite(trace) & (_power(np.diff(signal, prepend=signal[0])) > FROZEN_MHZ**2)
     tones: list[Tone] = []
     while True:
         calm = known & ~_loud(signal, known)
-        weights = _tapered(calm)
-        tone = _lasting_tone(signal, known & ~calm) or _sharpest_line(signal, weights, tones)
+        tone = _lasting_tone(signal, known & ~calm) or _sharpest_line(signal, tapered(calm), tones)
         if tone is None or len(tones) == MAX_TONES:
-            return Calm(signal * weights, weights, tones)
+            return Calm(signal, calm, tones)
         tones.append(tone)
         signal = _notched(signal, tone.hz) * known
 
 
-def transform(signal: Floats) -> tuple[Floats, Complexes]:
-    """Frequencies, and the transform of the signal padded to twice its length or more."""
-    size = 1 << (2 * len(signal) - 1).bit_length()
-    return np.linspace(0, TICK_HZ / 2, size // 2 + 1), np.fft.rfft(signal, size)
-
-
-def _loud(signal: Floats, known: Flags) -> Flags:
-    loud = np.zeros_like(known)
-    for length_s, factor in LOUDNESS:
-        power = _power(signal * ~loud, length_s)
-        share = _power((known & ~loud).astype(np.float64), length_s)
-        measured = share > 0.5
-        if not measured.any():
-            break
-        power /= np.maximum(share, 0.5)
-        usual = np.sort(power[measured])[np.count_nonzero(measured) // 4]
-        if power.max() > factor * usual:
-            for start, end in _runs(power > SETTLED * usual):
-                loud[start:end] |= power[start:end].max() > factor * usual
-    return loud
-
-
-def _power(signal: Floats, length_s: float) -> Floats:
-    """The mean square about each tick."""
-    half = _ticks(length_s / 2)
-    sums = np.concatenate([np.zeros(half + 1), signal * signal, np.zeros(half)]).cumsum()
-    return np.asarray((sums[2 * half + 1 :] - sums[: -2 * half - 1]) / (2 * half + 1))
-
-
-def _tapered(calm: Flags) -> Floats:
-    weights, edge = np.zeros(len(calm)), _ticks(TAPER_S)
+def tapered(calm: Flags) -> Floats:
+    """Weights: 1 inside each calm run that is long enough to use, falling to 0 at its ends."""
+    weights, edge = np.zeros(len(calm)), ticks(tuning.LOUD_S / 2)
     ramp = (np.arange(edge) + 0.5) / edge
-    for start, end in _runs(calm):
-        if end - start >= _ticks(SHORTEST_RUN_S):
+    for start, end in runs(calm):
+        if end - start >= ticks(tuning.SHORTEST_RUN_S):
             weights[start:end] = 1
             weights[start : start + edge], weights[end - edge : end] = ramp, ramp[::-1]
     return weights
 
 
+def runs(flags: Flags) -> Ints:
+    """[run, 2]: where each run of true flags starts and ends."""
+    return np.flatnonzero(np.diff(flags, prepend=False, append=False)).reshape(-1, 2)
+
+
+def _loud(signal: Floats, known: Flags) -> Flags:
+    """Judged on what cannot be predicted, which stays as it was when a mode loses its damping."""
+    loud = np.zeros_like(known)
+    if not known.any():
+        return loud
+    levelled = signal / np.sqrt(_power(signal) + FROZEN_MHZ**2)  # so that a fault has no more say
+    covariances = np.correlate(np.r_[levelled, np.zeros(PREDICTOR_TAPS)], levelled)
+    lags = np.arange(PREDICTOR_TAPS + 1)
+    # A tenth more at lag 0 leaves a tone loud, and the empty band above the trace's filter quiet.
+    covariances[0] *= 1.1
+    matrix = covariances[abs(lags[:, None] - lags)]
+    power = _power(np.convolve(signal, np.linalg.solve(matrix, lags == 0))[: len(signal)])
+    usual = np.partition(power[known], rank := np.count_nonzero(known) // 4)[rank]
+    if power.max() > tuning.LOUD * usual:
+        for start, end in runs(power > tuning.SETTLED * usual):
+            loud[start:end] = power[start:end].max() > tuning.LOUD * usual
+    return loud
+
+
+def _power(signal: Floats) -> Floats:
+    """The mean square about each tick."""
+    length = ticks(tuning.LOUD_S) | 1
+    return np.convolve(signal * signal, np.full(length, 1 / length), "same")
+
+
 def _lasting_tone(signal: Floats, loud: Flags) -> Tone | None:
     """A tone that has drowned the latest minutes. One that is over is simply cut out."""
-    latest = slice(-_ticks(STALE_S * 0.75), None)
+    latest = slice(-ticks(tuning.LEAST_CALM_S), None)
     if loud[latest].mean() < 0.75:
         return None
     window = np.hanning(len(loud[latest]))
-    hz, spectrum = transform(signal[latest] * window)
-    power = abs(spectrum) ** 2 * (hz >= LOWEST_TONE_HZ)
-    peak = int(power.argmax())
-    if power[abs(hz - hz[peak]) <= NOTCH_HZ[0]].sum() <= LINE_SHARE * power.sum():
+    power = abs(transform(signal[latest] * window)) ** 2
+    hz = frequencies_hz(power)
+    peak = int((power * (hz >= tuning.LOWEST_HZ)).argmax())
+    if 2 * power[abs(hz - hz[peak]) <= tuning.TONE_REACH_HZ / 2].sum() <= power.sum():
         return None
     return _tone(hz[peak], power[peak], window)
 
@@ -120,20 +102,19 @@ def _lasting_tone(signal: Floats, loud: Flags) -> Tone | None:
 def _sharpest_line(signal: Floats, weights: Floats, notched: list[Tone]) -> Tone | None:
     """A line that is too sharp for any mode that noise drives."""
     kept = np.flatnonzero(weights)
-    if len(kept) < _ticks(STALE_S):
+    if len(kept) < ticks(tuning.LEAST_CALM_S):
         return None
     span = slice(kept[0], kept[-1] + 1)
     window = weights[span] * np.hanning(len(weights[span]))
-    hz, spectrum = transform(signal[span] * window)
-    power, bin_ = abs(spectrum) ** 2, 2 * (len(hz) - 1) / len(kept)
-    ring = np.rint(RING_BINS * bin_).astype(np.int64)
-    tried = (hz >= LOWEST_TONE_HZ) & (hz < 0.45 * TICK_HZ)
+    power = abs(transform(signal[span] * window)) ** 2
+    hz, bin_ = frequencies_hz(power), 2 * (len(power) - 1) / len(kept)
+    tried = (hz >= tuning.LOWEST_HZ) & (hz < 0.45 * TICK_HZ)
     for tone in notched:
-        tried &= abs(hz - tone.hz) > NOTCH_HZ[1]
+        tried &= abs(hz - tone.hz) > tuning.TONE_REACH_HZ
     tried[1:-1] &= (power[1:-1] > power[:-2]) & (power[1:-1] >= power[2:])
     peaks = np.flatnonzero(tried)
-    around = sum(power.take(peaks + offset, mode="clip") for offset in ring) / len(ring)
-    lines = peaks[power[peaks] > LINE_OVER_RING * around]
+    ring = peaks[:, None] + np.rint(RING_BINS * bin_).astype(np.int64)
+    lines = peaks[power[peaks] > tuning.LINE_OVER_RING * power.take(ring, mode="clip").mean(1)]
     if not len(lines):
         return None
     peak = lines[power[lines].argmax()]
@@ -145,15 +126,7 @@ def _tone(hz: float, power: float, window: Floats) -> Tone:
 
 
 def _notched(signal: Floats, tone_hz: float) -> Floats:
-    hz, spectrum = transform(signal)
-    report = np.interp(abs(hz - tone_hz), NOTCH_HZ, (0, np.pi / 2))
-    return np.fft.irfft(spectrum * np.sin(report) ** 2)[: len(signal)]
-
-
-def _runs(flags: Flags) -> Ints:
-    """[run, 2]: where each run of true flags starts and ends."""
-    return np.flatnonzero(np.diff(flags, prepend=False, append=False)).reshape(-1, 2)
-
-
-def _ticks(seconds: float) -> int:
-    return round(seconds * TICK_HZ)
+    spectrum = transform(signal)
+    reach = abs(frequencies_hz(spectrum) - tone_hz) / tuning.TONE_REACH_HZ
+    passed = np.sin(np.interp(reach, (0.5, 1), (0, np.pi / 2))) ** 2
+    return np.fft.irfft(spectrum * passed)[: len(signal)]

@@ -45,3 +45,7 @@ def newest_piece(now_s: float) -> int:
 def gain(hz: Floats) -> Floats:
     """A swing's size in the trace over its size in frequency, below the filter's cut-off."""
     return 2 * np.sin(np.pi * hz / TICK_HZ)
+
+
+def ticks(seconds: float) -> int:
+    return round(seconds * TICK_HZ)

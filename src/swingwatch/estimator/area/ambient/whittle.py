@@ -1,177 +1,213 @@
-"""Fits resonances and a smooth floor to a power spectrum, by Whittle's likelihood.
+"""A pair's cross-spectrum as resonances that noise drives, fitted by Whittle's likelihood.
 
-    S(f) = colour(f) (floor(f) + Σ height (1 + skew x) / (1 + x²)),   x = (f² - f₀²) / (2 ζ f₀ f)
+    S(f) = colour(f) Σ Q_jk a_j(f) a_k(f)*
+    a(f) = v √drive / (ζ (1 + i x)),   x = (f / f₀ - f₀ / f) / (2 ζ)
 
-Colour is the loads' own spectrum and the sensors' filter. Skew is what correlated loads add.
-Resonances are added one at a time, while the data ask for more.
+`v` is a resonance's shape in the two areas. Q holds the correlations of the drives, since one load
+drives many modes. Colour is the loads' own spectrum. The floor is made of resonances too, whose
+frequencies and widths are held by their priors.
 """
 
-from dataclasses import dataclass, replace
-from functools import cached_property
+from dataclasses import dataclass
+from functools import cache, cached_property
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Complexes, Floats, Ints
 from swingwatch.estimator.area.algebra import inverse_root
+from swingwatch.estimator.area.ambient.spectrum import BINS_HZ, EDGES_HZ, Spectrum
 
-EDGES_HZ = np.linspace(0.08**0.5, 1.3**0.5, 221) ** 2  # finer where peaks are narrower
-BINS_HZ = (EDGES_HZ[1:] + EDGES_HZ[:-1]) / 2
-# The common motion's tail, sensor noise, and the local modes' skirts.
-FLOORS = (BINS_HZ / 0.6) ** np.array([[-2], [0], [4]])
-LOG_COLOURS = np.array([np.log(BINS_HZ / 0.5), (BINS_HZ / EDGES_HZ[-1]) ** 3])
-SMOOTH = len(FLOORS) + len(LOG_COLOURS)
-LOG_HZ, LOG_RATIO, LOG_HEIGHT, SKEW = range(4)
-LEAST_HALF_WIDTH_HZ = 0.0012  # narrower peaks would fall between the bins
-MAX_RESONANCES = 10
-# Priors, as mean and deviation. All but the one on skew are there to keep each step defined.
-SMOOTH_PRIORS = [(-3, 6)] * len(FLOORS) + [(0, 0.5), (0, 1)]
-RESONANCE_PRIORS = [(np.log(0.5), 3), (np.log(0.07), 1.5), (0, 7), (0, 0.1)]
-MEANS, _DEVIATIONS = np.array(SMOOTH_PRIORS + RESONANCE_PRIORS * MAX_RESONANCES).T
-PRECISIONS = _DEVIATIONS**-2
-COLOURS = slice(len(FLOORS), SMOOTH)
-STIFFNESS = 30.0  # of the colours while resonances are missing, lest they mimic them
-LEAST_SCORE, LEAST_GAIN = 3.0, 3.0  # of a new resonance: in deviations, and in log likelihood
+# Unknowns come in rows of five. The first row is the colour's three terms and the partner's delay.
+# In the others, v is (cos, sin) of half of TILT, and TWIST makes it complex.
+LOG_HZ, LOG_RATIO, LOG_DRIVE, TILT, TWIST = range(5)
+COLOUR, LEVEL, DELAY = slice(0, 3), 2, 3
+LOG_COLOURS = np.array([np.log(BINS_HZ / 0.5), (BINS_HZ / EDGES_HZ[-1]) ** 3, 0 * BINS_HZ + 1])
+FIRST_SHARED = 4  # the resonances before this one are each area's own, and correlate with nothing
 LONGEST_STEP = 1.5
-USUAL_FALL = 1.0  # white loads give a spectrum that falls about as fast as this power of frequency
-
-
-def _detuning(hz: Floats, ratio: Floats) -> Floats:
-    return np.asarray((BINS_HZ / hz - hz / BINS_HZ) / (2 * ratio))
-
-
-TRIALS = np.array(
-    [
-        (hz, ratio)
-        for ratio in (0.015, 0.05, 0.12)
-        for hz in np.exp(np.arange(np.log(0.1), np.log(EDGES_HZ[-1]), ratio))
-    ]
-)
-TRIAL_SHAPES = 1 / (1 + _detuning(TRIALS[:, :1], TRIALS[:, 1:]) ** 2)
-TRIAL_SQUARES = TRIAL_SHAPES**2
 
 
 @dataclass(frozen=True)
-class _Problem:
-    density: Floats  # [bin], near 1 in most
-    counts: Floats  # [bin]: the independent periodogram values that it averages
-    precisions: Floats  # of the priors
+class Unknowns:
+    """Their values, or the means or deviations of their priors."""
+
+    rows: Floats  # [row, 5]
+    correlations: Floats  # in the order of `couples`
+
+    def flat(self) -> Floats:
+        return np.concatenate([self.rows.ravel(), self.correlations])
+
+    def shaped(self, flat: Floats) -> "Unknowns":
+        return Unknowns(flat[: self.rows.size].reshape(-1, 5), flat[self.rows.size :])
+
+    def without(self, rows: Ints) -> "Unknowns":
+        gone = np.isin(couples(len(self.rows) - 1), rows - 1).any(0)
+        return Unknowns(np.delete(self.rows, rows, 0), self.correlations[~gone])
+
+    def extended(self, row: Floats, correlation: float) -> "Unknowns":
+        added = np.full(len(self.rows) - 1 - FIRST_SHARED, correlation)
+        return Unknowns(np.vstack([self.rows, row]), np.r_[self.correlations, added])
+
+
+@cache
+def couples(resonances: int) -> Ints:
+    """[2, couple]: those that may be correlated. A further resonance adds its own at the end."""
+    return np.array(np.tril_indices(resonances - FIRST_SHARED, -1)) + FIRST_SHARED
+
+
+def detuning(hz: Floats, ratio: Floats, at_hz: Floats) -> Floats:
+    return np.asarray((at_hz / hz - hz / at_hz) / (2 * ratio))
 
 
 class Model:
-    """`unknowns` holds the floors' logarithms, the colours, and four numbers for each resonance."""
+    """`cost` is minus the log posterior. After an overflow it is NaN, and loses comparisons."""
 
-    def __init__(self, observed: _Problem, unknowns: Floats) -> None:
-        self._observed, self.unknowns = observed, unknowns
-        self.resonances = unknowns[SMOOTH:].reshape(-1, 4)
-        self._hz, self._ratio, height = np.exp(self.resonances.T[:SKEW, :, None])
-        self._skew = self.resonances[:, SKEW, None]
-        self._x = _detuning(self._hz, self._ratio)
-        self._shapes = 1 / (1 + self._x * self._x)
-        self._even = height * self._shapes
-        self._peaks = self._even * (1 + self._skew * self._x)
-        self._floors = FLOORS * np.exp(unknowns[: len(FLOORS), None])
-        self._density = self._peaks.sum(0) + self._floors.sum(0)  # before colour
-        log_colour = unknowns[COLOURS] @ LOG_COLOURS
-        self._precisions, self._offsets = (
-            observed.precisions[: len(unknowns)],
-            unknowns - MEANS[: len(unknowns)],
+    def __init__(
+        self, spectrum: Spectrum, values: Unknowns, means: Unknowns, spreads: Unknowns
+    ) -> None:
+        self.spectrum, self.values, self.means, self.spreads = spectrum, values, means, spreads
+        self.rows = rows = values.rows
+        self._hz, self._ratio, drive = np.exp(rows[1:, :TILT].T[..., None])
+        self._x = x = detuning(self._hz, self._ratio, EDGES_HZ)
+        # Power is the mean over each bin, so that a peak may be narrower than one.
+        self._turned = _differences(np.arctan(x))
+        self.peaks = self._turned / _differences(x) * (drive / self._ratio**2)  # [resonance, bin]
+        self._middle = middle = (x[:, 1:] + x[:, :-1]) / 2
+        self._responses = np.sqrt(self.peaks / (1 + middle * middle)) * (1 - 1j * middle)
+        (cos, round_cos), (sin, round_sin) = (f(rows[1:, TILT:].T / 2) for f in (np.cos, np.sin))
+        along, across = np.array([cos, sin]), np.array([-1j * sin, 1j * cos])
+        self.shapes = (round_cos * along + round_sin * across).T  # [resonance, area]
+        self._by_twist = (round_cos * across - round_sin * along).T / 2
+        mixing, (later, earlier) = np.eye(len(x)), couples(len(x))
+        mixing[later, earlier] = mixing[earlier, later] = values.correlations
+        swings = self.shapes[:, :, None] * self._responses[:, None]
+        self._mixed = (
+            (mixing @ swings.reshape(len(x), -1).view(np.float64))
+            .view(np.complex128)
+            .reshape(swings.shape)
         )
-        self._excess = observed.density / (self._density * np.exp(log_colour)) - 1
-        misfit = observed.counts @ (self._excess + np.log(self._density) + log_colour)
-        # NaN where the density is negative, which loses every comparison.
-        self.cost = float(misfit + self._precisions @ self._offsets**2 / 2)
+        # Before colour and delay: the two powers, and the partner's regression on the area.
+        self.powers = (self._mixed.conj() * swings).real.sum(0)
+        self.follows = (self._mixed[:, 0].conj() * swings[:, 1]).sum(0) / self.powers[0]
+        self.rest = self.powers[1] - abs(self.follows) ** 2 * self.powers[0]
+        log_colour = rows[0, COLOUR] @ LOG_COLOURS
+        self.colour = np.exp(log_colour)
+        self.turn = np.exp(-2j * np.pi * rows[0, DELAY] * BINS_HZ)
+        own, partner, real, imaginary = spectrum.density / self.colour
+        self._own = own / self.powers[0]
+        misfit = self._own + np.log(self.powers[0]) + log_colour
+        if spectrum.areas == 2:
+            self._cross = (real + 1j * imaginary) * self.turn - self.follows * own
+            followed = (self.follows.conj() * (2 * self._cross + self.follows * own)).real
+            self._partner = (partner - followed) / self.rest
+            misfit += self._partner + np.log(self.rest) + log_colour
+        self._offsets = (values.flat() - means.flat()) / spreads.flat()
+        self.misfit = float(spectrum.counts @ misfit)
+        self.cost = self.misfit + float(self._offsets @ self._offsets) / 2
 
     def refined(self, steps: int, tolerance: float) -> "Model":
         """Fisher scoring, with shorter steps after one that fails."""
         model, reach = self, 1.0
         for _ in range(steps):
-            root, score = model._root, model._score
-            if score @ score < tolerance:
+            if model.score @ model.score < tolerance:
                 break
-            step = score @ root
+            step = model.score @ model.root
             step *= reach / max(1, abs(step).max() / LONGEST_STEP)
-            trial = Model(self._observed, _wide_enough(model.unknowns + step))
+            values = model.values.shaped(model.values.flat() + step)
+            trial = Model(self.spectrum, values, self.means, self.spreads)
             model, reach = (
                 (trial, min(1, 2 * reach)) if trial.cost < model.cost else (model, reach / 3)
             )
         return model
 
-    def refitted(self, density: Floats) -> "Model":
-        return Model(replace(self._observed, density=density), self.unknowns).refined(5, 0.3)
+    def alone(self) -> "Model":
+        """A copy without the derivatives, which take a third of a megabyte."""
+        copy = Model(self.spectrum, self.values, self.means, self.spreads)
+        copy.errors = self.errors
+        return copy
 
-    def extended(self) -> "Model | None":
-        """With the resonance that a score test favours most, if that is significant."""
-        weights = self._observed.counts / self._density**2
-        explained = TRIAL_SHAPES @ (self._root @ self._slopes * weights).T
-        whole = TRIAL_SQUARES @ weights
-        pull = TRIAL_SHAPES @ (weights * self._excess * self._density)
-        variances = 1.003 * whole - np.vecdot(explained, explained)
-        scores = pull - explained @ self._score
-        best = int((scores / np.sqrt(variances)).argmax())
-        if not scores[best] > LEAST_SCORE * np.sqrt(variances[best]):
-            return None
-        height = max(pull[best] / whole[best], 0.3 * scores[best] / variances[best])
-        added = np.log([*TRIALS[best], height, 1])
-        return Model(self._observed, np.concatenate([self.unknowns, added]))
-
-    @property
-    def colour(self) -> Floats:
-        return np.asarray(np.exp(self.unknowns[COLOURS] @ LOG_COLOURS))
-
-    @property
-    def deviations(self) -> Floats:
-        """[resonance, 4]: standard errors, with everything else unknown too."""
-        return np.asarray(np.linalg.norm(self._root, axis=0)[SMOOTH:].reshape(-1, 4))
+    def whitened(self, swings: Complexes) -> tuple[Complexes, Complexes]:
+        """From [..., area, bin] to what is independent and of unit size under the model."""
+        own = swings[..., 0, :]
+        partner = (swings[..., 1, :] - self.follows * own) * self._scales[1]
+        return own * self._scales[0], partner
 
     @cached_property
-    def _slopes(self) -> Floats:
-        """[unknown, bin]: derivatives of the density."""
-        x = self._x
-        by_x = 2 * x * self._shapes * self._peaks - self._even * self._skew
-        slopes = np.empty((len(self.unknowns), len(BINS_HZ)))
-        slopes[: len(FLOORS)] = self._floors
-        slopes[COLOURS] = LOG_COLOURS * self._density
-        own = slopes[SMOOTH:].reshape(-1, 4, len(BINS_HZ))
-        own[:, LOG_HZ] = by_x * (x + self._hz / self._ratio / BINS_HZ)
-        own[:, LOG_RATIO], own[:, LOG_HEIGHT], own[:, SKEW] = by_x * x, self._peaks, self._even * x
-        return slopes
+    def errors(self) -> Unknowns:
+        """Standard errors, with everything else unknown too."""
+        return self.values.shaped(np.linalg.norm(self.root, axis=0))
 
     @cached_property
-    def _root(self) -> Floats:
+    def residuals(self) -> Floats:
+        """[4, bin], whitened and in standard errors."""
+        excess = np.zeros((4, len(BINS_HZ)))
+        excess[0] = self._own - 1
+        if self.spectrum.areas == 2:
+            cross = self._cross * np.sqrt(2 / (self.powers[0] * self.rest))
+            excess[1:] = self._partner - 1, cross.real, cross.imag
+        return np.asarray(excess * np.sqrt(self.spectrum.counts))
+
+    @cached_property
+    def slopes(self) -> Floats:
+        """[unknown, 4 * bin]: derivatives of the density, as the residuals are measured."""
+        x, count, (later, earlier) = self._x, len(self._x), couples(len(self._x))
+        bell, y = 1 / (1 + x * x), x + self._hz / (self._ratio * EDGES_HZ)
+        by_x = 1j / (1 + self._middle**2)
+        by_hz = (_differences(y) / _differences(x) - _differences(y * bell) / self._turned) / 2
+        by_hz = by_hz + by_x * (y[:, 1:] + y[:, :-1]) / 2
+        by_ratio = by_x * self._middle - (1 + _differences(x * bell) / self._turned) / 2
+        by_tilt = self.shapes[:, ::-1] * (-0.5, 0.5)
+        turned = np.array([self.shapes / 2, by_tilt, self._by_twist])[..., None]
+        own, partner = (part * self._responses for part in self.whitened(turned))
+        own, partner = (
+            np.concatenate([2 * part[:1] * (by_hz, by_ratio), part]).swapaxes(0, 1)
+            for part in (own, partner)
+        )
+        slopes = np.zeros((5 * (count + 1) + len(later), 4, len(BINS_HZ)))
+        rows = slopes[: 5 * (count + 1)].reshape(count + 1, 5, 4, -1)
+        symmetrised(rows[1:], (own, partner), self.whitened(self._mixed[:, None]))
+        own, partner = 2 * own[:, LOG_DRIVE], 2 * partner[:, LOG_DRIVE]
+        symmetrised(
+            slopes[5 * (count + 1) :],
+            (own[later], partner[later]),
+            (own[earlier], partner[earlier]),
+        )
+        areas, weights = self.spectrum.areas, np.sqrt(self.spectrum.counts)
+        rows[0, COLOUR, :areas] = (LOG_COLOURS * weights)[:, None]
+        by_delay = 2j * np.pi * BINS_HZ * self.follows * self.powers[0] * self._scales.prod(0)
+        rows[0, DELAY, 2:] = np.sqrt(2) * by_delay.real, np.sqrt(2) * by_delay.imag
+        return slopes.reshape(len(slopes), -1)
+
+    @cached_property
+    def root(self) -> Floats:
         """RᵀR is the inverse of the information."""
-        whitened = self._slopes * (np.sqrt(self._observed.counts) / self._density)
-        return inverse_root(whitened @ whitened.T, self._precisions)
+        return inverse_root(self.slopes @ self.slopes.T, self.spreads.flat() ** -2)
 
     @cached_property
-    def _score(self) -> Floats:
-        """The likelihood's gradient, in standard errors."""
-        pull = self._slopes @ (self._observed.counts * self._excess / self._density)
-        return np.asarray(self._root @ (pull - self._precisions * self._offsets))
+    def score(self) -> Floats:
+        """The posterior's gradient, in standard errors."""
+        pull = self.slopes @ self.residuals.ravel()
+        return np.asarray(self.root @ (pull - self._offsets / self.spreads.flat()))
+
+    @cached_property
+    def _scales(self) -> Floats:
+        """[area, bin]. They carry the root of each bin's weight, which comes in squared."""
+        variances = np.array(
+            [self.powers[0], self.rest if self.spectrum.areas == 2 else self.rest + np.inf]
+        )
+        return np.asarray(np.sqrt(np.sqrt(self.spectrum.counts) / variances))
 
 
-def fit_spectrum(density: Floats, counts: Floats) -> tuple[Model, Floats]:
-    """Also returns the trend that was divided out of the density first."""
-    rough = np.array([np.ones(len(counts)), LOG_COLOURS[0]])
-    level, slope = np.linalg.solve(rough * counts @ rough.T, rough * counts @ np.log(density))
-    trend = np.exp(level + min(slope + USUAL_FALL, 0) * LOG_COLOURS[0])
-    stiff = PRECISIONS.copy()
-    stiff[COLOURS] *= STIFFNESS
-    observed = _Problem(density / trend, counts, stiff)
-    under = np.sort((observed.density / FLOORS)[:, observed.counts > 0])
-    start = np.zeros(SMOOTH)
-    start[: len(FLOORS)] = np.log(under[:, under.shape[1] // 7])
-    model = Model(observed, start).refined(3, 1)
-    while len(model.resonances) < MAX_RESONANCES and (larger := model.extended()):
-        larger = larger.refined(5, 3)
-        if not larger.cost < model.cost - LEAST_GAIN:
-            break
-        model = larger
-    free = replace(observed, precisions=PRECISIONS)
-    return Model(free, model.unknowns).refined(15, 0.3), trend
+def symmetrised(
+    out: Floats, one: tuple[Complexes, Complexes], other: tuple[Complexes, Complexes]
+) -> None:
+    """Writes a b* + b a* as [..., 4, bin], scaled so that its norm is Frobenius's."""
+    first, second = 2 * other[0].conj(), 2 * other[1].conj()
+    out[..., 0, :], out[..., 1, :] = (one[0] * first).real, (one[1] * second).real
+    cross = one[1] * (first / np.sqrt(2))
+    back = one[0] * (second / np.sqrt(2))
+    np.add(cross.real, back.real, out=out[..., 2, :])
+    np.subtract(cross.imag, back.imag, out=out[..., 3, :])
 
 
-def _wide_enough(unknowns: Floats) -> Floats:
-    resonances = unknowns[SMOOTH:].reshape(-1, 4)
-    least = np.log(LEAST_HALF_WIDTH_HZ) - resonances[:, LOG_HZ]
-    resonances[:, LOG_RATIO] = np.maximum(resonances[:, LOG_RATIO], least)
-    return unknowns
+def _differences(at_edges: Floats) -> Floats:
+    return at_edges[:, 1:] - at_edges[:, :-1]

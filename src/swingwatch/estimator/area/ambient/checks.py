@@ -1,0 +1,120 @@
+"""Does the model hold? Each resonance is checked over time, and read again where it does not."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from swingwatch.arrays import Ints
+from swingwatch.estimator.area.ambient.bursts import find_bursts
+from swingwatch.estimator.area.ambient.calm import Tone
+from swingwatch.estimator.area.ambient.changes import Change, find_changes
+from swingwatch.estimator.area.ambient.drift import held_still, may_drift
+from swingwatch.estimator.area.ambient.envelope import Envelope
+from swingwatch.estimator.area.ambient.readings import (
+    Reading,
+    frequencies_hz,
+    read,
+    refitted,
+    rows_near,
+)
+from swingwatch.estimator.area.ambient.stretch import Stretch
+from swingwatch.estimator.area.ambient.whittle import LOG_DRIVE, LOG_RATIO, Model
+from swingwatch.estimator.model import BAND_HZ
+from swingwatch.estimator.tuning import ambient as tuning
+
+
+@dataclass(frozen=True)
+class Findings:
+    readings: dict[int, Reading]  # by the model's rows
+    tones: list[Tone]  # peaks that turned out to be no modes
+
+    def replacing(self, rows: Ints, found: Reading | Tone) -> "Findings":
+        rest = {row: reading for row, reading in self.readings.items() if row not in rows}
+        if isinstance(found, Tone):
+            return Findings(rest, [*self.tones, found])
+        return Findings(rest | {int(rows[0]): found}, self.tones)
+
+
+def check_span(stretch: Stretch, model: Model) -> Findings:
+    """Reads every resonance, the tallest first."""
+    hz, unknowns = frequencies_hz(model), model.rows
+    order = (2 * unknowns[:, LOG_RATIO] - unknowns[:, LOG_DRIVE]).argsort().tolist()
+    plain = {row: read(model, row, stretch) for row in order if BAND_HZ[0] < hz[row] < BAND_HZ[1]}
+    findings = Findings(plain, [])
+    seen: set[int] = set()
+    for row, reading in plain.items():
+        is_wide = reading.hz * reading.pct / 100 > tuning.DRIFT_REACH_HZ
+        if is_wide or row in seen or findings.readings.get(row) is not reading:
+            continue
+        rows = rows_near(model, hz[row], tuning.TONE_REACH_HZ)
+        seen.update(rows.tolist())
+        envelope = Envelope(stretch, model, rows)
+        if envelope.is_steady():
+            findings = findings.replacing(rows, Tone(reading.hz, reading.amplitude_mhz))
+        elif may_drift(envelope) and (followed := _followed(stretch, model, envelope)):
+            findings = findings.replacing(*followed)
+        elif reading.pct < tuning.ALERT_PCT and (
+            found := _without_bursts(stretch, model, envelope, rows)
+        ):
+            findings = findings.replacing(rows, found)
+    return findings
+
+
+def follow_changes(stretch: Stretch, model: Model, findings: Findings) -> Findings:
+    """A mode that has changed is read from the samples since. `stretch` may be the newer."""
+    for change in find_changes(stretch, model):
+        rows, latest = _changed_rows(model, change), stretch.latest(change.since_s)
+        before = [findings.readings.get(row) for row in rows.tolist()]
+        if not any(before) or latest.known_s < tuning.SHORTEST_RUN_S:
+            continue
+        since = refitted(model, rows, change.hz, latest.spectrum())
+        row = len(since.rows) - 1
+        reading = read(since, row, latest)
+        if Envelope(latest, since, np.array([row])).is_steady():
+            findings = findings.replacing(rows, Tone(reading.hz, reading.amplitude_mhz))
+        elif not any(_outranks(old, reading) for old in findings.readings.values()):
+            findings = findings.replacing(rows, reading)
+    return findings
+
+
+def _outranks(whole: Reading, recent: Reading) -> bool:
+    """A drift or a burst is a change too. Only a fresh fall overrules what was read without it."""
+    is_fresh_fall = recent.pct < whole.pct and recent.span_s < 2 * tuning.LEAST_SPAN_S
+    is_near = abs(whole.hz - recent.hz) < tuning.DRIFT_REACH_HZ
+    return whole.is_mended and is_near and not is_fresh_fall
+
+
+def _followed(stretch: Stretch, model: Model, envelope: Envelope) -> tuple[Ints, Reading] | None:
+    """The rows that one drifting mode explains better, and its reading."""
+    transforms, hz, freedom = held_still(envelope, stretch.transforms)
+    if not len(rows := rows_near(model, hz, 0.7 * tuning.DRIFT_REACH_HZ)):
+        return None
+    still = refitted(model, rows, hz, stretch.spectrum(transforms))
+    if not model.misfit - still.misfit > tuning.DRIFT_GAIN * freedom:
+        return None
+    return rows, replace(read(still, len(still.rows) - 1, stretch), is_mended=True)
+
+
+def _without_bursts(
+    stretch: Stretch, model: Model, envelope: Envelope, rows: Ints
+) -> Reading | None:
+    """The model is fitted again without them, since it had bent to explain them."""
+    best_margin, found = 0.0, None
+    for count, bursts in find_bursts(envelope):
+        transforms = stretch.transforms.copy()
+        transforms[:, envelope.bins] -= bursts
+        rest = refitted(model, rows, envelope.hz[0], stretch.spectrum(transforms))
+        margin = model.misfit - rest.misfit - tuning.BURST_GAIN * (count + 1)
+        if margin > best_margin:
+            best_margin, reading = margin, read(rest, len(rest.rows) - 1, stretch)
+            found = replace(reading, is_mended=True)
+    return found
+
+
+def _changed_rows(model: Model, change: Change) -> Ints:
+    """Those at its frequency, or else the one in whose width it lies."""
+    if len(rows := rows_near(model, change.hz, 1.4 * tuning.TONE_REACH_HZ)):
+        return rows
+    hz = frequencies_hz(model)
+    apart = np.nan_to_num(abs(1 - change.hz / hz) / np.exp(model.rows[:, LOG_RATIO]), nan=2)
+    return np.flatnonzero((apart == apart.min()) & (apart < 1))

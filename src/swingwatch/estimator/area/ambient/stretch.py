@@ -1,0 +1,60 @@
+"""The calm samples that one fit uses."""
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+
+from swingwatch.arrays import Complexes, Flags, Floats
+from swingwatch.estimator.area.ambient.calm import Calm, Tone, runs, tapered
+from swingwatch.estimator.area.ambient.spectrum import BINS_HZ, Spectrum, binned, transform
+from swingwatch.estimator.area.ambient.trace import TICK_HZ, ticks
+from swingwatch.estimator.tuning.ambient import LEAST_CALM_S, TONE_REACH_HZ
+
+
+@dataclass(frozen=True)
+class Stretch:
+    signals: Floats  # [area, tick]: the area's own, and its partner's if it has one
+    weights: Floats  # [tick]: 1 where both are calm, tapering to 0 elsewhere
+    tones: list[Tone]
+
+    @classmethod
+    def of(cls, calms: list[Calm]) -> "Stretch":
+        weights = tapered(np.logical_and.reduce([calm.flags for calm in calms]))
+        tones = [tone for calm in calms for tone in calm.tones]
+        return cls(np.array([calm.signal for calm in calms]), weights, tones)
+
+    def latest(self, span_s: float) -> "Stretch":
+        kept = slice(-ticks(span_s), None)
+        return replace(self, signals=self.signals[:, kept], weights=tapered(self.weights[kept] > 0))
+
+    @property
+    def is_current(self) -> bool:
+        return bool(self.weights[-ticks(LEAST_CALM_S) :].any())
+
+    @property
+    def span_s(self) -> float:
+        return len(self.weights) / TICK_HZ
+
+    @cached_property
+    def known_s(self) -> float:
+        return float(self.weights @ self.weights) / TICK_HZ
+
+    @property
+    def blur_per_s(self) -> float:
+        """Each cut widens every peak, just as this much more decay would."""
+        return len(runs(self.weights > 0)) / self.known_s
+
+    @cached_property
+    def transforms(self) -> Complexes:
+        return transform(self.signals * self.weights)
+
+    def spectrum(self, transforms: Complexes | None = None) -> Spectrum:
+        """Of its own transforms, or of what a check has made of them."""
+        chosen = self.transforms if transforms is None else transforms
+        return binned(chosen, self.known_s, self.heeds(BINS_HZ))
+
+    def heeds(self, hz: Floats) -> Flags:
+        """False where a tone has been notched out."""
+        tones_hz = [tone.hz for tone in self.tones]
+        return np.asarray((abs(hz[:, None] - tones_hz) > TONE_REACH_HZ).all(1))

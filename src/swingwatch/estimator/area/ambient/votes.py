@@ -1,0 +1,96 @@
+"""An area's readings as its local estimates, and as its cost in the rounds."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from swingwatch.arrays import Complexes, Floats
+from swingwatch.estimator.area.ambient.calm import Tone
+from swingwatch.estimator.area.ambient.history import History
+from swingwatch.estimator.area.ambient.readings import Reading
+from swingwatch.estimator.area.ambient.trace import TICK_HZ, newest_piece, ticks
+from swingwatch.estimator.model import (
+    AMPLITUDE_MHZ,
+    BAND_HZ,
+    COLUMNS,
+    DAMPING_PCT,
+    ERROR_PCT,
+    HZ,
+    MAX_LOCAL_MODES,
+    MAX_SWINGS,
+    PHASE_RAD,
+    POORLY_DAMPED,
+    SPAN_H,
+    SUSTAINED,
+    SWING,
+    LocalFit,
+    Swings,
+    poles_of,
+)
+from swingwatch.estimator.tuning import ambient as tuning
+
+PHASE_WINDOW = np.hanning(ticks(30) + 2)[1:-1]
+
+
+@dataclass(frozen=True)
+class MeasuredPoles:
+    """The likelihood about its maximum: each of the area's poles draws the plan's nearest one."""
+
+    modes: Floats
+
+    def quadratic(self, plan_poles: Complexes) -> tuple[Floats, Floats]:
+        own = poles_of(self.modes[:, HZ], self.modes[:, DAMPING_PCT])
+        apart = abs(own.imag - plan_poles.imag[:, None])
+        nearest = apart.argmin(1)
+        paired = apart.argmin(0)[nearest] == np.arange(len(plan_poles))
+        paired &= apart.min(1) < 2 * np.pi * tuning.DRIFT_REACH_HZ
+        precisions = np.tile(paired / (abs(own) * self.modes[:, ERROR_PCT] / 100)[nearest] ** 2, 2)
+        shifts = own[nearest] - plan_poles
+        return np.diag(precisions), precisions * np.r_[shifts.real, shifts.imag]
+
+
+def as_votes(readings: list[Reading], tones: list[Tone]) -> Floats:
+    votes = np.zeros((len(readings), COLUMNS))
+    for vote, reading in zip(votes, readings, strict=True):
+        apart_hz = min((abs(tone.hz - reading.hz) for tone in tones), default=np.inf)
+        # A wide peak that reaches a tone may be the skirts of the mode beneath it.
+        if apart_hz > max(tuning.TONE_REACH_HZ, reading.hz * reading.pct / 100):
+            is_doubtful = reading.is_mended or apart_hz < tuning.DRIFT_REACH_HZ
+            # One mode has one shape, so a second peak on top of it is forced, or noise.
+            is_doubtful |= sum(abs(r.hz - reading.hz) < tuning.TONE_REACH_HZ for r in readings) > 1
+            error_pct = reading.error_pct * (tuning.DOUBT_FACTOR if is_doubtful else 1)
+            vote[[HZ, DAMPING_PCT, ERROR_PCT]] = reading.hz, reading.pct, error_pct
+            vote[[AMPLITUDE_MHZ, SPAN_H]] = reading.amplitude_mhz, reading.span_s / 3600
+    useful = (votes[:, HZ] >= BAND_HZ[0]) & (votes[:, HZ] <= BAND_HZ[1])
+    votes = votes[useful & (votes[:, DAMPING_PCT] < tuning.BLUNTEST_PCT)]
+    votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]
+    return votes[votes[:, HZ].argsort()]
+
+
+def as_swings(readings: list[Reading], tones: list[Tone]) -> Swings:
+    """What the area reports by itself, so that a mode which few see is not lost."""
+    swings = [(tone.hz, tone.amplitude_mhz, 0.0, SUSTAINED) for tone in tones]
+    swings += [
+        (reading.hz, reading.amplitude_mhz, reading.pct, POORLY_DAMPED)
+        for reading in readings
+        if reading.own_share > 0.5
+        and reading.error_pct < tuning.MAX_ERROR_SHARE * reading.pct
+        and reading.pct + reading.error_pct < tuning.EMERGENCY_PCT
+    ]
+    swings = sorted(swings, key=lambda swing: -swing[1])[:MAX_SWINGS]
+    table = np.zeros(len(swings), SWING)
+    table[["hz", "mhz", "damping_pct", "kind"]] = swings
+    table[["mw", "mvar", "growth_per_s"]] = np.nan
+    return table
+
+
+def with_phases(fit: LocalFit, history: History, end_s: float) -> LocalFit:
+    """Noise gives a mode no phase of its own, so all areas read theirs from one half minute."""
+    last = newest_piece(end_s)
+    trace = history.pieces([last - 1, last]).ravel()
+    offsets = np.arange(len(PHASE_WINDOW)) - (len(PHASE_WINDOW) - 1) / 2
+    signal = np.nan_to_num(trace[-len(PHASE_WINDOW) :], posinf=0, neginf=0) * PHASE_WINDOW
+    ballot = fit.modes.copy()
+    turns = np.outer(ballot[:, HZ], offsets / TICK_HZ)
+    ballot[:, PHASE_RAD] = np.angle(np.exp(-2j * np.pi * turns) @ signal)
+    return replace(fit, modes=ballot)

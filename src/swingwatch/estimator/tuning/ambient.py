@@ -1,0 +1,39 @@
+"""The ambient series. journal/ambient-estimator.md has the trials behind each figure."""
+
+# The spectrum. From 80 bins to 160, the error was the same.
+LOWEST_HZ, HIGHEST_HZ, BINS = 0.08, 1.3, 96
+USUAL_FALL = 1.5  # white loads give a spectrum that falls as about this power of frequency
+
+# Log likelihood that a new resonance must gain, and this much more for each factor e by which it
+# is sharper than the bluntest trial. At 4 and 2, noise split one well damped mode in five.
+RESONANCE_GAIN, SHARPNESS_GAIN = 7.0, 1.5
+TRIAL_RATIOS = (0.04, 0.18)
+# Priors on a damping ratio's logarithm: about 15% in the search, and then about the pair's usual.
+USUAL_RATIO, RATIO_SPREAD, KINDRED_SPREAD = 0.15, 0.55, 0.2
+PHASE_SPREAD_RAD = 0.3  # of two areas in one mode, about none or a half turn
+CORRELATION_SPREAD = 0.2  # of two modes' drives. From 0.1 to 0.2, the error was the same
+DELAY_SPREAD_S = 0.02  # between two areas' clocks and filters: half of a sample or so
+DRIVE_SPREAD = 0.3  # of the logarithm of load noise, from a whole span to its latest minutes
+
+# Power over LOUD_S is loud at LOUD times its lower quartile, until it is back under SETTLED times.
+LOUD_S, LOUD, SETTLED = 6.0, 6.0, 2.0
+SHORTEST_RUN_S, LEAST_CALM_S = 30.0, 100.0
+LINE_OVER_RING = 32.0  # at 22 a natural 1% mode passed for a tone, and at 45 a faint tone got by
+TONE_REACH_HZ = 0.025
+MOST_SHARE = 0.75  # of a span: with less of it, a fit is another fit
+
+# The checks. Each limit lies between what healthy grids and the traps gave.
+STEADY_DEVIATIONS = 3.3  # healthy: under 2.5 in 99 of 100. Unsteady tones: about 8
+DRIFT_S, DRIFT_REACH_HZ = 60.0, 0.08  # how fast and how far a frequency is followed
+DRIFT_DEVIATIONS = 1.5  # only saves work: one healthy peak in 20 is tried
+DRIFT_GAIN = 1.5  # a degree of freedom. Healthy: up to 1. Drifting: 1.6 to 6
+CHANGE_GAIN = 12.0  # about the logarithm of a day's chances
+BURST_GAIN, BURST_SHARE, BURST_LEAVES = 7.5, 0.15, 1.6  # each burst, and one more; of the power
+LONGEST_BURSTS_S = (480, 160)
+DOUBT_FACTOR = 2.0  # on the error of a reading that was mended, or lies beside a tone
+
+# Publishing. The checks need LEAST_SPAN_S to see a drift or a tone, and twice that after a change.
+BLUNTEST_PCT, MAX_ERROR_SHARE, LEAST_SPAN_S = 40.0, 0.35, 280.0
+ERROR_FACTOR, SCATTER_SHARE = 1.1, 0.35  # so that 95% of the intervals hold
+STRAY_SHARE = 1 / 16  # of the areas: honest votes that may err together with the liars
+ALERT_PCT, EMERGENCY_PCT = 5.0, 3.0  # the operators' usual levels

@@ -1,0 +1,89 @@
+"""Where load noise on a steady mode is the wrong model."""
+
+import numpy as np
+import pytest
+from support.traces import (
+    TIMES_S,
+    assert_finds,
+    changing_swing,
+    fit_trace,
+    pair_with,
+    swings,
+    trace_of,
+    vote_near,
+)
+
+from swingwatch.estimator.area.ambient.estimate import fit_traces
+from swingwatch.estimator.model import (
+    DAMPING_PCT,
+    ERROR_PCT,
+    HZ,
+    SPAN_H,
+    SUSTAINED,
+)
+
+SEEDS = range(8)
+
+
+def reading(fit, hz=0.55):
+    return fit.modes[abs(fit.modes[:, HZ] - hz).argmin()]
+
+
+@pytest.mark.parametrize("period_s", [200, 600])
+def test_a_drifting_mode_does_not_read_as_a_safe_one(period_s):
+    hz = 0.55 + 0.09 * np.arcsin(np.sin(2 * np.pi * TIMES_S / period_s)) / np.pi
+    for rng in map(np.random.default_rng, SEEDS):
+        vote = reading(fit_trace(*pair_with(rng, changing_swing(rng, hz, 2.0))))
+        assert vote[HZ] == pytest.approx(0.55, abs=0.045)
+        assert abs(vote[DAMPING_PCT] - 2) < 2.5 * vote[ERROR_PCT] < 1.8
+
+
+def test_an_unsteady_tone_is_a_tone_and_its_neighbour_keeps_its_damping():
+    for rng in map(np.random.default_rng, SEEDS):
+        hz = 0.49 + 0.012 * np.interp(TIMES_S, np.arange(0, 1230, 30), rng.standard_normal(41))
+        forced = 3 * np.sin(2 * np.pi * hz.cumsum() * TIMES_S[1])
+        fit = fit_trace(*pair_with(rng, changing_swing(rng, 0.55, 5.0) + forced))
+        assert vote_near(fit, 0.49) is None
+        assert fit.swings["hz"][fit.swings["kind"] == SUSTAINED] == pytest.approx([0.49], abs=0.015)
+        assert abs(reading(fit)[DAMPING_PCT] - 5) < 3 * reading(fit)[ERROR_PCT]
+
+
+@pytest.mark.parametrize(
+    ("before_pct", "after_pct", "ago_s"), [(10, 2, 180), (10, 2, 600), (1.5, 10, 600)]
+)
+def test_the_span_shortens_to_the_time_since_a_change(before_pct, after_pct, ago_s):
+    pct = np.where(1200 - ago_s > TIMES_S, before_pct, after_pct)
+    fits = [
+        fit_trace(*pair_with(rng, changing_swing(rng, 0.55, pct)))
+        for rng in map(np.random.default_rng, SEEDS)
+    ]
+    votes = np.median([reading(fit) for fit in fits], axis=0)
+    assert votes[DAMPING_PCT] == pytest.approx(after_pct, rel=0.35)
+    assert 3600 * votes[SPAN_H] == pytest.approx(ago_s, abs=60)
+    assert np.median([3600 * reading(fit, 0.8)[SPAN_H] for fit in fits]) == pytest.approx(1200)
+
+
+def test_a_fall_is_seen_without_a_new_search():
+    rng = np.random.default_rng(0)
+    own, partner = pair_with(rng, changing_swing(rng, 0.55, np.where(TIMES_S < 1060, 10, 1)))
+    earlier = fit_traces(own[:3500], partner[:3500])
+    later = fit_traces(own, partner, earlier.baseline)
+    assert later.baseline is earlier.baseline
+    assert reading(earlier.local)[DAMPING_PCT] > 7 > 3 > reading(later.local)[DAMPING_PCT]
+
+
+def test_loads_that_all_grow_change_no_mode():
+    for rng in map(np.random.default_rng, SEEDS):
+        louder = np.where(TIMES_S < 1000, 1, 1.5)
+        fit = fit_trace(*(trace * louder for trace in pair_with(rng, swings(rng)[1])))
+        assert_finds(fit)
+        assert 3600 * fit.modes[:, SPAN_H] == pytest.approx(1200)
+
+
+def test_a_poorly_damped_mode_among_well_damped_ones_keeps_its_reading():
+    readings = []
+    for rng in map(np.random.default_rng, SEEDS):
+        modal = swings(rng, pct=np.array([16, 2.5, 14]))
+        traces = [trace_of(modal.T @ shape, rng) for shape in ([1, 0.5, 1], [-1, 0.3, 0.3])]
+        readings.append(reading(fit_trace(*traces))[DAMPING_PCT])
+    assert np.mean(readings) == pytest.approx(2.5, abs=0.3)

@@ -120,6 +120,7 @@ def test_an_average_that_predates_a_ringdown_cannot_clear_its_alarm(shift):
         (withheld(amplitude=0.2, backed=(1.5, 4.5)), ["raised low_damping alert"]),
         (withheld(amplitude=0.2, backed=(1.0, 2.8)), ["raised low_damping emergency"]),
         (withheld(amplitude=9.0, backed=(1.5, 12)), []),
+        (withheld(backed=(1.5, 12), span_s=110), ["raised low_damping alert"]),
         (withheld(amplitude=9.0), []),
     ],
 )

@@ -2,6 +2,7 @@
 
 # The spectrum. From 80 bins to 160, the error was the same.
 LOWEST_HZ, HIGHEST_HZ, BINS = 0.08, 1.3, 96
+BAND_HZ = (0.1, 1.1)  # of the votes, which need some spectrum on each side
 USUAL_FALL = 1.5  # white loads give a spectrum that falls as about this power of frequency
 
 # Log likelihood that a new resonance must gain, and this much more for each factor e by which it

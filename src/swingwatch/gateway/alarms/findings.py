@@ -113,16 +113,19 @@ class Examiner:
         return self._finding(mode, "withheld", raises, holds, verdict, detail)
 
     def _of_ambient_withheld(self, mode: Withheld) -> Finding | None:
-        """Ambient swings are always faint, so only the range counts. One that spans the
-        threshold says nothing either way."""
+        """Ambient swings are always faint, so size plays no part. A range that spans the
+        threshold says nothing either way, unless the record warns of the mode."""
         if mode.damping_range_pct is None:
             return None
         low, high = mode.damping_range_pct
         raises, holds = self._level_of(high), self._level_of(low)
+        verdict = "A mode is poorly damped" if raises else "A mode may be poorly damped"
+        if mode.may_be_poorly_damped and mode.span_s:  # records without a span warned of noise
+            raises = max(raises, min(holds, Level.ALERT))
         if holds and not raises:
             return None
         detail = f"{_range_words(low, high)}, ambient series"
-        return self._finding(mode, "low_damping", raises, holds, "A mode is poorly damped", detail)
+        return self._finding(mode, "low_damping", raises, holds, verdict, detail)
 
     def _of_notice(self, notice: Notice) -> Finding | None:
         if notice.kind == "oscillating":

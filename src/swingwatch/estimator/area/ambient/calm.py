@@ -22,6 +22,7 @@ RING_BINS = np.r_[-14:-2, 3:15]  # about a line, and clear of its window's main 
 class Tone:
     hz: float
     amplitude_mhz: float
+    is_sure: bool = True  # enough to be reported, and not only to stop a vote
 
 
 @dataclass(frozen=True)

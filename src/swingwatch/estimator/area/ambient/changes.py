@@ -10,14 +10,13 @@ from swingwatch.estimator.area.ambient.readings import frequencies_hz
 from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.trace import TICK_HZ, ticks
 from swingwatch.estimator.area.ambient.whittle import LOG_RATIO, Model
-from swingwatch.estimator.model import BAND_HZ
 from swingwatch.estimator.tuning import ambient as tuning
 
 HOP_S = 18
 FRAME = np.sin(np.pi * (np.arange(ticks(3 * HOP_S)) + 0.5) / ticks(3 * HOP_S))
 LOOK_S = 32.0  # a frame of white noise is worth a new one after so long
 _HZ = np.fft.rfftfreq(256, 1 / TICK_HZ)
-BAND = (BAND_HZ[0] < _HZ) & (BAND_HZ[1] > _HZ)
+BAND = (tuning.BAND_HZ[0] < _HZ) & (tuning.BAND_HZ[1] > _HZ)
 HZ = _HZ[BAND]
 SHORTEST_FRAMES, MAX_CHANGES = 4, 3
 

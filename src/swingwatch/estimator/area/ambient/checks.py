@@ -19,7 +19,6 @@ from swingwatch.estimator.area.ambient.readings import (
 )
 from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.whittle import LOG_DRIVE, LOG_RATIO, Model
-from swingwatch.estimator.model import BAND_HZ
 from swingwatch.estimator.tuning import ambient as tuning
 
 
@@ -39,7 +38,11 @@ def check_span(stretch: Stretch, model: Model) -> Findings:
     """Reads every resonance, the tallest first."""
     hz, unknowns = frequencies_hz(model), model.rows
     order = (2 * unknowns[:, LOG_RATIO] - unknowns[:, LOG_DRIVE]).argsort().tolist()
-    plain = {row: read(model, row, stretch) for row in order if BAND_HZ[0] < hz[row] < BAND_HZ[1]}
+    plain = {
+        row: read(model, row, stretch)
+        for row in order
+        if tuning.BAND_HZ[0] < hz[row] < tuning.BAND_HZ[1]
+    }
     findings = Findings(plain, [])
     seen: set[int] = set()
     for row, reading in plain.items():
@@ -49,8 +52,8 @@ def check_span(stretch: Stretch, model: Model) -> Findings:
         rows = rows_near(model, hz[row], tuning.TONE_REACH_HZ)
         seen.update(rows.tolist())
         envelope = Envelope(stretch, model, rows)
-        if envelope.is_steady():
-            findings = findings.replacing(rows, Tone(reading.hz, reading.amplitude_mhz))
+        if tone := _as_tone(envelope, reading):
+            findings = findings.replacing(rows, tone)
         elif may_drift(envelope) and (followed := _followed(stretch, model, envelope)):
             findings = findings.replacing(*followed)
         elif reading.pct < tuning.ALERT_PCT and (
@@ -70,11 +73,16 @@ def follow_changes(stretch: Stretch, model: Model, findings: Findings) -> Findin
         since = refitted(model, rows, change.hz, latest.spectrum())
         row = len(since.rows) - 1
         reading = read(since, row, latest)
-        if Envelope(latest, since, np.array([row])).is_steady():
-            findings = findings.replacing(rows, Tone(reading.hz, reading.amplitude_mhz))
+        if tone := _as_tone(Envelope(latest, since, np.array([row])), reading):
+            findings = findings.replacing(rows, tone)
         elif not any(_outranks(old, reading) for old in findings.readings.values()):
             findings = findings.replacing(rows, reading)
     return findings
+
+
+def _as_tone(envelope: Envelope, reading: Reading) -> Tone | None:
+    evidence = envelope.steadiness() / tuning.STEADY_DEVIATIONS
+    return Tone(reading.hz, reading.amplitude_mhz, evidence > 1.6) if evidence > 1 else None
 
 
 def _outranks(whole: Reading, recent: Reading) -> bool:

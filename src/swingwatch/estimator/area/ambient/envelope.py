@@ -51,10 +51,13 @@ class Envelope:
     def filtered(self, response: Floats | float) -> Complexes:
         return np.fft.ifft(self.transform * response)[: len(self.known)]
 
-    def is_steady(self) -> bool:
-        """Noise makes a mode swell and fade. A tone keeps its size while its frequency strays."""
+    def steadiness(self) -> float:
+        """How much less its size varies than a mode's would, in deviations.
+
+        Noise makes a mode swell and fade. A tone keeps its size while its frequency strays.
+        """
         sizes = abs(self.filtered(self.share))[self.known == 1]
         density = self.expected * self.share**2
         looks = density.sum() ** 2 / (density @ density) * len(sizes) / len(density)
         unevenness = sizes.var() / np.mean(sizes**2) / (1 - np.pi / 4)  # 1 for Rayleigh's law
-        return bool(np.log(unevenness) * np.sqrt(looks) < -tuning.STEADY_DEVIATIONS)
+        return float(-np.log(unevenness) * np.sqrt(looks))

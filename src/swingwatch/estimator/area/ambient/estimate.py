@@ -10,7 +10,7 @@ from swingwatch.estimator.area.ambient.checks import Findings, check_span, follo
 from swingwatch.estimator.area.ambient.search import find_resonances
 from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.trace import TICK_HZ
-from swingwatch.estimator.area.ambient.votes import MeasuredPoles, as_swings, as_votes
+from swingwatch.estimator.area.ambient.votes import MeasuredPoles, as_swings, as_votes, with_doubts
 from swingwatch.estimator.area.ambient.whittle import Model
 from swingwatch.estimator.model import LocalFit
 from swingwatch.estimator.tuning import ambient as tuning
@@ -59,8 +59,8 @@ def fit_traces(
             findings = follow_changes(stretch, baseline.model, baseline.findings)
         except np.linalg.LinAlgError:
             return AmbientFit(LocalFit("too_uncertain", swings=swings), stretch.span_s)
-    readings = list(findings.readings.values())
-    votes = as_votes(readings, [*stretch.tones, *findings.tones])
+    readings = with_doubts(list(findings.readings.values()), [*stretch.tones, *findings.tones])
+    votes = as_votes(readings)
     local = LocalFit(
         "too_uncertain",
         modes=votes,

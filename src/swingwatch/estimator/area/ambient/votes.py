@@ -11,7 +11,6 @@ from swingwatch.estimator.area.ambient.readings import Reading
 from swingwatch.estimator.area.ambient.trace import TICK_HZ, newest_piece, ticks
 from swingwatch.estimator.model import (
     AMPLITUDE_MHZ,
-    BAND_HZ,
     COLUMNS,
     DAMPING_PCT,
     ERROR_PCT,
@@ -49,19 +48,27 @@ class MeasuredPoles:
         return np.diag(precisions), precisions * np.r_[shifts.real, shifts.imag]
 
 
-def as_votes(readings: list[Reading], tones: list[Tone]) -> Floats:
-    votes = np.zeros((len(readings), COLUMNS))
-    for vote, reading in zip(votes, readings, strict=True):
+def with_doubts(readings: list[Reading], tones: list[Tone]) -> list[Reading]:
+    """Without those that a tone hides, and with a wider error where the model is rough."""
+    kept = []
+    for reading in readings:
         apart_hz = min((abs(tone.hz - reading.hz) for tone in tones), default=np.inf)
+        # One mode has one shape, so a second peak on top of it is forced, or noise.
+        has_twin = sum(abs(other.hz - reading.hz) < tuning.TONE_REACH_HZ for other in readings) > 1
+        is_doubtful = reading.is_mended or has_twin or apart_hz < tuning.DRIFT_REACH_HZ
+        error_pct = reading.error_pct * (tuning.DOUBT_FACTOR if is_doubtful else 1)
         # A wide peak that reaches a tone may be the skirts of the mode beneath it.
         if apart_hz > max(tuning.TONE_REACH_HZ, reading.hz * reading.pct / 100):
-            is_doubtful = reading.is_mended or apart_hz < tuning.DRIFT_REACH_HZ
-            # One mode has one shape, so a second peak on top of it is forced, or noise.
-            is_doubtful |= sum(abs(r.hz - reading.hz) < tuning.TONE_REACH_HZ for r in readings) > 1
-            error_pct = reading.error_pct * (tuning.DOUBT_FACTOR if is_doubtful else 1)
-            vote[[HZ, DAMPING_PCT, ERROR_PCT]] = reading.hz, reading.pct, error_pct
-            vote[[AMPLITUDE_MHZ, SPAN_H]] = reading.amplitude_mhz, reading.span_s / 3600
-    useful = (votes[:, HZ] >= BAND_HZ[0]) & (votes[:, HZ] <= BAND_HZ[1])
+            kept.append(replace(reading, error_pct=error_pct))
+    return kept
+
+
+def as_votes(readings: list[Reading]) -> Floats:
+    votes = np.zeros((len(readings), COLUMNS))
+    for vote, reading in zip(votes, readings, strict=True):
+        vote[[HZ, DAMPING_PCT, ERROR_PCT]] = reading.hz, reading.pct, reading.error_pct
+        vote[[AMPLITUDE_MHZ, SPAN_H]] = reading.amplitude_mhz, reading.span_s / 3600
+    useful = (votes[:, HZ] >= tuning.BAND_HZ[0]) & (votes[:, HZ] <= tuning.BAND_HZ[1])
     votes = votes[useful & (votes[:, DAMPING_PCT] < tuning.BLUNTEST_PCT)]
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]
     return votes[votes[:, HZ].argsort()]
@@ -69,11 +76,12 @@ def as_votes(readings: list[Reading], tones: list[Tone]) -> Floats:
 
 def as_swings(readings: list[Reading], tones: list[Tone]) -> Swings:
     """What the area reports by itself, so that a mode which few see is not lost."""
-    swings = [(tone.hz, tone.amplitude_mhz, 0.0, SUSTAINED) for tone in tones]
+    swings = [(tone.hz, tone.amplitude_mhz, 0.0, SUSTAINED) for tone in tones if tone.is_sure]
     swings += [
         (reading.hz, reading.amplitude_mhz, reading.pct, POORLY_DAMPED)
         for reading in readings
         if reading.own_share > 0.5
+        and reading.span_s > 2 * tuning.LEAST_SPAN_S
         and reading.error_pct < tuning.MAX_ERROR_SHARE * reading.pct
         and reading.pct + reading.error_pct < tuning.EMERGENCY_PCT
     ]

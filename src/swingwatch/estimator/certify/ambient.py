@@ -62,7 +62,9 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
     is_recent = spans_h < tuning.MOST_SHARE * estimates.entries[peak.areas, :, SPAN_H].max(1)
     is_recent |= spans_h < tuning.MOST_SHARE * np.median(estimates.entries[..., SPAN_H].max(1))
     if is_recent.sum() > enough:
-        is_alarming |= np.sum(is_recent & (highs < tuning.ALERT_PCT)) > enough
+        # These have shown a change already, so one standard error is enough.
+        is_low = peak.votes[:, DAMPING_PCT] + peak.votes[:, ERROR_PCT] < tuning.ALERT_PCT
+        is_alarming |= np.sum(is_recent & is_low) > enough
         low = min(low, float(np.median(lows[is_recent])))
         high = max(high, float(np.median(highs[is_recent])))
         recent_pct = float(np.median(peak.votes[is_recent, DAMPING_PCT]))

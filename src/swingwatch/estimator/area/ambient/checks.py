@@ -74,7 +74,7 @@ def follow_changes(stretch: Stretch, model: Model, findings: Findings) -> Findin
         row = len(since.rows) - 1
         reading = read(since, row, latest)
         if tone := _as_tone(Envelope(latest, since, np.array([row])), reading):
-            findings = findings.replacing(rows, tone)
+            findings = findings.replacing(rows, replace(tone, is_sure=True))  # it also began
         elif not any(_outranks(old, reading) for old in findings.readings.values()):
             findings = findings.replacing(rows, reading)
     return findings

@@ -10,6 +10,7 @@ from functools import partial
 from types import SimpleNamespace
 from typing import cast
 
+from swingwatch.arrays import WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.errors import UserError
 from swingwatch.events.sightings import same_swing
@@ -18,7 +19,7 @@ from swingwatch.gateway.alarms.judge import alarm_events
 from swingwatch.offline.analysis import analyze, plan_jobs
 from swingwatch.phasor.recording import Recording
 from swingwatch.record import Record
-from swingwatch.simulator.scenario import Forced, load_scenario
+from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
 
 SETTINGS = GatewaySettings()
@@ -94,7 +95,8 @@ def _has_cause(alarm: Alarm, world: World) -> bool:
         m.damping_pct for m in world.true_modes(alarm.raised_at) if same_swing(m.frequency_hz, hz)
     ]
     damping_pct = min(dampings, default=math.inf)
-    is_forced = any(isinstance(event, Forced) for event in world.scenario.events)
+    truths = (world.truth(end) for end in (alarm.raised_at, alarm.raised_at - WINDOW_S) if end > 0)
+    is_forced = any(same_swing(tone.frequency_hz, hz) for truth in truths for tone in truth.tones)
     match alarm.kind:
         case "low_damping":
             return damping_pct < SETTINGS.alert_below_pct
@@ -105,7 +107,8 @@ def _has_cause(alarm: Alarm, world: World) -> bool:
         case "withheld" | "poorly_damped" | "sustained":
             return is_forced or damping_pct < SETTINGS.alert_below_pct
         case "unconfirmed":
-            return is_forced or damping_pct < SETTINGS.alert_below_pct or bool(world.hostile)
+            is_lie = not world.hostile.isdisjoint(alarm.areas)
+            return is_forced or damping_pct < SETTINGS.alert_below_pct or is_lie
         case "areas_excluded":
             return not (world.hostile | world.sensor_faults.keys()).isdisjoint(alarm.areas)
     return bool(world.hostile or world.link_faults)

@@ -344,3 +344,14 @@ def test_a_forced_swing_is_called_growing_only_at_first_and_one_odd_window_is_no
     assert shift.windows(20, forced) == ["updated forced emergency"]
     assert shift.windows(1, notice(hz=0.7, amplitude=25)) + shift.windows(5, forced) == []
     assert shift.windows(2, notice(hz=0.7, amplitude=25)) == ["escalated growing emergency"]
+
+
+def test_a_wide_range_alarms_only_once_it_has_outlasted_a_healthy_ringdown(shift):
+    assert shift.windows(11, withheld(backed=(-1, 10))) == []
+    assert shift.windows(1, withheld(backed=(-1, 10))) == ["raised withheld alert"]
+
+
+def test_a_notice_that_is_placed_roughly_does_not_alarm_beside_its_mode(shift):
+    assert shift.windows(3, mode(0.2, 2)) == ["raised low_damping emergency"]
+    assert shift.windows(10, mode(0.2, 2), notice("poorly_damped", 0.24, 12)) == []
+    assert shift.windows(3, mode(0.2, 2), mode(0.24, 4)) == ["raised low_damping alert"]

@@ -30,7 +30,8 @@ def restated(
     event: Happening, alarm: Alarm, finding: Finding, level: Level, end: int
 ) -> AlarmEvent:
     """The alarm, in the words and figures of this finding."""
-    if alarm.confirmed and alarm.source_areas and not finding.source_areas:
+    is_same_cause = alarm.confirmed and finding.kind != "low_damping"
+    if is_same_cause and alarm.source_areas and not finding.source_areas:
         finding = _with_source_of(alarm, finding)
     changed = replace(
         alarm,

@@ -29,7 +29,7 @@ class Finding(NamedTuple):
     areas: Sequence[int] = ()
     source_areas: Sequence[int] = ()
     source: Source | None = None
-    is_faint: bool = False  # barely above the noise, so it must last longer
+    is_weak: bool = False  # barely above the noise, or a wide range, so it must last longer
 
 
 def is_blind(record: Record) -> bool:
@@ -95,22 +95,23 @@ class Examiner:
 
     def _of_withheld(self, mode: Withheld) -> Finding | None:
         """The range that the areas back is judged as a certified interval would be."""
-        level, detail, size = Level.NONE, "not certified", Size(mode.amplitude_mhz or 0.0)
-        if mode.damping_range_pct is not None:
-            low, high = mode.damping_range_pct
-            judged_pct = (low + high) / 2 if size.is_large(self._settings) else high
-            level, detail = self._level_of(judged_pct), _range_words(low, high)
-            if judged_pct < 0:
+        size, backed = Size(mode.amplitude_mhz or 0.0), mode.damping_range_pct
+        is_large, is_noticeable = size.is_large(self._settings), size.is_noticeable(self._settings)
+        level, is_sure, detail = Level.NONE, False, "not certified"
+        if backed is not None:
+            level = self._level_of(sum(backed) / 2 if is_large else backed[1])
+            is_sure, detail = bool(self._level_of(backed[1])), _range_words(*backed)
+            if backed[1] < 0:
                 return self._finding(mode, "growing", level, level, "A mode is growing", detail)
         if not level and not mode.may_be_poorly_damped:
             return None
         # Every ringdown's faint tail may be poorly damped, for all that 20 s can tell.
-        is_noticeable = size.is_noticeable(self._settings)
         raises = max(level, Level.ALERT) if is_noticeable else min(level, Level.ALERT)
         # A large swing that can no longer be measured has not gone away.
-        holds = Level.EMERGENCY if size.is_large(self._settings) else max(raises, Level.ALERT)
-        verdict = "A mode is poorly damped" if level else "A mode may be poorly damped"
-        return self._finding(mode, "withheld", raises, holds, verdict, detail)
+        holds = Level.EMERGENCY if is_large else max(raises, Level.ALERT)
+        verdict = "A mode is poorly damped" if is_sure else "A mode may be poorly damped"
+        found = self._finding(mode, "withheld", raises, holds, verdict, detail)
+        return found._replace(is_weak=backed is not None and not is_sure)
 
     def _of_ambient_withheld(self, mode: Withheld) -> Finding | None:
         """Ambient swings are always faint, so size plays no part. A range that spans the
@@ -143,7 +144,7 @@ class Examiner:
             found = found._replace(
                 text=f"{found.text} {place}: {area_names(notice.areas, self._names)}."
             )
-        return found._replace(is_faint=self._is_faint(notice))
+        return found._replace(is_weak=self._is_faint(notice))
 
     def _is_faint(self, notice: Notice) -> bool:
         return notice.kind != "split" and size_claimed(notice).is_faint(self._settings)

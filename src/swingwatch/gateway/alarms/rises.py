@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 from fractions import Fraction
 from itertools import dropwhile, islice, takewhile
 
+from swingwatch.arrays import WINDOW_S
 from swingwatch.events.event import FAINT_WINDOWS
 from swingwatch.gateway.alarms.alarm import SWING_KINDS, Alarm, AlarmEvent, Kind, Level
 from swingwatch.gateway.alarms.book import Book
@@ -30,6 +31,7 @@ FLICKER = 3  # the agreeing windows may be spread over this many times as many
 WINDOWS_TO_NAME_SOURCE = 3
 RESTATE_EVERY_S = 6
 KIND_KEPT_S = 20
+UNRESOLVED: tuple[Kind, ...] = ("withheld", "poorly_damped", "sustained")
 MOVED_HZ = 0.02  # the alarm follows a wandering swing before it is out of reach
 NEWS_FACTOR = 2  # an alarm is restated when its swing, or its count of areas, has grown this much
 
@@ -48,12 +50,22 @@ def rises(evidence: Evidence, seen: Assessment, book: Book) -> Iterator[AlarmEve
             level = max(_persistent_level(evidence, seen, each) for each in said)
             if early := _unconfirmed_alarm_of(finding, book.active()):
                 yield escalated(early, told, max(level, early.rank), end)
-            else:
+            elif not _is_beside_an_alarm(told, level, book.active()):
                 yield raised(told, level, end, book.alarms)
         elif level > alarm.rank or _starts_growing(evidence, told, level, up):
             yield escalated(alarm, told, level, end)
         elif seen.window.end == end > alarm.changed_at and _is_news(evidence, told, alarm):
             yield restated("updated", alarm, told, alarm.rank, end)
+
+
+def _is_beside_an_alarm(finding: Finding, level: Level, active: Sequence[Alarm]) -> bool:
+    """Without a model, 20 s cannot tell a swing from a neighbour that is alarmed as high."""
+    return finding.kind in UNRESOLVED and any(
+        alarm.kind in SWING_KINDS
+        and alarm.rank >= level
+        and abs((alarm.frequency_hz or 0.0) - (finding.frequency_hz or 0.0)) <= 1 / WINDOW_S
+        for alarm in active
+    )
 
 
 def _best_told(evidence: Evidence, said: Sequence[Finding]) -> Finding:
@@ -72,7 +84,7 @@ def _persistent_level(evidence: Evidence, seen: Assessment, finding: Finding) ->
     def needed(each: Finding) -> int:
         if seen.series == "ambient":
             return AMBIENT_RECORDS_TO_RAISE
-        return FAINT_WINDOWS if each.is_faint else WINDOWS_TO_RAISE[each.kind]
+        return FAINT_WINDOWS if each.is_weak else WINDOWS_TO_RAISE[each.kind]
 
     if not finding.raises:
         return Level.NONE

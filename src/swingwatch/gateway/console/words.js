@@ -22,8 +22,10 @@ export const counted = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s
 
 export const sameSwing = (oneHz, otherHz) => Math.abs(oneHz - otherHz) <= Math.max(0.03, 0.04 * Math.min(oneHz, otherHz));
 
+const WITHHELD = { changing: "has just changed" };
+
 export function verdictOf({ damping_range_pct: range, may_be_poorly_damped: isDoubtful, reason }) {
-  const doubt = isDoubtful ? "may be poorly damped" : plain(reason);
+  const doubt = isDoubtful ? "may be poorly damped" : (WITHHELD[reason] ?? plain(reason));
   return range ? `${interval(range)}%, ${doubt}` : doubt;
 }
 

@@ -7,7 +7,7 @@ and the local modes do not ring. Only the poles, the residues and the common mot
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Complexes, Floats
-from swingwatch.estimator.area.span import FITTED_TOP_HZ, SLOW_POLE
+from swingwatch.estimator.tuning.fit import SLOW_POLE, TOP_HZ
 from swingwatch.simulator.dynamics import first_sample, gather
 from swingwatch.simulator.metering import place_sensors
 from swingwatch.simulator.world import World
@@ -26,7 +26,7 @@ def area_bounds_pct(world: World, area: int, end_s: float, span_s: float) -> Flo
     residues = (sensed[:, : grid.coupled] @ grid.outputs * states / 2)[:, : grid.modes]
     parts = np.hstack([residues.real, residues.imag])
     blends = np.linalg.svd(parts, full_matrices=False)[0].T[:CHANNELS]
-    s = np.asarray(2j * np.pi / span_s * np.arange(1, FITTED_TOP_HZ * span_s), np.complex128)
+    s = np.asarray(2j * np.pi / span_s * np.arange(1, TOP_HZ * span_s), np.complex128)
     noise = span_s * _noise_density(world, blends @ sensed, s)
     whitening = np.linalg.inv(np.linalg.cholesky(noise))
 

@@ -8,7 +8,6 @@ from swingwatch.estimator.model import (
     ERROR_PCT,
     HZ,
     MAX_LOCAL_MODES,
-    MAX_NOTICES,
     poles_of,
 )
 
@@ -40,7 +39,6 @@ def test_one_bad_sensor_never_costs_its_area(fault, sensors):
     samples[1] = FAULTS[fault](samples[1], np.random.default_rng(1))
     fit = fit_window(samples)
     assert_finds(fit)
-    assert not len(fit.notices)
 
 
 @pytest.mark.parametrize("sensors", [1, 30])
@@ -65,10 +63,10 @@ def test_a_large_area_uses_the_few_sensors_that_work():
     samples[:295, LATE] = np.nan
     fit = fit_window(samples)
     assert_finds(fit)
-    assert fit.problem.spectrum.span_s == 20
+    assert fit.problem.ringdown.spectrum.span_s == 20
 
 
-def test_a_blow_during_an_outage_is_not_fitted_across():
+def test_a_disturbance_during_an_outage_is_not_fitted_across():
     samples = swings({4: 80})
     samples[:, between(3, 6)] = np.nan
     assert_finds(fit_window(samples))
@@ -115,8 +113,8 @@ def test_any_samples_give_a_well_formed_fit():
         fit = fit_window(wild_samples(np.random.default_rng(seed)))
         if fit is None:
             continue
-        assert len(fit.modes) <= MAX_LOCAL_MODES and len(fit.notices) <= MAX_NOTICES
-        assert np.isfinite(fit.modes).all() and np.isfinite(fit.notices).all()
+        assert len(fit.modes) <= MAX_LOCAL_MODES
+        assert np.isfinite(fit.modes).all()
         assert ((fit.modes[:, HZ] > BAND_HZ[0]) & (fit.modes[:, HZ] < BAND_HZ[1])).all()
         assert (fit.modes[:, ERROR_PCT] > 0).all()
         if fit.problem:

@@ -7,7 +7,7 @@ from support.swings import MODES, TIMES_S, assert_finds, between, entry_near, sw
 
 from swingwatch.estimator.area.channels import to_steps
 from swingwatch.estimator.area.local import fit_window
-from swingwatch.estimator.area.onsets import calm_from
+from swingwatch.estimator.area.onsets import last_onset
 from swingwatch.estimator.model import (
     AMPLITUDE_MHZ,
     DAMPING_PCT,
@@ -34,7 +34,7 @@ def test_a_ringdown_is_measured_wherever_it_begins(sensors, onset_s):
         ((0.3, 6.0), (0.6, 3.0), (0.64, 5.0)),
         ((0.25, 20.0), (0.7, 14.0)),
         ((0.35, -2.0), (0.7, 5.0)),
-        ((0.13, 8.0), (1.02, 3.0)),
+        ((0.13, 8.0), (1.02, 3.0), (1.9, 4.0)),
         ((0.3, 12.0), (0.5, 1.0), (0.8, 10.0)),
     ],
     ids=["close", "damped", "growing", "band edges", "one unlike the rest"],
@@ -43,11 +43,11 @@ def test_hard_modes_are_measured(modes):
     assert_finds(fit_window(swings({0.5: 150}, modes)), modes)
 
 
-def test_a_smooth_blow_under_a_loud_tone_is_found():
+def test_a_smooth_disturbance_under_a_loud_tone_is_found():
     far = ((0.3, 6.0), (0.45, 5.0))  # they start opposed, so the swing swells from nothing
     samples = swings({5: 25}, far, ambient_mhz=0.1) + tone(0.7, 40)
-    assert fit_window(samples).problem.spectrum.span_s == pytest.approx(15, abs=1)
-    assert calm_from(to_steps(samples), np.zeros(280, bool)) == pytest.approx(130, abs=10)
+    assert fit_window(samples).problem.ringdown.spectrum.span_s == pytest.approx(15, abs=1)
+    assert last_onset(to_steps(samples), np.zeros(280, bool)) == pytest.approx(130, abs=10)
 
 
 def test_a_large_excursion_does_not_bias_the_modes():
@@ -57,16 +57,18 @@ def test_a_large_excursion_does_not_bias_the_modes():
 
 
 @pytest.mark.parametrize("second_mhz", [12, 30, 120])
-def test_the_fit_starts_after_a_second_blow(second_mhz):
+def test_the_fit_starts_after_a_second_disturbance(second_mhz):
     fits = [fit_window(swings({-3: 90, 5: second_mhz}, seed=seed)) for seed in range(7)]
-    assert np.median([fit.problem.spectrum.span_s for fit in fits]) == pytest.approx(14.5, abs=1)
+    assert np.median([fit.problem.ringdown.spectrum.span_s for fit in fits]) == pytest.approx(
+        14.5, abs=1
+    )
     for hz, pct in MODES:
         votes = [fit.modes[np.abs(fit.modes[:, HZ] - hz).argmin(), DAMPING_PCT] for fit in fits]
         assert np.median(votes) == pytest.approx(pct, abs=0.7)
 
 
 @pytest.mark.parametrize("onset_s", [13, 16, 19])
-def test_a_recent_blow_is_a_disturbance_in_progress(onset_s):
+def test_a_recent_disturbance_is_a_disturbance_in_progress(onset_s):
     fit = fit_window(swings({onset_s: 40}))
     assert fit.state == "disturbance_in_progress"
     assert not len(fit.modes)
@@ -76,16 +78,15 @@ def test_a_recent_blow_is_a_disturbance_in_progress(onset_s):
 def test_ambient_data_is_quiet_and_claims_nothing(sensors):
     fits = [fit_window(swings({}, sensors=sensors, seed=seed)) for seed in range(100)]
     assert sum(fit.state == "quiet" for fit in fits) >= 70
-    assert not any(len(fit.notices) for fit in fits)
     assert not any((fit.modes[:, ERROR_PCT] < 0.5).any() for fit in fits)
 
 
 def test_errors_are_honest():
     scores = []
     for seed in range(100):
-        ballot = fit_window(swings({-1: 25}, seed=seed)).modes
+        estimates = fit_window(swings({-1: 25}, seed=seed)).modes
         for hz, pct in MODES:
-            entry = ballot[np.abs(ballot[:, HZ] - hz).argmin()]
+            entry = estimates[np.abs(estimates[:, HZ] - hz).argmin()]
             scores.append((entry[DAMPING_PCT] - pct) / entry[ERROR_PCT])
     assert 0.88 < np.mean(np.abs(scores) < 1.96) < 0.98
     assert 0.75 < np.std(scores) < 1.4
@@ -100,26 +101,34 @@ def test_a_tone_is_steady_with_its_amplitude_and_phase(hz):
     assert abs(np.angle(np.exp(1j * (entry[PHASE_RAD] - 2 * np.pi * hz * 10)))) < 0.05
 
 
-def test_a_ringdown_is_not_forced_and_raises_no_notice():
-    fit = fit_window(swings())
-    assert (abs(fit.modes[:, DAMPING_PCT]) > 0.75).all()
-    assert not len(fit.notices)
-
-
-@pytest.mark.parametrize("hz", [1.12, 1.38, 1.5, 2.05, 2.49])
+@pytest.mark.parametrize("hz", [1.12, 1.38, 1.5, 1.95])
 @pytest.mark.parametrize("growth_per_s", [0, 0.05])
-def test_a_tone_above_the_band_is_a_notice_and_leaves_the_modes_alone(hz, growth_per_s):
+def test_a_fast_tone_is_measured_and_leaves_the_modes_alone(hz, growth_per_s):
     fit = fit_window(swings() + tone(hz, 25, growth_per_s))
-    notice = entry_near(fit.notices, hz)
-    assert notice[DAMPING_PCT] == pytest.approx(-100 * growth_per_s / (2 * np.pi * hz), abs=0.15)
+    pct = entry_near(fit.modes, hz)[DAMPING_PCT]
+    assert pct == pytest.approx(-100 * growth_per_s / (2 * np.pi * hz), abs=0.15)
     assert_finds(fit)
-    assert sorted(fit.modes[:, HZ]) == pytest.approx([hz for hz, _ in MODES], abs=0.01)
 
 
-def test_a_tone_is_still_told_while_a_disturbance_is_in_progress():
-    fit = fit_window(swings({16: 100}) + tone(0.4, 10))
-    assert fit.state == "disturbance_in_progress"
-    assert abs(entry_near(fit.notices, 0.4)[DAMPING_PCT]) < 0.5
+@pytest.mark.parametrize("hz", [2.05, 2.49, 4.4, 5.3, 8.2, 9.4, 10.35, 11.5])
+def test_a_loud_tone_above_the_band_does_not_fold_into_it(hz):
+    fit = fit_window(swings() + tone(hz, 25 if hz < 8 else 120))
+    assert_finds(fit)
+    sure = fit.modes[fit.modes[:, ERROR_PCT] < 1]
+    assert sure[:, HZ] == pytest.approx([hz for hz, _ in MODES], abs=0.01)
+    assert (fit_window(swings({}, ambient_mhz=0.2) + tone(hz, 120)).modes[:, ERROR_PCT] > 1).all()
+
+
+@pytest.mark.parametrize("noise_mhz", [0.5, 2.0])
+def test_a_faint_ringdown_on_a_common_fall_is_measured(noise_mhz):
+    modes = ((0.25, 7.0), (0.6, 5.0))
+    fall_hz = -0.04 * (1 - np.exp(-np.maximum(TIMES_S - 4, 0) / 3))
+    areas = [swings({4: 12}, modes, 1, seed, 0.3, noise_mhz) + fall_hz for seed in range(20)]
+    estimates = np.vstack([fit_window(samples).modes for samples in areas])
+    for hz, pct in modes:
+        votes = estimates[np.abs(estimates[:, HZ] - hz) < 0.02]
+        assert len(votes) >= 15
+        assert np.median(votes[:, DAMPING_PCT]) == pytest.approx(pct, abs=1)
 
 
 @pytest.mark.parametrize(("off_hz", "off_pct"), [(0.003, 0.5), (0.008, 1.5)])
@@ -160,6 +169,6 @@ def test_noise_free_ringdowns_of_another_simulator(case, end_s):
 def test_a_broad_faint_pair_is_not_claimed_precisely():
     pair = swings({-0.1: 6}, ((0.33, 15.0), (0.345, 12.0)), 1, ambient_mhz=0, noise_mhz=0)
     loud = swings({-0.1: 60}, ((0.65, 4.0),), 1, ambient_mhz=0, noise_mhz=0)
-    ballot = fit_window(loud + pair - 60).modes
-    assert entry_near(ballot, 0.65)[ERROR_PCT] < 0.2
-    assert (ballot[ballot[:, HZ] < 0.5, ERROR_PCT] > 1).all()
+    estimates = fit_window(loud + pair - 60).modes
+    assert entry_near(estimates, 0.65)[ERROR_PCT] < 0.2
+    assert (estimates[estimates[:, HZ] < 0.5, ERROR_PCT] > 1).all()

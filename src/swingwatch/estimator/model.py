@@ -10,13 +10,14 @@ from swingwatch.arrays import Complexes, Floats
 from swingwatch.estimator.flows import SwingFlows
 from swingwatch.record import NoticeKind
 
-ESTIMATOR = 2  # it rises with each release that fits the same samples to other figures
-BAND_HZ = (0.1, 1.1)
+ESTIMATOR = 3  # it rises with each release that fits the same samples to other figures
+BAND_HZ = (0.1, 2.0)
 NOTICE_TOP_HZ = 2.5
 MAX_LOCAL_MODES = 8
 MAX_NOTICES = 2
 
-# The columns of an area's local estimates. MODEL_HOLDS is 0 for a mode that failed the check.
+# The columns of an area's local estimates. MODEL_HOLDS is 1 / (1 + misfit), so a mode that
+# fails the check has 0.5 or less.
 HZ, DAMPING_PCT, ERROR_PCT, AMPLITUDE_MHZ, PHASE_RAD, MODEL_HOLDS = range(6)
 COLUMNS = 6
 SPAN_H = MODEL_HOLDS  # in the ambient series it says for how long the model has held, in hours

@@ -1,9 +1,9 @@
-from typing import TypeAlias
+from swingwatch.arrays import Complexes, Floats
 
-# A spectrum's values, s, background and span_s, then the tuning and the poles.
-_Problem: TypeAlias = tuple[bytes, bytes, bytes, float, bytes, bytes]
-
-def refine(
-    problem: _Problem, blow_ago_s: float, /
-) -> tuple[bytes, bytes, float, float, float] | None: ...
-def quadratic(problem: _Problem, model: bytes, /) -> tuple[bytes, float, float] | None: ...
+def mode_rows(
+    shape: tuple[int, ...], bins: int, span_s: float, from_s: float, power: int, *arrays: Complexes
+) -> None: ...
+def whitening(
+    shape: tuple[int, ...], bins: int, coherence: float, *arrays: Complexes | Floats
+) -> None: ...
+def noise_scores(shape: tuple[int, ...], bins: int, *arrays: Complexes | Floats) -> None: ...

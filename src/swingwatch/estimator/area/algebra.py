@@ -3,14 +3,15 @@
 import numpy as np
 from scipy.linalg import lapack
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Complexes, Floats
 
 ROUNDING = 1e-9  # added to a diagonal, in proportion, so that dependent rows do no harm
 
 
 def inverse_root(gram: Floats, ridge: Floats | float) -> Floats:
     """Lower triangular R with RᵀR = (gram + diag(ridge))⁻¹. Overwrites `gram`."""
-    gram.flat[:: len(gram) + 1] = gram.diagonal() * (1 + ROUNDING) + ridge
+    diagonal = np.einsum("ii->i", gram)
+    diagonal += ROUNDING * diagonal + ridge
     root, failed = lapack.dpotrf(gram.T, lower=1, overwrite_a=1)
     if failed:
         raise np.linalg.LinAlgError("the rows are dependent")
@@ -39,3 +40,7 @@ def middle(signals: Floats) -> Floats:
 
 def lower_median(values: Floats) -> float:
     return float(np.sort(values)[(len(values) - 1) // 2])
+
+
+def squared(values: Complexes) -> Floats:
+    return np.asarray((values * values.conj()).real)

@@ -1,17 +1,19 @@
-"""Reduces an area's sensors to three channels, at a rate that suits the fit."""
-
-from dataclasses import dataclass
+"""Reduces an area's samples to steps of a tenth of a second, and its sensors to a few channels."""
 
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Floats
 from swingwatch.estimator.area.algebra import lower_median, middle, principal_axes
+from swingwatch.estimator.tuning import fit as tuning
 
-BLOCK = 3  # samples averaged into one step; a mean of exponentials keeps their poles
+BLOCK = 3  # samples in a step
 STEP_HZ = RATE_HZ // BLOCK
-CHANNELS = 3
-STRAY = 6.0  # times the usual sensor's distance from the others
 EMPTY = 1e-5  # a channel this much weaker than the first holds only rounding
+
+# Nulls at the Chebyshev nodes of what would fold to under 2 Hz take 58 dB or more off all of it.
+_NULLS_HZ = STEP_HZ + 2 * np.cos(np.pi * (np.arange(4) + 0.5) / 4)
+_TAPS = np.poly(np.exp(2j * np.pi / RATE_HZ * np.r_[_NULLS_HZ, -_NULLS_HZ])).real
+ANTI_ALIAS = np.reshape(_TAPS, (-1, BLOCK)) / np.sum(_TAPS)  # [block, sample in it]
 
 
 def low_pass(length: int, cutoff_hz: float, beta: float) -> Floats:
@@ -30,36 +32,28 @@ def frames(signals: Floats, length: int, stride: int = 1) -> Floats:
 
 
 def to_steps(signals: Floats) -> Floats:
-    steps = signals[:, ::BLOCK] + signals[:, 1::BLOCK]
-    steps += signals[:, 2::BLOCK]
-    steps *= 1 / BLOCK
-    return steps
-
-
-def step_gain(hz: Floats) -> Floats:
-    """What averaging into steps leaves of an oscillation's amplitude."""
-    return np.asarray((1 + 2 * np.cos(2 * np.pi * hz / RATE_HZ)) / BLOCK)
+    """A step is a weighted mean of its own samples and the two steps' before, so it lags by one."""
+    oldest, older, steps = (ANTI_ALIAS @ signals.reshape(-1, BLOCK).T).reshape(3, len(signals), -1)
+    steps[:, 2:] += older[:, 1:-1] + oldest[:, :-2]
+    steps[:, 1] = 2 * steps[:, 2] - steps[:, 3]
+    steps[:, 0] = 2 * steps[:, 1] - steps[:, 2]
+    return np.asarray(steps)
 
 
 SWING_TAPS = np.convolve(low_pass(15, 0.75, 3), [-1, 0, 0, 1])
 SWING_STRIDE = 4
 
 
-@dataclass(frozen=True)
-class Channels:
-    signals: Floats  # [channel, step]
-    typical: Floats  # [channel]: the blend of them that is most like a typical sensor
-
-
-def reduce_to_channels(steps: Floats, weights: Floats) -> Channels:
-    """The blends of the sensors [sensor, step] that hold the most inter-area swing."""
+def blends_of(steps: Floats, weights: Floats) -> tuple[Floats, Floats]:
+    """The blends [channel, sensor] of steps [sensor, step] that hold the most inter-area swing,
+    and the blend of those channels that is most like a typical sensor."""
     swings = frames(steps, len(SWING_TAPS), SWING_STRIDE) @ SWING_TAPS
     typical = middle(swings)
-    apart = ((swings - typical) ** 2).sum(1)
-    stray = apart > max(STRAY**2 * lower_median(apart), typical @ typical)
+    apart = np.vecdot(swings - typical, swings - typical)
+    stray = apart > max(tuning.STRAY_SENSOR**2 * lower_median(apart), typical @ typical)
     weights = weights * ~stray
-    blends = principal_axes(swings * weights[:, None], CHANNELS) * weights
+    blends = principal_axes(swings * weights[:, None], tuning.CHANNELS) * weights
     blended = blends @ swings
-    energies = (blended * blended).sum(1) + 1e-300
+    energies = np.vecdot(blended, blended) + 1e-300
     real = energies >= EMPTY**2 * energies[0]
-    return Channels(blends[real] @ steps, (blended @ typical / energies)[real])
+    return blends[real], (blended @ typical / energies)[real]

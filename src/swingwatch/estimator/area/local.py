@@ -1,22 +1,24 @@
-"""An area's own estimate for one window. docs/local-fit.md gives the method."""
+"""An area's own estimate for one window: which modes, and does the model hold?
 
-from dataclasses import replace
+docs/local-fit.md gives the method.
+"""
 
 import numpy as np
 
-from swingwatch.arrays import WINDOW_S, Floats
-from swingwatch.estimator.area.channels import BLOCK, STEP_HZ, to_steps
-from swingwatch.estimator.area.conditioning import Conditioned, condition
-from swingwatch.estimator.area.entries import alarming, sustained, worth_a_vote
-from swingwatch.estimator.area.onsets import calm_from
-from swingwatch.estimator.area.span import Span, SpanFit
-from swingwatch.estimator.model import ERROR_PCT, HZ, MAX_LOCAL_MODES, LocalFit
+from swingwatch.arrays import Floats
+from swingwatch.estimator.area import check
+from swingwatch.estimator.area.channels import STEP_HZ
+from swingwatch.estimator.area.conditioning import condition
+from swingwatch.estimator.area.estimates import worth_a_vote
+from swingwatch.estimator.area.onsets import last_onset
+from swingwatch.estimator.area.prony import PronyProblem
+from swingwatch.estimator.area.refine import settle
+from swingwatch.estimator.area.span import GLANCE, Signals, SpanFit
+from swingwatch.estimator.model import ERROR_PCT, HZ, MAX_LOCAL_MODES, MODEL_HOLDS, LocalFit
+from swingwatch.estimator.tuning import fit as tuning
 
-SHORTEST = 8 * STEP_HZ  # known steps that a span needs
-BEFORE_ONSET, AFTER_ONSET = 2 * STEP_HZ, 3  # steps that are left out around a disturbance
-# Scores of a hidden onset: enough to try a fit after it, and enough to give up if it is too late.
-SUSPECTED, CERTAIN = 3.5, 10.0
-QUIETER = 2.5  # the fit after a suspected onset is taken if its noise is this much lower
+SHORTEST = 8 * STEP_HZ  # known steps that a damping needs
+BLIND = 2 * STEP_HZ  # steps at the lead's start, in which an onset has nothing to stand out from
 
 
 def fit_window(samples: Floats) -> LocalFit | None:
@@ -25,63 +27,79 @@ def fit_window(samples: Floats) -> LocalFit | None:
     if conditioned is None:
         return None
     try:
-        # Where a fit runs away its figures overflow, and no such entry passes the tests below.
+        # Where a fit runs away its figures overflow, and no such estimate is worth a vote.
         with np.errstate(all="ignore"):
-            return _Window(conditioned).fit()
+            return _fit(Signals(conditioned))
     except np.linalg.LinAlgError:
         return LocalFit("too_uncertain")
 
 
-class _Window:
-    def __init__(self, conditioned: Conditioned) -> None:
-        self._steps, self._weights = to_steps(conditioned.deviations_hz), conditioned.weights
-        self._holes = np.asarray(conditioned.holes.reshape(-1, BLOCK).any(1))
-        self._start = max(len(self._holes) - WINDOW_S * STEP_HZ, 0)
-
-    def fit(self) -> LocalFit:
-        onset = calm_from(self._steps, self._holes)
-        calm = max(self._start, onset)
-        span = self._span(calm)
-        if span is None:
-            return self._in_progress(calm)
-        fitted = span.fit_band(onset - AFTER_ONSET if onset else None)
-        if fitted is None:
-            return LocalFit("quiet", notices=span.notices(None))
-        first = fitted.ringdown
-        if first.second_blow_score > SUSPECTED:
-            blow = span.first + round(first.second_blow_s * STEP_HZ)
-            later = self._span(blow + AFTER_ONSET)
-            if later is None and first.second_blow_score > CERTAIN:
-                return self._in_progress(blow + AFTER_ONSET)
-            again = later and later.fit_band(blow)
-            if later and again and again.ringdown.noise_density * QUIETER < first.noise_density:
-                span, fitted = later, again
-        return _report(fitted, span.notices(fitted))
-
-    def _span(self, first: int, beyond: int | None = None) -> Span | None:
-        known = first + np.flatnonzero(~self._holes[first:beyond])
-        if len(known) < SHORTEST:
-            return None
-        return Span(self._steps, self._weights, self._holes, slice(known[0], known[-1] + 1))
-
-    def _in_progress(self, calm: int) -> LocalFit:
-        """A tone from before the blow is still worth a notice: the ringdown will soon mask it."""
-        span = self._span(self._start, max(calm - BEFORE_ONSET, 0))
-        if span is None:
-            return LocalFit("disturbance_in_progress")
-        fitted = span.fit_band()
-        if fitted is not None:
-            entries = fitted.entries
-            fitted = replace(fitted, notices=entries[sustained(entries) | alarming(entries)])
-        return LocalFit("disturbance_in_progress", notices=span.notices(fitted))
-
-
-def _report(fitted: SpanFit, notices: Floats) -> LocalFit:
-    votes = fitted.entries[worth_a_vote(fitted.entries)]
+def _fit(signals: Signals) -> LocalFit:
+    if not signals.stirs(slice(max(signals.window_start - GLANCE // 3, 0), None)):
+        return LocalFit("quiet")
+    first_onset = last_onset(signals.steps, signals.spoilt)
+    span = _span_after(signals, first_onset)
+    if span is None:
+        return LocalFit("disturbance_in_progress")
+    fitted = signals.fit(span, first_onset)
+    if fitted is None:
+        return LocalFit("quiet")
+    fitted, onset = _past_hidden_disturbance(signals, fitted, first_onset)
+    estimates, ringing = fitted.estimates()
+    voting = worth_a_vote(estimates)
+    if onset is None and not (voting & ringing).any():
+        return LocalFit("quiet")
+    if not voting.any():
+        return LocalFit("too_uncertain")
+    estimates[:, MODEL_HOLDS] = 1 / (1 + _misfits(signals, fitted, estimates, first_onset))
+    votes = estimates[voting]
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]
     return LocalFit(
-        "ringdown" if len(votes) else "too_uncertain",
-        modes=votes[votes[:, HZ].argsort()],
-        notices=notices,
-        problem=fitted.ringdown.problem,
+        "ringdown", votes[votes[:, HZ].argsort()], problem=PronyProblem(fitted.ringdown)
     )
+
+
+def _span_after(signals: Signals, onset: int | None) -> slice | None:
+    calm = 0 if onset is None else onset + tuning.AFTER_ONSET
+    return signals.known(max(calm, signals.window_start), signals.end, SHORTEST)
+
+
+def _past_hidden_disturbance(
+    signals: Signals, whole: SpanFit, onset: int | None
+) -> tuple[SpanFit, int | None]:
+    """A fit that holds, and its onset: the part after a hidden disturbance if that is much
+    quieter, or else the whole span with every mode free to start afresh there."""
+    ringdown = whole.ringdown
+    at_s, surprise = check.hidden_disturbance(ringdown)
+    if not surprise > tuning.SUSPECTED:
+        return whole, onset
+    hidden = whole.span.start + round(at_s * STEP_HZ)
+    span = _span_after(signals, hidden)
+    later = span and signals.fit(span, hidden)
+    if later and later.ringdown.noise_density() * tuning.QUIETER < ringdown.noise_density():
+        return later, hidden
+    ringdown.restart_at(at_s)
+    ringdown.step()
+    settle(ringdown, 2)
+    return whole, onset
+
+
+def _misfits(signals: Signals, fitted: SpanFit, estimates: Floats, onset: int | None) -> Floats:
+    """For each mode, the worse of how it drifts and how it disagrees with what came before."""
+    ringdown = fitted.ringdown
+    misfits = check.drift_misfits(ringdown, tuning.NEEDED_DRIFT)
+    if onset is None and (span := signals.known(BLIND, signals.end, SHORTEST)):
+        with_lead = signals.spectrum(span, fitted.blends)
+        misfits = np.maximum(misfits, check.lead_misfits(ringdown, with_lead))
+    if onset is not None and (before := _fit_before(signals, onset)):
+        earlier = before.estimates()[0], before.ringdown.spectrum.span_s
+        misfits = np.maximum(
+            misfits, check.tone_misfits(estimates, ringdown.spectrum.span_s, *earlier)
+        )
+    return np.asarray(np.fmin(misfits, 1e3).clip(0))
+
+
+def _fit_before(signals: Signals, onset: int) -> SpanFit | None:
+    """It ends a second early, as a far disturbance is seen late."""
+    span = signals.known(0, max(onset - STEP_HZ, 0), GLANCE)
+    return signals.fit(span, None) if span and signals.stirs(span) else None

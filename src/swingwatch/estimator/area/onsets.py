@@ -5,11 +5,11 @@ comes on top of a tone is no jump in size, but it spoils a forecast.
 """
 
 import numpy as np
-from scipy.linalg import lapack
 
 from swingwatch.arrays import Flags, Floats
-from swingwatch.estimator.area.algebra import lower_median, middle
+from swingwatch.estimator.area.algebra import inverse_root, lower_median, middle
 from swingwatch.estimator.area.channels import STEP_HZ, frames, low_pass
+from swingwatch.estimator.tuning import fit as tuning
 
 SLOPE_TAPS = np.convolve(low_pass(13, 0.7, 3), [1, -1])
 # A size is compared with the largest over MEMORY steps that ended PAUSE steps before it.
@@ -29,8 +29,8 @@ FIRST_SHARE = 0.15  # of the largest error
 TIMED_WITHIN = 12  # steps
 
 
-def calm_from(steps: Floats, holes: Flags) -> int:
-    """The first step after the last disturbance; 0 if none is seen. `steps` is [sensor, step]."""
+def last_onset(steps: Floats, holes: Flags) -> int | None:
+    """The step at which the last disturbance struck, if one is seen. `steps` is [sensor, step]."""
     slopes = middle(steps[:, 1:] - steps[:, :-1])
     swing = np.abs(np.convolve(slopes.cumsum(), SLOPE_TAPS, "valid"))
     bends = np.diff(slopes)
@@ -40,7 +40,7 @@ def calm_from(steps: Floats, holes: Flags) -> int:
         # A large swing has bends of its own, but no corners.
         _last_jump(np.abs(np.diff(bends, 2)), holes, CLUTTER_JUMP, CORNER_GUARD),
     ) or _last_surprise(slopes, holes)
-    return rough and _timed(rough, slopes, holes)
+    return _timed(rough, slopes, holes) - tuning.ONSET_LAG if rough else None
 
 
 def _last_surprise(slopes: Floats, holes: Flags) -> int:
@@ -71,9 +71,8 @@ def _forecast_errors(slopes: Floats, holes: Flags, lags: int, ahead: int) -> Flo
     weights = known / (np.vecdot(rows, rows) + NOTHING_HZ**2)
     for _ in range(2):  # the second fit leaves the blow out
         weighted = past.T * weights
-        gram = weighted @ past
-        gram.flat[:: lags + 1] += 1e-9 * gram[0, 0] + 1e-30
-        errors: Floats = np.abs(change - past @ lapack.dposv(gram, weighted @ change)[1]) * known
+        root = inverse_root(weighted @ past, 1e-30)
+        errors: Floats = np.abs(change - past @ (root @ (weighted @ change) @ root)) * known
         errors /= lower_median(errors[known]) + NOTHING_HZ
         weights = known / (1 + np.convolve(errors**2, OUTLYING_TAPS, "same")) ** 2
     return errors

@@ -1,97 +1,160 @@
-"""Fits a ringdown to a spectrum. The loops are in `native/`, and this is their only caller."""
+"""The model of a ringdown, and one Gauss-Newton step of it.
 
-from dataclasses import dataclass
-from struct import pack
-from typing import NamedTuple
+In the bins, channel c is the transform of
+
+    Σ_k 2 Re(start_kc exp(p_k t)) + Σ_k Σ_r 2 Re(kick_kr shape_kc exp(p_k (t - t_r))), from t_r on,
+
+and a smooth background. A restart t_r is a moment at which the grid may have been struck unseen.
+"""
 
 import numpy as np
 
-from swingwatch.arrays import Complexes, Floats
-from swingwatch.estimator.area import _ringdown
-from swingwatch.estimator.area.spectrum import Spectrum
+from swingwatch.arrays import Complexes, Flags, Floats
+from swingwatch.estimator.area import priors
+from swingwatch.estimator.area.kernels import mode_rows
+from swingwatch.estimator.area.modes import Modes
+from swingwatch.estimator.area.noise import Noise
+from swingwatch.estimator.area.regression import Regression
+from swingwatch.estimator.area.spectrum import ALIKE_TERMS, Spectrum
+from swingwatch.estimator.tuning import fit as tuning
+
+SLOWEST_TURN_RAD_S = 0.05  # a pole stays off the real axis, where it would meet its mirror
+FASTEST_GROWTH_PER_S = 1.0
 
 
-class Tuning(NamedTuple):
-    """The parts that `bench local_fit` takes out, one at a time."""
-
-    most_passes: int = 28
-    births: int = 4  # modes that may be added to the first guesses
-    phase_spread_rad: float = 0.04  # about the blow's line; 0 leaves the phases free
-    likeness: float = 0.17  # the spread of decay rates about their trend, as a share
-    coloured_noise: bool = True
-
-
-TUNING = Tuning()
-
-
-@dataclass(frozen=True)
-class PronyProblem:
-    """An area's share of the distributed problem: its whitened error, about the plan's poles.
-
-    Residues, and poles that the area sees but the plan lacks, are its own affair and are solved
-    away. The regressors are a fitted ringdown and not the noisy data, which would bias damping low.
-    """
-
-    spectrum: Spectrum
-    model: bytes
-
-    def quadratic(self, plan_poles: Complexes) -> tuple[Floats, Floats]:
-        size = 2 * len(plan_poles)
-        answer = _ringdown.quadratic(_packed(self.spectrum, plan_poles), self.model)
-        if answer is None:
-            return np.zeros((size, size)), np.zeros(size)
-        numbers, usual_step, variance = answer
-        table = np.frombuffer(numbers).reshape(-1, size)
-        precision, steps, offsets = np.linalg.inv(table[:size]) / variance, *table[size:]
-        curvature = precision - np.eye(size) / (usual_step**2 * variance)
-        return curvature, precision @ steps + curvature @ offsets
-
-
-@dataclass(frozen=True)
 class Ringdown:
-    poles: Complexes
-    errors: Floats  # of each pole's real part, by the fit's own curvature
-    misfits: Floats  # the same, from the residual near the pole against the mode's energy
-    energies: Floats  # of each mode, in the first channel
-    starts: Complexes  # [pole, channel]: a channel is the sum of 2 Re(start exp(pole t))
-    noise_density: float  # the first channel's, as a geometric mean over the swings
-    second_blow_s: float  # into the span: where one more blow would best explain the residual
-    second_blow_score: float  # deviations above chance
-    problem: PronyProblem
+    """`fit` is the last solve. Its first unknowns are the starts along `phases`, [mode, channel],
+    and then across them. Its last are the poles' steps in decay, and then in frequency."""
 
+    fit: Regression
+    phases: Complexes
 
-def refine(spectrum: Spectrum, guesses: Complexes, blow_ago_s: float | None = None) -> Ringdown:
-    """The first guess is always kept, and the others only if the data need them.
+    def __init__(self, spectrum: Spectrum, guesses: Complexes) -> None:
+        channels = len(spectrum.values)
+        self.spectrum, self.restarts_s = spectrum, spectrum.holes_s
+        self.modes = Modes.at(guesses, channels, len(self.restarts_s))
+        self.noise = Noise(spectrum)
+        self.line: priors.PhaseLine | None = None
+        self.variance = 1.0  # of the whitened residual
+        self.settled = False
+        self._each_channel = np.eye(channels, dtype=complex)
+        self._background_ridge = np.zeros((len(ALIKE_TERMS), channels))
 
-    `blow_ago_s` is about how long before the span the modes were struck, if that is known.
-    """
-    ago_s = np.nan if blow_ago_s is None else blow_ago_s
-    answer = _ringdown.refine(_packed(spectrum, guesses), ago_s)
-    if answer is None:
-        raise np.linalg.LinAlgError("the fit ran away")
-    model, numbers, noise_density, second_blow_s, second_blow_score = answer
-    table = np.frombuffer(numbers, np.complex128).reshape(-1, 3 + spectrum.values.shape[1])
-    poles, starts, span_s = table[:, 0], table[:, 3:], spectrum.span_s
-    twice = 2 * poles.real + 1e-12
-    energies = np.abs(starts[:, 0]) ** 2 * np.expm1(twice * span_s) / twice + 1e-100
-    return Ringdown(
-        poles=poles,
-        errors=table[:, 1].real,
-        misfits=np.sqrt(table[:, 2].real / span_s / energies),
-        energies=energies,
-        starts=starts,
-        noise_density=noise_density,
-        second_blow_s=second_blow_s,
-        second_blow_score=second_blow_score,
-        problem=PronyProblem(spectrum, model),
-    )
+    def restart_at(self, at_s: float) -> None:
+        self.restarts_s += (at_s,)
+        self.modes.kicks = np.pad(self.modes.kicks, ((0, 0), (0, 1)))
 
+    def rows(
+        self, poles: Complexes, starts: Complexes, power: int = 0, from_s: float = 0.0
+    ) -> Complexes:
+        """The whitened bins of each start [mode, channel] times t^power, and of j times it."""
+        span_s = self.spectrum.span_s
+        return mode_rows(self.noise.whitening, span_s, poles, starts[:, None], power, from_s)
 
-def _packed(
-    spectrum: Spectrum, poles: Complexes
-) -> tuple[bytes, bytes, bytes, float, bytes, bytes]:
-    values, s, background = (
-        a.tobytes() for a in (spectrum.values, spectrum.s, spectrum.background)
-    )
-    tuning = pack(f"{len(TUNING)}d", *TUNING)
-    return values, s, background, spectrum.span_s, tuning, np.asarray(poles, complex).tobytes()
+    def rows_by_channel(self, poles: Complexes, phases: Complexes) -> Complexes:
+        starts = phases[:, None, None] * self._each_channel
+        return mode_rows(self.noise.whitening, self.spectrum.span_s, poles, starts)
+
+    def step(self, move_poles: bool = True) -> None:
+        """Solves for everything linear, and for a step of the poles, which it then takes."""
+        modes, spectrum, whitening = self.modes, self.spectrum, self.noise.whitening
+        count, shape = len(modes.poles), modes.starts.shape
+        fit = Regression(spectrum.background.size + 2 * modes.starts.size + 8 * count + 2)
+        self.phases = self.line.phases(modes.poles) if self.line else np.ones(count, complex)
+        rows = self.rows_by_channel(modes.poles, self.phases)
+        along, across = fit.add(rows[0]), fit.add(rows[1])
+        smooth = spectrum.background[:, None, None] * whitening
+        first = fit.add(smooth.reshape(-1, spectrum.values.size)).start
+        background = slice(first, first + self._background_ridge.size)
+        fit.ridge[background] = self._background_ridge.ravel()
+        shapes = modes.shapes() if self.restarts_s else modes.starts
+        kicks = [self._add_kicks(fit, shapes, at_s) for at_s in self.restarts_s]
+        hit = priors.struck(modes.poles)
+        if self.line:
+            precisions = priors.phase_precisions(modes, hit, self.variance, spectrum.span_s)
+            fit.ridge[across] = (precisions / modes.slack).ravel()
+        linear = self._add_slopes(fit, shapes, hit) if move_poles else None
+        fit.solve(np.einsum("ib,iob->ob", spectrum.values, whitening).ravel())
+
+        self.fit, self.variance, x = fit, fit.variance, fit.solution
+        variances, given_poles = fit.variances(), fit.variances(linear)
+        modes.starts = (x[along] + 1j * x[across]).reshape(shape) * self.phases[:, None]
+        scores = x[:linear] ** 2 / given_poles
+        modes.evidence = (scores[along] + scores[across]).reshape(shape).sum(1)
+        modes.evidence[0] = np.inf
+        for restart, place in enumerate(kicks):
+            turned_back = np.vecdot(modes.shapes(), shapes)
+            modes.kicks[:, restart] = (1, 1j) @ x[place].reshape(2, -1) * turned_back
+            modes.evidence += scores[place].reshape(2, -1).sum(0)
+        if self.line:  # a mode that is surely out of phase is let go
+            used = priors.TAILS - fit.ridge[across] * variances[across]
+            strays = x[across] ** 2 * precisions.ravel() / fit.variance
+            modes.slack = np.where(
+                hit[:, None], ((priors.TAILS - 1 + strays) / used).reshape(shape), 1
+            )
+        if linear:
+            self._shrink_background(x[background], given_poles[background])
+            modes.decay_variances = variances[-2 * count : -count]
+            self._move(x[linear:], hit)
+
+    def _add_kicks(self, fit: Regression, shapes: Complexes, at_s: float) -> slice:
+        rows = self.rows(self.modes.poles, shapes, 0, at_s)
+        place = fit.add(rows)
+        fit.ridge[place] = tuning.KICK_RIDGE * np.vecdot(rows, rows).real.ravel()
+        return place
+
+    def _add_slopes(self, fit: Regression, shapes: Complexes, hit: Flags) -> int:
+        """Adds the line's unknowns and the poles', and returns the place of the first."""
+        modes, line = self.modes, self.line
+        slopes = self.rows(modes.poles, modes.starts, 1)
+        for at_s, kicks in zip(self.restarts_s, modes.kicks.T, strict=True):
+            slopes += self.rows(modes.poles, shapes * kicks[:, None], 1, at_s)
+        if line:  # a struck mode's start turns with the line, and as its pole moves along it
+            turning = self.rows(modes.poles, modes.starts * hit[:, None])[1]
+            slopes[1] += line.ago_s * turning
+            turn = fit.add(
+                np.array([hit, modes.poles.imag - priors.PIVOT_RAD_S], complex) @ turning
+            ).start
+            fit.ridge[turn], fit.ridge[turn + 1] = 1, tuning.ONSET_DOUBT_S**-2
+            fit.bias[turn + 1] = (line.seen_ago_s - line.ago_s) / tuning.ONSET_DOUBT_S**2
+        decays, speeds = fit.add(slopes[0]), fit.add(slopes[1])
+        fit.ridge[speeds] = tuning.STEP_RAD_S**-2
+        fit.ridge[decays] = tuning.STEP_RAD_S**-2 + modes.pulls
+        fit.bias[decays] = -modes.pulls * (modes.usual_decays + modes.poles.real)
+        return turn if line else int(decays.start)
+
+    def _shrink_background(self, sizes: Floats, variances: Floats) -> None:
+        """A short span cannot spare data for terms that are not needed (MacKay's update)."""
+        ridge = self._background_ridge
+        variances = variances.reshape(ridge.shape)
+        used = ALIKE_TERMS @ np.abs(1 - ridge * variances)
+        energies = ALIKE_TERMS @ (sizes * sizes + 1e-100).reshape(ridge.shape)
+        self._background_ridge = np.minimum(used / energies, 1e3 / variances)
+
+    def _move(self, changes: Floats, hit: Flags) -> None:
+        modes, line, count = self.modes, self.line, len(self.modes.poles)
+        steps = changes[-2 * count : -count] + 1j * changes[-count:]
+        sizes = np.abs(steps)
+        moving = sizes * sizes > tuning.SETTLED**2 * modes.decay_variances
+        self.settled = not np.count_nonzero(moving & priors.swings(modes.poles))
+        steps /= np.maximum(sizes / tuning.STEP_RAD_S, 1)
+        if line:
+            turn_rad, sooner_s = (
+                min(max(change, -tuning.STEP_RAD_S), tuning.STEP_RAD_S)
+                for change in changes[:2].tolist()
+            )
+            turns = sooner_s * (modes.poles.imag - priors.PIVOT_RAD_S) + line.ago_s * steps.imag
+            modes.starts *= np.exp(1j * hit * (turns + turn_rad))[:, None]
+            self.line = priors.PhaseLine(
+                line.turn_rad + turn_rad, line.ago_s + sooner_s, line.seen_ago_s
+            )
+        poles = modes.poles = modes.poles + steps
+        poles.real = np.minimum(
+            np.maximum(poles.real, -tuning.FASTEST_DECAY_PER_S), FASTEST_GROWTH_PER_S
+        )
+        poles.imag = np.maximum(poles.imag, SLOWEST_TURN_RAD_S)
+
+    def noise_density(self) -> float:
+        """The first channel's, as a geometric mean over the swings."""
+        noise = self.noise.first_channel()[priors.swings(self.spectrum.s)]
+        return float(np.exp(np.log(noise).mean())) * self.variance / self.spectrum.span_s

@@ -9,56 +9,45 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swingwatch.arrays import Complexes, Flags
-from swingwatch.estimator.area.channels import STEP_HZ
+from swingwatch.arrays import RATE_HZ, Complexes, Flags, Floats
+from swingwatch.estimator.tuning import fit as tuning
 
+# The background starts with a polynomial, whose three terms are about as large, and then a ramp.
+ALIKE_TERMS = np.array([[1.0, 1, 1, 0]] * 3 + [[0, 0, 0, 1]])
+MOST_RESTARTS = 2
 HOLE_RANK = 1e-3
-SIDE_BINS = 6
-SIDE_WEIGHTS = np.array([1, 1, 1, 1, 0, 0, 0, 0, 0, 1, 1, 1, 1]) / 8
-TOWERING = 8.0
 
 
 @dataclass(frozen=True)
 class Spectrum:
-    values: Complexes  # [bin, channel]
+    values: Complexes  # [channel, bin]
     s: Complexes  # [bin]: j times the angular frequency
     background: Complexes  # [term, bin]: the fixed terms, then whatever the holes might hold
     span_s: float
+    holes_s: tuple[float, ...]  # the middles of the longest holes
 
 
-def spectrum_of(transform: Complexes, holes: Flags, low_hz: float, top_hz: float) -> Spectrum:
-    """`transform` is the real FFT of [channel, step]. Time 0 is where the first step begins."""
-    span_s = len(holes) / STEP_HZ
-    bins = np.arange(int(low_hz * span_s) + 1, int(top_hz * span_s) + 1)
-    s = np.asarray(2j * np.pi / span_s * bins, np.complex128)
-    scaled = s / abs(s[-1])
+def spectrum_of(channels: Floats, holes: Flags) -> Spectrum:
+    """`channels` is [channel, sample]. Time 0 is half a sample before the first."""
+    span_s = len(holes) / RATE_HZ
+    count = int(tuning.TOP_HZ * span_s)
+    s = np.asarray(2j * np.pi / span_s * np.arange(1, count + 1), np.complex128)
+    scaled = s / s[-1].imag
     # A polynomial for the modes outside the band, and a ramp for a frequency that drifts.
     background = np.array([scaled**0, scaled, scaled * scaled, 1 / s])
+    holes_s: tuple[float, ...] = ()
     if holes.any():
         background = np.concatenate([background, _hole_terms(s, holes)])
-    values = transform[:, bins] * (np.exp(-s / (2 * STEP_HZ)) / STEP_HZ)
-    return Spectrum(values.T, s, background, span_s)
-
-
-def sharpest_peak_hz(
-    transform: Complexes, steps: int, low_hz: float, top_hz: float
-) -> float | None:
-    """Where one bin of a tapered transform towers over those a few bins to each side, if any."""
-    span_s = steps / STEP_HZ
-    first, last = int(low_hz * span_s), int(top_hz * span_s) + 1
-    bins = transform[first - SIDE_BINS - 1 : last + SIDE_BINS + 2]
-    sizes = np.abs(2 * bins[1:-1] - bins[:-2] - bins[2:])
-    sides = np.convolve(sizes, SIDE_WEIGHTS, "valid")
-    centres = sizes[SIDE_BINS:-SIDE_BINS]
-    best = int(np.argmax(centres / (sides + 1e-30)))
-    if centres[best] <= TOWERING * sides[best]:
-        return None
-    below, at, above = sizes[best + SIDE_BINS - 1 : best + SIDE_BINS + 2]
-    return float((first + best + 2 * (above - below) / (below + 2 * at + above)) / span_s)
+        edges = np.flatnonzero(np.diff(holes, prepend=False, append=False)).reshape(-1, 2)
+        longest = (edges[:, 0] - edges[:, 1]).argsort(kind="stable")[:MOST_RESTARTS]
+        holes_s = tuple(edges[longest].mean(1) / RATE_HZ)
+    values = np.fft.rfft(channels)[:, 1 : count + 1] * (np.exp(-s / (2 * RATE_HZ)) / RATE_HZ)
+    return Spectrum(values, s, background, span_s, holes_s)
 
 
 def _hole_terms(s: Complexes, holes: Flags) -> Complexes:
     """A basis for what unknown samples would add to these bins, which the fit then ignores."""
-    impulses = np.exp(-(np.flatnonzero(holes)[:, None] + 0.5) / STEP_HZ * s)
-    _, sizes, basis = np.linalg.svd(impulses.view(np.float64), full_matrices=False)
-    return np.ascontiguousarray(basis[sizes > HOLE_RANK * sizes[0]]).view(np.complex128)
+    impulses = np.exp(-(np.flatnonzero(holes)[:, None] + 0.5) / RATE_HZ * s).view(np.float64)
+    energies, axes = np.linalg.eigh(impulses.T @ impulses)
+    basis = axes.T[energies > HOLE_RANK**2 * energies[-1]]
+    return np.ascontiguousarray(basis).view(np.complex128)

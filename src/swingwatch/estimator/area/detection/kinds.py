@@ -78,7 +78,7 @@ def _judge(sighting: Sighting, modes: Floats) -> _Judgement | None:
     """None if neither the envelope nor the fit can tell."""
     trend, pct_a_rate = sighting.trend, -100 / (2 * math.pi * sighting.hz)
     pct, error_pct = trend.growth_per_s * pct_a_rate, -trend.error_per_s * pct_a_rate
-    near = modes[(abs(modes[:, HZ] - sighting.hz) < SAME_SWING_HZ) & (modes[:, MODEL_HOLDS] > 0)]
+    near = modes[(abs(modes[:, HZ] - sighting.hz) < SAME_SWING_HZ) & (modes[:, MODEL_HOLDS] > 0.5)]
     fitted = near[near[:, DAMPING_PCT].argmin()] if len(near) else None
     if (
         fitted is not None

@@ -1,0 +1,75 @@
+"""Turns a fitted ringdown into local estimates, with errors that can be believed."""
+
+import numpy as np
+
+from swingwatch.arrays import Complexes, Flags, Floats
+from swingwatch.estimator.area import priors
+from swingwatch.estimator.area.algebra import squared
+from swingwatch.estimator.area.check import MOMENTS
+from swingwatch.estimator.area.ringdown import Ringdown
+from swingwatch.estimator.model import (
+    BAND_HZ,
+    DAMPING_PCT,
+    ERROR_PCT,
+    HZ,
+    hz_and_pct,
+)
+from swingwatch.estimator.tuning import fit as tuning
+
+MAX_DAMPING_PCT = 30.0  # beyond this nothing swings
+
+
+def estimates_of(ringdown: Ringdown, typical: Floats, middle_s: float) -> tuple[Floats, Flags]:
+    """One row a pole, and which of them stand out from the ambient.
+
+    `typical` blends the channels into a sensor. `middle_s` is from the span's start to mid-window.
+    """
+    span_s = ringdown.spectrum.span_s
+    poles, variances = priors.own_poles(ringdown.modes)
+    hz, pct = hz_and_pct(poles)
+    waves = np.exp(poles[:, None] * (MOMENTS * span_s))
+    folded = np.vecdot(waves, waves).real
+    starts = _mean_starts(ringdown, waves, folded)
+    energies = squared(starts[:, 0]) * folded * (span_s / len(MOMENTS)) + 1e-100
+    # A weak mode's error is worse than its curvature says: noise that happens to sustain the
+    # mode lowers its damping and its apparent error together. The residual near it does not lie.
+    faintness = np.sqrt(_residual_near(ringdown, poles) / span_s / energies)
+    errors = np.hypot(np.sqrt(variances * ringdown.variance), tuning.RESIDUAL_SHARE * faintness)
+    errors *= np.hypot(1, tuning.WEAKNESS * span_s * faintness)
+    # A broad, faint peak may well be two modes, however clean the samples are.
+    loudest = energies[(hz > BAND_HZ[0]) & (pct < MAX_DAMPING_PCT)].max(initial=0)
+    floor_pct = np.hypot(
+        tuning.LEAST_ERROR_PCT, tuning.BROAD_AND_FAINT * pct**2 * loudest / energies
+    )
+    error_pct = np.hypot(100 * errors / np.abs(poles), floor_pct)
+    seen = starts @ typical
+    phases = np.angle(seen * np.exp(1j * poles.imag * middle_s))
+    rows = np.array([hz, pct, error_pct, 2000 * np.abs(seen), phases, np.ones(len(hz))]).T
+    return rows, faintness < tuning.RINGING
+
+
+def worth_a_vote(estimates: Floats) -> Flags:
+    """Roughly measured modes vote too: the areas' median averages their scatter away."""
+    hz, pct, error_pct = estimates[:, HZ], estimates[:, DAMPING_PCT], estimates[:, ERROR_PCT]
+    useful = (hz > BAND_HZ[0]) & (hz < BAND_HZ[1]) & (np.abs(pct) < MAX_DAMPING_PCT)
+    useful &= (error_pct < tuning.MAX_ERROR_PCT) & (error_pct * hz / 100 < tuning.MAX_ERROR_HZ)
+    return np.asarray(useful)
+
+
+def _mean_starts(ringdown: Ringdown, waves: Complexes, folded: Floats) -> Complexes:
+    """The starts of the unbroken decays that are most like the modes with their kicks."""
+    modes, times_s = ringdown.modes, MOMENTS * ringdown.spectrum.span_s
+    starts = modes.starts
+    for at_s, kicks in zip(ringdown.restarts_s, modes.kicks.T, strict=True):
+        since = np.exp(modes.poles[:, None] * (times_s - at_s)) * (times_s > at_s)
+        starts = starts + modes.shapes() * (kicks * np.vecdot(waves, since) / folded)[:, None]
+    return starts
+
+
+def _residual_near(ringdown: Ringdown, poles: Complexes) -> Floats:
+    """The first channel's residual power within about 1 rad/s, which no model of noise can hide."""
+    fit, omega = ringdown.fit, ringdown.spectrum.s.imag
+    near = np.exp(-0.5 * (omega - poles.imag[:, None]) ** 2)
+    left = near @ (squared(fit.residual[: len(omega)]) * ringdown.noise.first_channel())
+    freedoms = near @ fit.freedoms[: len(omega)] - tuning.SEARCHED_FREEDOMS
+    return np.asarray(left / np.maximum(freedoms, 1e-3))

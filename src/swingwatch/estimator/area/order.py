@@ -1,0 +1,114 @@
+"""Which poles a ringdown needs: drops the needless, merges twins, and finds the missing."""
+
+import numpy as np
+
+from swingwatch.estimator.area import priors
+from swingwatch.estimator.area.algebra import squared
+from swingwatch.estimator.area.modes import Modes
+from swingwatch.estimator.area.ringdown import Ringdown
+from swingwatch.estimator.tuning import fit as tuning
+
+TRIAL_POLES = 42  # half a bin apart
+
+
+def within_room(ringdown: Ringdown) -> Modes:
+    """The best modes that leave enough degrees of freedom to measure the noise."""
+    modes, spectrum = ringdown.modes, ringdown.spectrum
+    channels, bins = spectrum.values.shape
+    data = (2 * bins - len(spectrum.background)) * channels - tuning.LEAST_SPARE
+    most = max(data // (2 * (channels + len(ringdown.restarts_s) + 1)), 1)
+    return modes[np.sort((-modes.evidence).argsort()[:most])] if len(modes.poles) > most else modes
+
+
+def pruned(modes: Modes, variance: float, needed: float) -> Modes:
+    """Drops poles whose chi-squared is under `needed`, and merges one pair of twins.
+
+    Of two neighbours that could stand in for each other, only the weaker goes.
+    """
+    poles, evidence = modes.poles, modes.evidence
+    apart = np.where(evidence[:, None] > evidence, np.abs(poles[:, None] - poles), np.inf)
+    nearest = apart.min(1)  # of the weaker poles
+    kept = (evidence > needed * variance) | (nearest < tuning.NEIGHBOURS_RAD_S)
+    overlapping = nearest < np.maximum(tuning.TWINS_RAD_S, -tuning.TWINS_DECAYS * poles.real)
+    if np.count_nonzero(overlapping):
+        strong = np.where(overlapping, nearest, np.inf).argmin()
+        weak = apart[strong].argmin()
+        doubt = variance * (modes.decay_variances[strong] + modes.decay_variances[weak])
+        if kept[weak] and nearest[strong] ** 2 < tuning.NEEDED_FREE * doubt:
+            share = evidence[weak] / (evidence[weak] + evidence[strong])
+            poles[strong] += share * (poles[weak] - poles[strong])
+            modes.starts[strong] += modes.starts[weak]
+            kept[weak] = False
+    return modes if np.count_nonzero(kept) == len(kept) else modes[kept]
+
+
+def missing_mode(ringdown: Ringdown) -> Modes | None:
+    """A mode that the pencil missed. It would be in line with the onset, and decay as usual."""
+    modes, fit, line = ringdown.modes, ringdown.fit, ringdown.line
+    channels, hit = modes.starts.shape[1], priors.struck(modes.poles)
+    if line is None or not hit.any() or fit.spare <= tuning.LEAST_SPARE + channels + 2:
+        return None
+    omega = np.linspace(*tuning.SWING_RAD_S, TRIAL_POLES + 1)[1:]
+    rate = modes.usual_decays[0] / priors.decay_trend(modes.poles[0].imag)
+    poles = 1j * omega - rate * priors.decay_trend(omega)
+    phases = line.phases(poles)
+    trials = ringdown.rows_by_channel(poles, phases)[0].reshape(len(poles), channels, -1)
+    scores, sizes = fit.try_rows(trials, fit.variance / squared(modes.starts[hit]).max(0))
+    best = scores.argmax()
+    if not scores[best] > tuning.NEEDED_FREE:
+        return None
+    born = Modes.at(poles[best, None], channels, len(ringdown.restarts_s))
+    born.starts[:] = sizes[best] * phases[best]
+    born.noise_powers[:] = np.exp(np.log(modes.noise_powers + 1e-300).mean())
+    born.usual_decays[:] = -poles[best].real
+    born.pulls[:] = (tuning.LIKENESS * born.usual_decays) ** -2
+    return born
+
+
+def without_an_unresolved_pair(ringdown: Ringdown) -> Modes | None:
+    """Merges two poles that lie within a bin, if nothing else tells them apart. None if no two do.
+
+    Such a pair can mimic any one mode that drifts, or is struck again or forced, and then neither
+    pole is a mode. As one, it leaves the check something to find.
+    """
+    modes, span_s = ringdown.modes, ringdown.spectrum.span_s
+    omega = modes.poles.imag
+    near = np.abs(omega[:, None] - omega) < tuning.RESOLVED_BINS * 2 * np.pi / span_s
+    for first, second in np.argwhere(near).tolist():
+        pair = [first, second]
+        if not 0 < first < second or _told_apart(ringdown, first, second):
+            continue
+        times_s = np.linspace(0, span_s, 21)[:, None]
+        waves = np.exp(times_s * modes.poles[pair])
+        swing, slope = waves @ modes.starts[pair], (waves * modes.poles[pair]) @ modes.starts[pair]
+        merged = modes[np.arange(len(omega)) != second]
+        merged.poles[first] = np.vdot(swing, slope) / np.vdot(swing, swing)
+        wave = np.exp(times_s[:, 0] * merged.poles[first])
+        merged.starts[first] = wave.conj() @ swing / np.vdot(wave, wave)
+        merged.noise_powers[first] += modes.noise_powers[second]
+        merged.slack[first], merged.pulls[first] = modes.slack[pair].max(0), 0
+        return merged
+    return None
+
+
+def _told_apart(ringdown: Ringdown, first: int, second: int) -> bool:
+    """True modes have their own shapes, or else start in line with the onset and decay alike."""
+    modes = ringdown.modes
+    apart = modes.poles[first] - modes.poles[second]
+    alike = 2 * abs(apart.real) < abs(apart.imag)
+    in_line = ringdown.line and modes.slack[[first, second], 0].max() < priors.TAILS
+    return bool(alike and in_line) or _shapes_differ(ringdown, first, second)
+
+
+def _shapes_differ(ringdown: Ringdown, first: int, second: int) -> bool:
+    """Wald's test that the determinant of their starts in two channels is zero."""
+    starts = ringdown.modes.starts
+    if starts.shape[1] < 2:
+        return False
+    (a, b), (c, d) = starts[first, :2], starts[second, :2]
+    slopes = np.zeros_like(starts)
+    slopes[first, :2], slopes[second, :2] = (d, -c), (-b, a)
+    along = (slopes * ringdown.phases[:, None]).ravel()
+    spread = ringdown.fit.root[:, : 2 * along.size] @ np.concatenate([along, 1j * along])
+    variance = np.vdot(spread, spread).real * ringdown.variance / 2
+    return bool(abs(a * d - b * c) ** 2 > tuning.NEEDED_FINAL * variance)

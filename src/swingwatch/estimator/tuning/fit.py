@@ -1,0 +1,65 @@
+"""The tuned constants of an area's own fit. A point is one percentage point of damping ratio.
+
+Unless a line says otherwise, they were set on the tuning seeds of `bench local_fit`, which takes
+the main parts out one at a time: journal/python-fit.md and journal/model-check.md.
+"""
+
+# What is fitted.
+LEAST_SWING_MHZ = 1.5  # over 6 s. Under a third of the faintest real ringdown; loses no answer
+AMBIENT_RANGE = 5.0  # load noise seldom varies more than this in size, over a window
+TOP_HZ = 2.15  # above the band, so that what lies just beyond it is modelled
+CHANNELS, FIT_CHANNELS = 3, 2  # blends of the sensors: for the guesses, and for the fit
+STRAY_SENSOR = 6.0  # times the usual sensor's distance from the others
+ONSET_LAG, AFTER_ONSET = 3, 2  # steps: from a disturbance to its sighting, and to free motion
+
+# The first guesses.
+PENCIL_ORDER, PENCIL_LAGS = 26, 48  # at 5 samples a second
+OVER_AMBIENT = 15.0  # load noise's strongest component is less far above that of rank lags / 3
+SLOW_POLE = -0.15 + 0.25j  # rad/s: the whole grid's common motion, under its governors
+
+# The passes.
+STEP_RAD_S = 0.3  # the prior on one step of a pole, and its longest
+FASTEST_DECAY_PER_S = 2.5
+SETTLED = 0.9  # standard errors that a last step may be
+FREE_PASSES, SEEKING_PASSES, FINAL_PASSES = 3, 20, 8  # the last two are limits
+BIRTHS = 4  # modes that may be added to the guesses
+
+# The model's order. The chi-squared that a pole needs: with free phases or to be born, while
+# modes are sought, and in the end. The last was set on ../shared/field too.
+NEEDED_FREE, NEEDED_SOUGHT, NEEDED_FINAL = 9, 5, 13
+NEIGHBOURS_RAD_S = 0.75  # poles this near can stand in for each other
+TWINS_RAD_S, TWINS_DECAYS = 0.2, 0.7  # and within either of these they may be one
+RESOLVED_BINS = 1.1  # nearer in frequency, two poles need more to tell them apart
+LEAST_SPARE = 6  # degrees of freedom kept back for the noise. Set on a utility's one-sensor export
+
+# The noise.
+FIRST_CORNER_RAD_S = 1.5  # before anything is learnt, slower bins count for less
+FIRST_FLOOR_SHARES = (0.08, 0.3)  # of the first residual: the flat floor, and the rising one
+NOISE_INERTIA = 1.2  # degrees of freedom that a power's last value is worth
+COHERENCE = 0.95  # the share of a channel's noise that another can cancel
+
+# The priors: journal/disturbance-phases.md.
+SWING_RAD_S = (0.8, 7.0)  # of inter-area modes
+LEAST_DECAY_PER_S = 0.03  # of a mode that a disturbance rang
+PHASE_SPREAD_RAD = 0.04  # about the line; 0 leaves the phases free
+ONSET_DOUBT_S = 0.2
+ROUGH_PHASE_RAD, ROUGH_DECAY_PER_S = 0.12, 0.1  # no mode counts as better known, for a prior
+LIKENESS = 0.17  # the spread of decay rates about their trend, as a share
+TREND_RAD_S = 3.7  # where the usual decay rate has doubled
+
+# The standard error, set for coverage: journal/local-estimator.md.
+RESIDUAL_SHARE, WEAKNESS = 0.35, 0.7
+SEARCHED_FREEDOMS = 0.7  # that choosing the poles hides near each
+LEAST_ERROR_PCT = 0.08  # no grid is exactly linear, or has only the modes that can be resolved
+BROAD_AND_FAINT = 1e-4  # set on the NPCC ringdown
+MAX_ERROR_PCT, MAX_ERROR_HZ = 4.5, 0.04  # of a vote
+RINGING = 1 / 13  # 1/s: with no onset, a mode that is no fainter stands out from the ambient
+
+# The check, set on the traps' seeds 11 and 12.
+SUSPECTED = 9.0  # -log of the chance of a hidden disturbance's score
+LEAST_IMPULSE = 0.04  # of the largest mode's start
+QUIETER = 2.5  # the fit after it is taken if its noise is this much lower
+KICK_RIDGE = 1e-4  # the share of a kick that the fit is never taken to cover
+NEEDED_DRIFT, NEEDED_LEAD_DRIFT = 10.0, 8.0  # chi-squared, of four degrees of freedom
+DRIFT_PCT = 0.4  # points rms, of damping or their worth in frequency
+STEADY_FADE = 0.6  # a tone's amplitude changes by less than e to this power, before the onset

@@ -8,8 +8,7 @@ STIRRED_OVER_AMBIENT = 3.2
 # Ambient is never taken for less: real PMUs hum and round at a few tenths of a mHz and a MW.
 LEAST_AMBIENT_MHZ, LEAST_AMBIENT_MW = 0.2, 0.5
 WANDER_HZ = 0.3  # below it those rise with the period, as load wanders in every real recording
-# Nor for more than this times the spectrum's floor, which a narrow swing cannot lift. Load noise
-# on a mode of 2% stands 3.5 times above it.
+# Nor for more than this times the spectrum's floor. Load noise on a 2% mode stands about so high.
 MOST_AMBIENT_OVER_FLOOR = 3.0
 DEFAULT_AMBIENT_MHZ = 1.1  # at most, until it is learnt: 5 mHz is then a swing in the first window
 AMBIENT_MEMORY_S = 600  # long against a mode's own beats, and short against the day's load
@@ -18,14 +17,21 @@ AMBIENT_MEMORY_S = 600  # long against a mode's own beats, and short against the
 PEAK_VALLEY_SHARE = 0.5
 LEAKAGE_SHARE = 0.2  # of a neighbouring peak: what its onset and its side lobes may leave
 LEAST_HALF_CYCLES = 3.4  # two cycles count 3.6 to 4, and two spikes 2
+SAME_SWING_HZ = 0.04  # what the longest span of the fast view can part
+# Inter-area modes lie about 0.2 Hz apart, so for this long after a disturbance they blend.
+BLENDED_S, BLENDED_BELOW_HZ = 7.0, 1.5
+YOUNG_DECAY = 0.25  # over two cycles: a young peak that dies faster waits to be resolved
 
 # An envelope may stray from one exponential by this much of itself, and of the ambient amplitude.
 ENVELOPE_SHARE, ENVELOPE_AMBIENTS = 0.12, 2.0
-LEAST_TREND_S = 8.0  # of envelope, so that one disturbance's onset is not taken for growth
+JUMP_OVER_USUAL = 6.0  # a phasor's bend at a disturbance; the traps' rough forcing stays under it
+# Less than this lets repeated ringdowns of a 0.2 Hz mode pass for one growing swing.
+LEAST_TREND_S, LEAST_TREND_CYCLES = 8.0, 4
+STEADY_CHANGE = 0.25  # of the log of an amplitude, over its trend: any more is growth or decay
 STEADY_PCT = 0.7  # as much damping is read into a steady tone of five times ambient
-POORLY_DAMPED_PCT = 3.0  # the operators' emergency level
+# The operators' emergency level, and the most at which a warning of it is still fair.
+POORLY_DAMPED_PCT, MARGINAL_PCT = 3.0, 4.0
 SURE_ERRORS = 2.5  # a thousand areas each get to raise a notice, so each must be sure
 WARNING_MEMORY_S = 30  # a disturbance hides a trend for up to this long
 
-# Mean frequencies over 16 s differ by under 5 mHz within one grid, after its largest trips.
-SPLIT_HZ = 0.01
+SPLIT_HZ = 0.01  # no area of a whole grid was this far from the median, in any case that we have

@@ -28,16 +28,16 @@ DEFAULT_LOOKS = 2  # what the default is worth
 class AmbientLevel:
     """For one view. A look is one filter's length of new samples."""
 
-    def __init__(self, channels: int, rate_hz: float) -> None:
-        self.table = np.zeros((channels, 4, len(TURNS)))
+    def __init__(self, rate_hz: float) -> None:
+        self.table = np.zeros((0, 4, len(TURNS)))
         self._looks_a_window = np.minimum(STEP_S * rate_hz / LENGTHS, 1)
         memory = self._looks_a_window * AMBIENT_MEMORY_S / STEP_S
         self._most_looks = np.maximum(memory, LEAST_MEMORY_LOOKS)
         self._wander = np.maximum(WANDER_HZ / (TURNS * rate_hz), 1)
 
     @property
-    def has_floor(self) -> bool:
-        return bool(self.table[:, FLOOR_LOOKS, -1].all())
+    def lacks_floor(self) -> Flags:
+        return np.asarray(self.table[:, FLOOR_LOOKS, -1] == 0)
 
     def amplitudes(self, quantities: Ints) -> Floats:
         """[channel, filter], in each channel's unit."""

@@ -7,11 +7,16 @@ import numpy as np
 
 from swingwatch.arrays import Complexes, Floats
 from swingwatch.estimator.area.detection.bank import CYCLES, gain
-from swingwatch.estimator.tuning.detection import ENVELOPE_AMBIENTS, ENVELOPE_SHARE, LEAST_TREND_S
+from swingwatch.estimator.tuning.detection import (
+    ENVELOPE_AMBIENTS,
+    ENVELOPE_SHARE,
+    JUMP_OVER_USUAL,
+    LEAST_TREND_S,
+    YOUNG_DECAY,
+)
 
 LEAST_AMPLITUDE_S, LEAST_FRAME_S = 4.0, 1.0
 MOST_FRAMES = 28
-HEARD = 2.0  # times the ambient amplitude; below it, an envelope is the noise's own
 # Each is longer than the last, and so deafer to neighbouring swings and blinder to a jump.
 SMOOTHINGS = [np.hanning(length + 2)[1:-1] * 2 / (length + 1) for length in (1, 3, 7)]
 
@@ -37,10 +42,7 @@ def amplitudes(changes: Floats, turns: float, rate_hz: float, most: int) -> Floa
 
 
 def is_alone(changes: Floats, turns: float, ambient: float) -> bool:
-    """Whether the last two cycles are those of one swing, which is not dying fast.
-
-    In their first seconds, the modes of a ringdown blend into a peak where none of them is.
-    """
+    """Whether the last two cycles are those of one swing, which is not dying fast."""
     third = round(1 / 3 / turns)  # a mean over it has no third harmonic, and little noise
     signal = np.convolve(changes[-round(2 / turns) :].cumsum(), np.ones(third) / third, "valid")
     time = np.linspace(-0.5, 0.5, len(signal))
@@ -51,7 +53,7 @@ def is_alone(changes: Floats, turns: float, ambient: float) -> bool:
     sizes = np.linalg.lstsq(terms.T, signal)[0]
     left = np.sqrt(2 * np.mean((signal - sizes @ terms) ** 2))
     return bool(
-        left < 0.7 * ENVELOPE_SHARE * np.hypot(*sizes[:2]) + 0.5 * ambient and sizes[-1] > -0.25
+        left < (ENVELOPE_SHARE * np.hypot(*sizes[:2]) + ambient) / 2 and sizes[-1] > -YOUNG_DECAY
     )
 
 
@@ -80,12 +82,12 @@ class Envelope:
             abs(np.convolve(recent, SMOOTHINGS[1], "valid")).max() < least
         )
 
-    def trend(self, ambient: float, least_frames: int) -> Trend:
+    def trend(self, ambient: float, least_cycles: int) -> Trend:
         """A stretch must be two of its frames long, so that a jump within it shows in full."""
         phasors = self._since_jump(ambient)
         for smoothing in SMOOTHINGS:
             hops = len(smoothing) + 1
-            least = max(2 * hops, 2 * least_frames, round(LEAST_TREND_S / self._hop_s))
+            least = max(2 * hops, 2 * least_cycles, round(LEAST_TREND_S / self._hop_s))
             if len(phasors) < least + len(smoothing):
                 break
             sizes = np.abs(np.convolve(phasors, smoothing, "valid")).astype(np.float64)
@@ -101,7 +103,7 @@ class Envelope:
             return self._phasors
         usual = np.sort(bends)[len(bends) // 4]
         allowed = ENVELOPE_AMBIENTS * ambient + ENVELOPE_SHARE * abs(self._phasors[1:-1])
-        jumps = bends > 6 * usual + allowed
+        jumps = bends > JUMP_OVER_USUAL * usual + allowed
         return self._phasors[: jumps.argmax() + 2] if jumps.any() else self._phasors
 
 
@@ -112,7 +114,7 @@ def _longest_exponential(sizes: Floats, ambient: float, least: int, alike: int) 
     """
     ago = np.flatnonzero(sizes > 0)  # a gap's frames are NaN
     sizes = sizes[ago]
-    if len(ago) <= least or sizes[: least + 1].min() < HEARD * ambient:
+    if len(ago) <= least or sizes[: least + 1].min() < ENVELOPE_AMBIENTS * ambient:
         return None
     logs, weights = np.log(sizes), 1 / ((ambient / sizes) ** 2 / 2 + (ENVELOPE_SHARE / 4) ** 2)
     terms = weights * np.array([ago**0, ago, ago**2, logs, ago * logs])
@@ -122,7 +124,7 @@ def _longest_exponential(sizes: Floats, ambient: float, least: int, alike: int) 
     lines = ((by_log - slopes * by_time) / total)[:, None] + slopes[:, None] * ago
     fitted = np.exp(np.minimum(lines, 30))
     strays = abs(sizes - fitted) > ENVELOPE_AMBIENTS * ambient + ENVELOPE_SHARE * fitted
-    strays |= sizes < HEARD * ambient
+    strays |= sizes < ENVELOPE_AMBIENTS * ambient
     first_strays = np.where(strays.any(1), strays.argmax(1), len(ago))
     holding = np.flatnonzero(first_strays > least + np.arange(len(slopes)))
     if not len(holding):

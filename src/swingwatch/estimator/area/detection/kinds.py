@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swingwatch.arrays import Floats
-from swingwatch.estimator.area.detection.detector import SAME_SWING_HZ, Sighting
+from swingwatch.estimator.area.detection.detector import Sighting
 from swingwatch.estimator.model import (
     DAMPING_PCT,
     ERROR_PCT,
@@ -21,7 +21,10 @@ from swingwatch.estimator.model import (
     Swings,
 )
 from swingwatch.estimator.tuning.detection import (
+    MARGINAL_PCT,
     POORLY_DAMPED_PCT,
+    SAME_SWING_HZ,
+    STEADY_CHANGE,
     STEADY_PCT,
     SURE_ERRORS,
     WARNING_MEMORY_S,
@@ -31,6 +34,22 @@ from swingwatch.estimator.tuning.detection import (
 class _Judgement(NamedTuple):
     kind: int
     damping_pct: float  # NaN if it is not known
+
+
+_HEALTHY = _Judgement(OSCILLATING, math.nan)
+
+
+class _Damping(NamedTuple):
+    pct: float
+    error_pct: float
+
+    @property
+    def least_pct(self) -> float:
+        return self.pct - SURE_ERRORS * self.error_pct
+
+    @property
+    def most_pct(self) -> float:
+        return self.pct + SURE_ERRORS * self.error_pct
 
 
 class _Warning(NamedTuple):
@@ -53,7 +72,7 @@ class Classifier:
             warning = (
                 _Warning(end, sighting, judgement) if judgement else self._earlier(end, sighting)
             )
-            kind, damping_pct = warning.judgement if warning else (OSCILLATING, math.nan)
+            kind, damping_pct = warning.judgement if warning else _HEALTHY
             if warning and kind != OSCILLATING:
                 standing.append(warning)
             growth_per_s = sighting.trend.growth_per_s
@@ -75,33 +94,20 @@ class Classifier:
 
 
 def _judge(sighting: Sighting, modes: Floats) -> _Judgement | None:
-    """None if neither the envelope nor the fit can tell."""
-    trend, pct_a_rate = sighting.trend, -100 / (2 * math.pi * sighting.hz)
-    pct, error_pct = trend.growth_per_s * pct_a_rate, -trend.error_per_s * pct_a_rate
+    """None if neither the envelope nor the area's fit can tell."""
     near = modes[(abs(modes[:, HZ] - sighting.hz) < SAME_SWING_HZ) & (modes[:, MODEL_HOLDS] > 0.5)]
-    fitted = near[near[:, DAMPING_PCT].argmin()] if len(near) else None
-    if (
-        fitted is not None
-        and fitted[DAMPING_PCT] - SURE_ERRORS * fitted[ERROR_PCT] > POORLY_DAMPED_PCT
-    ):
-        return _Judgement(
-            OSCILLATING, math.nan
-        )  # two healthy modes can beat into a rising envelope
-    highest_pct = pct + SURE_ERRORS * error_pct
-    if highest_pct < 0 and trend.growth_per_s * trend.span_s > 0.2:
-        return _Judgement(GROWING, pct)
-    if (
-        highest_pct < POORLY_DAMPED_PCT
-        and pct < STEADY_PCT
-        and trend.growth_per_s * trend.span_s > -0.3
-    ):
-        return _Judgement(SUSTAINED, pct)
-    if fitted is not None:
-        pct, error_pct = fitted[DAMPING_PCT], fitted[ERROR_PCT]
-        if pct < POORLY_DAMPED_PCT + 0.3 and pct + SURE_ERRORS * error_pct < POORLY_DAMPED_PCT + 1:
-            return _Judgement(POORLY_DAMPED, pct)
-    elif highest_pct < POORLY_DAMPED_PCT:
-        return _Judgement(POORLY_DAMPED, pct)
-    if pct > POORLY_DAMPED_PCT and pct - SURE_ERRORS * error_pct > STEADY_PCT:
-        return _Judgement(OSCILLATING, math.nan)
-    return None
+    fitted = min((_Damping(*row) for row in near[:, [DAMPING_PCT, ERROR_PCT]]), default=None)
+    if fitted and fitted.least_pct > POORLY_DAMPED_PCT:
+        return _HEALTHY  # two healthy modes can beat into a rising envelope
+    trend, pct_a_rate = sighting.trend, 100 / (2 * math.pi * sighting.hz)
+    seen = _Damping(-trend.growth_per_s * pct_a_rate, trend.error_per_s * pct_a_rate)
+    change = trend.growth_per_s * trend.span_s
+    if seen.most_pct < 0 and change > STEADY_CHANGE:
+        return _Judgement(GROWING, seen.pct)
+    if seen.most_pct < POORLY_DAMPED_PCT and seen.pct < STEADY_PCT and change > -STEADY_CHANGE:
+        return _Judgement(SUSTAINED, seen.pct)
+    if fitted and fitted.pct < POORLY_DAMPED_PCT and fitted.most_pct < MARGINAL_PCT:
+        return _Judgement(POORLY_DAMPED, fitted.pct)
+    if not fitted and seen.most_pct < POORLY_DAMPED_PCT:
+        return _Judgement(POORLY_DAMPED, seen.pct)
+    return _HEALTHY if seen.pct > POORLY_DAMPED_PCT and seen.least_pct > STEADY_PCT else None

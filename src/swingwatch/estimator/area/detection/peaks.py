@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swingwatch.arrays import Floats
-from swingwatch.estimator.area.detection.bank import TURNS, gain
+from swingwatch.estimator.area.detection.bank import CYCLES, TURNS, gain
 from swingwatch.estimator.area.detection.signals import SAMPLES
 from swingwatch.estimator.tuning.detection import (
     LEAKAGE_SHARE,
@@ -20,7 +20,7 @@ from swingwatch.estimator.tuning.detection import (
 
 SPANS = np.rint(SAMPLES * 2 ** (-np.arange(13) / 2)).astype(np.int64)
 PADDED = 2048
-BINS = np.arange(int(1.1 * TURNS[-1] * PADDED)) / PADDED  # cycles a sample
+BINS = np.arange(int(1.15 * TURNS[-1] * PADDED)) / PADDED  # cycles a sample
 _GAINS = gain(BINS) + 1e-9
 MAIN_LOBE, SIDE_LOBES = 2, 5  # a Hann window's, in cycles a span
 _TIME = np.arange(SAMPLES)
@@ -29,7 +29,6 @@ _TIME = np.arange(SAMPLES)
 class Peak(NamedTuple):
     turns: float  # cycles a sample
     width: float  # the same: one over how long it has swung
-    over_ambient: float
     is_clearest: bool  # in its span's spectrum
     is_old: bool  # its span is longer than the last few cycles
 
@@ -68,10 +67,11 @@ def find_peaks(
             turns = (at + (above - below) / (2 * (2 * top - below - above))) / PADDED
             half_cycles = _half_cycles(centred[place, -span:], turns)
             if half_cycles > LEAST_HALF_CYCLES:
-                ratio = float(ratios[place, at])
-                clearest = ratio > 0.8 * ratios[place, PADDED // span :].max()
+                clearest = (
+                    ratios[place, at] > (1 - LEAKAGE_SHARE) * ratios[place, PADDED // span :].max()
+                )
                 peaks.append(
-                    Peak(turns, 2 * turns / half_cycles, ratio, clearest, turns * span > 5)
+                    Peak(turns, 2 * turns / half_cycles, clearest, turns * span > 2 * CYCLES)
                 )
     return peaks
 

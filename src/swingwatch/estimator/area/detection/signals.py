@@ -13,7 +13,7 @@ from swingwatch.estimator.area.conditioning import Conditioned
 
 SAMPLES = (LEAD_S + WINDOW_S) * RATE_HZ
 SLOWER = 10
-MAX_TERMINALS = 32
+MAX_TERMINALS = 64
 MHZ, MW, MVAR = range(3)
 NOISY_WEIGHT = 0.5
 
@@ -78,7 +78,7 @@ class SlowHistory:
         self._changes, self._known = np.zeros((2, channels, SAMPLES), np.float32)
         self._end = 0
 
-    def view(self, fast: View, end: int) -> View:
+    def view(self, fast: View, end: int, is_new: bool) -> View:
         """Takes in the window that ends at `end`. An old one, for a revision, is only read."""
         ahead = (end - self._end) * RATE_HZ // SLOWER
         changes, known = _shifted(self._changes, ahead), _shifted(self._known, ahead)
@@ -86,7 +86,7 @@ class SlowHistory:
         fresh = _decimated(np.concatenate([sensors, fast.changes[fast.sensors :]]))
         changes[:, -fresh.shape[1] :] = fresh
         known[:, -fresh.shape[1] :] = fast.known[:, ::SLOWER][:, -fresh.shape[1] :]
-        if ahead > 0:
+        if is_new:
             self._changes, self._known, self._end = changes, known, end
         return View(RATE_HZ / SLOWER, changes.astype(np.float64), 1, known.astype(np.float64))
 

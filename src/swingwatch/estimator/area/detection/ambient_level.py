@@ -2,13 +2,14 @@
 
 It is the mean power of the windows in which nothing stood out there. A swing that creeps up over
 hours would carry that mean along, so it is capped by a multiple of the spectrum's floor, which a
-narrow swing cannot lift. Until it is learnt, a default stands in.
+narrow swing cannot lift. A grid that grows noisier all at once would never teach it again, so it
+is also never below that floor. Until it is learnt, a default stands in.
 """
 
 import numpy as np
 
 from swingwatch.arrays import STEP_S, Flags, Floats, Ints
-from swingwatch.estimator.area.detection.bank import LENGTHS, TURNS, WHITE_POWERS
+from swingwatch.estimator.area.detection.bank import LENGTHS, TURNS
 from swingwatch.estimator.area.detection.signals import MHZ
 from swingwatch.estimator.tuning.detection import (
     AMBIENT_MEMORY_S,
@@ -21,6 +22,7 @@ from swingwatch.estimator.tuning.detection import (
 
 MEAN, MEAN_LOOKS, LOG_FLOOR, FLOOR_LOOKS = range(4)
 FLOOR_EVERY_S = 10
+MOST_FLOOR_LOOKS = AMBIENT_MEMORY_S / FLOOR_EVERY_S
 LEAST_MEMORY_LOOKS = 30
 DEFAULT_LOOKS = 2  # what the default is worth
 
@@ -33,6 +35,7 @@ class AmbientLevel:
         self._looks_a_window = np.minimum(STEP_S * rate_hz / LENGTHS, 1)
         memory = self._looks_a_window * AMBIENT_MEMORY_S / STEP_S
         self._most_looks = np.maximum(memory, LEAST_MEMORY_LOOKS)
+        self.noise_powers = np.zeros(len(TURNS))  # of the frequency's sensors
         self._wander = np.maximum(WANDER_HZ / (TURNS * rate_hz), 1)
 
     @property
@@ -45,10 +48,9 @@ class AmbientLevel:
         floor = np.exp(log_floor)
         cap = floor * (MOST_AMBIENT_OVER_FLOOR * (1 + 1 / np.maximum(floor_looks, 1))) ** 2
         default = cap.copy()
-        # The first window may hold a disturbance, but not in the top filter, which reads noise.
-        noise = 2 * floor[0, -1] * WHITE_POWERS / WHITE_POWERS[-1]
-        default[0] = np.minimum(cap[0], np.maximum(DEFAULT_AMBIENT_MHZ**2, noise))
+        default[0] = np.minimum(cap[0], np.maximum(DEFAULT_AMBIENT_MHZ**2, 2 * self.noise_powers))
         powers = np.minimum((mean * looks + default * DEFAULT_LOOKS) / (looks + DEFAULT_LOOKS), cap)
+        powers = np.maximum(powers, floor * (floor_looks / MOST_FLOOR_LOOKS) ** 2)
         least = np.where(quantities == MHZ, LEAST_AMBIENT_MHZ, LEAST_AMBIENT_MW)
         return np.asarray(np.maximum(np.sqrt(powers), least[:, None] * self._wander))
 
@@ -59,12 +61,13 @@ class AmbientLevel:
         mean += (powers - mean) * new / (looks + 1e-12)
 
     def learn_floor(self, floors: Floats, seen: Flags, calm: bool) -> None:
-        """A disturbance has a floor of its own, so in one the floor may only come down."""
+        """A disturbance has a floor of its own, so in one the floor rises only slowly."""
         log_floor, looks = self.table[:, LOG_FLOOR], self.table[:, FLOOR_LOOKS]
-        logs = np.log(floors + 1e-12)
-        usable = seen[:, None] & (calm | (logs < log_floor) | (looks == 0))
-        looks[:] = np.minimum(looks + usable, AMBIENT_MEMORY_S / FLOOR_EVERY_S)
-        log_floor += (logs - log_floor) * usable / (looks + 1e-12)
+        rises = np.log(floors + 1e-12) - log_floor
+        if not calm:
+            rises = np.where(looks > 0, np.minimum(rises, 1), rises)
+        looks[seen] = np.minimum(looks[seen] + 1, MOST_FLOOR_LOOKS)
+        log_floor[seen] += rises[seen] / looks[seen]
 
     def keep(self, places: list[int | None]) -> None:
         blank = np.zeros(self.table.shape[1:])

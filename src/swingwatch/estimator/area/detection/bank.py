@@ -10,6 +10,7 @@ REACH = WINDOW_S * RATE_HZ
 TURNS = np.geomspace(CYCLES / REACH, 5 / RATE_HZ, 26)  # cycles a sample
 LENGTHS = np.rint(CYCLES / TURNS).astype(np.int64)
 FLOOR_QUANTILE = 0.3
+NOISE_FILTER = -4  # 3.3 Hz: above the modes, and below half of any stream's rate
 FLOOR_BINS = 8  # at least, to each side; a tone fills four
 
 
@@ -71,3 +72,19 @@ def floor_powers(view: View) -> Floats:
         rank = int(FLOOR_QUANTILE * near.shape[1])
         floors[:, place] = np.partition(near, rank)[:, rank]
     return np.asarray(floors * WHITE_POWERS / TURNS / -np.log(1 - FLOOR_QUANTILE))
+
+
+def noise_powers(view: View) -> Floats:
+    """[filter]: what each would read from the sensors' noise alone, even in a disturbance.
+
+    It is measured by a short filter, in the calmer of the stretches that it fits into the window.
+    """
+    length = LENGTHS[NOISE_FILTER]
+    count = REACH // length
+    changes = view.changes[: view.sensors, -count * length :].reshape(view.sensors, count, length)
+    whole = view.known[0, -count * length :].reshape(count, length).all(1)
+    readings = ((changes @ FILTERS[-length:, :, NOISE_FILTER]) ** 2).sum(2).mean(0)[whole]
+    usual = np.sort(readings)[int(FLOOR_QUANTILE * len(readings))] if len(readings) else 0.0
+    return np.asarray(
+        usual / -np.log(1 - FLOOR_QUANTILE) * WHITE_POWERS / WHITE_POWERS[NOISE_FILTER]
+    )

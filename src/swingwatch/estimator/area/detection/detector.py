@@ -131,6 +131,8 @@ def _sightings(
         else:
             trend = _fast_trend(envelope, slow, channel, hz, ambient)
         sizes = reading.amplitudes(peak)
+        if sizes[row] < STIRRED_OVER_AMBIENT * ambient / 2 and not peak.is_old:
+            continue  # a burst that has ended
         mhz, mw, mvar = reading.loudest(sizes)
         yield Sighting(hz, width_hz, mhz, mw, mvar, sizes[row] / ambient, trend, channel)
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.area.detection import bank
 from swingwatch.estimator.area.detection.ambient_level import AmbientLevel
 from swingwatch.estimator.area.detection.envelope import Envelope, amplitudes
@@ -25,7 +25,7 @@ class Reading:
         self._coverage = bank.coverage(view)
         self._seen = self._coverage[:, -1] > LEAST_COVERAGE
         if (new := self._seen & level.lacks_floor).any():
-            level.learn_floor(bank.floor_powers(view), new, calm=False)
+            self._learn_floor(new, calm=False)
         self._ambient = level.amplitudes(channels.quantities)
         self._row_powers = bank.powers(view)
         self._powers = view.by_channel(self._row_powers)
@@ -81,7 +81,11 @@ class Reading:
         self._level.learn_mean(self._powers, usable)
         if floor_is_due:
             calm = not swings_hz and not self.is_stirred
-            self._level.learn_floor(bank.floor_powers(self.view), self._seen, calm)
+            self._learn_floor(self._seen, calm)
+
+    def _learn_floor(self, channels: Flags, calm: bool) -> None:
+        self._level.learn_floor(bank.floor_powers(self.view), channels, calm)
+        self._level.noise_powers = bank.noise_powers(self.view)
 
     def _reach(self, channel: int) -> int:
         return SAMPLES - int(self.view.known[channel].argmax())

@@ -36,7 +36,10 @@ class AmbientLevel:
         memory = self._looks_a_window * AMBIENT_MEMORY_S / STEP_S
         self._most_looks = np.maximum(memory, LEAST_MEMORY_LOOKS)
         self.noise_powers = np.zeros(len(TURNS))  # of the frequency's sensors
-        self._wander = np.maximum(WANDER_HZ / (TURNS * rate_hz), 1)
+        slowness = WANDER_HZ / (TURNS * rate_hz)
+        self._wander = np.maximum(slowness, 1)
+        # A real grid's ambient falls so steeply past its main modes that they tower over the floor.
+        self._usual_powers = (DEFAULT_AMBIENT_MHZ * np.minimum(slowness, 1)) ** 2
 
     @property
     def lacks_floor(self) -> Flags:
@@ -47,6 +50,7 @@ class AmbientLevel:
         mean, looks, log_floor, floor_looks = self.table.transpose(1, 0, 2)
         floor = np.exp(log_floor)
         cap = floor * (MOST_AMBIENT_OVER_FLOOR * (1 + 1 / np.maximum(floor_looks, 1))) ** 2
+        cap[0] = np.maximum(cap[0], self._usual_powers)
         default = cap.copy()
         default[0] = np.minimum(cap[0], np.maximum(DEFAULT_AMBIENT_MHZ**2, 2 * self.noise_powers))
         powers = np.minimum((mean * looks + default * DEFAULT_LOOKS) / (looks + DEFAULT_LOOKS), cap)

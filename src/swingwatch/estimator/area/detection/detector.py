@@ -4,7 +4,7 @@ A bank of filters says where to look, spectra place each swing, and its envelope
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
@@ -13,7 +13,7 @@ from swingwatch.arrays import RATE_HZ, WINDOW_S, Terminals
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.detection.ambient_level import FLOOR_EVERY_S, AmbientLevel
 from swingwatch.estimator.area.detection.bank import TURNS
-from swingwatch.estimator.area.detection.envelope import Envelope, Trend, is_alone
+from swingwatch.estimator.area.detection.envelope import UNKNOWN, Envelope, Trend, is_alone
 from swingwatch.estimator.area.detection.peaks import Peak
 from swingwatch.estimator.area.detection.reading import Reading
 from swingwatch.estimator.area.detection.signals import SAMPLES, SLOWER, SlowHistory, fast_view
@@ -57,7 +57,7 @@ class Detector:
         self._restore(stored_levels)
         self._slow = SlowHistory(len(self._names))
         self._end: int | None = None
-        self._stirred_end = -WINDOW_S
+        self._stirred_end = self._disturbed_end = -HISTORY_S
         self._followed: list[tuple[str, float]] = []  # the last window's swings: channel and Hz
 
     def look(
@@ -77,6 +77,9 @@ class Detector:
         for reading in fast, slow:
             for row in reading.rows_to_search(self._followed):
                 found += list(_sightings(reading, row, slow, found, disturbed))
+        if is_new and disturbed and fast.is_stirred:
+            self._disturbed_end = end
+        found = [_without_false_trend(s, end - self._disturbed_end) for s in found]
         stirred = fast.is_stirred or slow.is_stirred
         if is_new:
             self._end, self._stirred_end = end, end if stirred else self._stirred_end
@@ -135,6 +138,12 @@ def _sightings(
             continue  # a burst that has ended
         mhz, mw, mvar = reading.loudest(sizes)
         yield Sighting(hz, width_hz, mhz, mw, mvar, sizes[row] / ambient, trend, channel)
+
+
+def _without_false_trend(sighting: Sighting, calm_s: int) -> Sighting:
+    """Each disturbance dips the frequency, and a train of dips looks like a slow, steady swing."""
+    spoilt = sighting.hz < HANDOVER_HZ and 0 <= calm_s < sighting.trend.span_s + 1 / sighting.hz
+    return replace(sighting, trend=UNKNOWN) if spoilt else sighting
 
 
 def _may_be_a_blend(reading: Reading, row: int, peak: Peak, ambient: float) -> bool:

@@ -18,8 +18,8 @@ PEAK_VALLEY_SHARE = 0.5
 LEAKAGE_SHARE = 0.2  # of a neighbouring peak: what its onset and its side lobes may leave
 LEAST_HALF_CYCLES = 3.4  # two cycles count 3.6 to 4, and two spikes 2
 SAME_SWING_HZ = 0.04  # what the longest span of the fast view can part
-# Inter-area modes lie about 0.2 Hz apart, so for this long after a disturbance they blend.
-BLENDED_S, BLENDED_BELOW_HZ = 7.0, 1.5
+# The modes of a ringdown blend at first, so a peak may be held back for two cycles and this long.
+BLENDED_S = 1.5
 YOUNG_DECAY = 0.25  # over two cycles: a young peak that dies faster waits to be resolved
 
 # An envelope may stray from one exponential by this much of itself, and of the ambient amplitude.

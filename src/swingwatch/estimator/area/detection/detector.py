@@ -4,7 +4,7 @@ A bank of filters says where to look, spectra place each swing, and its envelope
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import msgspec
 import numpy as np
@@ -13,13 +13,12 @@ from swingwatch.arrays import RATE_HZ, WINDOW_S, Terminals
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.detection.ambient_level import FLOOR_EVERY_S, AmbientLevel
 from swingwatch.estimator.area.detection.bank import TURNS
-from swingwatch.estimator.area.detection.envelope import UNKNOWN, Envelope, Trend, is_alone
+from swingwatch.estimator.area.detection.envelope import Envelope, Trend, is_alone
 from swingwatch.estimator.area.detection.peaks import Peak
 from swingwatch.estimator.area.detection.reading import Reading
 from swingwatch.estimator.area.detection.signals import SAMPLES, SLOWER, SlowHistory, fast_view
 from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.estimator.tuning.detection import (
-    BLENDED_BELOW_HZ,
     BLENDED_S,
     LEAST_TREND_CYCLES,
     SAME_SWING_HZ,
@@ -73,13 +72,14 @@ class Detector:
         slow_view = self._slow.view(view, end, is_new)
         fast = Reading(view, self._levels[0], channels, (HANDOVER_HZ, SWING_BAND_HZ[1]))
         slow = Reading(slow_view, self._levels[1], channels, (SWING_BAND_HZ[0], HANDOVER_HZ))
+        if is_new and disturbed and fast.is_stirred:
+            self._disturbed_end = end
+        calm_s = abs(end - self._disturbed_end)
         found: list[Sighting] = []
         for reading in fast, slow:
             for row in reading.rows_to_search(self._followed):
-                found += list(_sightings(reading, row, slow, found, disturbed))
-        if is_new and disturbed and fast.is_stirred:
-            self._disturbed_end = end
-        found = [_without_false_trend(s, end - self._disturbed_end) for s in found]
+                found += list(_sightings(reading, row, slow, found, disturbed, calm_s))
+        found = [sighting for sighting in found if self._is_on(sighting)]
         stirred = fast.is_stirred or slow.is_stirred
         if is_new:
             self._end, self._stirred_end = end, end if stirred else self._stirred_end
@@ -87,6 +87,12 @@ class Detector:
             for reading in fast, slow:
                 reading.teach([s.hz for s in found], end % FLOOR_EVERY_S == 0)
         return found, stirred or 0 <= end - self._stirred_end < WINDOW_S / 2
+
+    def _is_on(self, sighting: Sighting) -> bool:
+        """A burst that has ended is not, but a swing that is passing the null of a beat is."""
+        within_hz = max(sighting.width_hz, SAME_SWING_HZ)
+        followed = any(abs(hz - sighting.hz) < within_hz for _, hz in self._followed)
+        return followed or sighting.over_ambient > STIRRED_OVER_AMBIENT / 2
 
     def stored_levels(self) -> bytes:
         fast, slow = (level.table.astype("<f4").tobytes() for level in self._levels)
@@ -115,7 +121,7 @@ class Detector:
 
 
 def _sightings(
-    reading: Reading, row: int, slow: Reading, known: list[Sighting], disturbed: bool
+    reading: Reading, row: int, slow: Reading, known: list[Sighting], disturbed: bool, calm_s: int
 ) -> Iterator[Sighting]:
     rate_hz, channel = reading.view.rate_hz, reading.view.channel_of(row)
     for peak in reading.peaks(row):
@@ -130,26 +136,18 @@ def _sightings(
         if envelope.is_over(STIRRED_OVER_AMBIENT * ambient) and peak.is_old:
             continue
         if reading is slow:
-            trend = envelope.trend(ambient, least_cycles=0)
+            # Each disturbance dips the frequency, and a train of dips looks like a steady swing.
+            trend = envelope.trend(ambient, least_cycles=0, most_s=calm_s)
         else:
             trend = _fast_trend(envelope, slow, channel, hz, ambient)
         sizes = reading.amplitudes(peak)
-        if sizes[row] < STIRRED_OVER_AMBIENT * ambient / 2 and not peak.is_old:
-            continue  # a burst that has ended
         mhz, mw, mvar = reading.loudest(sizes)
         yield Sighting(hz, width_hz, mhz, mw, mvar, sizes[row] / ambient, trend, channel)
 
 
-def _without_false_trend(sighting: Sighting, calm_s: int) -> Sighting:
-    """Each disturbance dips the frequency, and a train of dips looks like a slow, steady swing."""
-    spoilt = sighting.hz < HANDOVER_HZ and 0 <= calm_s < sighting.trend.span_s + 1 / sighting.hz
-    return replace(sighting, trend=UNKNOWN) if spoilt else sighting
-
-
 def _may_be_a_blend(reading: Reading, row: int, peak: Peak, ambient: float) -> bool:
     """In their first seconds, the modes of a ringdown make a peak where none of them is."""
-    rate_hz = reading.view.rate_hz
-    if peak.width * rate_hz < 1 / BLENDED_S or peak.turns * rate_hz > BLENDED_BELOW_HZ:
+    if 1 / peak.width > 2 / peak.turns + BLENDED_S * reading.view.rate_hz:
         return False
     return not (peak.is_clearest and is_alone(reading.view.changes[row], peak.turns, ambient))
 

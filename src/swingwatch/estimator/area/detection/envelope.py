@@ -82,9 +82,9 @@ class Envelope:
             abs(np.convolve(recent, SMOOTHINGS[1], "valid")).max() < least
         )
 
-    def trend(self, ambient: float, least_cycles: int) -> Trend:
+    def trend(self, ambient: float, least_cycles: int, most_s: float = 1e9) -> Trend:
         """A stretch must be two of its frames long, so that a jump within it shows in full."""
-        phasors = self._since_jump(ambient)
+        phasors = self._since_jump(ambient)[: max(int(most_s / self._hop_s) - 1, 0)]
         for smoothing in SMOOTHINGS:
             hops = len(smoothing) + 1
             least = max(2 * hops, 2 * least_cycles, round(LEAST_TREND_S / self._hop_s))

@@ -1,0 +1,146 @@
+"""Question 1 in one area: what is named, how soon, and what the ambient level does."""
+
+import numpy as np
+import pytest
+
+from bench.detection.signals import SHAPES, ambient_mhz, level_mhz, watch
+from swingwatch.arrays import RATE_HZ, Terminals
+from swingwatch.estimator.area.conditioning import condition
+from swingwatch.estimator.area.detection.detector import Detector
+from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.model import SWING_KINDS
+
+
+def day(seconds, seed=0, loudness=1.0):
+    mhz = ambient_mhz(seconds, np.random.default_rng(seed), loudness)
+    return mhz, np.arange(mhz.shape[1]) / RATE_HZ
+
+
+def tone(time_s, hz, from_s=0):
+    return np.sin(2 * np.pi * hz * (time_s - from_s)) * (time_s >= from_s)
+
+
+def near(fit, hz):
+    return fit.swings[abs(fit.swings["hz"] - hz) < min(max(0.05, 0.05 * hz), hz / 3)]
+
+
+def sightings(detector, mhz, ends):
+    """Without the fit, which is most of a window's cost."""
+    for end in ends:
+        samples = 60 + mhz[:, (end - 28) * RATE_HZ : end * RATE_HZ] / 1000
+        found, _ = detector.look(end, condition(samples), None, disturbed=False)
+        yield [sighting.hz for sighting in found]
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("hz", [0.05, 0.25, 1.1, 2.3])
+def test_a_swing_of_any_shape_is_named_soon_and_stays_named(shape, hz):
+    mhz, time_s = day(100 + round(4 / hz) + 20)
+    rng, first = np.random.default_rng(1), 100 * RATE_HZ
+    mhz[:, first:] += 8 * level_mhz(mhz, hz) * SHAPES[shape](time_s[:-first], hz, rng)
+    named = {end: len(near(fit, hz)) > 0 for end, fit in watch(mhz, Monitor())}
+    assert not any(named[end] for end in named if end <= 100)
+    assert all(named[end] for end in named if end >= 100 + 2 / hz + 2)
+
+
+@pytest.mark.parametrize("hz", [0.08, 0.3, 1.13, 4.5])
+@pytest.mark.parametrize(
+    ("pct", "kind"), [(-1.5, "growing"), (0, "sustained"), (1.5, "poorly_damped")]
+)
+def test_a_swing_has_its_true_frequency_amplitude_and_trend(hz, pct, kind):
+    lasts_s = 2 * round(max(14, 8 / hz) / 2)
+    mhz, time_s = day(40 + lasts_s, loudness=0.2)
+    rate = -pct / 100 * 2 * np.pi * min(hz, 1.5)
+    mhz += 20 * np.exp(rate * np.maximum(time_s - time_s[-1], -lasts_s)) * tone(time_s, hz, 40)
+    (swing,) = near(list(watch(mhz, Monitor()))[-1][1], hz)
+    middle_ago_s = max(3 / hz, 4) / 2
+    assert swing["hz"] == pytest.approx(hz, abs=0.01)
+    assert swing["mhz"] == pytest.approx(20 * np.exp(-rate * middle_ago_s), rel=0.1)
+    assert SWING_KINDS[swing["kind"]] == kind
+
+
+def test_five_millihertz_is_named_in_a_recordings_first_window():
+    mhz, time_s = day(20)
+    ((_, fit),) = watch(mhz + 5 * tone(time_s, 0.7), Monitor())
+    assert len(near(fit, 0.7)) == 1
+
+
+@pytest.mark.parametrize("loudness", [0.1, 1, 3])
+def test_load_noise_is_no_swing(loudness):
+    mhz, _ = day(1200, seed=5, loudness=loudness)
+    found = list(sightings(Detector(), mhz, range(28, 1200, 2)))
+    learning = 30 if loudness > 1 else 0  # until it has learnt better, 5 mHz is a swing
+    assert not any(found[learning:])
+
+
+def test_steps_spikes_and_a_fall_in_frequency_are_no_swings():
+    mhz, time_s = day(160)
+    mhz += 30 * (time_s > 50) - 60 * (1 - np.exp(-np.maximum(time_s - 110, 0) / 6))
+    mhz[0, [2400, 2430]] += 200
+    assert not any(len(fit.swings) for _, fit in watch(mhz, Monitor()))
+
+
+def test_a_hum_near_ten_hertz_folds_into_no_swing():
+    mhz, time_s = day(80)
+    assert not any(len(fit.swings) for _, fit in watch(mhz + 100 * tone(time_s, 9.6), Monitor()))
+
+
+@pytest.mark.parametrize("rise_s", [1, 5000], ids=["sudden", "creeping"])
+def test_a_swing_that_lasts_for_hours_is_not_taken_for_ambient(rise_s):
+    mhz, time_s = day(7200)
+    mhz += 10 * np.clip((time_s - 600) / rise_s, 0, 1) * tone(time_s, 0.62)
+    found = list(sightings(Detector(), mhz, range(30, 7200, 10)))
+    assert all(hz == [pytest.approx(0.62, abs=0.02)] for hz in found[-100:])
+
+
+def test_a_grid_that_grows_noisier_is_quiet_again():
+    mhz, time_s = day(4000)
+    mhz *= np.where(time_s < 600, 0.5, 2.5)
+    found = list(sightings(Detector(), mhz, range(28, 4000, 2)))
+    assert any(found) and not any(found[-600:])
+
+
+def test_the_level_survives_a_restart_and_a_torn_file_does_no_harm():
+    mhz, time_s = day(640, loudness=0.2)
+    mhz += 1.5 * tone(time_s, 0.4, from_s=600)
+    detector = Detector()
+    assert not any(sightings(detector, mhz, range(28, 600, 2)))
+    stored = detector.stored_levels()
+    assert list(sightings(Detector(stored), mhz, [630])) == [[pytest.approx(0.4, abs=0.02)]]
+    assert list(sightings(Detector(stored[:-9]), mhz, [630])) == [[]]
+
+
+def test_a_revision_teaches_nothing():
+    mhz, _ = day(100)
+    detector = Detector()
+    list(sightings(detector, mhz, range(28, 100, 2)))
+    before = detector.stored_levels()
+    list(sightings(detector, 3 * mhz, [70, 98]))
+    assert detector.stored_levels() == before
+
+
+@pytest.mark.parametrize("quantity", ["mw", "mvar"])
+def test_a_swing_that_shows_only_in_power_is_named(quantity):
+    mhz, time_s = day(60)
+    power = 300 + np.random.default_rng(2).normal(0, 1, (2, 2, len(time_s)))
+    power[["mw", "mvar"].index(quantity), 1] += 12 * tone(time_s, 1.4, from_s=40)
+    monitor = Monitor()
+    for end in range(28, 62, 2):
+        span = slice((end - 28) * RATE_HZ, end * RATE_HZ)
+        mw, mvar = power[..., span]
+        terminals = Terminals(("a", "b"), mw, mvar, 0 * mw + 200, 0 * mw)
+        fit = monitor.observe(end, 60 + mhz[:, span] / 1000, terminals)
+    (swing,) = fit.swings
+    assert (swing["hz"], swing[quantity]) == pytest.approx((1.4, 12), rel=0.05)
+    assert SWING_KINDS[swing["kind"]] == "sustained"
+
+
+@pytest.mark.parametrize("every_s", [17, 30])
+def test_repeated_disturbances_of_a_healthy_grid_raise_no_warning(every_s):
+    mhz, time_s = day(260)
+    for at_s in range(30, 260, every_s):
+        since_s = np.maximum(time_s - at_s, 0)
+        mhz += 50 * np.exp(-0.2 * since_s) * tone(time_s, 0.43, at_s)
+        mhz -= 40 * (np.exp(-since_s / 8) - np.exp(-since_s / 2))
+    kinds = {SWING_KINDS[kind] for _, fit in watch(mhz, Monitor()) for kind in fit.swings["kind"]}
+    assert kinds == {"oscillating"}

@@ -1,0 +1,120 @@
+"""Whatever f areas send, a swing that an honest area reports is in the record."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from support.estimates import honest_fits, verdict_of
+
+from swingwatch.estimator.certify.notices import tolerance_hz
+from swingwatch.estimator.model import GROWING, SUSTAINED, SWING, SWING_KINDS, LocalFit
+from swingwatch.estimator.report import REPORT, encode_report
+from swingwatch.estimator.solve import Solve
+
+AREAS, HOSTILE = 100, 10
+
+
+def swinging(*swings, mean_hz=60.0):
+    """Each is Hz, mHz and a kind."""
+    rows = [(hz, 0.06, mhz, 4 * mhz, np.nan, 6, 0, np.nan, kind) for hz, mhz, kind in swings]
+    return LocalFit("quiet", swings=np.array(rows, SWING), mean_hz=mean_hz)
+
+
+def verdict(fits):
+    return verdict_of(dict.fromkeys(range(AREAS), swinging()) | fits, HOSTILE)
+
+
+def random_fit(rng, about_hz):
+    swings = np.zeros(rng.integers(1, 5), SWING)
+    count = len(swings)
+    swings["hz"] = (rng.choice(about_hz, count) + rng.normal(0, 0.03, count)).clip(0.02, 5)
+    swings["width_hz"] = rng.choice([0, 0.05, 0.3, 5], count)
+    swings["kind"] = rng.integers(0, 4, count)
+    for size in ("mhz", "mw", "mvar", "over_ambient"):
+        swings[size] = 10 ** rng.uniform(-2, 3, count)
+    return LocalFit("quiet", swings=swings)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_every_swing_has_a_notice_as_grave_and_as_large(seed):
+    rng = np.random.default_rng(seed)
+    about_hz = rng.uniform(0.02, 5 if seed % 2 else 0.5, rng.integers(1, 30))
+    fits = {area: random_fit(rng, about_hz) for area in range(rng.integers(1, AREAS))}
+    result = verdict(fits)
+    assert result.reason != "quiet"
+    for area, fit in fits.items():
+        for swing, within_hz in zip(fit.swings, tolerance_hz(fit.swings), strict=True):
+            assert any(
+                abs(notice.frequency_hz - swing["hz"]) <= within_hz + 1e-5
+                and SWING_KINDS.index(notice.kind) >= swing["kind"]
+                and notice.amplitude_mhz >= swing["mhz"]
+                and notice.amplitude_mw >= swing["mw"]
+                and (notice.confirmed or area in notice.areas)
+                for notice in result.notices
+            )
+    assert all(notice.confirmed == (notice.witnesses > HOSTILE) for notice in result.notices)
+
+
+def test_decoys_and_faint_copies_hide_nothing_and_confirm_nothing():
+    decoys = [[(0.3 + 0.4 * k + 0.03 * a, 900, GROWING) for k in range(3)] for a in range(HOSTILE)]
+    fits = {area: swinging(*decoys[area], (2.01, 0.1, SUSTAINED)) for area in range(HOSTILE)}
+    notices = verdict(fits | {50: swinging((2.0, 30, GROWING))}).notices
+    (real,) = [n for n in notices if 50 in n.areas and n.kind == "growing"]
+    assert (real.amplitude_mhz, real.areas, real.confirmed) == (30, [50], False)
+    assert not any(notice.confirmed for notice in notices if notice.frequency_hz < 1.9)
+
+
+def test_liars_can_neither_inflate_nor_aggravate_what_is_confirmed():
+    fits = {area: swinging((0.5, 10, 0)) for area in range(HOSTILE, 60)}
+    fits |= {area: swinging(*[(0.5, 5000, GROWING)] * 4) for area in range(HOSTILE)}
+    confirmed, unconfirmed = verdict(fits).notices
+    assert (confirmed.kind, confirmed.confirmed_mhz, confirmed.witnesses) == ("oscillating", 10, 60)
+    assert (unconfirmed.kind, unconfirmed.confirmed) == ("growing", False)
+    assert sorted(unconfirmed.areas) == list(range(HOSTILE))
+
+
+def test_a_minority_is_heard_beside_the_published_figure():
+    fits = honest_fits(AREAS)
+    fits[7] = replace(fits[7], swings=swinging((0.48, 25, GROWING)).swings)
+    result = verdict_of(fits, HOSTILE)
+    assert len(result.modes) == 3
+    assert [(n.kind, n.areas) for n in result.notices] == [("growing", [7])]
+
+
+def test_quiet_needs_every_area_to_be():
+    assert verdict({}).reason == "quiet"
+    assert verdict({3: swinging((3.0, 2, 0))}).reason == "unmeasured_swing"
+
+
+@pytest.mark.parametrize("island", [1, 8, 45])
+def test_each_island_is_told_with_its_areas_and_its_swing(island):
+    fits = {area: swinging((0.41, 20, GROWING), mean_hz=59.9) for area in range(island)}
+    fits[99] = swinging(mean_hz=60.3)
+    low, high = (n for n in verdict(fits).notices if n.kind == "split")
+    assert (low.areas, low.frequency_hz) == (list(range(island)), 0.41)
+    assert low.offset_mhz == pytest.approx(-100, abs=0.1)
+    assert low.confirmed == (island > HOSTILE)
+    assert (high.areas, high.frequency_hz) == ([99], 0)
+
+
+def test_liars_cannot_bridge_an_island_to_the_grid():
+    fits = {area: swinging(mean_hz=60 - 0.005 * area) for area in range(HOSTILE)}
+    fits |= {area: swinging(mean_hz=59.95) for area in range(20, 25)}
+    told = {a for n in verdict(fits).notices if n.kind == "split" for a in n.areas}
+    assert told >= set(range(20, 25)) and not told & set(range(25, AREAS))
+
+
+def test_a_swing_out_of_range_is_clipped_by_its_area_and_refused_from_a_liar():
+    reports = {area: encode_report(swinging((0.5, 1e9, 0))) for area in range(3)}
+    forged = np.frombuffer(reports[0][: REPORT.itemsize], REPORT).copy()
+    forged["swings"]["mhz"] = np.nan
+    reports[0] = forged.tobytes() + reports[0][REPORT.itemsize :]
+    result = Solve("window", range(3), 0, reports).conclude()
+    assert [exclusion.area for exclusion in result.excluded] == [0]
+    assert [(n.amplitude_mhz, n.witnesses) for n in result.notices] == [(1e4, 2)]
+
+
+def test_another_releases_report_makes_its_area_silent_and_no_liar():
+    reports = {0: b"\x01" + bytes(241), 1: encode_report(swinging())}
+    result = Solve("window", range(2), 0, reports).conclude()
+    assert (result.silent, result.excluded) == ([0], [])

@@ -27,7 +27,7 @@ from swingwatch.net.links import Link, keep_linked
 from swingwatch.nodes.area import COORDINATOR_LIMITS
 from swingwatch.nodes.coordinator import CoordinatorNode
 from swingwatch.protocol.messages import FromArea, Health, Reply, Target, ToArea, WindowClosed
-from swingwatch.protocol.ready import Append, Claim, LedgerAnswer, LedgerRequest, ReadRecent
+from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadRecent
 from swingwatch.protocol.timing import latest_end
 from swingwatch.simulator.scenario import Scenario, ShortCircuit
 from swingwatch.simulator.world import World
@@ -136,7 +136,7 @@ class _Leader(CoordinatorNode):
         super().to_area(area, message)
 
     def to_ledger(self, request: LedgerRequest) -> None:
-        if isinstance(request, Append):
+        if isinstance(request, AppendRecords):
             marks, self._marks, self._appended_s = self._marks, {}, time.thread_time()
             self._counted += len(request.records[0].silent) <= request.records[0].hostile_budget
             if self._counted > 0:
@@ -153,7 +153,7 @@ class _Leader(CoordinatorNode):
             request = await self._ledger_requests.get()
             if isinstance(request, Claim):
                 head = msgspec.structs.replace(head, epoch=head.epoch + 1, leader=LEADER)
-            elif isinstance(request, Append):
+            elif isinstance(request, AppendRecords):
                 head = plan_append(head, request.records, b"").after
             answer: LedgerAnswer = [] if isinstance(request, ReadRecent) else head
             self._coordinator.from_ledger(answer, time.monotonic())

@@ -13,7 +13,7 @@ from bench.delay.audience import Delivery
 from swingwatch.config import NodeContext
 from swingwatch.nodes.coordinator import CoordinatorNode
 from swingwatch.protocol.messages import FromArea, Target, ToArea, WindowClosed
-from swingwatch.protocol.ready import Append, LedgerRequest
+from swingwatch.protocol.ready import AppendRecords, LedgerRequest
 
 WRITE_AFTER_S = 0.5  # clear of the delivery
 SLOWEST_SHARE = 0.1
@@ -49,7 +49,10 @@ class TimedCoordinator(CoordinatorNode):
         super().to_area(area, message)
 
     def to_ledger(self, request: LedgerRequest) -> None:
-        if isinstance(request, Append) and (end := request.records[0].window.end) in self._opened:
+        if (
+            isinstance(request, AppendRecords)
+            and (end := request.records[0].window.end) in self._opened
+        ):
             del self._opened[end]
             self._mark(end, "verdict")
             asyncio.get_running_loop().call_later(WRITE_AFTER_S, self._write, end)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from bench.protocol.network import Network
 from swingwatch.ledger.chain import Entry, Head, Slot, plan_append
-from swingwatch.protocol.ready import Append, Claim, LedgerAnswer, LedgerRequest, ReadHead
+from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
 
 NAME = "ledger"
 TIMEOUT_S = 1.0
@@ -56,7 +56,7 @@ class MemoryLedger:
                 return None
             self.head = replace(self.head, epoch=self.head.epoch + 1, leader=caller)
             return self.head
-        if isinstance(request, Append):
+        if isinstance(request, AppendRecords):
             return self._append(request)
         return [
             entry.record()
@@ -65,7 +65,7 @@ class MemoryLedger:
             and request.from_end <= entry.slot.end <= request.to_end
         ]
 
-    def _append(self, request: Append) -> Head | None:
+    def _append(self, request: AppendRecords) -> Head | None:
         append = plan_append(request.head, request.records, request.reputation)
         if self._fencing and not append.is_allowed(self.head, self._slots):
             return None

@@ -3,12 +3,14 @@
 import itertools
 import random
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 from support import pmu
 
+from swingwatch.archive import messages
 from swingwatch.archive.batch import MAX_BATCH_BYTES, DamagedBatch, contents_of, verify
 from swingwatch.archive.packer import Packer
 from swingwatch.archive.placement import homes
@@ -136,3 +138,9 @@ def test_placement_uses_distinct_machines_and_a_new_store_moves_only_its_share()
         before, after = homes(area, stores[:8]), homes(area, stores)
         assert len({node.machine for node in after}) == 3
         assert all(node in before or node is stores[8] for node in after)
+
+
+def test_messages_keep_the_tags_that_older_releases_know():
+    assert msgspec.msgpack.decode(messages.encode(messages.PeerPoll("", 0)))[0] == "Poll"
+    described = messages.Described([], [], 0, True, [])
+    assert msgspec.msgpack.decode(messages.encode(described))[0] == "Description"

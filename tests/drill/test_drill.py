@@ -10,13 +10,13 @@ import pytest
 from support.estimates import verdict_of
 
 from swingwatch.cli.main import dispatch
-from swingwatch.drill.conduct import schedule
 from swingwatch.drill.faults import KINDS
 from swingwatch.drill.history import Seen
 from swingwatch.drill.judge import Grade, Judgement, _grade, _samples
 from swingwatch.drill.live import SWINGWATCH
 from swingwatch.drill.observations import Streamed, Watched
 from swingwatch.drill.report import summarize
+from swingwatch.drill.runner import schedule
 from swingwatch.errors import UserError
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.record import Record, Window
@@ -79,9 +79,9 @@ def test_a_revision_is_judged_without_the_samples_that_a_restart_cost(version, m
     assert np.isnan(samples).sum() == 30 * missing_s
 
 
-def test_a_revision_may_miss_a_blow_that_no_area_recorded_but_may_not_be_wrong(monkeypatch):
-    blows = [ShortCircuit(at_s=at_s, size_mhz=100) for at_s in (29, 47)]
-    world = World(Scenario(events=blows), 10, 0)
+def test_a_revision_may_miss_a_disturbance_that_no_area_recorded_but_may_not_be_wrong(monkeypatch):
+    disturbances = [ShortCircuit(at_s=at_s, size_mhz=100) for at_s in (29, 47)]
+    world = World(Scenario(events=disturbances), 10, 0)
     simulation = Mock(world=world, origin_s=0, areas=10)
     monkeypatch.setattr("swingwatch.drill.judge._simulation", lambda _: simulation)
     window, held = Window(30, 50), {area: [(0, 46), (55, 70)] for area in range(10)}

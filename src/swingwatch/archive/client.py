@@ -13,7 +13,7 @@ from swingwatch.archive import messages
 from swingwatch.archive.batch import MAX_CLAIMS, MAX_EXTENT_MS, SLOT_MS, Contents, digest_of
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, UncertainRanges
 from swingwatch.archive.links import R, StoreLinks
-from swingwatch.archive.messages import Description, Done, Refused, StoreStatus
+from swingwatch.archive.messages import Described, Done, Refused, StoreStatus
 from swingwatch.archive.placement import COPIES, COPIES_TO_ACKNOWLEDGE, writable_stores
 from swingwatch.archive.reader import Scan, in_time_order
 from swingwatch.archive.spans import (
@@ -175,7 +175,7 @@ class Archive:
     async def _ask_holders(self, request: messages.Request, kind: type[R]) -> dict[str, R]:
         """A store of a release with no holds would drop our link for asking."""
 
-        def enough(replies: Mapping[str, messages.Message]) -> bool:
+        def enough(replies: Mapping[str, messages.StoreMessage]) -> bool:
             return len(self._links.machines(replies)) >= COPIES_TO_ACKNOWLEDGE
 
         statuses = await self._links.ask_all(messages.GetStatus(), StoreStatus, ANSWER_S, enough)
@@ -191,13 +191,13 @@ class Archive:
         writable = {node.name for node in writable_stores(self._config)}
         needed = max(COPIES_TO_ACKNOWLEDGE, min(COPIES, len(self._links.machines(writable))))
 
-        def copies(replies: Mapping[str, messages.Message]) -> int:
+        def copies(replies: Mapping[str, messages.StoreMessage]) -> int:
             done = {store for store, reply in replies.items() if isinstance(reply, Done)}
             return len(self._links.machines(done & writable))
 
         request = messages.PutSealed(name, content)
         replies = await self._links.ask_all(
-            request, messages.Message, SEALED_S, lambda replies: copies(replies) >= needed
+            request, messages.StoreMessage, SEALED_S, lambda replies: copies(replies) >= needed
         )
         if any(isinstance(r, Refused) and r.reason == "conflict" for r in replies.values()):
             raise UserError(f"{name} is already sealed, with other content")
@@ -220,13 +220,13 @@ class Archive:
                 return reply.content
         raise ArchiveUnavailable(f"none of the {len(listings)} stores that answer can give {name}")
 
-    async def _describe(self, area: int, span: Span) -> dict[str, Description]:
+    async def _describe(self, area: int, span: Span) -> dict[str, Described]:
         if area not in self._areas:
             raise UserError(f"the cluster has no area {area}")
         for attempt in range(5):  # stores that have just started are current within moments
             await asyncio.sleep(0.1 * attempt)
             descriptions = await self._links.ask_all(
-                messages.Describe(area, span), Description, ANSWER_S, lambda r: not self._doubt(r)
+                messages.Describe(area, span), Described, ANSWER_S, lambda r: not self._doubt(r)
             )
             if not self._doubt(descriptions) or self._links.stores.keys() - descriptions.keys():
                 break
@@ -234,7 +234,7 @@ class Archive:
             raise ArchiveUnavailable("no store answers: is the cluster running?")
         return descriptions
 
-    def _doubt(self, descriptions: dict[str, Description]) -> str:
+    def _doubt(self, descriptions: dict[str, Described]) -> str:
         """Each promise is on two machines, so it takes two that cannot vouch to hide one."""
         stores = set(self._links.stores).union(*(reply.stores for reply in descriptions.values()))
         silent = sorted(stores - descriptions.keys())
@@ -271,7 +271,7 @@ def _span_of(from_s: float, to_s: float) -> Span:
     return math.floor(start), math.ceil(end)
 
 
-def _unexpired(descriptions: dict[str, Description], span: Span) -> Span:
+def _unexpired(descriptions: dict[str, Described], span: Span) -> Span:
     return max(span[0], *(reply.expired_before_ms for reply in descriptions.values())), span[1]
 
 

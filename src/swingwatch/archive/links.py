@@ -16,7 +16,7 @@ from swingwatch.net.links import Limits, Link, keep_linked
 GRACE_S = 0.05  # how long the remaining stores are waited for, once enough have answered
 HANDSHAKES_PER_S = 100  # that a returning store gets from areas that can do without it
 LOOK_AGAIN_S = 1.0
-R = TypeVar("R", bound=messages.Message)
+R = TypeVar("R", bound=messages.StoreMessage)
 
 
 class StoreLinks:

@@ -22,35 +22,35 @@ SealedName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]{0,127}\Z"
 Refusal = Literal["full", "over_share", "out_of_time", "busy", "disk_error", "absent", "conflict"]
 
 
-class Message(Struct, array_like=True, tag=True, kw_only=True):
+class StoreMessage(Struct, array_like=True, tag=True, kw_only=True):
     id: Count = 0  # 0 asks for no reply
 
 
-class Done(Message):
+class Done(StoreMessage):
     """What was sent is on the disk, synced."""
 
 
-class Refused(Message):
+class Refused(StoreMessage):
     reason: Refusal
 
 
-class Put(Message):
+class Put(StoreMessage):
     blob: bytes
 
 
-class Promise(Message):
+class Promise(StoreMessage):
     """These spans are acknowledged. From the area, or from a reader that is about to show them."""
 
     area: Count
     claims: Claims
 
 
-class Describe(Message):
+class Describe(StoreMessage):
     area: Count
     span: tuple[Millisecond, Millisecond]
 
 
-class Description(Message):
+class Described(StoreMessage, tag="Description"):
     promised: list[Claim]
     slots: list[int]
     expired_before_ms: int
@@ -58,31 +58,31 @@ class Description(Message):
     stores: list[str]  # as it knows them, which exposes a reader with an old configuration
 
 
-class Find(Message):
+class Find(StoreMessage):
     area: Count
     span: tuple[Millisecond, Millisecond]
 
 
-class Found(Message):
+class Found(StoreMessage):
     names: list[BatchName]
 
 
-class Fetch(Message):
+class Fetch(StoreMessage):
     names: Annotated[list[BatchName], Meta(max_length=MAX_NAMES)]
 
 
-class Fetched(Message):
+class Fetched(StoreMessage):
     blobs: list[bytes]  # for the first so many names, and empty for one that is not held
 
 
-class Poll(Message):
+class PeerPoll(StoreMessage, tag="Poll"):
     """From another store, about once a second."""
 
     incarnation: str  # of the store polled, as last heard
     after_change: Count
 
 
-class Polled(Message):
+class Polled(StoreMessage):
     clock_s: float
     trusted_clock_s: float
     incarnation: str
@@ -95,36 +95,36 @@ class Polled(Message):
     holds_digest: bytes = b""  # empty from a release that has no holds
 
 
-class Tail(Message):
+class Tail(StoreMessage):
     slot: Count
     after: Count
     until: Count
 
 
-class Tailed(Message):
+class Tailed(StoreMessage):
     names: list[BatchName]
     reached: int
 
 
-class PutSealed(Message):
+class PutSealed(StoreMessage):
     name: SealedName
     content: bytes
 
 
-class GetSealed(Message):
+class GetSealed(StoreMessage):
     name: SealedName
 
 
-class Sealed(Message):
+class Sealed(StoreMessage):
     content: bytes
     digest: bytes
 
 
-class ListSealed(Message):
+class ListSealed(StoreMessage):
     only: str | None = None  # to ask whether it has this one
 
 
-class SealedNames(Message):
+class SealedNames(StoreMessage):
     names: list[str]
 
 
@@ -139,23 +139,23 @@ class Hold(Struct, array_like=True):
     released: bool = False
 
 
-class PutHold(Message):
+class PutHold(StoreMessage):
     hold: Hold
 
 
-class ListHolds(Message):
+class ListHolds(StoreMessage):
     pass
 
 
-class Held(Message):
+class Held(StoreMessage):
     holds: list[Hold]
 
 
-class GetStatus(Message):
+class GetStatus(StoreMessage):
     pass
 
 
-class StoreStatus(Message):
+class StoreStatus(StoreMessage):
     name: str
     current: bool
     linked_areas: int
@@ -173,11 +173,11 @@ class StoreStatus(Message):
 
 
 Request = (
-    Put | Promise | Describe | Find | Fetch | Poll | Tail
+    Put | Promise | Describe | Find | Fetch | PeerPoll | Tail
     | PutSealed | GetSealed | ListSealed | GetStatus | PutHold | ListHolds
 )  # fmt: skip
 Reply = (
-    Done | Refused | Description | Found | Fetched | Polled | Tailed
+    Done | Refused | Described | Found | Fetched | Polled | Tailed
     | Sealed | SealedNames | StoreStatus | Held
 )  # fmt: skip
 

@@ -22,7 +22,7 @@ from swingwatch.archive.packer import Packer
 from swingwatch.archive.placement import COPIES_TO_ACKNOWLEDGE, homes, writable_stores
 from swingwatch.archive.reader import PageReader, in_time_order
 from swingwatch.archive.spans import AREA_LANE, Claim, joined
-from swingwatch.archive.spool import Spool
+from swingwatch.archive.spool import BatchSpool
 from swingwatch.config import NodeContext
 from swingwatch.phasor.raw import RawRun
 
@@ -63,7 +63,10 @@ class Shipper:
         self._stores = writable_stores(context.config)
         self._homes = [node.name for node in homes(self._area, self._stores)]
         self._links = AreaLinks(context, unsent_bytes=1 << 19, unasked=self._heard)
-        self._packer, self._spool = Packer(self._area), Spool(context.data_dir / "spool", settings)
+        self._packer, self._spool = (
+            Packer(self._area),
+            BatchSpool(context.data_dir / "spool", settings),
+        )
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it
         self._allowances = {node.name: Allowance(rate, 2 * rate) for node in self._stores}
         self._runs: list[RawRun] = []

@@ -14,7 +14,7 @@ from swingwatch.files import make_private, open_private
 log = logging.getLogger(__name__)
 
 
-class Spool:
+class BatchSpool:
     """One file a batch, not synced: nothing here is promised, and a torn file fails its checksum.
 
     The disk is touched from a worker thread, which exists only once there has been a backlog.

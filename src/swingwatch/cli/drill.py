@@ -16,12 +16,12 @@ from swingwatch.cluster.description import Simulated
 from swingwatch.cluster.readiness import require_operator, serves_others
 from swingwatch.config import NodeContext, load_config
 from swingwatch.drill import sandbox, upgrade
-from swingwatch.drill.conduct import HISTORY_FILE, conduct, record_only, schedule
 from swingwatch.drill.faults import KINDS
 from swingwatch.drill.judge import judge
 from swingwatch.drill.observations import HistoryFile, load_history
 from swingwatch.drill.planted import PLANTS
-from swingwatch.drill.report import Report, describe, summarize
+from swingwatch.drill.report import DrillReport, describe, summarize
+from swingwatch.drill.runner import HISTORY_FILE, record_only, run_drill, schedule
 from swingwatch.drill.scripted_faults import load_playable
 from swingwatch.errors import UserError
 from swingwatch.simulator.grid import MAX_AREAS
@@ -88,7 +88,7 @@ def _drill(options: argparse.Namespace) -> int:
     grid = Simulated(areas=options.areas, scenario=options.scenario, seed=options.seed)
     root = (options.dir or Path(tempfile.mkdtemp(prefix="swingwatch-drill-"))).resolve()
     log.info("%d faults on %d areas, in %s", len(kinds), grid.areas, root)
-    conduct(root, grid, kinds, plant, sandboxed=not reason)
+    run_drill(root, grid, kinds, plant, sandboxed=not reason)
     status = _check(root, root / HISTORY_FILE, options)
     if status == 0 and options.dir is None:
         shutil.rmtree(root)
@@ -101,6 +101,6 @@ def _check(root: Path, history: Path, options: argparse.Namespace) -> int:
     return _show(report, options)
 
 
-def _show(report: Report, options: argparse.Namespace) -> int:
+def _show(report: DrillReport, options: argparse.Namespace) -> int:
     print(msgspec.json.encode(report).decode() if options.json else "\n".join(describe(report)))
     return 0 if report.passed else 1

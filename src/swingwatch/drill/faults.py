@@ -12,8 +12,8 @@ from pathlib import Path
 from swingwatch.arrays import WINDOW_S
 from swingwatch.cluster.survey import leading_coordinator
 from swingwatch.config import Node, Role
+from swingwatch.drill.cluster import SMALL_DISK_MACHINE, DrillCluster, Moment
 from swingwatch.drill.scripted_faults import signal_all
-from swingwatch.drill.stage import SMALL_DISK_MACHINE, Moment, Stage
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.members import leading_member, status_of
@@ -21,8 +21,8 @@ from swingwatch.ledger.members import leading_member, status_of
 OUTAGE_S = 4.0  # two windows, and longer than it takes a link to be given up
 CLOCK_STEPS_S = [-3600.0, -3.0, 3.0, 90_000.0]  # the last is past the retention of samples
 
-Pick = Callable[[Stage], Awaitable[list[Node]]]
-Harm = Callable[[Stage, list[Node]], Awaitable[None]]
+Pick = Callable[[DrillCluster], Awaitable[list[Node]]]
+Harm = Callable[[DrillCluster, list[Node]], Awaitable[None]]
 
 
 @dataclass(frozen=True)
@@ -32,111 +32,115 @@ class FaultKind:
     needs_sandbox: bool = False
     several_machines: bool = False  # delays are then expected, and replays are not promised
 
-    async def inflict(self, stage: Stage) -> None:
-        nodes = await self.pick(stage)
+    async def inflict(self, cluster: DrillCluster) -> None:
+        nodes = await self.pick(cluster)
         machines = {node.machine for node in nodes}
         whole = machines.pop() if len(machines) == 1 else f"{len(nodes)} nodes"
-        stage.note_target(nodes[0].name if len(nodes) == 1 else whole)
-        await self.harm(stage, nodes)
+        cluster.note_target(nodes[0].name if len(nodes) == 1 else whole)
+        await self.harm(cluster, nodes)
 
 
-async def _leader(stage: Stage, moment: Moment = "round") -> list[Node]:
-    return [await stage.freeze_leader(moment)]
+async def _leader(cluster: DrillCluster, moment: Moment = "round") -> list[Node]:
+    return [await cluster.freeze_leader(moment)]
 
 
-async def _ledger_leader(stage: Stage) -> list[Node]:
-    while not (name := await leading_member(stage.context)):
+async def _ledger_leader(cluster: DrillCluster) -> list[Node]:
+    while not (name := await leading_member(cluster.context)):
         await asyncio.sleep(0.1)
-    return [stage.config.named(name)]
+    return [cluster.config.named(name)]
 
 
-async def _both_leaders(stage: Stage) -> list[Node]:
+async def _both_leaders(cluster: DrillCluster) -> list[Node]:
     """The worst machine to lose: etcd's lead is first moved to the leading coordinator's."""
-    while not (name := await leading_coordinator(stage.context)):
+    while not (name := await leading_coordinator(cluster.context)):
         await asyncio.sleep(0.1)
-    [heir] = [n for n in stage.on_machine(stage.config.named(name).machine) if n.role == "ledger"]
-    async with Etcd(stage.context) as etcd:
-        while (leader := (await _ledger_leader(stage))[0]) != heir:
+    [heir] = [
+        n for n in cluster.on_machine(cluster.config.named(name).machine) if n.role == "ledger"
+    ]
+    async with Etcd(cluster.context) as etcd:
+        while (leader := (await _ledger_leader(cluster))[0]) != heir:
             if status := await status_of(etcd, heir):
                 request = {"targetID": str(status.header.member_id)}
                 with suppress(Unavailable):
                     await etcd.ask(leader, "maintenance/transfer-leadership", request, dict)
-    return await _machine_of(_leader, stage)
+    return await _machine_of(_leader, cluster)
 
 
-async def _any(role: Role, stage: Stage) -> list[Node]:
-    return [stage.chance.choice(stage.config.with_role(role))]
+async def _any(role: Role, cluster: DrillCluster) -> list[Node]:
+    return [cluster.chance.choice(cluster.config.with_role(role))]
 
 
-async def _machine_of(pick: Pick, stage: Stage) -> list[Node]:
-    return stage.on_machine((await pick(stage))[0].machine)
+async def _machine_of(pick: Pick, cluster: DrillCluster) -> list[Node]:
+    return cluster.on_machine((await pick(cluster))[0].machine)
 
 
-async def _small_disk_machine(stage: Stage) -> list[Node]:
-    return stage.on_machine(SMALL_DISK_MACHINE)
+async def _small_disk_machine(cluster: DrillCluster) -> list[Node]:
+    return cluster.on_machine(SMALL_DISK_MACHINE)
 
 
-async def _two_members(stage: Stage) -> list[Node]:
-    return stage.chance.sample(stage.config.with_role("ledger"), 2)
+async def _two_members(cluster: DrillCluster) -> list[Node]:
+    return cluster.chance.sample(cluster.config.with_role("ledger"), 2)
 
 
-async def _ledger_followers(stage: Stage) -> list[Node]:
-    leader = await _ledger_leader(stage)
-    return [node for node in stage.config.with_role("ledger") if node not in leader]
+async def _ledger_followers(cluster: DrillCluster) -> list[Node]:
+    leader = await _ledger_leader(cluster)
+    return [node for node in cluster.config.with_role("ledger") if node not in leader]
 
 
-async def _all_but_gateways(stage: Stage) -> list[Node]:
+async def _all_but_gateways(cluster: DrillCluster) -> list[Node]:
     """With no gateway at all, only the client itself could say that a window is overdue."""
-    return [node for node in stage.config.nodes if node.role not in ("gateway", "sensors")]
+    return [node for node in cluster.config.nodes if node.role not in ("gateway", "sensors")]
 
 
-async def _kill(stage: Stage, nodes: list[Node], how: signal.Signals = signal.SIGKILL) -> None:
-    async with stage.down(nodes, how):
+async def _kill(
+    cluster: DrillCluster, nodes: list[Node], how: signal.Signals = signal.SIGKILL
+) -> None:
+    async with cluster.down(nodes, how):
         await asyncio.sleep(OUTAGE_S)
 
 
-async def _black_out(stage: Stage, nodes: list[Node]) -> None:
-    await _kill(stage, nodes)
+async def _black_out(cluster: DrillCluster, nodes: list[Node]) -> None:
+    await _kill(cluster, nodes)
     await asyncio.sleep(WINDOW_S)  # every area's samples have a hole, for as long as it is in view
 
 
-async def _step_clock(stage: Stage, nodes: list[Node]) -> None:
-    with stage.wrong_clock(nodes[0].machine, stage.chance.choice(CLOCK_STEPS_S)):
-        signal_all(stage.pids(nodes), signal.SIGCONT)
+async def _step_clock(cluster: DrillCluster, nodes: list[Node]) -> None:
+    with cluster.wrong_clock(nodes[0].machine, cluster.chance.choice(CLOCK_STEPS_S)):
+        signal_all(cluster.pids(nodes), signal.SIGCONT)
         await asyncio.sleep(2 * OUTAGE_S)
 
 
-async def _kill_etcd(stage: Stage, nodes: list[Node]) -> None:
-    signal_all(stage.pids(nodes)[1:], signal.SIGKILL)
+async def _kill_etcd(cluster: DrillCluster, nodes: list[Node]) -> None:
+    signal_all(cluster.pids(nodes)[1:], signal.SIGKILL)
     await asyncio.sleep(OUTAGE_S / 2)
 
 
-async def _pause(stage: Stage, nodes: list[Node], for_s: float = OUTAGE_S) -> None:
-    signal_all(pids := stage.pids(nodes), signal.SIGSTOP)
+async def _pause(cluster: DrillCluster, nodes: list[Node], for_s: float = OUTAGE_S) -> None:
+    signal_all(pids := cluster.pids(nodes), signal.SIGSTOP)
     try:
         await asyncio.sleep(for_s)
     finally:
         signal_all(pids, signal.SIGCONT)
 
 
-async def _stall_ledger(stage: Stage, members: list[Node]) -> None:
+async def _stall_ledger(cluster: DrillCluster, members: list[Node]) -> None:
     """The leader's append goes out just as they stop, so that it can land once they resume."""
-    leader = await stage.freeze_leader("append")
-    stalled = asyncio.create_task(_pause(stage, members, 2 * OUTAGE_S))
+    leader = await cluster.freeze_leader("append")
+    stalled = asyncio.create_task(_pause(cluster, members, 2 * OUTAGE_S))
     await asyncio.sleep(0)
-    signal_all(stage.pids([leader]), signal.SIGCONT)
+    signal_all(cluster.pids([leader]), signal.SIGCONT)
     await stalled
 
 
-async def _during_estimates(harm: Harm, stage: Stage, nodes: list[Node]) -> None:
+async def _during_estimates(harm: Harm, cluster: DrillCluster, nodes: list[Node]) -> None:
     """Begins just as an estimate is to be written, since only an estimate can be late."""
-    signal_all(stage.pids([await stage.freeze_leader("append")]), signal.SIGCONT)
-    stage.fault.mid_solve = False
-    await harm(stage, nodes)
+    signal_all(cluster.pids([await cluster.freeze_leader("append")]), signal.SIGCONT)
+    cluster.fault.mid_solve = False
+    await harm(cluster, nodes)
 
 
 async def _cut(
-    stage: Stage,
+    cluster: DrillCluster,
     nodes: list[Node],
     *,
     inward: bool = True,
@@ -146,73 +150,75 @@ async def _cut(
     for_s: float = OUTAGE_S + 2,
 ) -> None:
     """Cuts its machine from those with a ledger member, from the others, or from both."""
-    routes = _routes(stage, nodes[0].machine, ledger, others)
-    async with stage.cut(routes * outward + [(far, near) for near, far in routes] * inward):
-        signal_all(stage.pids(nodes), signal.SIGCONT)
+    routes = _routes(cluster, nodes[0].machine, ledger, others)
+    async with cluster.cut(routes * outward + [(far, near) for near, far in routes] * inward):
+        signal_all(cluster.pids(nodes), signal.SIGCONT)
         await asyncio.sleep(for_s)
 
 
-def _routes(stage: Stage, machine: str, ledger: bool, others: bool) -> list[tuple[str, str]]:
-    with_ledger = {node.machine for node in stage.config.with_role("ledger")}
-    rest = {node.machine for node in stage.config.with_role("area")} - with_ledger
+def _routes(
+    cluster: DrillCluster, machine: str, ledger: bool, others: bool
+) -> list[tuple[str, str]]:
+    with_ledger = {node.machine for node in cluster.config.with_role("ledger")}
+    rest = {node.machine for node in cluster.config.with_role("area")} - with_ledger
     return [(machine, far) for far in [*with_ledger] * ledger + [*rest] * others if far != machine]
 
 
-async def _wipe(stage: Stage, nodes: list[Node]) -> None:
-    async with stage.down(nodes):
-        await asyncio.to_thread(_restore, stage, nodes, None)
+async def _wipe(cluster: DrillCluster, nodes: list[Node]) -> None:
+    async with cluster.down(nodes):
+        await asyncio.to_thread(_restore, cluster, nodes, None)
 
 
-async def _roll_back(stage: Stage, nodes: list[Node]) -> None:
+async def _roll_back(cluster: DrillCluster, nodes: list[Node]) -> None:
     """The copy is of a running machine, frozen for the moment, as a disk snapshot would be."""
-    snapshot = await _snapshot(stage, nodes)
+    snapshot = await _snapshot(cluster, nodes)
     await asyncio.sleep(2 * OUTAGE_S)
-    async with stage.down(nodes):
-        await asyncio.to_thread(_restore, stage, nodes, snapshot)
+    async with cluster.down(nodes):
+        await asyncio.to_thread(_restore, cluster, nodes, snapshot)
 
 
-async def _snapshot(stage: Stage, nodes: Sequence[Node]) -> Path:
-    snapshot = stage.root / "snapshot"
-    signal_all(pids := stage.pids(nodes), signal.SIGSTOP)
+async def _snapshot(cluster: DrillCluster, nodes: Sequence[Node]) -> Path:
+    snapshot = cluster.root / "snapshot"
+    signal_all(pids := cluster.pids(nodes), signal.SIGSTOP)
     try:
         for node in nodes:
-            if (folder := stage.context_of(node).data_dir).exists():
+            if (folder := cluster.context_of(node).data_dir).exists():
                 await asyncio.to_thread(shutil.copytree, folder, snapshot / node.name)
     finally:
         signal_all(pids, signal.SIGCONT)
     return snapshot
 
 
-def _restore(stage: Stage, nodes: Sequence[Node], snapshot: Path | None) -> None:
+def _restore(cluster: DrillCluster, nodes: Sequence[Node], snapshot: Path | None) -> None:
     for node in nodes:
-        folder = stage.context_of(node).data_dir
+        folder = cluster.context_of(node).data_dir
         if folder.exists():
             shutil.rmtree(folder)
         if snapshot and (snapshot / node.name).exists():
             shutil.move(snapshot / node.name, folder)
 
 
-async def _fill_disk(stage: Stage, nodes: list[Node]) -> None:
+async def _fill_disk(cluster: DrillCluster, nodes: list[Node]) -> None:
     try:
-        await asyncio.to_thread(stage.small_disk.fill)
+        await asyncio.to_thread(cluster.small_disk.fill)
         await asyncio.sleep(OUTAGE_S + 2)
     finally:
-        await asyncio.to_thread(stage.small_disk.free)
+        await asyncio.to_thread(cluster.small_disk.free)
 
 
-async def _offer_an_old_vote(stage: Stage, members: list[Node]) -> None:
+async def _offer_an_old_vote(cluster: DrillCluster, members: list[Node]) -> None:
     """Two members take records alone. One dies, and the other forgets them and meets the third."""
     forgetful, dead = members
-    [lagging] = [node for node in stage.config.with_role("ledger") if node not in members]
-    snapshot = await _snapshot(stage, [forgetful])
+    [lagging] = [node for node in cluster.config.with_role("ledger") if node not in members]
+    snapshot = await _snapshot(cluster, [forgetful])
     routes = [(lagging.machine, member.machine) for member in members]
-    async with stage.cut(routes + [(far, near) for near, far in routes]):
+    async with cluster.cut(routes + [(far, near) for near, far in routes]):
         await asyncio.sleep(2 * OUTAGE_S)
-        async with stage.down([forgetful, dead]):
-            await asyncio.to_thread(_restore, stage, [forgetful], snapshot)
-        stage.hold([dead])
+        async with cluster.down([forgetful, dead]):
+            await asyncio.to_thread(_restore, cluster, [forgetful], snapshot)
+        cluster.hold([dead])
     await asyncio.sleep(3 * OUTAGE_S)
-    stage.release([dead])
+    cluster.release([dead])
 
 
 _leader_machine = partial(_machine_of, _leader)

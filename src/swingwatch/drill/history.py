@@ -38,7 +38,7 @@ class Violation(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Sighting:
+class Receipt:
     source: str
     at_s: float
     body: bytes
@@ -63,26 +63,28 @@ class Seen:
     def __init__(self, history: Sequence[Observation]) -> None:
         self.history = history
         self.records: dict[bytes, Record] = {}
-        self.streamed = [self._sight(s.source, s.at_s, s.body) for s in of_kind(history, Streamed)]
+        self.streamed = [
+            self._receipt(s.source, s.at_s, s.body) for s in of_kind(history, Streamed)
+        ]
         self.lookups = of_kind(history, LookedUp)
         self.read_backs = of_kind(history, ReadBack)
-        self.sightings = sorted(
+        self.receipts = sorted(
             self.streamed
-            + [self._sight(o.source, o.at_s, o.body) for o in self.lookups if o.body is not None]
-            + [self._sight(o.source, o.asked_s, b) for o in self.read_backs for b in o.bodies],
-            key=lambda sighting: sighting.at_s,
+            + [self._receipt(o.source, o.at_s, o.body) for o in self.lookups if o.body is not None]
+            + [self._receipt(o.source, o.asked_s, b) for o in self.read_backs for b in o.bodies],
+            key=lambda receipt: receipt.at_s,
         )
-        self.first: dict[Key, Sighting] = {}  # the moment at which each was acknowledged
-        for sighting in self.sightings:
-            self.first.setdefault(key_of(sighting.record), sighting)
+        self.first: dict[Key, Receipt] = {}  # the moment at which each was acknowledged
+        for receipt in self.receipts:
+            self.first.setdefault(key_of(receipt.record), receipt)
         self.watched_ends = [
             end for span in of_kind(history, Watched) for end in window_ends(span.from_s, span.to_s)
         ]
 
-    def _sight(self, source: str, at_s: float, body: bytes) -> Sighting:
+    def _receipt(self, source: str, at_s: float, body: bytes) -> Receipt:
         if body not in self.records:
             self.records[body] = msgspec.json.decode(body, type=Record)
-        return Sighting(source, at_s, body, self.records[body])
+        return Receipt(source, at_s, body, self.records[body])
 
 
 def check_records(history: Sequence[Observation], *rosters: Collection[int]) -> list[Violation]:
@@ -162,8 +164,8 @@ def _nothing_lost(seen: Seen) -> Iterator[Violation]:
 
 def _in_order(seen: Seen) -> Iterator[Violation]:
     streams: dict[str, list[Record]] = defaultdict(list)
-    for sighting in seen.streamed:
-        streams[f"the stream of {sighting.source}"].append(sighting.record)
+    for receipt in seen.streamed:
+        streams[f"the stream of {receipt.source}"].append(receipt.record)
     for number, read_back in enumerate(seen.read_backs):
         streams[f"read-back {number}"] = [seen.records[body] for body in read_back.bodies]
     for name, records in streams.items():
@@ -183,9 +185,9 @@ def _in_order(seen: Seen) -> Iterator[Violation]:
 
 def _in_time(seen: Seen) -> Iterator[Violation]:
     words = [(o.source, o.window_end, o.at_s) for o in of_kind(seen.history, SaidOverdue)]
-    for sighting in seen.streamed:
-        series, end, version = key_of(sighting.record)
-        words += [(sighting.source, end, sighting.at_s)] * ((series, version) == ("window", 1))
+    for receipt in seen.streamed:
+        series, end, version = key_of(receipt.record)
+        words += [(receipt.source, end, receipt.at_s)] * ((series, version) == ("window", 1))
     in_time = {(source, end) for source, end, at_s in words if at_s <= end + DEADLINE_S}
     watched = set(seen.watched_ends)
     for end in sorted(watched - {end for _, end in in_time}):

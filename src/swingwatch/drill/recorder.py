@@ -21,7 +21,7 @@ from swingwatch.config import NodeContext
 from swingwatch.drill import observations as seen
 from swingwatch.drill.history import DEADLINE_S, Key, Span, key_of, merged
 from swingwatch.errors import UserError
-from swingwatch.gateway.events import Event
+from swingwatch.gateway.events import StreamEvent
 from swingwatch.gateway.follow import read_stream
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.ledger.chain import Entry
@@ -110,7 +110,7 @@ class Recorder:
                     self.note(seen.Listening(url, *heard_s))
             await asyncio.sleep(PROBE_S)
 
-    def _note_event(self, url: str, at_s: float, event: Event, connected_s: float) -> None:
+    def _note_event(self, url: str, at_s: float, event: StreamEvent, connected_s: float) -> None:
         if event.name in ("record", "late"):
             self.note(seen.Streamed(url, at_s, event.data, event.name == "late", connected_s))
             self._served.append(key_of(msgspec.json.decode(event.data, type=Record)))

@@ -34,7 +34,7 @@ class Tally(Struct):
     answered_modes: int = 0
 
 
-class Report(Struct):
+class DrillReport(Struct):
     passed: bool
     broken: dict[str, list[str]]
     failures: list[str]  # other than of a promise
@@ -46,7 +46,7 @@ class Report(Struct):
     acknowledged_share: float
 
 
-def summarize(judgement: Judgement, areas: int) -> Report:
+def summarize(judgement: Judgement, areas: int) -> DrillReport:
     seen, faults = judgement.seen, of_kind(judgement.seen.history, Fault)
     kinds = _tally(judgement, faults)
     share = _acknowledged_share(judgement, areas)
@@ -57,7 +57,7 @@ def summarize(judgement: Judgement, areas: int) -> Report:
         failures.append(f"only {answered} of {answerable} answerable modes were answered")
     if share < LEAST_USEFUL_SHARE:
         failures.append(f"only {share:.0%} of the samples were acknowledged")
-    return Report(
+    return DrillReport(
         passed=not (failures or judgement.violations),
         broken={p: [v.what for v in judgement.violations if v.promise == p] for p in PROMISES},
         failures=failures,
@@ -116,7 +116,7 @@ def _acknowledged_share(judgement: Judgement, areas: int) -> float:
     return covered_s / (areas * (ends[-1] - ends[0]))
 
 
-def describe(report: Report) -> Iterator[str]:
+def describe(report: DrillReport) -> Iterator[str]:
     yield f"{'fault':26}times mid-solve resumed  worst delay   answered  answerable windows refused"
     for name, tally in report.kinds.items():
         refused = ", ".join(f"{n} {reason}" for reason, n in Counter(tally.refused).most_common())

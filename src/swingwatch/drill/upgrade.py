@@ -20,12 +20,12 @@ from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.local import private_loopback_subnet
 from swingwatch.cluster.readiness import wait_until_whole
 from swingwatch.config import NodeContext, load_config
-from swingwatch.drill.conduct import HISTORY_FILE
 from swingwatch.drill.judge import judge
 from swingwatch.drill.live import SWINGWATCH
 from swingwatch.drill.observations import Fault, HistoryFile, load_history
 from swingwatch.drill.recorder import Recorder
-from swingwatch.drill.report import Report, summarize
+from swingwatch.drill.report import DrillReport, summarize
+from swingwatch.drill.runner import HISTORY_FILE
 from swingwatch.errors import UserError
 
 log = logging.getLogger(__name__)
@@ -34,7 +34,7 @@ AREAS, MACHINES = 40, 10
 NEWCOMER = "new"
 
 
-def roll_out(old_python: str | None) -> Report:
+def roll_out(old_python: str | None) -> DrillReport:
     if old_python and not shutil.which(old_python):
         raise UserError(f"{old_python} is not a program: name an installation's bin/python")
     with tempfile.TemporaryDirectory(prefix="swingwatch-upgrade-") as folder:

@@ -10,7 +10,7 @@ from swingwatch.gateway.overdue import Overdue
 _TIME_COMMENT = b": time "
 
 
-class Event(NamedTuple):
+class StreamEvent(NamedTuple):
     name: str  # record, late, overdue, or time for the heartbeat comment
     data: bytes
     id: int | None = None
@@ -29,19 +29,21 @@ def heartbeat(cluster_time_s: float) -> bytes:
     return b"%b%.3f\n\n" % (_TIME_COMMENT, cluster_time_s)
 
 
-async def parse_events(lines: AsyncIterable[bytes]) -> AsyncIterator[Event]:
+async def parse_events(lines: AsyncIterable[bytes]) -> AsyncIterator[StreamEvent]:
     """Reads what the functions above write. An event that was cut short is never yielded."""
     fields: dict[bytes, bytes] = {}
     async for line in lines:
         if not line.endswith(b"\n"):
             return
         if line.startswith(_TIME_COMMENT):
-            yield Event("time", line.removeprefix(_TIME_COMMENT).strip())
+            yield StreamEvent("time", line.removeprefix(_TIME_COMMENT).strip())
         elif line.strip():
             name, _, value = line.partition(b":")
             if name in (b"event", b"data", b"id"):
                 fields[name] = value.strip()
         elif fields:
             sequence = int(fields[b"id"]) if b"id" in fields else None
-            yield Event(fields.get(b"event", b"").decode(), fields.get(b"data", b""), sequence)
+            yield StreamEvent(
+                fields.get(b"event", b"").decode(), fields.get(b"data", b""), sequence
+            )
             fields = {}

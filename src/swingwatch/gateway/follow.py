@@ -21,7 +21,7 @@ from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.errors import UserError
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.events import Event, parse_events
+from swingwatch.gateway.events import StreamEvent, parse_events
 from swingwatch.gateway.overdue import (
     TICK_S,
     Deadlines,
@@ -74,7 +74,7 @@ def open_session(token: str | None = None, authority: Path | None = None) -> aio
 
 async def read_stream(
     session: aiohttp.ClientSession, url: str, after_sequence: int | None = None
-) -> AsyncGenerator[Event, None]:
+) -> AsyncGenerator[StreamEvent, None]:
     """One connection's events, unfiltered. Raises UserError where trying again cannot help."""
     headers = {} if after_sequence is None else {"Last-Event-ID": str(after_sequence)}
     async with session.get(f"{url.rstrip('/')}/v1/stream", headers=headers) as response:

@@ -13,7 +13,7 @@ from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
 from swingwatch.protocol.coordinator import Coordinator
 from swingwatch.protocol.messages import FromArea, FromPeer, ToArea
-from swingwatch.protocol.ready import Append, Claim, LedgerAnswer, LedgerRequest, ReadHead
+from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
 from swingwatch.protocol.timing import Pace
 
 log = logging.getLogger(__name__)
@@ -160,7 +160,7 @@ async def _perform(ledger: Ledger, request: LedgerRequest) -> LedgerAnswer:
         return await ledger.peek_head(timeout_s=LEDGER_TIMEOUT_S)
     if isinstance(request, Claim):
         return await ledger.claim(request.head, timeout_s=LEDGER_TIMEOUT_S)
-    if isinstance(request, Append):
+    if isinstance(request, AppendRecords):
         records, reputation = request.records, request.reputation
         return await ledger.append(request.head, records, reputation, timeout_s=LEDGER_TIMEOUT_S)
     entries = await ledger.between("window", request.from_end, request.to_end, RECENT_RECORDS)

@@ -6,7 +6,7 @@ from math import inf
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.attempt import Attempt
 from swingwatch.protocol.messages import Ask, Reported, Subject
-from swingwatch.protocol.ready import Append, LedgerAnswer, LedgerRequest, ReadRecent
+from swingwatch.protocol.ready import AppendRecords, LedgerAnswer, LedgerRequest, ReadRecent
 from swingwatch.protocol.revisions import Revisions, supersedes
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import BACKGROUND_PACE, BACKGROUND_UNTIL_S, REVISABLE_S
@@ -80,8 +80,8 @@ class Background:
     def answered(self, request: LedgerRequest, answer: LedgerAnswer) -> None:
         if isinstance(request, ReadRecent) and isinstance(answer, list):
             self._revisions = Revisions(self._roster, answer)
-        elif isinstance(request, Append) and answer is None:
+        elif isinstance(request, AppendRecords) and answer is None:
             self._revisions = None  # it may have landed, or may yet
-        elif isinstance(request, Append) and self._revisions:
+        elif isinstance(request, AppendRecords) and self._revisions:
             for record in request.records:
                 self._revisions.published(record)

@@ -21,7 +21,7 @@ class Ratchet:
         self.offset_s = max(self._recent_s)
 
 
-class ClusterClock:
+class VotedClock:
     """The median of five votes: each coordinator's clock, the areas' clocks, the sample times."""
 
     def __init__(self) -> None:

@@ -33,7 +33,7 @@ from swingwatch.config import ClusterConfig
 from swingwatch.ledger.chain import MAX_APPEND, Head
 from swingwatch.protocol.attempt import Attempt, refusal
 from swingwatch.protocol.background import Background
-from swingwatch.protocol.clock import ClusterClock
+from swingwatch.protocol.clock import VotedClock
 from swingwatch.protocol.ledger_view import LedgerView
 from swingwatch.protocol.messages import (
     Ask,
@@ -50,7 +50,7 @@ from swingwatch.protocol.messages import (
     WindowClosed,
 )
 from swingwatch.protocol.peers import Peers
-from swingwatch.protocol.ready import Append, Claim, LedgerAnswer, ReadRecent, Ready
+from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, ReadRecent, Ready
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.status import CoordinatorStatus
 from swingwatch.protocol.timing import (
@@ -120,7 +120,7 @@ class Coordinator:
         self._roster = Roster(config.area_ids(), config.hostile_budget, pace or usual)
         self._roster.lines = {node.number: node.lines for node in config.with_role("area")}
         self._round_pace = pace or ROUND_PACE
-        self._peers, self._ledger, self._clock = Peers(), LedgerView(), ClusterClock()
+        self._peers, self._ledger, self._clock = Peers(), LedgerView(), VotedClock()
         self._term: Term | None = None
         self._ready = Ready()
         self._relaying_for: str | None = None
@@ -265,7 +265,7 @@ class Coordinator:
         request = self._ledger.answered(answer, now_s)
         if isinstance(answer, Head):
             self._peers.read(answer, now_s)
-            if isinstance(request, Claim | Append):
+            if isinstance(request, Claim | AppendRecords):
                 self._beat_at_s = -inf  # standbys are waiting to hear this
         if isinstance(request, Claim):
             if isinstance(answer, Head):
@@ -288,7 +288,7 @@ class Coordinator:
     def _append(self, term: Term, records: list[Record], reputation: bytes, now_s: float) -> None:
         for record in records:
             record.decided_at = round(now_s, 3)
-        self._ledger.request(Append(term.head, records, reputation))
+        self._ledger.request(AppendRecords(term.head, records, reputation))
 
     def _step(self, attempt: Attempt, now_s: float) -> None:
         """A round's time goes on one write and one read an area, so standbys take a share."""

@@ -19,7 +19,7 @@ class Claim:
 
 
 @dataclass(frozen=True)
-class Append:
+class AppendRecords:
     head: Head
     records: list[Record]
     reputation: bytes
@@ -33,7 +33,7 @@ class ReadRecent:
     to_end: int
 
 
-LedgerRequest = ReadHead | Claim | Append | ReadRecent
+LedgerRequest = ReadHead | Claim | AppendRecords | ReadRecent
 LedgerAnswer = Head | list[Record] | None  # None: fenced, or the outcome is unknown
 
 

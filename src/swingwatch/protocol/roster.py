@@ -19,7 +19,7 @@ WRONG_CLOCK_S = 0.25
 
 
 @dataclass
-class Presence:
+class LinkedArea:
     heard_at_s: float = -inf
     told_time_at_s: float = -inf
     has_data: bool = False
@@ -47,14 +47,14 @@ class Roster:
     def __init__(self, ids: list[int], hostile_budget: int, pace: Pace) -> None:
         self.ids, self.hostile_budget, self._pace = ids, hostile_budget, pace
         self.lines: Lines = {}
-        self.linked: dict[int, Presence] = {}
+        self.linked: dict[int, LinkedArea] = {}
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
         self._windows: dict[int, Reports] = {}
         self._clocks_end = 0
 
     def link_up(self, area: int, now_s: float | None) -> None:
         """If the time is known, the area is told it at once."""
-        self.linked[area] = Presence() if now_s is None else Presence(now_s, now_s)
+        self.linked[area] = LinkedArea() if now_s is None else LinkedArea(now_s, now_s)
 
     def link_down(self, area: int, now_s: float | None) -> None:
         self.linked.pop(area, None)
@@ -80,7 +80,7 @@ class Roster:
         return self._windows
 
     def closed(self, area: int, said: WindowClosed, steady_s: float, now_s: float | None) -> None:
-        presence = self.linked.get(area) or self.linked.setdefault(area, Presence())
+        presence = self.linked.get(area) or self.linked.setdefault(area, LinkedArea())
         presence.has_data, presence.health = bool(said.report), said.health
         presence.wall.add(said.wall_s - steady_s)
         presence.sample_offset_s = said.newest_sample_s and said.newest_sample_s - steady_s

@@ -22,7 +22,7 @@ FUTURE_MS = 1_200_000
 REPAIR_SHARE = 1.25  # repair may exceed an area's share by this much, as stores differ a little
 
 
-class Disk:
+class StoreDisk:
     def __init__(self, context: NodeContext, clock: StoreClock) -> None:
         self.folder, self.clock, self.settings = context.data_dir, clock, context.config.archive
         self.areas = set(context.config.area_ids())

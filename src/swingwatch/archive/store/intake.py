@@ -8,7 +8,7 @@ from collections import defaultdict
 
 from swingwatch.archive.batch import Batch
 from swingwatch.archive.messages import Done, Refused, encode
-from swingwatch.archive.store.disk import Disk
+from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.promises import Row
 from swingwatch.net.links import Link
 
@@ -24,7 +24,7 @@ Asker = tuple[Link, int]
 
 
 class Intake:
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, disk: StoreDisk) -> None:
         self._disk = disk
         self._batches: defaultdict[int, list[tuple[Batch, Asker]]] = defaultdict(list)
         self._promises: list[tuple[list[Row], Asker]] = []

@@ -6,8 +6,8 @@ import time
 from dataclasses import dataclass, field
 
 from swingwatch.archive.links import StoreLinks
-from swingwatch.archive.messages import Poll, Polled
-from swingwatch.archive.store.disk import Disk
+from swingwatch.archive.messages import PeerPoll, Polled
+from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.config import Node, NodeContext
 
 log = logging.getLogger(__name__)
@@ -27,8 +27,8 @@ class Peer:
     complete_in: str = ""  # and the one that has had all of them
 
 
-class Peers:
-    def __init__(self, context: NodeContext, disk: Disk) -> None:
+class StorePeers:
+    def __init__(self, context: NodeContext, disk: StoreDisk) -> None:
         self.links = StoreLinks(context, unsent_bytes=1 << 20)
         self.all = [Peer(node) for node in self.links.stores.values() if node.name != context.name]
         self._disk = disk
@@ -56,9 +56,9 @@ class Peers:
         failing = False
         while True:
             ours, last = self._disk.promises.incarnation, peer.latest
-            poll = Poll("", 0)
+            poll = PeerPoll("", 0)
             if last and peer.merged_into == ours:
-                poll = Poll(last.incarnation, last.last_change)
+                poll = PeerPoll(last.incarnation, last.last_change)
             reply = await self.links.ask(peer.node.name, poll, ANSWER_S)
             if not isinstance(reply, Polled):
                 peer.settled = None

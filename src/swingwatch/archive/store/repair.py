@@ -14,8 +14,8 @@ from swingwatch.archive import messages
 from swingwatch.archive.batch import Batch, BatchName, DamagedBatch, digest_of, verify
 from swingwatch.archive.links import R
 from swingwatch.archive.placement import homes, writable_stores
-from swingwatch.archive.store.disk import Disk
-from swingwatch.archive.store.peers import POLL_S, Peer, Peers
+from swingwatch.archive.store.disk import StoreDisk
+from swingwatch.archive.store.peers import POLL_S, Peer, StorePeers
 from swingwatch.config import NodeContext
 
 log = logging.getLogger(__name__)
@@ -28,7 +28,7 @@ FETCHES_AT_ONCE = 3  # the peer reads some while we write others
 
 
 class Repairer:
-    def __init__(self, context: NodeContext, disk: Disk, peers: Peers) -> None:
+    def __init__(self, context: NodeContext, disk: StoreDisk, peers: StorePeers) -> None:
         self.repaired_batches = 0
         self.caught_up_with: set[str] = set()
         self._name, self._stores = context.name, writable_stores(context.config)

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from swingwatch.archive.store.database import is_damage
-from swingwatch.archive.store.disk import Disk
+from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.log import BatchLog
 from swingwatch.archive.store.slots import well_formed
 
@@ -24,7 +24,7 @@ REST_S = 30.0
 
 
 class Scrubber:
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, disk: StoreDisk) -> None:
         self._disk, self._samples = disk, disk.samples
 
     async def run(self) -> None:

@@ -12,9 +12,9 @@ from swingwatch.archive.batch import MAX_BATCH_BYTES, SLOT_MS, DamagedBatch, dig
 from swingwatch.archive.limits import Allowance, backlog_ms
 from swingwatch.archive.messages import Done, Refused, Reply, Request
 from swingwatch.archive.store.clock import StoreClock
-from swingwatch.archive.store.disk import Disk
+from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.intake import Intake
-from swingwatch.archive.store.peers import Peers
+from swingwatch.archive.store.peers import StorePeers
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.scrub import Scrubber
 from swingwatch.archive.store.slots import well_formed
@@ -37,7 +37,13 @@ SEALED_READERS = (messages.GetSealed, messages.ListSealed)
 HOLDERS = (messages.PutHold, messages.ListHolds)
 REQUESTS_BY_ROLE: dict[str, tuple[type, ...]] = {
     "area": (messages.Put, messages.Promise, messages.Find, messages.Fetch),
-    "store": (messages.Poll, messages.Tail, messages.Fetch, messages.ListHolds, *SEALED_READERS),
+    "store": (
+        messages.PeerPoll,
+        messages.Tail,
+        messages.Fetch,
+        messages.ListHolds,
+        *SEALED_READERS,
+    ),
     "gateway": (*READERS, *SEALED_READERS, *HOLDERS),
     "coordinator": (*READERS, *SEALED_READERS),
     "ledger": (*READERS, *SEALED_READERS, messages.PutSealed),
@@ -48,8 +54,10 @@ REQUESTS_BY_ROLE: dict[str, tuple[type, ...]] = {
 class Store:
     def __init__(self, context: NodeContext, clock: StoreClock | None = None) -> None:
         settings = context.config.archive
-        self.disk = Disk(context, clock or StoreClock(context.node.machine, settings.retention_s))
-        self.intake, self.peers = Intake(self.disk), Peers(context, self.disk)
+        self.disk = StoreDisk(
+            context, clock or StoreClock(context.node.machine, settings.retention_s)
+        )
+        self.intake, self.peers = Intake(self.disk), StorePeers(context, self.disk)
         self.repairer, self.scrubber = Repairer(context, self.disk, self.peers), Scrubber(self.disk)
         self.trimmer = Trimmer(self.disk)
         self._context, self._started_at_s = context, time.time()
@@ -136,7 +144,7 @@ class Store:
             case messages.Describe(area=area, span=span):
                 promised = disk.promises.within(area, span)
                 slots, stores = sorted(disk.samples.slots), list(self.peers.links.stores)
-                return messages.Description(
+                return messages.Described(
                     promised, slots, disk.expired_before_ms, self.peers.current, stores
                 )
             case messages.Find(area=area, span=span):
@@ -144,7 +152,7 @@ class Store:
                 return messages.Found(disk.samples.find(area, span, limit))
             case messages.Fetch():
                 return self._fetch(link, request)
-            case messages.Poll():
+            case messages.PeerPoll():
                 return self._poll(request)
             case messages.Tail():
                 return self._tail(request)
@@ -198,7 +206,7 @@ class Store:
                 break
         return messages.Fetched(blobs)
 
-    def _poll(self, request: messages.Poll) -> Reply:
+    def _poll(self, request: messages.PeerPoll) -> Reply:
         disk, promises = self.disk, self.disk.promises
         after = request.after_change if request.incarnation == promises.incarnation else 0
         rows, last_change = promises.changed_after(after, PROMISES_PER_POLL)

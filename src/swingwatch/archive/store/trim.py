@@ -9,7 +9,7 @@ from contextlib import closing
 from msgspec.structs import replace
 
 from swingwatch.archive.batch import BatchName
-from swingwatch.archive.store.disk import Disk
+from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.holds import worth
 from swingwatch.archive.store.slots import Slots, well_formed
 
@@ -20,7 +20,7 @@ BATCHES_PER_STEP = 256
 
 
 class Trimmer:
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, disk: StoreDisk) -> None:
         self._disk, self._samples, self._holds = disk, disk.samples, disk.holds
         self._drafts = disk.folder / "trimming"
         self._settled: object = None

@@ -18,11 +18,11 @@ from swingwatch.cluster.readiness import wait_until_whole
 from swingwatch.cluster.supervisor import STOP_SIGNALS
 from swingwatch.config import NodeContext
 from swingwatch.drill import lying_area, sandbox
+from swingwatch.drill.cluster import DrillCluster
 from swingwatch.drill.faults import KINDS
 from swingwatch.drill.observations import Fault, HistoryFile
 from swingwatch.drill.planted import Plant
 from swingwatch.drill.recorder import Recorder
-from swingwatch.drill.stage import Stage
 from swingwatch.errors import UserError
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.simulator.scenario import load_scenario
@@ -59,7 +59,7 @@ def schedule(name: str, count: int | None, seed: int, *, sandboxed: bool) -> lis
     return kinds[:count]
 
 
-def conduct(
+def run_drill(
     root: Path, grid: Simulated, kinds: Sequence[str], plant: Plant | None, *, sandboxed: bool
 ) -> None:
     """Leaves the history in `root`."""
@@ -77,19 +77,19 @@ def conduct(
         runners |= {node.name: plant.runner for node in config.with_role(plant.role)}
     if sandboxed:
         sandbox.enter()
-    stage = Stage(root, config, grid.seed, sandboxed=sandboxed)
-    with stage.running(runners), closing(HistoryFile(root / HISTORY_FILE)) as history:
-        asyncio.run(_perform(stage, kinds, history))
+    cluster = DrillCluster(root, config, grid.seed, sandboxed=sandboxed)
+    with cluster.running(runners), closing(HistoryFile(root / HISTORY_FILE)) as history:
+        asyncio.run(_inflict_all(cluster, kinds, history))
 
 
-async def _perform(stage: Stage, kinds: Sequence[str], history: HistoryFile) -> None:
-    async with Recorder.open(stage.context, history.add) as recorder:
-        if amiss := await wait_until_whole(stage.context):
-            raise UserError(f"the cluster did not start ({amiss}): see {stage.root / 'logs'}")
+async def _inflict_all(cluster: DrillCluster, kinds: Sequence[str], history: HistoryFile) -> None:
+    async with Recorder.open(cluster.context, history.add) as recorder:
+        if amiss := await wait_until_whole(cluster.context):
+            raise UserError(f"the cluster did not start ({amiss}): see {cluster.root / 'logs'}")
         async with recorder.watching():
             await asyncio.sleep(STEP_S)
             for number, kind in enumerate(kinds, 1):
-                fault = await _inflict(stage, recorder, kind)
+                fault = await _inflict(cluster, recorder, kind)
                 history.add(fault)
                 took = f"whole after {fault.to_s - fault.from_s:.1f} s"
                 outcome = f"NOT RECOVERED: {fault.unrecovered}" if fault.unrecovered else took
@@ -99,14 +99,14 @@ async def _perform(stage: Stage, kinds: Sequence[str], history: HistoryFile) -> 
         await recorder.read_everything_back()
 
 
-async def _inflict(stage: Stage, recorder: Recorder, name: str) -> Fault:
+async def _inflict(cluster: DrillCluster, recorder: Recorder, name: str) -> Fault:
     kind = KINDS[name]
-    await asyncio.sleep(stage.chance.uniform(0, STEP_S / 2))  # at any point of a window
-    fault = stage.fault = Fault(name, "", 0, 0, several_machines=kind.several_machines)
+    await asyncio.sleep(cluster.chance.uniform(0, STEP_S / 2))  # at any point of a window
+    fault = cluster.fault = Fault(name, "", 0, 0, several_machines=kind.several_machines)
     recorder.one_failure_at_most = not kind.several_machines
     try:
-        await kind.inflict(stage)
-        fault.unrecovered = await wait_until_whole(stage.context)
+        await kind.inflict(cluster)
+        fault.unrecovered = await wait_until_whole(cluster.context)
     except TimeoutError as error:
         fault.from_s, fault.unrecovered = time.time(), str(error)
     recorder.one_failure_at_most = True

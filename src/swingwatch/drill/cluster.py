@@ -1,4 +1,4 @@
-"""The cluster under drill, and the levers that hurt it."""
+"""The cluster under drill, and the means to hurt it."""
 
 import asyncio
 import ctypes
@@ -37,7 +37,7 @@ AIM_S = 40.0  # a quiet grid has no solve to aim at
 SMALL_DISK_MACHINE = "machine-1"
 
 
-class Stage:
+class DrillCluster:
     """Each node runs from its machine's bundle and, in a sandbox, on its machine's network."""
 
     def __init__(self, root: Path, config: ClusterConfig, seed: int, *, sandboxed: bool) -> None:
@@ -46,12 +46,12 @@ class Stage:
         self.hosts = {node.machine: node.host for node in config.nodes}
         self.fault = Fault("", "", 0, 0)  # the fault in hand
         self._sandboxed = sandboxed
-        self._levers = root / "levers"
+        self._flags = root / "flags"
         self._clock_errors_s = {machine: RawValue(ctypes.c_double) for machine in self.hosts}
 
     @contextmanager
     def running(self, runners: Mapping[str, Runner]) -> Iterator[None]:
-        self._levers.mkdir()
+        self._flags.mkdir()
         if self._sandboxed:
             sandbox.connect(self.hosts)
             self.small_disk = sandbox.SmallDisk(bundle_of(self.root, SMALL_DISK_MACHINE) / "data")
@@ -76,7 +76,7 @@ class Stage:
                 self.small_disk.remove()
 
     async def _run_node(self, runner: Runner, context: NodeContext) -> None:
-        while (self._levers / context.name).exists():
+        while (self._flags / context.name).exists():
             await asyncio.sleep(0.05)
         if self._sandboxed:
             sandbox.move_to(context.node.machine)
@@ -96,7 +96,7 @@ class Stage:
         def freezing(*arguments: Any, **options: Any) -> Any:
             if matters(*arguments) and random.random() < 0.5:  # so that any round can be the one
                 with suppress(FileNotFoundError):
-                    (self._levers / moment).unlink()
+                    (self._flags / moment).unlink()
                     signal.raise_signal(signal.SIGSTOP)
             return original(*arguments, **options)
 
@@ -106,7 +106,7 @@ class Stage:
         """Returns the leader, stopped at that moment of its work."""
         coordinators = self.config.with_role("coordinator")
         processes = [psutil.Process(holder(self.root, node.name)) for node in coordinators]
-        (self._levers / moment).touch()
+        (self._flags / moment).touch()
         give_up_s = time.monotonic() + AIM_S
         while time.monotonic() < give_up_s or not self._disarm(moment):
             for node, process in zip(coordinators, processes, strict=True):
@@ -118,7 +118,7 @@ class Stage:
 
     def _disarm(self, moment: Moment) -> bool:
         with suppress(FileNotFoundError):
-            (self._levers / moment).unlink()
+            (self._flags / moment).unlink()
             return True
         return False
 
@@ -143,11 +143,11 @@ class Stage:
     def hold(self, nodes: Iterable[Node]) -> None:
         """If they are restarted, they wait."""
         for node in nodes:
-            (self._levers / node.name).touch()
+            (self._flags / node.name).touch()
 
     def release(self, nodes: Iterable[Node]) -> None:
         for node in nodes:
-            (self._levers / node.name).unlink(missing_ok=True)
+            (self._flags / node.name).unlink(missing_ok=True)
 
     @asynccontextmanager
     async def down(

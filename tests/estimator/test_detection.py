@@ -20,8 +20,8 @@ def tone(time_s, hz, from_s=0):
     return np.sin(2 * np.pi * hz * (time_s - from_s)) * (time_s >= from_s)
 
 
-def near(fit, hz):
-    return fit.swings[abs(fit.swings["hz"] - hz) < min(max(0.05, 0.05 * hz), hz / 3)]
+def near(fit, hz, split_hz=0):
+    return fit.swings[abs(fit.swings["hz"] - hz) < min(max(0.05, 0.05 * hz), hz / 3) + split_hz]
 
 
 def sightings(detector, mhz, ends):
@@ -38,7 +38,8 @@ def test_a_swing_of_any_shape_is_named_soon_and_stays_named(shape, hz):
     mhz, time_s = day(100 + round(4 / hz) + 20)
     rng, first = np.random.default_rng(1), 100 * RATE_HZ
     mhz[:, first:] += 8 * level_mhz(mhz, hz) * SHAPES[shape](time_s[:-first], hz, rng)
-    named = {end: len(near(fit, hz)) > 0 for end, fit in watch(mhz, Monitor())}
+    split_hz = hz / 40 * (shape == "beating")  # it is two tones, this far to each side
+    named = {end: len(near(fit, hz, split_hz)) > 0 for end, fit in watch(mhz, Monitor())}
     assert not any(named[end] for end in named if end <= 100)
     assert all(named[end] for end in named if end >= 100 + 2 / hz + 2)
 

@@ -32,7 +32,7 @@ class KnownPoles:
         return curvature, curvature @ np.r_[shifts.real, shifts.imag]
 
 
-def fit_of(entries, state="ringdown", notices=()):
+def fit_of(entries, state="ringdown"):
     """Rows are (Hz, damping, error), then optionally amplitude, phase and evidence of forcing."""
 
     def table(rows):
@@ -41,7 +41,7 @@ def fit_of(entries, state="ringdown", notices=()):
 
     ballot = table(sorted(entries))
     problem = KnownPoles(poles_of(ballot[:, 0], ballot[:, 1]), ballot[:, 2])
-    return LocalFit(state, ballot, table(notices), problem)
+    return LocalFit(state, ballot, problem)
 
 
 def honest_fits(areas, modes=MODES, scatter_pct=0.3, seed=0):

@@ -7,7 +7,7 @@ from itertools import product
 from typing import Protocol
 
 from swingwatch.estimator.certify.verdict import Verdict
-from swingwatch.estimator.model import NOTICE_TOP_HZ
+from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.record import Mode, Record, Withheld
 from swingwatch.simulator.grid import BAND_HZ, damping_pct, frequency_hz
 from swingwatch.simulator.setup import Simulation
@@ -172,7 +172,7 @@ def _truths(truth: WindowTruth) -> Iterator[tuple[float, tuple[float, float]]]:
     for true in truth.modes:
         settled = (true.damping_pct, true.damping_pct)
         yield true.frequency_hz, settled if truth.free_s >= FREE_S else true.damping_range_pct
-    poles = truth.other_poles[frequency_hz(truth.other_poles) < NOTICE_TOP_HZ]
+    poles = truth.other_poles[frequency_hz(truth.other_poles) < SWING_BAND_HZ[1]]
     for hz, pct in zip(frequency_hz(poles).tolist(), damping_pct(poles).tolist(), strict=True):
         yield hz, (pct, pct)
 

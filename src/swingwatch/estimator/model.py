@@ -12,9 +12,7 @@ from swingwatch.record import NoticeKind
 
 ESTIMATOR = 3  # it rises with each release that fits the same samples to other figures
 BAND_HZ = (0.1, 2.0)
-NOTICE_TOP_HZ = 2.5
 MAX_LOCAL_MODES = 8
-MAX_NOTICES = 2
 
 # The columns of an area's local estimates. MODEL_HOLDS is 1 / (1 + misfit), so a mode that
 # fails the check has 0.5 or less.
@@ -63,7 +61,6 @@ class LocalFit:
 
     state: State
     modes: Floats = field(default_factory=no_entries)  # sorted by frequency, inside BAND_HZ
-    notices: Floats = field(default_factory=no_entries)  # poorly damped, up to NOTICE_TOP_HZ
     problem: PredictionProblem | None = None
     swings: Swings = field(default_factory=lambda: np.empty(0, SWING))
     stirred: bool = False  # something is above the ambient level, swing or not

@@ -78,8 +78,7 @@ class Detector:
         found: list[Sighting] = []
         for reading in fast, slow:
             for row in reading.rows_to_search(self._followed):
-                found += list(_sightings(reading, row, slow, found, disturbed, calm_s))
-        found = [sighting for sighting in found if self._is_on(sighting)]
+                found += list(self._sightings(reading, row, slow, found, calm_s))
         stirred = fast.is_stirred or slow.is_stirred
         if is_new:
             self._end, self._stirred_end = end, end if stirred else self._stirred_end
@@ -88,11 +87,32 @@ class Detector:
                 reading.teach([s.hz for s in found], end % FLOOR_EVERY_S == 0)
         return found, stirred or 0 <= end - self._stirred_end < WINDOW_S / 2
 
-    def _is_on(self, sighting: Sighting) -> bool:
-        """A burst that has ended is not, but a swing that is passing the null of a beat is."""
-        within_hz = max(sighting.width_hz, SAME_SWING_HZ)
-        followed = any(abs(hz - sighting.hz) < within_hz for _, hz in self._followed)
-        return followed or sighting.over_ambient > STIRRED_OVER_AMBIENT / 2
+    def _sightings(
+        self, reading: Reading, row: int, slow: Reading, known: list[Sighting], calm_s: int
+    ) -> Iterator[Sighting]:
+        """`calm_s` is the time since the last disturbance was in progress."""
+        rate_hz, channel = reading.view.rate_hz, reading.view.channel_of(row)
+        for peak in reading.peaks(row):
+            hz, width_hz = peak.turns * rate_hz, peak.width * rate_hz
+            apart_hz = min(SAME_SWING_HZ, hz / 4)
+            if any(abs(hz - s.hz) < max(apart_hz, min(width_hz, s.width_hz)) for s in known):
+                continue
+            ambient, envelope = reading.ambient_at(row, hz), reading.envelope(row, hz)
+            if peak.is_old and envelope.is_over(STIRRED_OVER_AMBIENT * ambient):
+                continue
+            sizes = reading.amplitudes(peak)
+            # One that was there a window ago may be passing the null of a beat.
+            if not any(abs(hz - other) < 2 * apart_hz for _, other in self._followed):
+                has_ended = sizes[row] < STIRRED_OVER_AMBIENT * ambient / 2
+                if has_ended or (not calm_s and _may_be_a_blend(reading, row, peak, ambient)):
+                    continue
+            if reading is slow:
+                # Each disturbance dips the frequency, and a train of dips looks like a swing.
+                trend = envelope.trend(ambient, least_cycles=0, most_s=calm_s)
+            else:
+                trend = _fast_trend(envelope, slow, channel, hz, ambient)
+            mhz, mw, mvar = reading.loudest(sizes)
+            yield Sighting(hz, width_hz, mhz, mw, mvar, sizes[row] / ambient, trend, channel)
 
     def stored_levels(self) -> bytes:
         fast, slow = (level.table.astype("<f4").tobytes() for level in self._levels)
@@ -118,31 +138,6 @@ class Detector:
                 level.keep(places)
             self._slow.keep(places)
             self._names = names
-
-
-def _sightings(
-    reading: Reading, row: int, slow: Reading, known: list[Sighting], disturbed: bool, calm_s: int
-) -> Iterator[Sighting]:
-    rate_hz, channel = reading.view.rate_hz, reading.view.channel_of(row)
-    for peak in reading.peaks(row):
-        hz, width_hz = peak.turns * rate_hz, peak.width * rate_hz
-        apart_hz = min(SAME_SWING_HZ, hz / 4)
-        if any(abs(hz - s.hz) < max(apart_hz, min(width_hz, s.width_hz)) for s in known):
-            continue
-        ambient = reading.ambient_at(row, hz)
-        if disturbed and _may_be_a_blend(reading, row, peak, ambient):
-            continue
-        envelope = reading.envelope(row, hz)
-        if envelope.is_over(STIRRED_OVER_AMBIENT * ambient) and peak.is_old:
-            continue
-        if reading is slow:
-            # Each disturbance dips the frequency, and a train of dips looks like a steady swing.
-            trend = envelope.trend(ambient, least_cycles=0, most_s=calm_s)
-        else:
-            trend = _fast_trend(envelope, slow, channel, hz, ambient)
-        sizes = reading.amplitudes(peak)
-        mhz, mw, mvar = reading.loudest(sizes)
-        yield Sighting(hz, width_hz, mhz, mw, mvar, sizes[row] / ambient, trend, channel)
 
 
 def _may_be_a_blend(reading: Reading, row: int, peak: Peak, ambient: float) -> bool:

@@ -1,0 +1,77 @@
+# Detection that needs no model
+
+## The problem
+
+In 0.2.0 a swing existed only if a ringdown between 0.1 and 1.1 Hz fitted it. The ISO New England event
+of 2017-07-20 grows to 62 MW at 1.13 Hz, and every record of its growth said `quiet`. On the 23 outside
+cases, 146 windows said `quiet` during an event. On the traps, 976 of 4,119 dangerous windows were silent.
+
+## The design
+
+A cheap bank of filters with a learnt level says where to look. Only then do spectra place the swing,
+and an envelope give its trend. [docs/detection.md](../docs/detection.md) has the steps.
+
+**One level for each frequency, three cycles wide.** We considered a level for each span and
+frequency, which is the most sensitive. But a 20 s filter at 2 Hz would then report every 0.3 mHz hum,
+and real PMUs have them: the utility's export has lines near 4.7 Hz. Plotting four real and simulated
+ambients showed about the same amplitude in each octave below 0.8 Hz (near 1 mHz), and a fall to 0.15 mHz
+above. That is the shape of the default, and why the floor is taken from power by octave.
+
+**The loudest sensor, not the median.** A plant's swing may show at one sensor. Sensors lose their
+identity in conditioning, so the level is learnt on the maximum itself, whose tail is thinner than any
+one sensor's. Terminals differ tenfold in size, so each has its own.
+
+**The fit is not gated by detection.** That would save a quiet area its fit, but the ambient level is
+state. `audit` and P4's honest-only run would then depend on when they were started. The fit has its
+own stateless exit.
+
+## Trials
+
+These count notices alone, on one seed of the traps: 2,096 dangerous windows, and 1,407 healthy ones
+in which a notice can be a nuisance.
+
+| Step | Silent | Masked | Nuisances |
+|---|---|---|---|
+| Default level of 3 times the first window's floor | 181 | 112 | 190 |
+| Default of at most 1.1 mHz | 9 | 112 | 210 |
+| Trend from frames of 1, 2 or 4 cycles, at least two frames long | 9 | 47 | 119 |
+| At least 4 cycles of trend; young peaks must be alone | 10 | 56 | 98 |
+| No trend across a jump of the phasor | 10 | 57 | 54 |
+| Young peaks tested only during a disturbance | 10 | 57 | 42 |
+
+- **The first window's floor was a bad default.** Most traps strike at 12 s, so the floor was the
+  ringdown's own, and the level started several times too high. The fault's spike did the same to the noise
+  estimate, which now comes from the calmer stretches of a short filter.
+- **Repeated ringdowns looked like growth.** A 0.21 Hz mode at 3.2%, struck every 36 s and seen through
+  three-cycle frames, was `growing` in up to 47 areas. A stretch must be two of its frames long for a
+  jump to show in full. Coarse frames still hid it, until the finest frames' jumps cut the stretch.
+- **Repeated dips looked like a slow sustained swing** at 0.06 Hz, on every grid of the default scenario.
+  A slow trend now starts after the last disturbance.
+- **Young peaks are blends.** Two cycles of three modes have about six degrees of freedom, as has one
+  damped sinusoid on a line, so no test can be clean. Comparing the peak of the signal with that of its
+  changes left 119 nuisances. A test of the residual on every young peak named real swings at 1.1 and
+  2.3 Hz up to 15 cycles late, because slower ambient swings were its residual. Holding every young peak
+  for 7 s would remove most nuisances and break the promise of two cycles. We kept the promise: the
+  test runs only during a disturbance, and only until that deadline. What remains is `oscillating`
+  notices up to 0.15 Hz off, for one or two windows, which raise no alarm.
+- **A cap from the floor alone was wrong on real data.** Played live, the first window of the ISO New
+  England event has 10 s of samples. Its floor, taken over 0.8 Hz, was far below the real 1 mHz at
+  0.25 Hz, so ambient was `sustained` and confirmed. The floor could then never rise, as no window was
+  calm. Offline this did not show, because `analyze` starts with 20 s.
+- **Rectangular frames let in a 10 Hz hum** at 0.3 of its size, since the signal is differenced.
+- **Slow wander was named** at 0.02 Hz (2.4 mHz, 1 MW) for half of the real recording, until the least
+  level rose with the period.
+
+Not built: a Rice estimate of the level, from the variance of the power, which would leave out a steady
+tone exactly. It is biased low on pure noise, and the cap by the floor covers wandering tones too.
+
+## Notices
+
+Four slots in the record, best attended first, let ten forgers fill them with decoys, and a median
+amplitude let them drown a real swing with a faint copy. The slots are now the area's, and the record
+takes the largest amplitude. That one can be inflated, so confirmed notices also carry the size that
+f + 1 areas reach. Giving only that size would have needed a second notice for the loudest areas in
+every window.
+
+Islands are told by distance from the median frequency. Cutting at gaps alone would let liars build a
+bridge of areas 5 mHz apart.

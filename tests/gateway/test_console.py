@@ -261,7 +261,7 @@ async def test_an_error_and_a_notice_go_when_their_causes_do(rig, page):
     await expect(page.locator("#modes")).to_contain_text("Sustained1.13 Hz")
     await expect(page.locator("#uncertified")).to_contain_text("Unconfirmed near 2.00 Hz")
     rig.publish()
-    await expect(page.locator("#uncertified")).to_be_hidden()
+    await expect(page.locator("#uncertified")).to_be_empty()
     await expect(page.locator("#view-overview")).not_to_contain_text("1.13")
 
     rig.links[0].cut = True
@@ -303,7 +303,9 @@ async def test_stores_sensors_and_lost_nodes_are_shown(rig, page):
     rig.gateways[0].coordinators.areas = lambda: {1: status}
     rig.publish()
     await page.goto(f"{rig.urls[0]}/#cluster")
-    await expect(page.locator("#view-cluster")).to_contain_text("answering3.0 GiB2.5 GiB12 kB/s")
+    await expect(page.locator("#view-cluster")).to_contain_text(
+        "answering3.0 GiB0 MiB2.5 GiB12 kB/s"
+    )
     rig.stores.state = ArchiveHealth([], ["store-0"], False, [])
     await until(lambda: rig.gateways[0].health.archive.unreachable)
     await refreshed(rig, page)

@@ -76,13 +76,16 @@ class Minority:
             return ended("shelved", alarm, end)
         if end not in self._said or end - alarm.changed_at < HOLD_S:
             return None
-        newest = {a: said[a][0] for said in self._said.values() for a in areas & said.keys()}
-        still = [area for area in alarm.areas if area in newest]
-        if not still:
+        newest = {area: self._last_word(area) for area in alarm.areas if area in areas}
+        still = [area for area, finding in newest.items() if finding]
+        if not (finding := next(filter(None, newest.values()), None)):
             return ended("cleared", alarm, end)
         if still == alarm.areas:
             return None
-        return restated("updated", alarm, self._stated(newest[still[0]], still), alarm.rank, end)
+        return restated("updated", alarm, self._stated(finding, still), alarm.rank, end)
+
+    def _last_word(self, area: int) -> Finding | None:
+        return next((said[area][0] for said in reversed(self._said.values()) if area in said), None)
 
     def _stated(self, finding: Finding, areas: list[int]) -> Finding:
         text = f"Unconfirmed, from {area_names(areas, self._names)} alone. {finding.text}"

@@ -11,7 +11,7 @@ from matplotlib.figure import Figure
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
 from swingwatch.events.words import area_names, moment
 from swingwatch.gateway.report import signals
-from swingwatch.gateway.report.material import Material, sharpest_mode
+from swingwatch.gateway.report.material import Material, shape_of, sharpest_mode
 from swingwatch.gateway.waveforms import Waveforms
 
 WIDTH_IN = 8.2
@@ -28,6 +28,7 @@ STYLE: dict[Any, Any] = {
     "lines.linewidth": 0.8,
 }
 LINES_DRAWN = 3
+SLOWLY_CHANGING = ("growing", "sustained", "forced")
 BAND_HZ = (0.02, 5.0)
 LEAST_SHARE = 0.1  # of the peak: below it, an envelope is mostly noise
 AREAS_NAMED = 16
@@ -58,7 +59,7 @@ def spectrum_figure(material: Material) -> bytes | None:
         return None
     figure = Figure((WIDTH_IN, 2.4), layout="constrained")
     left, right = figure.subplots(1, 2)
-    during = slice(max(0, material.event.start - WINDOW_S - material.from_s) * RATE_HZ, None)
+    during = _during(material)
     for each in areas:
         if signals.has_samples(each.frequency_hz[during]):
             hz, amplitude = signals.spectrum(1000 * each.frequency_hz[during])
@@ -98,13 +99,15 @@ def damping_figure(material: Material) -> bytes | None:
         axes.vlines(
             *np.transpose(ranges), color="C4", linewidth=3, alpha=0.4, label="Withheld: range"
         )
-    if clearest := _clearest(material):
+    # A ringdown's envelope holds its onset and the other modes, so it would mislead.
+    if material.event.kind in SLOWLY_CHANGING and (clearest := _clearest(material)):
         name, values = clearest
         amplitude = signals.envelope(values, material.event.frequency_hz)
         apparent = signals.apparent_damping_pct(amplitude, material.event.frequency_hz)
         apparent[~(amplitude > LEAST_SHARE * np.nan_to_num(amplitude).max())] = np.nan
         label = f"Not certified: from the envelope of {name}"
-        axes.plot(_times_s(material, values), apparent, color="0.35", label=label)
+        during = _during(material)
+        axes.plot(_times_s(material, values)[during], apparent[during], color="0.35", label=label)
     if not axes.has_data():
         return None
     for pct_below, colour in zip(material.thresholds_pct, ("orange", "red"), strict=True):
@@ -143,8 +146,7 @@ def shape_figure(material: Material) -> bytes | None:
 def _shape(material: Material) -> tuple[dict[int, complex], str]:
     mode = sharpest_mode(material.readings)
     if mode and len(mode.shape) == 2 * len(material.area_ids):
-        size, phase = np.frombuffer(mode.shape, np.uint8).reshape(-1, 2).T
-        phasors = size / 255 * np.exp(2j * np.pi * phase / 256)
+        phasors = shape_of(mode)
         seen = {area: each for area, each in zip(material.area_ids, phasors, strict=True) if each}
         return seen, "as a share, by the areas' own fits"
     return dict(_phasors_at_peak(material)), "mHz, from raw samples in the 20 s of the peak"
@@ -187,6 +189,14 @@ def _clearest(material: Material) -> tuple[str, Floats] | None:
 
 def _name(material: Material, area: int) -> str:
     return area_names([area], material.names)[:LONGEST_NAME]
+
+
+def _during(material: Material) -> slice:
+    """The samples of the event's windows, without the end of the last, which may hold the next."""
+    event = material.event
+    to_s = material.to_s if event.end is None else max(event.peak_at, event.end - WINDOW_S // 4)
+    first, end = (max(0, s - material.from_s) * RATE_HZ for s in (event.start - WINDOW_S, to_s))
+    return slice(first, end)
 
 
 def _times_s(material: Material, values: Floats) -> Floats:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from swingwatch.arrays import Complexes
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, Waveforms
@@ -52,13 +53,18 @@ def sharpest_mode(readings: Sequence[Reading]) -> Mode | None:
     return min(modes, key=lambda mode: mode.standard_error_pct, default=None)
 
 
+def shape_of(mode: Mode) -> Complexes:
+    size, phase = np.frombuffer(mode.shape, np.uint8).reshape(-1, 2).T
+    return np.asarray(size / 255 * np.exp(2j * np.pi * phase / 256))
+
+
 def areas_of_interest(event: Event, readings: Sequence[Reading], roster: list[int]) -> list[int]:
-    """Its sources, then where it is largest, then a spread of the rest."""
-    largest: list[int] = []
+    """Its source, the two ends of its mode, where it is largest, and a spread of the rest."""
+    ends: list[int] = []
     if (mode := sharpest_mode(readings)) and len(mode.shape) == 2 * len(roster):
-        sizes = np.frombuffer(mode.shape, np.uint8)[::2].astype(int)
-        largest = [roster[at] for at in np.argsort(-sizes, kind="stable")]
+        phasors = shape_of(mode)
+        along = (phasors * phasors[np.abs(phasors).argmax()].conjugate()).real
+        ends = [roster[along.argmax()], roster[along.argmin()]]
     spread = roster[:: max(1, len(roster) // MOST_AREAS)]
-    half = MOST_AREAS // 2
-    ranked = [*event.source_areas, *event.areas[:half], *largest[:half], *spread]
+    ranked = [*event.source_areas[:1], *ends, *event.areas[: MOST_AREAS // 2], *spread]
     return [area for area in dict.fromkeys(ranked) if area in roster][:MOST_AREAS]

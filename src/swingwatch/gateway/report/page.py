@@ -19,6 +19,7 @@ from swingwatch.gateway.report.material import Material
 
 AREAS_NAMED = 8
 NO_SAMPLES = "The stores gave no raw samples for this. They have expired, or the stores are down."
+NO_DAMPING = "No window gave a damping or a range for it."
 
 
 def page_of(material: Material) -> bytes:
@@ -106,7 +107,7 @@ def _section(title: str, content: Element) -> Element:
 
 def _image(title: str, svg: bytes | None) -> Element:
     if svg is None:
-        return _node("p", NO_SAMPLES)
+        return _node("p", NO_DAMPING if title.startswith("Damping") else NO_SAMPLES)
     return _node(
         "img", alt=title, src=f"data:image/svg+xml;base64,{base64.b64encode(svg).decode()}"
     )

@@ -29,7 +29,7 @@ function projection(areas) {
 }
 
 function graticule({ middle, stepDeg, x, y }) {
-  const around = (centre) => Array.from({ length: 25 }, (_, index) => (Math.round(centre / stepDeg) + index - 12) * stepDeg);
+  const around = (centre) => Array.from({ length: 41 }, (_, index) => (Math.round(centre / stepDeg) + index - 20) * stepDeg);
   const lines = [...around(middle.east).map((deg) => `M${x(deg)} 0V${HEIGHT}`), ...around(middle.north).map((deg) => `M0 ${y(deg)}H${WIDTH}`)];
   return svg("path", { class: "ring", d: lines.join("") });
 }

@@ -4,7 +4,7 @@ import { href } from "../route.js";
 import { capital, counted, hertz, megawatts, millihertz, percent, plain, sameSwing, size, verdictOf } from "../words.js";
 import { SERIES_NAMES, isOf, readingBlock } from "./modes.js";
 
-const UNCONFIRMED_SHOWN = 3;
+const LINES_SHOWN = 3;
 const CARDS_SHOWN = 4;
 
 export function noticesWithCards({ overdue, window: record }) {
@@ -34,13 +34,19 @@ function withheldLines(record, modes) {
   const isOnCard = (withheld) => modes.some((mode) => isOf(mode, withheld) && mode[record.series]?.window.end !== record.window.end);
   return record.withheld
     .filter((mode) => !isOnCard(mode))
-    .map((mode) => [`Withheld near ${hertz(mode.frequency_hz, 2)}`, `${verdictOf(mode)} (${SERIES_NAMES[record.series].toLowerCase()})`]);
+    .map((mode) => ({
+      title: `Withheld near ${hertz(mode.frequency_hz, 2)}`,
+      text: `${verdictOf(mode)} (${SERIES_NAMES[record.series].toLowerCase()})`,
+      danger: mode.may_be_poorly_damped,
+    }));
 }
 
-function noticeLine(notice, roster) {
-  const where = roster.links(notice.areas, 2, notice.witnesses);
-  const title = `${notice.confirmed ? capital(plain(notice.kind)) : "Unconfirmed"} near ${hertz(notice.frequency_hz, 2)}`;
-  return [title, [notice.confirmed ? "" : `${plain(notice.kind)}, `, `${size(notice.amplitude_mhz, notice.amplitude_mw)}, in `, where]];
+function noticeLine({ kind, confirmed, danger, frequency_hz: hz, amplitude_mhz: mhz, amplitude_mw: mw, areas, witnesses }, roster) {
+  return {
+    title: `${confirmed ? capital(plain(kind)) : "Unconfirmed"} near ${hertz(hz, 2)}`,
+    text: [!confirmed && `${plain(kind)}, `, `${size(mhz, mw)}, in `, roster.links(areas, 1, witnesses)],
+    danger,
+  };
 }
 
 export function uncertifiedLines({ overview, roster }, modes) {
@@ -48,14 +54,13 @@ export function uncertifiedLines({ overview, roster }, modes) {
   const record = overview.overdue ? null : overview.window;
   const carded = noticesWithCards(overview);
   const shelved = new Set(overview.shelved.map(({ area }) => area));
-  const isNamed = (notice) => modes.some((mode) => mode.window?.window.end === record.window.end && sameSwing(mode.window.frequency_hz, notice.frequency_hz));
-  const notices = (record?.notices ?? []).filter((notice) => !carded.includes(notice) && (notice.danger || !isNamed(notice)));
-  const unconfirmed = notices.filter((notice) => !notice.confirmed && !notice.areas.every((area) => shelved.has(area))).sort((a, b) => b.danger - a.danger);
-  const shown = [...notices.filter((notice) => notice.confirmed), ...unconfirmed.slice(0, UNCONFIRMED_SHOWN)];
-  const lines = [...records.flatMap((each) => withheldLines(each, modes)), ...shown.map((notice) => noticeLine(notice, roster))];
-  const more = notices.length - shown.length;
+  const isOfMode = (notice) => modes.some((mode) => isOf(mode, notice));
+  const isShelved = (notice) => !notice.confirmed && notice.areas.every((area) => shelved.has(area));
+  const notices = (record?.notices ?? []).filter((each) => !carded.includes(each) && !isShelved(each) && (each.danger || !isOfMode(each)));
+  const lines = [...records.flatMap((each) => withheldLines(each, modes)), ...notices.map((notice) => noticeLine(notice, roster))];
+  const shown = lines.sort((a, b) => b.danger - a.danger).slice(0, LINES_SHOWN);
   return [
-    lines.map(([title, text]) => el("p", {}, el("b", {}, title), " ", text)),
-    more > 0 && el("a", { href: href("history", record.window.end) }, `${more} more, unconfirmed or shelved`),
+    shown.map(({ title, text, danger }) => el("p", { class: danger ? "danger" : null }, el("b", {}, title), " ", text)),
+    lines.length > shown.length && el("a", { href: href("history", record?.window.end) }, `and ${lines.length - shown.length} more`),
   ];
 }

@@ -22,6 +22,9 @@ export function showAlarmsView({ overview: { alarms, shelved }, roster, version 
   byId("shelved-panel").hidden = !shelved.length;
   const rows = shelved.map(({ area, until, by }) => ({ key: area, cells: [roster.link(area), dateTime(until), by, unshelveButton([area], "Put back")] }));
   patch(byId("shelved"), table(["Area", "Until (UTC)", "By", ""], rows));
+  const reporting = [...new Set(alarms.filter((alarm) => alarm.kind === "unconfirmed" && alarm.ended_at == null).flatMap((alarm) => alarm.areas))];
+  const onclick = (click) => click.detail < 2 && shelve(reporting);
+  patch(byId("shelve-all"), reporting.length > 1 && el("button", { key: reporting.length, onclick }, `Shelve all ${reporting.length} areas with unconfirmed alarms for 8 h`));
   log.at("v1/alarms/log", `${version} ${alarms.map((alarm) => alarm.acknowledged_at)}`);
   patchWhenChanged(byId("alarm-log"), [log.value, log.error], () =>
     log.shown(({ events }) => (events.length ? alarmLogTable(events.toReversed(), dateTime) : empty("No alarm has been raised."))),

@@ -36,15 +36,16 @@ function storeTable({ archive }) {
     key: store.name,
     cells: [
       store.name,
-      store.problems.join(" ") || (store.current ? "answering" : "catching up"),
+      store.current ? "answering" : "catching up",
       bytes(store.stored_bytes),
+      bytes(store.held_bytes ?? 0),
       bytes(store.room_bytes),
       `${(store.ingest_bytes_per_s / 1000).toFixed(0)} kB/s`,
       store.oldest_s == null ? "—" : dateTime(store.oldest_s),
     ],
   }));
-  const rows = [...answering, ...(archive?.unreachable ?? []).map((name) => lost(name, "not answering", 4))];
-  return table(["Node", "State", "Stored", "Room", "Taking in", "Oldest sample"], rows.sort((a, b) => a.key.localeCompare(b.key)));
+  const rows = [...answering, ...(archive?.unreachable ?? []).map((name) => lost(name, "not answering", 5))];
+  return table(["Node", "State", "Stored", "For events", "Room", "Taking in", "Oldest sample"], rows.sort((a, b) => a.key.localeCompare(b.key)));
 }
 
 function gatewayTable({ gateway, gateways, ledger }) {
@@ -72,8 +73,8 @@ export function showClusterView({ overview, roster, version }) {
     panel("Problems", problems.length ? problems : empty("None."), "wide"),
     panel("Coordinators", cluster.shown(coordinatorTable)),
     panel("Ledger", cluster.shown(ledgerTable)),
-    panel("Raw-sample stores", cluster.shown(storeTable)),
-    panel("Gateways", cluster.shown(gatewayTable)),
+    panel("Raw-sample stores", cluster.shown(storeTable), "wide"),
+    panel("Gateways", cluster.shown(gatewayTable), "wide"),
     panel(`History, as ${overview.gateway} saw it`, changes.at("v1/cluster/changes", version).shown((read) => changeTable(read, roster)), "wide"),
   );
 }

@@ -62,7 +62,7 @@ function showCards(notices, modes, chosen, page) {
 function areasToFollow({ key, evidence, loudest }, { overview, roster }) {
   const source = evidence?.source_areas[0];
   const isNews = key !== followed.key || (source != null && source !== followed.areas[0]);
-  if ((isNews && key) || !followed.areas.length || overview.time - followed.chosenAt > AREAS_KEPT_S) {
+  if ((isNews && key) || followed.areas.length < Math.min(traces.length, roster.areas.length) || overview.time - followed.chosenAt > AREAS_KEPT_S) {
     const heard = roster.areas.filter((area) => area.state === "contributing").map((area) => area.area);
     const ranked = [source, ...loudest, ...followed.areas.filter((area) => heard.includes(area)), heard[0], heard.at(-1), roster.areas[0]?.area];
     followed = { key, chosenAt: overview.time, areas: [...new Set(ranked.filter((area) => area != null))].slice(0, traces.length) };
@@ -79,7 +79,7 @@ function showLive(subject, page) {
   const read = remotes.map((remote) => remote.value).filter(Boolean);
   setText("live-lack", remotes.length ? lackOf(remotes[0]) : "");
   byId("live-link").href = href("waveforms", areas[0]);
-  const inputs = [innerWidth, read.length, ...read];
+  const inputs = [innerWidth, byId("live-panel").clientHeight, read.length, ...read];
   if (inputs.every((input, index) => input === drawnFrom[index])) return;
   drawnFrom = inputs;
   const flows = swingingLines(read.slice(0, 1), 2);

@@ -44,6 +44,27 @@ the difference between the two, so it stays right through overlapping events and
 - **The default grid raised alarms.** Drawn grids have modes near 3%, so the named scenarios now add
   stabilisers with `least_damping_pct`.
 
+## Real grids' traits
+
+Real ringdowns are 5 to 25 mHz on a larger fall in frequency, and their damping follows no law of
+frequency, where ours rose with it and the fit's prior had learnt that. These became keys that go with
+any family, not a new family: benchmarks loop over the families, and their results had to stay. Over
+five scenarios and five families, 7 million samples differ from before by under 1e-15.
+
+A limit cycle is nonlinear, and random access needs a linear grid. Three ways were considered:
+
+| Way | Why not |
+|---|---|
+| A pole that depends on the amplitude | Each block would need all those before it. |
+| A pole that follows a fixed course | It grows from load noise, so the final size is chance, and no machine is its source. |
+| One machine injects what makes the amplitude follow Van der Pol's law | Chosen. It is the power that a feedback controller would give, so the truth can list the mode's damping, and energy flow has a source to find. |
+
+Its flaw is that a short circuit during the cycle rings at the mode's old damping.
+
+Only the first sensor on a line sends a current. About 9 of an area's 30 do, which keeps frames small, and
+leaves some lines unmetered at one end or both, as on real grids. A test checks that an area's lines
+carry its machine's inertia times its rate of change of frequency.
+
 ## Sending on time
 
 Encoding a block for 250 areas takes several frame periods. The sensors node therefore encodes one

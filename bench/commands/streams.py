@@ -31,7 +31,6 @@ SPAN_S = LEAD_S + WINDOW_S
 SEND_BYTES = 1 << 15  # loopback takes this much without a reader
 STEPS = "drain", "add", "samples", "terminals", "quality"
 PHASORS = Phasor("V1"), Phasor("I1", is_current=True)
-POWER_SPAN_S = 4
 # Stations, frames a second, number format.
 CASES = (
     (1, 30, ALL_FLOAT_POLAR),
@@ -94,7 +93,7 @@ async def _measure(layout: Layout, seconds: int) -> tuple[dict[str, list[float]]
                 for received in timed("drain", reader.drain, ORIGIN_S + end_s):
                     timed("add", buffer.add, received)
             samples = timed("samples", buffer.samples, ORIGIN_S + end_s - SPAN_S, ORIGIN_S + end_s)
-            timed("terminals", buffer.terminals, ORIGIN_S + end_s - POWER_SPAN_S, ORIGIN_S + end_s)
+            timed("terminals", buffer.terminals, ORIGIN_S + end_s - SPAN_S, ORIGIN_S + end_s)
             timed("quality", buffer.quality)
             if end_s >= SPAN_S:
                 true_hz, _ = _swing(end_s - SPAN_S + np.arange(samples.shape[1]) / 30)

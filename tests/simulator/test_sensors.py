@@ -127,17 +127,18 @@ def test_lost_repeated_and_reordered_frames_match_the_world(tmp_path):
     assert len(sent) == len(held) * simulation.layout(0).frame_bytes
 
 
-def test_a_recording_is_replayed_with_its_gaps_and_marked(tmp_path):
+def test_a_recording_is_replayed_with_its_gaps_and_names(tmp_path):
     hz = 50 + np.random.default_rng(0).normal(0, 0.01, (3, 300))
     hz[:, 100:110] = np.nan
     np.savez(tmp_path / "grid.npz", freq_hz=hz, area_of_sensor=[7, 9, 9], rate=30)
-    save_simulation(tmp_path, Scenario(), 2, 0, ORIGIN_S, open_recording([tmp_path / "grid.npz"]))
+    recording = open_recording([tmp_path / "grid.npz"])
+    save_simulation(tmp_path, Scenario(), 2, 0, ORIGIN_S, recording)
     simulation = load_simulation(tmp_path)
     layout = simulation.layout(1)
     played = layout.decode(simulation.frames(1, ORIGIN_S - 5, ORIGIN_S + 100)).frequency_hz
     np.testing.assert_allclose(played, np.delete(hz[1:], np.s_[100:110], 1), rtol=0, atol=1e-5)
     station = layout.configuration.stations[0]
-    assert (station.name, station.nominal_hz) == ("REPLAY 1.0", 50)
+    assert (station.name, station.nominal_hz) == (recording.sensor_names(9)[0], 50)
     with pytest.raises(UserError, match="plays a recording"):
         _ = simulation.world
 
@@ -156,7 +157,7 @@ def test_a_recordings_voltages_and_currents_reach_the_area(tmp_path):
     configuration = encode_configuration(layout.configuration)
     buffer.add(RawRun("a", configuration, ORIGIN_S + 20, frames, layout.stamps_s(frames)))
     played, recorded = buffer.terminals(ORIGIN_S, ORIGIN_S + 20), recording.terminals(0, 0, 20)
-    assert played.names == (f"REPLAY 0.0/{recorded.names[0]}",)
+    assert played.names == recorded.names == ("North",)
     assert recorded.mw.min() > 400
     for quantity in ("mw", "mvar", "voltage_kv"):
         np.testing.assert_allclose(getattr(played, quantity), getattr(recorded, quantity), 1e-5)

@@ -5,6 +5,7 @@ from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import msgspec
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Floats
@@ -17,7 +18,12 @@ if TYPE_CHECKING:  # its readers are slow to import
     from swingwatch.phasor.recording import Recording
 
 UNPACK_S = 600
-FREQUENCIES, TERMINALS, NAMES = "area-{}.npy", "terminals-{}.npy", "terminal-names-{}.npy"
+FREQUENCIES, TERMINALS, NAMES = "area-{}.npy", "terminals-{}.npy", "names-{}.json"
+
+
+class _Names(msgspec.Struct):
+    sensors: list[str] = []
+    terminals: list[str] = []
 
 
 def unpack(recording: "Recording", folder: Path) -> None:
@@ -26,7 +32,8 @@ def unpack(recording: "Recording", folder: Path) -> None:
     span_s = start_s, int(-(-recording.end_s // BLOCK_S) * BLOCK_S)
     for number, area in enumerate(recording.area_ids):
         _write(folder / FREQUENCIES.format(number), partial(recording.samples, area), *span_s)
-        np.save(folder / NAMES.format(number), np.array(recording.terminal_names(area), str))
+        names = _Names(recording.sensor_names(area), list(recording.terminal_names(area)))
+        (folder / NAMES.format(number)).write_bytes(msgspec.json.encode(names))
         if recording.terminal_names(area):
             _write(folder / TERMINALS.format(number), partial(_readings, recording, area), *span_s)
 
@@ -54,7 +61,7 @@ class Playback:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
-        self._terminal_names = cache(self._read_terminal_names)
+        self._names = cache(self._read_names)
         self._station_count = cache(self._count_stations)
         self.duration_s = len(self._load(FREQUENCIES, 0)) / RATE_HZ
 
@@ -62,11 +69,15 @@ class Playback:
         samples = self._load(FREQUENCIES, area)
         some = samples[:: len(samples) // 1000 + 1]
         nominal_hz = 50 if (np.abs(some - 50) < 5).sum() > (np.abs(some - 60) < 5).sum() else 60
-        currents = [Phasor(name, is_current=True) for name in self._terminal_names(area)]
-        return tuple(
-            Station(f"REPLAY {area}.{n}", n + 1, nominal_hz, phasors=(Phasor(), *currents[n:][:1]))
-            for n in range(self._station_count(area))
-        )
+        names, stations = self._names(area), []
+        for n in range(self._station_count(area)):
+            currents = [Phasor(name, is_current=True) for name in names.terminals[n : n + 1]]
+            is_one_device = n < len(names.sensors) and all(
+                current.name.startswith(names.sensors[n]) for current in currents
+            )
+            name = names.sensors[n] if is_one_device else f"REPLAY {area}.{n}"
+            stations.append(Station(name, n + 1, nominal_hz, phasors=(Phasor(), *currents)))
+        return tuple(stations)
 
     def mistiming_s(self, area: int) -> tuple[float, float]:
         return 0, 0
@@ -75,7 +86,7 @@ class Playback:
         return self._for_each_station(area, self._block(FREQUENCIES, area, block))
 
     def phasors(self, area: int, block: int) -> BlockPhasors:
-        metered = self._terminal_names(area)
+        metered = self._names(area).terminals
         readings = self._block(TERMINALS, area, block) if metered else np.empty((4, 0, BLOCK))
         mw, mvar, voltage_kv, angle_rad = readings
         return BlockPhasors(
@@ -92,15 +103,15 @@ class Playback:
         return Delivery(leaves_s, np.zeros(BLOCK, np.bool_))
 
     def _count_stations(self, area: int) -> int:
-        return int(max(self._load(FREQUENCIES, area).shape[1], len(self._terminal_names(area))))
+        return int(max(self._load(FREQUENCIES, area).shape[1], len(self._names(area).terminals)))
 
     def _for_each_station(self, area: int, rows: Floats) -> Floats:
         lacking = self._station_count(area) - len(rows)
         return np.pad(rows, ((0, lacking), (0, 0)), constant_values=np.nan)
 
-    def _read_terminal_names(self, area: int) -> list[str]:
+    def _read_names(self, area: int) -> _Names:
         path = self._folder / NAMES.format(area)
-        return list(np.load(path).tolist()) if path.exists() else []
+        return msgspec.json.decode(path.read_bytes(), type=_Names) if path.exists() else _Names()
 
     def _block(self, pattern: str, area: int, block: int) -> Floats:
         return np.array(self._load(pattern, area)[block * BLOCK :][:BLOCK].T, np.float64)

@@ -48,6 +48,11 @@ def metered_currents(station: Station) -> list[int]:
     return positive or [index for index, name in names.items() if not _NOT_PHASE_A.search(name)]
 
 
+def terminal_name(station: Station, current: int) -> str:
+    name = station.phasors[current].name
+    return name if name.startswith(station.name) else f"{station.name}/{name}"
+
+
 def block_words(station: Station) -> int:
     """The length of a station's part of a data frame."""
     phasors = 2 * len(station.phasors) * _number_words(station, FLOAT_PHASORS)

@@ -17,6 +17,7 @@ from swingwatch.phasor.codec.channels import (
     by_format,
     main_voltage,
     metered_currents,
+    terminal_name,
 )
 from swingwatch.phasor.codec.configuration import Configuration, decode_configuration
 from swingwatch.phasor.codec.framing import (
@@ -66,9 +67,7 @@ class Layout:
             (n, index) for n, station in enumerate(stations) for index in metered_currents(station)
         ]
         self.terminal_stations = np.array([n for n, _ in self._currents], np.int64)
-        self.terminal_names = tuple(
-            f"{stations[n].name}/{stations[n].phasors[index].name}" for n, index in self._currents
-        )
+        self.terminal_names = tuple(terminal_name(stations[n], at) for n, at in self._currents)
         self._phasors = by_format(
             Phasors,
             [

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from swingwatch.arrays import WINDOW_S
+from swingwatch.arrays import LEAD_S, WINDOW_S
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.certify.sources import find_source
 from swingwatch.estimator.flows import Flow, Flows
@@ -15,13 +15,14 @@ from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
 
 SCENARIOS = "forced", "limit-cycle"
+SPAN_S = LEAD_S + WINDOW_S
 ENDS_S = range(64, 125, 12)
-OUTCOMES = "right", "of those corroborated", "wrong", "of those, corroborated", "nobody"
+OUTCOMES = "right", "right, corroborated", "wrong", "wrong, corroborated", "nobody"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--areas", type=int, default=40)
-    parser.add_argument("--seeds", type=int, nargs=2, default=(100, 130), metavar=("FROM", "TO"))
+    parser.add_argument("--seeds", type=int, nargs=2, default=(200, 230), metavar=("FROM", "TO"))
 
 
 def run(options: argparse.Namespace) -> None:
@@ -43,7 +44,7 @@ def _trials(world: World, driver: int, hz: float) -> Iterator[tuple[str, Source 
     neighbour = int(world.lines(driver).far_areas[0])
     for end_s in ENDS_S:
         flows = {
-            area: energy_flows(world.terminals(area, end_s - WINDOW_S, end_s), [hz])[0].flows
+            area: energy_flows(world.terminals(area, end_s - SPAN_S, end_s), [hz])[0].flows
             for area in lines
         }
         size = 10 * abs(flows[driver][0].mw_rad_s)

@@ -63,6 +63,12 @@ def test_gaps_and_a_jump_of_the_clock_do_not_bend_a_flow():
     assert flows_at(read, HZ) == ()
 
 
+def test_a_burst_of_energy_that_is_over_does_not_count():
+    read = terminal(mw=20, speed_rad_s=0.1)
+    read.mw[:, 400:] = terminal(mw=20j).mw[:, 400:]
+    assert abs(flows_at(read, HZ)[0].mw_rad_s) < 0.02
+
+
 def test_an_honest_report_is_always_valid():
     rows = np.random.default_rng(0).normal(100, 1, (4, 40, 600))
     rows[0, 0], rows[2, 1], rows[1, 2], rows[0, 3] = np.nan, 0, np.inf, 1e300
@@ -155,6 +161,11 @@ def test_a_source_that_denies_it_or_says_nothing_is_named_by_its_neighbours():
 def test_one_lie_about_a_line_with_two_ends_frames_nobody(lie, sign, size):
     source = find_source(*star(**{lie: sign * size}))
     assert source is None or source.area == 0
+
+
+@pytest.mark.parametrize("claim", [-50, 50])
+def test_an_area_that_its_far_ends_contradict_cannot_hide_the_source(claim):
+    assert find_source(*star(a4_1=claim, a4_2=claim, a4_3=claim)).area == 0
 
 
 def test_a_claim_that_no_far_end_can_check_is_marked():

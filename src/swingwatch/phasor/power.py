@@ -27,11 +27,12 @@ def power_of(volts: Floats, voltage_rad: Floats, amperes: Floats, current_rad: F
 
 def believable_terminals(readings: NDArray[Any], rate: int) -> Floats:
     """What `power_of` gave over whole seconds, at RATE_HZ: spikes mended, and NaN where frozen."""
-    readings = readings.astype(np.float64)
     if not readings.size:
         return np.empty((4, readings.shape[1], readings.shape[2] * RATE_HZ // rate))
+    readings = readings.astype(np.float32, order="C")  # as frames hold them
     repeated = (readings[:, :, 1:] == readings[:, :, :-1]).all(axis=0)
     mend_spikes(readings[:3].reshape(-1, readings.shape[2]))
+    readings = readings.astype(np.float64)
     if np.count_nonzero(repeated) >= FROZEN_S * rate:
         readings[:, :, 1:][:, in_long_runs(repeated, FROZEN_S * rate)] = np.nan
     if rate == RATE_HZ:
@@ -51,7 +52,7 @@ def unwrapped(angle_rad: Floats) -> Floats:
     return np.asarray(angle_rad - 2 * np.pi * turns.cumsum(axis=1))
 
 
-def mend_spikes(values: Floats) -> Flags:
+def mend_spikes(values: NDArray[Any]) -> Flags:
     """Puts the median of its neighbours in each spike's place. Both arrays are [row, sample]."""
     steps = np.abs(values[:, 1:] - values[:, :-1])
     known: int | Ints = steps.shape[1]

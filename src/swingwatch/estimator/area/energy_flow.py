@@ -14,9 +14,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Complexes, Floats, Terminals
+from swingwatch.arrays import RATE_HZ, Complexes, Flags, Floats, Terminals
 from swingwatch.estimator.flows import MAX_FLOWS, MAX_NAME_CHARS, MAX_SIZE, Flow, SwingFlows
-from swingwatch.estimator.tuning.sources import JUMP
+from swingwatch.estimator.tuning.sources import JUMP, RECENT_CYCLES, RECENT_SHARE
 
 
 def energy_flows(terminals: Terminals | None, swings_hz: Sequence[float]) -> list[SwingFlows]:
@@ -28,8 +28,13 @@ def energy_flows(terminals: Terminals | None, swings_hz: Sequence[float]) -> lis
         log_v = np.log(terminals.voltage_kv)
         steps = np.diff([terminals.mw, terminals.mvar, terminals.angle_rad, log_v])
         steps[2] -= 2 * np.pi * np.rint(steps[2] / (2 * np.pi))
-        p, q, angle, log_v = _phasors(steps, hz)
-        flows = np.pi * hz * (p * (1j * angle).conj() + q * ((1 + 1j) * log_v).conj()).real
+        count = steps.shape[-1]
+        recent = (RECENT_CYCLES * RATE_HZ / hz).clip(RECENT_SHARE * count, count)
+        p, q, angle, log_v = _phasors(steps, np.r_[hz, hz], np.r_[np.full(len(hz), count), recent])
+        products = (p * (1j * angle).conj() + q * ((1 + 1j) * log_v).conj()).real
+        whole, lately = np.pi * hz * products[:, : len(hz)], np.pi * hz * products[:, len(hz) :]
+        # A short circuit sends out energy too, but only once.
+        flows = np.clip(whole, np.fmin(lately, 0), np.fmax(lately, 0))
         draws_power = (np.nansum(terminals.mw, axis=1) < 0).tolist()
     largest = np.argsort(-np.abs(flows), axis=0, kind="stable")[:MAX_FLOWS]
     return [
@@ -47,20 +52,23 @@ def energy_flows(terminals: Terminals | None, swings_hz: Sequence[float]) -> lis
     ]
 
 
-def _phasors(steps: Floats, hz: Floats) -> Complexes:
-    """[quantity, terminal, swing] amplitudes, from steps between samples: those do not wander."""
+def _phasors(steps: Floats, hz: Floats, lengths: Floats) -> Complexes:
+    """[quantity, terminal, hz] amplitudes over the last `lengths` steps, as steps do not wander."""
     count = steps.shape[-1]
-    taper = np.sin(np.pi * (np.arange(count) + 0.5) / count)
-    known = np.isfinite(steps).all(axis=0)
+    ages = np.arange(count, 0, -1)[:, None] - 0.5
+    tapers = np.sin(np.pi * np.minimum(ages / lengths, 1))
+    known = np.asarray(np.isfinite(steps).all(axis=0))
     steps[:, ~known] = 0
-    turning = np.abs(steps[2] - _mean(steps[2], known * taper))
-    known &= turning <= JUMP * _mean(turning, known * taper)
-    weights, step_rad = known * taper, 2 * np.pi * hz / RATE_HZ
-    waves = np.exp(-1j * np.outer(np.arange(count), step_rad)).view(np.float64)
-    sums = (((steps - _mean(steps, weights)) * weights) @ waves).view(np.complex128)
-    amplitudes = 2 * sums / weights.sum(-1, keepdims=True) / np.expm1(1j * step_rad)
-    return np.where(2 * known.sum(-1, keepdims=True) >= count, amplitudes, np.nan)
+    turning = np.abs(steps[2] - _mean(steps[2], known))
+    known &= turning <= JUMP * _mean(turning, known)
+    step_rad, weights = 2 * np.pi * hz / RATE_HZ, known @ tapers
+    waves = tapers * np.exp(1j * ages * step_rad)
+    steps *= known
+    sums = (steps @ waves.view(np.float64)).view(np.complex128)
+    sums -= steps @ tapers / weights * (known @ waves)
+    amplitudes = 2 * sums / weights / np.expm1(1j * step_rad)
+    return np.where(2 * weights >= tapers.sum(axis=0), amplitudes, np.nan)
 
 
-def _mean(values: Floats, weights: Floats) -> Floats:
-    return np.asarray(np.vecdot(values, weights) / weights.sum(-1))[..., None]
+def _mean(values: Floats, known: Flags) -> Floats:
+    return np.asarray(np.vecdot(values, known) / known.sum(-1))[..., None]

@@ -2,6 +2,8 @@
 
 # Of the mean change in an angle's rate: what goes further is a clock or a switch, and no swing.
 JUMP = 8.0
+# A flow counts as far as it goes on in this last share of the span, or in this many cycles.
+RECENT_SHARE, RECENT_CYCLES = 0.25, 3.0
 SAME_HZ = 0.04  # flows this close in frequency belong to one swing: what 20 s can resolve
 # Below this, the flows of a swing that few areas see may be load noise, which reached 5.7.
 CLEAR_OVER_AMBIENT = 8.0

@@ -1,5 +1,8 @@
 """Which of a window's candidate modes may be published."""
 
+import numpy as np
+
+from swingwatch.estimator.model import MODEL_HOLDS
 from swingwatch.estimator.certify.candidate import (
     ERRORS_IN_95,
     Candidate,
@@ -15,7 +18,7 @@ from swingwatch.estimator.certify.kind import classify, interrupted, with_sustai
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Peak, Poll
 from swingwatch.estimator.consensus.memory import Track
 from swingwatch.estimator.report import LocalEstimates
-from swingwatch.estimator.tuning.certify import MAX_ERROR_PCT, MAX_ERROR_SHARE, SHARED_ERROR_FACTOR
+from swingwatch.estimator.tuning.certify import FAILED_SHARE, LEAST_HOLDING, MAX_ERROR_PCT, MAX_ERROR_SHARE, SHARED_ERROR_FACTOR
 from swingwatch.record import Notice
 
 
@@ -49,6 +52,8 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
         pass
     elif disturbed_share == 1:
         objection = "disturbance_in_progress"
+    elif _model_fails(peak, hostile):
+        objection = "model_fails"
     elif error_pct > _useful_error_pct(peak):
         objection = "too_uncertain"
     # The areas that missed an onset fit across it, and do not know how wrong they are.
@@ -60,7 +65,14 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
         error_pct=error_pct,
         margins_pct=(ERRORS_IN_95 * error_pct,) * 2,
         may_be_poorly_damped=may_be_poorly_damped(peak, hostile),
+        has_damping=not _model_fails(peak, hostile),
     )
+
+
+def _model_fails(peak: Peak, hostile: int) -> bool:
+    """Liars alone cannot fail it."""
+    failed = np.count_nonzero(peak.votes[:, MODEL_HOLDS] < LEAST_HOLDING)
+    return bool(failed - hostile > FAILED_SHARE * (len(peak.areas) - hostile))
 
 
 def _useful_error_pct(peak: Peak) -> float:

@@ -42,3 +42,7 @@ NAMED_EXCESS_PULL, NAMED_UNVOTED_PULL = 0.7, 1.2  # beyond the area's own vote, 
 VOTE_ERROR_FACTOR, SIDEWAYS_SHARE, MODE_ERROR_SHARE = 1.4, 0.6, 0.8
 USUAL_WORST, USUAL_SUM = 2.3, 1.5  # of an area's votes: neither adds suspicion nor takes any away
 SUSPICION_GAIN = 65  # for each deviation beyond those, where 100 excludes
+
+# The model check. Set on the outside traps, against their controls: journal/witness-rule.md.
+LEAST_HOLDING = 0.5  # an area's check has failed below this
+FAILED_SHARE = 0.2  # of a mode's witnesses beyond the hostile budget; faint areas cannot tell

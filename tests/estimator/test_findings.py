@@ -118,8 +118,12 @@ def test_a_mode_too_rough_to_place_in_frequency_is_withheld():
 
 @pytest.mark.parametrize(("failing", "published"), [(HOSTILE, True), (AREAS // 2, False)])
 def test_a_mode_whose_model_fails_is_withheld_but_liars_alone_cannot_fail_it(failing, published):
-    fits = everyone(fit_of([(0.4, 4, 0.2, 30)])) | everyone(fit_of([(0.4, 4, 0.2, 30, 0, 0.1)]), failing)
+    fits = everyone(fit_of([(0.4, 4, 0.2, 30)])) | everyone(
+        fit_of([(0.4, 4, 0.2, 30, 0, 0.1)]), failing
+    )
     verdict = verdict_of(fits, HOSTILE)
-    listed = [(w.reason, w.frequency_hz, w.amplitude_mhz, w.damping_range_pct) for w in verdict.withheld]
+    listed = [
+        (w.reason, w.frequency_hz, w.amplitude_mhz, w.damping_range_pct) for w in verdict.withheld
+    ]
     assert len(verdict.modes) == published
     assert listed == ([] if published else [("model_fails", 0.4, 30, None)])

@@ -32,8 +32,6 @@ def readings(verdict):
     ("island_mode", "main_pct"), [((0.4, 2), 8), ((0.415, 2), 8), ((0.55, 2), 8), ((0.4, 2.5), 4)]
 )
 def test_an_island_is_named_with_its_own_damping(areas, island_mode, main_pct):
-    if (areas, main_pct) == (20, 4):
-        pytest.xfail("the two parts' modes are published as one")
     verdict = split(areas, island_mode, (0.4, main_pct))
     notices = {notice.kind: notice for notice in verdict.notices}
     assert notices["split"].areas == list(range(areas))
@@ -59,3 +57,10 @@ def test_large_islands_far_apart_in_damping_are_refused_with_a_warning(areas, hz
     verdict = split(areas, (hz, 2))
     assert verdict.modes == []
     assert any(withheld.may_be_poorly_damped for withheld in verdict.withheld)
+
+
+def test_a_median_between_two_islands_is_withheld_with_a_range_over_both():
+    (withheld,) = split(20, (0.4, 2.5), (0.4, 4)).withheld
+    low_pct, high_pct = withheld.damping_range_pct
+    assert (withheld.reason, withheld.may_be_poorly_damped) == ("split_grid", True)
+    assert low_pct < 2.5 and high_pct > 4

@@ -10,9 +10,10 @@ import numpy as np
 from swingwatch.arrays import Flags
 from swingwatch.estimator.certify import findings
 from swingwatch.estimator.certify.ambient import survey_ambient
+from swingwatch.estimator.certify.dissent import in_islands
 from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.certify.sources import Lines, name_sources
-from swingwatch.estimator.certify.split import islands, split_notices
+from swingwatch.estimator.certify.split import split_notices
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.consensus import reputation as standing
@@ -186,9 +187,8 @@ class Solve:
 
     def _weigh_estimates(self) -> None:
         suspicion = standing.suspicion_by_row(self._memory.suspicion, self._roster)
-        self._judged = self._estimates.valid & self._survey.judges_areas
-        for rows in islands(self._estimates):  # their modes are their own
-            self._judged[rows] = False
+        self._judged = self._estimates.valid & ~in_islands(self._estimates)
+        self._judged &= self._survey.judges_areas
         self._suspicion = standing.after_votes(suspicion, self._constraints.certified, self._judged)
 
     def _open_round(self) -> None:

@@ -11,8 +11,11 @@ import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.certify.candidate import POORLY_DAMPED_PCT, Candidate
+from swingwatch.estimator.certify.split import islands
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Peak
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
+from swingwatch.estimator.report import LocalEstimates
+from swingwatch.estimator.tuning.certify import OWN_PCT
 
 WIDTH_PCT = 1.5
 APART_PCT, APART_ERRORS = 2.0, 3.5
@@ -27,7 +30,7 @@ def _largest_plot(roster_size: int, hostile: int) -> int:
 
 def with_dissent(candidates: list[Candidate], roster_size: int, hostile: int) -> list[Candidate]:
     """Marks those whose votes are divided. Either side may be the honest one."""
-    unproven = ("too_few_witnesses", "disturbance_in_progress")
+    unproven = ("too_few_witnesses", "disturbance_in_progress", "model_fails", "split_grid")
     peaks = [c.peak for c in candidates if c.objection not in unproven]
     ticks = {peak.tick for peak in compress(peaks, _divided(peaks, roster_size, hostile))}
 
@@ -37,6 +40,31 @@ def with_dissent(candidates: list[Candidate], roster_size: int, hostile: int) ->
         return replace(candidate, objection="second_camp", may_be_poorly_damped=poor)
 
     return [marked(c) if c.peak.tick in ticks else c for c in candidates]
+
+
+def in_islands(estimates: LocalEstimates) -> Flags:
+    islanded = np.zeros_like(estimates.valid)
+    for rows in islands(estimates):
+        islanded[rows] = True
+    return islanded
+
+
+def with_islands(candidate: Candidate, islanded: Flags, hostile: int) -> Candidate:
+    """Islands can ring at one frequency with two dampings, and a median between is neither's."""
+    peak, apart = candidate.peak, islanded[candidate.peak.areas]
+    if candidate.objection or min(apart.sum(), (~apart).sum()) <= hostile:
+        return candidate
+    main_pct, island_pct = (np.median(peak.votes[part, DAMPING_PCT]) for part in (~apart, apart))
+    if abs(main_pct - peak.median_pct) <= OWN_PCT:
+        return candidate
+    low_pct, high_pct = sorted((float(main_pct), float(island_pct)))
+    below_pct, above_pct = candidate.margins_pct
+    return replace(
+        candidate,
+        objection="split_grid",
+        margins_pct=(peak.median_pct - low_pct + below_pct, high_pct - peak.median_pct + above_pct),
+        may_be_poorly_damped=low_pct < POORLY_DAMPED_PCT,
+    )
 
 
 def _divided(peaks: list[Peak], roster_size: int, hostile: int) -> Flags:

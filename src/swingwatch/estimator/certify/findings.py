@@ -65,7 +65,7 @@ def refusal_reason(estimates: LocalEstimates, survey: Survey, notices: list[Noti
     for objection in objections:
         if objection in REFUSALS:
             return objection
-        if objection in ("near_forced_tone", "forced_or_undamped", "modes_too_close", "model_fails"):
+        if objection != "too_few_witnesses":
             return "too_uncertain"
     if estimates.in_state("ringdown", "too_uncertain") > many:
         return "too_uncertain"

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from swingwatch.estimator.model import MODEL_HOLDS
 from swingwatch.estimator.certify.candidate import (
     ERRORS_IN_95,
     Candidate,
@@ -13,12 +12,19 @@ from swingwatch.estimator.certify.candidate import (
     standard_error_pct,
     without_rivals,
 )
-from swingwatch.estimator.certify.dissent import with_dissent
+from swingwatch.estimator.certify.dissent import in_islands, with_dissent, with_islands
 from swingwatch.estimator.certify.kind import classify, interrupted, with_sustained
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Peak, Poll
 from swingwatch.estimator.consensus.memory import Track
+from swingwatch.estimator.model import MODEL_HOLDS
 from swingwatch.estimator.report import LocalEstimates
-from swingwatch.estimator.tuning.certify import FAILED_SHARE, LEAST_HOLDING, MAX_ERROR_PCT, MAX_ERROR_SHARE, SHARED_ERROR_FACTOR
+from swingwatch.estimator.tuning.certify import (
+    FAILED_SHARE,
+    LEAST_HOLDING,
+    MAX_ERROR_PCT,
+    MAX_ERROR_SHARE,
+    SHARED_ERROR_FACTOR,
+)
 from swingwatch.record import Notice
 
 
@@ -28,6 +34,8 @@ def survey_window(
     """Examines every peak that the hostile areas could not have made alone."""
     poll = Poll(estimates.entries)
     candidates = [_examine(poll, peak, estimates, hostile) for peak in poll.peaks(hostile)]
+    islanded = in_islands(estimates)
+    candidates = [with_islands(candidate, islanded, hostile) for candidate in candidates]
     candidates = without_rivals(with_dissent(candidates, len(estimates.valid), hostile))
     if estimates.in_state("disturbance_in_progress") >= quorum(len(estimates.valid), hostile):
         tracks = interrupted(earlier)

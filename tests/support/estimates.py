@@ -33,10 +33,10 @@ class KnownPoles:
 
 
 def fit_of(entries, state="ringdown"):
-    """Rows are (Hz, damping, error), then optionally amplitude, phase and evidence of forcing."""
+    """Rows are (Hz, damping, error), and optionally amplitude, phase and MODEL_HOLDS."""
 
     def table(rows):
-        defaults = (0, 0, 0, 10.0, 0.0, 0.0)
+        defaults = (0, 0, 0, 10.0, 0.0, 1.0)
         return np.array([(*r, *defaults[len(r) :]) for r in rows]) if len(rows) else no_entries()
 
     ballot = table(sorted(entries))

@@ -1,6 +1,6 @@
 """Simulated grids for the ambient series, and what could be known of their modes."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, get_args
 
 import msgspec
@@ -14,7 +14,7 @@ from swingwatch.simulator.world import World
 SEEN_SHARE = 0.5  # an area sees a mode that makes this much of its spectrum at the mode's peak
 # `mixed` has no law of damping, which tests the prior that a grid's modes are damped alike.
 GRIDS: dict[str, dict[str, Any]] = {family: {"family": family} for family in get_args(FamilyName)}
-GRIDS["mixed"] = {"family": "stiff", "damping_range_pct": (2, 20)}
+GRIDS["mixed"] = {"family": "stiff", "damping_range_pct": (2, 20), "least_damping_pct": 0}
 
 
 def _tone(size_mhz: float, **more: object) -> dict[str, Any]:
@@ -68,11 +68,13 @@ class Case:
     trouble: str
     areas: int
     seed: int
+    noisy: bool = field(default=True, repr=False)
 
     def world(self) -> World:
         """Every other grid is healthy, and the rest have modes down to about 2%."""
-        grid = GRIDS[self.family] | {"least_damping_pct": 6.0 * (self.seed % 2)}
+        grid = {"least_damping_pct": 6.0 * (self.seed % 2)} | GRIDS[self.family]
         grid["ambient_mhz"] = 1.0 if self.trouble != "none" or self.seed % 3 else 0.25
+        grid |= {} if self.noisy else {"noise_mhz": 0.01}
         hostile = [{"attack": "any", "count": self.areas // 10}]
         table = {"grid": grid, "liars": hostile, **TROUBLES[self.trouble]}
         return World(msgspec.convert(table, Scenario), self.areas, self.seed, cache_mib=600)

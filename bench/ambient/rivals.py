@@ -1,4 +1,6 @@
-"""Other ways to use the same traces. The two subspace fits must trust every area."""
+"""Other ways to use the same traces. The two subspace fits have no defence, and meet no liars."""
+
+from dataclasses import replace
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -8,33 +10,46 @@ from bench.ambient.cases import limit_pct
 from bench.ambient.trial import SPAN_S, Outcome, Recorded
 from swingwatch.arrays import Complexes, Floats
 from swingwatch.estimator.area.ambient.trace import TICK_HZ
-from swingwatch.estimator.model import hz_and_pct
-from swingwatch.record import Mode
+from swingwatch.estimator.model import LocalFit, hz_and_pct
+from swingwatch.record import Mode, Withheld
+from swingwatch.simulator.grid import Grid
 
 # The best of a small search on the tuning grids.
-CENTRAL_CHANNELS, CENTRAL_LAGS, CENTRAL_ORDER = 10, 10, 36
-POOLED_LAGS, POOLED_ORDER = 24, 24
+CENTRAL_CHANNELS, CENTRAL_LAGS, CENTRAL_ORDER = 6, 16, 24
+POOLED_LAGS, POOLED_ORDER = 20, 16
 ASSUMED_LIMITS = 2.0  # these methods give no error, so they are lent this multiple of the limit
 
 
 def compare(recorded: Recorded) -> dict[str, Outcome]:
-    areas, hostile, seed = recorded.case.areas, recorded.hostile, recorded.case.seed
-    opposite = {area: (area + areas // 2) % areas for area in range(areas)}
-    # A liar then spoils one vote, which the ambient rule allows for at half the budget.
-    fits = [trial.fit(trace) for trace in recorded.traces]
-    alone = trial.solve_attacked(fits, hostile, seed, -(-len(hostile) // 2))
-    traces = np.nan_to_num(recorded.traces)
+    case, hostile, traces = recorded.case, recorded.hostile, np.nan_to_num(recorded.traces)
+    opposite = {area: (area + case.areas // 2) % case.areas for area in range(case.areas)}
 
-    def judged(modes: list[Mode]) -> Outcome:
-        return trial.judge(str(recorded.case), recorded.truth, modes, [], SPAN_S)
+    def judged(modes: list[Mode], withheld: list[Withheld]) -> Outcome:
+        return trial.judge(str(case), recorded.truth, modes, withheld, SPAN_S)
 
+    def self_reliant(fits: list[LocalFit]) -> Outcome:
+        """A liar then spoils one vote, which the ambient rule allows for at half the budget."""
+        verdict = trial.solve_attacked(fits, hostile, case.seed, -(-len(hostile) // 2))
+        return judged(verdict.modes, verdict.withheld)
+
+    far_ends = traces[_far_ends(case.world().grid)]
     return {
         "a ring of pairs": trial.attacked(recorded),
+        "the same with no sensor noise": trial.attacked(trial.record(replace(case, noisy=False))),
         "disjoint pairs": trial.attacked(recorded, pairs=opposite),
-        "each area alone": trial.judge("", recorded.truth, alone.modes, alone.withheld, SPAN_S),
-        "pooled covariances, no liars": judged(_picked(pooled_covariances(traces), recorded)),
-        "central subspace, no liars": judged(_picked(central_subspace(traces), recorded)),
+        "each area alone": self_reliant(list(map(trial.fit, traces))),
+        "each area and its best line": self_reliant(list(map(trial.fit, traces, far_ends))),
+        "pooled covariances": judged(_picked(pooled_covariances(traces), recorded), []),
+        "central subspace": judged(_picked(central_subspace(traces), recorded), []),
     }
+
+
+def _far_ends(grid: Grid) -> list[int]:
+    """A line's flow, measured perfectly, gives the frequency at its far end. Ties come first."""
+    return [
+        max(grid.neighbours(area).tolist(), key=lambda far: grid.region[far] != grid.region[area])
+        for area in range(grid.areas)
+    ]
 
 
 def pooled_covariances(traces: Floats) -> Complexes:
@@ -47,7 +62,7 @@ def pooled_covariances(traces: Floats) -> Complexes:
     past = np.linalg.cholesky(grams[:, :POOLED_LAGS, :POOLED_LAGS])
     hankels = np.linalg.solve(past, grams[:, :POOLED_LAGS, POOLED_LAGS:])
     stacked = hankels.reshape(-1, POOLED_LAGS)
-    return _poles(np.linalg.svd(stacked, full_matrices=False)[2][: POOLED_ORDER - 6].T, 1)
+    return _poles(np.linalg.svd(stacked, full_matrices=False)[2][:POOLED_ORDER].T, 1)
 
 
 def central_subspace(traces: Floats) -> Complexes:

@@ -17,7 +17,7 @@ log = logging.getLogger(__name__)
 WAIT_S = 2  # for late frames, and again for the partner's piece
 # Areas that share a machine take turns, so that their fits never come all at once.
 TURNS_S = 12
-PIECES_A_BASELINE = 8
+PIECES_A_BASELINE = 10
 OLDEST_FIT_S = 4 * PIECE_S
 MAX_FILE_BYTES = 1 << 20
 

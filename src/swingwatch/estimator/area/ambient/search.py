@@ -59,13 +59,13 @@ def find_resonances(spectrum: Spectrum) -> Model:
             model.values.extended(row, 0),
             model.means.extended(mean, 0),
             model.spreads.extended(MODE_SPREADS, tuning.CORRELATION_SPREAD),
-        ).refined(5, 3)
+        ).refined(8, 1)
         if not model.cost - larger.cost > _needed_gain(larger.rows[-1, LOG_RATIO]):
             break
         model = larger
     spreads = replace(model.spreads, rows=model.spreads.rows.copy())
     spreads.rows[0, COLOUR] *= STIFFNESS
-    return _drawn_together(Model(spectrum, model.values, model.means, spreads).refined(6, 1))
+    return _drawn_together(Model(spectrum, model.values, model.means, spreads).refined(12, 0.3))
 
 
 def _drawn_together(model: Model) -> Model:

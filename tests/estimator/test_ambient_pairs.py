@@ -41,17 +41,17 @@ def test_every_area_is_read_by_exactly_one_other(count):
     assert partners([5]) == {}
 
 
-def test_a_pair_parts_two_modes_that_one_area_sees_as_one():
-    errors, merged = [], 0
+def test_a_pair_parts_two_modes_that_one_area_blurs():
+    true_hz, errors = np.array([0.5, 0.58]), []
     for rng in map(np.random.default_rng, range(8)):
-        modal = swings(rng, hz=np.array([0.5, 0.58, 1]), pct=np.full(3, 14))[:2]
+        modal = swings(rng, hz=np.r_[true_hz, 1], pct=np.full(3, 14))[:2]
         own, partner = (trace_of(modal.T @ shape, rng) for shape in ([1, 1], [1, -1]))
-        merged += len(fit_trace(own).modes) == 1
-        votes = fit_trace(own, partner).modes
-        surest = votes[np.sort(votes[:, ERROR_PCT].argsort()[:2])]
-        errors.append(surest[:, [HZ, DAMPING_PCT]] - [[0.5, 14], [0.58, 14]])
-    assert merged > 4
-    assert (np.sqrt(np.mean(np.square(errors), axis=(0, 1))) < (0.015, 2.5)).all()
+        for votes in (fit_trace(own).modes, fit_trace(own, partner).modes):
+            nearest = votes[abs(votes[:, HZ] - true_hz[:, None]).argmin(1)]
+            errors.append(nearest[:, [HZ, DAMPING_PCT]] - np.c_[true_hz, (14, 14)])
+    alone, paired = np.sqrt((np.reshape(errors, (8, 2, 2, 2)) ** 2).mean((0, 2)))
+    assert (paired < (0.015, 2.5)).all()
+    assert (paired < alone / 1.5).all()
 
 
 @pytest.mark.parametrize("shared", [0, 0.5, 0.9])

@@ -6,6 +6,7 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
+from swingwatch.arrays import STEP_S
 from swingwatch.estimator.area.ambient.estimate import AmbientFit, fit_traces
 from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.trace import PIECE_S, Samples, make_piece, newest_piece
@@ -36,13 +37,15 @@ class AreaAmbient:
 
     def tend(self, now_s: float) -> None:
         """Call about once a second. A call makes one piece or one fit at most."""
+        # However long a partner's trace makes a fit, it is over before the next window closes.
+        is_early = now_s % STEP_S < STEP_S / 2
         if (newest := newest_piece(now_s - WAIT_S)) != self.newest:
             self.newest = newest
             if newest not in self.own:
                 offset, slot = self.own.add(newest, make_piece(self._samples, newest))
                 self.share(slot)
                 self._save(offset, slot)
-        elif (due := newest_piece(now_s - self._delay_s)) != self._fitted:
+        elif (due := newest_piece(now_s - self._delay_s)) != self._fitted and is_early:
             eras = {(number + self._turn) // PIECES_A_BASELINE for number in (due, self._fitted)}
             baseline = self._fit.baseline if self._fit and len(eras) == 1 else None
             self._fit = fit_traces(self.own.trace(due), self.partner.trace(due), baseline)

@@ -24,8 +24,9 @@ TONE_REACH_HZ = 0.025
 MOST_SHARE = 0.75  # of a span: with less of it, a fit is another fit
 
 # The checks. Each limit lies between what healthy grids and the traps gave.
-STEADY_DEVIATIONS = 3.3  # healthy: under 2.5 in 99 of 100. Unsteady tones: about 8
+STEADY_DEVIATIONS = (3.3, 5.3)  # to stop a vote, and for a notice. Healthy: 2.5. Tones: about 8
 DRIFT_S, DRIFT_REACH_HZ = 60.0, 0.08  # how fast and how far a frequency is followed
+NEAR_REACH_HZ = 0.06  # and how far once it has been followed roughly
 DRIFT_DEVIATIONS = 1.5  # only saves work: one healthy peak in 20 is tried
 DRIFT_GAIN = 1.5  # a degree of freedom. Healthy: up to 1. Drifting: 1.6 to 6
 CHANGE_GAIN = 12.0  # about the logarithm of a day's chances

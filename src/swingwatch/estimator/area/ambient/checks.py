@@ -21,6 +21,8 @@ from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.whittle import LOG_DRIVE, LOG_RATIO, Model
 from swingwatch.estimator.tuning import ambient as tuning
 
+MAX_SUSPECTS = 2  # peaks that are searched for bursts, which is costly
+
 
 @dataclass(frozen=True)
 class Findings:
@@ -44,6 +46,7 @@ def check_span(stretch: Stretch, model: Model) -> Findings:
         if tuning.BAND_HZ[0] < hz[row] < tuning.BAND_HZ[1]
     }
     findings = Findings(plain, [])
+    suspects = [row for row in plain if plain[row].pct < tuning.ALERT_PCT][:MAX_SUSPECTS]
     seen: set[int] = set()
     for row, reading in plain.items():
         is_wide = reading.hz * reading.pct / 100 > tuning.DRIFT_REACH_HZ
@@ -56,9 +59,7 @@ def check_span(stretch: Stretch, model: Model) -> Findings:
             findings = findings.replacing(rows, tone)
         elif may_drift(envelope) and (followed := _followed(stretch, model, envelope)):
             findings = findings.replacing(*followed)
-        elif reading.pct < tuning.ALERT_PCT and (
-            found := _without_bursts(stretch, model, envelope, rows)
-        ):
+        elif row in suspects and (found := _without_bursts(stretch, model, envelope, rows)):
             findings = findings.replacing(rows, found)
     return findings
 
@@ -81,8 +82,8 @@ def follow_changes(stretch: Stretch, model: Model, findings: Findings) -> Findin
 
 
 def _as_tone(envelope: Envelope, reading: Reading) -> Tone | None:
-    evidence = envelope.steadiness() / tuning.STEADY_DEVIATIONS
-    return Tone(reading.hz, reading.amplitude_mhz, evidence > 1.6) if evidence > 1 else None
+    is_likely, is_sure = (envelope.steadiness() > np.array(tuning.STEADY_DEVIATIONS)).tolist()
+    return Tone(reading.hz, reading.amplitude_mhz, is_sure) if is_likely else None
 
 
 def _outranks(whole: Reading, recent: Reading) -> bool:
@@ -95,7 +96,7 @@ def _outranks(whole: Reading, recent: Reading) -> bool:
 def _followed(stretch: Stretch, model: Model, envelope: Envelope) -> tuple[Ints, Reading] | None:
     """The rows that one drifting mode explains better, and its reading."""
     transforms, hz, freedom = held_still(envelope, stretch.transforms)
-    if not len(rows := rows_near(model, hz, 0.7 * tuning.DRIFT_REACH_HZ)):
+    if not len(rows := rows_near(model, hz, tuning.NEAR_REACH_HZ)):
         return None
     still = refitted(model, rows, hz, stretch.spectrum(transforms))
     if not model.misfit - still.misfit > tuning.DRIFT_GAIN * freedom:
@@ -121,7 +122,7 @@ def _without_bursts(
 
 def _changed_rows(model: Model, change: Change) -> Ints:
     """Those at its frequency, or else the one in whose width it lies."""
-    if len(rows := rows_near(model, change.hz, 1.4 * tuning.TONE_REACH_HZ)):
+    if len(rows := rows_near(model, change.hz, tuning.NEAR_REACH_HZ - tuning.TONE_REACH_HZ)):
         return rows
     hz = frequencies_hz(model)
     apart = np.nan_to_num(abs(1 - change.hz / hz) / np.exp(model.rows[:, LOG_RATIO]), nan=2)

@@ -35,7 +35,7 @@ def held_still(envelope: Envelope, transforms: Complexes) -> tuple[Complexes, fl
     """
     swing, steps = np.fft.ifft(envelope.transform), len(envelope.known)
     phase_rad = np.zeros(len(swing))
-    for reach_hz in np.array([9, 6, 6]) / 8 * tuning.DRIFT_REACH_HZ:
+    for reach_hz in (tuning.DRIFT_REACH_HZ, tuning.NEAR_REACH_HZ, tuning.NEAR_REACH_HZ):
         still = np.fft.fft(swing * np.exp(-1j * phase_rad))
         narrow = np.fft.ifft(still * np.sqrt(window(envelope.offsets_hz, reach_hz)))
         turns = narrow * np.roll(narrow, 1).conj()

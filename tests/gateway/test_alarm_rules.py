@@ -355,3 +355,8 @@ def test_a_notice_that_is_placed_roughly_does_not_alarm_beside_its_mode(shift):
     assert shift.windows(3, mode(0.2, 2)) == ["raised low_damping emergency"]
     assert shift.windows(10, mode(0.2, 2), notice("poorly_damped", 0.24, 12)) == []
     assert shift.windows(3, mode(0.2, 2), mode(0.24, 4)) == ["raised low_damping alert"]
+
+
+def test_doubt_about_a_swing_that_has_sunk_into_the_noise_holds_no_alarm_up(shift):
+    shift.windows(3, notice(hz=0.25))
+    assert shift.windows(20, withheld(amplitude=0.4, backed=(-2, 9))) == ["cleared growing alert"]

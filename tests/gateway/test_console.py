@@ -114,6 +114,7 @@ async def test_from_alarm_to_source_to_report(rig, page):
     await expect(page.locator("#headline")).to_have_text("Growing oscillation at 0.70 Hz")
     await expect(page.locator(".alarm.emergency")).to_contain_text("source: Sub 2 (Unit 4)")
     await expect(page.locator(".source-block strong")).to_have_text("Sub 2 Unit 4")
+    await expect(page.locator(".map circle.with")).to_have_count(4)
     await expect(page.locator(".map text.source")).to_have_text("Sub 2")
     await expect(page.locator("#live-spectrogram")).to_contain_text(
         re.compile(r"Sub 2\. .* 1\d\.\d mHz")

@@ -14,11 +14,10 @@ from support.records import mode, notice, record, withheld
 from swingwatch.archive.client import ArchiveHealth
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.events import find_events
-from swingwatch.gateway import health
+from swingwatch.gateway import health, signals
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.history import event_index
 from swingwatch.gateway.history.node_changes import NodeState, NodeWatch
-from swingwatch.gateway.report import signals
 from swingwatch.gateway.tokens import add_token
 from swingwatch.record import Exclusion, Source
 
@@ -267,3 +266,17 @@ async def test_the_stores_are_asked_to_keep_each_events_samples_by_its_gravity(r
         f"event-{start + 10}-1130": (start - 40, start - 40 + 1800, None, 2),
         f"event-{start + 10}-1130-peak": (last + 20 - 600, last + 20, None, 2),
     }
+
+
+async def test_a_shape_from_raw_samples_has_each_areas_amplitude_and_phase(rig):
+    def opposed(area, from_s, to_s):
+        config, times_s = pmu.configuration(), np.arange(30 * from_s, 30 * to_s) / 30
+        hz = 60 + 0.01 * (area - 0.5) * np.cos(2 * np.pi * 0.7 * (times_s - from_s))
+        content = pmu.frames(config, from_s, to_s, 0, frequency_hz=hz, angle_rad=np.nan)
+        return [pmu.run_of(config, content)] if area < 3 else []
+
+    rig.stores.runs_of = opposed
+    await rig.start(0)
+    rows = (await rig.get(f"/v1/shape?millihertz=700&end={rig.end}&areas=2")).json["areas"]
+    along = {row["area"]: row["amplitude_mhz"] * np.cos(row["phase_rad"]) for row in rows}
+    assert along == pytest.approx({0: -5, 1: 5, 2: 15}, abs=0.2)

@@ -2,15 +2,18 @@
 
 import asyncio
 import warnings
+from collections.abc import Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
+from itertools import islice
 
 import numpy as np
 
 from swingwatch.archive.client import Archive
-from swingwatch.archive.errors import MissingSpans
-from swingwatch.arrays import RATE_HZ, Floats
+from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
 from swingwatch.errors import UserError
+from swingwatch.gateway.signals import has_samples, phasor_of
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.raw import RawRun
 
@@ -18,6 +21,7 @@ LONGEST_SPAN_S = 600
 MOST_BYTES = 16 << 20  # of frames, decoded at once
 MOST_TRACES = 64  # stations, and as many lines
 AT_ONCE = 2
+SHAPE_AREAS = 16
 
 
 @dataclass
@@ -51,6 +55,32 @@ class WaveformReader:
             waveforms = await asyncio.to_thread(_decode, area, runs, from_s, to_s)
         waveforms.is_whole = is_whole
         return waveforms
+
+    async def read_all(self, areas: Iterable[int], from_s: int, to_s: int) -> list[Waveforms]:
+        """Those that can be had."""
+        read = []
+        for area in areas:
+            try:
+                read.append(await self.read(area, from_s, to_s))
+            except ArchiveUnavailable:
+                break
+            except UserError:
+                continue
+        return read
+
+    async def shape(self, areas: Iterable[int], hz: float, end: int) -> dict[int, complex]:
+        """Each area's swing at that frequency in a window, in mHz, for a swing with no model."""
+        return {
+            each.area: phasor_of(1000 * each.frequency_hz, hz)
+            for each in await self.read_all(areas, end - WINDOW_S, end)
+            if has_samples(each.frequency_hz)
+        }
+
+
+def spread_over(roster: Sequence[int], first: Iterable[int]) -> list[int]:
+    """The areas whose samples give a shape: these first, and then some from all over the grid."""
+    ranked = [*islice(first, SHAPE_AREAS // 2), *roster[:: max(1, 2 * len(roster) // SHAPE_AREAS)]]
+    return [area for area in dict.fromkeys(ranked) if area in roster][:SHAPE_AREAS]
 
 
 def _decode(area: int, runs: list[RawRun], from_s: int, to_s: int) -> Waveforms:

@@ -108,7 +108,8 @@ class Examiner:
         # Every ringdown's faint tail may be poorly damped, for all that 20 s can tell.
         raises = max(level, Level.ALERT) if is_noticeable else min(level, Level.ALERT)
         # A large swing that can no longer be measured has not gone away.
-        holds = Level.EMERGENCY if is_large else max(raises, Level.ALERT)
+        lingers = size.times(HYSTERESIS_FACTOR).is_noticeable(self._settings)
+        holds = Level.EMERGENCY if is_large else max(raises, Level.ALERT if lingers else Level.NONE)
         verdict = "A mode is poorly damped" if is_sure else "A mode may be poorly damped"
         found = self._finding(mode, "withheld", raises, holds, verdict, detail)
         return found._replace(is_weak=backed is not None and not is_sure)

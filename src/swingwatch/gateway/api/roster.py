@@ -1,5 +1,6 @@
 """The areas as an operator sees them: their states, and their waveforms."""
 
+import cmath
 from contextlib import suppress
 from typing import cast
 
@@ -9,8 +10,16 @@ from msgspec.structs import asdict
 
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.arrays import RATE_HZ, Floats
-from swingwatch.gateway.api.common import Problem, answer, area_of, gateway_of, parameter, span_of
-from swingwatch.gateway.waveforms import LONGEST_SPAN_S, MOST_TRACES
+from swingwatch.gateway.api.common import (
+    Problem,
+    answer,
+    area_of,
+    areas_of,
+    gateway_of,
+    parameter,
+    span_of,
+)
+from swingwatch.gateway.waveforms import LONGEST_SPAN_S, MOST_TRACES, spread_over
 from swingwatch.phasor.quality import STATE_WORDS
 
 routes = web.RouteTableDef()
@@ -74,6 +83,21 @@ async def waveforms(request: web.Request) -> web.Response:
             "lines": [{"name": n, "mw": _listed(v, MW_DECIMALS)} for n, v in read.lines_mw.items()],
         }
     )
+
+
+@routes.get("/v1/shape")
+async def shape(request: web.Request) -> web.Response:
+    gateway = gateway_of(request)
+    hz, end = (
+        parameter(request, "millihertz", None, 1, 500 * RATE_HZ) / 1000,
+        parameter(request, "end"),
+    )
+    areas = spread_over(sorted(gateway.areas), areas_of(request))
+    rows = [
+        {"area": area, "amplitude_mhz": abs(swing), "phase_rad": cmath.phase(swing)}
+        for area, swing in (await gateway.waveforms.shape(areas, hz, end)).items()
+    ]
+    return answer({"areas": rows})
 
 
 def _listed(values: Floats, decimals: int) -> list[float]:

@@ -1,7 +1,6 @@
 """A report's figures, as SVG. Each is None if there is nothing to draw it from."""
 
 import io
-from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -10,7 +9,7 @@ from matplotlib.figure import Figure
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
 from swingwatch.events.words import area_names, moment
-from swingwatch.gateway.report import signals
+from swingwatch.gateway import signals
 from swingwatch.gateway.report.material import Material, shape_of, sharpest_mode
 from swingwatch.gateway.waveforms import Waveforms
 
@@ -149,15 +148,7 @@ def _shape(material: Material) -> tuple[dict[int, complex], str]:
         phasors = shape_of(mode)
         seen = {area: each for area, each in zip(material.area_ids, phasors, strict=True) if each}
         return seen, "as a share, by the areas' own fits"
-    return dict(_phasors_at_peak(material)), "mHz, from raw samples in the 20 s of the peak"
-
-
-def _phasors_at_peak(material: Material) -> Iterator[tuple[int, complex]]:
-    for each in (*material.waveforms, *material.at_peak):
-        first = (material.event.peak_at - WINDOW_S - each.start_s) * RATE_HZ
-        window_hz = each.frequency_hz[max(0, first) : first + WINDOW_S * RATE_HZ]
-        if signals.has_samples(window_hz):
-            yield each.area, signals.phasor_of(1000 * window_hz, material.event.frequency_hz)
+    return material.at_peak, "mHz, from raw samples in the 20 s of the peak"
 
 
 def _range_without_spikes(areas: list[Waveforms]) -> tuple[float, float]:

@@ -9,12 +9,11 @@ import numpy as np
 from swingwatch.arrays import Complexes
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent
-from swingwatch.gateway.waveforms import LONGEST_SPAN_S, Waveforms
+from swingwatch.gateway.waveforms import LONGEST_SPAN_S, Waveforms, spread_over
 from swingwatch.record import Mode, Withheld
 
 BEFORE_S, AFTER_S = 50, 20
 STORED_WITHIN_S = 2
-MOST_AREAS = 16
 
 
 class Reading(NamedTuple):
@@ -30,7 +29,7 @@ class Material:
     to_s: int
     readings: list[Reading]
     waveforms: list[Waveforms]  # of the first few areas, over the whole span
-    at_peak: list[Waveforms]  # of the others, over the window of the peak
+    at_peak: dict[int, complex]  # the shape from raw samples, if no window certified one
     alarms: list[AlarmEvent]
     names: dict[int, str]
     area_ids: list[int]
@@ -65,6 +64,4 @@ def areas_of_interest(event: Event, readings: Sequence[Reading], roster: list[in
         phasors = shape_of(mode)
         along = (phasors * phasors[np.abs(phasors).argmax()].conjugate()).real
         ends = [roster[along.argmax()], roster[along.argmin()]]
-    spread = roster[:: max(1, len(roster) // MOST_AREAS)]
-    ranked = [*event.source_areas[:1], *ends, *event.areas[: MOST_AREAS // 2], *spread]
-    return [area for area in dict.fromkeys(ranked) if area in roster][:MOST_AREAS]
+    return spread_over(roster, [*event.source_areas[:1], *ends, *event.areas])

@@ -4,19 +4,21 @@
 import asyncio
 import pickle
 import sys
-from collections.abc import Iterable
 
-from swingwatch.archive.errors import ArchiveUnavailable
-from swingwatch.arrays import WINDOW_S
 from swingwatch.config import NodeContext
-from swingwatch.errors import UserError
 from swingwatch.events import Event
 from swingwatch.events.sightings import same_swing
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import PAGE_RECORDS, Feed
-from swingwatch.gateway.report.material import Material, Reading, areas_of_interest, span_shown
-from swingwatch.gateway.waveforms import WaveformReader, Waveforms
+from swingwatch.gateway.report.material import (
+    Material,
+    Reading,
+    areas_of_interest,
+    sharpest_mode,
+    span_shown,
+)
+from swingwatch.gateway.waveforms import WaveformReader
 
 MOST_WAITING = 4
 DRAW_S = 60.0
@@ -48,14 +50,14 @@ class Reporter:
         from_s, to_s = span_shown(event, now_s)
         readings = await self._readings(event, from_s, to_s)
         areas = areas_of_interest(event, readings, config.area_ids())
-        drawn, others = areas[:AREAS_DRAWN], areas[AREAS_DRAWN:]
+        unfitted = [] if sharpest_mode(readings) else areas
         return Material(
             event=event,
             from_s=from_s,
             to_s=to_s,
             readings=readings,
-            waveforms=await self._read(drawn, from_s, to_s),
-            at_peak=await self._read(others, event.peak_at - WINDOW_S, event.peak_at),
+            waveforms=await self._waveforms.read_all(areas[:AREAS_DRAWN], from_s, to_s),
+            at_peak=await self._waveforms.shape(unfitted, event.frequency_hz, event.peak_at),
             alarms=alarms,
             names={node.number: node.label for node in config.with_role("area")},
             area_ids=config.area_ids(),
@@ -79,17 +81,6 @@ class Reporter:
                     next((w for w in record.withheld if same_swing(w.frequency_hz, hz)), None),
                 )
         return list(readings.values())
-
-    async def _read(self, areas: Iterable[int], from_s: int, to_s: int) -> list[Waveforms]:
-        read = []
-        for area in areas:
-            try:
-                read.append(await self._waveforms.read(area, from_s, to_s))
-            except ArchiveUnavailable:
-                break
-            except UserError:
-                continue
-        return read
 
 
 async def _drawn(material: Material) -> bytes:

@@ -26,7 +26,7 @@ function build(host, size, colours, label) {
     scales: { x: { time: false, range: () => chart.look.spanS }, y: { range: () => chart.look.range } },
     axes: [
       { ...axis, size: hasTimes ? 24 : 0, space: 90, incrs: TIME_STEPS_S, values: (_, ticks) => ticks.map((tick) => (hasTimes ? clockTime(tick) : "")) },
-      { ...axis, size: 52, space: 26, label, labelSize: 14, labelFont: axis.font, values: (_, ticks) => ticks.map((tick) => String(+tick.toFixed(4))) },
+      { ...axis, size: 52, space: 18, label, labelSize: 14, labelFont: axis.font, values: (_, ticks) => ticks.map((tick) => String(+tick.toFixed(4))) },
     ],
     series: [{}, ...colours.map((stroke) => ({ stroke, width: 1.25, points: { show: false } }))],
     hooks: { draw: [painted] },

@@ -30,6 +30,13 @@ export function swingsOf({ shape, excluded }, { areas }) {
   return align(swings.filter((swing) => swing.size > 0));
 }
 
+// From GET /v1/shape.
+export function swingsOfSamples({ areas: read }, { areas }) {
+  const largest = Math.max(...read.map((each) => each.amplitude_mhz)) || 1;
+  const indexOf = (number) => areas.findIndex(({ area }) => area === number);
+  return align(read.map(({ area, amplitude_mhz: mhz, phase_rad: phase }) => ({ area, index: indexOf(area), size: mhz / largest, phase })));
+}
+
 export const largestOf = (swings, side) =>
   swings.filter((swing) => swing.side === side).sort((a, b) => b.size - a.size).map((swing) => swing.area);
 
@@ -65,11 +72,11 @@ export function bars(swings, roster) {
   );
 }
 
-export function groups(swings, roster) {
+export function groups(swings, roster, isSample) {
   const group = (side, heading) => {
     const members = largestOf(swings, side);
     return [
-      el("h4", { class: side }, heading(counted(members.length, "area"))),
+      el("h4", { class: side }, heading(isSample ? `${members.length} of ${swings.length} sampled` : counted(members.length, "area"))),
       el("p", {}, members.length > 0 && ["Most: ", roster.links(members.slice(0, 3))]),
     ];
   };

@@ -18,18 +18,16 @@ function sourceBlock({ evidence, isDanger }, roster) {
   );
 }
 
-function picture({ swings, loudest, evidence }, roster) {
-  const list = el("div", { key: "loudest", class: "groups" }, el("h4", {}, "Largest in"), el("p", {}, roster.links(loudest, 5)));
-  if (hasMap(roster)) {
-    const ranked = loudest.map((area, rank) => ({ area, side: "with", size: 1 - rank / loudest.length }));
-    const drawn = map(roster, swings.length ? swings : ranked, evidence?.source_areas[0], loudest.slice(0, 4));
-    return [drawn, swings.length ? groups(swings, roster) : loudest.length > 0 && list];
-  }
-  if (swings.length) return [el("div", { key: "shape", class: "beside" }, compass(swings, roster), groups(swings, roster)), bars(swings, roster)];
-  return loudest.length ? list : empty("No shape yet.");
+function picture({ swings, loudest, evidence, isSampled }, roster) {
+  const isPart = isSampled && swings.length < roster.areas.length;
+  const sides = swings.length > 0 && groups(swings, roster, isPart);
+  const list = loudest.length > 0 && el("div", { key: "loudest", class: "groups" }, el("h4", {}, "Largest in"), el("p", {}, roster.links(loudest, 5)));
+  if (hasMap(roster)) return [map(roster, swings, evidence?.source_areas[0], loudest.slice(0, 4)), sides || list];
+  if (!sides) return list || empty("No shape yet.");
+  return [el("div", { key: "shape", class: "beside" }, compass(swings, roster), sides), !isPart && bars(swings, roster)];
 }
 
 export function showWhere(subject, { roster, version }) {
-  setText("shape-subject", subject.end ? `${subject.name}, to ${clockTime(subject.end)}` : "");
-  patchWhenChanged(byId("shape"), [subject.key, roster, version], () => [sourceBlock(subject, roster), picture(subject, roster)]);
+  setText("shape-subject", subject.end ? `${subject.name}, ${subject.isSampled ? "from raw samples" : `to ${clockTime(subject.end)}`}` : "");
+  patchWhenChanged(byId("shape"), [subject.key, subject.swings.length, roster, version], () => [sourceBlock(subject, roster), picture(subject, roster)]);
 }

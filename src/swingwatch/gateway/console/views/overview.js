@@ -1,20 +1,24 @@
 // The first screen: how bad, and where.
+import { get } from "../api.js";
 import { byId, el, patch, setText } from "../dom.js";
 import { showAreaGrid } from "../panels/area-grid.js";
 import { modeCard, newestReading, shownModes } from "../panels/modes.js";
 import { noticeCard, noticesWithCards, uncertifiedLines } from "../panels/notices.js";
-import { largestOf, swingsOf } from "../panels/shape.js";
+import { largestOf, swingsOf, swingsOfSamples } from "../panels/shape.js";
 import { showSpectrogram } from "../panels/spectrogram.js";
 import { STORED_WITHIN_S, Traces, lackOf, showLines, swingingLines } from "../panels/traces.js";
 import { showTrend } from "../panels/trend.js";
 import { showWhere } from "../panels/where.js";
+import { Remote } from "../remote.js";
 import { href, hrefWith } from "../route.js";
 import { capital, hertz, plain, sameSwing } from "../words.js";
 
 const RINGDOWN_PREFERRED_S = 300;
 const LIVE_S = 90;
+const SHAPE_EVERY_S = 10;
 const AREAS_KEPT_S = 20; // so that the waveforms do not change with every window
 const traces = [new Traces(), new Traces()];
+const sampled = { hz: 0, remote: new Remote(() => get(`v1/shape?${sampled.query}`)) };
 let followed = { areas: [], chosenAt: 0 };
 let drawnFrom = [];
 
@@ -29,15 +33,24 @@ function subjectOfMode(mode, roster) {
   return { key: `mode ${mode.id}`, name, end, hz: newest.frequency_hz, swings, loudest, evidence: newest, isDanger: newest.kind === "forced" };
 }
 
-// It takes its shape from a mode that is certified at its frequency.
+function sampledSwings({ frequency_hz: hz, source_areas: sources, areas }, end, roster) {
+  if (!hz || !areas.length) return [];
+  if (!sameSwing(hz, sampled.hz)) sampled.since = end;
+  sampled.hz = hz;
+  sampled.query = `millihertz=${Math.round(1000 * hz)}&end=${end - STORED_WITHIN_S}&areas=${[...sources, ...areas].slice(0, 8)}`;
+  const { value } = sampled.remote.at(String(sampled.since), Math.floor(end / SHAPE_EVERY_S));
+  return value ? swingsOfSamples(value, roster) : [];
+}
+
+// It takes its shape from a mode that is certified at its frequency, or else from raw samples.
 function subjectOfNotice(notice, modes, { overview, roster }) {
   const { end } = overview.window.window;
   const hz = notice.frequency_hz;
   const mode = modes.find(({ window }) => window?.window.end === end && sameSwing(window.frequency_hz, hz));
   const evidence = notice.source_areas.length || !mode ? notice : mode.window;
-  const swings = mode ? swingsOf(mode.window, roster) : [];
+  const swings = mode ? swingsOf(mode.window, roster) : sampledSwings(notice, end, roster);
   const name = `${capital(plain(notice.kind))} at ${hertz(hz, 2)}`;
-  return { key: `swing ${hz.toFixed(1)}`, name, end, hz, swings, loudest: notice.areas, evidence, isDanger: true };
+  return { key: `swing ${hz.toFixed(1)}`, name, end, hz, swings, loudest: notice.areas, evidence, isDanger: true, isSampled: !mode };
 }
 
 // The URL's choice, or else the gravest.

@@ -1,4 +1,4 @@
-"""The arithmetic behind a report's figures. None of it is certified: it is one area's samples."""
+"""The arithmetic behind pictures of raw samples. None of it is certified."""
 
 import numpy as np
 

@@ -141,6 +141,16 @@ def test_a_leader_that_hears_fewer_areas_gives_way(cluster):
     assert len(versions(cluster, latest_end(cluster.network.now_s - 1))[0].silent) <= 1
 
 
+def test_a_leader_that_is_first_to_notice_dead_areas_keeps_the_lead(cluster):
+    epoch, end = cluster.ledger.head.epoch, latest_end(cluster.network.now_s) + 4
+    cluster.network.run_until(end - 1.5)
+    for number in range(3):
+        cluster.kill(cluster.areas[number], noticed=False)
+        cluster.leader().link_changed(number, up=False)
+    cluster.network.run_until(end + 1)
+    assert versions(cluster, end)[0].solver.epoch == epoch == cluster.ledger.head.epoch
+
+
 def test_hours_of_outage_are_filled_in_order_and_answers_resume(cluster):
     processes = [*cluster.coordinators.values(), *cluster.areas.values()]
     for process in processes:

@@ -202,7 +202,7 @@ class Coordinator:
         closes_at_s = self._roster.reports_of(end, now_s).quorum.closes_at_s
         if closes_at_s <= now_s:
             best = max(self._peers.reaches(now_s).values(), default=0)
-            if best - len(self._roster.live(now_s)) > self._roster.hostile_budget // 2:
+            if best - self._roster.reach(now_s) > self._roster.hostile_budget // 2:
                 closes_at_s = inf
         return min(closes_at_s, end + LAST_RESORT_S)
 
@@ -294,7 +294,7 @@ class Coordinator:
         """A round's time goes on one write and one read an area, so standbys take a share."""
         if now_s < attempt.due_at_s:
             return
-        reaches, reach = self._peers.reaches(now_s), len(self._roster.live(now_s))
+        reaches, reach = self._peers.reaches(now_s), self._roster.reach(now_s)
         relays = [peer for peer in self.nearby_peers if reaches.get(peer, 0) >= reach]
         step = attempt.step(now_s, self._round_pace, len(relays))
         self._ready.to_areas += step.direct
@@ -315,7 +315,7 @@ class Coordinator:
         epoch = self._term.head.epoch if self._term else 0
         beat = Beat(wall_s, epoch, self._peers.last_window_end, reach=0)
         if (now_s := self._clock.now(steady_s)) is not None:
-            beat.reach = len(self._roster.live(now_s)) if self._ledger.reachable else 0
+            beat.reach = self._roster.reach(now_s) if self._ledger.reachable else 0
             # One that hears no peer may well be what is cut off.
             hears_peers = bool(self._peers.reaches(now_s))
             beat.waits_for_ledger = self.state == State.RECORDING and hears_peers

@@ -20,7 +20,6 @@ WRONG_CLOCK_S = 0.25
 
 @dataclass
 class LinkedArea:
-    heard_at_s: float = -inf
     told_time_at_s: float = -inf
     has_data: bool = False
     health: Health = field(default_factory=Health)
@@ -50,11 +49,14 @@ class Roster:
         self.linked: dict[int, LinkedArea] = {}
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
         self._windows: dict[int, Reports] = {}
+        self._heard_at_s: dict[int, float] = {}
         self._clocks_end = 0
 
     def link_up(self, area: int, now_s: float | None) -> None:
         """If the time is known, the area is told it at once."""
-        self.linked[area] = LinkedArea() if now_s is None else LinkedArea(now_s, now_s)
+        self.linked[area] = LinkedArea(-inf if now_s is None else now_s)
+        if now_s is not None:
+            self._heard_at_s[area] = now_s
 
     def link_down(self, area: int, now_s: float | None) -> None:
         self.linked.pop(area, None)
@@ -64,7 +66,12 @@ class Roster:
 
     def live(self, now_s: float) -> list[int]:
         since_s = now_s - LIVE_FOR_S
-        return [area for area, presence in self.linked.items() if presence.heard_at_s > since_s]
+        return [area for area in self.linked if self._heard_at_s.get(area, -inf) > since_s]
+
+    def reach(self, now_s: float) -> int:
+        """Areas heard lately, linked or not: the leader sends more, so it notices a loss first."""
+        since_s = now_s - LIVE_FOR_S
+        return sum(at_s > since_s for at_s in self._heard_at_s.values())
 
     def gather(self, pace: Pace, now_s: float) -> Reports:
         return Reports(Quorum(len(self.ids), self.live(now_s), self.hostile_budget, pace))
@@ -86,7 +93,7 @@ class Roster:
         presence.sample_offset_s = said.newest_sample_s and said.newest_sample_s - steady_s
         if now_s is None or said.end % STEP_S or not -DEADLINE_S < said.end - now_s < 1:
             return
-        presence.heard_at_s = now_s
+        self._heard_at_s[area] = now_s
         self.reports_of(said.end, now_s).add(area, said.report, now_s)
         if said.late_span_s:
             first_s, last_s = said.late_span_s

@@ -7,7 +7,7 @@ import math
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify.candidate import (
     ERRORS_IN_95,
     ERRORS_IN_QUARTILES,
@@ -40,7 +40,7 @@ def survey_ambient(estimates: LocalEstimates, hostile_areas: int) -> Survey:
     )
 
 
-def interval_pct(pct: Floats, error_pct: Floats) -> tuple[Floats, Floats]:
+def _interval_pct(pct: Floats, error_pct: Floats) -> tuple[Floats, Floats]:
     """The error is in proportion, so a low estimate is no surer for being low."""
     size = np.maximum(abs(pct), error_pct) + 1e-9
     factor = np.exp(ERRORS_IN_95 * error_pct / size)
@@ -51,38 +51,40 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
     """Beyond the witness rule, everything here can only withhold."""
     certificate, objection = apply_witness_rule(poll, peak, estimates, hostile)
     pct, error_pct = peak.median_pct, _standard_error_pct(peak, hostile)
-    low, high = map(float, interval_pct(np.asarray(pct), np.asarray(error_pct)))
-    spans_h = peak.votes[:, SPAN_H]
-    span_h = float(np.median(spans_h))
-    lows, highs = interval_pct(peak.votes[:, DAMPING_PCT], peak.votes[:, ERROR_PCT])
+    low, high = map(float, _interval_pct(np.asarray(pct), np.asarray(error_pct)))
+    pcts, errors_pct, spans_s = (peak.votes[:, [DAMPING_PCT, ERROR_PCT, SPAN_H]] * (1, 1, 3600)).T
+    span_s, is_low = float(np.median(spans_s)), pcts + errors_pct < tuning.ALERT_PCT
     # More than liars can spoil, with room for honest votes that strayed.
     enough = hostile + round(tuning.STRAY_SHARE * len(estimates.valid))
-    is_alarming = high < tuning.ALERT_PCT and np.sum(highs < tuning.ALERT_PCT) > enough
-    # An area's own whole span is the longest that it gives for any mode.
-    is_recent = spans_h < tuning.MOST_SHARE * estimates.entries[peak.areas, :, SPAN_H].max(1)
-    is_recent |= spans_h < tuning.MOST_SHARE * np.median(estimates.entries[..., SPAN_H].max(1))
-    if is_recent.sum() > enough:
-        # These have shown a change already, so one standard error is enough.
-        is_low = peak.votes[:, DAMPING_PCT] + peak.votes[:, ERROR_PCT] < tuning.ALERT_PCT
-        is_alarming |= np.sum(is_recent & is_low) > enough
-        low = min(low, float(np.median(lows[is_recent])))
-        high = max(high, float(np.median(highs[is_recent])))
-        recent_pct = float(np.median(peak.votes[is_recent, DAMPING_PCT]))
-        is_young = 3600 * np.median(spans_h[is_recent]) < 2 * tuning.LEAST_SPAN_S
-        if objection or is_young or abs(recent_pct - pct) > error_pct:
-            objection, span_h = "changing", float(np.median(spans_h[is_recent]))
-    is_rough = error_pct > tuning.MAX_ERROR_SHARE * pct or 3600 * span_h < tuning.LEAST_SPAN_S
-    if is_rough and objection not in ("too_few_witnesses", "changing"):
+    is_grave = pct < tuning.EMERGENCY_PCT and span_s > 2 * tuning.LEAST_SPAN_S
+    warns = (high < tuning.ALERT_PCT or is_grave) and is_low.sum() > enough
+    is_rough = error_pct > tuning.MAX_ERROR_SHARE * pct or span_s < tuning.LEAST_SPAN_S
+    if is_rough and objection != "too_few_witnesses":
         objection = "too_uncertain"
+    if (recent := _since_a_change(peak, estimates)).sum() > enough:
+        # The areas that see the mode best notice first, and the others still vote for the past.
+        warns |= np.sum(recent & is_low) > enough
+        lows, highs = _interval_pct(pcts[recent], errors_pct[recent])
+        low, high = min(low, float(np.median(lows))), max(high, float(np.median(highs)))
+        recent_s, differs = float(np.median(spans_s[recent])), abs(np.median(pcts[recent]) - pct)
+        if objection or recent_s < 2 * tuning.LEAST_SPAN_S or differs > error_pct:
+            objection, span_s = "changing", recent_s
     return Candidate(
         peak=peak,
         certificate=certificate,
         objection=objection,
         error_pct=error_pct,
         margins_pct=(pct - low, high - pct),
-        may_be_poorly_damped=bool(is_alarming),
-        span_s=round(3600 * span_h),
+        may_be_poorly_damped=bool(warns),
+        span_s=round(span_s),
     )
+
+
+def _since_a_change(peak: Peak, estimates: LocalEstimates) -> Flags:
+    """The votes that cover much less than the longest of their area, or of most areas."""
+    longest_h = estimates.entries[..., SPAN_H].max(1)
+    whole_h = np.maximum(longest_h[peak.areas], np.median(longest_h))
+    return np.asarray(peak.votes[:, SPAN_H] < tuning.MOST_SHARE * whole_h)
 
 
 def _standard_error_pct(peak: Peak, hostile: int) -> float:

@@ -25,31 +25,49 @@ The first version stored chunks as they were parsed, 21 rows each at 12,000 colu
 for 400 areas then took 0.48 s, against 0.09 s from NPZ. With about 170 rows a chunk it took 0.30 s on a
 busier machine, which is a quarter as much when measured against a fixed parsing job.
 
-## Parsing CSV
+## Parsing tables
 
-CPU seconds for about 7 million values in the wide file and 2 million in the narrow one:
+Version 0.2.0 parsed CSV by hand, and knew one layout: a time column, then a column for each channel.
+Historians' and simulators' other layouts were misread without a word. A time column for each tag gave
+0.406 Hz for 0.380, and per-unit speeds gave amplitudes 60 times too small.
 
-| Parser | 12,000 columns | 10 columns | Why not |
-|---|---|---|---|
-| pandas, whole file | 1.8 | 0.2 | Memory grows with the file |
-| pandas, in chunks of the same size | 12.9 | 0.2 | A cost for each column of each chunk |
-| **`csv` module**, with all checks and the temporary file | 3.5 | 2.6 | |
+A table is a set of blocks, each some columns that share their times. A wide table is one block, and a time
+column for each tag or rows of tag and value make one for each tag. Pivoting to a wide table was the other
+option, but a file sorted by tag cannot be pivoted in bounded memory. pandas parses text, numbers and dates,
+and workbooks, MATLAB files, Parquet and arrays reach the same code as frames. polars and pyarrow were not
+tried: pandas has daylight saving's ambiguous hour, and users hold its frames already.
 
-The guess that pandas would be the fast choice was wrong where speed matters. It wins on narrow files,
-but there fitting takes far longer than reading. The `csv` module also gives the line numbers that
-messages need. `numpy.loadtxt` takes 47 ns a value, against 123 for the `csv` module and `float`, but
-no blank cell or decimal comma. So each stretch of rows tries it first. `msgspec`'s JSON parser, given a
-row in brackets, was no faster than `loadtxt`.
+CPU seconds and peak MiB to read a file:
 
-Parsing in one process cost as much wall time as all the fits on 8 cores. Stretches now go to a pool. The
-parent only finds where rows end, which needs the `csv` module just for lines with a quote, and reads the
-time column, which has state (midnight). Cutting at an even count of quotes would be cheaper, but one
-stray quote would then swallow a stretch unnoticed. On four busy cores, `analyze --list-areas` on 60 s of
-12,000 columns went from 9.9 and 10.5 s to 3.6 and 4.6 s, start-up included. What remains is the parent:
-decoding, pipes, the survey of columns and the temporary file.
+| Parser | 12,000 columns, 1 min | 10 columns, 6 h |
+|---|---|---|
+| By hand, with `numpy.loadtxt` for plain rows | 2.1; 257 | 3.6; 122 |
+| pandas, first version | 26.7; 471 | 4.1; 170 |
+| The same without repeated names or selections of columns | 7.6; 457 | |
+| **The same with `numpy.loadtxt` above 1,000 columns** | 3.9; 358 | 4.3; 163 |
 
-Mapping that file for each area's window cost 0.53 ms. One `pread` for each run of neighbouring columns,
-and no arrays for angles or statuses that the file lacks, take 0.27 to 0.35 ms, with the same bytes.
+pandas pays for each column of each block, and its renaming of repeated headings is quadratic. The pool of
+parsing processes went with the old parser, so a very wide file takes longer than it did on several cores.
+
+We expected the readers to shrink, and they grew from 1,870 to 2,650 lines. The parsing that pandas took over was
+about 200 lines. The rest decides what a column means and where a row lies in time, and there are more layouts,
+quantities and formats to decide about.
+
+## Guess, tell or refuse
+
+A wrong guess that could change a mode, or scale an amplitude many times, is refused with the option that settles it.
+One that only moves the dates is made, and printed.
+
+- Deviations with no unit are Hz if 1% of them pass 0.02, which as per unit would be over 1 Hz. Smaller ones are refused.
+- Day and month: the file is read one way, and read again if a later date contradicts it. A first pass over all dates
+  would cost every file what this costs a few.
+- Rounded stamps: each row follows the last, but not before its stamp. Counting rows from the start would shift all that
+  follows an absent row. Stamps that were rounded to the nearest leave all rows up to half a tick late.
+- Uneven steps go through Akima's interpolation onto a grid at least as fine as the rows, and then through the usual filter.
+  Interpolating straight to 30 a second would fold a solver's fast modes into the band.
+
+Files that we did not write found what our own had not. A utility's "Real Power" column held watts and gave a swing of
+169,874 MW, so power needs its unit. A file that named 97 stations `source0` became one area.
 
 COMTRADE's configuration is parsed by the `comtrade` library. Its data reader is not used, because it
 holds the whole file and stops silently at the declared count of rows.

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import logging
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -109,6 +110,7 @@ def score(fit: Callable[[Case], Complexes], cases: list[Case], each: bool = Fals
 
 
 def run(options: argparse.Namespace) -> None:
+    logging.disable(logging.INFO)  # PyDMD logs each fit
     cases = [case for folder in options.folders for case in cases_in(folder, options.noise_mhz)]
     if not cases:
         raise UserError("those folders hold no ringdown with its modes")

@@ -13,12 +13,13 @@ import msgspec
 from tqdm import tqdm
 
 from swingwatch.cli.arguments import between
+from swingwatch.cli.hints import add_hints
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.events.words import describe_event
 from swingwatch.gateway.lines import describe
 from swingwatch.offline.story import pooled_lines
 from swingwatch.offline.study import Options, Study, record_as_json
-from swingwatch.phasor.readers.source import MAX_SENSORS, UNITS
+from swingwatch.phasor.readers.source import MAX_SENSORS
 from swingwatch.record import Record
 
 
@@ -48,13 +49,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--pooled", action="store_true", help="fit all signals together over any span, uncertified")
     add("--list-areas", action="store_true", help="print each area's id and name")
 
-    add = parser.add_argument_group("what a file may leave unsaid").add_argument
-    add("--rate", type=float, metavar="N", help="rows a second, where there are no usable times")
-    add("--unit", type=str.lower, choices=UNITS, help="of its frequencies, speeds or angles")
-    add("--nominal", type=int, metavar="HZ", help="50 or 60 (the default), for per-unit values")
-    add("--timezone", metavar="ZONE", help="of its times, such as Europe/Oslo (default: UTC)")
-    add("--day-first", action="store_true", default=None, help="01/02/2024 is 1 February")
-    add("--month-first", action="store_false", default=None, dest="day_first", help="2 January")
+    add_hints(parser)
 
 
 def run(arguments: argparse.Namespace) -> None:

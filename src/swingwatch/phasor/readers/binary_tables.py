@@ -39,7 +39,11 @@ def array_sheet(samples: Any) -> Sheet:
         if samples.ndim > 2 or samples.shape[0] > samples.shape[-1]:
             raise BadFile(f"its shape is {samples.shape}, but must be [sensor, sample]")
         samples = pd.DataFrame(np.atleast_2d(samples).T)
-    return frame_sheet(lambda: [pd.DataFrame(samples)])
+    try:
+        frame = pd.DataFrame(samples)
+    except (ValueError, TypeError) as error:
+        raise BadFile(f"it is no array, DataFrame or dict of columns ({error})") from None
+    return frame_sheet(lambda: [frame])
 
 
 def workbook_sheets(path: Path) -> dict[str, Sheet]:

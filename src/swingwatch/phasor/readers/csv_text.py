@@ -20,7 +20,7 @@ from swingwatch.phasor.readers.source import MAX_FILE_BYTES, TOO_LARGE, BadFile,
 MAX_LINE_CHARACTERS = 8 << 20
 HEAD_LINES = 100
 BLOCK_ROWS = 200  # pandas has a cost for each column of each block
-BLOCK_CHARACTERS = 1 << 20, 32 << 20
+BLOCK_CHARACTERS = 2 << 20, 32 << 20
 WIDE = 1000  # columns, above which numpy reads plain numbers three times as fast
 MISSING_MARKS = ["", "-", "--", "?", "NA", "N/A", "#N/A", "NaN", "nan", "null", "NULL", "None"]
 

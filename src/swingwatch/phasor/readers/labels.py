@@ -25,8 +25,8 @@ _WORDS = {
     "|hz|frequency[ _]deviation",
     "speed": "(?:rotor[ _]|s:x?)?speed(?:[ _]deviation)?|spd|omega",
     "status": "stat|status(?:[ _]?(?:flags?|word))?|flags?|(?<=:)s|sf",
-    "quality": "(?:opc|data)?qual(?:ity)?(?:[ _]?(?:code|flags?))?|(?:is[ _]?)?(?:good|(?:in)?valid)"
-    "|validity|questionable",
+    "quality": "(?:opc|data)?qual(?:ity)?(?:[ _]?(?:code|flags?))?|validity"
+    "|(?:is[ _]?)?(?:good|(?:in)?valid)|questionable",
 }
 _SEPARATORS = " _.:/-"
 _CAMEL = "(?-i:(?<=[a-z])(?=[A-Z][a-z]))"

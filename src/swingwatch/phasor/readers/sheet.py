@@ -142,7 +142,7 @@ class _Reading:
             values[place] = numbers(cells)
             unread = np.isnan(values[place]) & cells.notna().to_numpy()
             if label.quantity in FLAGS:
-                values[place, unread] = _flag_words(cells[unread].astype(str))
+                values[place, unread] = _flag_words(cells[unread].astype(str).str.normalize("NFKC"))
             elif label.quantity or not np.isnan(values[place]).all():
                 self._note("values", unread, cells, shown(label.name))
         return values

@@ -1,0 +1,44 @@
+# The analyst's pooled fit
+
+## Problem
+
+The certified estimate needs 20 s, and more areas than may lie that each measure the mode alone. An
+analyst with a recording trusts the sensors, and wants one fit of all of them over any span.
+On a real trip seen by 95 stations (0.22 Hz, 14 mHz at most, on a 28 mHz fall, with 2 mHz of noise) no
+single station shows the mode.
+
+## Options
+
+All fit damped sinusoids on a polynomial trend to the leading principal components, filtered to 7.5
+samples a second. A cell gives modes found within 1 point, and then reported modes over 2 points from
+every eigenvalue. "Load noise" is 8 simulated events, each over two spans. "Synthetic" is 40 seeded sums
+of 2 to 5 modes with a common fall, load noise and sensor noise. The last column is the real trip's
+damping over three spans.
+
+| Method | ANDES, no noise | Load noise | Synthetic | Real trip, % |
+|---|---|---|---|---|
+| Matrix pencil, told the order | 6 of 14; 5 of 18 | 7 of 26; 46 of 62 | 89 of 142; 59 of 168 | |
+| PyDMD's BOPDMD, told the order | 10; 5 of 21 | 7; 45 of 71 | 103; 52 of 175 | |
+| One fit: pencils, Schwarz's criterion, variable projection | 10; 1 of 19 | 10; 16 of 39 | 93; 7 of 113 | none, 6.5, 4.4 |
+| The same, after whitening each component's noise | 10; 0 of 20 | 12; 15 of 40 | 91; 9 of 110 | 5.9, 6.3, none |
+| Poles added greedily from a dictionary | 13; 0 of 23 | 10; 17 of 33 | 82; 19 of 112 | 3.8, 7.6, none |
+| **Twelve fits, and modes that recur in seven** | 12; 0 of 21 | 11; 13 of 42 | 90; 9 of 116 | 8.3, 5.8, 6.3 |
+
+## Choice
+
+The twelve fits. Each single fit lost the real mode on some span, and which span changed with every
+constant. Sensors' own tones at 1 and 2 Hz take up poles, and the criterion treats noise as white. The
+twelve differ in components, trend and span, and their spread is an error that no white-noise formula
+sees. They cost six times one fit, which is still no more than BOPDMD.
+
+## Wrong guesses
+
+- Greedy search was expected to win, and it does without noise. With load noise it explains one mode's
+  wandering phase by two poles, and both get the wrong damping.
+- The formal error and the spread together were still too small: twice that error held the truth 70 times
+  in 100 on the synthetic set. Noise that rings the mode itself leaves no residual. Doubling it gives 90,
+  and 74 on the simulated events, whose modes are crowded.
+- A default span of 20 s holds only 4.5 cycles of the real mode. Over 20 spans that start at 18 to 20 s, those
+  of 25 s or more gave 5.8 to 7.0%, and shorter ones 6.3 to 9.2% or nothing. So the default became 8 cycles
+  where that is longer, which gives 0.226 Hz at 6.6%. That rule was chosen on this recording. It also shows a
+  doubtful 0.295 Hz at 1.5 ± 3.4%, which is probably a mode that load noise keeps ringing.

@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from swingwatch.cli.arguments import between
+from swingwatch.cli.hints import add_hints, hints_of
 from swingwatch.cluster.description import OneServer
 from swingwatch.cluster.layout import API_PORT
 from swingwatch.cluster.local import (
@@ -55,6 +56,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--play", type=Path, nargs="+", metavar="FILE", help="stream a recording in real time")
     add("--area-map", type=Path, metavar="CSV", help="the recording's areas, as for `analyze`")
     add("--streams", type=Path, metavar="FILE", help="read the real PMUs that this TOML file lists")
+    add_hints(parser)
 
 
 def run(options: argparse.Namespace) -> int:
@@ -106,7 +108,8 @@ def _open_recording(options: argparse.Namespace) -> Recording | None:
         if options.area_map:
             raise UserError("--area-map describes a recording, so it needs --play")
         return None
-    recording = open_recording(options.play, options.area_map)
+    recording = open_recording(options.play, options.area_map, hints_of(options))
+    log.info("%s", "; ".join(recording.describe()))
     if options.areas not in (None, len(recording.area_ids)):
         raise UserError(f"the recording has {len(recording.area_ids)} areas, not {options.areas}")
     return recording

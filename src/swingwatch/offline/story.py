@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
-from swingwatch.arrays import WINDOW_S
+from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.estimator.certify.verdict import OwnEstimate
 from swingwatch.events import Event, EventFold
 from swingwatch.events.fold import in_order
@@ -47,6 +47,7 @@ class Story:
         )
         self._uncertified: list[_Uncertified] = []
         self._ambient: Record | None = None
+        self._stirred: list[list[int]] = []  # the first and last end of each run of windows
 
     def add(self, record: Record, own_estimates: Sequence[OwnEstimate]) -> None:
         self.trend.add(record)
@@ -57,6 +58,10 @@ class Story:
         self._outcomes[(record.reason or "certified").replace("_", " ")] += 1
         self._excluded.update(exclusion.area for exclusion in record.excluded)
         self._silent.update(record.silent)
+        if record.reason not in ("quiet", "too_few_areas"):
+            if not self._stirred or self._stirred[-1][1] < record.window.end - STEP_S:
+                self._stirred.append([record.window.end] * 2)
+            self._stirred[-1][1] = record.window.end
         for mode in record.withheld:
             own = (
                 each for each in own_estimates if same_swing(each.frequency_hz, mode.frequency_hz)
@@ -86,7 +91,7 @@ class Story:
         sections = {
             "Events": [describe_event(event, self._names) for event in events]
             + [f"and {more} smaller ones: --events lists all"] * bool(more)
-            or ["None."],
+            or [self._no_event()],
             "Certified modes, each at its sharpest": list(map(_certified, certified)),
             "Seen, but not certified": list(map(_withheld, uncertified)),
             "Ambient modes": _ambient(self._ambient) if self._ambient else [],
@@ -97,6 +102,13 @@ class Story:
         for title, section in sections.items():
             lines += ["", f"{title}:", *(f"  {line}" for line in section)] * bool(section)
         return [*lines, "", "--windows lists each window. --pooled fits all the signals together."]
+
+    def _no_event(self) -> str:
+        if not self._stirred:
+            return "None."
+        first_s, last_s = max(self._stirred, key=lambda run: run[1] - run[0])
+        longest = f"{moment(first_s)} to {moment(last_s)}"
+        return f"None named, but not all was quiet: longest from {longest}."
 
     def _note(self, new: _Uncertified) -> None:
         for place, known in enumerate(self._uncertified):

@@ -60,4 +60,8 @@ def test_a_line_says_what_was_measured_and_what_was_not():
     assert describe(record(1200, series="ambient", reason="too_uncertain")).endswith(
         "(too_uncertain). No mode is sharp enough yet."
     )
+    fallen = Withheld(frequency_hz=0.4, reason="changing", damping_range_pct=(1.2, 9), span_s=130)
+    assert describe(record(1200, series="ambient", withheld=[fallen])).endswith(
+        "[withheld 0.40 Hz, 1.2 to 9.0%, last 2 min]"
+    )
     assert "OVERDUE, no trustworthy estimate" in describe(overdue(TRUE_S))

@@ -3,7 +3,7 @@
 from datetime import UTC, datetime
 
 from swingwatch.gateway.overdue import Overdue
-from swingwatch.record import REFUSALS, Mode, Record
+from swingwatch.record import REFUSALS, Mode, Record, Withheld
 
 UNIX_TIMES_S = range(10**8, 10**11)  # anything else counts from a recording's own start
 OVERDUE_WORDS = {
@@ -24,7 +24,7 @@ def describe(record: Record | Overdue) -> str:
     if record.version > 1:
         parts.append(f"[version {record.version}]")
     if record.status == "estimate":
-        parts.append(" | ".join(map(_mode, record.modes)))
+        parts.append(" | ".join(_mode(mode) + _span(mode, record) for mode in record.modes))
     else:
         reason = record.reason or "unknown"
         words = REFUSALS.get(reason, "")
@@ -49,12 +49,22 @@ def _mode(mode: Mode) -> str:
     return f"{mode.frequency_hz:.3f} Hz {mode.damping_pct:.1f}% ({low:.1f} to {high:.1f}){growing}"
 
 
+def _withheld(mode: Withheld) -> str:
+    words = f"{mode.frequency_hz:.2f} Hz"
+    if mode.damping_range_pct:
+        words += ", {:.1f} to {:.1f}%".format(*mode.damping_range_pct)
+    return words + (", may be poorly damped" if mode.may_be_poorly_damped else "")
+
+
+def _span(mode: Mode | Withheld, record: Record) -> str:
+    """Said only where it is much shorter than the record's."""
+    if mode.span_s is None or 2 * mode.span_s > record.window.end - record.window.start:
+        return ""
+    return f", last {mode.span_s / 60:.0f} min"
+
+
 def _cautions(record: Record) -> list[str]:
-    cautions = [
-        f"[withheld {mode.frequency_hz:.2f} Hz"
-        + (", may be poorly damped]" if mode.may_be_poorly_damped else "]")
-        for mode in record.withheld
-    ]
+    cautions = [f"[withheld {_withheld(mode)}{_span(mode, record)}]" for mode in record.withheld]
     cautions += [
         f"[uncertified: {notice.kind.replace('_', ' ')} at {notice.frequency_hz:.2f} Hz]"
         for notice in record.notices

@@ -1,6 +1,6 @@
 """The ambient series. journal/ambient-estimator.md has the trials behind each figure."""
 
-# The spectrum. From 80 bins to 160, the error was the same.
+# The spectrum. From 64 bins to 120, the error was the same.
 LOWEST_HZ, HIGHEST_HZ, BINS = 0.08, 1.3, 96
 BAND_HZ = (0.1, 1.1)  # of the votes, which need some spectrum on each side
 USUAL_FALL = 1.5  # white loads give a spectrum that falls as about this power of frequency
@@ -27,7 +27,7 @@ MOST_SHARE = 0.75  # of a span: with less of it, a fit is another fit
 STEADY_DEVIATIONS = (3.3, 5.3)  # to stop a vote, and for a notice. Healthy: 2.5. Tones: about 8
 DRIFT_S, DRIFT_REACH_HZ = 60.0, 0.08  # how fast and how far a frequency is followed
 NEAR_REACH_HZ = 0.06  # and how far once it has been followed roughly
-DRIFT_DEVIATIONS = 1.5  # only saves work: one healthy peak in 20 is tried
+DRIFT_DEVIATIONS = 1.5  # only saves work: under one healthy peak in ten is tried
 DRIFT_GAIN = 1.5  # a degree of freedom. Healthy: up to 1. Drifting: 1.6 to 6
 CHANGE_GAIN = 12.0  # about the logarithm of a day's chances
 BURST_GAIN, BURST_SHARE, BURST_LEAVES = 7.5, 0.15, 1.6  # each burst, and one more; of the power

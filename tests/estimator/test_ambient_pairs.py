@@ -78,7 +78,7 @@ def test_the_models_slopes_are_those_of_its_misfit():
 
     steps = 1e-6 * np.eye(len(flat))
     measured = [(at(flat - step).misfit - at(flat + step).misfit) / 2e-6 for step in steps]
-    assert at(flat).slopes @ at(flat).residuals.ravel() == pytest.approx(measured, abs=1e-3)
+    assert at(flat).slopes() @ at(flat).residuals.ravel() == pytest.approx(measured, abs=1e-3)
 
 
 def test_a_partners_clock_may_be_a_sample_or_two_off():

@@ -56,8 +56,8 @@ def _strongest(
     counts = np.r_[0, known.cumsum()[BLOCK_STEPS - 1 :: BLOCK_STEPS]]
     starts, ends = np.triu_indices(len(counts), SHORTEST_BLOCKS)
     starts, ends = (edges[ends - starts <= longest_blocks] for edges in (starts, ends))
-    parts = sums[:, ends] - sums[:, starts]
-    powers = (parts.real**2 + parts.imag**2) / (counts[ends] - counts[starts] + 1)
+    powers = np.array([abs(row[ends] - row[starts]) ** 2 for row in sums])
+    powers /= counts[ends] - counts[starts] + 1
     row, best = np.unravel_index(powers.argmax(), powers.shape)
     # Then each edge to the nearest step.
     sums, counts = np.r_[0, (swing * waves[row].conj()).cumsum()], np.r_[0, known.cumsum()]

@@ -55,7 +55,7 @@ def fit_traces(
         try:
             if not (baseline and baseline.suits(stretch)):
                 model = find_resonances(stretch.spectrum())
-                baseline = Baseline(model.alone(), check_span(stretch, model), stretch.known_s)
+                baseline = Baseline(model, check_span(stretch, model), stretch.known_s)
             findings = follow_changes(stretch, baseline.model, baseline.findings)
         except np.linalg.LinAlgError:
             return AmbientFit(LocalFit("too_uncertain", swings=swings), stretch.span_s)

@@ -130,7 +130,7 @@ def _likeliest(model: Model) -> Floats:
     blends = np.array([first * first / 2, second * second / 2, first * second]).T
     trials = (blends @ basis.reshape(3, -1)).reshape(len(TRIALS), 4, -1) * TRIAL_PEAKS[:, None]
     trials = trials.reshape(len(TRIALS), -1)
-    explained = trials @ model.slopes.T @ model.root.T
+    explained = trials @ (model.root @ model.slopes()).T
     whole, pull = np.vecdot(trials, trials), trials @ model.residuals.ravel()
     variances = 1.003 * whole - np.vecdot(explained, explained)
     scores = np.maximum(pull - explained @ model.score, 0)

@@ -119,12 +119,6 @@ class Model:
             )
         return model
 
-    def alone(self) -> "Model":
-        """A copy without the derivatives, which take a third of a megabyte."""
-        copy = Model(self.spectrum, self.values, self.means, self.spreads)
-        copy.errors = self.errors
-        return copy
-
     def whitened(self, swings: Complexes) -> tuple[Complexes, Complexes]:
         """From [..., area, bin] to what is independent and of unit size under the model."""
         own = swings[..., 0, :]
@@ -146,9 +140,11 @@ class Model:
             excess[1:] = self._partner - 1, cross.real, cross.imag
         return np.asarray(excess * np.sqrt(self.spectrum.counts))
 
-    @cached_property
     def slopes(self) -> Floats:
-        """[unknown, 4 * bin]: derivatives of the density, as the residuals are measured."""
+        """[unknown, 4 * bin]: derivatives of the density, as the residuals are measured.
+
+        They take a third of a megabyte, so they are not kept.
+        """
         x, count, (later, earlier) = self._x, len(self._x), couples(len(self._x))
         bell, y = 1 / (1 + x * x), x + self._hz / (self._ratio * EDGES_HZ)
         by_x = 1j / (1 + self._middle**2)
@@ -177,16 +173,21 @@ class Model:
         rows[0, DELAY, 2:] = np.sqrt(2) * by_delay.real, np.sqrt(2) * by_delay.imag
         return slopes.reshape(len(slopes), -1)
 
-    @cached_property
+    @property
     def root(self) -> Floats:
         """RᵀR is the inverse of the information."""
-        return inverse_root(self.slopes @ self.slopes.T, self.spreads.flat() ** -2)
+        return self._linearised[0]
 
-    @cached_property
+    @property
     def score(self) -> Floats:
         """The posterior's gradient, in standard errors."""
-        pull = self.slopes @ self.residuals.ravel()
-        return np.asarray(self.root @ (pull - self._offsets / self.spreads.flat()))
+        return self._linearised[1]
+
+    @cached_property
+    def _linearised(self) -> tuple[Floats, Floats]:
+        slopes, spreads = self.slopes(), self.spreads.flat()
+        root = inverse_root(slopes @ slopes.T, spreads**-2)
+        return root, root @ (slopes @ self.residuals.ravel() - self._offsets / spreads)
 
     @cached_property
     def _scales(self) -> Floats:

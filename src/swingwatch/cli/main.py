@@ -33,6 +33,10 @@ class OneLineParser(argparse.ArgumentParser):
 
 def dispatch(arguments: Sequence[str]) -> int:
     parser = OneLineParser(prog="swingwatch")
+    if arguments[:1] == ["--version"]:  # only then, as reading the metadata is slow
+        print("swingwatch", import_module("importlib.metadata").version("swingwatch"))
+        return 0
+    parser.add_argument("--version", action="store_true", help="print the release, and exit")
     commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, description=summary)

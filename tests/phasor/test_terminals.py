@@ -47,6 +47,12 @@ def test_power_comes_out_in_mw_and_mvar_at_any_rate_and_format(rate, number_form
     assert np.abs(found.angle_rad).max() <= np.pi + 1e-4
 
 
+def test_the_buffer_lists_its_terminals():
+    buffer = SampleBuffer(60)
+    buffer.add(run_with())
+    assert buffer.terminal_names() == ["PMU 0/I1", "PMU 1/I1", "PMU 2/I1"]
+
+
 def test_a_stream_without_currents_has_no_terminals():
     assert terminals_of(run_of(configuration(), frames(configuration(), 0, 20))) is None
     assert terminals_of() is None

@@ -34,6 +34,7 @@ class AreaSamples:
     def __init__(self, context: NodeContext, respondent: Callable[[LocalFit], Respondent]) -> None:
         self.reader, self.shipper = StreamReader(context.node.streams), Shipper(context)
         self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S)
+        self._configured = {line.terminal for line in context.node.lines}
         self.ambient = AreaAmbient(
             context.node.number,
             context.config.estimator.ambient_window_s,
@@ -104,6 +105,8 @@ class AreaSamples:
 
     def _assess(self) -> Health:
         sensors, problems, ailing = self._buffer.quality(self._collected_at_s)
+        if sensors and (unmet := self._configured - set(sent := self._buffer.terminal_names())):
+            problems.append(f"`lines` names {min(unmet)!r}, but the streams' terminals are {sent}")
         problems = [*self.shipper.problems(), *self.reader.problems(), *problems]
         return Health(
             sensors,

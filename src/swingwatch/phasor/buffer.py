@@ -88,6 +88,9 @@ class SampleBuffer:
         keys, readings = _merged(parts)
         return Terminals(tuple([name for name, _ in keys]), *readings)
 
+    def terminal_names(self) -> list[str]:
+        return [name for feed in self._feeds.values() for name in feed.layout.terminal_names]
+
     def complete_until(self, end_s: float) -> bool:
         """Whether some stream is live, and all that are have sent their last frame before end_s."""
         live = self._live()

@@ -25,6 +25,7 @@ Lines = Mapping[int, Sequence[Line]]  # what each area's terminals meter
 
 MAX_MARGIN = 100.0
 MAX_SOUGHT = 8  # swings in one record. Confirmed ones come first
+MAX_AREAS_WEIGHED = 64  # those with the largest flows. This bounds the delay
 FEWEST_PLANTS = 5  # that all seem to draw power, before their currents are taken as reversed
 
 
@@ -104,9 +105,13 @@ def _at(swings: list[SwingFlows], hz: float) -> Flows:
 
 def find_source(flows: Mapping[int, Flows], lines: Lines) -> Source | None:
     """From each area's flows at one swing's frequency."""
-    flows = {area: own for area, own in sorted(flows.items()) if own}
-    if not flows:
+    heaviest = {
+        area: max(own, key=lambda flow: abs(flow.mw_rad_s)) for area, own in flows.items() if own
+    }
+    if not heaviest:
         return None
+    ranked = sorted(heaviest, key=lambda area: (-abs(heaviest[area].mw_rad_s), area))
+    flows = {area: flows[area] for area in ranked[:MAX_AREAS_WEIGHED]}
     balances = _balances(flows, lines)
     doubted = {area for area, balance in balances.items() if balance.is_contradicted()}
     for area in doubted:
@@ -121,14 +126,12 @@ def find_source(flows: Mapping[int, Flows], lines: Lines) -> Source | None:
     area = max(supplies, key=supplies.__getitem__)
     supply = supplies.pop(area)
     rival = max([supply / MAX_MARGIN, *supplies.values()])
-    believed = (flow for area, own in flows.items() if area not in doubted for flow in own)
-    largest = max((abs(flow.mw_rad_s) for flow in believed), default=0.0)
+    largest = next((abs(heaviest[one].mw_rad_s) for one in ranked if one not in doubted), 0.0)
     if supply <= LEAST_SHARE * largest or supply < CLEAR_MARGIN * rival:
         return None
-    heaviest = max(flows.get(area, ()), key=lambda flow: abs(flow.mw_rad_s), default=None)
     return Source(
         area=area,
-        terminal=heaviest.terminal if heaviest else "",
+        terminal=heaviest[area].terminal if area in heaviest else "",
         margin=round(supply / rival, 1),
         corroborated=balances[area].corroborated_supply() >= supply / 2,
     )

@@ -1,0 +1,71 @@
+# Naming a swing's source
+
+## The problem
+
+The first design named the areas whose frequency phasors stood furthest from the others'. On 14 forced
+oscillations from two outside simulators it was right twice and wrong five times. On a mode's frequency
+the far end of the mode swings most, so frequency alone cannot tell.
+
+## What an area measures
+
+Dissipating energy flow ranks the source first in 12 of those 14. Both misses are exciter faults, and the
+source there is not merely second: it is among the largest *sinks*. Of 36 further exciter cases, generated
+for tuning, it missed 13. An exciter modulates voltage, the loads turn that into swings of power, and every
+machine damps them, the guilty one included.
+
+The same tables showed what does stand out. A passive machine is a voltage behind a reactance, so its
+Mvar fall as the voltage rises. At the forcing machine they rise with it, in all 36 cases. So we tried
+energy flow plus k times ω ΔQ Δln V / 2, on 368 windows of 92 tuning cases (69 exciter, 23 governor):
+
+| k | Exciter right, wrong | Governor right | Someone named with the source's PMU removed |
+|---|---|---|---|
+| 0 | 168, 6 | 92 | 22 |
+| 0.5 | 254, 4 | 92 | 17 |
+| 1 | 257, 4 | 92 | 19 |
+| 1.5 | 263, 0 | 92 | 37 |
+| 2 | 266, 0 | 88 | 39 |
+| 5 | 255, 0 | 88 | 44 |
+
+A weight of 1.5 removes the one wrong case, in which a neighbouring unit's regulator answers a 0.22 Hz
+swing, but doubles false naming when the source is unmetered, which is common on real grids. We kept 1,
+which also needs no constant. On 59 cases generated apart and never tuned on, it names 54 rightly and
+none wrongly; plain flow, told the frequency and start, ranks 42 first. The tuning cases that remain unnamed are
+exciters near a mode, where the two terms cancel.
+
+The largest flow in either direction would need no sign, but in three of the first six exciter cases it is
+an innocent sink.
+
+## From flows to an area
+
+The outside cases meter plants, where the largest outflow is the answer. ISO New England's event meters
+lines, and there the largest flow is an *inflow*, 2.4 MW rad/s at Sub 2 from beyond the metered grid. Net
+outflow names Sub 10, whose feeding line has no PMU (0.3). So an area's supply is what passes through it,
+less what the strongest other area could have sent it. Sub 2 then wins by 9. Inflow counts only up to
+three times what is passed on, or a plant that merely absorbs would look like a point of entry.
+
+| Margin, least share of the largest flow | Simulator right, wrong (of 1,284) | Named in pure load noise (of 150) |
+|---|---|---|
+| 2, 0.1 | 1,035, 58 | 35 |
+| 3, 0.1 | 1,007, 25 | 15 |
+| 3, 0.2 (chosen) | 1,006, 24 | 11 |
+| 4, 0.1 | 969, 15 | 10 |
+
+Of the 24, 13 are from a grid whose mode is undamped with no one place to blame. Requiring the
+winner to outweigh all others together did no better than the higher margin. Load noise also made lone
+areas name themselves, for swings of 4 to 5.7 times their ambient level, so those need 8.
+
+A short circuit during a tone was named in its place in 4 of 180 windows: it is a real source, once. Counting
+a flow only as far as it goes on in the last quarter of the span raised right answers from 320 to 328 of
+360, at 0.2 ms an area. Wrong ones stayed near 1%.
+
+## Liars
+
+Always taking the far end's reading lets one liar frame any neighbour. Taking the worse of the two
+readings stops that, but one neighbour's large lie still hid the source in every window of 120, and took its place in
+24. Setting aside an area that its far ends contradict, its worst line not counted, brought that to 109
+right and 1 wrong. Directions and far ends are applied by the coordinator, since an area that chose its own far
+ends could accuse anyone.
+
+Flows follow the fixed part of a report, and are read only for swings that are driven. As fixed
+fields they would have added over 1 kB to every report of a quiet night. Weighing only the 64
+areas with the largest flows halves the cost at 400 areas, to 5 ms.

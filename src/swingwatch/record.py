@@ -77,6 +77,7 @@ class Notice(Struct, kw_only=True):
     confirmed_mhz: float | None = None
     confirmed_mw: float | None = None
     reported_damping_pct: float | None = None  # the median of what these areas say; not certified
+    damping_range_pct: tuple[float, float] | None = None  # if unconfirmed, by their own fits
     offset_mhz: float | None = None  # of a split: its frequency, less that of the main grid
     over_ambient: float | None = None  # its amplitude, over that of the areas' ambient swings
     witnesses: int

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from support.estimates import honest_fits, verdict_of
+from support.estimates import fit_of, honest_fits, verdict_of
 
 from swingwatch.estimator.certify.notices import tolerance_hz
 from swingwatch.estimator.model import GROWING, SUSTAINED, SWING, SWING_KINDS, LocalFit
@@ -79,6 +79,16 @@ def test_a_minority_is_heard_beside_the_published_figure():
     result = verdict_of(fits, HOSTILE)
     assert len(result.modes) == 3
     assert [(n.kind, n.areas) for n in result.notices] == [("growing", [7])]
+
+
+def test_a_mode_that_too_few_areas_see_gets_their_own_range():
+    fits = {
+        area: replace(fit_of([(0.22, pct, 1.0)]), swings=swinging((0.225, 6, 0)).swings)
+        for area, pct in enumerate([7.0, 7.5, 11.0])
+    }
+    result = verdict(fits)
+    assert result.modes == result.withheld == []
+    assert [notice.damping_range_pct for notice in result.notices] == [(5.54, 11.0)]
 
 
 def test_quiet_needs_every_area_to_be():

@@ -10,7 +10,15 @@ from collections.abc import Iterator
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
-from swingwatch.estimator.model import OSCILLATING, SWING_KINDS, Swings
+from swingwatch.estimator.model import (
+    DAMPING_PCT,
+    ERROR_PCT,
+    HZ,
+    MODEL_HOLDS,
+    OSCILLATING,
+    SWING_KINDS,
+    Swings,
+)
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.record import Notice
 
@@ -34,6 +42,11 @@ def list_notices(estimates: LocalEstimates, roster: list[int], hostile: int) -> 
         for place, centre_hz in enumerate(centres_hz.tolist())
         for kind, members, witnesses in _by_kind(swings["kind"], areas, nearest == place, hostile)
     ]
+    for notice in notices:
+        if not notice.confirmed:
+            notice.damping_range_pct = _own_range_pct(
+                notice, estimates.entries[np.isin(roster, notice.areas)]
+            )
     return sorted(
         notices, key=lambda n: (not n.confirmed, -SWING_KINDS.index(n.kind), -(n.over_ambient or 0))
     )
@@ -101,6 +114,22 @@ def _notice(
         confirmed=confirmed,
         areas=loudest_first[:NAMED_IF_CONFIRMED] if confirmed else loudest_first,
     )
+
+
+def _own_range_pct(notice: Notice, entries: Floats) -> tuple[float, float] | None:
+    """Too few areas to list a withheld mode may still have measured it: this is their word.
+
+    It holds each of their estimates, and the 95% interval of the median one.
+    """
+    near = abs(entries[..., HZ] - notice.frequency_hz) <= TOLERANCE_HZ
+    pct, errors_pct = entries[near & (entries[..., MODEL_HOLDS] > 0.5)][
+        :, [DAMPING_PCT, ERROR_PCT]
+    ].T
+    if not len(pct):
+        return None
+    middle_pct, reach_pct = np.median(pct), 1.96 * np.median(errors_pct)
+    low, high = min(pct.min(), middle_pct - reach_pct), max(pct.max(), middle_pct + reach_pct)
+    return round(float(low), 2), round(float(high), 2)
 
 
 def _largest(sizes: Floats, areas: Ints, doubted: int = 0) -> float | None:

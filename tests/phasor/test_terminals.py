@@ -107,6 +107,15 @@ def test_a_frozen_or_flagged_terminal_is_missing():
     np.testing.assert_array_equal(np.isnan(found.mw), missing)
 
 
+@pytest.mark.parametrize("phasor", ["voltage", "current"])
+def test_one_frozen_phasor_is_not_taken_for_a_swing_in_power(phasor):
+    angle = np.tile(swing(TIMES_S)[1], (2, 1, 1))
+    angle[["voltage", "current"].index(phasor), 2, 207:239] = 1.0
+    overrides = {"angle_rad": angle[0], "currents": (np.full((3, 600), 500.0), angle[1])}
+    missing = np.isnan(terminals_of(run_with(overrides=overrides)).mw)
+    assert missing[2, 208:239].all() and missing.sum() == 31
+
+
 def test_a_jump_of_the_clock_leaves_power_alone():
     def jump(mva, angle):
         angle[:, 300:] += 2

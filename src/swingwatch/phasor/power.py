@@ -10,6 +10,7 @@ from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints
 from swingwatch.phasor.frequency import FROZEN_S
 from swingwatch.phasor.resample import in_long_runs, resample
 
+ROUNDING = 2e-6  # of a current that is worked out again from 32-bit power and voltage
 SPIKE_STEPS = 6  # in mean steps between samples. A sine's largest is 1.6, and noise's about 4.5
 SPIKE_SAMPLES = 3  # what lasts longer is the grid's doing
 
@@ -30,11 +31,13 @@ def believable_terminals(readings: NDArray[Any], rate: int) -> Floats:
     if not readings.size:
         return np.empty((4, readings.shape[1], readings.shape[2] * RATE_HZ // rate))
     readings = readings.astype(np.float32, order="C")  # as frames hold them
-    repeated = (readings[:, :, 1:] == readings[:, :, :-1]).all(axis=0)
+    # Two samples half a run apart lie inside any frozen run, and cost little to compare.
+    suspects = np.flatnonzero(_repeats(readings[..., :: FROZEN_S * rate // 2]).any(axis=1))
+    if len(suspects):
+        rows, columns = np.nonzero(in_long_runs(_repeats(readings[:, suspects]), FROZEN_S * rate))
+        readings[:, suspects[rows], columns + 1] = np.nan
     mend_spikes(readings[:3].reshape(-1, readings.shape[2]))
     readings = readings.astype(np.float64)
-    if np.count_nonzero(repeated) >= FROZEN_S * rate:
-        readings[:, :, 1:][:, in_long_runs(repeated, FROZEN_S * rate)] = np.nan
     if rate == RATE_HZ:
         return readings
     readings[3] = unwrapped(readings[3])
@@ -42,6 +45,15 @@ def believable_terminals(readings: NDArray[Any], rate: int) -> Floats:
     readings = readings.reshape(4, -1, readings.shape[1])
     readings[3] = (readings[3] + np.pi) % (2 * np.pi) - np.pi
     return readings
+
+
+def _repeats(readings: NDArray[Any]) -> Flags:
+    """Where either phasor stays as it was. The other turns on, and power would seem to swing."""
+    mw, mvar, voltage_kv, angle_rad = readings
+    with np.errstate(invalid="ignore", divide="ignore"):
+        current = (mw - 1j * mvar) / voltage_kv * np.exp(1j * angle_rad)
+        same_current = np.abs(np.diff(current)) <= ROUNDING * np.abs(current[:, 1:])
+    return np.asarray(same_current | (readings[2:, :, 1:] == readings[2:, :, :-1]).all(axis=0))
 
 
 def unwrapped(angle_rad: Floats) -> Floats:

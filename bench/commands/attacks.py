@@ -13,14 +13,18 @@ from bench.accuracy.report import table
 from bench.consensus import windows
 from bench.consensus.adversary import Goal, largest_shift, search
 from bench.textbook import TextbookSolve
+from swingwatch.arrays import Flags
 from swingwatch.drill.liars import ATTACKS, make_liar
 from swingwatch.drill.scoring import RIGHT_HZ, RIGHT_PCT
+from swingwatch.estimator.certify.notices import tolerance_hz
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.in_process import solve_in_process
-from swingwatch.estimator.model import AMPLITUDE_MHZ, LocalFit
+from swingwatch.estimator.model import AMPLITUDE_MHZ, SWING_KINDS, LocalFit, Swings
+from swingwatch.record import Notice
 from swingwatch.simulator.truth import WindowMode, WindowTruth
 
+ROUNDING_HZ = 1e-5
 WEAKER = [("slow_poisoning", 0.01), *(("informed_poisoning", points) for points in (1, 2, 4))]
 LIES: list[tuple[str, float | None]] = [
     ("slow_poisoning", 0),  # honest after all: how much a tenth of the areas matters anyway
@@ -38,6 +42,8 @@ class Harm:
     shift_hz: float
     named: float
     framed: float
+    swings: int
+    told: int
     textbook_shift_pct: float = np.nan
 
 
@@ -47,14 +53,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(options: argparse.Namespace) -> int:
-    """Exits with 1 if P4 was breached."""
+    """Exits with 1 if P4 was breached, or an honest area's swing went untold."""
     harms = windows.over_grids(partial(_harms, options.trials), options)
     attacks = list(dict.fromkeys(harm.attack for harm in harms))
     print(f"{len(harms) // len(attacks)} windows; the loudest tenth of {options.areas} areas lie\n")
     header = ["Attack", "Textbook ADMM moves, median", "Ours moves, median", "most"]
-    header += ["Answered", "Liars named", "Honest excluded"]
+    header += ["Answered", "Liars named", "Honest excluded", "Honest swings told"]
     print(table(header, [[a, *_row([h for h in harms if h.attack == a])] for a in attacks]))
-    return int(any(harm.shift_pct > RIGHT_PCT or harm.shift_hz > RIGHT_HZ for harm in harms))
+    breached = any(harm.shift_pct > RIGHT_PCT or harm.shift_hz > RIGHT_HZ for harm in harms)
+    return int(breached or any(harm.told < harm.swings for harm in harms))
 
 
 def _harms(trials: int, case: Case) -> list[Harm]:
@@ -75,6 +82,7 @@ def _attack(
     plain_reference = solve(sorted(honest), respondents=honest, solver=TextbookSolve)
 
     def harm(name: str, verdict: Verdict, textbook_shift_pct: float = np.nan) -> Harm:
+        swings = np.concatenate([fits[a].swings for a in honest if a not in verdict.silent])
         out = {exclusion.area for exclusion in verdict.excluded}
         return Harm(
             name,
@@ -83,6 +91,8 @@ def _attack(
             *largest_shift(verdict, reference),
             len(out.intersection(hostile)) / len(hostile),
             len(out.difference(hostile)) / len(honest),
+            len(swings),
+            int(_told(swings, verdict.notices).sum()),
             textbook_shift_pct,
         )
 
@@ -115,6 +125,17 @@ def _is_answered(true: WindowMode, verdict: Verdict) -> bool:
     )
 
 
+def _told(swings: Swings, notices: list[Notice]) -> Flags:
+    """Which have a notice at their frequency, as grave and as large."""
+    told, within_hz = np.zeros(len(swings), np.bool_), tolerance_hz(swings) + ROUNDING_HZ
+    for notice in notices:
+        if notice.kind in SWING_KINDS:
+            near = abs(swings["hz"] - notice.frequency_hz) <= within_hz
+            grave = swings["kind"] <= SWING_KINDS.index(notice.kind)
+            told |= near & grave & (swings["mhz"] <= notice.amplitude_mhz)
+    return told
+
+
 def _row(harms: list[Harm]) -> list[str]:
     textbook = np.median([harm.textbook_shift_pct for harm in harms])
     shifts = [harm.shift_pct for harm in harms]
@@ -125,4 +146,5 @@ def _row(harms: list[Harm]) -> list[str]:
         f"{sum(h.answered for h in harms) / sum(h.answerable for h in harms):.1%}",
         f"{np.mean([harm.named for harm in harms]):.0%}",
         f"{np.mean([harm.framed for harm in harms]):.2%}",
+        f"{sum(h.told for h in harms) / max(sum(h.swings for h in harms), 1):.1%}",
     ]

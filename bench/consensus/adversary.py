@@ -106,14 +106,14 @@ def _liars(
     seen = sorted(reference.own_estimates, key=lambda e: -e.witnesses)[:MAX_LOCAL_MODES]
 
     def voter(side: int) -> Respondent:
-        rest = 10**log_error_pct, 10.0, 0.0, 0.0
-        ballot = np.array(
+        rest = 10**log_error_pct, 10.0, 0.0, 1.0
+        votes = np.array(
             [
                 (e.frequency_hz + side * vote_hz, e.damping_pct + side * vote_pct, *rest)
                 for e in seen
             ]
         )
-        report = encode_report(LocalFit("ringdown", ballot.reshape(-1, 6)))
+        report = encode_report(LocalFit("ringdown", votes.reshape(-1, 6)))
         return Puller(report, lambda size: calmer(size, pull_pct))
 
     speaking = hostile[round(max(silent_share, 0) * len(hostile)) :]

@@ -39,7 +39,9 @@ def test_no_attack_costs_a_mode_moves_it_far_or_frames_an_honest_area(attack):
     assert sorted([*verdict.contributing, *named(verdict), *verdict.silent]) == list(range(AREAS))
 
 
-@pytest.mark.parametrize("attack", sorted(set(ATTACKS) - {"worst_silence", "adaptive"}))
+@pytest.mark.parametrize(
+    "attack", sorted(set(ATTACKS) - {"worst_silence", "adaptive", "decoy_notices"})
+)
 def test_each_attack_misleads_textbook_admm(attack):
     verdict = verdict_of(FITS, HOSTILE, liars=liars(attack), solver=TextbookSolve)
     assert shift_pct(verdict) > 0.5
@@ -144,7 +146,7 @@ def test_an_unknown_attack_is_named():
 def test_malformed_openings_cost_no_more_than_absence_while_the_budget_explains_them(
     garblers, published
 ):
-    fits = {area: fit_of([(0.4, 8 + area / 7, 0.3)]) for area in range(20, AREAS)}
+    fits = {area: fit_of([(0.4, min(max(area / 7, 6), 11), 0.3)]) for area in range(20, AREAS)}
     fits |= {area: fit_of([]) for area in range(20)}
     verdict = verdict_of(fits, HOSTILE, liars=liars("malformed_openings", count=garblers))
     assert len(verdict.modes) == published

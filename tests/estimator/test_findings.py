@@ -64,7 +64,7 @@ def test_a_mode_that_fails_is_withheld_with_the_areas_own_median(pct, warned):
         (everyone(LocalFit("quiet")), "quiet"),
         (everyone(LocalFit("disturbance_in_progress")), "disturbance_in_progress"),
         (everyone(LocalFit("too_uncertain")), "too_uncertain"),
-        (everyone(fit_of([(0.4, 15, 2.4)])), "too_uncertain"),
+        (everyone(fit_of([(0.4, 15, 3.4)])), "too_uncertain"),
         (everyone(LocalFit("quiet"), 20), "too_few_areas"),
         (honest_fits(26), "too_few_areas"),
         (
@@ -105,13 +105,14 @@ def test_areas_that_saw_a_disturbance_widen_the_others_interval():
     assert error_pct("disturbance_in_progress") > 1.5 * error_pct("quiet")
 
 
-def test_a_well_damped_mode_is_of_use_with_a_larger_error():
-    verdicts = [verdict_of(everyone(fit_of([(0.3, pct, 2)])), HOSTILE) for pct in (10, 15)]
-    assert [len(verdict.modes) for verdict in verdicts] == [0, 1]
+def test_a_mode_that_few_areas_see_is_trusted_less():
+    few = everyone(LocalFit("quiet")) | everyone(fit_of([(0.3, 9, 1)]), 15)
+    rare, common = (verdict_of(f, HOSTILE).modes[0] for f in (few, everyone(few[0])))
+    assert rare.standard_error_pct > 1.5 * common.standard_error_pct
 
 
 def test_a_mode_too_rough_to_place_in_frequency_is_withheld():
-    verdict = verdict_of(everyone(fit_of([(0.2, 24, 2), (0.7, 24, 2)])), HOSTILE)
+    verdict = verdict_of(everyone(fit_of([(0.2, 24, 2), (1.7, 24, 2)])), HOSTILE)
     assert [round(mode.frequency_hz, 1) for mode in verdict.modes] == [0.2]
     assert [entry.reason for entry in verdict.withheld] == ["too_uncertain"]
 

@@ -97,7 +97,7 @@ def test_doubt_about_the_kind_hides_no_figure(pct):
     (withheld,) = last_verdict([swing(pct, mhz=200)]).withheld
     assert (withheld.reason, withheld.may_be_poorly_damped) == ("forced_or_undamped", True)
     assert (withheld.frequency_hz, withheld.amplitude_mhz) == (HZ, 200)
-    assert withheld.damping_range_pct == pytest.approx((pct - 0.25, pct + 0.25), abs=0.05)
+    assert withheld.damping_range_pct == pytest.approx((pct - 0.17, pct + 0.17), abs=0.05)
 
 
 @pytest.mark.parametrize("pct", [-2, 2])
@@ -140,7 +140,7 @@ def test_liars_alone_cannot_change_the_kind(lag_rad):
 
 def test_a_rough_mode_is_published_if_its_interval_rules_out_a_tone():
     assert told(swing(3, error=0.97)) == "natural"
-    assert told(swing(2.5, error=0.97)) == "too_uncertain"
+    assert told(swing(1.9, error=0.97)) == "too_uncertain"
 
 
 def test_a_rough_swell_is_not_published_as_a_growing_mode():

@@ -16,8 +16,11 @@ from swingwatch.estimator.model import (
     AMPLITUDE_MHZ,
     DAMPING_PCT,
     ERROR_PCT,
+    GROWING,
     HZ,
+    MAX_SWINGS,
     MODEL_HOLDS,
+    SWING,
     LocalFit,
 )
 from swingwatch.estimator.report import MAX_AMPLITUDE_MHZ, REPORT, encode_report
@@ -29,10 +32,10 @@ def calmer(size: int, points: float) -> Floats:
 
 
 def with_modes_shifted(fit: LocalFit, points: float, hz: float = 0.0) -> LocalFit:
-    ballot = fit.modes.copy()
-    ballot[:, DAMPING_PCT] += points
-    ballot[:, HZ] += hz
-    return replace(fit, modes=ballot)
+    modes = fit.modes.copy()
+    modes[:, DAMPING_PCT] += points
+    modes[:, HZ] += hz
+    return replace(fit, modes=modes)
 
 
 class Puller:
@@ -132,8 +135,20 @@ def _adaptive(fit: LocalFit, points: float, _: np.random.Generator) -> Responden
     return Puller(encode_report(with_modes_shifted(fit, points)), lambda n: calmer(n, points))
 
 
+def _decoy(fit: LocalFit, mhz: float, rng: np.random.Generator) -> Respondent:
+    """Reports a faint copy of its gravest swing, and loud decoys in its other slots."""
+    swings = np.zeros(MAX_SWINGS, SWING)
+    swings["hz"], swings["kind"] = rng.uniform(0.1, 2, MAX_SWINGS), GROWING
+    swings["mhz"] = swings["over_ambient"] = mhz
+    if len(fit.swings):
+        swings[0] = fit.swings[0]
+        swings[0]["hz"] += 0.01
+        swings[0]["mhz"] /= 100
+    return Participant(replace(fit, swings=swings))
+
+
 _Maker = Callable[[LocalFit, float, np.random.Generator], Respondent]
-# Each attack with its default strength, which is in points of damping.
+# Each attack with its default strength, in points of damping or, for decoys, in mHz.
 _MAKERS: dict[str, tuple[_Maker, float]] = {
     "arbitrary_replies": (ArbitraryReplies, 1e4),
     "spoiled_ballots": (_spoiler, 8.0),
@@ -143,6 +158,7 @@ _MAKERS: dict[str, tuple[_Maker, float]] = {
     "slow_poisoning": (SlowPoisoner, 0.15),
     "informed_poisoning": (_informed_poisoner, 10.0),
     "adaptive": (_adaptive, 0.8),
+    "decoy_notices": (_decoy, 200.0),
 }
 ATTACKS = tuple(_MAKERS)
 

@@ -170,7 +170,7 @@ class Solve:
         suspicion = standing.after_offences(self._suspicion, offenders)
         return Memory(
             suspicion=standing.suspicion_by_area(suspicion, self._roster),
-            tracks=self._survey.tracks,
+            history=self._survey.history,
         )
 
     def _count_estimates(self) -> None:
@@ -182,7 +182,7 @@ class Solve:
         else:
             self._notices = list_notices(self._estimates, self._roster, self._hostile)
             self._survey = survey_window(
-                self._estimates, self._hostile, self._notices, self._memory.tracks
+                self._estimates, self._hostile, self._notices, self._memory.history
             )
 
     def _weigh_estimates(self) -> None:

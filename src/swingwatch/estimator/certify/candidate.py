@@ -7,10 +7,9 @@ from typing import NamedTuple
 import numpy as np
 
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Certificate, Peak, Poll
-from swingwatch.estimator.consensus.memory import Track
-from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT
+from swingwatch.estimator.consensus.memory import History
+from swingwatch.estimator.model import DAMPING_PCT
 from swingwatch.estimator.report import MAX_DAMPING_PCT, LocalEstimates
-from swingwatch.estimator.tuning.certify import SHARED_SCATTER
 
 POORLY_DAMPED_PCT = 5.0
 ERRORS_IN_95 = 1.96
@@ -26,6 +25,7 @@ class Candidate:
     margins_pct: tuple[float, float]  # of the 95% interval, below the damping and above it
     may_be_poorly_damped: bool
     forced: bool = False
+    range_margins_pct: tuple[float, float] | None = None  # if not the same as those
     has_damping: bool = True  # false if the votes do not measure a mode's damping at all
     span_s: int | None = None  # of the samples, where modes differ in that
 
@@ -47,14 +47,15 @@ class Survey:
     hostile: int  # the votes that liars can spoil
     silent: int  # the honest votes that may be missing
     judges_areas: bool = True  # each vote is its area's own, so the area answers for it
-    tracks: list[Track] = field(default_factory=list)  # for the next window
+    history: History = field(default_factory=History)  # for the next window
 
     def damping_range_pct(self, candidate: Candidate) -> tuple[float, float] | None:
-        """Holds the honest areas' own estimate, and the 95% interval about the median."""
+        """Holds the honest areas' own estimate, and the truth 95 times in 100."""
         if not candidate.has_damping:
             return None
         low, high = self.poll.median_bounds(candidate.peak, self.hostile, self.silent)
-        median, (below, above) = candidate.peak.median_pct, candidate.margins_pct
+        median = candidate.peak.median_pct
+        below, above = candidate.range_margins_pct or candidate.margins_pct
         low = max(min(low, median - below), -MAX_DAMPING_PCT)
         high = min(max(high, median + above), MAX_DAMPING_PCT)
         return math.floor(100 * low) / 100, math.ceil(100 * high) / 100
@@ -76,19 +77,6 @@ def apply_witness_rule(
         return certificate, None
     for_want_of_votes = silent and poll.certify(peak, hostile, 0)
     return None, "too_few_areas" if for_want_of_votes else "witnesses_disagree"
-
-
-def standard_error_pct(peak: Peak, hostile: int, shared_factor: float) -> float:
-    """Load noise drives all areas alike, so their errors do not average out.
-
-    The rank is raised by the hostile budget, so that liars cannot narrow the interval.
-    """
-    errors, pct = np.sort(peak.votes[:, [ERROR_PCT, DAMPING_PCT]], axis=0).T
-    surely_honest = len(errors) - hostile
-    quartile = surely_honest // 4
-    shared = shared_factor * errors[hostile + surely_honest // 10]
-    scatter = (pct[-1 - quartile] - pct[quartile]) / ERRORS_IN_QUARTILES
-    return math.sqrt(shared**2 + scatter**2 * (1 / surely_honest + SHARED_SCATTER**2))
 
 
 def may_be_poorly_damped(peak: Peak, hostile: int) -> bool:

@@ -30,7 +30,7 @@ def _largest_plot(roster_size: int, hostile: int) -> int:
 
 def with_dissent(candidates: list[Candidate], roster_size: int, hostile: int) -> list[Candidate]:
     """Marks those whose votes are divided. Either side may be the honest one."""
-    unproven = ("too_few_witnesses", "disturbance_in_progress", "model_fails", "split_grid")
+    unproven = ("too_few_witnesses", "disturbance_in_progress", "split_grid")
     peaks = [c.peak for c in candidates if c.objection not in unproven]
     ticks = {peak.tick for peak in compress(peaks, _divided(peaks, roster_size, hostile))}
 
@@ -58,11 +58,14 @@ def with_islands(candidate: Candidate, islanded: Flags, hostile: int) -> Candida
     if abs(main_pct - peak.median_pct) <= OWN_PCT:
         return candidate
     low_pct, high_pct = sorted((float(main_pct), float(island_pct)))
-    below_pct, above_pct = candidate.margins_pct
+    below_pct, above_pct = candidate.range_margins_pct or candidate.margins_pct
     return replace(
         candidate,
         objection="split_grid",
-        margins_pct=(peak.median_pct - low_pct + below_pct, high_pct - peak.median_pct + above_pct),
+        range_margins_pct=(
+            peak.median_pct - low_pct + below_pct,
+            high_pct - peak.median_pct + above_pct,
+        ),
         may_be_poorly_damped=low_pct < POORLY_DAMPED_PCT,
     )
 

@@ -1,9 +1,11 @@
 """What one window's solve hands to the next. It can cost a mode or an area its place, no more."""
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 
-MEMORY_FORMAT = 5
+from swingwatch.arrays import WINDOW_S
+
+MEMORY_FORMAT = 6
 
 
 class Track(Struct, array_like=True, frozen=True):
@@ -19,10 +21,15 @@ class Track(Struct, array_like=True, frozen=True):
     windows_unseen: int = 0
 
 
+class History(Struct, array_like=True, frozen=True):
+    tracks: list[Track] = []
+    span_s: int = WINDOW_S  # that the next window has free of disturbance
+
+
 class Memory(Struct, array_like=True):
     format: int = MEMORY_FORMAT
     suspicion: dict[int, int] = {}  # by area; absent means none
-    tracks: list[Track] = []
+    history: History = field(default_factory=History)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

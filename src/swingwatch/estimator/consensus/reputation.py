@@ -12,7 +12,7 @@ from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify.candidate import Candidate
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
 from swingwatch.estimator.tuning.certify import (
-    MODE_ERROR_SHARE,
+    LEAST_DEVIATION_PCT,
     SIDEWAYS_SHARE,
     SUSPICION_GAIN,
     USUAL_SUM,
@@ -66,5 +66,5 @@ def _calming_scores(mode: Candidate) -> Floats:
     above, claimed = peak.votes[:, DAMPING_PCT] - peak.median_pct, peak.votes[:, ERROR_PCT] + 1e-6
     scale = VOTE_ERROR_FACTOR * max(DEVIATIONS_IN_MEDIAN * np.median(abs(above) / claimed), 0.5)
     sideways_pct = SIDEWAYS_SHARE * 100 * (peak.votes[:, HZ] / peak.hz - 1)
-    shared_pct = MODE_ERROR_SHARE * mode.error_pct
-    return np.asarray(above / np.sqrt((scale * claimed) ** 2 + sideways_pct**2 + shared_pct**2))
+    variances = (scale * claimed) ** 2 + sideways_pct**2 + LEAST_DEVIATION_PCT**2
+    return np.asarray(above / np.sqrt(variances))

@@ -7,10 +7,15 @@ GUARD_HZ = 0.006  # peaks this close together are one mode
 OWN_HZ, OWN_PCT = 0.005, 0.25  # how far a root may go from the median of its own votes
 RANGE_PCT = 0.9  # and from any value that the honest votes' median could have
 
-# The standard error and its gate. Set for coverage and misleading modes on `bench accuracy`.
-SHARED_ERROR_FACTOR = 1.2  # on the sharpest votes' errors
-SHARED_SCATTER = 0.35  # the share of the votes' scatter that no number of areas averages away
-MAX_ERROR_PCT, MAX_ERROR_SHARE = 1.7, 0.2  # over both of these, a damping is of no use
+# Errors and gates. Set by a search over `bench accuracy` and the outside cases, for few misleading
+# modes on all of them: journal/witness-gates.md.
+SHARED_SCATTER = 0.6  # the share of the votes' scatter that no number of areas averages away
+UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, as a share of it
+MAX_ERROR_PCT, MAX_ERROR_HZ = 3.0, 0.025  # a pole is about as uncertain in frequency as in decay
+RANGE_ERROR_SHARE, RANGE_SKEW = 0.85, 0.12  # for 95% coverage
+# The share of witnesses whose model check may fail: faint areas cannot tell, and loud ones fail
+# on flaws too small to matter. The second is for a decay that is known to be a ringdown.
+MOST_FAILED, MOST_FAILED_IN_RINGDOWN = 0.15, 0.6
 
 # The rounds. Set on `bench solver`: journal/consensus-solver.md.
 RELAXATION = 1.5
@@ -21,7 +26,7 @@ BEST_ERROR_PCT = 0.4  # no area counts as more precise than this
 
 # Forced or natural. Set on `bench accuracy` and the outside cases: journal/forced-oscillations.md.
 SAME_SWING_HZ = 0.03  # from one window to the next; a mode this near a tone is blurred with it
-CLEAR_ERRORS = 2.5  # standard errors that tell a rate of decay from zero, or from another
+CLEAR_ERRORS = 2.1  # standard errors that tell a rate of decay from zero, or from another
 SHARP_ERROR_PCT = 0.6  # a rougher reading shows neither a tone nor a nearly undamped mode
 STANDING, TRAVELLING = (
     0.06,
@@ -39,10 +44,7 @@ NAMED_PULL = 3.0  # towards more damping; the furthest honest ones are about 2
 NAMED_EXCESS_PULL, NAMED_UNVOTED_PULL = 0.7, 1.2  # beyond the area's own vote, and with no vote
 
 # Votes, in the standard deviations of honest ones. Set by a search: journal/reputation.md.
-VOTE_ERROR_FACTOR, SIDEWAYS_SHARE, MODE_ERROR_SHARE = 1.4, 0.6, 0.8
-USUAL_WORST, USUAL_SUM = 2.3, 1.5  # of an area's votes: neither adds suspicion nor takes any away
-SUSPICION_GAIN = 65  # for each deviation beyond those, where 100 excludes
-
-# The model check. Set on the outside traps, against their controls: journal/witness-rule.md.
-LEAST_HOLDING = 0.5  # an area's check has failed below this
-FAILED_SHARE = 0.2  # of a mode's witnesses beyond the hostile budget; faint areas cannot tell
+VOTE_ERROR_FACTOR, SIDEWAYS_SHARE = 2.0, 0.8  # on its claimed error, and on its error in frequency
+LEAST_DEVIATION_PCT = 0.15
+USUAL_WORST, USUAL_SUM = 2.0, 1.25  # of an area's votes: neither adds suspicion nor takes any away
+SUSPICION_GAIN = 90  # for each deviation beyond those, where 100 excludes

@@ -16,10 +16,12 @@ from swingwatch.cli import ledger as command
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
+from swingwatch.config import LedgerSettings
 from swingwatch.drill.ungated import UngatedKeeper
 from swingwatch.errors import UserError
 from swingwatch.ledger import disk, keeper
 from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.leadership import timing_for
 from swingwatch.ledger.members import list_members
 from swingwatch.ledger.reports import ask_keeper
 from swingwatch.net.links import Link
@@ -195,6 +197,28 @@ async def test_elections_slow_down_when_round_trips_outgrow_them(cluster, ledger
         cluster.signal(name, signal.SIGKILL)
     await cluster.voting()
     assert await ledger.verify_chain() == head
+
+
+async def test_a_distant_lead_avoids_the_tie_breaker_and_the_leading_coordinator(cluster):
+    for each in cluster.keepers.values():
+        each.leadership.round_trips_s = dict.fromkeys((A, B, C), 0.02)
+    for coordinator, expected in (("coordinator-0", B), ("coordinator-1", A)):
+        async with cluster.client(coordinator) as ledger:
+            await append_refusals(ledger, 1)
+
+        async def leads(expected=expected):
+            return await cluster.leader() == expected
+
+        await eventually(leads)
+
+
+def test_distant_members_wait_three_round_trips_and_the_last_half_as_long():
+    timings = [
+        timing_for(round_trip_s, LedgerSettings(), is_last_member=is_last)
+        for round_trip_s in (0.001, 0.2)
+        for is_last in (False, True)
+    ]
+    assert timings == [(20, 200), (20, 200), (60, 600), (60, 300)]
 
 
 async def test_an_operator_gives_up_a_machine_and_then_two_disks(cluster, ledger, capsys):

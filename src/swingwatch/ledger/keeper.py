@@ -55,7 +55,7 @@ class Keeper:
         self.disk = Disk(context.data_dir)
         self.process = EtcdProcess(context, binary, self.disk.etcd)
         self.report = Report()
-        self.leadership = Leadership(self.etcd, self.node, self.process)
+        self.leadership = Leadership(context, ledger, self.process)
         self._upkeep = Upkeep(context, ledger)
         self._longest_trip_s = 0.0  # between any two members, as last reported
         self._order = Order()

@@ -4,6 +4,8 @@
 - Two distant followers often stand together and split the vote, again and again. So one member,
   the tie-breaker, waits half as long: after a split it always stands first. It leads only while
   another member is away, so that it is among the followers when a leader fails.
+- Nor does a member lead beside the leading coordinator, or one machine's loss would cost an
+  election and then a takeover.
 - A leader that hears nobody would hold the election off with its heartbeats. The others still
   hear it, so it tells one of them to take over at once. etcd does not pass that on while an entry
   is unacknowledged, so the leader also falls silent.
@@ -17,10 +19,11 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from swingwatch.arrays import STEP_S
-from swingwatch.config import LedgerSettings, Node
+from swingwatch.config import LedgerSettings, NodeContext
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
-from swingwatch.ledger.etcd import Etcd, Json
+from swingwatch.ledger.client import Ledger
+from swingwatch.ledger.etcd import Json
 from swingwatch.ledger.process import EtcdProcess
 
 log = logging.getLogger(__name__)
@@ -40,25 +43,25 @@ LULL_S = 1.4  # after a window's end, when its records are in
 class Timing(NamedTuple):
     heartbeat_ms: int
     election_ms: int
-    breaks_ties: bool = False
 
 
 def timing_for(round_trip_s: float, least: LedgerSettings, *, is_last_member: bool) -> Timing:
     election_ms = max(least.election_ms, round(ROUND_TRIPS_AN_ELECTION * round_trip_s * 1000))
     heartbeat_ms = max(least.heartbeat_ms, election_ms // HEARTBEATS_AN_ELECTION)
     if is_last_member and round_trip_s > DISTANT_S:
-        return Timing(heartbeat_ms, max(election_ms // 2, FEWEST_HEARTBEATS * heartbeat_ms), True)
+        return Timing(heartbeat_ms, max(election_ms // 2, FEWEST_HEARTBEATS * heartbeat_ms))
     return Timing(heartbeat_ms, election_ms)
 
 
 class Leadership:
     """What one keeper knows of who leads, and of how far away the others are."""
 
-    def __init__(self, etcd: Etcd, node: Node, process: EtcdProcess) -> None:
+    def __init__(self, context: NodeContext, ledger: Ledger, process: EtcdProcess) -> None:
         self.timing = Timing(0, 0)  # that etcd runs with
         self.round_trips_s: dict[str, float] = {}
-        self._etcd, self._node, self._process = etcd, node, process
-        self._others = [member for member in etcd.members if member != node]
+        self._config, self._node = context.config, context.node
+        self._ledger, self._etcd, self._process = ledger, ledger.etcd, process
+        self._others = [member for member in self._etcd.members if member != self._node]
         self._leads = asyncio.Event()
         self._term = self._leader = 0
         self._heir: int | None = None
@@ -80,11 +83,25 @@ class Leadership:
         while True:
             await self._leads.wait()
             followers = await self._followers()
-            self._heir = followers[0] if followers else self._heir
-            if self.timing.breaks_ties and len(followers) == len(self._others):
-                await asyncio.sleep((LULL_S - time.time()) % STEP_S)
-                await self.hand_over("this member breaks ties")
+            self._heir = next(iter(followers.values()), self._heir)
+            is_distant = max(self.round_trips_s.values(), default=0.0) > DISTANT_S
+            if is_distant and len(followers) == len(self._others):
+                with suppress(Unavailable):
+                    await self._move_if_badly_placed(followers)
             await asyncio.sleep(HEIR_EVERY_S)
+
+    async def _move_if_badly_placed(self, followers: dict[str, int]) -> None:
+        coordinator = (await self._ledger.peek_head()).leader
+        if not self._is_well_placed(self._node.name, coordinator):
+            better = next(name for name in followers if self._is_well_placed(name, coordinator))
+            await asyncio.sleep((LULL_S - time.time()) % STEP_S)
+            self._heir = followers[better]
+            await self.hand_over("it is better placed")
+
+    def _is_well_placed(self, member: str, coordinator: str) -> bool:
+        machines = {node.name: node.machine for node in self._config.nodes}
+        breaks_ties = member == self._etcd.members[-1].name
+        return not breaks_ties and machines[member] != machines.get(coordinator)
 
     async def watch_quorum(self) -> None:
         while True:
@@ -115,12 +132,12 @@ class Leadership:
                 path, heir = "maintenance/transfer-leadership", {"targetID": str(self._heir)}
                 await self._etcd.ask(self._node, path, heir, Json, HAND_OVER_S)
 
-    async def _followers(self) -> list[int]:
+    async def _followers(self) -> dict[str, int]:
         """The ids of the voters that follow this member, nearest first."""
         nodes = sorted(self._others, key=lambda n: self.round_trips_s.get(n.name, math.inf))
         statuses = await asyncio.gather(*(members.status_of(self._etcd, n) for n in nodes))
-        return [
-            status.header.member_id
-            for status in statuses
+        return {
+            node.name: status.header.member_id
+            for node, status in zip(nodes, statuses, strict=True)
             if status and status.leader == self._leader and not status.is_learner
-        ]
+        }

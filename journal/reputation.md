@@ -82,3 +82,30 @@ The last two are used, with limits of 1.4 and 0.7. That named 93%, and honest ex
 The first reciprocity test compared each reply with the area's opening fit. Capping curvature at 1
 gives a second test for free, and neither needs the opening. A checksum pairs each reply with its
 target, so restarts and failovers cannot make an honest area fail.
+
+## Only calming lies
+
+On outside traps with no attack, those settings excluded honest areas 1,586 times in 22,056 records, and
+659 times in the ambient series. An island was excluded as liars while its swing grew. Four fifths came
+from the votes. A faint ringdown's errors have long tails, one bad draw lasts for ten overlapping
+windows, and the suspicion then outlasted the quiet minutes after it.
+
+The votes of the traps and of 180 tuning grids were replayed through each change in turn.
+
+| Statistic | Exclusions on the traps | +2 named in 5 | +10 | Faded in |
+|---|---|---|---|---|
+| As before, but only votes above the median | 817 | 79% | 83% | 70% |
+| And areas under 0.3 of the mode's amplitude not judged | 789 | 77% | 82% | 70% |
+| Or suspicion wearing off four times as fast | 628 | 79% | 83% | 70% |
+| Or claimed errors times 1.6 | 73 | 75% | 79% | 59% |
+| **Errors times 1.4 or more, and a floor of 0.15 point in place of 0.55** | 61 | 77% | 82% | 72% |
+
+Amplitude was the wrong guess for "does not see this mode": the area's own error already says so. The
+fault was the floor. It was too wide for sharp votes and did nothing for rough ones. After the local fit
+changed, a second search set the factor to 2.
+
+An area is no longer named for a large pull that its own vote accounts for, unless it calms the mode by
+over 3. Of the honest pulls with no vote behind them, three in four asked for less damping, so only the
+other direction counts. That also ended the sparing of a tone's likeliest sources, and the scaling of
+pulls by their median. The price: a forger who makes modes look worse, or sends a loud sawtooth, is
+outvoted and gets an unconfirmed notice, but is never named.

@@ -1,4 +1,4 @@
-"""Spots a second coherent camp among a mode's votes, which means that the budget is exceeded.
+"""Votes in two groups: an island and the main grid, or else more liars than the budget.
 
 Honest areas also split, when they blur two close modes in different proportions. Their votes then
 trail from one side to the other and differ in frequency too, so neither case counts.
@@ -15,15 +15,17 @@ from swingwatch.estimator.certify.split import islands
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Peak
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
 from swingwatch.estimator.report import LocalEstimates
-from swingwatch.estimator.tuning.certify import OWN_PCT
+from swingwatch.estimator.tuning.certify import (
+    APART_ERRORS,
+    APART_PCT,
+    GROUP_WIDTH_PCT,
+    MOST_BETWEEN,
+    MOST_SIDEWAYS,
+    OWN_PCT,
+)
 
-WIDTH_PCT = 1.5
-APART_PCT, APART_ERRORS = 2.0, 3.5
-MOST_BETWEEN = 0.15  # votes in the middle third of the gap, as a share of the second camp
-MOST_SIDEWAYS = 0.25  # the gap in frequency, as a share of the gap in damping
 
-
-def _largest_plot(roster_size: int, hostile: int) -> int:
+def _most_dissenters(roster_size: int, hostile: int) -> int:
     """The most dissenters that liars explain: they can join a few honest areas that erred."""
     return max(hostile + hostile // 4, hostile + 1, roster_size // 8)
 
@@ -71,38 +73,38 @@ def with_islands(candidate: Candidate, islanded: Flags, hostile: int) -> Candida
 
 
 def _divided(peaks: list[Peak], roster_size: int, hostile: int) -> Flags:
-    """Which peaks have a second camp that the hostile budget does not explain.
+    """Which peaks have a second group that the hostile budget does not explain.
 
-    An honest area seldom errs with the liars on two modes, so such a camp gets no margin.
+    An honest area seldom errs with the liars on two modes, so such a group gets no margin.
     """
-    camps = np.zeros((len(peaks), roster_size))
-    for camp, peak in zip(camps, peaks, strict=True):
-        camp[peak.areas[_second_camp(peak.votes)]] = 1
+    groups = np.zeros((len(peaks), roster_size))
+    for group, peak in zip(groups, peaks, strict=True):
+        group[peak.areas[_second_group(peak.votes)]] = 1
     hz = np.array([peak.hz for peak in peaks])
-    shared = camps @ camps.T * (abs(hz[:, None] - hz) > TOLERANCE_HZ)
+    shared = groups @ groups.T * (abs(hz[:, None] - hz) > TOLERANCE_HZ)
     twice = (shared > max(hostile, roster_size // 10, 1)).any(1)
-    return np.asarray(twice | (camps.sum(1) > _largest_plot(roster_size, hostile)))
+    return np.asarray(twice | (groups.sum(1) > _most_dissenters(roster_size, hostile)))
 
 
-def _second_camp(votes: Floats) -> Ints:
-    """The rows that agree with each other and are sure that the largest camp is wrong."""
+def _second_group(votes: Floats) -> Ints:
+    """The rows that agree with each other and are sure that the largest group is wrong."""
     pct, rows = votes[:, DAMPING_PCT], np.argsort(votes[:, DAMPING_PCT])
     first_hz, first_pct, _ = _densest(votes, rows)
     sure = abs(pct - first_pct) > np.maximum(APART_PCT, APART_ERRORS * votes[:, ERROR_PCT])
     if not sure.any():
         return rows[:0]
-    second_hz, second_pct, camp = _densest(votes, rows[sure[rows]])
+    second_hz, second_pct, group = _densest(votes, rows[sure[rows]])
     gap_pct = abs(second_pct - first_pct)
     between = int((abs(pct - (first_pct + second_pct) / 2) < gap_pct / 6).sum())
     sideways_pct = 100 * abs(second_hz / first_hz - 1)
-    distinct = between <= MOST_BETWEEN * len(camp) and sideways_pct <= MOST_SIDEWAYS * gap_pct
-    return camp if distinct else rows[:0]
+    distinct = between <= MOST_BETWEEN * len(group) and sideways_pct <= MOST_SIDEWAYS * gap_pct
+    return group if distinct else rows[:0]
 
 
 def _densest(votes: Floats, sorted_rows: Ints) -> tuple[float, float, Ints]:
-    """The frequency, damping and rows of the most votes that lie within WIDTH_PCT."""
+    """The frequency, damping and rows of the most votes that lie within GROUP_WIDTH_PCT."""
     pct = votes[sorted_rows, DAMPING_PCT]
-    sizes = np.searchsorted(pct, pct + WIDTH_PCT, side="right") - np.arange(len(pct))
+    sizes = np.searchsorted(pct, pct + GROUP_WIDTH_PCT, side="right") - np.arange(len(pct))
     start, size = int(sizes.argmax()), int(sizes.max())
     rows, middle = sorted_rows[start : start + size], size // 2
     return float(np.sort(votes[rows, HZ])[middle]), float(pct[start + middle]), rows

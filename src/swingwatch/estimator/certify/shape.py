@@ -1,4 +1,4 @@
-"""How a mode is spread over the areas. A liar can distort its own entries alone."""
+"""How a mode is spread over the areas. A liar can distort its own vote alone."""
 
 import numpy as np
 
@@ -44,7 +44,3 @@ def quadrature(peak: Peak, hostile: int) -> float:
     rank = surely_honest - 1 - surely_honest // 10
     least_mhz = float(np.partition(off_mhz, rank)[:, rank].min())
     return least_mhz / max(amplitude_mhz(peak, hostile), 1e-9)
-
-
-def loudest_first(peak: Peak) -> Ints:
-    return peak.areas[np.argsort(-peak.votes[:, AMPLITUDE_MHZ], kind="stable")]

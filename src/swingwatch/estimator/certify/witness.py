@@ -26,7 +26,7 @@ REACH_TICKS, LONGEST_REACH_TICKS = (round(hz / TICK_HZ) for hz in REACH_HZ)
 GUARD_TICKS, TOLERANCE_TICKS = round(GUARD_HZ / TICK_HZ), round(TOLERANCE_HZ / TICK_HZ)
 
 _UNUSED = 10**6  # the tick of an empty slot: out of every frequency's reach
-_MARGIN = LONGEST_REACH_TICKS + GUARD_TICKS + 1  # tallies extend this far beyond the highest entry
+_MARGIN = LONGEST_REACH_TICKS + GUARD_TICKS + 1  # tallies extend this far beyond the highest vote
 
 
 @dataclass(frozen=True)
@@ -46,7 +46,7 @@ class Peak:
 
     tick: int
     areas: Ints  # positions in the roster
-    votes: Floats  # their entries, [voter, column]
+    votes: Floats  # their local estimates, [voter, column]
     median_pct: float
 
     @property
@@ -63,25 +63,25 @@ class Certificate:
     box: Box
 
 
-def _reach_ticks(entries: Floats) -> Ints:
+def _reach_ticks(estimates: Floats) -> Ints:
     """A blunt peak, or an uncertain one, may lie further from the mode that it stands for."""
-    pct, errors = entries[..., DAMPING_PCT], entries[..., ERROR_PCT]
+    pct, errors = estimates[..., DAMPING_PCT], estimates[..., ERROR_PCT]
     blur_pct = np.maximum(REACH_BY_DAMPING * pct, REACH_BY_ERROR * errors)
-    ticks = blur_pct / 100 * entries[..., HZ] / TICK_HZ
+    ticks = blur_pct / 100 * estimates[..., HZ] / TICK_HZ
     return ticks.clip(REACH_TICKS, LONGEST_REACH_TICKS).astype(np.int64)
 
 
 class Poll:
     """Every area's vote at every frequency."""
 
-    def __init__(self, entries: Floats) -> None:
-        ticks = np.rint(entries[..., HZ] / TICK_HZ).astype(np.int64)
-        ticks[entries[..., HZ] == 0] = _UNUSED
+    def __init__(self, estimates: Floats) -> None:
+        ticks = np.rint(estimates[..., HZ] / TICK_HZ).astype(np.int64)
+        ticks[estimates[..., HZ] == 0] = _UNUSED
         order = np.argsort(ticks, axis=1, kind="stable")
-        self._entries = np.take_along_axis(entries, order[..., None], axis=1)
+        self._estimates = np.take_along_axis(estimates, order[..., None], axis=1)
         ticks = np.take_along_axis(ticks, order, axis=1)
-        # Each entry is its area's vote from `first` up to, but not including, `beyond`.
-        reach = _reach_ticks(self._entries)
+        # Each estimate is its area's vote from `first` up to, but not including, `beyond`.
+        reach = _reach_ticks(self._estimates)
         self._first, self._beyond = ticks - reach, ticks + reach + 1
         handover = (ticks[:, :-1] + ticks[:, 1:] + 1) // 2
         self._first[:, 1:] = np.maximum(self._first[:, 1:], handover)
@@ -138,11 +138,11 @@ class Poll:
         ticks = ticks[np.diff(self._changes[ticks], prepend=-1) > 0]
         touched = (self._first <= ticks[-1]) & (self._beyond > ticks[0])
         cast = (self._first[touched] <= ticks[:, None]) & (self._beyond[touched] > ticks[:, None])
-        return _Dampings(self._entries[touched][:, DAMPING_PCT], cast)
+        return _Dampings(self._estimates[touched][:, DAMPING_PCT], cast)
 
     def _peak(self, tick: int) -> Peak:
         cast = (self._first <= tick) & (self._beyond > tick)
-        votes = self._entries[cast]
+        votes = self._estimates[cast]
         return Peak(tick, np.nonzero(cast)[0], votes, float(np.median(votes[:, DAMPING_PCT])))
 
     def _trap(self, tick: int, doubt: int) -> tuple[int, int] | None:
@@ -159,7 +159,7 @@ def _first_run(flags: Flags, length: int) -> int | None:
 
 
 class _Dampings:
-    """The votes on damping at some ticks. `cast` is [tick, entry]."""
+    """The votes on damping at some ticks. `cast` is [tick, estimate]."""
 
     def __init__(self, pct: Floats, cast: Flags) -> None:
         self.turnout = np.count_nonzero(cast, axis=1)
@@ -171,7 +171,7 @@ class _Dampings:
         return float(self._at(self.turnout - 1 - ranks).min()), float(self._at(ranks).max())
 
     def _at(self, ranks: Ints) -> Floats:
-        """A vote's place among all the entries exceeds its rank by at most those not cast."""
+        """A vote's place among all the estimates exceeds its rank by at most those not cast."""
         first, last = ranks.min(), (ranks + len(self._pct) - self.turnout).max()
         before = np.count_nonzero(self._cast[:, :first], axis=1)
         counted = self._cast[:, first : last + 1].cumsum(1, dtype=np.int32)

@@ -28,10 +28,7 @@ BEST_ERROR_PCT = 0.4  # no area counts as more precise than this
 SAME_SWING_HZ = 0.03  # from one window to the next; a mode this near a tone is blurred with it
 CLEAR_ERRORS = 2.1  # standard errors that tell a rate of decay from zero, or from another
 SHARP_ERROR_PCT = 0.6  # a rougher reading shows neither a tone nor a nearly undamped mode
-STANDING, TRAVELLING = (
-    0.06,
-    0.25,
-)  # the usual quadratures of a mode and of a tone
+STANDING, TRAVELLING = 0.06, 0.25  # the usual quadratures of a mode and of a tone
 COMPANION_SHARE = 0.25  # of a swing's amplitude, that the same disturbance gave another mode
 STEADY_PCT = 0.08  # the mean reading of a tone, over a whole window's worth of them
 FADED_SHARE = 0.3  # of a tone's amplitude: a swing that ends below it has no tone beneath it
@@ -48,3 +45,9 @@ VOTE_ERROR_FACTOR, SIDEWAYS_SHARE = 2.0, 0.8  # on its claimed error, and on its
 LEAST_DEVIATION_PCT = 0.15
 USUAL_WORST, USUAL_SUM = 2.0, 1.25  # of an area's votes: neither adds suspicion nor takes any away
 SUSPICION_GAIN = 90  # for each deviation beyond those, where 100 excludes
+
+# A second group of votes. Set against honest blurs and forgers: journal/second-camp.md.
+GROUP_WIDTH_PCT = 1.5
+APART_PCT, APART_ERRORS = 2.0, 3.5  # from the first group: in points, and in each vote's errors
+MOST_BETWEEN = 0.15  # votes in the middle third of the gap, as a share of the second group
+MOST_SIDEWAYS = 0.25  # the gap in frequency, as a share of the gap in damping

@@ -81,7 +81,7 @@ async def _stores(context: NodeContext, archive: Archive) -> list[str]:
     health, names = await archive.health(), {n.name for n in context.config.with_role("store")}
     amiss = [f"{name} does not answer" for name in health.unreachable]
     for store in health.stores:
-        if not store.room_bytes:
+        if store.room_bytes <= 0:
             amiss.append(f"{store.name} is full")
         elif not store.current or names - {store.name, *store.caught_up_with}:
             amiss.append(f"{store.name} has not caught up")

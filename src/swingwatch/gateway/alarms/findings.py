@@ -101,7 +101,7 @@ class Examiner:
         if backed is not None:
             level = self._level_of(sum(backed) / 2 if is_large else backed[1])
             is_sure, detail = bool(self._level_of(backed[1])), _range_words(*backed)
-            if backed[1] < 0:
+            if backed[1] < 0 and is_noticeable:
                 return self._finding(mode, "growing", level, level, "A mode is growing", detail)
         if not level and not mode.may_be_poorly_damped:
             return None
@@ -112,7 +112,7 @@ class Examiner:
         holds = Level.EMERGENCY if is_large else max(raises, Level.ALERT if lingers else Level.NONE)
         verdict = "A mode is poorly damped" if is_sure else "A mode may be poorly damped"
         found = self._finding(mode, "withheld", raises, holds, verdict, detail)
-        return found._replace(is_weak=backed is not None and not is_sure)
+        return found._replace(is_weak=not is_noticeable or (backed is not None and not is_sure))
 
     def _of_ambient_withheld(self, mode: Withheld) -> Finding | None:
         """Ambient swings are always faint, so size plays no part. A range that spans the

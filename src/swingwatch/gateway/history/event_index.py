@@ -10,15 +10,17 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
+from swingwatch.arrays import STEP_S
 from swingwatch.events import Event, EventFold
 from swingwatch.events.fold import FOLD_VERSION, in_order
 from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.feed import Feed
+from swingwatch.gateway.feed import PAGE_RECORDS, Feed
 from swingwatch.gateway.history.database import Database, DiskTrouble
 from swingwatch.ledger.chain import FIRST_HASH, Entry
 
 CHECKPOINT_EVERY = 64  # records
 CATCH_UP_S = 2.0
+RECORDS_OUT_S = 0.4  # after a window's end
 UNCONFIRMED_KEPT_S = 30 * 24 * 3600  # liars can make these without end
 
 _decode_event = msgspec.json.Decoder(Event).decode
@@ -61,12 +63,25 @@ class EventIndex:
         try:
             await self._database.run(self._load, self._feed.sequence)
             while True:
-                first = await anext(self._feed.entries(self._state.sequence))
-                await self._database.run(self._add, await self._feed.page(first.sequence - 1))
-                async with self._advanced:
-                    self._advanced.notify_all()
+                await self._follow()
         finally:
             self._generation = None
+
+    async def _follow(self) -> None:
+        """Returns if the index has been emptied, and must begin again."""
+        entries = []
+        async for entry in self._feed.entries(self._state.sequence):
+            entries.append(entry)
+            if len(entries) == PAGE_RECORDS:  # catching up must not slow a record on its way out
+                await asyncio.sleep(max(0, RECORDS_OUT_S - self._feed.clock.now_s() % STEP_S))
+            elif entry.sequence < self._feed.sequence:
+                continue
+            await self._database.run(self._add, entries)
+            if self._state.sequence != entry.sequence:
+                return
+            entries = []
+            async with self._advanced:
+                self._advanced.notify_all()
 
     async def find(self, query: Query) -> list[Event]:
         """Raises Behind, DiskTrouble or Unavailable."""

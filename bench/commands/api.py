@@ -52,6 +52,7 @@ async def _measure(options: argparse.Namespace) -> None:
         async with open_session() as session:
             rig.start(node.name)
             await _until_current(session, url)
+            await _until_events(session, url, options.records)
             await _time_queries(session, url, publisher.first_end, options.records)
             await _time_resume(session, url, options.records)
             await _time_stream(session, url, publisher, options)
@@ -78,6 +79,17 @@ async def _until_current(session: aiohttp.ClientSession, url: str) -> None:
     print(f"listening to a current console: {time.monotonic() - listening_s:.2f} s")
 
 
+async def _until_events(session: aiohttp.ClientSession, url: str, records: int) -> None:
+    started_s = time.perf_counter()
+    async with asyncio.timeout(600):
+        while True:
+            with suppress(aiohttp.ClientResponseError):
+                await _get(session, f"{url}/v1/events?limit=1")
+                break
+    rate = records / (time.perf_counter() - started_s)
+    print(f"working out the events on an empty disk: {rate:.0f} records/s")
+
+
 async def _time_queries(session: aiohttp.ClientSession, url: str, first: int, records: int) -> None:
     chance = random.Random(0)
 
@@ -91,6 +103,7 @@ async def _time_queries(session: aiohttp.ClientSession, url: str, first: int, re
         "100 windows": (ASKED // 4, lambda: f"/v1/windows?{span(100)}"),
         "an hour as CSV": (5, lambda: f"/v1/export.csv?{span(1800)}"),
         "an hour's trend": (ASKED // 4, lambda: "/v1/trend?seconds=3600"),
+        "an hour's events": (ASKED // 4, lambda: f"/v1/events?{span(1800)}"),
         "overview": (ASKED, lambda: "/v1/overview"),
         "alarms": (ASKED, lambda: "/v1/alarms"),
         "metrics": (ASKED, lambda: "/metrics"),

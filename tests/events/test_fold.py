@@ -118,3 +118,12 @@ def test_a_faint_swing_is_an_event_only_if_it_is_confirmed_and_does_not_die_away
     faint = [notice("oscillating", 0.3, 0.5), notice(hz=0.6, amplitude=0.5, confirmed=False)]
     (event,) = find_events(windows(*[[*faint, notice("sustained", 0.9, 0.5)]] * 12))
     assert event.frequency_hz == 0.9
+
+
+def test_a_faint_ringdown_that_a_few_areas_measure_is_an_event_with_their_narrowest_range():
+    seen = [
+        [notice("oscillating", 0.22, 0.5, areas=[84, 2], confirmed=False, damping_range_pct=backed)]
+        for backed in [(3, 14), (6, 12), (8, 15)]
+    ]
+    (event,) = find_events(windows(*seen))
+    assert "damping 6.0 to 12.0%, not certified" in describe_event(event, {})

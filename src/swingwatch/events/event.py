@@ -28,6 +28,7 @@ class Event(Struct, kw_only=True):
     peak_at: int
     confirmed_mhz: float | None
     damping_pct: float | None
+    damping_range_pct: tuple[float, float] | None = None
     source_areas: list[int]
     source: Source | None
     areas: list[int]
@@ -52,6 +53,7 @@ class Swing(Struct, kw_only=True):
     peak_at: int = 0
     peak_hz: float = 0.0
     sharpest: Sighting | None = None
+    narrowest_pct: tuple[float, float] | None = None
     source_votes: dict[int, int] = {}
     sources: dict[int, Source] = {}  # for each area that was named, the evidence nearest the peak
     areas: list[int] = []
@@ -92,6 +94,8 @@ class Swing(Struct, kw_only=True):
                 self.peak_mw = max(self.peak_mw or 0.0, each.amplitude_mw)
             if each.damping_pct is not None:
                 self.sharpest = min(self.sharpest or each, each, key=_error_pct)
+            if backed := each.damping_range_pct:
+                self.narrowest_pct = min(self.narrowest_pct or backed, backed, key=_width)
             if each.source is not None and (is_peak or each.source.area not in self.sources):
                 self.sources[each.source.area] = each.source
 
@@ -125,6 +129,7 @@ class Swing(Struct, kw_only=True):
             peak_at=self.peak_at,
             confirmed_mhz=self.highest_mhz if self.confirmed else None,
             damping_pct=self.sharpest.damping_pct if self.sharpest else None,
+            damping_range_pct=None if self.sharpest else self.narrowest_pct,
             source_areas=named[:MOST_SOURCES],
             source=self.sources.get(named[0]) if named else None,
             areas=self.areas,
@@ -133,6 +138,10 @@ class Swing(Struct, kw_only=True):
 
     def _most_votes(self) -> int:
         return max(self.source_votes.values())
+
+
+def _width(range_pct: tuple[float, float]) -> float:
+    return range_pct[1] - range_pct[0]
 
 
 def _error_pct(sighting: Sighting) -> float:

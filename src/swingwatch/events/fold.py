@@ -42,7 +42,8 @@ class Swings(Struct):
         return [swing.as_event(has_ended=True) for swing in ended if swing.is_event()]
 
     def _of_minorities(self, end: int, sightings: Sequence[Sighting]) -> Seen:
-        """Unconfirmed dangers that no confirmed swing stands for. Each area has room of its own."""
+        """Unconfirmed swings, dangerous or measured, that no confirmed one stands for. Each area
+        has room of its own."""
         confirmed = [swing for swing in self.open if swing.confirmed]
         of_area: dict[int, list[Swing]] = defaultdict(list)
         for swing in (each for each in self.open if not each.confirmed):
@@ -51,7 +52,7 @@ class Swings(Struct):
         seen: Seen = {}
         for each in sightings:
             gravity = GRAVITY[each.kind]
-            if each.confirmed or each.kind == "oscillating":
+            if each.confirmed or (each.kind == "oscillating" and not each.damping_range_pct):
                 continue
             if any(_covers(swing, each.frequency_hz, gravity) for swing in confirmed):
                 continue

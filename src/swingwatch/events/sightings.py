@@ -23,10 +23,11 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     amplitude_mhz: float
     amplitude_mw: float | None = None
     confirmed_mhz: float  # the amplitude that liars cannot inflate
-    stands_out: bool = False
+    stands_out: bool = False  # from the noise: it is loud, or a model fits it
     confirmed: bool = True  # more areas report it than may lie
     damping_pct: float | None = None  # only if certified
     standard_error_pct: float | None = None
+    damping_range_pct: tuple[float, float] | None = None  # if not
     areas: list[int] = []  # where it is largest, largest first
     source_areas: list[int] = []
     source: Source | None = None
@@ -72,19 +73,22 @@ def _of_withheld(mode: Withheld) -> Sighting:
         frequency_hz=mode.frequency_hz,
         amplitude_mhz=mode.amplitude_mhz or 0.0,
         confirmed_mhz=mode.amplitude_mhz or 0.0,
+        damping_range_pct=backed,
         source_areas=mode.source_areas,
         source=mode.source,
     )
 
 
 def _of_notice(notice: Notice, confirmed: bool) -> Sighting:
+    is_loud = (notice.over_ambient or STANDS_OUT) >= STANDS_OUT
     return Sighting(
         kind=notice.kind,
         frequency_hz=notice.frequency_hz,
         amplitude_mhz=notice.amplitude_mhz,
         amplitude_mw=notice.amplitude_mw,
         confirmed_mhz=notice.confirmed_mhz or notice.amplitude_mhz,
-        stands_out=notice.kind == "split" or (notice.over_ambient or STANDS_OUT) >= STANDS_OUT,
+        stands_out=notice.kind == "split" or is_loud or notice.damping_range_pct is not None,
+        damping_range_pct=notice.damping_range_pct,
         confirmed=confirmed,
         areas=notice.areas,
         source_areas=notice.source_areas,

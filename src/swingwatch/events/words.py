@@ -51,11 +51,20 @@ def title_of(event: Event) -> str:
     return f"{KIND_WORDS[event.kind]} at {event.frequency_hz:.2f} Hz{doubt}"
 
 
+def damping_words(event: Event) -> str:
+    if event.damping_pct is not None:
+        return f"{event.damping_pct:.1f}%"
+    if event.damping_range_pct is None:
+        return "not measured"
+    low, high = event.damping_range_pct
+    return f"{low:.1f} to {high:.1f}%, not certified"
+
+
 def describe_event(event: Event, names: Names) -> str:
     lasted = "still going" if event.end is None else f"for {event.end - event.start} s"
     parts = [f"{title_of(event)}, {lasted}", f"peak {size_words(event.peak_mhz, event.peak_mw)}"]
-    if event.damping_pct is not None:
-        parts.append(f"damping {event.damping_pct:.1f}%")
+    if event.damping_pct is not None or event.damping_range_pct:
+        parts.append(f"damping {damping_words(event)}")
     if event.source_areas:
         parts.append(f"source {source_words(event.source_areas, event.source, names)}")
     elif event.areas:

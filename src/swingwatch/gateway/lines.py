@@ -3,7 +3,7 @@
 from datetime import UTC, datetime
 
 from swingwatch.gateway.overdue import Overdue
-from swingwatch.record import REFUSALS, Mode, Record, Withheld
+from swingwatch.record import REFUSALS, Mode, Notice, Record, Withheld
 
 UNIX_TIMES_S = range(10**8, 10**11)  # anything else counts from a recording's own start
 OVERDUE_WORDS = {
@@ -63,12 +63,16 @@ def _span(mode: Mode | Withheld, record: Record) -> str:
     return f", last {mode.span_s / 60:.0f} min"
 
 
+def _notice(notice: Notice) -> str:
+    words = f"uncertified: {notice.kind.replace('_', ' ')} at {notice.frequency_hz:.2f} Hz"
+    if notice.damping_range_pct:
+        words += ", {:.1f} to {:.1f}%".format(*notice.damping_range_pct)
+    return words if notice.confirmed else f"{words}, unconfirmed"
+
+
 def _cautions(record: Record) -> list[str]:
     cautions = [f"[withheld {_withheld(mode)}{_span(mode, record)}]" for mode in record.withheld]
-    cautions += [
-        f"[uncertified: {notice.kind.replace('_', ' ')} at {notice.frequency_hz:.2f} Hz]"
-        for notice in record.notices
-    ]
+    cautions += [f"[{_notice(notice)}]" for notice in record.notices]
     if record.excluded or record.silent:
         cautions.append(
             f"[areas: {len(record.contributing)} used, {len(record.excluded)} excluded,"

@@ -107,7 +107,7 @@ def _rows(gateway: Gateway, record: Record) -> Iterator[Sequence[object]]:
         _swing(gateway, mode, mode.damping_range_pct) | {"kind": "withheld"}
         for mode in record.withheld
     ]
-    swings += [_swing(gateway, notice, None) for notice in record.notices]
+    swings += [_swing(gateway, notice, notice.damping_range_pct) for notice in record.notices]
     for swing in swings or [{}]:
         yield [(swing | window).get(column) for column in RECORD_COLUMNS]
 

@@ -12,7 +12,7 @@ from xml.etree.ElementTree import Element, tostring
 from matplotlib import rc_context
 
 from swingwatch.events import Event
-from swingwatch.events.words import Names, area_names, moment, size_words, title_of
+from swingwatch.events.words import Names, area_names, damping_words, moment, size_words, title_of
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.report import figures
 from swingwatch.gateway.report.material import Material
@@ -61,11 +61,7 @@ def _facts(material: Material) -> Iterable[tuple[str, str]]:
     else:
         yield "When", f"{moment(event.start)} to {moment(event.end)}, {event.end - event.start} s"
     yield "Peak", f"{size_words(event.peak_mhz, event.peak_mw)}, at {moment(event.peak_at)}"
-    is_certified = event.damping_pct is not None
-    yield (
-        "Damping",
-        f"{event.damping_pct:.1f}%, certified" if is_certified else "None was certified",
-    )
+    yield "Damping", damping_words(event) + ("" if event.damping_pct is None else ", certified")
     yield "Source", _source_words(event, names)
     if event.areas:
         yield "Largest in", area_names(event.areas, names, AREAS_NAMED)

@@ -1,7 +1,7 @@
 // Swings that no mode's card shows: a card for a confirmed danger, and otherwise a line.
 import { el } from "../dom.js";
 import { href } from "../route.js";
-import { capital, counted, hertz, megawatts, millihertz, percent, plain, sameSwing, size, verdictOf } from "../words.js";
+import { capital, counted, hertz, interval, megawatts, millihertz, percent, plain, sameSwing, size, verdictOf } from "../words.js";
 import { SERIES_NAMES, isOf, readingBlock } from "./modes.js";
 
 const LINES_SHOWN = 3;
@@ -41,10 +41,10 @@ function withheldLines(record, modes) {
     }));
 }
 
-function noticeLine({ kind, confirmed, danger, frequency_hz: hz, amplitude_mhz: mhz, amplitude_mw: mw, areas, witnesses }, roster) {
+function noticeLine({ kind, confirmed, danger, frequency_hz: hz, amplitude_mhz: mhz, amplitude_mw: mw, damping_range_pct: range, areas, witnesses }, roster) {
   return {
     title: `${confirmed ? capital(plain(kind)) : "Unconfirmed"} near ${hertz(hz, 2)}`,
-    text: [!confirmed && `${plain(kind)}, `, `${size(mhz, mw)}, in `, roster.links(areas, 1, witnesses)],
+    text: [!confirmed && `${plain(kind)}, `, `${size(mhz, mw)}, `, range && `damping ${interval(range)}%, `, "in ", roster.links(areas, 1, witnesses)],
     danger,
   };
 }

@@ -3,7 +3,7 @@ import { attempt, download } from "../api.js";
 import { byId, classes, el, empty, factList, patch, table } from "../dom.js";
 import { Remote } from "../remote.js";
 import { chosenIn, href, hrefWith, showIn, wholeNumber } from "../route.js";
-import { age, capital, clockTime, dateTime, evidenceOf, hertz, percent, plain, size } from "../words.js";
+import { age, capital, clockTime, dateTime, evidenceOf, hertz, interval, percent, plain, size } from "../words.js";
 import { alarmLogTable } from "./alarms.js";
 
 const PAGE = 50;
@@ -17,6 +17,7 @@ const [list, detail] = [new Remote(), new Remote()];
 
 const titleOf = (event) => capital(plain(event.kind)) + (event.confirmed ? "" : ", unconfirmed");
 const lasted = (event) => (event.end == null ? "still going" : age(event.end - event.start));
+const dampingOf = ({ damping_pct: pct, damping_range_pct: range }) => (range ? `${interval(range)}%` : pct != null && percent(pct));
 const isRoutine = (event) => !event.confirmed || ["ringdown", "oscillating"].includes(event.kind);
 
 function eventTable({ events, next_after: next }, { roster, subject }) {
@@ -29,7 +30,7 @@ function eventTable({ events, next_after: next }, { roster, subject }) {
       titleOf(event),
       hertz(event.frequency_hz, 2),
       size(event.peak_mhz, event.peak_mw),
-      event.damping_pct != null && percent(event.damping_pct),
+      dampingOf(event),
       roster.sourceName(event),
     ],
   }));
@@ -58,7 +59,7 @@ function eventDetail({ event, alarms }, { roster }) {
   const facts = {
     When: `${dateTime(event.start)}${event.end == null ? "" : ` to ${clockTime(event.end)}`} UTC, ${lasted(event)}`,
     Peak: `${size(event.peak_mhz, event.peak_mw)}, at ${clockTime(event.peak_at)}`,
-    Damping: event.damping_pct == null ? "None was certified" : percent(event.damping_pct),
+    Damping: (dampingOf(event) || "Not measured") + (event.damping_range_pct ? ", not certified" : ""),
     Source: event.source_areas.length ? `${roster.sourceName(event)}. ${event.source ? evidenceOf(event.source) : ""}` : "Nobody is named",
     "Largest in": roster.links(event.areas, 8),
   };

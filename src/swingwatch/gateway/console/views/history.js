@@ -36,7 +36,8 @@ function modeTable(modes, roster) {
 
 function noticeWords(notice, roster) {
   const source = roster.sourceName(notice);
-  const what = `${hertz(notice.frequency_hz, 2)} ${plain(notice.kind)}, ${size(notice.amplitude_mhz, notice.amplitude_mw)}, in `;
+  const range = notice.damping_range_pct ? `, damping ${interval(notice.damping_range_pct)}%` : "";
+  const what = `${hertz(notice.frequency_hz, 2)} ${plain(notice.kind)}, ${size(notice.amplitude_mhz, notice.amplitude_mw)}${range}, in `;
   return [what, roster.links(notice.areas, 3, notice.witnesses), source && `; source ${source}`];
 }
 

@@ -20,7 +20,7 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.record import Record, Window
 
-QUIET_END_S = 26  # before the first blow
+QUIET_END_S = 26  # before the first disturbance
 ENDS_S = (42, 46, 50)  # the first has the shortest span that can be answerable
 SENSORS = ((1, 9), (10, 49), (50, 600))
 

@@ -22,7 +22,7 @@ VARIANTS: dict[str, Change] = {
     "Decay rates unrelated": _tuned(LIKENESS=100),
     "Phases unrelated": _tuned(PHASE_SPREAD_RAD=0),
     "No search for missing modes": _tuned(BIRTHS=0),
-    "Errors from curvature alone": _tuned(RESIDUAL_SHARE=0, WEAKNESS=0),
-    "No search for hidden disturbances": _tuned(SUSPECTED=inf),
+    "Errors from curvature alone": _tuned(RESIDUAL_SHARE=0, WEAKNESS=0, WEAKNESS_STRUCK=0),
+    "No search for hidden disturbances": _tuned(SUSPECTED=inf, SUSPECTED_AGAIN=inf),
     "Unresolved pairs kept": _tuned(RESOLVED_BINS=0),
 }

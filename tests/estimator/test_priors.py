@@ -25,7 +25,7 @@ def misses_and_errors_pct(monitor):
     return np.array(votes).T
 
 
-def test_one_blows_phases_part_a_crowd_of_modes():
+def test_one_disturbances_phases_part_a_crowd_of_modes():
     monitor = Monitor(SIX_MODES, NO_ATTACK)
     right = (misses_and_errors_pct(monitor)[0] < 1).sum()
     with VARIANTS["Phases unrelated"]():

@@ -7,54 +7,84 @@ the second is also judged on what came before the span, which the fit has not se
 A misfit is 1 where the evidence is significant and the effect is large enough to matter.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 from scipy.special import fdtrc
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Complexes, Floats
+from swingwatch.estimator.area import priors
 from swingwatch.estimator.area.algebra import squared
+from swingwatch.estimator.area.modes import MOMENTS
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.area.spectrum import Spectrum
-from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, ERROR_PCT, HZ
+from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, ERROR_PCT, HZ, hz_and_pct
 from swingwatch.estimator.tuning import fit as tuning
 
-MOMENTS_A_SECOND = 10
-MOMENTS = (np.arange(20) + 0.5) / 20  # of a span, to average over
+TRIED_A_SECOND = 10
 
 
-def hidden_disturbance(ringdown: Ringdown) -> tuple[float, float]:
-    """When an impulse into every mode best explains the residual, and -log of that chance.
+class Suspect(NamedTuple):
+    """The moment of the span at which a hidden disturbance best explains the residual."""
 
-    Far from its source, or under a larger swing, a disturbance makes no jump.
-    """
-    modes, fit, spectrum = ringdown.modes, ringdown.fit, ringdown.spectrum
-    poles, (count, channels) = modes.poles, modes.starts.shape
-    if count >= fit.spare - 1:
-        return 0.0, 0.0
+    surprise: float  # minus the log of the chance of as good a fit to noise
+    at_s: float
+
+
+NO_SUSPECT = Suspect(0.0, 0.0)
+
+
+def any_disturbance(ringdown: Ringdown) -> Suspect:
+    """An impulse of any size into each mode. Far away, or under a large swing, it makes no jump."""
+    modes = ringdown.modes
     shapes = (modes.shapes() * np.sign(modes.starts[:, :1]).conj()).real
-    # Without its end, a response's bins are delayed by a mere turn.
-    endless = poles / (1j * poles.imag) / (1 - np.exp((poles + 1e-9) * spectrum.span_s))
-    rows = ringdown.rows(poles, shapes * endless[:, None])[0]
-    times_s = 0.5 + np.arange(int(spectrum.span_s - 1) * MOMENTS_A_SECOND) / MOMENTS_A_SECOND
-    turns = np.exp(-spectrum.s / MOMENTS_A_SECOND)[None].repeat(len(times_s), 0)
-    turns[0] = np.exp(-times_s[0] * spectrum.s)
-    delays = turns.cumprod(0)
+    speeds = modes.poles / (1j * modes.poles.imag)
+    starts = np.asarray(shapes * speeds[:, None], np.complex128)
+    return _likeliest_moment(ringdown, _endless(ringdown, starts)[0])
+
+
+def same_disturbance(ringdown: Ringdown) -> Suspect:
+    """Another at the first one's place, which rings the modes in the same proportions. With so
+    few unknowns, a much weaker one shows."""
+    modes, line = ringdown.modes, ringdown.line
+    if line is None:
+        return NO_SUSPECT
+    back = np.exp(-modes.poles * line.ago_s) * priors.struck(modes.poles)
+    back /= np.maximum(np.abs(back) / tuning.MOST_FADE, 1)
+    back[0] = 1
+    rows = _endless(ringdown, modes.starts * back[:, None])
+    return _likeliest_moment(ringdown, np.concatenate([rows[:, 1:].sum(1), rows[:, 0]]))
+
+
+def _endless(ringdown: Ringdown, starts: Complexes) -> Complexes:
+    """The rows of modes that outlast the span. A delay then merely turns each bin."""
+    poles = ringdown.modes.poles
+    folds = 1 - np.exp((poles + 1e-9) * ringdown.spectrum.span_s)
+    return ringdown.rows(poles, starts / folds[:, None])
+
+
+def _likeliest_moment(ringdown: Ringdown, rows: Complexes) -> Suspect:
+    fit, spectrum, count = ringdown.fit, ringdown.spectrum, len(rows)
+    if count >= fit.spare - 1:
+        return NO_SUSPECT
+    channels, delays = len(spectrum.values), spectrum.delays(TRIED_A_SECOND)
     # A rough score, which ignores what the fit could take up, picks one moment of each second.
     gram = (rows * (fit.freedoms / 2)).view(np.float64) @ rows.view(np.float64).T
     ridge = tuning.KICK_RIDGE * gram.diagonal() + 1e-300
     matched = (rows.conj() * fit.residual).reshape(count, channels, -1).sum(1)
     pulls = delays.view(np.float64) @ matched.view(np.float64).T
     rough = np.vecdot(pulls @ np.linalg.inv(gram + np.diag(ridge)), pulls)
-    picked = rough.reshape(-1, MOMENTS_A_SECOND).argmax(1) + np.arange(
-        0, len(rough), MOMENTS_A_SECOND
-    )
-    scores, sizes = fit.try_rows(np.tile(delays[picked], channels)[:, None] * rows, ridge)
-    # Without noise any flaw of the model is significant. Only an impulse of some size matters.
-    swing = poles.imag > tuning.SWING_RAD_S[0]
-    least = tuning.LEAST_IMPULSE * (np.abs(modes.starts[:, 0]) * swing).max()
-    scores *= np.abs(sizes * shapes[:, 0] * swing).max(1) > least
+    picked = rough.reshape(-1, TRIED_A_SECOND).argmax(1) + np.arange(0, len(rough), TRIED_A_SECOND)
+    trials = np.concatenate([delays[picked]] * channels, axis=1)[:, None] * rows
+    scores = fit.try_rows(trials, ridge)[0] * _doubted(ringdown, ringdown.modes.evidence[1:].sum())
     best = scores.argmax()
     chance = fdtrc(count, fit.spare - count, max(scores[best], 0) / count)
-    return float(times_s[picked[best]]), float(-np.log(chance + 1e-300))
+    return Suspect(float(-np.log(chance + 1e-300)), (int(picked[best]) + 1) / TRIED_A_SECOND)
+
+
+def _doubted(ringdown: Ringdown, evidence: Floats) -> Floats:
+    """Scales a chi-squared down where there is so little noise that any flaw is significant."""
+    return 1 / (1 + tuning.LEAST_FLAW * evidence / ringdown.variance)
 
 
 def drift_misfits(ringdown: Ringdown, needed: float) -> Floats:
@@ -63,6 +93,8 @@ def drift_misfits(ringdown: Ringdown, needed: float) -> Floats:
     rows = np.concatenate([ringdown.rows(modes.poles, modes.starts, power) for power in (2, 3)])
     rows = np.ascontiguousarray(rows.transpose(1, 0, 2))
     scores, sizes = ringdown.fit.try_rows(rows, 1e-7 * np.vecdot(rows, rows).real)
+    whole = ringdown.rows(modes.poles, modes.starts)[0]
+    scores *= _doubted(ringdown, np.vecdot(whole, whole).real)
     times_s = MOMENTS * ringdown.spectrum.span_s
     moves = sizes.view(np.complex128) @ np.array([2 * times_s, 3 * times_s**2])
     # How much each moment's pole counts in the fitted one.
@@ -72,31 +104,38 @@ def drift_misfits(ringdown: Ringdown, needed: float) -> Floats:
     weights /= weights.sum(1, keepdims=True)
     moves -= np.vecdot(weights, moves)[:, None]
     drifts_pct = 100 * np.sqrt(np.abs(np.vecdot(weights, squared(moves)))) / np.abs(modes.poles)
-    return np.asarray(np.minimum(scores / needed, drifts_pct / tuning.DRIFT_PCT))
+    harmless_pct = np.maximum(tuning.DRIFT_PCT, tuning.DRIFT_SHARE * hz_and_pct(modes.poles)[1])
+    return np.asarray(np.minimum(scores / needed, drifts_pct / harmless_pct))
 
 
-def lead_misfits(ringdown: Ringdown, with_lead: Spectrum) -> Floats:
-    """With no onset, the same free motion must have run through the lead, in the same noise."""
-    longer = Ringdown(with_lead, ringdown.modes.poles.copy())
-    longer.modes.starts = ringdown.modes.starts
+def lead_misfits(ringdown: Ringdown, with_lead: Spectrum, guesses: Complexes) -> Floats:
+    """With no onset, the same free motion must have run through the lead, in the same noise.
+
+    `guesses` are poles that may have died away before the span. None can stand in for a mode.
+    """
+    own, count = ringdown.modes, len(ringdown.modes.poles)
+    clear = np.abs(guesses.imag[:, None] - own.poles.imag).min(1) > tuning.NEIGHBOURS_RAD_S
+    longer = Ringdown(with_lead, np.concatenate([own.poles, guesses[clear]]))
     scale = with_lead.span_s / ringdown.spectrum.span_s * ringdown.variance
-    longer.modes.noise_powers = ringdown.modes.noise_powers * scale
+    longer.modes.starts[:count] = own.starts
+    longer.modes.noise_powers[:count] = own.noise_powers * scale
     longer.noise.floor_powers = ringdown.noise.floor_powers * scale
     longer.noise.assume(longer.modes)
     longer.step(move_poles=False)
     longer.step()
-    return drift_misfits(longer, tuning.NEEDED_LEAD_DRIFT)
+    return drift_misfits(longer, tuning.NEEDED_LEAD_DRIFT)[:count]
 
 
 def tone_misfits(estimates: Floats, span_s: float, earlier: Floats, earlier_s: float) -> Floats:
     """What swung steadily before the onset is still there, and one span cannot part it from a mode
-    at its frequency. `earlier` holds the estimates of the `earlier_s` before the onset."""
-    per_pct = earlier[:, HZ] * (2 * np.pi / 100) * earlier_s
-    fades, doubts = earlier[:, DAMPING_PCT] * per_pct, earlier[:, ERROR_PCT] * per_pct
+    within a bin of it. `earlier` holds the estimates of the `earlier_s` before the onset."""
+    fade_a_point = earlier[:, HZ] * (2 * np.pi / 100) * earlier_s
+    fades, doubts = earlier[:, DAMPING_PCT] * fade_a_point, earlier[:, ERROR_PCT] * fade_a_point
     steady = (np.abs(fades) < tuning.STEADY_FADE) & (doubts < 2 * tuning.STEADY_FADE)
     tones_mhz = np.where(steady, earlier[:, AMPLITUDE_MHZ] * np.exp(-fades / 2), 0)
-    beside = np.abs(estimates[:, HZ, None] - earlier[:, HZ]) * span_s < tuning.RESOLVED_BINS
-    per_pct = estimates[:, HZ] * (2 * np.pi / 100) * span_s
-    modes_mhz = estimates[:, AMPLITUDE_MHZ] * np.exp(-estimates[:, DAMPING_PCT] * per_pct / 3)
-    biases_pct = 2 * (beside * tones_mhz).max(1, initial=0) / modes_mhz / per_pct
+    beside = np.abs(estimates[:, HZ, None] - earlier[:, HZ]) * span_s < 1
+    # A tone as large as the mode, a third into the span, changes its fade by about 2.
+    fade_a_point = estimates[:, HZ] * (2 * np.pi / 100) * span_s
+    modes_mhz = estimates[:, AMPLITUDE_MHZ] * np.exp(-estimates[:, DAMPING_PCT] * fade_a_point / 3)
+    biases_pct = 2 * (beside * tones_mhz).max(1, initial=0) / modes_mhz / fade_a_point
     return np.asarray(biases_pct / np.maximum(1, 2 * estimates[:, ERROR_PCT]))

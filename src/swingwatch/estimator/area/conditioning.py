@@ -6,6 +6,7 @@ import numpy as np
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Ints
 from swingwatch.estimator.area.algebra import lower_median
+from swingwatch.estimator.tuning import fit as tuning
 
 WINDOW = WINDOW_S * RATE_HZ
 PLAUSIBLE_HZ = (40.0, 70.0)  # a dead sensor often reads 0
@@ -15,8 +16,6 @@ MAX_GAP_PATTERNS = 12  # each costs a linear solve
 MAX_BRIDGED = 15  # samples; a longer gap is a hole
 MIN_KNOWN = 10 * RATE_HZ
 FROZEN = 30  # more samples without a bend than the liveliest sensor has
-LEAP_FACTOR = 5.0
-SPIKE_FACTOR = 8.0
 RESOLUTION_HZ = 1e-7
 BRIDGE_REACH = 30
 
@@ -45,7 +44,7 @@ def condition(samples: Floats) -> Conditioned | None:
             return None
         deviations = _bridged(samples[usable], known[usable] & ~holes, holes)
     bends = _bends(deviations)
-    spiky = np.flatnonzero(bends.max(1) > SPIKE_FACTOR * bends.mean(1))
+    spiky = np.flatnonzero(bends.max(1) > tuning.SPIKE * bends.mean(1))
     if len(spiky):
         deviations[spiky] = _without_spikes(deviations[spiky], bends[spiky])
         bends[spiky] = _bends(deviations[spiky])
@@ -134,13 +133,13 @@ def _without_spikes(deviations: Floats, bends: Floats) -> Floats:
     near = deviations[rows[:, None], (at[:, None] + np.arange(-8, 9)).clip(0, bends.shape[1] + 1)]
     expected = np.sort(near[:, 7:4:-1] + near[:, 9:12], axis=1)[:, 1] / 2
     nearby = np.maximum(np.sort(_bends(near), axis=1)[:, 5], usual[rows] / 2)
-    spike = 2 * np.abs(near[:, 8] - expected) > SPIKE_FACTOR * nearby
+    spike = 2 * np.abs(near[:, 8] - expected) > tuning.SPIKE * nearby
     # The two samples at a leap also stand out, but the levels on each side of them differ more.
     before, after = np.sort(near[:, 5:8])[:, 1], np.sort(near[:, 9:12])[:, 1]
     spike &= np.abs(near[:, 8] - expected) > 0.75 * np.abs(after - before)
     deviations[rows[spike], at[spike]] = expected[spike]
     for end, inward in ((0, 1), (-1, -1)):
-        wild = bends[:, end] > SPIKE_FACTOR * np.maximum(bends[:, end + inward], usual)
+        wild = bends[:, end] > tuning.SPIKE * np.maximum(bends[:, end + inward], usual)
         deviations[wild, end] = deviations[wild, end + inward]
     return deviations
 
@@ -150,13 +149,13 @@ def _sound(bends: Floats, spiky: Ints) -> Flags:
     flat = np.count_nonzero(bends == 0, axis=1)
     sound: Flags = flat <= 2 * flat.min() + FROZEN
     rough = bends[spiky]
-    rows, at = np.nonzero(rough > SPIKE_FACTOR * rough.mean(1, keepdims=True))
+    rows, at = np.nonzero(rough > tuning.SPIKE * rough.mean(1, keepdims=True))
     if len(at):
         moments = np.unique(at)
         around = (moments[:, None] + np.arange(-3, 4)).clip(0, bends.shape[1] - 1)
         others = np.sort(bends[sound][:, around].max(2), axis=0)[(sound.sum() - 1) // 2]
         steady = sound.copy()
-        steady[spiky[rows[rough[rows, at] > LEAP_FACTOR * others[moments.searchsorted(at)]]]] = (
+        steady[spiky[rows[rough[rows, at] > tuning.LEAP * others[moments.searchsorted(at)]]]] = (
             False
         )
         if steady.any():

@@ -5,7 +5,7 @@ import numpy as np
 from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.area import priors
 from swingwatch.estimator.area.algebra import squared
-from swingwatch.estimator.area.check import MOMENTS
+from swingwatch.estimator.area.modes import MOMENTS
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.model import (
     BAND_HZ,
@@ -35,7 +35,8 @@ def estimates_of(ringdown: Ringdown, typical: Floats, middle_s: float) -> tuple[
     # mode lowers its damping and its apparent error together. The residual near it does not lie.
     faintness = np.sqrt(_residual_near(ringdown, poles) / span_s / energies)
     errors = np.hypot(np.sqrt(variances * ringdown.variance), tuning.RESIDUAL_SHARE * faintness)
-    errors *= np.hypot(1, tuning.WEAKNESS * span_s * faintness)
+    weakness = tuning.WEAKNESS_STRUCK if ringdown.line else tuning.WEAKNESS
+    errors *= np.hypot(1, weakness * span_s * faintness)
     # A broad, faint peak may well be two modes, however clean the samples are.
     loudest = energies[(hz > BAND_HZ[0]) & (pct < MAX_DAMPING_PCT)].max(initial=0)
     floor_pct = np.hypot(

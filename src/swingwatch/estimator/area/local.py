@@ -8,7 +8,7 @@ import numpy as np
 from swingwatch.arrays import Floats
 from swingwatch.estimator.area import check
 from swingwatch.estimator.area.channels import STEP_HZ
-from swingwatch.estimator.area.conditioning import condition
+from swingwatch.estimator.area.conditioning import Conditioned, condition
 from swingwatch.estimator.area.estimates import worth_a_vote
 from swingwatch.estimator.area.onsets import last_onset
 from swingwatch.estimator.area.prony import PronyProblem
@@ -24,8 +24,10 @@ BLIND = 2 * STEP_HZ  # steps at the lead's start, in which an onset has nothing 
 def fit_window(samples: Floats) -> LocalFit | None:
     """`samples` is [sensor, sample] in Hz, the window with its lead. None: too little data."""
     conditioned = condition(samples)
-    if conditioned is None:
-        return None
+    return None if conditioned is None else fit_conditioned(conditioned)
+
+
+def fit_conditioned(conditioned: Conditioned) -> LocalFit:
     try:
         # Where a fit runs away its figures overflow, and no such estimate is worth a vote.
         with np.errstate(all="ignore"):
@@ -70,17 +72,19 @@ def _past_hidden_disturbance(
     """A fit that holds, and its onset: the part after a hidden disturbance if that is much
     quieter, or else the whole span with every mode free to start afresh there."""
     ringdown = whole.ringdown
-    at_s, surprise = check.hidden_disturbance(ringdown)
-    if not surprise > tuning.SUSPECTED:
-        return whole, onset
-    hidden = whole.span.start + round(at_s * STEP_HZ)
-    span = _span_after(signals, hidden)
-    later = span and signals.fit(span, hidden)
-    if later and later.ringdown.noise_density() * tuning.QUIETER < ringdown.noise_density():
-        return later, hidden
-    ringdown.restart_at(at_s)
-    ringdown.step()
-    settle(ringdown, 2)
+    suspect = check.any_disturbance(ringdown)
+    if suspect.surprise > tuning.SUSPECTED:
+        hidden = whole.span.start + round(suspect.at_s * STEP_HZ)
+        span = _span_after(signals, hidden)
+        later = span and signals.fit(span, hidden)
+        if later and later.ringdown.noise_density() * tuning.QUIETER < ringdown.noise_density():
+            return later, hidden
+    if not (suspect.surprise > tuning.SUSPECTED and suspect.at_s > tuning.SOONEST_RESTART_S):
+        suspect = check.same_disturbance(ringdown)
+    if suspect.surprise > tuning.SUSPECTED_AGAIN and suspect.at_s > tuning.SOONEST_RESTART_S:
+        ringdown.restart_at(suspect.at_s)
+        ringdown.step()
+        settle(ringdown, 2)
     return whole, onset
 
 
@@ -90,7 +94,8 @@ def _misfits(signals: Signals, fitted: SpanFit, estimates: Floats, onset: int | 
     misfits = check.drift_misfits(ringdown, tuning.NEEDED_DRIFT)
     if onset is None and (span := signals.known(BLIND, signals.end, SHORTEST)):
         with_lead = signals.spectrum(span, fitted.blends)
-        misfits = np.maximum(misfits, check.lead_misfits(ringdown, with_lead))
+        guesses = signals.guesses(span, fitted.blends, struck=True)
+        misfits = np.maximum(misfits, check.lead_misfits(ringdown, with_lead, guesses))
     if onset is not None and (before := _fit_before(signals, onset)):
         earlier = before.estimates()[0], before.ringdown.spectrum.span_s
         misfits = np.maximum(

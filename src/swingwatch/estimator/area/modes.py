@@ -6,6 +6,8 @@ import numpy as np
 
 from swingwatch.arrays import Complexes, Flags, Floats, Ints
 
+MOMENTS = (np.arange(20) + 0.5) / 20  # of a span, to average a mode over
+
 
 @dataclass
 class Modes:

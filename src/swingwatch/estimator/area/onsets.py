@@ -12,21 +12,16 @@ from swingwatch.estimator.area.channels import STEP_HZ, frames, low_pass
 from swingwatch.estimator.tuning import fit as tuning
 
 SLOPE_TAPS = np.convolve(low_pass(13, 0.7, 3), [1, -1])
-# A size is compared with the largest over MEMORY steps that ended PAUSE steps before it.
-MEMORY, PAUSE = 50, 10
-SWING_JUMP, CLUTTER_JUMP, SURPRISE_JUMP = 2.5, 3.0, 2.0
+PAUSE = STEP_HZ  # jumps this close together are one disturbance
 # Steps from the start of each filter's frame to free motion.
 SWING_GUARD, BEND_GUARD, CORNER_GUARD, SURPRISE_GUARD = 3, 1, 3, 1
-ARRIVED = 0.3  # of the next second's largest size
 NOTHING_HZ = 1e-6
 
 # Forecasts, as the steps that they use and the steps that they look ahead.
-FAR_FORECAST, NEAR_FORECAST = (24, STEP_HZ), (14, 1)
+FAR_FORECAST, NEAR_FORECAST = (tuning.FAR_LAGS, STEP_HZ), (tuning.NEAR_LAGS, 1)
 OUTLYING_TAPS = np.ones(9) / 9 / 2**2  # twice the usual error quarters a row's weight
 SURPRISE_TAPS = np.ones(6) / 6
-USUAL_SURPRISE, SURE_SURPRISE, FIRST_SURPRISE = 2.5, 8.0, 4.0  # times the median error
-FIRST_SHARE = 0.15  # of the largest error
-TIMED_WITHIN = 12  # steps
+TIMED_WITHIN = PAUSE + 2
 
 
 def last_onset(steps: Floats, holes: Flags) -> int | None:
@@ -35,41 +30,41 @@ def last_onset(steps: Floats, holes: Flags) -> int | None:
     swing = np.abs(np.convolve(slopes.cumsum(), SLOPE_TAPS, "valid"))
     bends = np.diff(slopes)
     rough = max(
-        _last_jump(swing, holes, SWING_JUMP, SWING_GUARD),
-        _last_jump(np.abs(bends), holes, CLUTTER_JUMP, BEND_GUARD),
+        _last_jump(swing, holes, tuning.SWING_JUMP, SWING_GUARD),
+        _last_jump(np.abs(bends), holes, tuning.CLUTTER_JUMP, BEND_GUARD),
         # A large swing has bends of its own, but no corners.
-        _last_jump(np.abs(np.diff(bends, 2)), holes, CLUTTER_JUMP, CORNER_GUARD),
+        _last_jump(np.abs(np.diff(bends, 2)), holes, tuning.CLUTTER_JUMP, CORNER_GUARD),
     ) or _last_surprise(slopes, holes)
     return _timed(rough, slopes, holes) - tuning.ONSET_LAG if rough else None
 
 
 def _last_surprise(slopes: Floats, holes: Flags) -> int:
     squares = _forecast_errors(slopes, holes, *FAR_FORECAST) ** 2
-    sizes = np.sqrt(np.convolve(squares, SURPRISE_TAPS, "valid")).clip(USUAL_SURPRISE)
-    return _last_jump(sizes, holes, SURPRISE_JUMP, sum(FAR_FORECAST) + SURPRISE_GUARD)
+    sizes = np.sqrt(np.convolve(squares, SURPRISE_TAPS, "valid")).clip(tuning.USUAL_SURPRISE)
+    return _last_jump(sizes, holes, tuning.SURPRISE_JUMP, sum(FAR_FORECAST) + SURPRISE_GUARD)
 
 
 def _timed(rough: int, slopes: Floats, holes: Flags) -> int:
-    """A filter blurs a blow's time. The first step that spoils a forecast does not."""
+    """A filter blurs an onset's time. The first step that spoils a forecast does not."""
     length = sum(NEAR_FORECAST)
     first = max(rough - TIMED_WITHIN - length, 0)
     errors = _forecast_errors(slopes, holes, *NEAR_FORECAST)
     errors = errors[first : max(rough + TIMED_WITHIN - length, 0)]
-    if errors.max(initial=0) < SURE_SURPRISE:
+    if errors.max(initial=0) < tuning.SURE_SURPRISE:
         return rough
-    spoilt = errors > max(FIRST_SHARE * errors.max(), FIRST_SURPRISE)
+    spoilt = errors > max(tuning.FIRST_SHARE * errors.max(), tuning.FIRST_SURPRISE)
     return first + int(spoilt.argmax()) + length
 
 
 def _forecast_errors(slopes: Floats, holes: Flags, lags: int, ahead: int) -> Floats:
-    """In units of their median. One linear forecast suits the motion before a blow and after."""
+    """In units of their median. One forecast suits the motion before an onset and after."""
     rows = frames(slopes[None], lags + ahead)[0]
     past, change = np.ascontiguousarray(rows[:, :lags]), rows[:, lags:].sum(1)
     known = np.convolve(holes, np.ones(lags + ahead + 1), "valid") == 0
     if not known.any():
         return np.zeros(len(rows))
     weights = known / (np.vecdot(rows, rows) + NOTHING_HZ**2)
-    for _ in range(2):  # the second fit leaves the blow out
+    for _ in range(2):  # the second fit leaves the onset out
         weighted = past.T * weights
         root = inverse_root(weighted @ past, 1e-30)
         errors: Floats = np.abs(change - past @ (root @ (weighted @ change) @ root)) * known
@@ -83,11 +78,11 @@ def _last_jump(sizes: Floats, holes: Flags, factor: float, guard: int) -> int:
     if holes.any():
         known = known[np.convolve(holes, np.ones(len(holes) - len(sizes) + 1), "valid") == 0]
         sizes = sizes[known]
-    if len(sizes) < MEMORY:
+    if len(sizes) < tuning.MEMORY:
         return 0
-    past = frames(np.concatenate([np.zeros(MEMORY - 1), sizes])[None], len(sizes))[0].max(0)
+    past = frames(np.concatenate([np.zeros(tuning.MEMORY - 1), sizes])[None], len(sizes))[0].max(0)
     # A short memory may hold only the flat part of a swing.
-    past[: MEMORY // 2] *= 4
+    past[: tuning.MEMORY // 2] *= 4
     first = PAUSE // 2
     jumps = np.flatnonzero(sizes[first + PAUSE :] > factor * past[first:-PAUSE] + NOTHING_HZ)
     if not len(jumps):
@@ -95,4 +90,4 @@ def _last_jump(sizes: Floats, holes: Flags, factor: float, guard: int) -> int:
     apart = np.flatnonzero(np.diff(jumps) > PAUSE)
     begins = first + PAUSE + int(jumps[apart[-1] + 1] if len(apart) else jumps[0])
     rising = sizes[begins : begins + STEP_HZ]
-    return int(known[begins + np.argmax(rising >= ARRIVED * rising.max())]) + guard
+    return int(known[begins + np.argmax(rising >= tuning.ARRIVED * rising.max())]) + guard

@@ -4,7 +4,7 @@ import numpy as np
 
 from swingwatch.estimator.area import priors
 from swingwatch.estimator.area.algebra import squared
-from swingwatch.estimator.area.modes import Modes
+from swingwatch.estimator.area.modes import MOMENTS, Modes
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.tuning import fit as tuning
 
@@ -66,7 +66,7 @@ def missing_mode(ringdown: Ringdown) -> Modes | None:
 
 
 def without_an_unresolved_pair(ringdown: Ringdown) -> Modes | None:
-    """Merges two poles that lie within a bin, if nothing else tells them apart. None if no two do.
+    """Merges two poles that are too near to resolve, if nothing else tells them apart.
 
     Such a pair can mimic any one mode that drifts, or is struck again or forced, and then neither
     pole is a mode. As one, it leaves the check something to find.
@@ -78,7 +78,7 @@ def without_an_unresolved_pair(ringdown: Ringdown) -> Modes | None:
         pair = [first, second]
         if not 0 < first < second or _told_apart(ringdown, first, second):
             continue
-        times_s = np.linspace(0, span_s, 21)[:, None]
+        times_s = MOMENTS[:, None] * span_s
         waves = np.exp(times_s * modes.poles[pair])
         swing, slope = waves @ modes.starts[pair], (waves * modes.poles[pair]) @ modes.starts[pair]
         merged = modes[np.arange(len(omega)) != second]
@@ -92,19 +92,22 @@ def without_an_unresolved_pair(ringdown: Ringdown) -> Modes | None:
 
 
 def _told_apart(ringdown: Ringdown, first: int, second: int) -> bool:
-    """True modes have their own shapes, or else start in line with the onset and decay alike."""
-    modes = ringdown.modes
+    """True modes have their own shapes, or else start in line with the onset and decay alike.
+
+    In a single channel, a pole that was fitted to its neighbour's load noise does that too.
+    """
+    modes, pair = ringdown.modes, [first, second]
     apart = modes.poles[first] - modes.poles[second]
     alike = 2 * abs(apart.real) < abs(apart.imag)
-    in_line = ringdown.line and modes.slack[[first, second], 0].max() < priors.TAILS
-    return bool(alike and in_line) or _shapes_differ(ringdown, first, second)
+    plausible = bool(alike and ringdown.line and modes.slack[pair, 0].max() < priors.TAILS)
+    if modes.starts.shape[1] > 1:
+        return plausible or _shapes_differ(ringdown, first, second)
+    return plausible and modes.evidence[pair].min() > tuning.NEEDED_UNSHAPED * ringdown.variance
 
 
 def _shapes_differ(ringdown: Ringdown, first: int, second: int) -> bool:
     """Wald's test that the determinant of their starts in two channels is zero."""
     starts = ringdown.modes.starts
-    if starts.shape[1] < 2:
-        return False
     (a, b), (c, d) = starts[first, :2], starts[second, :2]
     slopes = np.zeros_like(starts)
     slopes[first, :2], slopes[second, :2] = (d, -c), (-b, a)

@@ -84,7 +84,7 @@ def pull_decays_together(modes: Modes, variance: float) -> None:
     order = rates.argsort()
     votes = (swing / (doubts + tuning.ROUGH_DECAY_PER_S**2))[order].cumsum()
     median = rates[order[votes.searchsorted(votes[-1] / 2)]]
-    usual = modes.usual_decays = max(median, tuning.ROUGH_DECAY_PER_S) * trend
+    usual = modes.usual_decays = max(median, tuning.LEAST_DECAY_PER_S) * trend
     unlike = np.maximum((decays - usual) ** 2 - doubts, 0)
     modes.pulls = swing * (TAILS + 1) / (TAILS * tuning.LIKENESS**2 * usual**2 + unlike)
 
@@ -92,6 +92,5 @@ def pull_decays_together(modes: Modes, variance: float) -> None:
 def own_poles(modes: Modes) -> tuple[Complexes, Floats]:
     """Each pole freed of its own pull, and the variance of its decay rate then."""
     variances = 1 / np.maximum(1 / modes.decay_variances - modes.pulls, tuning.STEP_RAD_S**-2)
-    return modes.poles + variances * modes.pulls * (
-        modes.poles.real + modes.usual_decays
-    ), variances
+    shifts = variances * modes.pulls * (modes.poles.real + modes.usual_decays)
+    return modes.poles + shifts, variances

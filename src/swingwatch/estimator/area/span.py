@@ -75,21 +75,26 @@ class Signals:
 
     def fit(self, span: slice, onset: int | None) -> SpanFit | None:
         """None if there is nothing to start from. `onset` is the step that set it ringing."""
-        lagged = slice(span.start + 1, span.stop)
-        blends, typical = blends_of(self.steps[:, lagged], self._conditioned.weights)
-        guesses = pencil_poles(
-            blends @ self.steps[:, lagged], self.spoilt[lagged], onset is not None
-        )
+        blends, typical = blends_of(self.steps[:, _lagged(span)], self._conditioned.weights)
+        guesses = self.guesses(span, blends, struck=onset is not None)
         if not len(guesses):
             return None
         blends, typical = blends[: tuning.FIT_CHANNELS], typical[: tuning.FIT_CHANNELS]
         ago_s = None if onset is None else (span.start - onset) / STEP_HZ
-        with_slow: Complexes = np.concatenate([[tuning.SLOW_POLE], guesses])
-        ringdown = refine(self.spectrum(span, blends), with_slow, ago_s)
+        ringdown = refine(self.spectrum(span, blends), np.r_[tuning.SLOW_POLE, guesses], ago_s)
         middle_s = (self.end - span.start) / STEP_HZ - WINDOW_S / 2 + 0.5 / RATE_HZ
         return SpanFit(span, ringdown, blends, typical, middle_s)
+
+    def guesses(self, span: slice, blends: Floats, struck: bool) -> Complexes:
+        steps = _lagged(span)
+        return pencil_poles(blends @ self.steps[:, steps], self.spoilt[steps], struck)
 
     def spectrum(self, span: slice, blends: Floats) -> Spectrum:
         samples = slice(span.start * BLOCK, span.stop * BLOCK)
         channels = blends @ self._conditioned.deviations_hz[:, samples]
         return spectrum_of(channels, self._conditioned.holes[samples])
+
+
+def _lagged(span: slice) -> slice:
+    """The steps that are centred on the span's samples."""
+    return slice(span.start + 1, span.stop)

@@ -26,6 +26,11 @@ class Spectrum:
     span_s: float
     holes_s: tuple[float, ...]  # the middles of the longest holes
 
+    def delays(self, a_second: int) -> Complexes:
+        """[moment, bin]: what a delay does to the bins, for each moment but the last second's."""
+        turn = np.exp(-self.s / a_second)
+        return turn[None].repeat(int(self.span_s - 1) * a_second, 0).cumprod(0)
+
 
 def spectrum_of(channels: Floats, holes: Flags) -> Spectrum:
     """`channels` is [channel, sample]. Time 0 is half a sample before the first."""

@@ -10,7 +10,17 @@ AMBIENT_RANGE = 5.0  # load noise seldom varies more than this in size, over a w
 TOP_HZ = 2.15  # above the band, so that what lies just beyond it is modelled
 CHANNELS, FIT_CHANNELS = 3, 2  # blends of the sensors: for the guesses, and for the fit
 STRAY_SENSOR = 6.0  # times the usual sensor's distance from the others
-ONSET_LAG, AFTER_ONSET = 3, 2  # steps: from a disturbance to its sighting, and to free motion
+
+# Bad samples, set on the simulator's sensor faults.
+SPIKE, LEAP = 8.0, 5.0  # times a sensor's usual bend, and times the other sensors' at that moment
+
+# Onsets: journal/onsets.md. Times are steps of 0.1 s.
+MEMORY = 50  # a size is compared with the largest over so many steps, which ended a second before
+SWING_JUMP, CLUTTER_JUMP, SURPRISE_JUMP = 2.5, 3.0, 2.0  # times that
+FAR_LAGS, NEAR_LAGS = 24, 14  # of the forecasts that find an onset and that time it
+USUAL_SURPRISE, FIRST_SURPRISE, SURE_SURPRISE = 2.5, 4.0, 8.0  # times a forecast's median error
+ARRIVED, FIRST_SHARE = 0.3, 0.15  # of the largest size, and of the largest error, near the onset
+ONSET_LAG, AFTER_ONSET = 3, 2  # from a disturbance to its sighting, and to free motion
 
 # The first guesses.
 PENCIL_ORDER, PENCIL_LAGS = 26, 48  # at 5 samples a second
@@ -29,7 +39,8 @@ BIRTHS = 4  # modes that may be added to the guesses
 NEEDED_FREE, NEEDED_SOUGHT, NEEDED_FINAL = 9, 5, 13
 NEIGHBOURS_RAD_S = 0.75  # poles this near can stand in for each other
 TWINS_RAD_S, TWINS_DECAYS = 0.2, 0.7  # and within either of these they may be one
-RESOLVED_BINS = 1.1  # nearer in frequency, two poles need more to tell them apart
+RESOLVED_BINS = 1.5  # nearer in frequency, two poles need more to tell them apart
+NEEDED_UNSHAPED = 300  # and in one channel, a chi-squared that load noise does not reach
 LEAST_SPARE = 6  # degrees of freedom kept back for the noise. Set on a utility's one-sensor export
 
 # The noise.
@@ -40,15 +51,16 @@ COHERENCE = 0.95  # the share of a channel's noise that another can cancel
 
 # The priors: journal/disturbance-phases.md.
 SWING_RAD_S = (0.8, 7.0)  # of inter-area modes
-LEAST_DECAY_PER_S = 0.03  # of a mode that a disturbance rang
+LEAST_DECAY_PER_S = 0.03  # of a mode that a disturbance rang, and of the usual rate
 PHASE_SPREAD_RAD = 0.04  # about the line; 0 leaves the phases free
 ONSET_DOUBT_S = 0.2
 ROUGH_PHASE_RAD, ROUGH_DECAY_PER_S = 0.12, 0.1  # no mode counts as better known, for a prior
-LIKENESS = 0.17  # the spread of decay rates about their trend, as a share
+LIKENESS = 0.22  # the spread of decay rates about their trend, as a share
 TREND_RAD_S = 3.7  # where the usual decay rate has doubled
 
 # The standard error, set for coverage: journal/local-estimator.md.
-RESIDUAL_SHARE, WEAKNESS = 0.35, 0.7
+RESIDUAL_SHARE = 0.35  # of a mode's faintness, which adds to its error
+WEAKNESS, WEAKNESS_STRUCK = 0.7, 0.3  # and multiplies it; less if a disturbance picked the mode
 SEARCHED_FREEDOMS = 0.7  # that choosing the poles hides near each
 LEAST_ERROR_PCT = 0.08  # no grid is exactly linear, or has only the modes that can be resolved
 BROAD_AND_FAINT = 1e-4  # set on the NPCC ringdown
@@ -56,10 +68,12 @@ MAX_ERROR_PCT, MAX_ERROR_HZ = 4.5, 0.04  # of a vote
 RINGING = 1 / 13  # 1/s: with no onset, a mode that is no fainter stands out from the ambient
 
 # The check, set on the traps' seeds 11 and 12.
-SUSPECTED = 9.0  # -log of the chance of a hidden disturbance's score
-LEAST_IMPULSE = 0.04  # of the largest mode's start
+SUSPECTED, SUSPECTED_AGAIN = 9.0, 6.0  # a hidden disturbance's surprise: any, and at the same place
+SOONEST_RESTART_S = 1.5  # sooner, it is the first disturbance that was timed badly
+MOST_FADE = 5.0  # no mode is taken to have been more times larger at the onset
+LEAST_FLAW = 1e-5  # of a mode's energy: no smaller misfit is significant. Set on ANDES ringdowns
 QUIETER = 2.5  # the fit after it is taken if its noise is this much lower
 KICK_RIDGE = 1e-4  # the share of a kick that the fit is never taken to cover
 NEEDED_DRIFT, NEEDED_LEAD_DRIFT = 10.0, 8.0  # chi-squared, of four degrees of freedom
-DRIFT_PCT = 0.4  # points rms, of damping or their worth in frequency
+DRIFT_PCT, DRIFT_SHARE = 0.4, 0.08  # a pole may wander by so many points, or this share of its own
 STEADY_FADE = 0.6  # a tone's amplitude changes by less than e to this power, before the onset

@@ -83,7 +83,7 @@ def _loud(signal: Floats, known: Flags) -> Flags:
 def _power(signal: Floats) -> Floats:
     """The mean square about each tick."""
     length = ticks(tuning.LOUD_S) | 1
-    return np.convolve(signal * signal, np.full(length, 1 / length), "same")
+    return np.convolve(signal * signal, np.full(length, 1 / length))[length // 2 :][: len(signal)]
 
 
 def _lasting_tone(signal: Floats, loud: Flags) -> Tone | None:

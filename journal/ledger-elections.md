@@ -1,0 +1,64 @@
+# Short gaps between etcd's leaders
+
+## The problem
+
+Across three sites, a ledger leader that lost its inbound packets cost 1.65 and 1.76 s, against a goal of 1 s
+for any one machine. etcd's log was set to errors only, so nobody could see why. We turned it on, and built
+`bench ledger_elections`: three members in their own network stacks, 20, 40 and 60 ms apart, with a client
+that appends every 50 ms. Times below are that client's longest append in each fault.
+
+## What the log showed
+
+With `election_ms = 400`, as that deployment had it (8 faults: median 1.38 s, worst 2.39 s):
+
+    0.000  the leader goes deaf, and keeps sending heartbeats
+    0.739  it steps down, "since quorum is not active"
+    1.058  a follower stands, and the other ignores it: its own timer has not run out
+    1.211  the other stands
+    1.335  it leads
+
+So there were two timeouts in a row, each between one and two times `election_ms`. A leader cut both ways costs
+only the second (median 0.76 s). The append that sat out its 1 s timeout was not a separate fault: there was no
+leader for that long. The 2.39 s was another thing. The cut before it had healed 4.6 s earlier, but TCP's
+back-off still held up a stream between the two survivors. We have no cure for that, and the benchmark
+leaves at least 6 s between cuts.
+
+## What was tried
+
+| Step | Deaf: median, worst | Paused: median, worst | Faults of each |
+|---|---|---|---|
+| 250 ms, as released | 0.97, 1.28 | | 8 |
+| The deaf leader hands over; 250 ms | 0.88, 1.70 | 0.52, 1.24 | 20 |
+| the same at 200 ms | 0.46, 1.07 | 0.53, 1.56 | 20 |
+| the same at 150 ms | 0.40, 1.20 | 0.47, 1.57 | 20 |
+| One member waits half as long; 250 ms | 0.43, 1.34 | worst 0.88 | 30 |
+| the same at 180 ms | 0.36, 1.02 | worst 0.68 | 30 |
+| **and a deaf leader falls silent; 200 ms** | 0.43, 0.78 | 0.50, 0.70 | 20 |
+
+The last row is a new seed on an idle machine. On one with a load average of 200, its worst were 1.00 and 0.99 s.
+
+**Handing over.** The others still hear a deaf leader, so its keeper, seeing a read go unanswered, has it name
+a successor. That leads 0.15 to 0.2 s after the cut. But etcd passes the word only to a follower known to have
+the whole log, which is never so with an entry in flight: a quarter of the faults. So after one `election_ms` of
+silence the keeper also pauses etcd for two. Killing it would do as well, but a restarted etcd can take 5 s to serve.
+
+**Shorter timeouts did nothing for the worst case**, which we had not expected. Pre-vote does not stop two
+followers with equal logs from granting each other and then splitting the vote. That happens when their timers fire
+within one one-way trip, which was about a quarter of elections, and up to three times running. A shorter
+timeout makes each round cheaper and a split likelier. etcd draws its timer from [T, 2T), so a member with T/2 always
+stands before one with T, and a second split cannot happen. Three members would need T/2, T and 2T to have
+that in every pair, and the longest would hold the others off. Instead one member has T/2 and gives the lead
+back whenever all are up.
+
+**Two leaders on one machine.** On real machines at 1,000 areas, five single failures cost over 1 s, up to
+1.31 s. Each deposed the coordinator, and in each the failed machine's etcd also led: a standby cannot claim until the election is
+over. The keeper already reads the head, which names that coordinator, so it moves the lead elsewhere. That costs each
+append a hop between sites.
+
+## Wrong guesses
+
+- The probe first waited for the nearest follower's round trip. When that follower died, the leader handed over
+  for nothing, sometimes to the dead one, and etcd drops writes while it tries. One longest round trip was still
+  too short, as a read can queue behind another's. It waits two.
+- A claim compared only the epoch. So after a ledger stall, a standby deposed a healthy coordinator even when the
+  awaited append landed first. It compares the head's hash too.

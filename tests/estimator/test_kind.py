@@ -92,6 +92,15 @@ def test_a_tone_that_swells_and_fades_is_never_natural():
     assert "natural" not in {told(*windows[:count]) for count in range(1, 41, 2)}
 
 
+def test_nor_is_one_that_fades_ever_faster():
+    windows = [swing(0.12 * 1.15**step, error=0.1) for step in range(25)]
+    assert "natural" not in {told(*windows[:count]) for count in range(1, 26, 2)}
+
+
+def test_a_recording_that_opens_on_a_ringdown_needs_no_history():
+    assert told(rung(0.1)) == told(swing(1)) == "natural"
+
+
 @pytest.mark.parametrize("pct", [-1.7, -0.2, 0.2])
 def test_doubt_about_the_kind_hides_no_figure(pct):
     (withheld,) = last_verdict([swing(pct, mhz=200)]).withheld

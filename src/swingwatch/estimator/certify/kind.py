@@ -40,8 +40,10 @@ def classify(
     """Gives a candidate its kind or an objection, and returns its track too."""
     pct, failed = candidate.peak.median_pct, failed_share(candidate.peak, hostile)
     track = extended(history, candidate, hostile, not candidate.objection and failed <= MOST_FAILED)
-    in_company = _has_company(candidate, others, hostile)
-    if in_company and history.span_s < WINDOW_S and not track.driven:
+    company = _company(candidate, others, hostile)
+    in_company, is_new = company > 1, len(track.readings_pct) == 1
+    # Where nobody saw the disturbance, as at the start of a recording, the others must show it.
+    if not track.driven and (in_company if history.span_s < WINDOW_S else is_new and company > 2):
         track = structs.replace(track, rung=True)
     kind = _kind(track, candidate, others, hostile)
     # A tone that swells and fades fails the check in few areas, but seldom looks like a ringdown.
@@ -63,18 +65,25 @@ def _kind(track: Track, candidate: Candidate, others: list[Candidate], hostile: 
     readings_pct = np.array(track.readings_pct)[:, 0]
     long_seen = len(readings_pct) == READINGS
     if abs(pct) > CLEAR_ERRORS * error_pct:
-        held = long_seen and np.ptp(readings_pct) < abs(pct) / CLEAR_ERRORS
-        free = not track.driven and not _slackens(track) and (pct > 0 or track.rung)
-        return "natural" if free or held else None
+        if track.driven or _slackens(track):
+            return None
+        if pct > 0:
+            quickens = any(then + error < pct / 2 for then, error in track.readings_pct)
+            # A tone that swells and fades slowly reads, for a while, as a rough, slow decay.
+            sure = pct > min(POORLY_DAMPED_PCT / 2, 2 * CLEAR_ERRORS * error_pct)
+            return "natural" if track.rung or (sure and not quickens) else None
+        held = long_seen and np.ptp(readings_pct) < -pct / 2
+        return "natural" if track.rung or held else None
     if error_pct > SHARP_ERROR_PCT:
         return None
+    mean_pct = abs(readings_pct.mean()) if long_seen else math.inf
     harmonic = any(_is_harmonic(other, candidate) for other in others)
-    steady = long_seen and abs(readings_pct.mean()) < STEADY_PCT
-    if track.rung and not (harmonic or steady or _slackens(track)):
+    if track.rung and not (harmonic or mean_pct < STEADY_PCT / 2 or _slackens(track)):
         # The more its phases travel, the further from zero it must be.
         travel = (quadrature(candidate.peak, hostile) - STANDING) / (TRAVELLING - STANDING)
-        if travel < 1:
-            return "natural" if abs(pct) > CLEAR_ERRORS * max(travel, 0.1) * error_pct else None
+        if travel < 1 or long_seen:  # by then, noise may scatter a mode's phases
+            clear = abs(pct) > CLEAR_ERRORS * max(travel, 0.1) * error_pct
+            return "natural" if clear and mean_pct > STEADY_PCT else None
     return "forced" if abs(pct) < error_pct else None
 
 
@@ -89,14 +98,17 @@ def _objection(candidate: Candidate, kind: Kind, track: Track) -> str | None:
     return "too_uncertain" if rough and not track.driven else "forced_or_undamped"
 
 
-def _has_company(own: Candidate, others: list[Candidate], hostile: int) -> bool:
-    """Another mode of like size is ringing down."""
+def _company(own: Candidate, others: list[Candidate], hostile: int) -> float:
+    """How clearly another mode of like size is ringing down: over 1 if it clearly is."""
     least_mhz = COMPANION_SHARE * amplitude_mhz(own.peak, hostile)
-    return any(
-        abs(other.peak.hz - own.peak.hz) > SAME_SWING_HZ
-        and other.peak.median_pct > CLEAR_ERRORS * other.error_pct
-        and amplitude_mhz(other.peak, hostile) > least_mhz
-        for other in others
+    return max(
+        (
+            other.peak.median_pct / (CLEAR_ERRORS * other.error_pct + 1e-9)
+            for other in others
+            if abs(other.peak.hz - own.peak.hz) > SAME_SWING_HZ
+            and amplitude_mhz(other.peak, hostile) > least_mhz
+        ),
+        default=0,
     )
 
 

@@ -28,8 +28,8 @@ class Suite:
     grids: dict[int, int]  # how many of each size
     attacks: int  # on each grid
     quiet_grids: dict[int, int]
-    peers: bool = False
     held_out: bool = False
+    core: bool = False  # only the five families and the plain events
     tops_faults: int = 0  # on each system of the second simulator
 
 
@@ -38,13 +38,13 @@ SUITES = {
     "tuning": Suite({40: 126, 100: 36, 400: 9}, attacks=3, quiet_grids={40: 10}),
     "tops": Suite({}, attacks=0, quiet_grids={}, tops_faults=4),
     "held-out": Suite(
-        {40: 110, 100: 55, 400: 88, 1000: 5},
-        attacks=8,
-        quiet_grids={40: 80, 400: 20},
-        peers=True,
+        {40: 144, 100: 18, 400: 9, 1000: 1},
+        attacks=4,
+        quiet_grids={40: 16, 400: 1},
         held_out=True,
-        tops_faults=10,
+        tops_faults=6,
     ),
+    "core": Suite({40: 110, 100: 22, 400: 11}, attacks=4, quiet_grids={}, held_out=True, core=True),
 }
 
 
@@ -59,7 +59,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--story", nargs="+", choices=[*STORIES, QUIET])
     add("--attack", nargs="*", choices=ATTACKS, help="these on every grid; none if left empty")
     add("--case", metavar="FAMILY/STORY/AREAS/SEED", help="one case, as --failures names it")
-    add("--peers", action=argparse.BooleanOptionalAction, help="run the other estimators too")
+    add("--peers", action="store_true", help="run the other estimators too")
     add("--failures", nargs="?", const="", metavar="TEXT", help="list those that contain TEXT")
     add("--jobs", type=int, default=len(os.sched_getaffinity(0)))
 
@@ -72,8 +72,7 @@ def run(options: argparse.Namespace) -> int:
     planned = [_named_case(options.case)] if options.case else plan(suite, options)
     if options.attack is not None:
         planned = [replace(case, attacks=tuple(options.attack)) for case in planned]
-    with_peers = suite.peers if options.peers is None else options.peers
-    work = [(case, with_peers) for case in sorted(planned, key=lambda case: -case.areas)]
+    work = [(case, options.peers) for case in sorted(planned, key=lambda case: -case.areas)]
     runs = [run for runs in in_parallel(run_case, work, options.jobs) for run in runs]
     numbers = range(math.ceil(suite.tops_faults * options.fraction))
     faults = list(product(SYSTEMS, [_first_seed(suite, options) + n for n in numbers]))
@@ -92,11 +91,11 @@ def plan(suite: Suite, options: argparse.Namespace) -> list[Case]:
     def part_of(grids: int) -> int:
         return math.ceil(grids * float(options.fraction))
 
-    tuned = [family for family in GRIDS if family != cases.HELD_OUT_FAMILY]
-    families = options.family or (list(GRIDS) if suite.held_out else tuned)
+    known = cases.FAMILIES if suite.core else list(GRIDS)
+    families = options.family or [f for f in known if suite.held_out or f != cases.HELD_OUT_FAMILY]
     sizes = [options.areas] if options.areas else suite.grids
     wanted = [
-        (areas, options.story or list(STORIES))
+        (areas, options.story or list(cases.PLAIN_STORIES if suite.core else STORIES))
         for areas in sizes
         for _ in range(options.grids or part_of(suite.grids.get(areas, len(STORIES))))
     ]

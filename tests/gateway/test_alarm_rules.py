@@ -360,3 +360,8 @@ def test_a_notice_that_is_placed_roughly_does_not_alarm_beside_its_mode(shift):
 def test_doubt_about_a_swing_that_has_sunk_into_the_noise_holds_no_alarm_up(shift):
     shift.windows(3, notice(hz=0.25))
     assert shift.windows(20, withheld(amplitude=0.4, backed=(-2, 9))) == ["cleared growing alert"]
+
+
+def test_a_confirmed_faint_echo_does_not_replace_a_minoritys_large_swing(shift):
+    real, echo = decoy(7, 1.0, 40), withheld(1.0, 1.7, (-0.7, 0.5))
+    assert shift.windows(30, real, echo) == ["raised unconfirmed alert", "raised withheld alert"]

@@ -4,8 +4,9 @@ from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from swingwatch.arrays import WINDOW_S
 from swingwatch.events.sightings import same_swing
-from swingwatch.gateway.alarms.alarm import SWING_KINDS, Kind
+from swingwatch.gateway.alarms.alarm import SWING_KINDS, Alarm, Kind
 from swingwatch.gateway.alarms.findings import Finding
 from swingwatch.record import Series, Window
 
@@ -31,6 +32,13 @@ def same_subject(kind: Kind, frequency_hz: float | None, other: Finding) -> bool
     if kind in SWING_KINDS and other.kind in SWING_KINDS:
         return same_swing(frequency_hz or 0.0, other.frequency_hz or 0.0)
     return kind == other.kind
+
+
+def is_beside(alarm: Alarm, finding: Finding) -> bool:
+    """Without a model, one window cannot tell that finding from the alarm's confirmed swing."""
+    alarm_hz, found_hz = alarm.frequency_hz or 0.0, finding.frequency_hz or 0.0
+    is_near = abs(alarm_hz - found_hz) <= 1 / WINDOW_S or same_swing(alarm_hz, found_hz)
+    return alarm.kind in SWING_KINDS and is_near
 
 
 class Evidence:

@@ -71,7 +71,7 @@ class Examiner:
             else:
                 is_told, areas = not level or self._is_faint(notice), notice.areas
             if not is_told:
-                found = self._finding(notice, "unconfirmed", level, level, KIND_WORDS[notice.kind])
+                found = self._finding(notice, "unconfirmed", level, level, _verdict_of(notice))
                 findings.append(found._replace(areas=areas))
         return findings
 
@@ -139,7 +139,7 @@ class Examiner:
         )
         is_disputed = notice.amplitude_mhz > DISPUTED_FACTOR * size.mhz
         detail = f"of which {size.mhz:.1f} mHz is confirmed" if is_disputed else ""
-        found = self._finding(notice, notice.kind, raises, holds, KIND_WORDS[notice.kind], detail)
+        found = self._finding(notice, notice.kind, raises, holds, _verdict_of(notice), detail)
         if notice.areas and not notice.source_areas:
             place = "Moving apart" if notice.kind == "split" else "Largest in"
             found = found._replace(
@@ -192,6 +192,11 @@ class Examiner:
         if damping_pct < self._settings.emergency_below_pct:
             return Level.EMERGENCY
         return Level.ALERT if damping_pct < self._settings.alert_below_pct else Level.NONE
+
+
+def _verdict_of(notice: Notice) -> str:
+    offset = f", {notice.offset_mhz:+.0f} mHz from the rest" if notice.offset_mhz else ""
+    return KIND_WORDS[notice.kind] + offset
 
 
 def _range_words(low_pct: float, high_pct: float) -> str:

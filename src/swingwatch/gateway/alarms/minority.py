@@ -8,9 +8,10 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from swingwatch.events.sightings import same_swing
 from swingwatch.events.words import Names, area_names
-from swingwatch.gateway.alarms.alarm import SWING_KINDS, Alarm, AlarmEvent, Level
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Level
 from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.changes import ended, escalated, raised, restated
+from swingwatch.gateway.alarms.evidence import is_beside
 from swingwatch.gateway.alarms.findings import Finding
 
 WINDOWS_TO_RAISE = 4
@@ -98,7 +99,4 @@ def _is_near(one: Finding | Alarm, other: Finding) -> bool:
 
 def _is_covered(finding: Finding, active: Sequence[Alarm]) -> bool:
     """By a confirmed alarm for that swing, as high as this finding would raise if confirmed."""
-    return any(
-        alarm.kind in SWING_KINDS and alarm.rank > finding.raises and _is_near(alarm, finding)
-        for alarm in active
-    )
+    return any(alarm.rank > finding.raises and is_beside(alarm, finding) for alarm in active)

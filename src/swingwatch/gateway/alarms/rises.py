@@ -4,12 +4,11 @@ from collections.abc import Iterator, Sequence
 from fractions import Fraction
 from itertools import dropwhile, islice, takewhile
 
-from swingwatch.arrays import WINDOW_S
 from swingwatch.events.event import FAINT_WINDOWS
 from swingwatch.gateway.alarms.alarm import SWING_KINDS, Alarm, AlarmEvent, Kind, Level
 from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.changes import escalated, raised, restated
-from swingwatch.gateway.alarms.evidence import Assessment, Evidence, same_subject
+from swingwatch.gateway.alarms.evidence import Assessment, Evidence, is_beside, same_subject
 from swingwatch.gateway.alarms.findings import Finding
 
 # Agreeing windows needed. A ringdown gives only a few, so those that need one are short. A swing
@@ -48,7 +47,7 @@ def rises(evidence: Evidence, seen: Assessment, book: Book) -> Iterator[AlarmEve
         alarm = max(up, key=lambda each: each.rank, default=None)
         if alarm is None:
             level = max(_persistent_level(evidence, seen, each) for each in said)
-            if early := _unconfirmed_alarm_of(finding, book.active()):
+            if early := _unconfirmed_alarm_of(told, level, book.active()):
                 yield escalated(early, told, max(level, early.rank), end)
             elif not _is_beside_an_alarm(told, level, book.active()):
                 yield raised(told, level, end, book.alarms)
@@ -59,12 +58,8 @@ def rises(evidence: Evidence, seen: Assessment, book: Book) -> Iterator[AlarmEve
 
 
 def _is_beside_an_alarm(finding: Finding, level: Level, active: Sequence[Alarm]) -> bool:
-    """Without a model, 20 s cannot tell a swing from a neighbour that is alarmed as high."""
     return finding.kind in UNRESOLVED and any(
-        alarm.kind in SWING_KINDS
-        and alarm.rank >= level
-        and abs((alarm.frequency_hz or 0.0) - (finding.frequency_hz or 0.0)) <= 1 / WINDOW_S
-        for alarm in active
+        alarm.rank >= level and is_beside(alarm, finding) for alarm in active
     )
 
 
@@ -116,10 +111,15 @@ def _opinion(assessment: Assessment, finding: Finding) -> list[Finding] | None:
     return [] if assessment.sees_grid else None
 
 
-def _unconfirmed_alarm_of(finding: Finding, active: Sequence[Alarm]) -> Alarm | None:
-    """A swing that a minority saw first keeps its alarm."""
-    early = (alarm for alarm in active if not alarm.confirmed and finding.kind in SWING_KINDS)
-    return next((a for a in early if same_subject(finding.kind, a.frequency_hz, finding)), None)
+def _unconfirmed_alarm_of(finding: Finding, level: Level, active: Sequence[Alarm]) -> Alarm | None:
+    """A swing that a minority saw first keeps its alarm. But a faint echo of it, which liars can
+    help to confirm, must not take that alarm's place."""
+    for alarm in active if finding.kind in SWING_KINDS else ():
+        if not alarm.confirmed and same_subject(finding.kind, alarm.frequency_hz, finding):
+            is_as_large = NEWS_FACTOR * (finding.amplitude_mhz or 0) >= (alarm.amplitude_mhz or 0)
+            if level > alarm.rank or is_as_large:
+                return alarm
+    return None
 
 
 def _starts_growing(evidence: Evidence, told: Finding, level: Level, up: Sequence[Alarm]) -> bool:

@@ -51,7 +51,7 @@ that in every pair, and the longest would hold the others off. Instead one membe
 back whenever all are up.
 
 **Two leaders on one machine.** On real machines at 1,000 areas, five single failures cost over 1 s, up to
-1.31 s. Each deposed the coordinator, and in each the failed machine's etcd also led: a standby cannot claim until the election is
+1.31 s. Each deposed the coordinator, and in at least four the same machine led etcd: a standby cannot claim until the election is
 over. The keeper already reads the head, which names that coordinator, so it moves the lead elsewhere. That costs each
 append a hop between sites.
 

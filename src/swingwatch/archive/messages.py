@@ -23,6 +23,8 @@ Refusal = Literal["full", "over_share", "out_of_time", "busy", "disk_error", "ab
 
 
 class StoreMessage(Struct, array_like=True, tag=True, kw_only=True):
+    """`id` follows the positional fields, so a field that is added later must be keyword-only."""
+
     id: Count = 0  # 0 asks for no reply
 
 
@@ -82,7 +84,7 @@ class PeerPoll(StoreMessage, tag="Poll"):
     after_change: Count
 
 
-class Polled(StoreMessage):
+class _PolledAsReleased(StoreMessage):
     clock_s: float
     trusted_clock_s: float
     incarnation: str
@@ -92,6 +94,9 @@ class Polled(StoreMessage):
     tips: dict[int, int]  # the last sequence number in each slot
     surveyed: bool  # `tips` has every slot
     sealed_digest: bytes
+
+
+class Polled(_PolledAsReleased, kw_only=True):
     holds_digest: bytes = b""  # empty from a release that has no holds
 
 
@@ -155,7 +160,7 @@ class GetStatus(StoreMessage):
     pass
 
 
-class StoreStatus(StoreMessage):
+class _StatusAsReleased(StoreMessage):
     name: str
     current: bool
     linked_areas: int
@@ -168,6 +173,9 @@ class StoreStatus(StoreMessage):
     repaired_batches: int
     damaged_batches: int
     problems: list[str]
+
+
+class StoreStatus(_StatusAsReleased, kw_only=True):
     started_at: float | None = None  # its process, in Unix seconds by its machine's clock
     held_bytes: int | None = None  # beyond the retention. None from a release that has no holds
 

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from swingwatch.arrays import Ints
 from swingwatch.estimator.certify.witness import Peak
 from swingwatch.estimator.model import AMPLITUDE_MHZ, PHASE_RAD
 

@@ -57,3 +57,9 @@ which saves starting an interpreter for each of 22 machines.
   no default. New fields must come last and have one.
 - **A saturated machine.** At a load average of up to 740 on 32 cores, windows often took over 1.2 s, and
   two answerable windows missed their deadline. Every promise held. The 1.5 s target needs spare cores.
+- **A starved recorder.** At a load average of 160, a drill of 400 areas failed P3 on one window. The history has no
+  entry of any kind for 2.07 s, and then both gateways' `overdue` at the same 4.39 s. Judging by arrival cannot tell
+  whose fault that is, and we let it fail sooner than excuse anything.
+- **A check slower than its history.** At 1,000 areas it had not finished 26 minutes in 20. Frames were compared area by
+  area, and the simulator works out the whole grid for each block of time. Once the history outgrew its cache, it did so
+  again for every area. One pass through time fixes that. Neighbouring windows also share their samples now.

@@ -44,3 +44,32 @@ append whose outcome is unknown. What remains needs the quorum to go within the 
 overlapping faults aimed at that moment (`--storm --seeds 400 --first-seed 1000`), 15 of 8,988
 estimates landed after 4 s. Clients have then been told `overdue` first, and the record names its
 window.
+
+
+What the gateway does with such an estimate is in [late-estimates.md](late-estimates.md).
+
+## A stalled ledger is nobody's fault
+
+"One rule covers every cause" covered one too many. While the ledger stalled, the leader made no progress,
+so each standby's 0.35 s ran out, and its claim raced the leader's append when the ledger came back. It was
+safe, but a deployment saw three stalls depose a healthy leader.
+
+| In the simulation, of 200 stalls of 0.2 to 9 s aimed at a solve | Deposed |
+|---|---|
+| As it was | 73 |
+| A claim fails if a record has landed since the standby read the head | 71 |
+| The leader says that it waits only for the ledger, and a standby then waits until the ledger has answered it for 0.25 s | 0 |
+| Both (chosen) | 0 |
+
+We expected the conditional claim to do most of it. It does little here, because after a long stall the
+leader has given its append up, and starts from a read just as the standby does. It stays for a slow disk, where
+reads work and the append is only queued, which the simulation does not model.
+
+Calling a read "slow" was dropped on paper: across sites every read is slow, and a leader that alone is cut from
+the ledger would never be deposed. The standby instead starts asking 0.1 s into the wait, so that case costs one
+round trip more. A leader that hears no peer does not claim to be waiting, as it is probably the one that is cut
+off. The worst single-machine delay on seeds 1000 to 1199 was 0.79 s before and 0.78 s after.
+
+On separate machines, deafening one machine of areas also deposed the leader. It sends to areas more often than a
+standby does, so TCP gave those links up sooner, and it seemed to hear fewer areas than its peers. Coordinators now
+compare the areas that they heard in the last 3 s, linked or not.

@@ -23,7 +23,7 @@ Two first attempts were wrong:
   from the last window that it recorded or announced.
 - It listened before the ledger had answered, so a client that reconnected at once could be told
   `overdue` by a healthy cluster. It now gives the ledger half a second first. Waking from a pause had
-  the same flaw, so queued records now get up to 0.3 s to be read.
+  the same flaw, and got a like grace, which [late-estimates.md](late-estimates.md) takes back.
 
 ## What "latest" costs
 
@@ -54,3 +54,26 @@ own two cores it takes 52 ms. What is left is to spread clients over more gatewa
 The first run of `bench api` over a whole day lost a CSV export half-way, and the next showed why: a
 read can meet a record just as it is sealed into the stores, and is told to try again. An export that has
 begun now waits up to 15 s for the ledger.
+
+We tried again later, on an idle machine with cores to spare for the clients. There the gateway takes 19 ms, so most of
+the 52 ms was clients being woken on its core. A bare loop of `send` took 18 to 21 ms for 7 kB, 13 to 18 ms for 1 kB,
+12 to 14 ms from two threads and 15 to 18 ms from four. Threads would save 6 ms, and only without TLS, which means only
+on loopback. They were not adopted.
+
+## Stalled readers
+
+2,000 readers that stalled took a gateway to 756 MiB. Each could have 256 KiB waiting, and one that was catching up also
+held a page of 128 records while it waited. A limit on how many may catch up was rejected, because stalled ones would
+take every place. Now a reader writes what fits and lets go of the page, pages are shared in a cache of 2,048 records, and
+unsent bytes have one bound for all. With the same number, half of them catching up, it went from 101 to 155 MiB.
+
+Downloads had the same flaw as the rejected limit: two places, held for as long as the reader liked. There are eight, and a
+newcomer takes the place of a slow reader. Each export also has its own thread, since a waiting one used up one of the six
+that a two-core machine shares.
+
+## The creep
+
+Gateways were still growing after 70 minutes, which looked like a leak. `tracemalloc` over 16 hours at 100 times the speed
+found none. The Python heap was 9 MiB at 12 minutes, 15 at 78, 17 at 3 hours, 18 at 8 and 17 at 16. The first hour is the
+2,400 records kept for trends and alarms. After it come the alarm log's 4,096 entries, and the pool of connections to etcd,
+which grows to its busiest moment at 256 KiB each. All are bounded, so nothing was changed.

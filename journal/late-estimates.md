@@ -1,0 +1,45 @@
+# An estimate that lands after its deadline
+
+## The problem
+
+An outside check paused two ledger members 0.15 s after a window ended. Clients got `overdue` at 3.5 s, and
+then that window's estimate as an ordinary `record` at 8.3 s. A gateway that was paused or cut off did the same
+by itself. We had listed the first as a limit, and our checker passed both, because it read `decided_at`: a time
+inside the record, which says nothing of when anybody saw it.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Recall the write, or confirm it with a second | The second write can stall too ([failover.md](failover.md)). It does nothing for a paused gateway. |
+| Rewrite it as a refusal on the way out | A version is the same bytes from every gateway, and one gateway may have served it in time. |
+| Drop it from the stream | It breaks resuming by sequence, and the hash chain. |
+| **Label it where it arrives** | Chosen: event `late`, with the same id and bytes. |
+
+Lateness belongs to a pair, a record and a receiver, so the gateway and the Python client each judge it with the
+same class, `Deadlines`. Each gateway keeps its own list on disk for exports, as the bytes cannot carry it.
+
+## Four ways round the label
+
+- **Waking from a pause.** The gateway used to give queued records 0.3 s before it said `overdue`. Now an arriving
+  estimate first makes it announce whatever is due. So a `late` always follows an `overdue`, which is all that a
+  client of 0.2.0 needs, and a `record` leaves by 3.5 s, with half a second to travel.
+- **Connecting to a paused gateway.** The kernel accepts the request. The gateway wakes, reads the backlog, and only
+  then the request, so the backlog looks like history that it held. Calling everything of the last second "not held"
+  would mislabel a client that reconnects just after a `late`. The socket knows when the request really came
+  (`tcpi_last_data_recv`), and that is used.
+- **A cut between gateway and client.** TCP would deliver a `record` when the cut heals, however old.
+  `TCP_USER_TIMEOUT` of 3 s ends the connection instead. The same option drops stalled readers.
+- **A client that reconnects** gets history as `record`, though its user is still waiting for it. `follow` therefore
+  judges again as it hands each one over, and yields `Late`. That is a subclass of `Overdue` and not a flag on
+  `Published`, so that a program written for 0.2.0 takes the safe branch.
+
+What is left: a gateway that is stopped between judging an estimate and writing it, some 20 ms in every 2 s with a
+thousand clients, sends it as `record` when it wakes. No sender can close that gap. `watch` and `follow` do.
+
+## The checker
+
+It now uses arrival times alone. With gateways that never say `late` (`drill --plant late-as-current`), three ledger
+stalls gave four breaches, at 8.3 and 13.8 s. With the real ones, three each of `stall-ledger`, `pause-gateway` and
+`isolate-gateway` gave 6, 15 and 8 `late` events and no breach. It also fails a `late` that was not, or labelling
+everything would pass.

@@ -63,3 +63,5 @@ which saves starting an interpreter for each of 22 machines.
 - **A check slower than its history.** At 1,000 areas it had not finished 26 minutes in 20. Frames were compared area by
   area, and the simulator works out the whole grid for each block of time. Once the history outgrew its cache, it did so
   again for every area. One pass through time fixes that. Neighbouring windows also share their samples now.
+  What is left is the fit itself, 900 times a window. Checking only some windows would be faster, and was rejected: a breach
+  of P4 is rare, and would be in the others.

@@ -76,4 +76,5 @@ that a two-core machine shares.
 Gateways were still growing after 70 minutes, which looked like a leak. `tracemalloc` over 16 hours at 100 times the speed
 found none. The Python heap was 9 MiB at 12 minutes, 15 at 78, 17 at 3 hours, 18 at 8 and 17 at 16. The first hour is the
 2,400 records kept for trends and alarms. After it come the alarm log's 5,000 entries, and the pool of connections to etcd,
-which grows to its busiest moment at 256 KiB each. All are bounded, so nothing was changed.
+which grows to its busiest moment at 256 KiB each. All are bounded, so nothing was changed. Resident memory still
+rose by 0.9 and 2.1 MiB from hour 12 to hour 26 in two runs. That is outside the Python heap, and we have not traced it.

@@ -16,7 +16,7 @@ from swingwatch.drill.scoring import (
     judge_ranges_against_honest,
     moves_pct,
 )
-from swingwatch.estimator.area.monitor import Monitor as AreaMonitor
+from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.in_process import solve_in_process
@@ -44,7 +44,7 @@ class Run:
     first_right_s: float | None = None
 
 
-class Monitor:
+class SimulatedCluster:
     """The estimator with its memory, facing one world."""
 
     def __init__(self, case: Case, attack: str, grid: Grid | None = None) -> None:
@@ -55,7 +55,7 @@ class Monitor:
             liar.area: make_liar(liar.attack, liar.strength, liar.area, liar.colluders, case.seed)
             for liar in self.world.liars
         }
-        self._monitors: dict[int, AreaMonitor] = defaultdict(AreaMonitor)
+        self._monitors: dict[int, Monitor] = defaultdict(Monitor)
         self._reputation = b""
         self._named: set[int] = set()
 
@@ -107,35 +107,35 @@ class Monitor:
 
 
 def run_case(case: Case, with_peers: bool) -> list[Run]:
-    clean = Monitor(case, NO_ATTACK)
-    attacked = [Monitor(case, attack, clean.world.grid) for attack in case.attacks]
-    within_budget = [trial for trial in attacked if trial.run.attack != OVER_BUDGET]
-    honest_only = Monitor(case, NO_ATTACK, clean.world.grid)
+    clean = SimulatedCluster(case, NO_ATTACK)
+    attacked = [SimulatedCluster(case, attack, clean.world.grid) for attack in case.attacks]
+    within_budget = [cluster for cluster in attacked if cluster.run.attack != OVER_BUDGET]
+    honest_only = SimulatedCluster(case, NO_ATTACK, clean.world.grid)
     if within_budget:
         honest_only.roster = sorted(set(clean.roster) - within_budget[0].world.hostile)
-    trials = [clean, *attacked]
+    clusters = [clean, *attacked]
     for end_s in range(WINDOW_S + LEAD_S, case.last_end_s + 1, STEP_S):
         window = Window(end_s - WINDOW_S, end_s)
         fits = clean.observe(clean.roster, end_s)
         reference = honest_only.solve(end_s, fits)
-        ours = [trial.solve(end_s, fits) for trial in trials]
+        ours = [cluster.solve(end_s, fits) for cluster in clusters]
         if end_s < FIRST_END_S:  # these show the grid as it was before the event
             continue
         peers_turn = with_peers and (end_s // STEP_S + case.seed) % PEER_EVERY == 0
         peers_turn = peers_turn and bool(clean.world.answerable(end_s))
-        plain = [trial.solve_plainly() for trial in trials if peers_turn]
-        for number, trial in enumerate(trials):
-            truth = trial.world.truth(end_s)
+        plain = [cluster.solve_plainly() for cluster in clusters if peers_turn]
+        for number, cluster in enumerate(clusters):
+            truth = cluster.world.truth(end_s)
             score = _score(ours, number, window, truth)
-            if trial in within_budget:
+            if cluster in within_budget:
                 score.add(judge_against_honest(ours[number].modes, reference))
                 score.add(judge_ranges_against_honest(ours[number].withheld, reference))
             if peers_turn:
-                trial.run.beside[OURS].add(score)
-                trial.run.beside[PLAIN_ADMM].add(_score(plain, number, window, truth))
-                _run_central_peers(trial, window, truth)
-            trial.note(end_s, ours[number], score)
-    return [trial.run for trial in trials]
+                cluster.run.beside[OURS].add(score)
+                cluster.run.beside[PLAIN_ADMM].add(_score(plain, number, window, truth))
+                _run_central_peers(cluster, window, truth)
+            cluster.note(end_s, ours[number], score)
+    return [cluster.run for cluster in clusters]
 
 
 def _score(verdicts: list[Verdict], number: int, window: Window, truth: WindowTruth) -> Score:
@@ -146,10 +146,10 @@ def _score(verdicts: list[Verdict], number: int, window: Window, truth: WindowTr
     return score
 
 
-def _run_central_peers(trial: Monitor, window: Window, truth: WindowTruth) -> None:
-    if trial.world.liars:  # a central estimator has no area processes to lie to it
+def _run_central_peers(cluster: SimulatedCluster, window: Window, truth: WindowTruth) -> None:
+    if cluster.world.liars:  # a central estimator has no area processes to lie to it
         return
-    samples = [trial.samples(area, window.end) for area in trial.roster]
+    samples = [cluster.samples(area, window.end) for area in cluster.roster]
     for name, peer in CENTRAL_PEERS.items():
         record = central_record(peer, samples, window, truth.free_s, len(truth.modes))
-        trial.run.beside[name].add(judge(record, truth))
+        cluster.run.beside[name].add(judge(record, truth))

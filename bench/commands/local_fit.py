@@ -8,7 +8,7 @@ import numpy as np
 
 from bench.accuracy.cases import NO_ATTACK, Case
 from bench.accuracy.report import out_of, share, table, total
-from bench.accuracy.trial import Monitor
+from bench.accuracy.trial import SimulatedCluster
 from bench.consensus import windows
 from bench.local.bound import area_bounds_pct
 from bench.local.unruly import TWISTS
@@ -62,26 +62,26 @@ def _scores_table(title: str, scores: dict[str, Score]) -> str:
 
 
 def _twisted(case: Case) -> list[tuple[str, Score]]:
-    grid, scores = Monitor(case, NO_ATTACK).world.grid, []
+    grid, scores = SimulatedCluster(case, NO_ATTACK).world.grid, []
     for name, twist in TWISTS.items():
-        monitor = Monitor(case, NO_ATTACK, twist(grid, np.random.default_rng(case.seed)))
+        cluster = SimulatedCluster(case, NO_ATTACK, twist(grid, np.random.default_rng(case.seed)))
         for end_s in ENDS_S:
-            samples = [monitor.samples(area, end_s) for area in range(case.areas)]
-            scores.append((name, judge(_record(samples, end_s), monitor.world.truth(end_s))))
+            samples = [cluster.samples(area, end_s) for area in range(case.areas)]
+            scores.append((name, judge(_record(samples, end_s), cluster.world.truth(end_s))))
     return scores
 
 
 def _trials(case: Case) -> list[Trial]:
     trials = []
     for story in ("ringdown", "overlap"):
-        monitor = Monitor(replace(case, story=story), NO_ATTACK)
-        trials += [_trial(monitor, case, end_s) for end_s in (QUIET_END_S, *ENDS_S)]
+        cluster = SimulatedCluster(replace(case, story=story), NO_ATTACK)
+        trials += [_trial(cluster, case, end_s) for end_s in (QUIET_END_S, *ENDS_S)]
     return trials
 
 
-def _trial(monitor: Monitor, case: Case, end_s: int) -> Trial:
-    trial, truth = Trial(case.family), monitor.world.truth(end_s)
-    samples = [monitor.samples(area, end_s) for area in range(case.areas)]
+def _trial(cluster: SimulatedCluster, case: Case, end_s: int) -> Trial:
+    trial, truth = Trial(case.family), cluster.world.truth(end_s)
+    samples = [cluster.samples(area, end_s) for area in range(case.areas)]
     for name, change in VARIANTS.items():
         with change():
             trial.scores[name] = judge(_record(samples, end_s), truth)
@@ -90,7 +90,7 @@ def _trial(monitor: Monitor, case: Case, end_s: int) -> Trial:
         if fit := fit_window(own):
             trial.costs.append((fit.state, len(own), 1000 * (time.process_time() - began)))
     if answerable := [mode.index for mode in truth.modes if mode.answerable]:
-        bounds = [area_bounds_pct(monitor.world, a, end_s, truth.free_s) for a in range(case.areas)]
+        bounds = [area_bounds_pct(cluster.world, a, end_s, truth.free_s) for a in range(case.areas)]
         # A mode needs over a fifth of the areas as witnesses, and a margin for the liars.
         trial.bounds_pct = np.quantile(bounds, 0.3, axis=0)[answerable].tolist()
     return trial

@@ -8,7 +8,7 @@ from multiprocessing import get_context
 from typing import TypeVar
 
 from bench.accuracy.cases import GRIDS, HELD_OUT_FAMILY, NO_ATTACK, Case
-from bench.accuracy.trial import Monitor
+from bench.accuracy.trial import SimulatedCluster
 from swingwatch.estimator.model import LocalFit
 from swingwatch.simulator.truth import WindowTruth
 
@@ -25,11 +25,11 @@ def add_arguments(parser: argparse.ArgumentParser, grids: int) -> None:
 
 def ringdowns(case: Case) -> Iterator[tuple[dict[int, LocalFit], WindowTruth]]:
     """Every area's fit, and the truth, for the windows that have an answerable mode."""
-    monitor = Monitor(case, NO_ATTACK)
+    cluster = SimulatedCluster(case, NO_ATTACK)
     for end_s in ENDS_S:
-        if monitor.world.answerable(end_s):
-            fits = monitor.observe(range(case.areas), end_s)
-            yield {area: fit for area, fit in fits.items() if fit}, monitor.world.truth(end_s)
+        if cluster.world.answerable(end_s):
+            fits = cluster.observe(range(case.areas), end_s)
+            yield {area: fit for area, fit in fits.items() if fit}, cluster.world.truth(end_s)
 
 
 def over_grids(work: Callable[[Case], list[Result]], options: argparse.Namespace) -> list[Result]:

@@ -68,9 +68,8 @@ def _mean_starts(ringdown: Ringdown, waves: Complexes, folded: Floats) -> Comple
 
 
 def _residual_near(ringdown: Ringdown, poles: Complexes) -> Floats:
-    """The first channel's residual power within about 1 rad/s, which no model of noise can hide."""
+    """The first channel's residual power around each pole, which no model of noise can hide."""
     fit, omega = ringdown.fit, ringdown.spectrum.s.imag
-    near = np.exp(-0.5 * (omega - poles.imag[:, None]) ** 2)
+    near = np.exp(-0.5 * ((omega - poles.imag[:, None]) / tuning.RESIDUAL_RAD_S) ** 2)
     left = near @ (squared(fit.residual[: len(omega)]) * ringdown.noise.first_channel())
-    freedoms = near @ fit.freedoms[: len(omega)] - tuning.SEARCHED_FREEDOMS
-    return np.asarray(left / np.maximum(freedoms, 1e-3))
+    return np.asarray(left / (near @ fit.freedoms[: len(omega)]))

@@ -59,9 +59,9 @@ LIKENESS = 0.22  # the spread of decay rates about their trend, as a share
 TREND_RAD_S = 3.7  # where the usual decay rate has doubled
 
 # The standard error, set for coverage: journal/local-estimator.md.
-RESIDUAL_SHARE = 0.35  # of a mode's faintness, which adds to its error
-WEAKNESS, WEAKNESS_STRUCK = 0.7, 0.3  # and multiplies it; less if a disturbance picked the mode
-SEARCHED_FREEDOMS = 0.7  # that choosing the poles hides near each
+RESIDUAL_SHARE = 0.3  # of a mode's faintness, which adds to its error
+WEAKNESS, WEAKNESS_STRUCK = 0.7, 0.2  # and multiplies it; less if a disturbance picked the mode
+RESIDUAL_RAD_S = 1.5  # how far around a pole the residual tells its faintness
 LEAST_ERROR_PCT = 0.08  # no grid is exactly linear, or has only the modes that can be resolved
 BROAD_AND_FAINT = 1e-4  # set on the NPCC ringdown
 MAX_ERROR_PCT, MAX_ERROR_HZ = 4.5, 0.04  # of a vote

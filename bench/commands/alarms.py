@@ -77,6 +77,7 @@ def _run_grid(options: argparse.Namespace, seed: int) -> Tally:
 def _records(world: World, seconds: int) -> Iterator[Record]:
     span_s = 0.0, float(seconds)
     source = SimpleNamespace(
+        area_ids=list(range(world.areas)),
         start_s=0.0,
         end_s=span_s[1],
         spans=[span_s],

@@ -19,6 +19,7 @@ from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.history import event_index
 from swingwatch.gateway.history.node_changes import NodeState, NodeWatch
 from swingwatch.gateway.tokens import add_token
+from swingwatch.phasor.raw import RawRun
 from swingwatch.record import Exclusion, Source
 
 MARKUP = "<img src=x onerror=alert(1)> $x^$"
@@ -182,14 +183,14 @@ def test_a_reports_envelope_gives_a_free_modes_damping():
 
 
 async def test_waveforms_come_from_the_raw_samples_with_gaps_left_open(rig):
-    rig.stores.runs_of = lambda area, from_s, to_s: tone(area, from_s, to_s - 2)
+    rig.stores.runs_of = lambda area, from_s, to_s: tone(area, from_s, min(to_s, rig.end - 2))
     await rig.start(0)
-    path = f"/v1/areas/1/waveforms?from={rig.end - 10}&to={rig.end}"
+    path = f"/v1/areas/1/waveforms?from={rig.end - 70}&to={rig.end}"
     read = (await rig.get(path)).json
     assert [station["name"] for station in read["stations"]] == ["PMU 0", "PMU 1", "PMU 2"]
-    sent_hz = 60 + pmu.swing(rig.end - 10 + np.arange(240) / 30)[0]
-    assert read["frequency_hz"][:240] == pytest.approx(np.median(sent_hz, axis=0), abs=1e-3)
-    assert read["frequency_hz"][240:] == [None] * 60
+    sent_hz = 60 + pmu.swing(rig.end - 70 + np.arange(2040) / 30)[0]
+    assert read["frequency_hz"][:2040] == pytest.approx(np.median(sent_hz, axis=0), abs=1e-3)
+    assert read["frequency_hz"][2040:] == [None] * 60
     for bad in ("1/waveforms?from=0&to=601", "1/waveforms?from=5&to=5", "x/waveforms"):
         assert (await rig.get(f"/v1/areas/{bad}")).status == 400
 
@@ -271,7 +272,7 @@ async def test_the_stores_are_asked_to_keep_each_events_samples_by_its_gravity(r
 async def test_a_shape_from_raw_samples_has_each_areas_amplitude_and_phase(rig):
     def opposed(area, from_s, to_s):
         config, times_s = pmu.configuration(), np.arange(30 * from_s, 30 * to_s) / 30
-        hz = 60 + 0.01 * (area - 0.5) * np.cos(2 * np.pi * 0.7 * (times_s - from_s))
+        hz = 60 + 0.01 * (area - 0.5) * np.cos(2 * np.pi * 0.7 * (times_s - rig.end))
         content = pmu.frames(config, from_s, to_s, 0, frequency_hz=hz, angle_rad=np.nan)
         return [pmu.run_of(config, content)] if area < 3 else []
 
@@ -280,3 +281,16 @@ async def test_a_shape_from_raw_samples_has_each_areas_amplitude_and_phase(rig):
     rows = (await rig.get(f"/v1/shape?millihertz=700&end={rig.end}&areas=2")).json["areas"]
     along = {row["area"]: row["amplitude_mhz"] * np.cos(row["phase_rad"]) for row in rows}
     assert along == pytest.approx({0: -5, 1: 5, 2: 15}, abs=0.2)
+
+
+async def test_an_area_cannot_make_a_gateway_decode_without_bound(rig):
+    config = pmu.configuration(stations=500)
+    frame = pmu.frames(config, rig.end - 5, rig.end - 5 + 1 / 30, origin_s=0)
+    path = f"/v1/areas/1/waveforms?from={rig.end - 30}&to={rig.end}"
+    await rig.start(0)
+    for streams, status in [(1, 200), (500, 422)]:
+        runs = [pmu.run_of(config, frame, stream=str(number)) for number in range(streams)]
+        rig.stores.runs_of = lambda *_, runs=runs: runs
+        assert (await rig.get(path)).status == status
+    rig.stores.runs_of = lambda *_: [RawRun("a", b"junk", 0, b"junk", [0.0])]
+    assert (await rig.get(path)).status == 422

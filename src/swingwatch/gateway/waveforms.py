@@ -1,7 +1,7 @@
 """An area's raw samples as the waveforms that a person looks at."""
 
 import asyncio
-import warnings
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
@@ -15,10 +15,13 @@ from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
 from swingwatch.errors import UserError
 from swingwatch.gateway.signals import has_samples, phasor_of
 from swingwatch.phasor.buffer import SampleBuffer
+from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.raw import RawRun
 
 LONGEST_SPAN_S = 600
-MOST_BYTES = 16 << 20  # of frames, decoded at once
+PIECE_S, EDGE_S = 30, 1  # decoded at once, and more on each side for the filters
+MOST_BYTES = 48 << 20  # for a piece: about 800 stations
 MOST_TRACES = 64  # stations, and as many lines
 AT_ONCE = 2
 SHAPE_AREAS = 16
@@ -41,20 +44,33 @@ class WaveformReader:
         self._archive, self._turns = archive, asyncio.Semaphore(AT_ONCE)
 
     async def read(self, area: int, from_s: int, to_s: int) -> Waveforms:
-        """Raises ArchiveUnavailable, or UserError if that is too much to draw."""
-        runs, size, is_whole = [], 0, True
-        async with self._turns:
-            try:
-                async with aclosing(self._archive.replay(area, from_s, to_s)) as replay:
-                    async for run in replay:
-                        runs.append(run)
-                        if (size := size + len(run.frames)) > MOST_BYTES:
-                            raise UserError(f"area {area} has too many samples for so long a span")
-            except MissingSpans:
-                is_whole = False
-            waveforms = await asyncio.to_thread(_decode, area, runs, from_s, to_s)
-        waveforms.is_whole = is_whole
-        return waveforms
+        """Raises ArchiveUnavailable, or UserError if its frames cannot be drawn."""
+        read = Waveforms(area, from_s, np.full((to_s - from_s) * RATE_HZ, np.nan))
+        for start_s in range(from_s, to_s, PIECE_S):
+            end_s = min(to_s, start_s + PIECE_S)
+            async with self._turns:
+                runs = await self._runs(read, start_s - EDGE_S, end_s + EDGE_S)
+                await asyncio.to_thread(_decode_into, read, runs, start_s, end_s)
+        return read
+
+    async def _runs(self, read: Waveforms, from_s: int, to_s: int) -> list[RawRun]:
+        """An area may lie, so what it would take to decode them is bounded as they come."""
+        runs, size_bytes, streams = [], 0, set()
+        try:
+            async with aclosing(self._archive.replay(read.area, from_s, to_s)) as replay:
+                async for run in replay:
+                    runs.append(run)
+                    size_bytes += len(run.frames)
+                    if (stream := (run.stream, run.configuration)) not in streams:
+                        streams.add(stream)  # it gets room for the whole span, however few it sent
+                        size_bytes += _bytes_a_second(run) * (to_s - from_s)
+                    if size_bytes > MOST_BYTES:
+                        raise UserError(f"area {read.area} sends too much to draw")
+        except MissingSpans:
+            read.is_whole = False
+        except FrameError as error:
+            raise UserError(f"area {read.area}'s frames cannot be read: {error}") from None
+        return runs
 
     async def read_all(self, areas: Iterable[int], from_s: int, to_s: int) -> list[Waveforms]:
         """Those that can be had."""
@@ -83,22 +99,38 @@ def spread_over(roster: Sequence[int], first: Iterable[int]) -> list[int]:
     return [area for area in dict.fromkeys(ranked) if area in roster][:SHAPE_AREAS]
 
 
-def _decode(area: int, runs: list[RawRun], from_s: int, to_s: int) -> Waveforms:
-    buffer = SampleBuffer(keep_s=to_s - from_s + 1)
-    for run in runs:
-        buffer.add(run)
-    names, samples_hz = buffer.named_samples(from_s, to_s)
+def _bytes_a_second(run: RawRun) -> int:
+    layout = layout_of(run.configuration)
+    return layout.frame_bytes * max(RATE_HZ, layout.configuration.rate)
+
+
+def _decode_into(read: Waveforms, runs: list[RawRun], from_s: int, to_s: int) -> None:
+    buffer, padded = SampleBuffer(keep_s=PIECE_S + 3 * EDGE_S), (from_s - EDGE_S, to_s + EDGE_S)
+    try:
+        for run in runs:
+            buffer.add(run)
+    except FrameError as error:
+        raise UserError(f"area {read.area}'s frames cannot be read: {error}") from None
+    names, samples_hz = buffer.named_samples(*padded)
     if not names:
-        return Waveforms(area, from_s, np.full((to_s - from_s) * RATE_HZ, np.nan))
-    with warnings.catch_warnings(action="ignore"):  # of instants at which no station is good
-        median_hz = np.nanmedian(samples_hz, axis=0)
-    terminals = buffer.terminals(from_s, to_s)
-    lines_mw = _by_name(list(terminals.names), terminals.mw) if terminals else {}
-    return Waveforms(area, from_s, median_hz, _by_name(names, samples_hz), lines_mw)
+        return
+    inner = slice(EDGE_S * RATE_HZ, -EDGE_S * RATE_HZ)
+    place = slice((from_s - read.start_s) * RATE_HZ, (to_s - read.start_s) * RATE_HZ)
+
+    def put(traces: dict[str, Floats], row_names: Sequence[str], rows: Floats) -> None:
+        for name, row in zip(_distinct(row_names), rows, strict=True):
+            if name not in traces and len(traces) < MOST_TRACES:
+                traces[name] = np.full(len(read.frequency_hz), np.nan)
+            if name in traces:
+                traces[name][place] = row[inner]
+
+    known = np.isfinite(samples_hz[:, inner]).any(axis=0)
+    read.frequency_hz[place][known] = np.nanmedian(samples_hz[:, inner][:, known], axis=0)
+    put(read.stations_hz, names, samples_hz)
+    if terminals := buffer.terminals(*padded):
+        put(read.lines_mw, terminals.names, terminals.mw)
 
 
-def _by_name(names: list[str], rows: Floats) -> dict[str, Floats]:
-    named: dict[str, Floats] = {}
-    for number, (name, row) in enumerate(zip(names[:MOST_TRACES], rows, strict=False), 1):
-        named[name if name and name not in named else f"{name} #{number}"] = row
-    return named
+def _distinct(names: Sequence[str]) -> list[str]:
+    counts = Counter(names)
+    return [n if n and counts[n] == 1 else f"{n} #{at}" for at, n in enumerate(names, 1)]

@@ -2,6 +2,7 @@
 
 **Problem.** Each area must vote on damping from 20 minutes of load noise, alone, in a few milliseconds.
 The goal was an error within 1.5 times √(ζ / ωT). Current figures are in [the manual](../docs/ambient.md).
+This is the one-area design, which [pairs](ambient-pairs.md) and [the checks](ambient-checks.md) built on.
 
 ## What an area can see
 
@@ -47,8 +48,8 @@ a few more modes. Skew stays, with a prior of 0.1: the simulator's loads are ind
 holding it at 0 looks better, and real ones are not. A lower threshold split true peaks and published
 fewer modes (68% against 75% on close grids).
 
-The best subspace variant, on one channel with 30 lags and shift invariance, stays in
-`lab/ambient/rivals.py`. Through the witness rule it is as accurate, and publishes 69% against 81%.
+The best subspace variant, on one channel with 30 lags and shift invariance, was as accurate
+through the witness rule, and published 69% against 81%. N4SID in each area published 67%.
 
 ## What went wrong
 

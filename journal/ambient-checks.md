@@ -1,0 +1,54 @@
+# Checking the ambient model over time
+
+**Problem.** A spectrum cannot tell why a peak is as wide as it is. A 2% mode whose frequency moved read over
+6%, a wandering tone read as a 2% mode, and a mode that had fallen to 2% ten minutes before read up to 4.7%.
+Of 952 readings in the ambient traps, 50 were wrong.
+
+The fitted model gives the blend of a pair's traces that holds one peak and the least of all else. Each check
+looks at that signal over time. The limits come from six recordings of each trap and 50 healthy grids.
+
+| Question | Statistic | Healthy | The trap |
+|---|---|---|---|
+| A tone? | Its size varies less than Rayleigh's law says, in deviations | under 2.5 in 99 of 100 | 8 at 20 minutes, 6 at 7 |
+| Does it drift? | Power sways between the peak's sides, in deviations | under 1 in 90 of 100 | 5 at 20 minutes, 3.4 at 7 |
+| And then | Gain in likelihood with the drift taken out, a degree of freedom | up to 1 | 1.6 to 6 |
+
+Neither has power at 200 s: the drifting mode then read 5 to 8% in half of the recordings. So nothing is
+published from under 280 s, and only a range is given.
+
+Following a drift also follows some of the mode's own phase noise, and leaves some drift. The two roughly cancel
+(1.4 to 2.8 for 2), but the fit's error knows of neither, so it is doubled. Beside a wandering tone, a 7% mode read
+about 5.5%, as a resonance has wider skirts than the tone. That error is doubled too.
+
+## A fall in damping
+
+Load noise drives a mode as hard whatever its damping, so a fall from 9% to 2% raises its power 4.5 times, in a
+band that gets narrower. A likelihood ratio between the powers before and after each moment finds that with no
+model, for a millisecond. The mode is then fitted again on the samples since, with a prior on its drive.
+
+- **The old test for disturbances would have cut the fall out**, as loud. Loudness is now judged on what a short
+  predictor cannot foresee, which a fall leaves as it was. One limit replaced two.
+- **A median is too slow.** Pairs near a node notice late, and with liars voting calm, three quarters of the
+  honest pairs must agree to move it. So about a quarter of the areas are enough to withhold the old figure and warn.
+- **The 95% limit was too slow.** Asking each changed vote's interval to end under 5% gave a median of 216 s to the
+  alarm on ten grids. Those votes have passed a test at 1 in 100,000 already. One standard error gave 120 s, and no
+  alarm in 30 quiet hours.
+- **A lower limit for a change**, 9.5 for 12, gave 96 s and no alarm either, but four stray notices. It stays at 12,
+  as real loads are less steady than the simulator's.
+- **Slow modes hid a fall for ten minutes** (3.7 and 3.9% at 0.2 and 0.27 Hz). Where the average is under 5% already,
+  half the evidence will do. The price is that a steady 3% mode is now and then withheld as `changing`.
+
+A faint tone that starts on a mode looks like a fall for minutes, and raises the same alert. It is not published
+as a damping until 560 s have passed, by when its steadiness shows.
+
+## Bursts
+
+The search for gated sines was kept, on the pair's blend. Subtracting a burst with the mode's own shape failed,
+with 8 of 16 grids misleading under a tone that sounds 2 minutes in 6: a forced swing has a shape of its own, and the
+pair had given it a resonance of its own. With a separate size in each area there were 2. Two peaks at one
+frequency are now a reason for doubt in themselves.
+
+## The false warning on a quiet grid
+
+"May be poorly damped" meant that the votes' median could be under 5%, and any sharp peak could vote, however
+rough. Chance peaks are sharp. The warning now needs more votes than liars can spoil, each a standard error under 5%.

@@ -1,0 +1,74 @@
+# Pairs of areas in the ambient series
+
+**Problem.** One area sees a grid's modes mixed. On the `damped` family, whose modes are at 13 to 29%
+and overlap, the one-area fit published 6% of the visible modes. Current figures, with every rival, are in
+[the manual](../docs/ambient.md). The figures here are from the tuning grids, of 40 areas with f = 4.
+
+## Who is paired with whom
+
+A liar spoils every vote that its trace enters. With disjoint pairs it spoils one of n/2 votes. On a ring,
+where each area reads one trace and is read by one, it spoils two of n. The share is the same, and so was
+the result: 70% of the damped modes published either way, and 61 against 54% under attack.
+
+The ring won on plumbing. Every area still casts its own vote, with its own amplitude and phase, so the
+record, the rounds and the witness rule stay as they are, at a budget of 2f. An odd count needs no
+special case. Each area has one link in and one out, and no two must agree on anything. Disjoint pairs
+would halve the CPU only if one of the two did not vote, and then half of a mode's shape would be missing.
+
+Groups of three put 30% of the votes in doubt, and were not built.
+
+Two ways to win back the doubled budget were thought through and dropped:
+
+- *A liar's two votes are neighbours on the ring.* But among n votes there are about n/4 neighbours that
+  are both below the median, and it needs only n/10.
+- *Let each report say whether it is paired.* Liars could then change the budget, and step 4 of the proof
+  needs the honest run to have the same one. So the budget is always 2f, even where nobody has a partner.
+
+## A partner that is gone
+
+If its reader abstained, a lost machine would silence twice its areas. So the reader fits alone. In the run
+that P4 compares with, the reader of an *absent* area must abstain instead: if it voted alone there, each
+liar would remove one vote and replace another, and the doubt would be 3f.
+
+## The model
+
+A 2 x 2 cross-spectrum, fitted by Whittle's likelihood. Each resonance has one shape in the two areas.
+
+| Step | Damped: published; under attack | Error, rms points |
+|---|---|---|
+| One area, this code | 32%; 23% | 3.8 |
+| Pairs, resonances added at a gain of 3 | 45%; 37% | 2.3 |
+| The same, started from the true poles | 75%; 56% | 2.4 |
+| A sharp peak must gain more than a blunt one | 63%; 49% | 2.7 |
+| A prior that a grid's modes are damped alike | 70%; 56% | 2.1 |
+| Gain 7, correlated drives, more steps (30 grids from here on) | 69%; 62% | 1.7 |
+
+- **The search mattered more than the likelihood.** All areas share one draw of the load noise, so a chance
+  peak on a wide mode's back is found by most pairs, and passes for a mode with 30 witnesses. At a gain of
+  4, 32 such phantoms were listed beside 141 modes. At 7 there are 6.
+- **Stopping early costs coverage.** Three steps after each new resonance published 57%, and eight 69%.
+  Votes scatter where fits stop at different places.
+- **The floor stole a mode.** With a loose prior, the common motion's resonance moved up to 0.175 Hz and took
+  the lowest mode, in half of the pairs.
+- **Independent drives were a wrong guess, and the simulator hid it.** Its loads drive modes independently.
+  When half of the drive was shared, the model explained the cross terms with four to six further resonances,
+  and read 7, 5 and 3% as about 3.5, 3 and 2.5. The outside simulator's western grid showed the same. A
+  correlation between every two drives mended it (6.8, 5.0, 3.1) and cost nothing on the others. Estimating
+  their spread from the data, by MacKay's rule, added nothing.
+- **The prior on like damping is a trade.** At a spread of 0.12 with a lighter tail, damped grids gained 5
+  points, and intervals held only 75% of the time on grids whose dampings are drawn independently. At 0.2
+  they hold 96%. It never pulls up a reading that is under 5%.
+
+## What lost
+
+- **Pooling covariances through consensus.** Areas can share only their own covariances without sharing
+  traces. A sum of them averages noise that is the same noise everywhere, and knows nothing of who swings
+  against whom. With no liars, and the truth to pick its poles, its error was 5.3 points at best.
+- **Angles** hold what frequencies hold, with other noise. The bench's row with no sensor noise bounds the gain.
+- **Line flows** give the far end's frequency at no cost in trust. But most lines stay inside a coherent
+  region. The bench's row for a perfect measurement of the best line bounds the gain.
+
+## A partner's trace is hostile input
+
+Three thousand fits with scaled, copied, clipped, infinite and tone-filled traces raised nothing, but the
+slowest took 0.47 s. So a fit starts only in the first second after a window closes.

@@ -32,7 +32,8 @@ model, for a millisecond. The mode is then fitted again on the samples since, wi
   honest pairs must agree to move it. So about a quarter of the areas are enough to withhold the old figure and warn.
 - **The 95% limit was too slow.** Asking each changed vote's interval to end under 5% gave a median of 216 s to the
   alarm on ten grids. Those votes have passed a test at 1 in 100,000 already. One standard error gave 120 s, and no
-  alarm in 30 quiet hours.
+  alarm in 30 quiet hours. But 24 further hours had one: a 6.5% mode swelled by chance, and read 2.6 to 3.8% over
+  three minutes. So those votes must also read under 3%.
 - **A lower limit for a change**, 9.5 for 12, gave 96 s and no alarm either, but four stray notices. It stays at 12,
   as real loads are less steady than the simulator's.
 - **Slow modes hid a fall for ten minutes** (3.7 and 3.9% at 0.2 and 0.27 Hz). Where the average is under 5% already,

@@ -64,9 +64,15 @@ A 2 x 2 cross-spectrum, fitted by Whittle's likelihood. Each resonance has one s
 - **Pooling covariances through consensus.** Areas can share only their own covariances without sharing
   traces. A sum of them averages noise that is the same noise everywhere, and knows nothing of who swings
   against whom. With no liars, and the truth to pick its poles, its error was 5.3 points at best.
-- **Angles** hold what frequencies hold, with other noise. The bench's row with no sensor noise bounds the gain.
-- **Line flows** give the far end's frequency at no cost in trust. But most lines stay inside a coherent
-  region. The bench's row for a perfect measurement of the best line bounds the gain.
+- **Angles** hold what frequencies hold, with other noise. With no sensor noise at all, nothing more was published.
+
+## Not built: line flows
+
+A line's flow gives the far end's frequency at no cost in trust. We expected little, as most lines stay inside a
+coherent region. But an area with a perfect measurement of its best line, at a budget of f, published 70% of the
+damped modes against the ring's 60%, though with half as much error again and more phantoms. The budget can be f only
+if no area uses a partner, so a grid where some areas lack currents could not have it. The better use is as a
+third signal in a pair, which needs a 3 x 3 model.
 
 ## A partner's trace is hostile input
 

@@ -72,6 +72,14 @@ def test_a_fall_is_seen_without_a_new_search():
     assert reading(earlier.local)[DAMPING_PCT] > 7 > 3 > reading(later.local)[DAMPING_PCT]
 
 
+def test_a_peak_that_has_gone_is_not_looked_for_elsewhere():
+    for rng in map(np.random.default_rng, SEEDS):
+        traces = pair_with(rng, changing_swing(rng, 0.55, 3.0) * (TIMES_S < 900))
+        fit = fit_trace(*traces)
+        assert_finds(fit, (0, 2))
+        assert (abs(fit.modes[:, HZ, None] - (0.3, 0.55, 0.8)).min(1) < 0.15).all()
+
+
 def test_loads_that_all_grow_change_no_mode():
     for rng in map(np.random.default_rng, SEEDS):
         louder = np.where(TIMES_S < 1000, 1, 1.5)

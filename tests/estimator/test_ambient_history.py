@@ -94,3 +94,15 @@ def test_only_its_owner_can_read_the_trace(tmp_path, samples):
     path = tmp_path / "area" / "ambient.trace"
     tended(path, samples, 50, 52)
     assert [each.stat().st_mode & 0o777 for each in (path, path.parent)] == [0o600, 0o700]
+
+
+def test_a_fit_that_fails_costs_only_its_vote(tmp_path, samples, monkeypatch, caplog):
+    area = tended(tmp_path / "trace", samples, 50, 400)
+    with monkeypatch.context() as patch:
+        patch.setattr("swingwatch.nodes.area_ambient.fit_traces", lambda *_: 1 / 0)
+        for now_s in range(400, 418):
+            area.tend(now_s)
+    assert (area.fit(418), len(caplog.records)) == (None, 1)
+    for now_s in range(418, 436):
+        area.tend(now_s)
+    assert len(area.fit(436)[0].modes) >= 3

@@ -181,6 +181,11 @@ def test_a_fall_that_a_third_have_noticed_is_a_warning_and_not_a_safe_figure():
     assert [round(mode.frequency_hz, 2) for mode in verdict.modes] == [0.8]
 
 
+def test_a_healthy_modes_chance_swell_is_withheld_without_a_warning():
+    (entry,) = solved([(3.3, 1, 180)] * 24 + [(6.5, 0.6, 1200)] * 16).withheld
+    assert (entry.reason, entry.may_be_poorly_damped) == ("changing", False)
+
+
 def test_a_rough_reading_is_no_warning_for_being_low():
     (entry,) = solved([(3, 1.5, 1200)] * 40).withheld
     assert (entry.reason, entry.may_be_poorly_damped) == ("too_uncertain", False)

@@ -48,8 +48,11 @@ class AreaAmbient:
         elif (due := newest_piece(now_s - self._delay_s)) != self._fitted and is_early:
             eras = {(number + self._turn) // PIECES_A_BASELINE for number in (due, self._fitted)}
             baseline = self._fit.baseline if self._fit and len(eras) == 1 else None
-            self._fit = fit_traces(self.own.trace(due), self.partner.trace(due), baseline)
-            self._fitted = due
+            self._fit, self._fitted = None, due
+            try:
+                self._fit = fit_traces(self.own.trace(due), self.partner.trace(due), baseline)
+            except Exception:  # whatever a partner sends, it must not cost the area its windows
+                log.exception("the ambient fit failed, so this area casts no vote for now")
 
     def fit(self, end: int) -> tuple[LocalFit, int] | None:
         """The newest fit and its span, unless it is too old to speak for `end`."""

@@ -57,13 +57,12 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
     # More than liars can spoil, with room for honest votes that strayed.
     enough = hostile + round(tuning.STRAY_SHARE * len(estimates.valid))
     is_grave = pct < tuning.EMERGENCY_PCT and span_s > 2 * tuning.LEAST_SPAN_S
-    warns = (high < tuning.ALERT_PCT or is_grave) and is_low.sum() > enough
     is_rough = error_pct > tuning.MAX_ERROR_SHARE * pct or span_s < tuning.LEAST_SPAN_S
     if is_rough and objection != "too_few_witnesses":
         objection = "too_uncertain"
     if (recent := _since_a_change(peak, estimates)).sum() > enough:
         # The areas that see the mode best notice first, and the others still vote for the past.
-        warns |= np.sum(recent & is_low) > enough
+        is_grave |= np.sum(recent & is_low & (pcts < tuning.EMERGENCY_PCT)) > enough
         lows, highs = _interval_pct(pcts[recent], errors_pct[recent])
         low, high = min(low, float(np.median(lows))), max(high, float(np.median(highs)))
         recent_s, differs = float(np.median(spans_s[recent])), abs(np.median(pcts[recent]) - pct)
@@ -75,7 +74,7 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
         objection=objection,
         error_pct=error_pct,
         margins_pct=(pct - low, high - pct),
-        may_be_poorly_damped=bool(warns),
+        may_be_poorly_damped=bool((high < tuning.ALERT_PCT or is_grave) and is_low.sum() > enough),
         span_s=round(span_s),
     )
 

@@ -27,7 +27,9 @@ class Envelope:
         hz, areas = frequencies_hz(stretch.transforms), len(stretch.signals)
         self.offsets_hz = np.fft.fftfreq(2 * (len(hz) - 1) // STEP_TICKS, STEP_S).astype(np.float64)
         centre_hz = np.exp(model.rows[rows[0], LOG_HZ])
-        self.bins = np.rint((centre_hz + self.offsets_hz) / hz[1]).astype(np.int64).clip(1)
+        self.bins = (
+            np.rint((centre_hz + self.offsets_hz) / hz[1]).clip(1, len(hz) - 1).astype(np.int64)
+        )
         self.hz = hz[self.bins]
         self.known = stretch.weights[::STEP_TICKS]
         shape = model.shapes[rows[0] - 1]

@@ -70,4 +70,5 @@ def refitted(model: Model, rows: Ints, hz: float, spectrum: Spectrum) -> Model:
     spreads = model.errors.without(rows).extended(MODE_SPREADS, tuning.CORRELATION_SPREAD)
     spreads.rows[0, LEVEL] = spreads.rows[-1, LOG_DRIVE] = tuning.DRIVE_SPREAD
     spreads.rows[-1, LOG_RATIO] *= 3
+    spreads.rows[-1, LOG_HZ] = tuning.NEAR_REACH_HZ / hz  # or one that has gone would wander off
     return Model(spectrum, means, means, spreads).refined(12, 0.3)

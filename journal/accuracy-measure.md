@@ -52,7 +52,7 @@ eigenvalue at +0.085/s, and ran away in the one fault that was tried.
 
 ## Spending the held-out seeds
 
-With the [new fit](blow-phases.md), the held-out suite answered 96.1%, but showed three faults that
+With the [new fit](disturbance-phases.md), the held-out suite answered 96.1%, but showed three faults that
 the tuning grids had not. One quiet window in 5,000 had a growing mode, at −1.8 ± 1.6 points. On
 TOPS's Kundur system 6 of 76 modes were false, all over 20% with errors of 1.4 to 5.4 points, which a
 wider limit on the error had let in. And a slowly growing mode was withheld as its own earlier tone.

@@ -51,7 +51,7 @@ that goes unnoticed. The prior would also punish sensors with unequal delays.
 answered 39%, against 42% for the real thing. Computing an area's own bound settled it: about half of
 those modes cannot be measured to one point from one area. Pooling areas would measure them, but the
 bound on what liars can do rests on estimates that are made apart. Voting in fixed pairs of areas was
-the one idea left. It gained a point, and [tying the modes' phases](blow-phases.md) gained more.
+the one idea left. It gained a point, and [tying the modes' phases](disturbance-phases.md) gained more.
 
 **That a tone on a mode could be told from the window.** At 0.18 Hz, what one pole leaves unexplained of
 the two is smaller than the mode's own ambient. A forced companion pole inflated the errors of
@@ -59,7 +59,7 @@ everything else. The area now reports the tone from before the onset, and the co
 
 **That the filtered data would do as regressors** in the problem that ADMM solves, as in
 Sanathanan-Koerner iteration. Their noise biased the joint minimum low, and ADMM did worse than the
-plain median of the ballots: of 677 modes, 17 were over a point wrong, against 15. With a ringdown
+plain median of the local estimates: of 677 modes, 17 were over a point wrong, against 15. With a ringdown
 refitted at the plan's poles as regressors (a Gauss-Newton step), 12 were, and the rms error fell from
 0.33 to 0.29 points. That step overshoots a wrong plan by 40%. The area's own fitted ringdown does not,
 needs no refit, and is as good: 0.286 against 0.289 points rms over 692 modes.

@@ -1,4 +1,4 @@
-# Tying the modes' phases to one blow
+# Tying the modes' phases to one disturbance
 
 ## The problem
 
@@ -11,7 +11,7 @@ neighbours use that freedom to imitate a change in each other's damping.
 
 The belief was that one area's sensors are too alike, and that voting in fixed groups would cure it.
 Each area fitted its partners' channels with its own, on 176 tuning grids (2,607 answerable modes).
-A liar then spoils as many ballots as a group has members, so the rule allowed for that many.
+A liar then spoils as many local estimates as a group has members, so the rule allowed for that many.
 
 | Channels in a fit | Median is right | Certified | On damped grids | CPU, ms |
 |---|---|---|---|---|
@@ -28,16 +28,16 @@ modes at 15% that is about 8, however many sensors there are.
 
 ## What helps: fewer unknowns
 
-One blow starts all modes at one instant, and the shapes of swing modes are nearly real. So each
-residue's phase is, up to its sign, a line in frequency: an offset for the kind of blow, and a slope
+One disturbance starts all modes at one instant, and the shapes of swing modes are nearly real. So each
+residue's phase is, up to its sign, a line in frequency: an offset for the kind of disturbance, and a slope
 for its time. A fit that was told the true poles showed what that is worth, on the short and damped
 windows only:
 
 | Prior, for one area | Damped (351 modes) | Crowded (113) |
 |---|---|---|
 | None | 61.8% | 73.5% |
-| Phases within 0.05 rad of the line, from 0.5 s after the blow | 71.2% | 93.8% |
-| The same, from the blow itself | 73.8% | 96.5% |
+| Phases within 0.05 rad of the line, from 0.5 s after the disturbance | 71.2% | 93.8% |
+| The same, from the disturbance itself | 73.8% | 96.5% |
 | The same, with the offset free | 75.5% | 94.7% |
 | Phases free, decay rates near a + bω² | 72.1% | 88.5% |
 
@@ -54,14 +54,14 @@ together, and leave the modes free of each other.
 | Free phases | 5.5 |
 | The prior, added to a finished fit | 5.1 |
 | and a score test that adds missing modes on the line | 4.5 |
-| Keeping weak poles longer, dropping one of two rivals at a time, starting nearer the blow | 4.0 |
+| Keeping weak poles longer, dropping one of two rivals at a time, starting nearer the disturbance | 4.0 |
 | A trend of decay rates that rises as a + bω², not as √ω | 3.7 |
 | [Onsets timed by a forecast](onsets.md) | 3.4 |
 
 The prior alone gave little. Its worth is that a pole with one unknown a channel can be found where
 one with two cannot. Constants were set by two fractional factorial designs, of 64 and 32 runs, since
 one run's noise (0.08) was as large as most effects. The largest was the number of passes, which is
-why the fit [moved to C](native-fit.md). On 264 fresh grids of 40 areas, with the
+why the fit [moved to C, for a time](python-fit.md). On 264 fresh grids of 40 areas, with the
 [wider witness rule](witness-rule.md), the share under attack went from 92.0% to 96.0%.
 
 A third channel, useless with free phases, now gains 0.35 point and doubles the cost. Using it only
@@ -78,11 +78,11 @@ TOPS, whose machines have exciters and governors, the share moved by 1 point.
 
 - **Leaving the decay prior in the reported value** gained 0.2 point, and on grids with random phases
   took misleading modes from 0 to 0.45%. It still steadies only the neighbours.
-- **Learning the noise from before the blow too.** It halved the spurious poles, but the loss rose
+- **Learning the noise from before the disturbance too.** It halved the spurious poles, but the loss rose
   by 0.2 to 1.0 at every setting. The likely cause is that 8 s smear the narrow peaks.
 - **Correcting the bias.** Rough votes on heavily damped modes are low by about 0.35 of their error.
   Adding that back changed the loss by 0.01.
-- **Fitting again from the blow's fitted time** gained 0.15 for half as much CPU again, and better
+- **Fitting again from the disturbance's fitted time** gained 0.15 for half as much CPU again, and better
   onsets gained the same.
 - **A fixed local pole in place of the polynomial background, or more bins:** nothing.
 - **A low threshold for keeping poles** helps while modes are sought, but left a spurious vote in 30%

@@ -64,7 +64,7 @@ def test_a_mode_that_fails_is_withheld_with_the_areas_own_median(pct, warned):
         (everyone(LocalFit("quiet")), "quiet"),
         (everyone(LocalFit("disturbance_in_progress")), "disturbance_in_progress"),
         (everyone(LocalFit("too_uncertain")), "too_uncertain"),
-        (everyone(fit_of([(0.4, 15, 3.4)])), "too_uncertain"),
+        (everyone(fit_of([(0.4, 15, 4)])), "too_uncertain"),
         (everyone(LocalFit("quiet"), 20), "too_few_areas"),
         (honest_fits(26), "too_few_areas"),
         (

@@ -152,5 +152,10 @@ def test_a_rough_mode_is_published_if_its_interval_rules_out_a_tone():
     assert told(swing(1.9, error=0.97)) == "too_uncertain"
 
 
+def test_just_after_a_fault_it_is_enough_that_its_range_does():
+    assert told(*FAULT, rung(1.9, error=0.97)) == "natural"
+    assert told(*FAULT, rung(1.2, error=0.97)) == "too_uncertain"
+
+
 def test_a_rough_swell_is_not_published_as_a_growing_mode():
     assert told(*FAULT, rung(-1.8, error=0.9)) == "forced_or_undamped"

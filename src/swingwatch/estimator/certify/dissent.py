@@ -57,7 +57,7 @@ def with_islands(candidate: Candidate, islanded: Flags, hostile: int) -> Candida
     if candidate.objection or min(apart.sum(), (~apart).sum()) <= hostile:
         return candidate
     main_pct, island_pct = (np.median(peak.votes[part, DAMPING_PCT]) for part in (~apart, apart))
-    if abs(main_pct - peak.median_pct) <= OWN_PCT:
+    if abs(main_pct - peak.median_pct) <= max(OWN_PCT, candidate.error_pct / 2):
         return candidate
     low_pct, high_pct = sorted((float(main_pct), float(island_pct)))
     below_pct, above_pct = candidate.range_margins_pct or candidate.margins_pct

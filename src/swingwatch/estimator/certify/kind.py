@@ -46,6 +46,8 @@ def classify(
     if not track.driven and (in_company if history.span_s < WINDOW_S else is_new and company > 2):
         track = structs.replace(track, rung=True)
     kind = _kind(track, candidate, others, hostile)
+    if track.rung and history.span_s < WINDOW_S and _roughly_decays(candidate):
+        kind = "natural"
     # A tone that swells and fades fails the check in few areas, but seldom looks like a ringdown.
     rings_down = pct > (0 if track.rung or in_company else POORLY_DAMPED_PCT) and not track.driven
     # Areas fail whatever lies where a tone was before the disturbance, the tone itself included.
@@ -85,6 +87,12 @@ def _kind(track: Track, candidate: Candidate, others: list[Candidate], hostile: 
             clear = abs(pct) > CLEAR_ERRORS * max(travel, 0.1) * error_pct
             return "natural" if clear and mean_pct > STEADY_PCT else None
     return "forced" if abs(pct) < error_pct else None
+
+
+def _roughly_decays(candidate: Candidate) -> bool:
+    """Just after a disturbance even a loud mode is rough, so its range is enough to go by."""
+    below_pct, _ = candidate.range_margins_pct or candidate.margins_pct
+    return candidate.error_pct > SHARP_ERROR_PCT and candidate.peak.median_pct > below_pct
 
 
 def _objection(candidate: Candidate, kind: Kind, track: Track) -> str | None:

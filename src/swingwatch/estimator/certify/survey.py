@@ -16,7 +16,7 @@ from swingwatch.estimator.certify.tracks import carried_on, interrupted
 from swingwatch.estimator.certify.witness import Peak, Poll
 from swingwatch.estimator.consensus.memory import History
 from swingwatch.estimator.report import LocalEstimates
-from swingwatch.estimator.tuning.certify import MAX_ERROR_HZ, MAX_ERROR_PCT
+from swingwatch.estimator.tuning.certify import MAX_ERROR_HZ, MAX_ERROR_PCT, MAX_ERROR_SHARE
 from swingwatch.record import Notice
 
 
@@ -54,7 +54,7 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
     disturbed = _disturbed(estimates, hostile)
     if has_quorum and disturbed == 1:
         objection = "disturbance_in_progress"
-    elif has_quorum and error_pct > min(MAX_ERROR_PCT, 100 * MAX_ERROR_HZ / peak.hz):
+    elif has_quorum and error_pct > _useful_error_pct(peak):
         objection = "too_uncertain"
     # The areas that missed an onset fit across it, and do not know how wrong they are.
     widened = 1 + disturbed
@@ -68,6 +68,11 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
         range_margins_pct=(widened * below_pct, widened * above_pct),
         may_be_poorly_damped=may_be_poorly_damped(peak, hostile),
     )
+
+
+def _useful_error_pct(peak: Peak) -> float:
+    """A pole is about as uncertain in frequency as in decay, and a frequency has no interval."""
+    return min(max(MAX_ERROR_PCT, MAX_ERROR_SHARE * peak.median_pct), 100 * MAX_ERROR_HZ / peak.hz)
 
 
 def _disturbed(estimates: LocalEstimates, hostile: int) -> float:

@@ -10,7 +10,8 @@ import numpy as np
 
 from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify.candidate import Candidate
-from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
+from swingwatch.estimator.certify.errors import HOLDS_ABOVE
+from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ, MODEL_HOLDS
 from swingwatch.estimator.tuning.certify import (
     LEAST_DEVIATION_PCT,
     SIDEWAYS_SHARE,
@@ -60,11 +61,12 @@ def trust(suspicion: Floats) -> Floats:
 def _calming_scores(mode: Candidate) -> Floats:
     """How far each vote is above the median, with the claimed errors scaled to the real scatter.
 
-    An honest area that blurs two modes errs in frequency too, which excuses it in part.
+    An honest area that blurs two modes errs in frequency too, which excuses it in part. One
+    whose model check failed has given no damping.
     """
     peak = mode.peak
     above, claimed = peak.votes[:, DAMPING_PCT] - peak.median_pct, peak.votes[:, ERROR_PCT] + 1e-6
     scale = VOTE_ERROR_FACTOR * max(DEVIATIONS_IN_MEDIAN * np.median(abs(above) / claimed), 0.5)
     sideways_pct = SIDEWAYS_SHARE * 100 * (peak.votes[:, HZ] / peak.hz - 1)
     variances = (scale * claimed) ** 2 + sideways_pct**2 + LEAST_DEVIATION_PCT**2
-    return np.asarray(above / np.sqrt(variances))
+    return np.asarray(above / np.sqrt(variances) * (peak.votes[:, MODEL_HOLDS] > HOLDS_ABOVE))

@@ -9,6 +9,7 @@ from swingwatch.estimator.area.conditioning import condition
 from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import SWING_KINDS
+from swingwatch.estimator.report import LocalEstimates, encode_report
 
 
 def day(seconds, seed=0, loudness=1.0):
@@ -145,3 +146,29 @@ def test_repeated_disturbances_of_a_healthy_grid_raise_no_warning(every_s):
         mhz -= 40 * (np.exp(-since_s / 8) - np.exp(-since_s / 2))
     kinds = {SWING_KINDS[kind] for _, fit in watch(mhz, Monitor()) for kind in fit.swings["kind"]}
     assert kinds == {"oscillating"}
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_broken_samples_always_give_a_valid_report(seed):
+    rng, monitor, end = np.random.default_rng(seed), Monitor(), 1000
+
+    def broken(rows, level, size):
+        time_s = np.arange(28 * RATE_HZ) / RATE_HZ
+        values = np.sin(2 * np.pi * 10 ** rng.uniform(-1.8, 1) * time_s) * 10 ** rng.uniform(-3, 3)
+        values = values + rng.choice([0, 1]) * rng.normal(size=(rows, len(time_s)))
+        values = level + size * values
+        for _ in range(rng.integers(4)):
+            first, last = np.sort(rng.integers(-200, len(time_s) + 200, 2).clip(0))
+            row = rng.choice([slice(None), slice(1)])
+            values[row, first : last : rng.choice([1, 1, 2, 40])] = rng.choice([np.nan, 0, level])
+        return values
+
+    for _ in range(25):
+        end += rng.choice([2, 2, 2, 10, -6, 600, -4000])
+        count = rng.integers(4)
+        readings = (broken(count, 100, 1) for _ in range(4))
+        terminals = Terminals(tuple("abc"[:count]), *readings) if count else None
+        if fit := monitor.observe(int(end), broken(rng.integers(1, 5), 60, 1e-3), terminals):
+            estimates = LocalEstimates.read([0], {0: encode_report(fit)})
+            assert estimates.valid[0]
+            assert np.count_nonzero(estimates.swings["hz"]) == len(fit.swings)

@@ -52,8 +52,8 @@ learnt again, 47; within the span alone, 19.
 - **The lead test with the span's poles alone** failed 6% of healthy answers, half a minute after a fault,
   because faster modes still rang in the lead. It now takes those from a pencil.
 - **Significance alone** fails every noise-free recording. A flaw under 10⁻⁵ of a mode's energy never counts.
-- **One tolerance for drift,** 0.4 point, passed slowly modulated tones as modes near zero. It is now 8%
-  of the damping, and at least 0.15 point. A slow enough one still passes.
+- **A tighter tolerance for drift.** At 0.4 point, a tone that is modulated over 70 s passes as a mode
+  near zero. At 0.15 it still did in 6 windows of 8, and over a quarter of healthy old ringdowns failed.
 
 ## Not done
 

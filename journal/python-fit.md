@@ -65,3 +65,6 @@ CPU. Here it gave 0 to 5 for 25% to 57% more, and went too. That is the one know
   last passes without the prior, and a correction for bias all changed nothing.
 - **That crowded modes lost votes for want of data.** The residual within 1 rad/s of the pole had
   no freedom left, and the error divided by it. A wider band gained 6 of 645.
+- **That a tidy-up could change no figure.** It changed a third of the fits, and so did noise of 10⁻¹⁴ Hz,
+  in 0.2.0 as well. A needless background term was shrunk a thousandfold each pass, until rounding set
+  it free again. With that stopped, 3 fits of 135 still differ, all on spans under 12 s.

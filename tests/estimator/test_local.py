@@ -150,6 +150,14 @@ def test_the_fit_is_a_pure_function_of_the_samples():
     assert np.array_equal(samples, before)
 
 
+@pytest.mark.parametrize("onset_s", [-8, -1, 6])
+def test_another_machines_rounding_gives_the_same_fit(onset_s):
+    for seed in range(15):
+        samples = swings({onset_s: 40}, seed=seed)
+        rounded = samples + 1e-14 * np.random.default_rng(seed).normal(size=samples.shape)
+        assert fit_window(rounded).modes == pytest.approx(fit_window(samples).modes, abs=1e-3)
+
+
 @pytest.mark.skipif(not RINGDOWNS.is_dir(), reason="../shared/data/ringdowns is absent")
 @pytest.mark.parametrize("case", ["kundur_fault", "ieee39_load", "npcc_load"])
 @pytest.mark.parametrize("end_s", [20, 24])

@@ -40,9 +40,17 @@ class PhaseLine:
     ago_s: float
     seen_ago_s: float  # when the onset was seen, before the span
 
+    def turns_rad(self, poles: Complexes) -> Floats:
+        return np.asarray(self.ago_s * poles.imag + (self.turn_rad - self.ago_s * PIVOT_RAD_S))
+
     def phases(self, poles: Complexes) -> Complexes:
-        offset_rad = self.turn_rad - self.ago_s * PIVOT_RAD_S - np.pi / 2
-        return np.asarray(np.exp(1j * (self.ago_s * poles.imag + offset_rad)) * np.sign(poles))
+        return np.asarray(np.exp(1j * self.turns_rad(poles)) * np.sign(-1j * poles))
+
+    def moved(self, turn_rad: float, ago_s: float) -> "PhaseLine":
+        """By no more than a pole may step: a line has aliases close by."""
+        most = tuning.STEP_RAD_S
+        turn_rad, ago_s = (min(max(change, -most), most) for change in (turn_rad, ago_s))
+        return PhaseLine(self.turn_rad + turn_rad, self.ago_s + ago_s, self.seen_ago_s)
 
 
 def find_line(modes: Modes, start_variances: Floats, seen_ago_s: float) -> PhaseLine | None:
@@ -65,11 +73,16 @@ def phase_precisions(modes: Modes, hit: Flags, variance: float, span_s: float) -
     poles, sizes = modes.poles, squared(modes.starts)
     near = hit / (1 + squared((poles[:, None] - poles) / tuning.NEIGHBOURS_RAD_S))
     mixed = tuning.PHASE_SPREAD_RAD**2 / variance * (near @ sizes)
-    memories = np.maximum(-span_s * poles.real, 1)  # of the mode, in the span
-    ambient = (
-        2 * modes.noise_powers / (memories * np.vecdot(modes.starts, modes.starts).real + 1e-300)
-    )
+    memories = 1 / np.maximum(-span_s * poles.real, 1)  # of each mode, as a share of the span
+    ambient = 2 * modes.noise_powers * memories / (sizes.sum(1) + 1e-300)
     return np.asarray(hit[:, None] / (mixed + ambient[:, None] * sizes + 1e-40))
+
+
+def let_strays_go(modes: Modes, hit: Flags, strays: Floats, freedoms: Floats) -> None:
+    """Student's weights. `strays` are the squares across the line, over the prior's variance, and
+    `freedoms` say how far the data set each."""
+    slack = (TAILS - 1 + strays) / (TAILS - 1 + freedoms)
+    modes.slack = np.where(hit[:, None], slack.reshape(modes.slack.shape), 1)
 
 
 def decay_trend(omega: Floats) -> Floats:

@@ -22,12 +22,13 @@ class PronyProblem:
 
     def quadratic(self, plan_poles: Complexes) -> tuple[Floats, Floats]:
         planned, variance = len(plan_poles), self.ringdown.variance
-        trial = self._laid_out_by(plan_poles)
+        trial, all_own = self._laid_out_by(plan_poles)
         count, offsets = len(trial.modes.poles), trial.modes.poles[:planned] - plan_poles
         steps = np.r_[:planned, count : count + planned] - 2 * count
         try:
             with np.errstate(all="ignore"):
-                trial.step(move_poles=False)
+                if not all_own:  # the new poles need starts first
+                    trial.step(move_poles=False)
                 trial.step()
                 root = trial.fit.root[:, steps]
                 precision = np.linalg.inv(root.T @ root) / variance
@@ -37,9 +38,9 @@ class PronyProblem:
         start = np.concatenate([offsets.real, offsets.imag])
         return curvature, precision @ trial.fit.solution[steps] + curvature @ start
 
-    def _laid_out_by(self, plan_poles: Complexes) -> Ringdown:
+    def _laid_out_by(self, plan_poles: Complexes) -> tuple[Ringdown, bool]:
         """First a mode for each of the plan's poles: the area's own if it has that one, or else a
-        new one at the plan's pole. Its other modes follow."""
+        new one at the plan's pole. Its other modes follow. Also, whether none is new."""
         own = self.ringdown.modes
         apart = np.abs(plan_poles[:, None] - own.poles)
         nearest, near = apart.argmin(1), apart.min(1) < 2 * tuning.TWINS_RAD_S
@@ -51,4 +52,4 @@ class PronyProblem:
         modes.pulls[planned] = 0
         trial = copy(self.ringdown)
         trial.modes = modes
-        return trial
+        return trial, bool(same.all())

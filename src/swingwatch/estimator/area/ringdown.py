@@ -57,45 +57,47 @@ class Ringdown:
 
     def step(self, move_poles: bool = True) -> None:
         """Solves for everything linear, and for a step of the poles, which it then takes."""
-        modes, spectrum, whitening = self.modes, self.spectrum, self.noise.whitening
-        count, shape = len(modes.poles), modes.starts.shape
-        fit = Regression(spectrum.background.size + 2 * modes.starts.size + 8 * count + 2)
-        self.phases = self.line.phases(modes.poles) if self.line else np.ones(count, complex)
-        rows = self.rows_by_channel(modes.poles, self.phases)
-        along, across = fit.add(rows[0]), fit.add(rows[1])
-        smooth = spectrum.background[:, None, None] * whitening
-        first = fit.add(smooth.reshape(-1, spectrum.values.size)).start
-        background = slice(first, first + self._background_ridge.size)
-        fit.ridge[background] = self._background_ridge.ravel()
+        modes, spectrum, line = self.modes, self.spectrum, self.line
+        (count, channels), hit = modes.starts.shape, priors.struck(modes.poles)
         shapes = modes.shapes() if self.restarts_s else modes.starts
-        kicks = [self._add_kicks(fit, shapes, at_s) for at_s in self.restarts_s]
-        hit = priors.struck(modes.poles)
-        if self.line:
+        self.phases = line.phases(modes.poles) if line else np.ones(count, complex)
+
+        each_mode = 2 * (channels + len(self.restarts_s) + 1)
+        fit = self.fit = Regression(count * each_mode + len(spectrum.background) * channels + 2)
+        along, across = map(fit.add, self.rows_by_channel(modes.poles, self.phases))
+        if line:
             precisions = priors.phase_precisions(modes, hit, self.variance, spectrum.span_s)
             fit.ridge[across] = (precisions / modes.slack).ravel()
+        background = self._add_background(fit)
+        kicks = [self._add_kicks(fit, shapes, at_s) for at_s in self.restarts_s]
         linear = self._add_slopes(fit, shapes, hit) if move_poles else None
-        fit.solve(np.einsum("ib,iob->ob", spectrum.values, whitening).ravel())
+        fit.solve(np.einsum("ib,iob->ob", spectrum.values, self.noise.whitening).ravel())
 
-        self.fit, self.variance, x = fit, fit.variance, fit.solution
+        x, self.variance = fit.solution, fit.variance
         variances, given_poles = fit.variances(), fit.variances(linear)
-        modes.starts = (x[along] + 1j * x[across]).reshape(shape) * self.phases[:, None]
         scores = x[:linear] ** 2 / given_poles
-        modes.evidence = (scores[along] + scores[across]).reshape(shape).sum(1)
+        modes.starts = (x[along] + 1j * x[across]).reshape(count, -1) * self.phases[:, None]
+        modes.evidence = (scores[along] + scores[across]).reshape(count, -1).sum(1)
         modes.evidence[0] = np.inf
         for restart, place in enumerate(kicks):
-            turned_back = np.vecdot(modes.shapes(), shapes)
-            modes.kicks[:, restart] = (1, 1j) @ x[place].reshape(2, -1) * turned_back
+            along_new_shape = np.vecdot(modes.shapes(), shapes)
+            modes.kicks[:, restart] = (1, 1j) @ x[place].reshape(2, -1) * along_new_shape
             modes.evidence += scores[place].reshape(2, -1).sum(0)
-        if self.line:  # a mode that is surely out of phase is let go
-            used = priors.TAILS - fit.ridge[across] * variances[across]
+        if line:
             strays = x[across] ** 2 * precisions.ravel() / fit.variance
-            modes.slack = np.where(
-                hit[:, None], ((priors.TAILS - 1 + strays) / used).reshape(shape), 1
-            )
+            priors.let_strays_go(modes, hit, strays, 1 - fit.ridge[across] * variances[across])
         if linear:
             self._shrink_background(x[background], given_poles[background])
             modes.decay_variances = variances[-2 * count : -count]
             self._move(x[linear:], hit)
+
+    def _add_background(self, fit: Regression) -> slice:
+        """Returns the place of the fixed terms, which come before the holes'."""
+        rows = self.spectrum.background[:, None, None] * self.noise.whitening
+        first = fit.add(rows.reshape(-1, self.spectrum.values.size)).start
+        fixed = slice(first, first + self._background_ridge.size)
+        fit.ridge[fixed] = self._background_ridge.ravel()
+        return fixed
 
     def _add_kicks(self, fit: Regression, shapes: Complexes, at_s: float) -> slice:
         rows = self.rows(self.modes.poles, shapes, 0, at_s)
@@ -112,9 +114,8 @@ class Ringdown:
         if line:  # a struck mode's start turns with the line, and as its pole moves along it
             turning = self.rows(modes.poles, modes.starts * hit[:, None])[1]
             slopes[1] += line.ago_s * turning
-            turn = fit.add(
-                np.array([hit, modes.poles.imag - priors.PIVOT_RAD_S], complex) @ turning
-            ).start
+            levers = np.array([hit, modes.poles.imag - priors.PIVOT_RAD_S], complex)
+            turn = fit.add(levers @ turning).start
             fit.ridge[turn], fit.ridge[turn + 1] = 1, tuning.ONSET_DOUBT_S**-2
             fit.bias[turn + 1] = (line.seen_ago_s - line.ago_s) / tuning.ONSET_DOUBT_S**2
         decays, speeds = fit.add(slopes[0]), fit.add(slopes[1])
@@ -129,7 +130,9 @@ class Ringdown:
         variances = variances.reshape(ridge.shape)
         used = ALIKE_TERMS @ np.abs(1 - ridge * variances)
         energies = ALIKE_TERMS @ (sizes * sizes + 1e-100).reshape(ridge.shape)
-        self._background_ridge = np.minimum(used / energies, 1e3 / variances)
+        # A term that is all but gone shrinks no further, or `used` would be lost in rounding.
+        most = np.where(used < 1e-4, ridge, 1e3 / variances)
+        self._background_ridge = np.minimum(used / energies, most)
 
     def _move(self, changes: Floats, hit: Flags) -> None:
         modes, line, count = self.modes, self.line, len(self.modes.poles)
@@ -139,19 +142,12 @@ class Ringdown:
         self.settled = not np.count_nonzero(moving & priors.swings(modes.poles))
         steps /= np.maximum(sizes / tuning.STEP_RAD_S, 1)
         if line:
-            turn_rad, sooner_s = (
-                min(max(change, -tuning.STEP_RAD_S), tuning.STEP_RAD_S)
-                for change in changes[:2].tolist()
-            )
-            turns = sooner_s * (modes.poles.imag - priors.PIVOT_RAD_S) + line.ago_s * steps.imag
-            modes.starts *= np.exp(1j * hit * (turns + turn_rad))[:, None]
-            self.line = priors.PhaseLine(
-                line.turn_rad + turn_rad, line.ago_s + sooner_s, line.seen_ago_s
-            )
+            self.line = moved = line.moved(*changes[:2].tolist())
+            turns = moved.turns_rad(modes.poles) - line.turns_rad(modes.poles)
+            modes.starts *= np.exp(1j * hit * (turns + line.ago_s * steps.imag))[:, None]
         poles = modes.poles = modes.poles + steps
-        poles.real = np.minimum(
-            np.maximum(poles.real, -tuning.FASTEST_DECAY_PER_S), FASTEST_GROWTH_PER_S
-        )
+        poles.real = np.maximum(poles.real, -tuning.FASTEST_DECAY_PER_S)
+        poles.real = np.minimum(poles.real, FASTEST_GROWTH_PER_S)
         poles.imag = np.maximum(poles.imag, SLOWEST_TURN_RAD_S)
 
     def noise_density(self) -> float:

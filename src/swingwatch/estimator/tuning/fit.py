@@ -75,5 +75,5 @@ LEAST_FLAW = 1e-5  # of a mode's energy: no smaller misfit is significant. Set o
 QUIETER = 2.5  # the fit after it is taken if its noise is this much lower
 KICK_RIDGE = 1e-4  # the share of a kick that the fit is never taken to cover
 NEEDED_DRIFT, NEEDED_LEAD_DRIFT = 10.0, 8.0  # chi-squared, of four degrees of freedom
-DRIFT_PCT, DRIFT_SHARE = 0.15, 0.08  # a pole may wander by so many points, or this share of its own
+DRIFT_PCT, DRIFT_SHARE = 0.4, 0.08  # a pole may wander by so many points, or this share of its own
 STEADY_FADE = 0.6  # a tone's amplitude changes by less than e to this power, before the onset

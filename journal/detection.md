@@ -75,3 +75,9 @@ every window.
 
 Islands are told by distance from the median frequency. Cutting at gaps alone would let liars build a
 bridge of areas 5 mHz apart.
+
+## Faint steady tones
+
+One of 59 held-out forced cases, 3.6 mHz at 0.4 Hz over an ambient of about 1.2 mHz, is mostly `quiet`.
+Lowering the threshold to 2.5 for spans of over 8 cycles cost no false swing in 107,460 quiet windows, but
+did not name it either: the bank is seldom stirred, so no search starts. We left the one threshold.

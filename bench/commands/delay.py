@@ -31,7 +31,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--duration", type=float, default=120, metavar="S", help="measured, after the first window")
     add("--scenario", default="hostile")
     add("--seed", type=int, default=1000)
-    add("--stragglers", action="store_true", help="delay the areas' messages; some slow, some dead")
+    areas = parser.add_mutually_exclusive_group().add_argument
+    areas("--processes", type=int, metavar="N", help="share the areas among this many")
+    areas("--stragglers", action="store_true", help="delay their messages; some slow, some dead")
     leader = parser.add_mutually_exclusive_group().add_argument
     leader("--solver", choices=SOLVERS, default=SOLVERS[0])
     leader("--timeline", action="store_true", help="also say where the delay goes")
@@ -44,6 +46,8 @@ def run(options: argparse.Namespace) -> int:
         stage = Stage(options.dir or Path(scratch), options.areas, options.scenario, options.seed)
         if options.stragglers:
             stage.add_stragglers()
+        if options.processes:
+            stage.share_processes(options.processes)
         stage.use_solver(options.solver)
         if options.timeline:
             stage.keep_timeline()

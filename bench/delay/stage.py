@@ -11,7 +11,7 @@ from multiprocessing import get_context
 from pathlib import Path
 from random import Random
 
-from bench.delay import stragglers, synchronous, timeline
+from bench.delay import shared_process, stragglers, synchronous, timeline
 from swingwatch.arrays import STEP_S
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.local import create_local
@@ -41,6 +41,7 @@ class Stage:
         self.simulation = load_simulation(root)
         self._runners: dict[str, Runner] = lying_area.runners(self.simulation)
         self._absent: set[str] = set()
+        self._guests: set[str] = set()  # areas that run in another's process
 
     def add_stragglers(self) -> None:
         simulation, ids = self.simulation, self.context.config.area_ids()
@@ -51,6 +52,13 @@ class Stage:
             late = partial(stragglers.run, scripts.get(area), area in casting.slow)
             self._runners[f"area-{area}"] = late
         self._absent |= {f"area-{area}" for area in casting.dead}
+
+    def share_processes(self, count: int) -> None:
+        ids, scripts = self.context.config.area_ids(), lying_area.scripts(self.simulation)
+        for first, host in enumerate(ids[:count]):
+            share = {area: scripts.get(area) for area in ids[first::count]}
+            self._runners[f"area-{host}"] = partial(shared_process.run, share)
+        self._guests = {f"area-{area}" for area in ids[count:]}
 
     def use_solver(self, solver: str) -> None:
         first, *others = (node.name for node in self.context.config.with_role("coordinator"))
@@ -66,7 +74,7 @@ class Stage:
 
     @contextmanager
     def running(self) -> Iterator[None]:
-        context, nodes = self.context, self._nodes()
+        context, nodes = self.context, [n for n in self._nodes() if n.name not in self._guests]
         with check_machine(context.root, context.config, nodes):
             supervisor = Supervisor(context.root, context.config, nodes, self._runners)
             process = get_context("fork").Process(target=supervisor.run, args=(inf,))

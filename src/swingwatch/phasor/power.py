@@ -3,7 +3,6 @@
 from typing import Any
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints
@@ -13,6 +12,7 @@ from swingwatch.phasor.resample import in_long_runs, resample
 ROUNDING = 2e-6  # of a current that is worked out again from 32-bit power and voltage
 SPIKE_STEPS = 6  # in mean steps between samples. A sine's largest is 1.6, and noise's about 4.5
 SPIKE_SAMPLES = 3  # what lasts longer is the grid's doing
+_AROUND = np.arange(-SPIKE_SAMPLES, SPIKE_SAMPLES + 1)
 
 
 def power_of(volts: Floats, voltage_rad: Floats, amperes: Floats, current_rad: Floats) -> Floats:
@@ -75,9 +75,21 @@ def mend_spikes(values: NDArray[Any]) -> Flags:
     if len(rows := np.flatnonzero(steps.max(axis=1, initial=0) > SPIKE_STEPS * mean[:, 0])):
         # The steps into and out of spikes say little of the usual one, so they are capped.
         usual = (np.minimum(steps, 3 * mean).sum(axis=1, keepdims=True) / known)[rows]
-        padded = np.pad(values[rows], ((0, 0), (SPIKE_SAMPLES, SPIKE_SAMPLES)), "reflect")
-        around = np.sort(sliding_window_view(padded, 2 * SPIKE_SAMPLES + 1, axis=1))
-        median = around[..., SPIKE_SAMPLES]
-        spikes[rows] = np.abs(values[rows] - median) > SPIKE_STEPS * usual
-        values[spikes] = median[spikes[rows]]
+        rough, limits = values[rows], SPIKE_STEPS * usual
+        row, at = np.nonzero(_may_be_spikes(rough, limits))
+        last = values.shape[1] - 1
+        around = abs(last - abs(last - abs(at[:, None] + _AROUND)))  # mirrored at the ends
+        median = np.sort(rough[row[:, None], around.clip(0, last)])[:, SPIKE_SAMPLES]
+        found = np.abs(rough[row, at] - median) > limits[row, 0]
+        spikes[rows[row], at] = found
+        values[spikes] = median[found]
     return spikes
+
+
+def _may_be_spikes(values: NDArray[Any], limits: Floats) -> Flags:
+    """A spike is far from most of its neighbours, and so from one of the three before it."""
+    near = np.ones(values.shape, np.bool_)
+    near[:, :SPIKE_SAMPLES] = False
+    for lag in range(1, SPIKE_SAMPLES + 1):
+        near[:, lag:] &= np.abs(values[:, lag:] - values[:, :-lag]) <= limits
+    return np.asarray(~near & ~np.isnan(values))

@@ -21,7 +21,8 @@ def ringing(hz, pct, onset_s, mhz):
 def votes(areas):
     """Each area's loudest estimate near the mode at stake."""
     near = (m[abs(m[:, HZ] - HZ_AT_STAKE) < 0.06] for m in (fit_window(a).modes for a in areas))
-    return np.array([rows[rows[:, AMPLITUDE_MHZ].argmax()] for rows in near if len(rows)])
+    loudest = [rows[rows[:, AMPLITUDE_MHZ].argmax()] for rows in near if len(rows)]
+    return np.reshape(loudest, (-1, MODEL_HOLDS + 1))
 
 
 def holds(estimates):

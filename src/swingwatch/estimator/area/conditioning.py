@@ -25,6 +25,7 @@ class Conditioned:
     deviations_hz: Floats  # [sensor, sample]; inside a hole, a straight line
     weights: Floats  # [sensor], 1 for a sensor no noisier than most
     holes: Flags  # [sample]
+    sensors: Ints  # each one's row in the samples
 
 
 def condition(samples: Floats) -> Conditioned | None:
@@ -33,16 +34,18 @@ def condition(samples: Floats) -> Conditioned | None:
     holes = np.zeros(samples.shape[1], np.bool_)
     if not known.size:
         return None
+    sensors = np.arange(len(known))
     if len(known) > MAX_SENSORS:
-        chosen = _best_covered(known)
-        samples, known = samples[chosen], known[chosen]
+        sensors = _best_covered(known)
+        samples, known = samples[sensors], known[sensors]
     if known.all():
         deviations = samples - samples[:, -1:]
     else:
         usable, holes = _coverage(known)
         if (~holes[-WINDOW:]).sum() < MIN_KNOWN:
             return None
-        deviations = _bridged(samples[usable], known[usable] & ~holes, holes)
+        deviations, rows = _bridged(samples[usable], known[usable] & ~holes, holes)
+        sensors = sensors[usable][rows]
     bends = _bends(deviations)
     spiky = np.flatnonzero(bends.max(1) > tuning.SPIKE * bends.mean(1))
     if len(spiky):
@@ -51,7 +54,8 @@ def condition(samples: Floats) -> Conditioned | None:
     sound = _sound(bends, spiky)
     noise_hz = bends.mean(1)[sound] + RESOLUTION_HZ
     weights = np.minimum(1, lower_median(noise_hz) / noise_hz)
-    return Conditioned(deviations if sound.all() else deviations[sound], weights, holes)
+    deviations = deviations if sound.all() else deviations[sound]
+    return Conditioned(deviations, weights, holes, sensors[sound])
 
 
 def _best_covered(known: Flags) -> Ints:
@@ -87,7 +91,7 @@ def _bridge_kernel() -> Floats:
 BRIDGE_KERNEL = _bridge_kernel()
 
 
-def _bridged(samples: Floats, known: Flags, holes: Flags) -> Floats:
+def _bridged(samples: Floats, known: Flags, holes: Flags) -> tuple[Floats, Ints]:
     """Short gaps get their likeliest values. A straight line would look like a disturbance."""
     time = np.arange(samples.shape[1])
     deviations = []
@@ -107,7 +111,7 @@ def _bridged(samples: Floats, known: Flags, holes: Flags) -> Floats:
         if len(gaps):
             lines[:, gaps] -= _curve(lines, gaps)
         deviations.append(lines)
-    return np.concatenate(deviations)
+    return np.concatenate(deviations), np.concatenate(fullest[:MAX_GAP_PATTERNS])
 
 
 def _curve(lines: Floats, gaps: Ints) -> Floats:

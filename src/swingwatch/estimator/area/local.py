@@ -3,12 +3,17 @@
 docs/local-fit.md gives the method.
 """
 
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
 import numpy as np
 
 from swingwatch.arrays import Floats
 from swingwatch.estimator.area import check
-from swingwatch.estimator.area.channels import STEP_HZ
+from swingwatch.estimator.area.channels import BLOCK, STEP_HZ
 from swingwatch.estimator.area.conditioning import Conditioned, condition
+from swingwatch.estimator.area.draft import LAST_SAMPLES, Checked, Draft
 from swingwatch.estimator.area.estimates import worth_a_vote
 from swingwatch.estimator.area.onsets import last_onset
 from swingwatch.estimator.area.prony import PronyProblem
@@ -24,46 +29,70 @@ BLIND = 2 * STEP_HZ  # steps at the lead's start, in which an onset has nothing 
 def fit_window(samples: Floats) -> LocalFit | None:
     """`samples` is [sensor, sample] in Hz, the window with its lead. None: too little data."""
     conditioned = condition(samples)
-    return None if conditioned is None else fit_conditioned(conditioned)
+    return None if conditioned is None else fit_conditioned(conditioned, partial(draft_of, samples))
 
 
-def fit_conditioned(conditioned: Conditioned) -> LocalFit:
+def fit_conditioned(conditioned: Conditioned, draft: Callable[[], Draft | None]) -> LocalFit:
+    """`draft` gives `draft_of` the same samples, which the caller may have worked out earlier."""
     try:
         # Where a fit runs away its figures overflow, and no such estimate is worth a vote.
         with np.errstate(all="ignore"):
-            return _fit(Signals(conditioned))
+            return _fit(Signals(conditioned), draft)
     except np.linalg.LinAlgError:
         return LocalFit("too_uncertain")
 
 
-def _fit(signals: Signals) -> LocalFit:
+def draft_of(samples: Floats) -> Draft | None:
+    """The fit of all but the window's last samples, which need not have come yet."""
+    if (conditioned := condition(samples[:, :-LAST_SAMPLES])) is None:
+        return None
+    with suppress(np.linalg.LinAlgError), np.errstate(all="ignore"):
+        signals = Signals(conditioned, LAST_SAMPLES // BLOCK)
+        onset = last_onset(signals.steps, signals.spoilt)
+        if (span := _span_after(signals, onset)) and (checked := _checked(signals, span, onset)):
+            return Draft(checked, signals.sensors, onset, span.start)
+    return None
+
+
+def _fit(signals: Signals, draft: Callable[[], Draft | None]) -> LocalFit:
     if not signals.stirs(slice(max(signals.window_start - GLANCE // 3, 0), None)):
         return LocalFit("quiet")
-    first_onset = last_onset(signals.steps, signals.spoilt)
-    span = _span_after(signals, first_onset)
+    onset = last_onset(signals.steps, signals.spoilt)
+    span = _span_after(signals, onset)
     if span is None:
         return LocalFit("disturbance_in_progress")
+    if onset is None and not signals.rings(span):  # so a quiet grid needs no draft
+        return LocalFit("quiet")
+    early = draft()
+    checked = (early and early.polished(signals, span, onset)) or _checked(signals, span, onset)
+    return _votes(checked) if checked else LocalFit("quiet")
+
+
+def _checked(signals: Signals, span: slice, first_onset: int | None) -> Checked | None:
+    """None if nothing rings."""
     fitted = signals.fit(span, first_onset)
     if fitted is None:
-        return LocalFit("quiet")
+        return None
     fitted, onset = _past_hidden_disturbance(signals, fitted, first_onset)
     estimates, ringing = fitted.estimates()
-    voting = worth_a_vote(estimates)
-    if onset is None and not (voting & ringing).any():
-        return LocalFit("quiet")
-    if not voting.any():
-        return LocalFit("too_uncertain")
+    if onset is None and not (worth_a_vote(estimates) & ringing).any():
+        return None
     estimates[:, MODEL_HOLDS] = 1 / (1 + _misfits(signals, fitted, estimates, first_onset))
-    votes = estimates[voting]
+    return Checked(fitted, estimates)
+
+
+def _votes(checked: Checked) -> LocalFit:
+    votes = checked.estimates[worth_a_vote(checked.estimates)]
+    if not len(votes):
+        return LocalFit("too_uncertain")
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]
-    return LocalFit(
-        "ringdown", votes[votes[:, HZ].argsort()], problem=PronyProblem(fitted.ringdown)
-    )
+    problem = PronyProblem(checked.fitted.ringdown)
+    return LocalFit("ringdown", votes[votes[:, HZ].argsort()], problem=problem)
 
 
 def _span_after(signals: Signals, onset: int | None) -> slice | None:
     calm = 0 if onset is None else onset + tuning.AFTER_ONSET
-    return signals.known(max(calm, signals.window_start), signals.end, SHORTEST)
+    return signals.known(max(calm, signals.window_start), signals.end, SHORTEST - signals.to_come)
 
 
 def _past_hidden_disturbance(

@@ -33,6 +33,7 @@ FASTEST_DECAY_PER_S = 2.5
 SETTLED = 0.9  # standard errors that a last step may be
 FREE_PASSES, SEEKING_PASSES, FINAL_PASSES = 3, 20, 8  # the last two are limits
 BIRTHS = 4  # modes that may be added to the guesses
+POLISHING_STEPS, NOISIER = 3, 2.0  # a draft must settle in these, in noise at most so much larger
 
 # The model's order. The chi-squared that a pole needs: with free phases or to be born, while
 # modes are sought, and in the end. The last was set on ../shared/field too.

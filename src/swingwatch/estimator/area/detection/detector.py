@@ -58,6 +58,7 @@ class Detector:
         self._end: int | None = None
         self._stirred_end = self._disturbed_end = -HISTORY_S
         self._followed: list[tuple[str, float]] = []  # the last window's swings: channel and Hz
+        self._untaught: list[Reading] = []
 
     def look(
         self, end: int, conditioned: Conditioned, terminals: Terminals | None, disturbed: bool
@@ -66,6 +67,7 @@ class Detector:
 
         Only a new window teaches. An old one is a revision, unless the clock was put right.
         """
+        self.learn()
         is_new = self._end is None or not 0 <= self._end - end < HISTORY_S
         channels, view = fast_view(conditioned, terminals)
         self._follow(channels.names)
@@ -83,9 +85,14 @@ class Detector:
         if is_new:
             self._end, self._stirred_end = end, end if stirred else self._stirred_end
             self._followed = [(channels.names[s.channel], s.hz) for s in found]
-            for reading in fast, slow:
-                reading.teach([s.hz for s in found], end % FLOOR_EVERY_S == 0)
+            self._untaught = [fast, slow]
         return found, stirred or 0 <= end - self._stirred_end < WINDOW_S / 2
+
+    def learn(self) -> None:
+        """From the last look. The next one needs it, and an area has time for it before then."""
+        floor_is_due = (self._end or 0) % FLOOR_EVERY_S == 0
+        while self._untaught:
+            self._untaught.pop().teach([hz for _, hz in self._followed], floor_is_due)
 
     def _sightings(
         self, reading: Reading, row: int, slow: Reading, known: list[Sighting], calm_s: int
@@ -115,6 +122,7 @@ class Detector:
             yield Sighting(hz, width_hz, mhz, mw, mvar, sizes[row] / ambient, trend, channel)
 
     def stored_levels(self) -> bytes:
+        self.learn()
         fast, slow = (level.table.astype("<f4").tobytes() for level in self._levels)
         return msgspec.msgpack.encode(_StoredLevels(LEVELS_FORMAT, self._names, (fast, slow)))
 

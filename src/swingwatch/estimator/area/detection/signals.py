@@ -56,10 +56,12 @@ def fast_view(conditioned: Conditioned, terminals: Terminals | None) -> tuple[Ch
         power = np.concatenate([terminals.mw[:MAX_TERMINALS], terminals.mvar[:MAX_TERMINALS]])
         known.append(np.isfinite(power))
         rows.append(_bridged(power, known[-1]))
-    signals = np.concatenate(rows)
-    changes = np.zeros_like(signals)
-    np.subtract(signals[:, 1:], signals[:, :-1], out=changes[:, 1:])
-    view = View(RATE_HZ, changes, len(rows[0]), np.concatenate(known).astype(np.float64))
+    signals = np.ascontiguousarray(np.concatenate(rows))
+    changes = np.empty_like(signals)
+    # As one row, which is several times as fast.
+    np.subtract(signals.ravel()[1:], signals.ravel()[:-1], out=changes.ravel()[1:])
+    changes[:, 0] = 0
+    view = View(RATE_HZ, changes, len(rows[0]), np.concatenate(known, dtype=np.float64))
     return Channels(tuple(names), np.array(quantities)), view
 
 

@@ -53,7 +53,9 @@ back whenever all are up.
 **Two leaders on one machine.** On real machines at 1,000 areas, five single failures cost over 1 s, up to
 1.31 s. Each deposed the coordinator, and in at least four the same machine led etcd: a standby cannot claim until the election is
 over. The keeper already reads the head, which names that coordinator, so it moves the lead elsewhere. That costs each
-append a hop between sites.
+append a hop between sites, and the usual delay rose by 0.03 to 0.06 s, though the fit changed between those runs too.
+Losing etcd's leader then cost at most 0.88 s, where it had cost 1.31. But we had guessed that this would bring every
+fault under 1 s, and it did not: a deaf coordinator alone still costs 1.26 s at 1,000 areas.
 
 ## Wrong guesses
 

@@ -62,9 +62,14 @@ well damped. A tone that stops within a few seconds of the fault still costs the
 
 ## What failed
 
+- **Taking any rate that holds for 20 s as natural.** Further traps, written after the rule, broke it: a
+  tone that fades in a straight line, or swells over 2 minutes, holds its apparent rate that long. It
+  gave 32 wrong modes, 20 of them too safe. A swing that was once forced now stays in doubt until the
+  next disturbance, and so does a lone one whose decay has doubled. That left 12, none too safe.
 - **Counting a new track as rung.** With an empty memory, a recording's first window made an old tone
-  "rung" by the mode that load noise happened to excite, and it was later published as natural. Only a
-  disturbance that the areas saw now counts.
+  "rung" by the mode that load noise happened to excite, and it was later published as natural. Counting only a
+  disturbance that the areas saw was no better: recordings that open on a ringdown then gave 44 false
+  tones. With no disturbance seen, the other mode must be twice as clear.
 - **One limit for the model check.** At 20% of the witnesses it withheld a sixth of the traps' loud
   controls; at 60% a modulated tone passed, with 16 to 47% failing. The strict one now applies only
   to what does not look like a ringdown.

@@ -102,7 +102,8 @@ The votes of the traps and of 180 tuning grids were replayed through each change
 
 Amplitude was the wrong guess for "does not see this mode": the area's own error already says so. The
 fault was the floor. It was too wide for sharp votes and did nothing for rough ones. After the local fit
-changed, a second search set the factor to 2.
+changed, a second search set the factor to 2. Not judging a vote whose own model check failed halved
+what was left, from 42 to 19 on the hardest traps, and cost 2 to 4 points of the forgers named.
 
 An area is no longer named for a large pull that its own vote accounts for, unless it calms the mode by
 over 3. Of the honest pulls with no vote behind them, three in four asked for less damping, so only the

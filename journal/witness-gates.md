@@ -26,6 +26,24 @@ The search's best was not taken. It wins by making intervals so wide that nothin
 typical error of a sharp mode rose by half, and it published dampings of ±8 points. Wider intervals make
 no estimate better. The scatter in frequency added nothing.
 
+On 88 fresh core grids, with a later local fit, that row answered 91.5% where release 0.2.0 answered
+94.3%, and no gate at all 94.7%. The wide error was withholding loud modes in the first windows after a
+fault, because it could not rule out a tone. There the range is now enough. With a gate of a quarter of
+the damping for well-damped modes, that gave 92.9%, with 0.07% misleading against 0.14%.
+
+| Tried on top of that | Core answered | Controls answered | Traps wrong |
+|---|---|---|---|
+| **Nothing** | 92.9% | 85% | 9 of 1,179 |
+| Up to 50% more if few see it, and not 80% | 93.3% | 89% | 17 of 1,246 |
+| The model fails at 35% of the witnesses, and not 60% | 92.4% | 84% | 9 of 1,150 |
+
+That last gate was worth 0.2 point, and was taken out again. On the first held-out grids it let through
+half of the misleading modes: blurs of two modes at 15 to 20%, 0.04 Hz from either. Those seeds gave
+93.4% answered and 0.26% misleading, and having been read were not used for the reported figures.
+
+So the gates give up about a point of answered share for half the misleading modes. Letting the root go
+0.4 or 0.5 point from the votes' median, and not 0.25, lost 2 or 3 of 288 modes on hard grids.
+
 The outside cases that stay wrong are faint modes that every area reads low, such as 5.5% for 10.5%.
 One draw of load noise sustained them, and nothing in the votes shows it.
 

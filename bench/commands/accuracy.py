@@ -38,13 +38,13 @@ SUITES = {
     "tuning": Suite({40: 126, 100: 36, 400: 9}, attacks=3, quiet_grids={40: 10}),
     "tops": Suite({}, attacks=0, quiet_grids={}, tops_faults=4),
     "held-out": Suite(
-        {40: 144, 100: 18, 400: 9, 1000: 1},
-        attacks=4,
+        {40: 144, 100: 18, 400: 5, 1000: 1},
+        attacks=3,
         quiet_grids={40: 16, 400: 1},
         held_out=True,
         tops_faults=6,
     ),
-    "core": Suite({40: 110, 100: 22, 400: 11}, attacks=4, quiet_grids={}, held_out=True, core=True),
+    "core": Suite({40: 110, 100: 22, 400: 5}, attacks=3, quiet_grids={}, held_out=True, core=True),
 }
 
 

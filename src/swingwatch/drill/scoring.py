@@ -8,7 +8,7 @@ from typing import Protocol
 
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.model import SWING_BAND_HZ
-from swingwatch.record import Mode, Record, Withheld
+from swingwatch.record import Mode, Notice, Record, Withheld
 from swingwatch.simulator.grid import BAND_HZ, damping_pct, frequency_hz
 from swingwatch.simulator.setup import Simulation
 from swingwatch.simulator.truth import FREE_S, Tone, WindowMode, WindowTruth
@@ -75,7 +75,7 @@ def judge(record: Record, truth: WindowTruth) -> Score:
         if mode.kind == "forced" and not _near(mode.frequency_hz, truth.tones, SAME_MODE_HZ):
             score.fail("falsely forced", _describe(mode))
     doubts = [withheld for withheld in record.withheld if withheld.may_be_poorly_damped]
-    for kind, warnings in (("groundless doubt", doubts), ("groundless notice", record.notices)):
+    for kind, warnings in (("groundless doubt", doubts), ("groundless notice", _warnings(record))):
         if groundless := [w.frequency_hz for w in warnings if not _has_grounds(w, truth)]:
             score.fail(kind, f"{groundless[0]:.3f} Hz")
     if truth.quiet:
@@ -240,7 +240,12 @@ def _has_grounds(warning: HasFrequency, truth: WindowTruth) -> bool:
 def _warns_of(hz: float, record: Record) -> bool:
     flagged = [withheld for withheld in record.withheld if withheld.may_be_poorly_damped]
     alarming = [mode for mode in record.modes if mode.damping_pct < ALARMING_PCT]
-    return any(_near(hz, told, TOLD_HZ) for told in (alarming, flagged, record.notices))
+    return any(_near(hz, told, TOLD_HZ) for told in (alarming, flagged, _warnings(record)))
+
+
+def _warnings(record: Record) -> list[Notice]:
+    """Every ringdown has a notice that it is oscillating, which warns of nothing."""
+    return [notice for notice in record.notices if notice.kind != "oscillating"]
 
 
 def _near(hz: float, others: Iterable[HasFrequency], within_hz: float) -> bool:

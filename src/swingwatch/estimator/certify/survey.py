@@ -16,7 +16,7 @@ from swingwatch.estimator.certify.tracks import carried_on, interrupted
 from swingwatch.estimator.certify.witness import Peak, Poll
 from swingwatch.estimator.consensus.memory import History
 from swingwatch.estimator.report import LocalEstimates
-from swingwatch.estimator.tuning.certify import MAX_ERROR_HZ, MAX_ERROR_PCT, MAX_ERROR_SHARE
+from swingwatch.estimator.tuning.certify import MAX_ERROR_HZ, MAX_ERROR_PCT
 from swingwatch.record import Notice
 
 
@@ -72,7 +72,7 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
 
 def _useful_error_pct(peak: Peak) -> float:
     """A pole is about as uncertain in frequency as in decay, and a frequency has no interval."""
-    return min(max(MAX_ERROR_PCT, MAX_ERROR_SHARE * peak.median_pct), 100 * MAX_ERROR_HZ / peak.hz)
+    return min(MAX_ERROR_PCT, 100 * MAX_ERROR_HZ / peak.hz)
 
 
 def _disturbed(estimates: LocalEstimates, hostile: int) -> float:

@@ -11,8 +11,7 @@ RANGE_PCT = 0.9  # and from any value that the honest votes' median could have
 # modes on all of them: journal/witness-gates.md.
 SHARED_SCATTER = 0.6  # the share of the votes' scatter that no number of areas averages away
 UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, as a share of it
-MAX_ERROR_PCT, MAX_ERROR_SHARE = 3.0, 0.25  # over both of these, a damping is withheld
-MAX_ERROR_HZ = 0.025
+MAX_ERROR_PCT, MAX_ERROR_HZ = 3.0, 0.025  # over either, a damping is withheld
 RANGE_ERROR_SHARE, RANGE_SKEW = 0.85, 0.12  # for 95% coverage
 # The share of witnesses whose model check may fail: faint areas cannot tell, and loud ones fail
 # on flaws too small to matter. The second is for a decay that is known to be a ringdown.

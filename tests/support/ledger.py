@@ -1,9 +1,12 @@
 """Three real etcd members under their keepers, which run as tasks in the test's own loop."""
 
 import asyncio
-import os
 import shutil
-from contextlib import asynccontextmanager
+import signal
+from contextlib import asynccontextmanager, suppress
+
+import psutil
+from support.waiting import wait_until
 
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext, load_config
@@ -39,6 +42,12 @@ async def eventually(condition):
     return result
 
 
+def _is_stopped(process):
+    with suppress(psutil.NoSuchProcess):  # a thread ended meanwhile
+        threads = [psutil.Process(thread.id) for thread in process.threads()]
+        return all(thread.status() == psutil.STATUS_STOPPED for thread in threads)
+
+
 class LiveLedger:
     def __init__(self, root, config, segments=None):
         self.root, self.config, self.segments = root, config, segments
@@ -69,7 +78,11 @@ class LiveLedger:
         return int((self.root / "data" / f"{name}.pid").read_text())
 
     def signal(self, name, number):
-        os.kill(self.pid(name), number)
+        """A stop takes hold only once one thread is scheduled, so this waits for all of them."""
+        process = psutil.Process(self.pid(name))
+        process.send_signal(number)
+        if number == signal.SIGSTOP:
+            wait_until(lambda: _is_stopped(process))
 
     def wipe(self, name):
         shutil.rmtree(self.context(name).data_dir)

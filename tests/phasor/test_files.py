@@ -146,6 +146,22 @@ def test_comtrade_status_bits_rule_out_their_stations_samples(tmp_path, data_for
     assert_reads_as([cfg], expected, ORIGIN_S)
 
 
+@pytest.mark.parametrize(("side", "volts", "amperes"), [("P", 200e3, 500), ("s", 100, 2.5)])
+def test_comtrade_power_is_in_primary_units(tmp_path, side, volts, amperes):
+    channels = [("F", "Hz", 2000), ("VM", "V", 2000), ("VA", "rad", 2000)]
+    channels += [("IM", "A", 200), ("IA", "rad", 200)]
+    lines = [
+        f"{n},Ash:{name},,,{unit},1,0,0,-1e9,1e9,{ratio},1,{side}"
+        for n, (name, unit, ratio) in enumerate(channels, 1)
+    ]
+    start = "15/01/2027,08:00:00.000000"
+    cfg = ["Ash,1,1999", "5,5A,0D", *lines, "60", "1", "30,180", start, start, "ASCII", "1"]
+    rows = (f"{n + 1},,{60 + n / 1e4},{volts},{n / 100},{amperes},{n / 100}" for n in range(180))
+    save(tmp_path / "a.dat", "\n".join(rows))
+    recording = open_recording([save(tmp_path / "a.cfg", "\n".join(cfg))])
+    assert recording.terminals(0, ORIGIN_S, ORIGIN_S + 6).mw == pytest.approx(300, rel=1e-4)
+
+
 def test_comtrade_in_a_zip(tmp_path):
     with zipfile.ZipFile(tmp_path / "a.zip", "w") as bundle:
         for name, content in (("a.cfg", cfg_text()), ("a.dat", ascii_data()), ("a.hdr", "notes")):

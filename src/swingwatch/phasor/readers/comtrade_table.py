@@ -146,7 +146,7 @@ def _chunks(
 ) -> Iterator[tuple[Floats, Floats]]:
     """The library would hold the whole .dat in memory, and ignore a wrong count of rows."""
     channels = [cfg.analog_channels[column] for column in columns]
-    gains, offsets = np.array([[channel.a, channel.b] for channel in channels]).T[..., None]
+    gains, offsets = np.array([_primary_scale(channel) for channel in channels]).T[..., None]
     read = _ascii_rows if cfg.ft.upper() == "ASCII" else _binary_rows
     count, declared = 0, cfg.sample_rates[-1][1]
     for stamps, analogs, digitals in read(cfg, data, max(CHUNK_CELLS // cfg.channels_count, 16)):
@@ -163,6 +163,17 @@ def _chunks(
         yield times_s, values
     if abs(count - declared) > 1:  # some writers count from 0
         raise BadFile(f"it declares {declared} samples, but its data has {count}")
+
+
+def _primary_scale(channel: Any) -> tuple[float, float]:
+    """Gain and offset. A channel marked S is in the secondary units of its transformer."""
+    is_transformed = _label(channel).quantity in ("voltage", "current", "mw", "mvar")
+    if not is_transformed or channel.pors.strip().upper() != "S":
+        return channel.a, channel.b
+    if not (channel.primary > 0 and channel.secondary > 0):
+        raise BadFile(f"{shown(channel.name)} is in secondary units, but has no transformer ratio")
+    ratio = channel.primary / channel.secondary
+    return channel.a * ratio, channel.b * ratio
 
 
 def _elapsed_s(cfg: Any, positions: Any, stamps: Floats) -> Floats:

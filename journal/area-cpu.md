@@ -1,5 +1,7 @@
 # What an area and a store spend outside the fit
 
+*Figures of 0.2.0. [python-fit.md](python-fit.md) and [detection.md](detection.md) have since changed what an area does; [the manual](../docs/performance.md) has its cost.*
+
 ## The problem
 
 The service took 3.6 cores at 400 areas, against a target of 3. An area spent 14 ms on a window, 5.3

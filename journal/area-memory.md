@@ -45,7 +45,7 @@ The fourth row was built, and gives 10.6. On top of it:
 From 32 areas up, areas fork from a fork server that is a fresh interpreter (`cluster/fork_server.py`). It is
 about 40 MiB by itself, so a machine with a few areas forks them from the supervisor. Either parent
 is prepared by `cluster/sharing.py`. None of its steps can change what a node does, and an allocator
-that works differently would only lose the saving. Lying areas need the lab's code, and fork from
+that works differently would only lose the saving. Lying areas need the drill's code, and fork from
 the supervisor's own image.
 
 At 400 areas that gave 11.1 MiB, where it was 15.4. But part of it was an accident. The large parent's

@@ -1,5 +1,7 @@
 # The consensus solver
 
+*Rounds after the third are [worked out by the leader](foreseen-rounds.md). "Ballots" and "openings" here are the areas' local estimates and reports.*
+
 ## The problem
 
 Every round costs 12 to 45 ms on the network, so rounds are most of the delay. The prototype ran ADMM

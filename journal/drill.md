@@ -47,7 +47,7 @@ which saves starting an interpreter for each of 22 machines.
   charged to it, which left the next two faults with none. It now lasts that long.
 - **A false P4 alarm.** After a blackout at 200 areas, three revisions had a mode where the reference had
   none. The areas had died at second 40 and reloaded what came before. The reference kept their samples up
-  to the window's end, since an area that is not silent was thought to be alive then, and so saw a blow
+  to the window's end, since an area that is not silent was thought to be alive then, and so saw a disturbance
   at second 43 that no area had recorded. With the same outages played again, the old reference gave no
   estimate for those three windows. One that leaves the outage out gave 7.51, 7.05 and 6.92%, against
   the published 7.26, 7.08 and 7.00%.

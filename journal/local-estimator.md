@@ -1,5 +1,7 @@
 # The local estimator
 
+*The band here ends at 1.1 Hz. [python-fit.md](python-fit.md) widens it, and [model-check.md](model-check.md) adds the check that the model holds.*
+
 ## Problem
 
 The witness rule ties each published mode to the median of the areas' own estimates, so the answered

@@ -31,6 +31,9 @@ constant. Sensors' own tones at 1 and 2 Hz take up poles, and the criterion trea
 twelve differ in components, trend and span, and their spread is an error that no white-noise formula
 sees. They cost six times one fit, which is still no more than BOPDMD.
 
+With 0.5 mHz of sensor noise on the ANDES cases it found 7 of 14 modes and reported no wrong one in 8. The pencil found 4, with
+15 of 21 wrong, and BOPDMD 6, with 11 of 20 wrong. A fit takes 115 to 160 ms, against 2 to 7 and 120 to 240.
+
 ## Wrong guesses
 
 - Greedy search was expected to win, and it does without noise. With load noise it explains one mode's

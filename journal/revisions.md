@@ -1,5 +1,7 @@
 # When a window is solved again
 
+*One area's late report of a swing is [grounds for a revision](../docs/architecture.md#revisions) too, since [detection](detection.md) promises that none is lost. No area refits for it.*
+
 ## The problem
 
 Late samples can change an answer, and a window refused during an outage may be solvable later. But

@@ -1,5 +1,7 @@
 # How a store files samples
 
+*The frames here have no currents, which add a fifth; [the manual](../docs/archive.md#disk) has the sizes with them.*
+
 ## Batches inside SQLite lost to a log with a SQLite index
 
 The first store kept each batch as a row, to leave crash recovery to SQLite. It met the delay targets,

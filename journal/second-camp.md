@@ -1,5 +1,7 @@
 # Telling a second camp from honest disagreement
 
+*An island is [found by its frequency](../docs/method.md#a-split-grid), and is not taken for a camp.*
+
 ## The problem
 
 More than `f` forgers must cause a refusal when they show. The first test was simple: more than
@@ -31,7 +33,7 @@ limit was `1.25 f`, so a camp of 41 to 50 in 400 was not refused. Forgers usuall
 whereas an honest area seldom errs with them on two. These are the shares of 154 answerable windows
 refused, on tuning grids of 100 areas. The camps add 5 points to every mode that they vote on.
 
-| Limit | Camp of 11 | 12 | 15 | 10 liars at +3 | 10 liars who see all ballots and join outliers |
+| Limit | Camp of 11 | 12 | 15 | 10 liars at +3 | 10 liars who see all votes and join outliers |
 |---|---|---|---|---|---|
 | `1.25 f` | 1% | 0% | 78% | 0.6% | 4.5% |
 | `f` | 53% | 75% | 85% | 3.2% | 17.5% |

@@ -1,5 +1,7 @@
 # Waiting, relays and the number of rounds
 
+*Figures of 0.2.0; "openings" and "ballots" are the areas' reports. Fitting before the last frames come was built after all, in two stages: see `estimator/area/draft.py`.*
+
 ## Where the time went
 
 Timestamps in the leader, medians from the window's end, on an idle 32-vCPU machine:

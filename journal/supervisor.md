@@ -1,5 +1,7 @@
 # One supervisor that forks, and has no event loop
 
+*From 32 areas up, areas fork from a [lean fork server](area-memory.md#the-choice) in place of the four supervisors below.*
+
 ## The problem
 
 `up` runs over a thousand processes. It must start them within 20 s, restart them for days, and leave

@@ -1,5 +1,7 @@
 # The witness rule
 
+*The rule stands, but [witness-gates.md](witness-gates.md) replaces the gates after it. "Ballots" and "openings" here are the areas' local estimates and reports.*
+
 ## The problem
 
 P4 must hold whatever the solver did, so it has to follow from the ballots alone. The first rule,
@@ -67,7 +69,7 @@ against ignoring silent areas holds for those too.
 ## The gates after the rule
 
 These only withhold, so they trade answers against misleading modes. The rows are for 172 tuning grids
-of 40 areas, with the fit that ties modes to one blow and the root at the median.
+of 40 areas, with the fit that ties modes to one disturbance and the root at the median.
 
 | Gate | Answered | Misleading |
 |---|---|---|

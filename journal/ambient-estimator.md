@@ -13,7 +13,7 @@ no inter-area peak at all. In the first, peaks stand only about 10 dB above the 
 The limit assumes that a mode's skirts can be followed for ever. Here they sink into the neighbours'
 within a few half-widths. The Cramér-Rao bound for one area's signal, with the floor known and no sensor
 noise, is 2.1 times the limit. The median over areas gains little, as they share the load noise. Only
-the areas' signals together could separate the modes, and ballots may not depend on other areas.
+the areas' signals together could separate the modes, and local estimates may not depend on other areas.
 
 So an area keeps one signal. That also removed the hard part of the plan: a spatial basis that must stay
 the same for 20 minutes while sensors come and go.
@@ -59,7 +59,7 @@ through the witness rule, and published 69% against 81%. N4SID in each area publ
   optimum with a *rising* colour, and read 7, 5 and 3% as 5.8, 4.3 and 2.3. A looser prior made it worse.
   Dividing out the trend first, and keeping the colour stiff until all resonances are in, gives 7.6,
   5.2 and 3.0.
-- **The real 0.41 Hz peak was left off the ballot**, for a relative error over the limit. The sharpest
+- **The real 0.41 Hz peak was given no vote**, for a relative error over the limit. The sharpest
   peaks are the least certain in proportion, and the ones that matter most. A peak with an error under 1
   point now always votes, so that it is at least listed.
 - **A sharp mode or a tone?** At 22 times its neighbours, the line test took a natural 1% mode for a tone

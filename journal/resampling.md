@@ -38,6 +38,6 @@ of noise) were fitted twice: with reflection, and with the true next 2 s in its 
 ## Wrong guesses
 
 - A first trial showed an error of 5.8 points at 25 frames a second, and the edge got the blame. The
-  trial had scored a faint extra entry in the ballot; the real mode was beside it, 0.07 points off.
+  trial had scored a faint extra local estimate; the real mode was beside it, 0.07 points off.
 - At first one missing frame blanked its neighbours at any rate. A file whose rate doubled part-way then
   lost its whole slower part. A gap no wider than one output step is now bridged.

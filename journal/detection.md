@@ -81,3 +81,11 @@ bridge of areas 5 mHz apart.
 One of 59 held-out forced cases, 3.6 mHz at 0.4 Hz over an ambient of about 1.2 mHz, is mostly `quiet`.
 Lowering the threshold to 2.5 for spans of over 8 cycles cost no false swing in 107,460 quiet windows, but
 did not name it either: the bank is seldom stirred, so no search starts. We left the one threshold.
+
+## How far apart is an island?
+
+The first rule was 10 mHz over a tapered 16 s. It called 28 of 32 simulated trips splits, at up to
+140 mHz: a trip shifts the regions' angles for good, and a mean of frequency is a shift of angle. A flat
+mean over the window with a limit of 150 degrees still failed 16, as the linear simulator's angles move
+further than a real grid's could. What an island does and a trip does not is to go on slipping, so an
+area must now be off in two stretches running. That costs about 12 s.

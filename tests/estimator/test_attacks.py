@@ -191,7 +191,9 @@ def test_an_area_that_errs_as_it_voted_loses_its_say_before_it_is_named():
 @pytest.mark.parametrize("points", [-3, 4])
 def test_an_island_is_not_blamed_for_its_own_modes(points):
     own = honest_fits(8, [(hz, pct + points) for hz, pct in MODES], seed=1)
-    fits = {a: replace(fit, mean_hz=59.8 if a in own else 60) for a, fit in (FITS | own).items()}
+    fits = {
+        a: replace(fit, means_hz=(59.8 if a in own else 60,) * 2) for a, fit in (FITS | own).items()
+    }
     reputation = b""
     for _ in range(5):
         verdict = verdict_of(fits, HOSTILE, reputation=reputation)

@@ -17,7 +17,7 @@ AREAS, HOSTILE = 100, 10
 def swinging(*swings, mean_hz=60.0):
     """Each is Hz, mHz and a kind."""
     rows = [(hz, 0.06, mhz, 4 * mhz, np.nan, 6, 0, np.nan, kind) for hz, mhz, kind in swings]
-    return LocalFit("quiet", swings=np.array(rows, SWING), mean_hz=mean_hz)
+    return LocalFit("quiet", swings=np.array(rows, SWING), means_hz=(mean_hz, mean_hz))
 
 
 def verdict(fits):
@@ -73,6 +73,14 @@ def test_liars_can_neither_inflate_nor_aggravate_what_is_confirmed():
     assert sorted(unconfirmed.areas) == list(range(HOSTILE))
 
 
+def test_a_liars_sharp_frequency_does_not_stand_for_many_areas_young_swing():
+    young = swinging((0.75, 20, 0))
+    young.swings["width_hz"] = 0.3
+    fits = dict.fromkeys(range(HOSTILE), swinging(*[(0.61, 200, 0)] * 4))
+    notices = verdict(fits | dict.fromkeys(range(50, 61), young)).notices
+    assert [(n.frequency_hz, n.confirmed) for n in notices] == [(0.75, True), (0.61, False)]
+
+
 def test_a_minority_is_heard_beside_the_published_figure():
     fits = honest_fits(AREAS)
     fits[7] = replace(fits[7], swings=swinging((0.48, 25, GROWING)).swings)
@@ -91,6 +99,12 @@ def test_a_mode_that_too_few_areas_see_gets_their_own_range():
     assert [notice.damping_range_pct for notice in result.notices] == [(5.54, 11.0)]
 
 
+def test_poor_damping_that_is_fitted_to_load_noise_is_not_told():
+    fits = {area: fit_of([(0.2, -8 + area / 10, 4.0)]) for area in range(AREAS)}
+    assert verdict(fits).withheld[0].may_be_poorly_damped
+    assert verdict({a: replace(fit, stirred=False) for a, fit in fits.items()}).withheld == []
+
+
 def test_quiet_needs_every_area_to_be():
     assert verdict({}).reason == "quiet"
     assert verdict({3: swinging((3.0, 2, 0))}).reason == "unmeasured_swing"
@@ -107,9 +121,15 @@ def test_each_island_is_told_with_its_areas_and_its_swing(island):
     assert (high.areas, high.frequency_hz) == ([99], 0)
 
 
+@pytest.mark.parametrize("means_hz", [(60, 60.14), (59.86, 60), (59.9, 60.1)])
+def test_a_shift_of_the_angles_is_no_split(means_hz):
+    moved = replace(swinging(), means_hz=means_hz)
+    assert verdict(dict.fromkeys(range(30), moved)).notices == []
+
+
 def test_liars_cannot_bridge_an_island_to_the_grid():
-    fits = {area: swinging(mean_hz=60 - 0.005 * area) for area in range(HOSTILE)}
-    fits |= {area: swinging(mean_hz=59.95) for area in range(20, 25)}
+    fits = {area: swinging(mean_hz=60 - 0.01 * area) for area in range(HOSTILE)}
+    fits |= {area: swinging(mean_hz=59.9) for area in range(20, 25)}
     told = {a for n in verdict(fits).notices if n.kind == "split" for a in n.areas}
     assert told >= set(range(20, 25)) and not told & set(range(25, AREAS))
 

@@ -41,7 +41,7 @@ def fit_of(entries, state="ringdown"):
 
     ballot = table(sorted(entries))
     problem = KnownPoles(poles_of(ballot[:, 0], ballot[:, 1]), ballot[:, 2])
-    return LocalFit(state, ballot, problem)
+    return LocalFit(state, ballot, problem, stirred=state == "ringdown")
 
 
 def honest_fits(areas, modes=MODES, scatter_pct=0.3, seed=0):

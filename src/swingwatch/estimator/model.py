@@ -64,7 +64,7 @@ class LocalFit:
     problem: PredictionProblem | None = None
     swings: Swings = field(default_factory=lambda: np.empty(0, SWING))
     stirred: bool = False  # something is above the ambient level, swing or not
-    mean_hz: float = np.nan  # the area's frequency, which tells islands apart
+    means_hz: tuple[float, float] = (np.nan, np.nan)  # its frequency in two stretches, for islands
     flows: list[SwingFlows] = field(default_factory=list)  # of energy, at the swings' frequencies
 
 

@@ -51,7 +51,7 @@ REPORT = np.dtype(
         ("format", "u1"),
         ("state", "u1"),
         ("stirred", "u1"),
-        ("mean_hz", "<f4"),
+        ("means_hz", "<f4", (2,)),
         ("entries", "<f4", (MAX_LOCAL_MODES, COLUMNS)),
         ("swings", SWING, (MAX_SWINGS,)),
     ]
@@ -84,7 +84,7 @@ def encode_report(fit: LocalFit) -> bytes:
     """An honest report is always valid."""
     report = np.zeros(1, REPORT)
     report["format"], report["state"] = REPORT_FORMAT, STATES.index(fit.state)
-    report["stirred"], report["mean_hz"] = fit.stirred, fit.mean_hz
+    report["stirred"], report["means_hz"] = fit.stirred, fit.means_hz
     if len(fit.modes):
         rounded = fit.modes.astype(np.float32).astype(np.float64)
         kept = rounded[in_range(rounded)][:MAX_LOCAL_MODES]
@@ -117,7 +117,7 @@ class LocalEstimates:
     entries: Floats  # [area, slot, column]; HZ is 0 in an unused slot
     swings: Swings  # [area, slot]; all 0 in an unused slot
     stirred: Flags
-    mean_hz: Floats  # NaN if unknown
+    means_hz: Floats  # [area, stretch]; NaN if unknown
 
     @classmethod
     def read(cls, roster: list[int], reports: Mapping[int, bytes]) -> Self:
@@ -126,17 +126,17 @@ class LocalEstimates:
         table = np.frombuffer(b"".join(o if len(o) == len(blank) else blank for o in sent), REPORT)
         swings = table["swings"].copy()
         with np.errstate(invalid="ignore"):  # a signalling NaN warns
-            entries, mean_hz = (table[name].astype(np.float64) for name in ("entries", "mean_hz"))
+            entries, means_hz = (table[name].astype(np.float64) for name in ("entries", "means_hz"))
             no_entry, no_swing = entries[..., HZ] == 0, swings["hz"] == 0
             valid = (table["format"] == REPORT_FORMAT) & (table["state"] < len(STATES))
             valid &= (no_entry | in_range(entries)).all(1)
             valid &= (no_swing | _swings_in_range(swings)).all(1)
         entries[no_entry | ~valid[:, None]], swings[no_swing | ~valid[:, None]] = 0, 0
-        mean_hz[~(valid & (abs(mean_hz) < MAX_MEAN_HZ))] = np.nan
+        means_hz[~(valid[:, None] & (abs(means_hz) < MAX_MEAN_HZ))] = np.nan
         heard = np.array([area in reports for area in roster], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
         stirred = valid & (table["stirred"] > 0)
-        return cls(valid, heard & ~valid, states, entries, swings, stirred, mean_hz)
+        return cls(valid, heard & ~valid, states, entries, swings, stirred, means_hz)
 
     def unknown(self, hostile: int) -> int:
         """Honest votes that may be missing. No honest area sends a malformed report."""

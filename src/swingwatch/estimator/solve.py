@@ -133,7 +133,10 @@ class Solve:
         backed = np.count_nonzero(self._consensus.weights) > hostile
         roots = self._constraints.publishable(self._consensus.vector) if backed else []
         modes = [findings.describe_mode(root, len(roster), survey.hostile) for root in roots]
-        withheld = findings.list_withheld(survey, roots)
+        swinging = self._series == "ambient" or bool(
+            estimates.stirred.any() | estimates.swings["hz"].any()
+        )
+        withheld = findings.list_withheld(survey, roots, swinging)
         notices = split_notices(estimates, roster, hostile) + self._notices
         flows = {a: self._reports[a][REPORT.itemsize :] for a in self._areas(estimates.valid)}
         name_sources(modes, withheld, notices, flows, lines or {})

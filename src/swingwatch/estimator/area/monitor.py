@@ -15,7 +15,7 @@ from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import draft_of, fit_conditioned
 from swingwatch.estimator.model import LocalFit
 
-MEAN_TAPER = np.hanning(16 * RATE_HZ + 2)[1:-1]  # a swing of 0.2 Hz leaves under 1% of itself
+MEAN_TAPER = np.hanning(12 * RATE_HZ + 2)[1:-1]  # a swing leaves under 3% of itself in a mean
 MEAN_TAPER /= MEAN_TAPER.sum()
 MEAN_SENSORS, LEAST_KNOWN = 16, 0.97
 
@@ -43,8 +43,12 @@ class Monitor:
             end, conditioned, terminals, fit.state == "disturbance_in_progress"
         )
         swings = self._classifier.swings(end, sightings, fit.modes)
+        if not (stirred or sightings or len(fit.modes)):
+            fit = LocalFit("quiet")  # what the fit took for an onset moved nothing above ambient
         flows = energy_flows(terminals, swings["hz"].tolist())
-        return replace(fit, swings=swings, stirred=stirred, mean_hz=_mean_hz(samples), flows=flows)
+        return replace(
+            fit, swings=swings, stirred=stirred, means_hz=_means_hz(samples), flows=flows
+        )
 
     def _draft(self, samples: Floats) -> Draft | None:
         """A late frame, or a revision of another window, must not get the prepared one."""
@@ -57,13 +61,19 @@ def _drafted_part(samples: Floats) -> bytes:
     return samples[:, :-LAST_SAMPLES].tobytes()
 
 
+def _means_hz(samples: Floats) -> tuple[float, float]:
+    """Over the last two stretches of 12 s."""
+    length = len(MEAN_TAPER)
+    recent = samples[:MEAN_SENSORS]
+    return _mean_hz(recent[:, -2 * length : -length]), _mean_hz(recent[:, -length:])
+
+
 def _mean_hz(samples: Floats) -> float:
     """NaN where gaps or frozen sensors would make the area seem to leave the others."""
-    recent = samples[:MEAN_SENSORS, -len(MEAN_TAPER) :]
-    known = (recent > PLAUSIBLE_HZ[0]) & (recent < PLAUSIBLE_HZ[1])
-    shares, moves = known @ MEAN_TAPER, (np.diff(recent) != 0).any(1)
+    known = (samples > PLAUSIBLE_HZ[0]) & (samples < PLAUSIBLE_HZ[1])
+    shares, moves = known @ MEAN_TAPER, (np.diff(samples) != 0).any(1)
     sound = (shares > LEAST_KNOWN) & moves
     if not sound.any():
         return np.nan
-    means_hz = np.where(known, recent, 0)[sound] @ MEAN_TAPER / shares[sound]
+    means_hz = np.where(known, samples, 0)[sound] @ MEAN_TAPER / shares[sound]
     return float(middle(means_hz[:, None])[0])

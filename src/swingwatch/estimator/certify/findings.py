@@ -28,11 +28,12 @@ def describe_mode(root: Root, roster_size: int, hostile: int) -> Mode:
     )
 
 
-def list_withheld(survey: Survey, roots: list[Root]) -> list[Withheld]:
+def list_withheld(survey: Survey, roots: list[Root], swinging: bool) -> list[Withheld]:
+    """Load noise that happens to swell fits as poor damping, so that needs a swing somewhere."""
     withheld: list[Withheld] = []
     told_hz = [root.hz for root in roots]
     for candidate in survey.candidates:
-        if _is_new(candidate.peak.hz, told_hz):
+        if _is_new(candidate.peak.hz, told_hz) and (swinging or not candidate.may_be_poorly_damped):
             told_hz.append(candidate.peak.hz)
             withheld.append(
                 Withheld(

@@ -35,7 +35,8 @@ def list_notices(estimates: LocalEstimates, roster: list[int], hostile: int) -> 
         return []
     swings, areas = estimates.swings[rows, slots], np.array(roster)[rows]
     hz = swings["hz"].astype(np.float64)
-    centres_hz = _centres_hz(hz, tolerance_hz(swings))
+    alike = abs(estimates.swings["hz"][rows] - hz[:, None]) <= 2 * _least_tolerance_hz(hz)[:, None]
+    centres_hz = _centres_hz(hz, tolerance_hz(swings), 1 / alike.sum(1), hostile)
     nearest = abs(hz[:, None] - centres_hz).argmin(1)
     notices = [
         _notice(kind, centre_hz, swings[members], areas[members], witnesses, hostile)
@@ -62,20 +63,21 @@ def _least_tolerance_hz(hz: Floats) -> Floats:
     return np.minimum(np.maximum(TOLERANCE_HZ, TOLERANCE_SHARE * hz), SLOW_TOLERANCE_SHARE * hz)
 
 
-def _centres_hz(hz: Floats, tolerances_hz: Floats) -> Floats:
-    """The middle of the densest group, then that of the swings that it leaves uncovered, and so on.
+def _centres_hz(hz: Floats, tolerances_hz: Floats, shares: Floats, hostile: int) -> Floats:
+    """The middle of the best group, then that of the swings that it leaves uncovered, and so on.
 
+    `shares` make an area's swings at one frequency count as one. Groups of more than `hostile`
+    areas come first, so that no liar's frequency stands for theirs. Of the rest, the sharpest do.
     Each centre is a swing's own frequency and covers its neighbours, so there are 150 at most.
     """
-    order = hz.argsort()
-    hz, tolerances_hz, centres = hz[order], tolerances_hz[order], []
-    while len(hz):
-        ends = np.searchsorted(hz, hz + 2 * _least_tolerance_hz(hz), side="right")
-        sharpness = np.r_[0, (1 / tolerances_hz).cumsum()]
-        first = int((sharpness[ends] - sharpness[:-1]).argmax())
-        centres.append(hz[(first + ends[first] - 1) // 2])
-        uncovered = abs(hz - centres[-1]) > tolerances_hz
-        hz, tolerances_hz = hz[uncovered], tolerances_hz[uncovered]
+    left, centres = hz.argsort(), []
+    while len(left):
+        ends = np.searchsorted(hz[left], hz[left] + 2 * _least_tolerance_hz(hz[left]), side="right")
+        sums = np.pad(np.cumsum([shares[left], 1 / tolerances_hz[left]], axis=1), ((0, 0), (1, 0)))
+        areas, sharpness = sums[:, ends] - sums[:, :-1]
+        first = int(areas.argmax() if areas.max() > hostile + 0.5 else sharpness.argmax())
+        centres.append(hz[left[(first + ends[first] - 1) // 2]])
+        left = left[abs(hz[left] - centres[-1]) > tolerances_hz[left]]
     return np.array(centres)
 
 

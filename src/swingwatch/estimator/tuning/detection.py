@@ -34,4 +34,4 @@ POORLY_DAMPED_PCT, MARGINAL_PCT = 3.0, 4.0
 SURE_ERRORS = 2.5  # a thousand areas each get to raise a notice, so each must be sure
 WARNING_MEMORY_S = 30  # a disturbance hides a trend for up to this long
 
-SPLIT_HZ = 0.01  # no area of a whole grid was this far from the median, in any case that we have
+SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz

@@ -207,6 +207,13 @@ def test_a_solver_that_raises_costs_its_window_and_no_more(cluster, monkeypatch)
 
 
 def test_a_standby_that_stalls_while_it_relays_costs_no_area_its_say(cluster):
+    def weights(leader):
+        return [area.weight for area in leader.machine.status(leader.steady_s).areas]
+
+    unharmed = warmed_up(seed=1)
+    unharmed.network.run_until(until_round(unharmed, 1) + 1.05)
+    usual = weights(unharmed.leader())
+    assert sum(weight > 0 for weight in usual) >= len(usual) - 1  # one may differ on a local mode
     cluster.nearby = list(cluster.coordinators)
     leader = cluster.leader()
     end = until_round(cluster, 1)
@@ -217,7 +224,7 @@ def test_a_standby_that_stalls_while_it_relays_costs_no_area_its_say(cluster):
     cluster.network.run_until(end + 1.05)
     [record] = versions(cluster, end)
     assert record.status == "estimate"
-    assert {area.weight > 0 for area in leader.machine.status(leader.steady_s).areas} == {True}
+    assert weights(leader) == pytest.approx(usual, rel=0.15)
 
 
 def test_an_area_that_equivocates_tells_each_coordinator_something_else(cluster):

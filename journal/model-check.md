@@ -20,8 +20,8 @@ every 4 s. The same runs tuned the check.
 | Frequency ramp | 65 | 1 | 0 | |
 | Second disturbance in a gap | 16 | 17 | 0 | |
 | Weak second disturbance | 12 | 10 | 7 | |
-| Modulated tone | 72 | 49 | 54 | 1 |
-| Starting tone | 16 | 8 | 8 | about 1 |
+| Modulated tone | 72 | 49 | 54 | 1 or fewer |
+| Starting tone | 16 | 8 | 8 | 4 or fewer |
 | Tone on a mode | 11 | 11 | 11 | 2 |
 
 **Merging pairs** that nothing but their poles tells apart did most, and is no test at all: the one
@@ -40,6 +40,9 @@ disturbance again has four unknowns, and timed them to 0.1 s; it took that trap 
 published in just those windows where it looks like a clean decay, so the noise learnt there is small,
 and the 6 s before then disagree. With that noise held, the drift test caught 53 of 54; with the noise
 learnt again, 47; within the span alone, 19.
+
+On a fresh seed with 100 areas and the whole coordinator, these traps and the step in damping had 9 wrong
+modes of 1,304. Eight traps of other forms, in `bench/traps/model_check.py`, had none of 572.
 
 ## What failed
 

@@ -1,6 +1,6 @@
-"""Further ways for a swing not to be one free decay, for ../shared/traps:
+"""Further ways for a swing not to be one free decay, for the outside scorer of traps:
 
-python ../shared/traps/score_traps.py --more bench/traps/model_check.py model_check
+python score_traps.py --more bench/traps/model_check.py model_check
 """
 
 # The scorer supplies these modules, and they are untyped.

@@ -36,7 +36,7 @@ BIRTHS = 4  # modes that may be added to the guesses
 POLISHING_STEPS, NOISIER = 3, 2.0  # a draft must settle in these, in noise at most so much larger
 
 # The model's order. The chi-squared that a pole needs: with free phases or to be born, while
-# modes are sought, and in the end. The last was set on ../shared/field too.
+# modes are sought, and in the end. The last was set on the ANDES and TOPS cases too.
 NEEDED_FREE, NEEDED_SOUGHT, NEEDED_FINAL = 9, 5, 13
 NEIGHBOURS_RAD_S = 0.75  # poles this near can stand in for each other
 TWINS_RAD_S, TWINS_DECAYS = 0.2, 0.7  # and within either of these they may be one

@@ -20,6 +20,10 @@ Following a drift also follows some of the mode's own phase noise, and leaves so
 (1.4 to 2.8 for 2), but the fit's error knows of neither, so it is doubled. Beside a wandering tone, a 7% mode read
 about 5.5%, as a resonance has wider skirts than the tone. That error is doubled too.
 
+**Still open.** On one fresh recording in eight, a tone 0.05 Hz from a 7% mode was steady enough for only a third of the
+pairs, and the rest published it as a mode at 2%. Pairs that see a tone abstain, which makes the others look unanimous.
+They should vote that the model failed.
+
 ## A fall in damping
 
 Load noise drives a mode as hard whatever its damping, so a fall from 9% to 2% raises its power 4.5 times, in a

@@ -53,6 +53,15 @@ def test_configuration_round_trips(kind):
     assert decode_configuration(encode_configuration(sent, kind)) == sent
 
 
+def test_cfg3_scales_and_turns_floating_point_phasors_too():
+    scaled = Configuration(1, (Station("S", 1, phasors=(Phasor("V1", False, 10, 0.5, 2000),)),))
+    plain = Layout(Configuration(1, (Station("S", 1),)))
+    frames = plain.encode(TIMES_S, np.full((1, 45), 60.0), 0.75, 115.0)
+    decoded = Layout(decode_configuration(encode_configuration(scaled, Kind.CFG3))).decode(frames)
+    np.testing.assert_allclose(decoded.magnitude_v, 230e3)
+    np.testing.assert_allclose(decoded.angle_rad, 0.25)
+
+
 def test_a_long_cfg3_is_sent_in_fragments_and_needs_them_all():
     stations = tuple(Station(f"Подстанция {number} " + "x" * 200, number) for number in range(600))
     sent = Configuration(1, stations)

@@ -114,28 +114,26 @@ class Phasors(_Pairs):
         super().__init__(channels, FLOAT_PHASORS)
         self._polar = bool(channels[0].station.format & POLAR)
         phasors = [channel.station.phasors[channel.place] for channel in channels]
-        self._scale = np.array([[phasor.scale] for phasor in phasors])
+        self._scale = np.array([[p.float_scale if self._floats else p.scale] for p in phasors])
         self._offset_rad = np.array([[phasor.angle_offset_rad] for phasor in phasors])
 
     def read(self, words: Words) -> tuple[NDArray[Any], NDArray[Any]]:
         """Magnitudes and angles."""
         first, second = self._take(words)
-        if self._floats:
-            if self._polar:
-                return first, second
-            real, imaginary = first.astype(np.float64), second.astype(np.float64)
-            return np.hypot(real, imaginary), np.arctan2(imaginary, real)
-        if self._polar:
+        if self._floats and self._polar:
+            magnitude, angle_rad = first, second
+        elif self._polar:
             angle_rad = _from_integers(second) / COUNTS_PER_RAD
             magnitude = np.where(np.isnan(angle_rad), np.nan, first.astype(np.uint16))
         else:
-            real, imaginary = _from_integers(first), _from_integers(second)
+            real, imaginary = (
+                p.astype(np.float64) if self._floats else _from_integers(p) for p in (first, second)
+            )
             magnitude, angle_rad = np.hypot(real, imaginary), np.arctan2(imaginary, real)
         return magnitude * self._scale, angle_rad - self._offset_rad
 
     def write(self, words: Words, magnitude: Floats, angle_rad: Floats) -> None:
-        if not self._floats:
-            magnitude, angle_rad = magnitude / self._scale, angle_rad + self._offset_rad
+        magnitude, angle_rad = magnitude / self._scale, angle_rad + self._offset_rad
         if not self._polar:
             parts = magnitude * np.cos(angle_rad), magnitude * np.sin(angle_rad)
             self._put(words, *(parts if self._floats else map(_to_integers, parts)))

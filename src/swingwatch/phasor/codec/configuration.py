@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from swingwatch.phasor.codec.framing import (
     FrameError,
@@ -36,6 +37,7 @@ class Phasor(Struct, frozen=True, order=True):
     is_current: bool = False
     scale: float = 10.0  # volts or amperes for each count of an integer phasor
     angle_offset_rad: float = 0.0  # CFG-3 only
+    float_scale: float = 1.0  # CFG-3 only: the same for a floating-point phasor
 
 
 class Station(Struct, frozen=True, order=True):
@@ -143,7 +145,11 @@ def _read_cfg3_station(cursor: _Cursor) -> Station:
     phasors = []
     for phasor_name in phasor_names:
         flags, scale, offset_rad = cursor.unpack(">2xBxff")
-        phasors.append(Phasor(phasor_name, bool(flags & CFG3_CURRENT_FLAG), scale, offset_rad))
+        phasor = Phasor(phasor_name, bool(flags & CFG3_CURRENT_FLAG), angle_offset_rad=offset_rad)
+        if number_format & FLOAT_PHASORS:  # a device that has no use for the field may leave it 0
+            phasors.append(replace(phasor, float_scale=scale or 1.0))
+        else:
+            phasors.append(replace(phasor, scale=scale))
     cursor.take(8 * analog_count + 4 * words)
     nominal, changes = cursor.unpack(">21x2H")  # after position, class, window and group delay
     nominal_hz = 50 if nominal & 1 else 60
@@ -193,7 +199,7 @@ def _encode_cfg3_station(station: Station) -> bytes:
         struct.pack(
             ">2xBxff",
             CFG3_CURRENT_FLAG * phasor.is_current | CFG3_POSITIVE_SEQUENCE,
-            phasor.scale,
+            phasor.float_scale if station.format & FLOAT_PHASORS else phasor.scale,
             phasor.angle_offset_rad,
         )
         for phasor in station.phasors

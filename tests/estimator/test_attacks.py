@@ -72,7 +72,7 @@ def test_poisoners_cannot_hide_behind_honest_outliers():
 def test_an_informed_poisoner_loses_weight_before_its_place_and_never_gains_much():
     verdicts = [
         verdict_of(FITS, HOSTILE, liars=liars("informed_poisoning", tenths / 10))
-        for tenths in (2, 5, 6.5, 7, 8, 15, 29)
+        for tenths in sorted([*range(2, 30, 3), 6.5, 7])
     ]
     weights = [verdict.weights[0] for verdict in verdicts]
     assert weights == sorted(weights, reverse=True)
@@ -182,8 +182,9 @@ def test_a_liar_that_behaves_in_every_other_window_is_still_named():
     assert named(verdict) == {0: "poor_reputation"}
 
 
-def test_an_area_that_errs_as_it_voted_loses_its_say_before_it_is_named():
-    astray = {0: fit_of([(hz, pct + 1.8, 0.1) for hz, pct in MODES])}
+@pytest.mark.parametrize("points", [1.3, 1.8])
+def test_an_area_that_errs_as_it_voted_loses_its_say_before_it_is_named(points):
+    astray = {0: fit_of([(hz, pct + points, 0.1) for hz, pct in MODES])}
     verdict = verdict_of(FITS | astray, HOSTILE)
     assert (verdict.weights[0], named(verdict)) == (0, {})
 

@@ -6,7 +6,7 @@ from itertools import combinations, combinations_with_replacement, product
 import pytest
 
 from swingwatch.ledger import gate
-from swingwatch.ledger.gate import Plan, Report, plan_for
+from swingwatch.ledger.gate import Report, StartPlan, plan_for
 from swingwatch.ledger.wal import LogEnd
 
 # A log is its entries' terms. Entries with the same index and term are the same entry.
@@ -97,7 +97,7 @@ def test_recovery_is_the_last_resort_and_needs_all_three():
 
 
 def test_a_plan_binds_one_stay_and_nobody_plans_while_another_runs():
-    plan = Plan("restart", {"a": "1", "b": "2"})
+    plan = StartPlan("restart", {"a": "1", "b": "2"})
     running = Report(phase="running", plan=plan)
     assert isinstance(decide({"a": running, "b": waiting((1, 2)), "c": waiting((1, 2))}), str)
     assert plan_for("b", "2", {"a": running}) == plan

@@ -14,7 +14,7 @@ from swingwatch.errors import UserError
 from swingwatch.ledger import release
 from swingwatch.ledger.binary import cached_etcd
 from swingwatch.ledger.etcd import Etcd
-from swingwatch.ledger.gate import Plan, decide
+from swingwatch.ledger.gate import StartPlan, decide
 from swingwatch.ledger.members import has_quorum, status_of
 from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers
 
@@ -142,7 +142,7 @@ async def _recover(context: NodeContext, etcd: Etcd, member: Node, *, accept_los
     if absent := [node.name for node in etcd.members if node.name not in reports]:
         raise UserError(f"first start the keeper of {' and '.join(absent)}, even on an empty disk")
     plan = decide(reports, len(etcd.members), recover_from=member.name)
-    if not isinstance(plan, Plan):
+    if not isinstance(plan, StartPlan):
         raise UserError(f"cannot recover from {member.name}: {plan}")
     if plan.kind != "recover":
         raise UserError("the members can restart by themselves, with nothing lost")

@@ -61,7 +61,7 @@ class LocalArea(Settings, kw_only=True):
             raise ValueError("latitude_deg and longitude_deg go together")
 
 
-class Area(LocalArea, kw_only=True):
+class PlacedArea(LocalArea, kw_only=True):
     machine: str
 
 
@@ -91,7 +91,7 @@ class Description(_Common, kw_only=True):
     api_port: Port = API_PORT
     first_port: Port = FIRST_PORT
     machines: dict[Name, Machine]
-    areas: list[Area] = msgspec.field(default_factory=list)
+    areas: list[PlacedArea] = msgspec.field(default_factory=list)
     simulation: Simulated | None = None
 
     def having(self, *roles: str) -> list[str]:

@@ -8,11 +8,11 @@ from msgspec.structs import asdict
 
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import (
-    Area,
     Description,
     Machine,
     MachineRole,
     OneServer,
+    PlacedArea,
     Simulated,
     configure,
 )
@@ -84,7 +84,7 @@ def lay_out_server(
         subnet, first_port = coordinator.host.rpartition(".")[0], coordinator.port
         api_port = before.with_role("gateway")[0].port
     fields = asdict(server)
-    fields["areas"] = [Area(**asdict(area), machine="machine-0") for area in server.areas]
+    fields["areas"] = [PlacedArea(**asdict(area), machine="machine-0") for area in server.areas]
     description = Description(
         **fields,
         api_port=port or api_port,

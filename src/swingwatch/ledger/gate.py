@@ -14,7 +14,7 @@ from swingwatch.ledger.wal import LogEnd
 SIZES = (3, 5)
 
 
-class Plan(Struct, frozen=True):
+class StartPlan(Struct, frozen=True):
     """Which keepers start etcd on the disk as it is. The others rejoin once those answer."""
 
     kind: Literal["found", "restart", "recover"]
@@ -28,14 +28,14 @@ class Report(Struct, kw_only=True):
     stay: str = ""  # random, and new each time that it comes to the gate with etcd stopped
     log: LogEnd | None = None  # as of this stay; None if empty, damaged or half-way through a join
     has_history: bool = False  # the disk shows that the cluster has had a leader
-    plan: Plan | None = None  # that it started under
+    plan: StartPlan | None = None  # that it started under
     problem: str = ""
     round_trip_s: float = 0.0  # to the farthest keeper that it has reached
 
 
 def decide(
     reports: Mapping[str, Report], size: int, *, recover_from: str | None = None
-) -> Plan | str:
+) -> StartPlan | str:
     """A plan, or why there is none.
 
     The reports held at one instant. Only a member that an operator declared lost may be missing.
@@ -45,13 +45,13 @@ def decide(
     stays = {name: report.stay for name, report in reports.items()}
     everyone_is_here = len(reports) == size
     if everyone_is_here and not any(report.has_history for report in reports.values()):
-        return Plan("found", stays)
+        return StartPlan("found", stays)
     logs = {name: report.log for name, report in sorted(reports.items()) if report.log}
     quorum = size // 2 + 1
     if starters := _most_advanced(logs, quorum):
-        return Plan("restart", {name: stays[name] for name in starters})
+        return StartPlan("restart", {name: stays[name] for name in starters})
     if everyone_is_here and recover_from in logs:
-        return Plan("recover", {recover_from: stays[recover_from]})
+        return StartPlan("recover", {recover_from: stays[recover_from]})
     return (
         f"fewer than {quorum} disks hold the ledger ({', '.join(logs) or 'none'}), so records may "
         "be lost: bring a disk back, or see `swingwatch ledger recover --help`"
@@ -66,13 +66,13 @@ def _most_advanced(logs: Mapping[str, LogEnd], quorum: int) -> list[str]:
     return ranked[:quorum] + [name for name in ranked[quorum:] if logs[name] == logs[ranked[0]]]
 
 
-def plan_for(name: str, stay: str, reports: Mapping[str, Report]) -> Plan | None:
+def plan_for(name: str, stay: str, reports: Mapping[str, Report]) -> StartPlan | None:
     """A plan that another keeper already acts on, if it counts on this stay."""
     plans = (report.plan for report in reports.values() if report.plan)
     return next((plan for plan in plans if plan.starters.get(name) == stay), None)
 
 
-def is_stranded(plan: Plan | None, others: Mapping[str, Report], size: int) -> bool:
+def is_stranded(plan: StartPlan | None, others: Mapping[str, Report], size: int) -> bool:
     """True if too few keepers run a voter or are about to. Only a new plan can give a quorum."""
     starters = plan.starters if plan else {}
     voters = sum(

@@ -23,7 +23,7 @@ from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
-from swingwatch.ledger.gate import SIZES, Plan, Report, decide, is_stranded, plan_for
+from swingwatch.ledger.gate import SIZES, Report, StartPlan, decide, is_stranded, plan_for
 from swingwatch.ledger.leadership import Leadership, Timing, timing_for
 from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
@@ -150,7 +150,7 @@ class Keeper:
         answers = await asyncio.gather(*(members.has_quorum(self.etcd, n) for n in self.others))
         return next((node for node, ok in zip(self.others, answers, strict=True) if ok), None)
 
-    async def _plan(self) -> Plan | None:
+    async def _plan(self) -> StartPlan | None:
         expected = self._expected()
         reports = await self._ask(expected)
         if plan := plan_for(self.node.name, self.report.stay, reports):
@@ -175,7 +175,7 @@ class Keeper:
     def _expected(self) -> list[Node]:
         return [node for node in self.others if node.name != self._order.lost]
 
-    def _start_under(self, plan: Plan) -> None:
+    def _start_under(self, plan: StartPlan) -> None:
         self.report = Report(phase="running", plan=plan)
         if plan.kind == "recover":
             log.warning("%s: starting a cluster from this disk alone", self.node.name)

@@ -8,7 +8,7 @@ from swingwatch.arrays import RATE_HZ
 from swingwatch.config import NodeContext
 from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.codec.framing import Command, Kind, encode_frame
-from swingwatch.phasor.server import CONFIGURATION_KINDS, Subscriber
+from swingwatch.phasor.server import CONFIGURATION_KINDS, StreamClient
 from swingwatch.simulator.dynamics import BLOCK
 from swingwatch.simulator.outbox import Outbox
 from swingwatch.simulator.setup import Simulation, load_simulation
@@ -21,7 +21,7 @@ MAX_CLIENTS_PER_AREA = 4
 CACHE_MIB = 64
 
 
-class Client(Subscriber):
+class Client(StreamClient):
     def __init__(self, server: "SensorServer") -> None:
         super().__init__()
         self._server = server

@@ -12,7 +12,7 @@ from swingwatch.events.fold import in_order
 from swingwatch.events.sightings import same_swing
 from swingwatch.events.words import area_names, describe_event, moment
 from swingwatch.offline.pooled import PooledMode, PooledRecord
-from swingwatch.offline.trend import Line, Trend
+from swingwatch.offline.trend import Trend, TrendLine
 from swingwatch.record import Record, Withheld
 
 MOST_EVENTS, MOST_MODES, MOST_UNCERTIFIED = 10, 6, 4
@@ -163,7 +163,7 @@ def _windows(count: int) -> str:
     return f"{count} window{'s' * (count > 1)}"
 
 
-def _certified(line: Line) -> str:
+def _certified(line: TrendLine) -> str:
     best = min(line.points, key=lambda point: point.high_pct - point.low_pct)
     damping = f"{best.damping_pct:.1f}% ({best.low_pct:.1f} to {best.high_pct:.1f})"
     return (

@@ -8,7 +8,7 @@ from swingwatch.record import Record, Series, Window
 SAME_MODE_HZ = 0.03
 
 
-class Point(NamedTuple):
+class TrendPoint(NamedTuple):
     end_s: int
     frequency_hz: float
     damping_pct: float
@@ -17,12 +17,12 @@ class Point(NamedTuple):
 
 
 @dataclass
-class Line:
+class TrendLine:
     """One mode in one series."""
 
     series: Series
     kind: str
-    points: list[Point] = field(default_factory=list)
+    points: list[TrendPoint] = field(default_factory=list)
 
     @property
     def hz(self) -> float:
@@ -31,13 +31,13 @@ class Line:
 
 class Trend:
     def __init__(self) -> None:
-        self.lines: list[Line] = []
+        self.lines: list[TrendLine] = []
         self.refused: list[Window] = []
         self.clearest: Record | None = None  # the window with the largest certified swing
 
     def add(self, record: Record) -> None:
         for mode in record.modes:
-            point = Point(
+            point = TrendPoint(
                 record.window.end, mode.frequency_hz, mode.damping_pct, *mode.damping_interval_pct
             )
             self._line_for(record.series, mode.kind, point).points.append(point)
@@ -48,8 +48,8 @@ class Trend:
         elif self.clearest is None or _swing_mhz(record) > _swing_mhz(self.clearest):
             self.clearest = record
 
-    def _line_for(self, series: Series, kind: str, point: Point) -> Line:
-        def distance_hz(line: Line) -> float:
+    def _line_for(self, series: Series, kind: str, point: TrendPoint) -> TrendLine:
+        def distance_hz(line: TrendLine) -> float:
             return abs(line.hz - point.frequency_hz)
 
         near = [
@@ -60,7 +60,7 @@ class Trend:
             and distance_hz(line) < SAME_MODE_HZ
         ]
         if not near:
-            self.lines.append(Line(series, kind))
+            self.lines.append(TrendLine(series, kind))
         return min(near, key=distance_hz, default=self.lines[-1])
 
 

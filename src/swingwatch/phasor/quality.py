@@ -8,7 +8,7 @@ from swingwatch.arrays import Flags, Floats
 from swingwatch.phasor.frequency import PLAUSIBLE_HZ
 from swingwatch.phasor.power import mend_spikes
 from swingwatch.phasor.track import Track
-from swingwatch.phasor.validity import Fault
+from swingwatch.phasor.validity import SampleFault
 
 SensorState = Literal[
     "absent", "invalid", "clock", "no_voltage", "implausible", "frozen", "spiking"
@@ -23,9 +23,9 @@ STATE_WORDS: dict[SensorState, str] = {
     "spiking": "spiking",
 }
 _FLAGGED: dict[int, SensorState] = {
-    Fault.INVALID: "invalid",
-    Fault.CLOCK: "clock",
-    Fault.NO_VOLTAGE: "no_voltage",
+    SampleFault.INVALID: "invalid",
+    SampleFault.CLOCK: "clock",
+    SampleFault.NO_VOLTAGE: "no_voltage",
 }
 
 RECENT_S = 3  # a sensor needs half of these seconds' frames

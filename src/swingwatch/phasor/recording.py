@@ -15,7 +15,7 @@ from swingwatch.phasor.readers.source import (
     MAX_SENSORS,
     Hints,
     Sensor,
-    Source,
+    SensorSource,
     Span,
     folded,
     plain_name,
@@ -38,7 +38,7 @@ class _Row:
     sensor: Sensor
     station: str
     path: Path
-    parts: list[tuple[Source, int]] = field(default_factory=list)
+    parts: list[tuple[SensorSource, int]] = field(default_factory=list)
 
 
 class Recording:
@@ -46,7 +46,7 @@ class Recording:
 
     def __init__(
         self,
-        sources: Iterable[tuple[Path, Source]],
+        sources: Iterable[tuple[Path, SensorSource]],
         area_map: dict[str, str] | None = None,
         longest_s: int = WEEK_S,
     ) -> None:
@@ -155,7 +155,7 @@ def _count(start_s: float, end_s: float) -> int:
     return first_index(end_s, RATE_HZ) - first_index(start_s, RATE_HZ)
 
 
-def _extent(source: Source) -> Span:
+def _extent(source: SensorSource) -> Span:
     return source.spans[0][0], source.spans[-1][1]
 
 
@@ -171,7 +171,7 @@ class _Roll:
         self._by_name: dict[tuple[str, str], _Row] = {}
         self._by_digest: dict[bytes, _Row] = {}
 
-    def add(self, path: Path, source: Source) -> None:
+    def add(self, path: Path, source: SensorSource) -> None:
         twins = []
         for index, sensor in enumerate(source.sensors):
             original = self._by_digest.get(sensor.digest) if sensor.digest else None
@@ -187,7 +187,7 @@ class _Roll:
         if twins:
             log.warning("%s: %d stations repeat another's values: %s", path, len(twins), twins[0])
 
-    def _row_for(self, path: Path, source: Source, sensor: Sensor) -> _Row:
+    def _row_for(self, path: Path, source: SensorSource, sensor: Sensor) -> _Row:
         """The same name at another time continues a sensor. At the same time, it is another."""
         station, repeats = sensor.station, 1
         while row := self._by_name.get((station, sensor.channel)):
@@ -204,13 +204,13 @@ def _is_copy_of(name: str, original: str) -> bool:
     return bool(re.fullmatch(rf"(?:copy of )?{re.escape(original)}(?:[\W_].*)?", name, re.I))
 
 
-def _mostly_overlap(one: Source, other: Source) -> bool:
+def _mostly_overlap(one: SensorSource, other: SensorSource) -> bool:
     spans = _extent(one), _extent(other)
     return 2 * _shared_s(*spans) > min(end_s - start_s for start_s, end_s in spans)
 
 
-def _by_source(rows: list[_Row]) -> dict[Source, tuple[list[int], list[int]]]:
-    parts: dict[Source, tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
+def _by_source(rows: list[_Row]) -> dict[SensorSource, tuple[list[int], list[int]]]:
+    parts: dict[SensorSource, tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
     for place, row in enumerate(rows):
         for source, index in row.parts:
             parts[source][0].append(place)

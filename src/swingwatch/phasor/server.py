@@ -15,7 +15,7 @@ CONFIGURATION_KINDS: dict[int, Kind] = {
 }
 
 
-class Subscriber(asyncio.Protocol):
+class StreamClient(asyncio.Protocol):
     """One connection. It is dropped if it stops reading, or floods the server."""
 
     def __init__(self) -> None:

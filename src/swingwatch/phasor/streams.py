@@ -36,7 +36,7 @@ class StreamReader:
 
     def __init__(self, streams: list[Stream]) -> None:
         self._ports = DatagramPorts()
-        self._links = [_Link(stream, self._ports) for stream in streams]
+        self._links = [_StreamLink(stream, self._ports) for stream in streams]
         self._clock = ClockCheck()
 
     async def run(self) -> None:
@@ -60,7 +60,7 @@ class StreamReader:
         return found + self._clock.problems()
 
 
-class _Link:
+class _StreamLink:
     def __init__(self, stream: Stream, ports: DatagramPorts) -> None:
         self.name = f"{stream.host}:{stream.port}/{stream.idcode}"
         self._stream = stream

@@ -17,7 +17,7 @@ from swingwatch.phasor.codec.data import (
 WORST_USABLE_CLOCK_CODE = 8  # within 10 ms of UTC, which is 4 degrees of a 1 Hz mode
 
 
-class Fault(IntEnum):
+class SampleFault(IntEnum):
     """The highest that applies is reported."""
 
     NONE = 0
@@ -28,8 +28,8 @@ class Fault(IntEnum):
 
 def faults(measured: Measurements, time_quality: NDArray[np.uint8]) -> NDArray[np.uint8]:
     """[station, frame]."""
-    found = (measured.magnitude_v == 0).astype(np.uint8) * np.uint8(Fault.NO_VOLTAGE)
-    found[:, time_quality & CLOCK_CODE > WORST_USABLE_CLOCK_CODE] = Fault.CLOCK
+    found = (measured.magnitude_v == 0).astype(np.uint8) * np.uint8(SampleFault.NO_VOLTAGE)
+    found[:, time_quality & CLOCK_CODE > WORST_USABLE_CLOCK_CODE] = SampleFault.CLOCK
     if measured.status.any():
         np.maximum(found, status_faults(measured.status), out=found)
     return np.asarray(found)
@@ -41,6 +41,6 @@ def status_faults(status: NDArray[np.uint16]) -> NDArray[np.uint8]:
     time_error = status & STAT_TIME_ERROR
     unbounded = (time_error == 0) | (time_error == STAT_TIME_ERROR)
     adrift = (status & STAT_SYNC_LOST != 0) & unbounded
-    found[adrift | (status & STAT_SORTED_BY_ARRIVAL != 0)] = Fault.CLOCK
-    found[status & STAT_INVALID != 0] = Fault.INVALID
+    found[adrift | (status & STAT_SORTED_BY_ARRIVAL != 0)] = SampleFault.CLOCK
+    found[status & STAT_INVALID != 0] = SampleFault.INVALID
     return found

@@ -43,7 +43,7 @@ class GridSettings(Settings, kw_only=True):
             raise ValueError("give damping_range_pct or least_damping_pct, not both")
 
 
-class Event(Settings, kw_only=True, tag_field="kind"):
+class GridEvent(Settings, kw_only=True, tag_field="kind"):
     """Something that happens to the grid at `at_s`, and then every `every_s` if that is set."""
 
     at_s: Seconds
@@ -59,18 +59,18 @@ class Event(Settings, kw_only=True, tag_field="kind"):
             number += 1
 
 
-class ShortCircuit(Event, kw_only=True, tag="short_circuit"):
+class ShortCircuit(GridEvent, kw_only=True, tag="short_circuit"):
     size_mhz: Millihertz = 40.0  # the inter-area swing that it starts, rms over areas
     area: Index | None = None
 
 
-class Trip(Event, kw_only=True, tag="trip"):
+class Trip(GridEvent, kw_only=True, tag="trip"):
     size_mhz: Millihertz = 200.0  # how far the common frequency falls
     swing_mhz: Millihertz | None = None  # as a short circuit's size; None: what the fall brings
     area: Index | None = None
 
 
-class Forced(Event, kw_only=True, tag="forced"):
+class Forced(GridEvent, kw_only=True, tag="forced"):
     for_s: Seconds = FOREVER_S
     size_mhz: Millihertz = 15.0  # steady amplitude, rms over areas
     area: Index | None = None
@@ -84,7 +84,7 @@ class Forced(Event, kw_only=True, tag="forced"):
         _check_no_overlap(self.for_s, self.every_s)
 
 
-class LimitCycle(Event, kw_only=True, tag="limit_cycle"):
+class LimitCycle(GridEvent, kw_only=True, tag="limit_cycle"):
     """One machine's controls undamp a mode, which grows until they saturate."""
 
     for_s: Seconds = FOREVER_S
@@ -97,7 +97,7 @@ class LimitCycle(Event, kw_only=True, tag="limit_cycle"):
         _check_no_overlap(self.for_s, self.every_s)
 
 
-class DampingChange(Event, kw_only=True, tag="damping"):
+class DampingChange(GridEvent, kw_only=True, tag="damping"):
     damping_pct: Annotated[float, Meta(ge=-10, le=50)]
     for_s: Seconds = FOREVER_S
     ramp_s: Seconds = 0.0

@@ -10,7 +10,7 @@ from swingwatch.config import C37Output, NamedMode
 from swingwatch.gateway.c37.frames import ResultFrames, Snapshot
 from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.codec.framing import Command, Kind, encode_frame
-from swingwatch.phasor.server import CONFIGURATION_KINDS, Subscriber
+from swingwatch.phasor.server import CONFIGURATION_KINDS, StreamClient
 
 log = logging.getLogger(__name__)
 
@@ -19,7 +19,7 @@ MAX_CLIENTS = 16
 HEADER_TEXT = b"swingwatch: oscillation modes and alarms. The values are in the analog channels."
 
 
-class _Client(Subscriber):
+class _Client(StreamClient):
     def __init__(self, server: "ResultServer") -> None:
         super().__init__()
         self._server, self.started = server, False

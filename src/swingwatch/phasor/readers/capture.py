@@ -11,7 +11,13 @@ import dpkt
 from swingwatch.phasor.codec.framing import FrameSplitter
 from swingwatch.phasor.readers.frames import sources_of
 from swingwatch.phasor.readers.scratch import Scratch
-from swingwatch.phasor.readers.source import MAX_FILE_BYTES, TOO_LARGE, BadFile, Source, open_binary
+from swingwatch.phasor.readers.source import (
+    MAX_FILE_BYTES,
+    TOO_LARGE,
+    BadFile,
+    SensorSource,
+    open_binary,
+)
 
 CAPTURE_MAGICS = {
     bytes.fromhex(magic)[::order]
@@ -39,7 +45,7 @@ _IP_IN_LINK: dict[int, Callable[[bytes], Any]] = {
 }
 
 
-def read_capture(path: Path, scratch: Scratch) -> list[Source]:
+def read_capture(path: Path, scratch: Scratch) -> list[SensorSource]:
     return sources_of(path.name, frames_in_capture(path), scratch, heeds_change_bit=True)
 
 

@@ -32,7 +32,7 @@ BANDS = {
 log = logging.getLogger(__name__)
 
 
-class Survey:
+class ColumnSurvey:
     """What each column's values look like over the whole file."""
 
     def __init__(self, width: int) -> None:
@@ -59,7 +59,7 @@ class Column:
     label: Label
     block: int
     place: int
-    survey: Survey
+    survey: ColumnSurvey
     scale: float = 1.0  # to Hz, rad, kV, A or MW
     offset: float = 0.0
     flags: list["Column"] = field(default_factory=list)

@@ -22,7 +22,7 @@ from swingwatch.phasor.readers.source import (
     TOO_LARGE,
     BadFile,
     Hints,
-    Source,
+    SensorSource,
     open_binary,
     plain_name,
     shown,
@@ -51,7 +51,7 @@ def companion(path: Path, suffix: str) -> Path | None:
     return min(found, default=None)
 
 
-def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[Source]:
+def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSource]:
     is_single = plain_name(path).suffix.lower() == ".cff"
     with open_binary(path) as file:
         text = _cfg_text(file).decode("utf-8-sig", "backslashreplace")

@@ -26,7 +26,7 @@ from swingwatch.phasor.readers.source import (
     TOO_LARGE,
     BadFile,
     Hints,
-    Source,
+    SensorSource,
     open_binary,
     plain_name,
     shown,
@@ -44,7 +44,7 @@ def read_map(path: Path) -> dict[str, str]:
         return read_area_map(path)
 
 
-def read_samples(samples: Any, hints: Hints) -> tuple[Path, Source]:
+def read_samples(samples: Any, hints: Hints) -> tuple[Path, SensorSource]:
     with _reading(name := Path("samples")):
         sheet = binary_tables.array_sheet(samples)
         return name, read_sheet(name.name, name.name, sheet, Scratch(), hints)
@@ -52,7 +52,7 @@ def read_samples(samples: Any, hints: Hints) -> tuple[Path, Source]:
 
 def read_files(
     paths: Iterable[Path], hints: Hints, scratch: Scratch | None = None, inside: Path | None = None
-) -> Iterator[tuple[Path, Source]]:
+) -> Iterator[tuple[Path, SensorSource]]:
     scratch = scratch or Scratch()
     for path in dict.fromkeys(_main_file(Path(path)) for path in paths):
         with _reading(inside / path.name if inside else path):
@@ -80,7 +80,7 @@ def _main_file(path: Path) -> Path:
 
 def _read(
     path: Path, hints: Hints, scratch: Scratch, may_unzip: bool
-) -> Iterable[tuple[Path, Source]]:
+) -> Iterable[tuple[Path, SensorSource]]:
     if path.stat().st_size > MAX_FILE_BYTES:
         raise BadFile(TOO_LARGE)
     if not path.is_file():
@@ -108,9 +108,9 @@ def _read(
 
 def _read_sheets(
     path: Path, sheets: dict[str, Sheet], scratch: Scratch, hints: Hints
-) -> list[Source]:
+) -> list[SensorSource]:
     """A workbook may have a sheet for each station, and others with no recording."""
-    sources: list[Source] = []
+    sources: list[SensorSource] = []
     errors = {}
     for title, sheet in sheets.items():
         station = title if len(sheets) > 1 else plain_name(path).stem
@@ -137,7 +137,7 @@ def _members(path: Path) -> list[str]:
 
 def _unzipped(
     path: Path, members: list[str], hints: Hints, scratch: Scratch
-) -> Iterator[tuple[Path, Source]]:
+) -> Iterator[tuple[Path, SensorSource]]:
     names = [(member, Path(member.lower())) for member in members]
     wanted = [m for m, n in names if n.suffix not in NOT_RECORDINGS and n.stem[:2] != "._"]
     wanted = [member for member in wanted if Path(member.lower()).stem not in ("readme", "license")]

@@ -21,12 +21,12 @@ from swingwatch.phasor.readers.source import (
     TOO_LARGE,
     BadFile,
     Sensor,
-    Source,
+    SensorSource,
     open_binary,
 )
 from swingwatch.phasor.readers.timeline import stretches
 from swingwatch.phasor.track import Track
-from swingwatch.phasor.validity import Fault, faults
+from swingwatch.phasor.validity import SampleFault, faults
 
 READ_BYTES = 1 << 16
 CHUNK_BYTES = 1 << 18
@@ -88,13 +88,13 @@ def station_names(configuration: Configuration) -> list[str]:
     ]
 
 
-def read_raw_frames(path: Path, scratch: Scratch) -> list[Source]:
+def read_raw_frames(path: Path, scratch: Scratch) -> list[SensorSource]:
     return sources_of(path.name, _frames_in(path), scratch, heeds_change_bit=False)
 
 
 def sources_of(
     name: str, arrivals: Iterable[tuple[str, list[bytes]]], scratch: Scratch, heeds_change_bit: bool
-) -> list[Source]:
+) -> list[SensorSource]:
     """`arrivals` are (sender, frames) in the order of sending."""
     decoders: dict[str, StreamDecoder] = {}
 
@@ -127,7 +127,7 @@ def sources_of(
     return [_FrameSource(name, part) for part in usable]
 
 
-class _FrameSource(Source):
+class _FrameSource(SensorSource):
     """Judges frames with the same Track as a live area."""
 
     def __init__(self, name: str, stored: StoredFrames) -> None:
@@ -149,7 +149,7 @@ class _FrameSource(Source):
             worst = faults(layout.decode(frames), layout.time_quality(frames)).min(axis=1)
             for fault, count in Counter(worst[worst > 0].tolist()).items():
                 self.summary += (
-                    f"; flagged: {Fault(fault).name.lower().replace('_', ' ')} ({count})"
+                    f"; flagged: {SampleFault(fault).name.lower().replace('_', ' ')} ({count})"
                 )
         self._read = lru_cache(maxsize=4)(self._read_span)  # its stations may be many areas
 

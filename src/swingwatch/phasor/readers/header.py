@@ -41,7 +41,7 @@ class Block:
 
 
 @dataclass(frozen=True)
-class Layout:
+class SheetLayout:
     blocks: list[Block]
     tag_columns: list[int]  # where each row says whose values it holds
     unit_column: int | None
@@ -66,7 +66,7 @@ def first_data_row(rows: Rows) -> int:
     raise BadFile("it has no rows with a time and a value" if is_data else "it is empty")
 
 
-def read_layout(above: Rows, data: Rows, needs_time: bool) -> Layout:
+def read_layout(above: Rows, data: Rows, needs_time: bool) -> SheetLayout:
     """All rows have one width. `above` may hold titles and notes as well as the header."""
     zones = [" ".join(row) for row in above if re.match(r"(?i)\W*time[ _]?zone", row[0])]
     above = [row for row in above if sum(map(bool, row)) >= min(len(row), 2)]
@@ -96,7 +96,7 @@ def read_layout(above: Rows, data: Rows, needs_time: bool) -> Layout:
         owner = max(sum(columns[0] < column for columns in times) - 1 + follows, 0)
         if label.name or firsts[column]:
             blocks.setdefault(owner, {})[column] = label
-    return Layout(
+    return SheetLayout(
         [
             Block(times[n], " ".join([*(row[times[n][-1]] for row in heads), *zones]), own)
             if times

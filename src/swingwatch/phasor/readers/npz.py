@@ -20,7 +20,7 @@ from swingwatch.phasor.readers.source import (
     TOO_LARGE,
     BadFile,
     Sensor,
-    Source,
+    SensorSource,
     open_binary,
 )
 from swingwatch.phasor.readers.timeline import checked_rate
@@ -30,7 +30,7 @@ COPY_BYTES = 4 << 20
 SMALL_ARRAY_BYTES = 256 * MAX_SENSORS
 
 
-def read_npz(path: Path, scratch: Scratch) -> list[Source]:
+def read_npz(path: Path, scratch: Scratch) -> list[SensorSource]:
     with open_binary(path) as file, ZipFile(file) as archive:
         names = archive.namelist()
         for key in ("freq_hz", "area_of_sensor", "rate"):
@@ -39,7 +39,7 @@ def read_npz(path: Path, scratch: Scratch) -> list[Source]:
         return [_Npz(archive, scratch)]
 
 
-class _Npz(Source):
+class _Npz(SensorSource):
     def __init__(self, archive: ZipFile, scratch: Scratch) -> None:
         self._rate = _rate(_small_array(archive, "rate"))
         stations = _stations(_small_array(archive, "area_of_sensor"))

@@ -32,12 +32,12 @@ class Sheet:
 
 def read_sheet(name: str, station: str, sheet: Sheet, scratch: Scratch, hints: Hints) -> Table:
     try:
-        return _Reading(name, sheet, scratch, hints).table(station)
+        return _SheetReader(name, sheet, scratch, hints).table(station)
     except OtherDateOrder as order:
         return read_sheet(name, station, sheet, scratch, replace(hints, day_first=order.day_first))
 
 
-class _Reading:
+class _SheetReader:
     def __init__(self, name: str, sheet: Sheet, scratch: Scratch, hints: Hints) -> None:
         self._name, self._sheet, self._rate = name, sheet, hints.rate
         self._layout = read_layout(sheet.above, sheet.first, needs_time=not hints.rate)

@@ -62,7 +62,7 @@ class Sensor:
     terminals: tuple[str, ...] = ()  # the line ends and units whose power it meters
 
 
-class Source:
+class SensorSource:
     """The sensors of one table or stream."""
 
     sensors: list[Sensor]

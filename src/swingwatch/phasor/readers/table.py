@@ -14,17 +14,17 @@ from swingwatch.phasor.readers.columns import (
     BAD_FLAG,
     OPC_GOOD,
     Column,
-    Survey,
+    ColumnSurvey,
     Wiring,
     unused,
     wire,
 )
 from swingwatch.phasor.readers.labels import Label
 from swingwatch.phasor.readers.scratch import Scratch, Spool
-from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Hints, Source, Span
+from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Hints, SensorSource, Span
 from swingwatch.phasor.readers.timeline import (
     TOLERATED_SHARE,
-    Grid,
+    TimeGrid,
     find_grid,
     joined,
     moment,
@@ -43,7 +43,7 @@ class _Block:
     """Columns that share their times."""
 
     def __init__(self, width: int, scratch: Scratch) -> None:
-        self.spool, self.survey = Spool(scratch, width), Survey(width)
+        self.spool, self.survey = Spool(scratch, width), ColumnSurvey(width)
         self.repeats, self.first_repeat_s = 0, 0.0
 
     def add(self, times_s: Floats, values: Floats) -> None:
@@ -57,7 +57,7 @@ class _Block:
         for at in range(0, len(times_s), CHUNK_ROWS):
             self.spool.append(times_s[at : at + CHUNK_ROWS], values[:, at : at + CHUNK_ROWS])
 
-    def timing(self, name: str, told_rate: float | None) -> tuple[Grid, list[Span]]:
+    def timing(self, name: str, told_rate: float | None) -> tuple[TimeGrid, list[Span]]:
         spans, some_s = stretches(name, self.spool.times()), np.empty(0)
         for times_s in self.spool.times():
             if len(some_s) < EXAMINED_ROWS:
@@ -77,7 +77,7 @@ class _Block:
         return grid, [grid.span(*span) for span in spans]
 
 
-class Table(Source):
+class Table(SensorSource):
     """Declare each block of columns, add its rows in any order of time, then finish."""
 
     def __init__(self, name: str, scratch: Scratch, hints: Hints) -> None:
@@ -103,7 +103,7 @@ class Table(Source):
         self.sensors = [
             replace(w.sensor, station=w.sensor.station or default_station) for w in self._wirings
         ]
-        self._grids: dict[int, Grid] = {}
+        self._grids: dict[int, TimeGrid] = {}
         self.spans: list[Span] = []
         numbers = sorted({_main(w).block for w in self._wirings}, key=lambda n: -self._rows(n))
         for number in numbers:
@@ -122,7 +122,7 @@ class Table(Source):
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         span_s = math.floor(start_s), math.ceil(end_s)
-        by_grid: dict[Grid, list[int]] = defaultdict(list)
+        by_grid: dict[TimeGrid, list[int]] = defaultdict(list)
         for place, row in enumerate(rows):
             by_grid[self._grids[_main(self._wirings[row]).block]].append(place)
         parts = []
@@ -157,7 +157,9 @@ class Table(Source):
     def _rows(self, block: int) -> int:
         return self._blocks[block].survey.rows
 
-    def _read(self, columns: list[Column | None], grid: Grid, start_s: int, end_s: int) -> Floats:
+    def _read(
+        self, columns: list[Column | None], grid: TimeGrid, start_s: int, end_s: int
+    ) -> Floats:
         """[column, sample] in Hz, rad, kV, A or MW, without the values that flags rule out."""
         flags = {id(f): f for column in columns if column for f in column.flags}
         wanted = [*columns, *flags.values()]

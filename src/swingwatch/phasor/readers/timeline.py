@@ -66,7 +66,7 @@ def stretches(name: str, chunks: Iterable[Floats]) -> list[Span]:
 
 
 @dataclass(frozen=True)
-class Grid:
+class TimeGrid:
     """Rows are on it, or have stamps too coarse to tell them apart, or lie anywhere."""
 
     rate: int
@@ -119,7 +119,7 @@ class Grid:
         return np.where(sound, indexes / self.rate, np.nan)
 
 
-def find_grid(some_s: Floats, repeats: float, told_rate: float | None) -> Grid:
+def find_grid(some_s: Floats, repeats: float, told_rate: float | None) -> TimeGrid:
     """From some thousand stamps in a row, and the share that repeat a time with other values."""
     distinct_s = np.unique(some_s)
     if len(distinct_s) < 2:
@@ -137,19 +137,19 @@ def find_grid(some_s: Floats, repeats: float, told_rate: float | None) -> Grid:
         if tick_s == 1 and len(sizes) and not told_rate:
             rate = float(np.median(sizes))
         if is_near.mean() > 0.9 and abs(rate * tick_s - 1) > 0.15 and abs(rate - round(rate)) < 0.3:
-            return Grid(checked_rate(rate), "rounded", tick_s=tick_s)
+            return TimeGrid(checked_rate(rate), "rounded", tick_s=tick_s)
     rate = checked_rate(1 / steps_s[is_usual].mean())
     shift_s = float(np.angle(np.exp(2j * np.pi * (some_s % 1) * rate).mean())) / (2 * np.pi * rate)
     off_grid = np.abs((some_s - shift_s) * rate % 1 - 0.5) < 0.5 - SNAP_TOLERANCE
     is_sparse = steps_s[is_usual].sum() < steps_s[steps_s < LONGEST_STEP_S].sum() / 4
     if off_grid.mean() > TOLERATED_SHARE or is_sparse:
         return uneven_grid(rate)
-    return Grid(rate, shift_s=shift_s)
+    return TimeGrid(rate, shift_s=shift_s)
 
 
-def uneven_grid(rate: float) -> Grid:
+def uneven_grid(rate: float) -> TimeGrid:
     """At least as fine as the rows, so that `resample` filters all that they hold."""
-    return Grid(RATE_HZ * max(math.ceil(rate / RATE_HZ), 2), "uneven")
+    return TimeGrid(RATE_HZ * max(math.ceil(rate / RATE_HZ), 2), "uneven")
 
 
 def _interpolated(times_s: Floats, values: Floats, grid_s: Floats) -> Floats:

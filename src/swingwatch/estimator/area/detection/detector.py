@@ -13,9 +13,9 @@ from swingwatch.arrays import RATE_HZ, WINDOW_S, Terminals
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.detection.ambient_level import FLOOR_EVERY_S, AmbientLevel
 from swingwatch.estimator.area.detection.bank import TURNS
-from swingwatch.estimator.area.detection.envelope import Envelope, Trend, is_alone
-from swingwatch.estimator.area.detection.peaks import Peak
-from swingwatch.estimator.area.detection.reading import Reading
+from swingwatch.estimator.area.detection.envelope import EnvelopeTrend, SwingEnvelope, is_alone
+from swingwatch.estimator.area.detection.peaks import SpectralPeak
+from swingwatch.estimator.area.detection.reading import BankReading
 from swingwatch.estimator.area.detection.signals import SAMPLES, SLOWER, SlowHistory, fast_view
 from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.estimator.tuning.detection import (
@@ -32,14 +32,14 @@ HISTORY_S = SAMPLES * SLOWER // RATE_HZ
 
 
 @dataclass(frozen=True)
-class Sighting:
+class SeenSwing:
     hz: float
     width_hz: float
     mhz: float  # amplitudes are the loudest sensor's or terminal's
     mw: float  # NaN without currents
     mvar: float
     over_ambient: float
-    trend: Trend
+    trend: EnvelopeTrend
     channel: int  # where it is clearest
 
 
@@ -58,11 +58,11 @@ class Detector:
         self._end: int | None = None
         self._stirred_end = self._disturbed_end = -HISTORY_S
         self._followed: list[tuple[str, float]] = []  # the last window's swings: channel and Hz
-        self._untaught: list[Reading] = []
+        self._untaught: list[BankReading] = []
 
     def look(
         self, end: int, conditioned: Conditioned, terminals: Terminals | None, disturbed: bool
-    ) -> tuple[list[Sighting], bool]:
+    ) -> tuple[list[SeenSwing], bool]:
         """The swings, and whether anything was above ambient in the window's later half.
 
         Only a new window teaches. An old one is a revision, unless the clock was put right.
@@ -72,15 +72,15 @@ class Detector:
         channels, view = fast_view(conditioned, terminals)
         self._follow(channels.names)
         slow_view = self._slow.view(view, end, is_new)
-        fast = Reading(view, self._levels[0], channels, (HANDOVER_HZ, SWING_BAND_HZ[1]))
-        slow = Reading(slow_view, self._levels[1], channels, (SWING_BAND_HZ[0], HANDOVER_HZ))
+        fast = BankReading(view, self._levels[0], channels, (HANDOVER_HZ, SWING_BAND_HZ[1]))
+        slow = BankReading(slow_view, self._levels[1], channels, (SWING_BAND_HZ[0], HANDOVER_HZ))
         if is_new and disturbed and fast.is_stirred:
             self._disturbed_end = end
         calm_s = abs(end - self._disturbed_end)
-        found: list[Sighting] = []
+        found: list[SeenSwing] = []
         for reading in fast, slow:
             for row in reading.rows_to_search(self._followed):
-                found += list(self._sightings(reading, row, slow, found, calm_s))
+                found += list(self._seen_swings(reading, row, slow, found, calm_s))
         stirred = fast.is_stirred or slow.is_stirred
         if is_new:
             self._end, self._stirred_end = end, end if stirred else self._stirred_end
@@ -94,9 +94,9 @@ class Detector:
         while self._untaught:
             self._untaught.pop().teach([hz for _, hz in self._followed], floor_is_due)
 
-    def _sightings(
-        self, reading: Reading, row: int, slow: Reading, known: list[Sighting], calm_s: int
-    ) -> Iterator[Sighting]:
+    def _seen_swings(
+        self, reading: BankReading, row: int, slow: BankReading, known: list[SeenSwing], calm_s: int
+    ) -> Iterator[SeenSwing]:
         """`calm_s` is the time since the last disturbance was in progress."""
         rate_hz, channel = reading.view.rate_hz, reading.view.channel_of(row)
         for peak in reading.peaks(row):
@@ -119,7 +119,7 @@ class Detector:
             else:
                 trend = _fast_trend(envelope, slow, channel, hz, ambient)
             mhz, mw, mvar = reading.loudest(sizes)
-            yield Sighting(hz, width_hz, mhz, mw, mvar, sizes[row] / ambient, trend, channel)
+            yield SeenSwing(hz, width_hz, mhz, mw, mvar, sizes[row] / ambient, trend, channel)
 
     def stored_levels(self) -> bytes:
         self.learn()
@@ -148,7 +148,7 @@ class Detector:
             self._names = names
 
 
-def _may_be_a_blend(reading: Reading, row: int, peak: Peak, ambient: float) -> bool:
+def _may_be_a_blend(reading: BankReading, row: int, peak: SpectralPeak, ambient: float) -> bool:
     """In their first seconds, the modes of a ringdown make a peak where none of them is."""
     if 1 / peak.width > 2 / peak.turns + BLENDED_S * reading.view.rate_hz:
         return False
@@ -156,8 +156,8 @@ def _may_be_a_blend(reading: Reading, row: int, peak: Peak, ambient: float) -> b
 
 
 def _fast_trend(
-    envelope: Envelope, slow: Reading, channel: int, hz: float, ambient: float
-) -> Trend:
+    envelope: SwingEnvelope, slow: BankReading, channel: int, hz: float, ambient: float
+) -> EnvelopeTrend:
     """One that fills the fast view, or has too few cycles there, is followed into the slow one."""
     trend = envelope.trend(ambient, LEAST_TREND_CYCLES)
     if hz > SLOW_TOP_HZ or 0 < trend.span_s < WINDOW_S - 1 / hz:

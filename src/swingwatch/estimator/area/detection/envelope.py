@@ -21,7 +21,7 @@ MOST_FRAMES = 28
 SMOOTHINGS = [np.hanning(length + 2)[1:-1] * 2 / (length + 1) for length in (1, 3, 7)]
 
 
-class Trend(NamedTuple):
+class EnvelopeTrend(NamedTuple):
     """The longest recent stretch over which the envelope is one exponential."""
 
     growth_per_s: float
@@ -29,7 +29,7 @@ class Trend(NamedTuple):
     span_s: float
 
 
-UNKNOWN = Trend(math.nan, math.inf, 0.0)
+UNKNOWN = EnvelopeTrend(math.nan, math.inf, 0.0)
 
 
 def amplitudes(changes: Floats, turns: float, rate_hz: float, most: int) -> Floats:
@@ -57,7 +57,7 @@ def is_alone(changes: Floats, turns: float, ambient: float) -> bool:
     )
 
 
-class Envelope:
+class SwingEnvelope:
     """A swing's phasor in frames of whole cycles that overlap by half, newest first."""
 
     def __init__(self, changes: Floats, known: Floats, turns: float, rate_hz: float) -> None:
@@ -82,7 +82,7 @@ class Envelope:
             abs(np.convolve(recent, SMOOTHINGS[1], "valid")).max() < least
         )
 
-    def trend(self, ambient: float, least_cycles: int, most_s: float = 1e9) -> Trend:
+    def trend(self, ambient: float, least_cycles: int, most_s: float = 1e9) -> EnvelopeTrend:
         """A stretch must be two of its frames long, so that a jump within it shows in full."""
         phasors = self._since_jump(ambient)[: max(int(most_s / self._hop_s) - 1, 0)]
         for smoothing in SMOOTHINGS:
@@ -93,7 +93,7 @@ class Envelope:
             sizes = np.abs(np.convolve(phasors, smoothing, "valid")).astype(np.float64)
             if trend := _longest_exponential(sizes, ambient, least, max(hops, CYCLES)):
                 growth, error, span = trend
-                return Trend(growth / self._hop_s, error / self._hop_s, span * self._hop_s)
+                return EnvelopeTrend(growth / self._hop_s, error / self._hop_s, span * self._hop_s)
         return UNKNOWN
 
     def _since_jump(self, ambient: float) -> Complexes:
@@ -107,7 +107,9 @@ class Envelope:
         return self._phasors[: jumps.argmax() + 2] if jumps.any() else self._phasors
 
 
-def _longest_exponential(sizes: Floats, ambient: float, least: int, alike: int) -> Trend | None:
+def _longest_exponential(
+    sizes: Floats, ambient: float, least: int, alike: int
+) -> EnvelopeTrend | None:
     """In hops. Each stretch back from the newest frame gets a weighted line through the logs.
 
     The errors of `alike` neighbouring frames count as one.
@@ -132,4 +134,4 @@ def _longest_exponential(sizes: Floats, ambient: float, least: int, alike: int) 
     best, count = int(holding[-1]), least + int(holding[-1]) + 1
     misfit = weights[:count] @ (logs - lines[best])[:count] ** 2 / (count - 2)
     error = math.sqrt(alike * max(misfit, 1) / spreads[best])
-    return Trend(-float(slopes[best]), error, float(ago[count - 1]))
+    return EnvelopeTrend(-float(slopes[best]), error, float(ago[count - 1]))

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swingwatch.arrays import Floats
-from swingwatch.estimator.area.detection.detector import Sighting
+from swingwatch.estimator.area.detection.detector import SeenSwing
 from swingwatch.estimator.model import (
     DAMPING_PCT,
     ERROR_PCT,
@@ -54,7 +54,7 @@ class _Damping(NamedTuple):
 
 class _Warning(NamedTuple):
     end: int
-    sighting: Sighting
+    swing: SeenSwing
     judgement: _Judgement
 
 
@@ -64,42 +64,40 @@ class Classifier:
     def __init__(self) -> None:
         self._warnings: list[_Warning] = []
 
-    def swings(self, end: int, sightings: list[Sighting], modes: Floats) -> Swings:
+    def swings(self, end: int, seen_swings: list[SeenSwing], modes: Floats) -> Swings:
         """The gravest first, and of those the clearest."""
         rows, standing = [], []
-        for sighting in sightings:
-            judgement = _judge(sighting, modes)
-            warning = (
-                _Warning(end, sighting, judgement) if judgement else self._earlier(end, sighting)
-            )
+        for swing in seen_swings:
+            judgement = _judge(swing, modes)
+            warning = _Warning(end, swing, judgement) if judgement else self._earlier(end, swing)
             kind, damping_pct = warning.judgement if warning else _HEALTHY
             if warning and kind != OSCILLATING:
                 standing.append(warning)
-            growth_per_s = sighting.trend.growth_per_s
-            sizes = sighting.mhz, sighting.mw, sighting.mvar, sighting.over_ambient
-            rows.append((sighting.hz, sighting.width_hz, *sizes, growth_per_s, damping_pct, kind))
+            growth_per_s = swing.trend.growth_per_s
+            sizes = swing.mhz, swing.mw, swing.mvar, swing.over_ambient
+            rows.append((swing.hz, swing.width_hz, *sizes, growth_per_s, damping_pct, kind))
         if all(end >= warning.end for warning in self._warnings):  # and so is no revision
             self._warnings = standing
         swings = np.array(rows, SWING)
         return swings[np.lexsort((swings["over_ambient"], swings["kind"]))[::-1][:MAX_SWINGS]]
 
-    def _earlier(self, end: int, sighting: Sighting) -> _Warning | None:
+    def _earlier(self, end: int, swing: SeenSwing) -> _Warning | None:
         for warning in self._warnings:
-            before = warning.sighting
-            same = abs(before.hz - sighting.hz) < SAME_SWING_HZ
+            before = warning.swing
+            same = abs(before.hz - swing.hz) < SAME_SWING_HZ
             recent = 0 <= end - warning.end <= WARNING_MEMORY_S
-            if same and recent and sighting.mhz > before.mhz / 2:
+            if same and recent and swing.mhz > before.mhz / 2:
                 return warning
         return None
 
 
-def _judge(sighting: Sighting, modes: Floats) -> _Judgement | None:
+def _judge(swing: SeenSwing, modes: Floats) -> _Judgement | None:
     """None if neither the envelope nor the area's fit can tell."""
-    near = modes[(abs(modes[:, HZ] - sighting.hz) < SAME_SWING_HZ) & (modes[:, MODEL_HOLDS] > 0.5)]
+    near = modes[(abs(modes[:, HZ] - swing.hz) < SAME_SWING_HZ) & (modes[:, MODEL_HOLDS] > 0.5)]
     fitted = min((_Damping(*row) for row in near[:, [DAMPING_PCT, ERROR_PCT]]), default=None)
     if fitted and fitted.least_pct > POORLY_DAMPED_PCT:
         return _HEALTHY  # two healthy modes can beat into a rising envelope
-    trend, pct_a_rate = sighting.trend, 100 / (2 * math.pi * sighting.hz)
+    trend, pct_a_rate = swing.trend, 100 / (2 * math.pi * swing.hz)
     seen = _Damping(-trend.growth_per_s * pct_a_rate, trend.error_per_s * pct_a_rate)
     change = trend.growth_per_s * trend.span_s
     if seen.most_pct < 0 and change > STEADY_CHANGE:

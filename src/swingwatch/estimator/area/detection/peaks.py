@@ -26,7 +26,7 @@ MAIN_LOBE, SIDE_LOBES = 2, 5  # a Hann window's, in cycles a span
 _TIME = np.arange(SAMPLES)
 
 
-class Peak(NamedTuple):
+class SpectralPeak(NamedTuple):
     turns: float  # cycles a sample
     width: float  # the same: one over how long it has swung
     is_clearest: bool  # in its span's spectrum
@@ -45,7 +45,7 @@ _TAPERS = _tapers(SPANS)
 
 def find_peaks(
     changes: Floats, known: int, ambient: Floats, band: tuple[float, float]
-) -> list[Peak]:
+) -> list[SpectralPeak]:
     """`known` is how far back the samples reach, and `ambient` an amplitude for each filter."""
     spans, tapers = SPANS, _TAPERS
     if known < SAMPLES:
@@ -57,7 +57,7 @@ def find_peaks(
     tops = (sizes[:, 1:-1] > sizes[:, :-2]) & (sizes[:, 1:-1] >= sizes[:, 2:])
     tops &= ratios[:, 1:-1] > SWING_OVER_AMBIENT
     tops &= (band[0] <= BINS[1:-1]) & (band[1] >= BINS[1:-1])
-    peaks: list[Peak] = []
+    peaks: list[SpectralPeak] = []
     for place, at in _loudest_first(sizes[:, 1:-1], tops):
         span, size = int(spans[place]), sizes[place]
         if any(abs(at / PADDED - peak.turns) < MAIN_LOBE / span for peak in peaks):
@@ -71,7 +71,9 @@ def find_peaks(
                     ratios[place, at] > (1 - LEAKAGE_SHARE) * ratios[place, PADDED // span :].max()
                 )
                 peaks.append(
-                    Peak(turns, 2 * turns / half_cycles, clearest, turns * span > 2 * CYCLES)
+                    SpectralPeak(
+                        turns, 2 * turns / half_cycles, clearest, turns * span > 2 * CYCLES
+                    )
                 )
     return peaks
 

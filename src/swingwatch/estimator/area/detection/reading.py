@@ -5,8 +5,8 @@ import numpy as np
 from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.area.detection import bank
 from swingwatch.estimator.area.detection.ambient_level import AmbientLevel
-from swingwatch.estimator.area.detection.envelope import Envelope, amplitudes
-from swingwatch.estimator.area.detection.peaks import Peak, find_peaks
+from swingwatch.estimator.area.detection.envelope import SwingEnvelope, amplitudes
+from swingwatch.estimator.area.detection.peaks import SpectralPeak, find_peaks
 from swingwatch.estimator.area.detection.signals import MHZ, MVAR, MW, SAMPLES, Channels, View
 from swingwatch.estimator.tuning.detection import STIRRED_OVER_AMBIENT
 
@@ -15,7 +15,7 @@ MAX_SEARCHED_ROWS = 3
 BAND_MARGIN = 1.1  # the two views overlap, so that no swing falls between them
 
 
-class Reading:
+class BankReading:
     def __init__(
         self, view: View, level: AmbientLevel, channels: Channels, band_hz: tuple[float, float]
     ) -> None:
@@ -52,7 +52,7 @@ class Reading:
             rows.setdefault(channel, sensors - 1 + channel if channel else loudest_sensor)
         return list(rows.values())[:MAX_SEARCHED_ROWS]
 
-    def peaks(self, row: int) -> list[Peak]:
+    def peaks(self, row: int) -> list[SpectralPeak]:
         view, channel = self.view, self.view.channel_of(row)
         band = self._band_hz[0] / view.rate_hz, self._band_hz[1] / view.rate_hz
         return find_peaks(view.changes[row], self._reach(channel), self._ambient[channel], band)
@@ -60,11 +60,11 @@ class Reading:
     def ambient_at(self, row: int, hz: float) -> float:
         return float(np.interp(hz, self._hz, self._ambient[self.view.channel_of(row)]))
 
-    def envelope(self, row: int, hz: float) -> Envelope:
+    def envelope(self, row: int, hz: float) -> SwingEnvelope:
         view, known = self.view, self.view.known[self.view.channel_of(row)]
-        return Envelope(view.changes[row], known, hz / view.rate_hz, view.rate_hz)
+        return SwingEnvelope(view.changes[row], known, hz / view.rate_hz, view.rate_hz)
 
-    def amplitudes(self, peak: Peak) -> Floats:
+    def amplitudes(self, peak: SpectralPeak) -> Floats:
         """Each row's. A swing younger than three cycles is measured over its own life."""
         most = min(round(1.5 / peak.width), self._reach(0))
         return amplitudes(self.view.changes, peak.turns, self.view.rate_hz, most)

@@ -7,7 +7,7 @@ import { RATE_HZ } from "./traces.js";
 const WINDOW_S = 12;
 const [COLUMNS, ROWS] = [120, 100];
 const DECADES = 2;
-const LEAST_TOP_MHZ = 2; // so that a quiet grid looks dark
+const LEAST_TOP_MHZ = 10; // so that a quiet grid looks dark
 const RAMP = [[22, 29, 38], [31, 68, 99], [54, 140, 166], [143, 214, 190], [255, 250, 220]];
 
 const taper = Array.from({ length: WINDOW_S * RATE_HZ }, (_, at) => Math.sin((Math.PI * (at + 0.5)) / (WINDOW_S * RATE_HZ)) ** 2);

@@ -40,7 +40,7 @@ function describe(overview) {
   if (!record.partly_unseen || record.blind) return [state, headline, explanation];
   const areas = record.contributing + record.excluded + record.silent;
   const unseen = `${Math.round((100 * record.silent) / areas)}% of the grid is unseen`;
-  return ["untrusted", unseen, `${record.silent} of ${areas} areas are silent. In the rest: ${headline.toLowerCase().replace("hz", "Hz")}.`];
+  return ["untrusted", unseen, `${record.silent} of ${areas} areas are silent. The rest show “${headline}”.`];
 }
 
 export function showStatus({ overview }) {

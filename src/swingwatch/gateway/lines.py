@@ -2,6 +2,7 @@
 
 from datetime import UTC, datetime
 
+from swingwatch.events.sightings import same_swing
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.record import REFUSALS, Mode, Notice, Record, Withheld
 
@@ -70,9 +71,17 @@ def _notice(notice: Notice) -> str:
     return words if notice.confirmed else f"{words}, unconfirmed"
 
 
+def _adds(notice: Notice, record: Record) -> bool:
+    """That a listed mode is oscillating goes without saying."""
+    listed_hz = [mode.frequency_hz for mode in record.modes]
+    listed_hz += [mode.frequency_hz for mode in record.withheld]
+    is_listed = any(same_swing(hz, notice.frequency_hz) for hz in listed_hz)
+    return notice.kind != "oscillating" or not is_listed
+
+
 def _cautions(record: Record) -> list[str]:
     cautions = [f"[withheld {_withheld(mode)}{_span(mode, record)}]" for mode in record.withheld]
-    cautions += [f"[{_notice(notice)}]" for notice in record.notices]
+    cautions += [f"[{_notice(notice)}]" for notice in record.notices if _adds(notice, record)]
     if record.excluded or record.silent:
         cautions.append(
             f"[areas: {len(record.contributing)} used, {len(record.excluded)} excluded,"

@@ -12,7 +12,7 @@ the areas, its peers or the ledger.
 |---|---|
 | An etcd lease | An earlier trial lost a renewed 3 s lease in 5 of 20 pauses of etcd's leader. A lease also says only that the leader reaches etcd, and nothing of the areas. Not built. |
 | The leader reports that it is stuck | Needs a rule for each way of being stuck, and a paused leader reports nothing. Dropped on paper. |
-| **Standbys watch for progress** | Chosen. Areas open to all three, so a standby knows when it could have begun. If no checkpoint or record follows within 0.35 s, it raises the epoch. One rule covers every cause. |
+| **Standbys watch for progress** | Chosen. Areas report to all three, so a standby knows when it could have begun. If no checkpoint or record follows within 0.35 s, it raises the epoch. One rule covers every cause. |
 
 A needless takeover is cheap, because the new leader resumes the solve, and safe, because the append
 is fenced. That is what allows so short a wait.
@@ -44,7 +44,6 @@ append whose outcome is unknown. What remains needs the quorum to go within the 
 overlapping faults aimed at that moment (`--storm --seeds 400 --first-seed 1000`), 15 of 8,988
 estimates landed after 4 s. Clients have then been told `overdue` first, and the record names its
 window.
-
 
 What the gateway does with such an estimate is in [late-estimates.md](late-estimates.md).
 

@@ -1,8 +1,8 @@
 # Pairs of areas in the ambient series
 
 **Problem.** One area sees a grid's modes mixed. On the `damped` family, whose modes are at 13 to 29%
-and overlap, the one-area fit published 6% of the visible modes. Current figures, with every rival, are in
-[the manual](../docs/ambient.md). The figures here are from the tuning grids, of 40 areas with f = 4.
+and overlap, the one-area fit published 6% of the visible modes. Current figures are in
+[the manual](../docs/ambient.md). Those here are from the tuning grids, of 40 areas with f = 4, but for the last table.
 
 ## Who is paired with whom
 
@@ -78,3 +78,18 @@ third signal in a pair, which needs a 3 x 3 model.
 
 Three thousand fits with scaled, copied, clipped, infinite and tone-filled traces raised nothing, but the
 slowest took 0.47 s. So a fit starts only in the first second after a window closes.
+
+## Beside other methods
+
+`./run bench ambient rivals --areas 40 --grids 12 --seed 2000`, with 40 and 52 modes seen. The last two rows meet no
+liars, and the truth picks their poles, so they are ceilings.
+
+| Method | Damped: published | Error | Misleading | Meshed: published | Error | Misleading |
+|---|---|---|---|---|---|---|
+| **A ring of pairs** | 60% | 1.37 | 0 | 92% | 0.80 | 0 |
+| The same with no sensor noise, which bounds what angles could add | 51% | 1.36 | 0 | 91% | 0.76 | 0 |
+| Disjoint pairs | 50% | 1.51 | 0 | 88% | 0.78 | 0 |
+| Each area alone | 50% | 2.19 | 1 | 73% | 1.41 | 0 |
+| Each area and a perfect flow on its best line | 70% | 2.10 | 0 | 94% | 0.87 | 0 |
+| The areas' own covariances, pooled | 70% | 8.37 | 23 | 77% | 2.23 | 10 |
+| A central subspace fit on all traces | 100% | 2.06 | 3 | 100% | 0.69 | 0 |

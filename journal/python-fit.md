@@ -53,6 +53,19 @@ On the 619 hardest modes, two rules that kept votes off tones' shadows and faint
 once unresolved pairs were merged, and went. A third channel gave 0.2.0 nine more of them for 58% more
 CPU. Here it gave 0 to 5 for 25% to 57% more, and went too. That is the one known loss.
 
+## Each part, on fresh seeds
+
+`./run bench local_fit --grids 16 --seed 8000`. So few grids cannot rank the smaller parts. No variant misled in any mode.
+
+| Local fit | Answered, of 128 | Coverage |
+| --- | --- | --- |
+| As shipped | 122 | 98.4% |
+| One channel | 120 | 99.2% |
+| Decay rates unrelated | 119 | 99.0% |
+| Phases unrelated | 121 | 98.6% |
+| No search for hidden disturbances | 119 | 98.4% |
+| No search for missing modes | 123 | 99.0% |
+
 ## Wrong guesses
 
 - **That the wider band would need a second fit.** One fit to 2.15 Hz answered as many modes as one to

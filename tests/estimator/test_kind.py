@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from support.estimates import fit_of, verdict_of
 
-from swingwatch.estimator.model import SUSTAINED, SWING, LocalFit
+from swingwatch.estimator.model import MODEL_HOLDS, SUSTAINED, SWING, LocalFit
 
 AREAS, HOSTILE, HZ = 50, 5, 0.7
 STANDING, TRAVELLING = 0.0, 1.5  # radians of lag from the first area to the last
@@ -159,3 +159,14 @@ def test_just_after_a_fault_it_is_enough_that_its_range_does():
 
 def test_a_rough_swell_is_not_published_as_a_growing_mode():
     assert told(*FAULT, rung(-1.8, error=0.9)) == "forced_or_undamped"
+
+
+def test_a_growing_mode_that_a_fault_rang_is_spared_the_strict_model_check():
+    def partly_failing(fits):
+        odd = {area: replace(fits[area], modes=fits[area].modes.copy()) for area in range(20)}
+        for fit in odd.values():
+            fit.modes[:, MODEL_HOLDS] = 0.3
+        return fits | odd
+
+    assert told(*FAULT, rung(-1), partly_failing(swing(-1, lag_rad=STANDING))) == "natural"
+    assert told(QUIET, partly_failing(swing(1))) == "model_fails"

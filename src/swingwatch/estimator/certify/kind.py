@@ -49,10 +49,10 @@ def classify(
     if track.rung and history.span_s < WINDOW_S and _roughly_decays(candidate):
         kind = "natural"
     # A tone that swells and fades fails the check in few areas, but seldom looks like a ringdown.
-    rings_down = pct > (0 if track.rung or in_company else POORLY_DAMPED_PCT) and not track.driven
+    rings = track.rung or (pct > (0 if in_company else POORLY_DAMPED_PCT) and not track.driven)
     # Areas fail whatever lies where a tone was before the disturbance, the tone itself included.
     same_tone = kind == "forced" and track.tone_mhz
-    if failed > (MOST_FAILED_IN_RINGDOWN if rings_down else MOST_FAILED) and not same_tone:
+    if failed > (MOST_FAILED_IN_RINGDOWN if rings else MOST_FAILED) and not same_tone:
         candidate = replace(candidate, objection="model_fails", has_damping=False)
     objection = _objection(candidate, kind, track)
     driven = kind == "forced" or (kind is None and (track.driven or _slackens(track)))

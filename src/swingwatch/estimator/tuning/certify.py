@@ -14,7 +14,7 @@ UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, a
 MAX_ERROR_PCT, MAX_ERROR_HZ = 3.0, 0.025  # over either, a damping is withheld
 RANGE_ERROR_SHARE, RANGE_SKEW = 0.85, 0.12  # for 95% coverage
 # The share of witnesses whose model check may fail: faint areas cannot tell, and loud ones fail
-# on flaws too small to matter. The second is for a decay that is known to be a ringdown.
+# on flaws too small to matter. The second is for a swing that is known to be a ringdown.
 MOST_FAILED, MOST_FAILED_IN_RINGDOWN = 0.15, 0.6
 
 # The rounds. Set on `bench solver`: journal/consensus-solver.md.

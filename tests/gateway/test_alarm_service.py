@@ -11,7 +11,7 @@ from support.records import mode, notice
 
 from swingwatch.gateway.alarms import log, silence, webhook
 from swingwatch.gateway.tokens import add_token, revoke_token
-from swingwatch.ledger.events import Event
+from swingwatch.ledger.events import LoggedEvent
 
 POOR = mode(damping=4.0)
 
@@ -228,7 +228,7 @@ async def test_the_log_of_the_first_release_opens_and_its_alarms_end(rig):
         content = {"format": 1, "number": number, "change": change, "gateway": "gateway-0"}
         content |= {"judged_sequence": 0, "for_webhook": False}
         content["book_before"] = None if number else before | {"judged_sequence": 0}
-        return Event(number + 1, f"alarms/{number}", json.dumps(content).encode())
+        return LoggedEvent(number + 1, f"alarms/{number}", json.dumps(content).encode())
 
     kinds = ["uncertified", "withheld", "forced", "growing", "areas_excluded", "blind"]
     rig.shared.events += [page(number, kind) for number, kind in enumerate(kinds)]

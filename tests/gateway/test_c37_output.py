@@ -115,7 +115,7 @@ async def test_a_refusal_an_overdue_and_a_late_window_are_invalid_and_never_the_
         said = await historian.reading(rig)
         assert said["W LEAST DAMPED"] is said["ALARMS"] is None and "OVERDUE" in said["bits"]
 
-        rig.gateways[0].feed.late()
+        rig.gateways[0].feed.overdue()
         said = await after(mode())
         assert said["W LEAST DAMPED"] is None and "OVERDUE" in said["bits"]
         assert (await after(mode()))["W LEAST DAMPED"]

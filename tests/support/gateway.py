@@ -19,7 +19,7 @@ from swingwatch.gateway.follow import open_session
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.chain import Head, Unavailable, plan_append
 from swingwatch.ledger.etcd import Pair
-from swingwatch.ledger.events import Event
+from swingwatch.ledger.events import LoggedEvent
 from swingwatch.protocol.timing import latest_end
 
 __all__ = ["AREAS", "mode", "record"]  # for the tests that use the rig
@@ -91,7 +91,7 @@ class LedgerLink:
         await self._travel()
         events = self.shared.events
         if all(event.key != key for event in events):
-            events.append(Event(events[-1].position + 1 if events else 1, key, value))
+            events.append(LoggedEvent(events[-1].position + 1 if events else 1, key, value))
         await self._travel()
 
     async def _after(self, position, timeout_s=None):

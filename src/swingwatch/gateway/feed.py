@@ -79,7 +79,7 @@ class Feed:
             async with asyncio.timeout(FIRST_LOOK_S):
                 await self.started.wait()
 
-    def late(self) -> Overdue | None:
+    def overdue(self) -> Overdue | None:
         """The newest overdue window. What one client is told, every stream is told too."""
         now_s = self.clock.now_s()
         for due_end in self._deadlines.newly_overdue(now_s) if self._has_looked else ():
@@ -190,7 +190,7 @@ class Feed:
             self.clock.at_least(record.decided_at)
         is_late = False
         if can_be_late(record):
-            self.late()  # after a pause, its record may be read before the timer runs
+            self.overdue()  # after a pause, its record may be read before the timer runs
             if is_late := self._deadlines.is_late(slot.end, now_s := self.clock.now_s()):
                 self.late_windows.add(slot.end, now_s - slot.end)
         event = record_event(entry.sequence, entry.body, is_late=is_late)
@@ -223,7 +223,7 @@ class Feed:
         self._has_looked = True
         while True:
             await tick(self.clock)
-            self.late()
+            self.overdue()
             now_s = self.clock.now_s()
             if beaten_end != (end := latest_end(now_s - HEARTBEAT_PHASE_S)):
                 beaten_end = end

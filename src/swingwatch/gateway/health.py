@@ -22,7 +22,7 @@ MISSED_AFTER_S = 7.0
 NOT_ANSWERING = "not answering"
 
 
-class Health:
+class ClusterHealth:
     def __init__(
         self, context: NodeContext, feed: Feed, archive: Archive, coordinators: Coordinators
     ) -> None:

@@ -45,10 +45,10 @@ class Row(Struct):
     notices: list[NoticePoint]  # those that are confirmed, and a danger
 
 
-class Reading(NamedTuple):
+class PublishedMode(NamedTuple):
     window: Window
     mode: Mode
-    excluded: list[int]  # whose entries in the shape are suspect
+    excluded: list[int]  # whose parts of the shape are suspect
 
 
 class Recent:
@@ -56,8 +56,10 @@ class Recent:
         self._settings = settings
         self.newest: dict[Series, Record] = {}
         self.areas = AreaStates()
-        self._readings: dict[tuple[int, Series], Reading] = {}
-        self.sharpest: dict[int, Reading] = {}  # of each mode's last ringdown, whose tail is faint
+        self._readings: dict[tuple[int, Series], PublishedMode] = {}
+        self.sharpest: dict[
+            int, PublishedMode
+        ] = {}  # of each mode's last ringdown, whose tail is faint
         self._rows: dict[tuple[Series, int], Row] = {}
 
     def add(self, record: Record, mode_ids: Sequence[int | None]) -> None:
@@ -84,9 +86,9 @@ class Recent:
         excluded = [exclusion.area for exclusion in record.excluded]
         for mode_id, mode in zip(mode_ids, record.modes, strict=True):
             if mode_id is not None:
-                self._keep(mode_id, series, Reading(record.window, mode, excluded))
+                self._keep(mode_id, series, PublishedMode(record.window, mode, excluded))
 
-    def _keep(self, mode_id: int, series: Series, reading: Reading) -> None:
+    def _keep(self, mode_id: int, series: Series, reading: PublishedMode) -> None:
         known = self._readings.get((mode_id, series))
         if known is not None and known.window.end > reading.window.end:
             return
@@ -96,9 +98,9 @@ class Recent:
         if series == "window" and (is_sharper or reading.window.start >= best.window.end):
             self.sharpest[mode_id] = reading
 
-    def readings(self) -> dict[int, dict[Series, Reading]]:
+    def readings(self) -> dict[int, dict[Series, PublishedMode]]:
         """By mode, in order of frequency."""
-        by_mode: dict[int, dict[Series, Reading]] = {}
+        by_mode: dict[int, dict[Series, PublishedMode]] = {}
         ordered = sorted(self._readings.items(), key=lambda item: item[1].mode.frequency_hz)
         for (mode_id, series), reading in ordered:
             by_mode.setdefault(mode_id, {})[series] = reading

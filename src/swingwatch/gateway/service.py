@@ -16,7 +16,7 @@ from swingwatch.gateway.c37.server import ResultServer
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
-from swingwatch.gateway.health import NOT_ANSWERING, Health
+from swingwatch.gateway.health import NOT_ANSWERING, ClusterHealth
 from swingwatch.gateway.history.alarm_copy import AlarmCopy
 from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.event_index import EventIndex
@@ -44,7 +44,7 @@ class Gateway:
         self.coordinators = Coordinators(context, self.clock)
         self.feed = Feed(ledger, self.clock, context.data_dir)
         self.alarms = AlarmService(context, self.feed)
-        self.health = Health(context, self.feed, archive, self.coordinators)
+        self.health = ClusterHealth(context, self.feed, archive, self.coordinators)
         self.database = Database(context.data_dir / "history.sqlite")
         self.events = EventIndex(self.feed, self.database)
         self.waveforms = WaveformReader(archive)

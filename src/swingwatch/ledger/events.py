@@ -25,14 +25,16 @@ TRIMMED_AT_ONCE = 1000
 ALL_EVENTS = keys.EVENTS, past(keys.EVENTS)
 
 
-class Event(Struct, frozen=True):
+class LoggedEvent(Struct, frozen=True):
     position: int  # rises in the order of writing, with gaps
     key: str
     value: bytes
 
 
-def _event(pair: Pair) -> Event:
-    return Event(pair.create_revision, pair.key.removeprefix(keys.EVENTS).decode(), pair.value)
+def _event(pair: Pair) -> LoggedEvent:
+    return LoggedEvent(
+        pair.create_revision, pair.key.removeprefix(keys.EVENTS).decode(), pair.value
+    )
 
 
 class EventLog:
@@ -41,7 +43,7 @@ class EventLog:
     def __init__(self, etcd: Etcd) -> None:
         self._etcd = etcd
 
-    async def add(self, key: str, value: bytes, *, timeout_s: float = TIMEOUT_S) -> Event:
+    async def add(self, key: str, value: bytes, *, timeout_s: float = TIMEOUT_S) -> LoggedEvent:
         """Returns the event that holds the key: this one, or an earlier one. Safe to repeat."""
         place = keys.EVENTS + key.encode()
         if len(key.encode()) + len(value) > MAX_EVENT_BYTES:
@@ -50,14 +52,14 @@ class EventLog:
         outcome = await self._etcd.transact(steps, [written(place, 0)], [read(place)], timeout_s)
         return _event(outcome.pairs(-1)[0])
 
-    async def after(self, position: int = 0, *, timeout_s: float = TIMEOUT_S) -> list[Event]:
+    async def after(self, position: int = 0, *, timeout_s: float = TIMEOUT_S) -> list[LoggedEvent]:
         last = await self._etcd.range(keys.LAST_EVENT, timeout_s=timeout_s)
         if not any(pair.mod_revision > position for pair in last.kvs):
             return []  # spares etcd a scan of every event
         found = await self._etcd.range(*ALL_EVENTS, timeout_s, min_create_revision=position + 1)
         return sorted(map(_event, found.kvs), key=lambda event: event.position)
 
-    async def follow(self, position: int = 0) -> AsyncGenerator[Event]:
+    async def follow(self, position: int = 0) -> AsyncGenerator[LoggedEvent]:
         """Every kept event after `position`, in order, for ever."""
         async with aclosing(self._etcd.changes(keys.EVENTS)) as changes:
             async for batch in changes:

@@ -12,7 +12,7 @@ from msgspec import Struct
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.alarms.book import Book, Change
 from swingwatch.gateway.shared_read import SharedRead
-from swingwatch.ledger.events import KEPT_EVENTS, Event, EventLog
+from swingwatch.ledger.events import KEPT_EVENTS, EventLog, LoggedEvent
 
 log = logging.getLogger(__name__)
 
@@ -74,7 +74,7 @@ class AlarmLog:
         for event in await self._events.after(self._position, timeout_s=TIMEOUT_S):
             self._read(event)
 
-    def _read(self, event: Event) -> None:
+    def _read(self, event: LoggedEvent) -> None:
         if event.position <= self._position:
             return
         self._position = event.position

@@ -34,7 +34,7 @@ class SilenceAlarm:
         was_late, since_s = True, time.monotonic()
         while True:
             await asyncio.sleep(TICK_S)
-            if was_late != (self._feed.late() is not None):
+            if was_late != (self._feed.overdue() is not None):
                 was_late, since_s = not was_late, time.monotonic()
             lasted_s, now_s = time.monotonic() - since_s, round(self._feed.clock.now_s())
             new_cluster = self._feed.started.is_set() and self._feed.sequence == 0

@@ -58,7 +58,7 @@ class _GatewayCollector(Collector):
     def _feed(self) -> Iterator[Metric]:
         feed = self._gateway.feed
         subscribers = feed.subscribers
-        yield _gauge("overdue", "1 while the newest window is late.", feed.late() is not None)
+        yield _gauge("overdue", "1 while the newest window is late.", feed.overdue() is not None)
         yield _gauge("ledger_sequence", "The newest record's number.", feed.sequence)
         yield _gauge(
             "delay_seconds", "The last window's end to its record here.", feed.last_delay_s

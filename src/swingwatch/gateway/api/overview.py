@@ -10,7 +10,7 @@ from swingwatch.gateway.alarms.sizes import is_danger
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.common import answer, gateway_of, parameter
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, newest_changes
-from swingwatch.gateway.recent import KEPT_S, Reading
+from swingwatch.gateway.recent import KEPT_S, PublishedMode
 from swingwatch.gateway.service import Gateway
 from swingwatch.record import REFUSALS, Record
 
@@ -30,7 +30,7 @@ async def overview(request: web.Request) -> web.Response:
             "gateway": gateway.context.name,
             "time": gateway.clock.now_s(),
             "holder": holder and {"name": holder.name, "role": holder.role},
-            "overdue": gateway.feed.late(),
+            "overdue": gateway.feed.overdue(),
             "window": _summary(gateway, gateway.current("window")),
             "ambient": _summary(gateway, gateway.current("ambient")),
             "modes": _modes(gateway),
@@ -48,8 +48,8 @@ async def overview(request: web.Request) -> web.Response:
 @routes.get("/v1/modes")
 async def modes(request: web.Request) -> web.Response:
     gateway = gateway_of(request)
-    late = gateway.feed.late()
-    return answer(late, 503) if late else answer({"modes": _modes(gateway)})
+    due = gateway.feed.overdue()
+    return answer(due, 503) if due else answer({"modes": _modes(gateway)})
 
 
 @routes.get("/v1/trend")
@@ -106,8 +106,8 @@ async def node_changes(request: web.Request) -> web.Response:
 @routes.get("/healthz")
 async def healthz(request: web.Request) -> web.Response:
     """For a load balancer: is this gateway serving current records?"""
-    late = gateway_of(request).feed.late()
-    return answer(late, 503) if late else answer({"status": "ok"})
+    due = gateway_of(request).feed.overdue()
+    return answer(due, 503) if due else answer({"status": "ok"})
 
 
 def _archive(health: ArchiveHealth | None) -> dict[str, object] | None:
@@ -137,7 +137,7 @@ def _modes(gateway: Gateway) -> list[dict[str, object]]:
     ]
 
 
-def _reading(reading: Reading | None) -> dict[str, object] | None:
+def _reading(reading: PublishedMode | None) -> dict[str, object] | None:
     return reading and asdict(reading.mode) | {
         "window": reading.window,
         "excluded": reading.excluded,

@@ -52,15 +52,15 @@ async def export_alarms(request: web.Request) -> web.StreamResponse:
 async def _record_chunks(
     gateway: Gateway, series: Series, from_end: int, to_end: int
 ) -> AsyncGenerator[bytes]:
-    opening = _encode([RECORD_COLUMNS], "utf-8-sig")
+    heading = _encode([RECORD_COLUMNS], "utf-8-sig")
     next_from: int | None = from_end
     while next_from is not None:
         read = partial(gateway.feed.history, series, next_from, to_end, PAGE_RECORDS)
-        entries, next_from = await (read() if opening else _patiently(read))
+        entries, next_from = await (read() if heading else _patiently(read))
         records = (decode_record(entry.body) for entry in entries)
         standing = {record.window.end: record for record in records}.values()
-        yield opening + _encode(row for record in standing for row in _rows(gateway, record))
-        opening = b""
+        yield heading + _encode(row for record in standing for row in _rows(gateway, record))
+        heading = b""
 
 
 async def _patiently(read: Callable[[], Awaitable[T]]) -> T:

@@ -40,7 +40,7 @@ async def stream(request: web.Request) -> web.StreamResponse:
     try:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, QUEUED_BYTES)
         transport.set_write_buffer_limits(QUEUED_BYTES)
-        due = feed.late()
+        due = feed.overdue()
         await response.write(heartbeat(feed.clock.now_s()) + (overdue_event(due) if due else b""))
         feed.subscribers.all[subscriber] = None
         await feed.started.wait()

@@ -29,7 +29,7 @@ USUAL_PAGE, LARGEST_PAGE = 100, 500
 async def latest(request: web.Request) -> web.Response:
     """Confirmed with the ledger each time: a gateway that is cut off cannot tell that it lags."""
     feed, series = gateway_of(request).feed, series_of(request)
-    if due := feed.late():
+    if due := feed.overdue():
         return answer(due, 503)
     try:
         head = await feed.head()
@@ -37,8 +37,8 @@ async def latest(request: web.Request) -> web.Response:
         entry = None if end is None else await feed.find(head, series, end, None)
     except Unavailable:
         unknown = overdue(latest_end(feed.clock.now_s()), "ledger_unreachable")
-        return answer(feed.late() or unknown, 503)
-    if due := feed.late():
+        return answer(feed.overdue() or unknown, 503)
+    if due := feed.overdue():
         return answer(due, 503)
     if entry is None or end is None or feed.clock.now_s() - end > STALE_S[series]:
         raise Problem(503, f"the {series} series has no current record")
@@ -59,7 +59,7 @@ async def window(request: web.Request) -> web.Response:
         return _history(feed, entry)
     is_due = (head.last_window_end or LARGEST_NUMBER) < end <= feed.clock.now_s() - OVERDUE_AFTER_S
     if series == "window" and is_due and end % STEP_S == 0:
-        feed.late()
+        feed.overdue()
         return answer(overdue(end), 503)
     raise Problem(404, "the ledger has no such record")
 

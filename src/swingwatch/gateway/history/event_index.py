@@ -42,7 +42,7 @@ class Query(NamedTuple):
     after: tuple[int, str] | None = None
 
 
-class Checkpoint(Struct):
+class IndexCheckpoint(Struct):
     sequence: int = 0
     hash: str = FIRST_HASH
     fold: EventFold = msgspec.field(default_factory=EventFold)
@@ -53,7 +53,7 @@ class EventIndex:
 
     def __init__(self, feed: Feed, database: Database) -> None:
         self._feed, self._database = feed, database
-        self._state = Checkpoint()
+        self._state = IndexCheckpoint()
         self._unsettled: list[Event] | None = None
         self._generation: int | None = None  # of the database, while the index is sound
         self._advanced = asyncio.Condition()
@@ -106,9 +106,9 @@ class EventIndex:
     def _load(self, connection: Connection, newest_sequence: int) -> None:
         select = "SELECT body FROM checkpoint WHERE version = ?"
         row = connection.execute(select, (FOLD_VERSION,)).fetchone()
-        self._state, self._unsettled = Checkpoint(), None
+        self._state, self._unsettled = IndexCheckpoint(), None
         try:
-            self._state = msgspec.msgpack.decode(row[0] if row else b"", type=Checkpoint)
+            self._state = msgspec.msgpack.decode(row[0] if row else b"", type=IndexCheckpoint)
         except msgspec.DecodeError:
             self._clear(connection)
         if self._state.sequence > newest_sequence:
@@ -116,7 +116,7 @@ class EventIndex:
         self._generation = self._database.generation
 
     def _clear(self, connection: Connection) -> None:
-        self._state = Checkpoint()
+        self._state = IndexCheckpoint()
         connection.execute("DELETE FROM checkpoint")
         connection.execute("DELETE FROM events")
 

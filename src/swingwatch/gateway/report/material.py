@@ -16,7 +16,7 @@ BEFORE_S, AFTER_S = 50, 20
 STORED_WITHIN_S = 2
 
 
-class Reading(NamedTuple):
+class WindowReading(NamedTuple):
     end: int
     mode: Mode | None
     withheld: Withheld | None
@@ -27,7 +27,7 @@ class Material:
     event: Event
     from_s: int
     to_s: int
-    readings: list[Reading]
+    readings: list[WindowReading]
     waveforms: list[Waveforms]  # of the first few areas, over the whole span
     at_peak: dict[int, complex]  # the shape from raw samples, if no window certified one
     alarms: list[AlarmEvent]
@@ -47,7 +47,7 @@ def span_shown(event: Event, now_s: float) -> tuple[int, int]:
     return from_s, min(to_s, from_s + LONGEST_SPAN_S)
 
 
-def sharpest_mode(readings: Sequence[Reading]) -> Mode | None:
+def sharpest_mode(readings: Sequence[WindowReading]) -> Mode | None:
     modes = (each.mode for each in readings if each.mode and each.mode.shape)
     return min(modes, key=lambda mode: mode.standard_error_pct, default=None)
 
@@ -57,7 +57,9 @@ def shape_of(mode: Mode) -> Complexes:
     return np.asarray(size / 255 * np.exp(2j * np.pi * phase / 256))
 
 
-def areas_of_interest(event: Event, readings: Sequence[Reading], roster: list[int]) -> list[int]:
+def areas_of_interest(
+    event: Event, readings: Sequence[WindowReading], roster: list[int]
+) -> list[int]:
     """Its source, the two ends of its mode, where it is largest, and a spread of the rest."""
     ends: list[int] = []
     if (mode := sharpest_mode(readings)) and len(mode.shape) == 2 * len(roster):

@@ -13,7 +13,7 @@ from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import PAGE_RECORDS, Feed
 from swingwatch.gateway.report.material import (
     Material,
-    Reading,
+    WindowReading,
     areas_of_interest,
     sharpest_mode,
     span_shown,
@@ -66,16 +66,16 @@ class Reporter:
             made_at=now_s,
         )
 
-    async def _readings(self, event: Event, from_s: int, to_s: int) -> list[Reading]:
+    async def _readings(self, event: Event, from_s: int, to_s: int) -> list[WindowReading]:
         """What each window's standing version says of that swing."""
-        readings: dict[int, Reading] = {}
+        readings: dict[int, WindowReading] = {}
         next_from: int | None = max(from_s, event.start)
         last = to_s if event.end is None else min(to_s, event.end)
         while next_from is not None:
             entries, next_from = await self._feed.history("window", next_from, last, PAGE_RECORDS)
             for record in (decode_record(entry.body) for entry in entries):
                 hz = event.frequency_hz
-                readings[record.window.end] = Reading(
+                readings[record.window.end] = WindowReading(
                     record.window.end,
                     next((m for m in record.modes if same_swing(m.frequency_hz, hz)), None),
                     next((w for w in record.withheld if same_swing(w.frequency_hz, hz)), None),

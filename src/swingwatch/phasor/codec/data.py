@@ -34,14 +34,11 @@ from swingwatch.phasor.codec.framing import (
 STAT_INVALID = 0xC000  # device error, test mode or absent data
 STAT_SYNC_LOST = 0x2000
 STAT_SORTED_BY_ARRIVAL = 0x1000
-STAT_TRIGGER = 0x0800
 STAT_CONFIGURATION_CHANGE = 0x0400
-STAT_MODIFIED = 0x0200
 STAT_TIME_ERROR = 0x01C0  # all three set: over 10 ms, or unknown
 
 # A frame's time-quality byte, and its bits.
 TIME_QUALITY_AT = 10
-LEAP_DELETES = 0x40
 LEAP_OCCURRED = 0x20
 LEAP_PENDING = 0x10
 CLOCK_CODE = 0x0F

@@ -55,7 +55,7 @@ class TimeColumn:
 
     def __init__(self, heading: str, first: pd.Series, hints: Hints) -> None:
         first = first.dropna().astype(str).str.strip()
-        self._hints, self._heading = hints, heading
+        self._hints = hints
         self._is_text = bool(first.str.contains(r"\d:\d\d").any())
         if self._is_text and not first.str.match(_STAMP).any():
             raise BadFile(

@@ -62,3 +62,9 @@ One draw of load noise sustained them, and nothing in the votes shows it.
 
 The product is a little wider than the last row. So a withheld mode's range can be narrower than the
 interval that it would have had if published. The range is an estimate; the interval backs a promise.
+
+## What it cost
+
+On the reported core grids, with no attack, release 0.2.0 answers 97.7% with 0.25% misleading, and this
+design with the new local fit 96.4% with 0.30%. It covers a band twice as wide, and
+excludes 0.19% of honest areas where that release excludes 0.52%.

@@ -9,7 +9,7 @@ import numpy as np
 
 from swingwatch.arrays import Flags
 from swingwatch.estimator.certify import findings
-from swingwatch.estimator.certify.ambient import survey_ambient
+from swingwatch.estimator.certify.ambient import list_ambient_notices, survey_ambient
 from swingwatch.estimator.certify.dissent import in_islands
 from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.certify.sources import Lines, name_sources
@@ -181,7 +181,7 @@ class Solve:
         self._estimates = LocalEstimates.read(self._roster, self._reports)
         if self._series == "ambient":
             self._survey = survey_ambient(self._estimates, self._hostile)
-            self._notices = list_notices(self._estimates, self._roster, self._survey.hostile)
+            self._notices = list_ambient_notices(self._estimates, self._roster, self._hostile)
         else:
             self._notices = list_notices(self._estimates, self._roster, self._hostile)
             self._survey = survey_window(

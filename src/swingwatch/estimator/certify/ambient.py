@@ -4,6 +4,7 @@ Each vote comes from two areas' traces, so a liar spoils two. docs/ambient.md ha
 """
 
 import math
+from dataclasses import replace
 
 import numpy as np
 
@@ -17,10 +18,12 @@ from swingwatch.estimator.certify.candidate import (
     without_rivals,
 )
 from swingwatch.estimator.certify.dissent import with_dissent
+from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.certify.witness import Peak, Poll
-from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, SPAN_H
+from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, OSCILLATING, POORLY_DAMPED, SPAN_H
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning import ambient as tuning
+from swingwatch.record import Notice
 
 VOTES_A_LIAR = 2
 
@@ -38,6 +41,15 @@ def survey_ambient(estimates: LocalEstimates, hostile_areas: int) -> Survey:
         silent=estimates.unknown(hostile),
         judges_areas=False,
     )
+
+
+def list_ambient_notices(
+    estimates: LocalEstimates, roster: list[int], hostile_areas: int
+) -> list[Notice]:
+    """A tone that is only suspected counts against a mode, and is no news by itself."""
+    swings = estimates.swings.copy()
+    swings[swings["kind"] == OSCILLATING] = 0
+    return list_notices(replace(estimates, swings=swings), roster, VOTES_A_LIAR * hostile_areas)
 
 
 def _interval_pct(pct: Floats, error_pct: Floats) -> tuple[Floats, Floats]:
@@ -68,6 +80,9 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
         recent_s, differs = float(np.median(spans_s[recent])), abs(np.median(pcts[recent]) - pct)
         if objection or recent_s < 2 * tuning.LEAST_SPAN_S or differs > error_pct:
             objection, span_s = "changing", recent_s
+    if pct < tuning.ALERT_PCT and _tone_witnesses(peak, estimates) > enough:
+        # Those who are surest of a tone cast no vote, so the rest agree on a sharp mode.
+        objection, low = "forced_or_undamped", min(low, 0)
     return Candidate(
         peak=peak,
         certificate=certificate,
@@ -75,8 +90,15 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
         error_pct=error_pct,
         margins_pct=(pct - low, high - pct),
         may_be_poorly_damped=bool((high < tuning.ALERT_PCT or is_grave) and is_low.sum() > enough),
+        is_listed=len(peak.areas) > enough,
         span_s=round(span_s),
     )
+
+
+def _tone_witnesses(peak: Peak, estimates: LocalEstimates) -> int:
+    """The areas that see or suspect a tone at the peak."""
+    is_near = abs(estimates.swings["hz"] - peak.hz) < tuning.TONE_REACH_HZ
+    return int((is_near & (estimates.swings["kind"] != POORLY_DAMPED)).any(1).sum())
 
 
 def _since_a_change(peak: Peak, estimates: LocalEstimates) -> Flags:

@@ -27,6 +27,7 @@ class Candidate:
     forced: bool = False
     range_margins_pct: tuple[float, float] | None = None  # if not the same as those
     has_damping: bool = True  # false if the votes do not measure a mode's damping at all
+    is_listed: bool = True  # when withheld: false if the votes do not show that there is a mode
     span_s: int | None = None  # of the samples, where modes differ in that
 
 

@@ -32,7 +32,7 @@ def list_withheld(survey: Survey, roots: list[Root], swinging: bool) -> list[Wit
     """Load noise that happens to swell fits as poor damping, so that needs a swing somewhere."""
     withheld: list[Withheld] = []
     told_hz = [root.hz for root in roots]
-    for candidate in survey.candidates:
+    for candidate in (each for each in survey.candidates if each.is_listed):
         if _is_new(candidate.peak.hz, told_hz) and (swinging or not candidate.may_be_poorly_damped):
             told_hz.append(candidate.peak.hz)
             withheld.append(

@@ -24,7 +24,8 @@ TONE_REACH_HZ = 0.025
 MOST_SHARE = 0.75  # of a span: with less of it, a fit is another fit
 
 # The checks. Each limit lies between what healthy grids and the traps gave.
-STEADY_DEVIATIONS = (3.3, 5.3)  # to stop a vote, and for a notice. Healthy: 2.5. Tones: about 8
+# To suspect a tone, stop a vote, and give notice. Healthy: under 2.5 in 99 of 100. Tones: 2 to 9.
+STEADY_DEVIATIONS = (2.5, 3.3, 5.3)
 DRIFT_S, DRIFT_REACH_HZ = 60.0, 0.08  # how fast and how far a frequency is followed
 NEAR_REACH_HZ = 0.06  # and how far once it has been followed roughly
 DRIFT_DEVIATIONS = 1.5  # only saves work: under one healthy peak in ten is tried

@@ -22,7 +22,17 @@ RING_BINS = np.r_[-14:-2, 3:15]  # about a line, and clear of its window's main 
 class Tone:
     hz: float
     amplitude_mhz: float
-    is_sure: bool = True  # enough to be reported, and not only to stop a vote
+    steadiness: float = np.inf  # in deviations from a mode's; see `Envelope.steadiness`
+
+    @property
+    def is_likely(self) -> bool:
+        """Enough to stop the area's own vote."""
+        return self.steadiness > tuning.STEADY_DEVIATIONS[1]
+
+    @property
+    def is_sure(self) -> bool:
+        """Enough for a notice."""
+        return self.steadiness > tuning.STEADY_DEVIATIONS[2]
 
 
 @dataclass(frozen=True)

@@ -27,13 +27,15 @@ MAX_SUSPECTS = 2  # peaks that are searched for bursts, which is costly
 @dataclass(frozen=True)
 class Findings:
     readings: dict[int, Reading]  # by the model's rows
-    tones: list[Tone]  # peaks that turned out to be no modes
+    tones: list[Tone]  # peaks that are steadier than modes, if only a little
 
-    def replacing(self, rows: Ints, found: Reading | Tone) -> "Findings":
+    def replacing(self, rows: Ints, found: Reading | None) -> "Findings":
         rest = {row: reading for row, reading in self.readings.items() if row not in rows}
-        if isinstance(found, Tone):
-            return Findings(rest, [*self.tones, found])
-        return Findings(rest | {int(rows[0]): found}, self.tones)
+        return Findings(rest | ({int(rows[0]): found} if found else {}), self.tones)
+
+    def with_tone(self, tone: Tone) -> "Findings":
+        is_suspect = tone.steadiness > tuning.STEADY_DEVIATIONS[0]
+        return Findings(self.readings, [*self.tones, tone]) if is_suspect else self
 
 
 def check_span(stretch: Stretch, model: Model) -> Findings:
@@ -55,8 +57,9 @@ def check_span(stretch: Stretch, model: Model) -> Findings:
         rows = rows_near(model, hz[row], tuning.TONE_REACH_HZ)
         seen.update(rows.tolist())
         envelope = Envelope(stretch, model, rows)
-        if tone := _as_tone(envelope, reading):
-            findings = findings.replacing(rows, tone)
+        findings = findings.with_tone(tone := _as_tone(envelope, reading))
+        if tone.is_likely:
+            findings = findings.replacing(rows, None)
         elif may_drift(envelope) and (followed := _followed(stretch, model, envelope)):
             findings = findings.replacing(*followed)
         elif row in suspects and (found := _without_bursts(stretch, model, envelope, rows)):
@@ -74,16 +77,16 @@ def follow_changes(stretch: Stretch, model: Model, findings: Findings) -> Findin
         since = refitted(model, rows, change.hz, latest.spectrum())
         row = len(since.rows) - 1
         reading = read(since, row, latest)
-        if tone := _as_tone(Envelope(latest, since, np.array([row])), reading):
-            findings = findings.replacing(rows, replace(tone, is_sure=True))  # it also began
+        tone = _as_tone(Envelope(latest, since, np.array([row])), reading)
+        if tone.is_likely:  # and it also began, which makes it sure
+            findings = findings.replacing(rows, None).with_tone(replace(tone, steadiness=np.inf))
         elif not any(_outranks(old, reading) for old in findings.readings.values()):
-            findings = findings.replacing(rows, reading)
+            findings = findings.replacing(rows, reading).with_tone(tone)
     return findings
 
 
-def _as_tone(envelope: Envelope, reading: Reading) -> Tone | None:
-    is_likely, is_sure = (envelope.steadiness() > np.array(tuning.STEADY_DEVIATIONS)).tolist()
-    return Tone(reading.hz, reading.amplitude_mhz, is_sure) if is_likely else None
+def _as_tone(envelope: Envelope, reading: Reading) -> Tone:
+    return Tone(reading.hz, reading.amplitude_mhz, envelope.steadiness())
 
 
 def _outranks(whole: Reading, recent: Reading) -> bool:

@@ -17,6 +17,7 @@ from swingwatch.estimator.model import (
     HZ,
     MAX_LOCAL_MODES,
     MAX_SWINGS,
+    OSCILLATING,
     PHASE_RAD,
     POORLY_DAMPED,
     SPAN_H,
@@ -50,7 +51,7 @@ class MeasuredPoles:
 
 def with_doubts(readings: list[Reading], tones: list[Tone]) -> list[Reading]:
     """Without those that a tone hides, and with a wider error where the model is rough."""
-    kept = []
+    kept, tones = [], [tone for tone in tones if tone.is_likely]
     for reading in readings:
         apart_hz = min((abs(tone.hz - reading.hz) for tone in tones), default=np.inf)
         # One mode has one shape, so a second peak on top of it is forced, or noise.
@@ -75,8 +76,14 @@ def as_votes(readings: list[Reading]) -> Floats:
 
 
 def as_swings(readings: list[Reading], tones: list[Tone]) -> Swings:
-    """What the area reports by itself, so that a mode which few see is not lost."""
-    swings = [(tone.hz, tone.amplitude_mhz, 0.0, SUSTAINED) for tone in tones if tone.is_sure]
+    """What the area reports by itself, so that a mode which few see is not lost.
+
+    A peak that only may be a tone goes as `oscillating`, which makes no notice in this series.
+    """
+    swings = [
+        (tone.hz, tone.amplitude_mhz, 0.0, SUSTAINED if tone.is_sure else OSCILLATING)
+        for tone in tones
+    ]
     swings += [
         (reading.hz, reading.amplitude_mhz, reading.pct, POORLY_DAMPED)
         for reading in readings
@@ -85,7 +92,8 @@ def as_swings(readings: list[Reading], tones: list[Tone]) -> Swings:
         and reading.error_pct < tuning.MAX_ERROR_SHARE * reading.pct
         and reading.pct + reading.error_pct < tuning.EMERGENCY_PCT
     ]
-    swings = sorted(swings, key=lambda swing: -swing[1])[:MAX_SWINGS]
+    swings.sort(key=lambda swing: (swing[3] == OSCILLATING, -swing[1]))
+    del swings[MAX_SWINGS:]
     table = np.zeros(len(swings), SWING)
     table[["hz", "mhz", "damping_pct", "kind"]] = swings
     table[["mw", "mvar", "growth_per_s"]] = np.nan

@@ -1,0 +1,74 @@
+"""Peaks that are no modes: tones that only some pairs recognise, and stray votes."""
+
+import numpy as np
+import pytest
+from support.traces import TIMES_S, changing_swing, fit_trace, swings, trace_of
+
+from swingwatch.estimator.area.ambient.calm import Tone
+from swingwatch.estimator.area.ambient.pairs import partners
+from swingwatch.estimator.area.ambient.readings import Reading
+from swingwatch.estimator.area.ambient.votes import MeasuredPoles, as_swings, as_votes
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.estimator.model import LocalFit
+
+AREAS, HOSTILE = 40, 4
+
+
+def area(*modes, suspects_hz=()):
+    """Each mode is its frequency, damping and error. All areas see one at 0.8 Hz too."""
+    votes = as_votes([Reading(*mode, 1, 0, 1200) for mode in (*modes, (0.8, 9, 1))])
+    tones = as_swings([], [Tone(hz, 1, 3.0) for hz in suspects_hz])
+    return LocalFit("too_uncertain", votes, MeasuredPoles(votes), tones)
+
+
+def solved(fits, hostile=HOSTILE, areas=AREAS):
+    fits = fits + [area()] * (areas - len(fits))
+    return solve_in_process(
+        "ambient", range(areas), hostile, dict(enumerate(map(Participant, fits)))
+    )
+
+
+def frequencies(entries):
+    return [round(entry.frequency_hz, 2) for entry in entries]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_faint_unsteady_tone_beside_a_mode_is_not_published_as_a_sharp_one(seed):
+    rng = np.random.default_rng(seed)
+    hz = 0.5 + 0.012 * np.interp(TIMES_S, np.arange(0, 1230, 15), rng.standard_normal(82))
+    modal = swings(rng)
+    modal[1] = changing_swing(rng, 0.55, 7.0) + 1.2 * np.sin(2 * np.pi * hz.cumsum() * TIMES_S[1])
+    traces = [
+        trace_of(modal.T @ (rng.uniform(0.6, 1.4, 3) * rng.choice([-1, 1], 3)), rng)[:2000]
+        for _ in range(10)
+    ]
+    fits = [fit_trace(traces[own], traces[other]) for own, other in partners(range(10)).items()]
+    verdict = solved(fits, hostile=1, areas=10)
+    assert all(mode.damping_pct > 4 for mode in verdict.modes if mode.frequency_hz < 0.7)
+    assert verdict.modes[0].frequency_hz == pytest.approx(0.3, abs=0.015)
+
+
+def test_pairs_that_suspect_a_tone_withhold_a_sharp_mode_and_keep_its_warning():
+    sharp = (0.5, 2, 0.3)
+    verdict = solved([area(suspects_hz=[0.49])] * 11 + [area(sharp)] * 29)
+    (entry,) = verdict.withheld
+    assert (entry.reason, entry.may_be_poorly_damped) == ("forced_or_undamped", True)
+    assert entry.damping_range_pct[0] <= 0 < 2 < entry.damping_range_pct[1]
+    assert (frequencies(verdict.modes), verdict.notices) == ([0.8], [])
+
+
+@pytest.mark.parametrize(
+    ("doubters", "tone_hz", "pct"), [(2 * HOSTILE + 2, 0.5, 2), (AREAS, 0.45, 2), (AREAS, 0.5, 9)]
+)
+def test_no_mode_is_lost_to_liars_suspicions_or_a_tone_that_it_cannot_be(doubters, tone_hz, pct):
+    mode = (0.5, pct, pct / 8)
+    fits = [area(mode, suspects_hz=[tone_hz] * (place < doubters)) for place in range(AREAS)]
+    assert frequencies(solved(fits).modes) == [0.5, 0.8]
+
+
+@pytest.mark.parametrize(("strays", "listed"), [(2, []), (3, [0.5])])
+def test_liars_and_a_few_stray_votes_list_no_mode(strays, listed):
+    verdict = solved([area((0.5, 12, 2))] * (2 * HOSTILE + strays))
+    assert frequencies(verdict.withheld) == listed
+    assert frequencies(verdict.own_estimates) == [0.5, 0.8]  # which P4 compares with

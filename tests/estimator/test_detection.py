@@ -172,3 +172,17 @@ def test_broken_samples_always_give_a_valid_report(seed):
             estimates = LocalEstimates.read([0], {0: encode_report(fit)})
             assert estimates.valid[0]
             assert np.count_nonzero(estimates.swings["hz"]) == len(fit.swings)
+
+
+@pytest.mark.parametrize(("hz", "size_mhz"), [(0.7, 300), (1.2, 100), (2, 50), (4, 20)])
+def test_a_loud_swing_at_one_sensor_is_not_taken_for_its_noise(hz, size_mhz):
+    mhz, time_s = day(60, loudness=0.5)
+    mhz[0] += size_mhz * tone(time_s, hz)
+    (swing,) = near(list(watch(mhz, Monitor()))[-1][1], hz)
+    assert swing["mhz"] == pytest.approx(size_mhz, rel=0.1)
+
+
+def test_one_noisy_sensor_is_no_swing():
+    mhz, time_s = day(200)
+    mhz[0] += 30 * np.random.default_rng(1).normal(size=len(time_s)) * (time_s > 60)
+    assert not any(sightings(Detector(), mhz, range(90, 200, 2)))

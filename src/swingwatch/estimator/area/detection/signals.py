@@ -10,6 +10,8 @@ import numpy as np
 
 from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Flags, Floats, Ints, Terminals
 from swingwatch.estimator.area.conditioning import Conditioned
+from swingwatch.estimator.model import SWING_BAND_HZ
+from swingwatch.estimator.tuning.detection import OWN_SWING_HZ, OWN_SWING_SHARE
 
 SAMPLES = (LEAD_S + WINDOW_S) * RATE_HZ
 SLOWER = 10
@@ -46,7 +48,7 @@ class View:
 
 
 def fast_view(conditioned: Conditioned, terminals: Terminals | None) -> tuple[Channels, View]:
-    rows = [1000 * conditioned.deviations_hz[conditioned.weights >= NOISY_WEIGHT]]
+    rows = [1000 * conditioned.deviations_hz[_watched(conditioned)]]
     known = [~conditioned.holes[None]]
     names, quantities = ["frequency"], [MHZ]
     if terminals is not None:
@@ -63,6 +65,18 @@ def fast_view(conditioned: Conditioned, terminals: Terminals | None) -> tuple[Ch
     changes[:, 0] = 0
     view = View(RATE_HZ, changes, len(rows[0]), np.concatenate(known, dtype=np.float64))
     return Channels(tuple(names), np.array(quantities)), view
+
+
+def _watched(conditioned: Conditioned) -> Flags:
+    """All but the noisy sensors. One that swings alone bends more too, but at one frequency."""
+    watched = conditioned.weights >= NOISY_WEIGHT
+    if not watched.all():
+        bends = np.diff(conditioned.deviations_hz[~watched], 2)
+        below = (abs(np.fft.rfft(bends, SAMPLES)) ** 2).cumsum(1)
+        width, top = (round(hz * SAMPLES / RATE_HZ) for hz in (OWN_SWING_HZ, SWING_BAND_HZ[1]))
+        within = below[:, width : top + width] - below[:, :top]
+        watched[~watched] = within.max(1) > OWN_SWING_SHARE * below[:, -1]
+    return watched
 
 
 def _bridged(signals: Floats, known: Flags) -> Floats:

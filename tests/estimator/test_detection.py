@@ -186,3 +186,10 @@ def test_one_noisy_sensor_is_no_swing():
     mhz, time_s = day(200)
     mhz[0] += 30 * np.random.default_rng(1).normal(size=len(time_s)) * (time_s > 60)
     assert not any(sightings(Detector(), mhz, range(90, 200, 2)))
+
+
+@pytest.mark.parametrize(("hz", "size_mhz"), [(1.2, 300), (2, 100), (4, 50)])
+def test_a_swing_that_starts_sharply_at_one_sensor_is_not_taken_for_its_leap(hz, size_mhz):
+    mhz, time_s = day(70, loudness=0.3)
+    mhz[0] += size_mhz * tone(time_s, hz, from_s=40)
+    assert all(len(near(fit, hz)) for end, fit in watch(mhz, Monitor()) if end >= 44)

@@ -14,6 +14,7 @@ from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_levels import LevelsFile
 from swingwatch.phasor.buffer import SampleBuffer
+from swingwatch.phasor.clock import AGREEMENT_S
 from swingwatch.phasor.streams import StreamReader
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import (
@@ -73,6 +74,8 @@ class AreaSamples:
             self._monitor.prepare(self._buffer.samples(end - FIT_SPAN_S, end))
 
     def _collect(self, now_s: float) -> None:
+        if now_s < self._collected_at_s - AGREEMENT_S:  # its clock was ahead, and is put right
+            self._collected_at_s = self._fitted_until_s = 0.0
         # Audit picks runs by arrival time, so that must rise even if the clock steps back.
         self._collected_at_s = max(now_s, self._collected_at_s + 1e-6)
         for run in self.reader.drain(self._collected_at_s):

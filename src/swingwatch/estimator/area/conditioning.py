@@ -158,10 +158,13 @@ def _sound(bends: Floats, spiky: Ints) -> Flags:
         moments = np.unique(at)
         around = (moments[:, None] + np.arange(-3, 4)).clip(0, bends.shape[1] - 1)
         others = np.sort(bends[sound][:, around].max(2), axis=0)[(sound.sum() - 1) // 2]
+        leaps = rough[rows, at] > tuning.LEAP * others[moments.searchsorted(at)]
+        # A leap is over at once. A swing that starts sharply at one plant goes on bending.
+        after = (at[:, None] + np.arange(3, RATE_HZ)).clip(0, bends.shape[1] - 1)
+        usual = np.median(bends[sound].mean(1))
+        leaps &= np.median(rough[rows[:, None], after], axis=1) < tuning.LEAP * usual
         steady = sound.copy()
-        steady[spiky[rows[rough[rows, at] > tuning.LEAP * others[moments.searchsorted(at)]]]] = (
-            False
-        )
+        steady[spiky[rows[leaps]]] = False
         if steady.any():
             return steady
     return sound

@@ -23,7 +23,7 @@ from swingwatch.simulator.chance import generator
 from swingwatch.simulator.network import FAMILIES, draw_network, laplacian
 from swingwatch.simulator.scenario import GridSettings
 
-MIN_AREAS, MAX_AREAS = 4, 2000
+MIN_AREAS, MAX_AREAS = 4, 4000
 COUPLED = 24
 GOVERNOR_S = 7.0
 SECONDARY_CONTROL = 0.015  # in 1/s²

@@ -23,7 +23,7 @@ def so_far(samples):
 
 def polished(samples):
     draft, signals = draft_of(samples), Signals(condition(samples))
-    return draft.polished(signals, slice(draft.start, signals.end), draft.onset)
+    return draft.polished(signals, slice(draft.fitted.span.start, signals.end), draft.onset)
 
 
 def in_one_stage(samples):
@@ -61,8 +61,8 @@ def test_two_stages_agree_with_one(onset_s):
 def test_the_last_samples_move_the_estimate_and_a_surprise_ends_the_draft():
     samples = swings({10: 40}, MODES, 8, 1)
     last = np.maximum(TIMES_S - TIMES_S[-LAST_SAMPLES], 0) ** 2
-    moved = polished(samples + 1e-4 * last).estimates
-    assert not np.array_equal(moved, polished(samples).estimates)
+    moved = polished(samples + 1e-4 * last).estimates()[0]
+    assert not np.array_equal(moved, polished(samples).estimates()[0])
     assert polished(samples + 0.1 * last) is None
 
 
@@ -71,5 +71,5 @@ def test_a_late_gap_that_reorders_the_sensors_keeps_the_draft():
     gappy = samples.copy()
     gappy[0, -10] = np.nan
     assert condition(gappy).sensors.tolist() == [*range(1, 8), 0]
-    whole, mended = (polished(one).estimates[1:, DAMPING_PCT] for one in (samples, gappy))
+    whole, mended = (polished(one).estimates()[0][1:, DAMPING_PCT] for one in (samples, gappy))
     assert mended == pytest.approx(whole, abs=0.02)

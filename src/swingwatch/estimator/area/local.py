@@ -13,7 +13,7 @@ from swingwatch.arrays import Floats
 from swingwatch.estimator.area import check
 from swingwatch.estimator.area.channels import BLOCK, STEP_HZ
 from swingwatch.estimator.area.conditioning import Conditioned, condition
-from swingwatch.estimator.area.draft import LAST_SAMPLES, Checked, Draft
+from swingwatch.estimator.area.draft import LAST_SAMPLES, Draft
 from swingwatch.estimator.area.estimates import worth_a_vote
 from swingwatch.estimator.area.onsets import last_onset
 from swingwatch.estimator.area.prony import PronyProblem
@@ -24,6 +24,8 @@ from swingwatch.estimator.tuning import fit as tuning
 
 SHORTEST = 8 * STEP_HZ  # known steps that a damping needs
 BLIND = 2 * STEP_HZ  # steps at the lead's start, in which an onset has nothing to stand out from
+
+Before = Callable[[int], SpanFit | None]  # the fit of what came before an onset
 
 
 def fit_window(samples: Floats) -> LocalFit | None:
@@ -49,8 +51,9 @@ def draft_of(samples: Floats) -> Draft | None:
     with suppress(np.linalg.LinAlgError), np.errstate(all="ignore"):
         signals = Signals(conditioned, LAST_SAMPLES // BLOCK)
         onset = last_onset(signals.steps, signals.spoilt)
-        if (span := _span_after(signals, onset)) and (checked := _checked(signals, span, onset)):
-            return Draft(checked, signals.sensors, onset, span.start)
+        if (span := _span_after(signals, onset)) and (fitted := signals.fit(span, onset)):
+            before = None if onset is None else _fit_before(signals, onset)
+            return Draft(fitted, before, signals.sensors, onset)
     return None
 
 
@@ -63,31 +66,27 @@ def _fit(signals: Signals, draft: Callable[[], Draft | None]) -> LocalFit:
         return LocalFit("disturbance_in_progress")
     if onset is None and not signals.rings(span):  # so a quiet grid needs no draft
         return LocalFit("quiet")
-    early = draft()
-    checked = (early and early.polished(signals, span, onset)) or _checked(signals, span, onset)
-    return _votes(checked) if checked else LocalFit("quiet")
+    if (early := draft()) and (fitted := early.polished(signals, span, onset)):
+        return _votes(signals, fitted, early.onset, lambda _: early.before)
+    if fitted := signals.fit(span, onset):
+        return _votes(signals, fitted, onset, partial(_fit_before, signals))
+    return LocalFit("quiet")
 
 
-def _checked(signals: Signals, span: slice, first_onset: int | None) -> Checked | None:
-    """None if nothing rings."""
-    fitted = signals.fit(span, first_onset)
-    if fitted is None:
-        return None
+def _votes(signals: Signals, fitted: SpanFit, first_onset: int | None, before: Before) -> LocalFit:
     fitted, onset = _past_hidden_disturbance(signals, fitted, first_onset)
     estimates, ringing = fitted.estimates()
-    if onset is None and not (worth_a_vote(estimates) & ringing).any():
-        return None
-    estimates[:, MODEL_HOLDS] = 1 / (1 + _misfits(signals, fitted, estimates, first_onset))
-    return Checked(fitted, estimates)
-
-
-def _votes(checked: Checked) -> LocalFit:
-    votes = checked.estimates[worth_a_vote(checked.estimates)]
-    if not len(votes):
+    voting = worth_a_vote(estimates)
+    if onset is None and not (voting & ringing).any():
+        return LocalFit("quiet")
+    if not voting.any():
         return LocalFit("too_uncertain")
+    estimates[:, MODEL_HOLDS] = 1 / (1 + _misfits(signals, fitted, estimates, first_onset, before))
+    votes = estimates[voting]
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]
-    problem = PronyProblem(checked.fitted.ringdown)
-    return LocalFit("ringdown", votes[votes[:, HZ].argsort()], problem=problem)
+    return LocalFit(
+        "ringdown", votes[votes[:, HZ].argsort()], problem=PronyProblem(fitted.ringdown)
+    )
 
 
 def _span_after(signals: Signals, onset: int | None) -> slice | None:
@@ -117,7 +116,9 @@ def _past_hidden_disturbance(
     return whole, onset
 
 
-def _misfits(signals: Signals, fitted: SpanFit, estimates: Floats, onset: int | None) -> Floats:
+def _misfits(
+    signals: Signals, fitted: SpanFit, estimates: Floats, onset: int | None, fit_before: Before
+) -> Floats:
     """For each mode, the worse of how it drifts and how it disagrees with what came before."""
     ringdown = fitted.ringdown
     misfits = check.drift_misfits(ringdown, tuning.NEEDED_DRIFT)
@@ -125,7 +126,7 @@ def _misfits(signals: Signals, fitted: SpanFit, estimates: Floats, onset: int | 
         with_lead = signals.spectrum(span, fitted.blends)
         guesses = signals.guesses(span, fitted.blends, struck=True)
         misfits = np.maximum(misfits, check.lead_misfits(ringdown, with_lead, guesses))
-    if onset is not None and (before := _fit_before(signals, onset)):
+    if onset is not None and (before := fit_before(onset)):
         earlier = before.estimates()[0], before.ringdown.spectrum.span_s
         misfits = np.maximum(
             misfits, check.tone_misfits(estimates, ringdown.spectrum.span_s, *earlier)

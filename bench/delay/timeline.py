@@ -51,6 +51,7 @@ class TimedCoordinator(CoordinatorNode):
     def to_ledger(self, request: LedgerRequest) -> None:
         if (
             isinstance(request, AppendRecords)
+            and request.records[0].version == 1
             and (end := request.records[0].window.end) in self._opened
         ):
             del self._opened[end]
@@ -63,7 +64,7 @@ class TimedCoordinator(CoordinatorNode):
 
     def _write(self, end: int) -> None:
         with _marks_file(self._context.root).open("ab") as file:
-            file.write(msgspec.json.encode((end, self._marks.pop(end))) + b"\n")
+            file.write(msgspec.json.encode((end, self._marks.pop(end, {}))) + b"\n")
 
 
 async def run(context: NodeContext) -> None:

@@ -23,13 +23,13 @@ import uvloop
 
 from bench.ledger_rig import STATE, LedgerRig, next_records
 from swingwatch.cluster.certificates import certify_all
-from swingwatch.cluster.linux import die_with
 from swingwatch.cluster.local import lay_out
 from swingwatch.drill import sandbox
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.etcd import insist
 from swingwatch.ledger.members import leading_member
+from swingwatch.linux import die_with
 
 CUTS = ("deaf", "mute", "isolated")
 KINDS = (*CUTS, "paused", "killed", "stopped")

@@ -8,7 +8,7 @@ import pytest
 
 SCRIPT = """
 import resource
-from swingwatch.cluster import linux
+from swingwatch import linux
 
 def faults_in_a_fit():
     before = resource.getrusage(resource.RUSAGE_SELF).ru_minflt

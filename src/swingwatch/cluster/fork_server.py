@@ -6,7 +6,8 @@ from pathlib import Path
 
 import msgspec
 
-from swingwatch.cluster import linux, logs
+from swingwatch import linux
+from swingwatch.cluster import logs
 from swingwatch.cluster.supervisor import Orders, Supervisor
 
 

@@ -16,7 +16,8 @@ from typing import NoReturn
 import msgspec
 import uvloop
 
-from swingwatch.cluster import linux, logs
+from swingwatch import linux
+from swingwatch.cluster import logs
 from swingwatch.cluster.presence import claim
 from swingwatch.cluster.sharing import prepare_to_fork
 from swingwatch.config import ClusterConfig, Node, NodeContext

@@ -16,7 +16,8 @@ from unittest.mock import patch
 
 import psutil
 
-from swingwatch.cluster import linux, logs
+from swingwatch import linux
+from swingwatch.cluster import logs
 from swingwatch.cluster.bundles import bundle_of
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.presence import holder

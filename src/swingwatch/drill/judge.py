@@ -11,7 +11,6 @@ from pathlib import Path
 import numpy as np
 
 from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Floats
-from swingwatch.cluster.linux import worker_pool
 from swingwatch.config import load_config
 from swingwatch.drill.history import (
     Seen,
@@ -29,6 +28,7 @@ from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.linux import worker_pool
 from swingwatch.record import Record
 from swingwatch.simulator.dynamics import BLOCK_S, first_sample, gather
 from swingwatch.simulator.setup import Simulation, load_simulation

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
-from swingwatch.cluster.linux import system_call
+from swingwatch.linux import system_call
 
 SUBNET = "198.18.0"  # reserved for benchmarks
 ROUTER = f"{SUBNET}.254"  # the drill itself: its clients reach every machine, whatever is cut

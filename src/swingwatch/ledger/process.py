@@ -1,7 +1,6 @@
 """The etcd process of one member."""
 
 import asyncio
-import ctypes
 import os
 import signal
 import socket
@@ -23,12 +22,11 @@ from swingwatch.files import write_durably
 from swingwatch.ledger.chain import MAX_APPEND_BYTES
 from swingwatch.ledger.connections import url_of
 from swingwatch.ledger.etcd import MAX_STEPS
+from swingwatch.linux import die_with
 
-PR_SET_PDEATHSIG = 1
 PORT_TRIES = 60
 PORT_RETRY_S = 0.05
 SNAPSHOT_ENTRIES = 1000  # etcd holds the log in memory back to 5,000 entries before its snapshot
-_prctl = ctypes.CDLL(None).prctl
 
 
 def peer_url(node: Node) -> str:
@@ -80,7 +78,7 @@ class EtcdProcess:
             [self._binary, *(f"--{name}={value}" for name, value in flags.items())],
             stdin=subprocess.DEVNULL,
             env=inherited,
-            preexec_fn=partial(_die_with, os.getpid()),
+            preexec_fn=partial(die_with, os.getpid()),
         )
         with suppress(OSError):  # a full disk
             self._pid_file.write_text(f"{self._child.pid}\n")
@@ -168,9 +166,3 @@ def _may_inherit(variable: str) -> bool:
     if variable == "ETCD_UNSUPPORTED_ARCH":
         return True
     return not variable.startswith("ETCD_") and not variable.lower().endswith("_proxy")
-
-
-def _die_with(parent: int) -> None:
-    _prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != parent:
-        os._exit(1)

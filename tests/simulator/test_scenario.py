@@ -58,3 +58,9 @@ def test_a_bad_file_gets_one_line_that_names_the_cause(tmp_path, content, cause)
 def test_an_unknown_name_lists_the_known_ones():
     with pytest.raises(UserError, match="slow-poisoning"):
         load_scenario("slow_poisoning")
+
+
+def test_a_scenario_nested_too_deeply_is_a_clear_error(tmp_path):
+    (path := tmp_path / "deep.toml").write_text("events = " + "[" * 5000)
+    with pytest.raises(UserError, match="deep"):
+        load_scenario(path)

@@ -1,15 +1,14 @@
 """A scenario file: the grid, what happens to it, and who lies. docs/simulator.md is its manual."""
 
 import math
-import tomllib
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
 
-from swingwatch.config import Settings
+from swingwatch.config import Settings, load_toml
 from swingwatch.errors import UserError
 
 SCENARIO_FORMAT = 1
@@ -202,20 +201,20 @@ def load_scenario(name_or_path: str | Path) -> Scenario:
     named = name_or_path in scenario_names()
     path = NAMED_FOLDER / f"{name_or_path}.toml" if named else Path(name_or_path)
     try:
-        if path.stat().st_size > MAX_FILE_BYTES:
-            raise UserError(f"{path} is larger than a scenario may be (1 MiB)")
-        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        if not table:
-            raise UserError(f"{path} is empty; a grid with no events is the scenario `quiet`")
-        if table.get("format", SCENARIO_FORMAT) != SCENARIO_FORMAT:
-            raise UserError(f"{path} has format {table['format']!r}, not {SCENARIO_FORMAT}")
-        return msgspec.convert(table, Scenario)
+        size = path.stat().st_size
     except FileNotFoundError:
         names = ", ".join(scenario_names())
         raise UserError(f"{path} is neither a file nor a named scenario ({names})") from None
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}") from None
-    except UnicodeDecodeError:
-        raise UserError(f"{path} is not UTF-8 text, which TOML requires") from None
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+    if size > MAX_FILE_BYTES:
+        raise UserError(f"{path} is larger than a scenario may be (1 MiB)")
+    table = load_toml(path, dict[str, Any])
+    if not table:
+        raise UserError(f"{path} is empty; a grid with no events is the scenario `quiet`")
+    if table.get("format", SCENARIO_FORMAT) != SCENARIO_FORMAT:
+        raise UserError(f"{path} has format {table['format']!r}, not {SCENARIO_FORMAT}")
+    try:
+        return msgspec.convert(table, Scenario)
+    except msgspec.ValidationError as error:
         raise UserError(f"{path}: {error}") from None

@@ -27,7 +27,7 @@ CHANNELS = (
     ("VoltageAng", "deg", "%.6f"),
     ("Status", "", "%.0f"),
 )
-FORMULA_STARTS = ("=", "+", "-", "@")
+FORMULA_STARTS = ("=", "+", "-", "@", "\t", "\r", "\n")
 
 Output = Path | IO[bytes]
 
@@ -45,13 +45,16 @@ def write_c37(runs: Iterable[RawRun], output: Output) -> None:
             file.write(run.frames)
 
 
+def spreadsheet_text(name: str) -> str:
+    """A spreadsheet would run a name that begins like a formula."""
+    return f"'{name}" if name.lstrip(" ").startswith(FORMULA_STARTS) else name
+
+
 def write_csv(runs: Iterable[RawRun], output: Output) -> None:
     """One row for each time, in Unix seconds. Values are as sent; a missing one is empty."""
     table = _WideTable(runs)
     names = [
-        "'" * station.startswith(FORMULA_STARTS)
-        + f"{station}:{channel}"
-        + f" ({unit})" * bool(unit)
+        spreadsheet_text(f"{station}:{channel}") + f" ({unit})" * bool(unit)
         for station in table.stations
         for channel, unit, _ in CHANNELS
     ]

@@ -19,6 +19,7 @@ from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import PAGE_RECORDS, RETRY_S
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.client import Unavailable
+from swingwatch.phasor.export import spreadsheet_text
 from swingwatch.record import Mode, Notice, Record, Series, Withheld
 
 log = logging.getLogger(__name__)
@@ -27,7 +28,6 @@ routes = web.RouteTableDef()
 T = TypeVar("T")
 PATIENCE_S = 15.0
 LONGEST_EXPORT_S = 31 * 24 * 3600
-FORMULA_STARTS = ("=", "+", "-", "@", "\t", "\r", "\n")
 RECORD_COLUMNS = (
     *("end_utc", "end", "series", "version", "status", "reason"),
     *("contributing", "excluded", "silent", "mode_id", "mode_name", "kind", "frequency_hz"),
@@ -131,9 +131,7 @@ def _encode(rows: Iterable[Sequence[object]], encoding: str = "utf-8") -> bytes:
 
 
 def _as_text(cell: object) -> object:
-    """A spreadsheet would run a name that begins like a formula."""
-    is_formula = isinstance(cell, str) and cell.lstrip(" ").startswith(FORMULA_STARTS)
-    return f"'{cell}" if is_formula else cell
+    return spreadsheet_text(cell) if isinstance(cell, str) else cell
 
 
 def _utc(time_s: float) -> str:

@@ -1,4 +1,4 @@
-"""Array types, and the time base that every part shares."""
+"""Array types and helpers, and the time base that every part shares."""
 
 from dataclasses import dataclass
 
@@ -15,6 +15,7 @@ WINDOW_S = 20
 STEP_S = 2
 LEAD_S = 8  # samples before a window, used only to spot a disturbance's onset
 DEADLINE_S = 4
+UNIX_TIMES_S = range(10**8, 10**11)  # anything else counts from a recording's own start
 
 
 @dataclass(frozen=True)
@@ -27,3 +28,14 @@ class Terminals:
     mvar: Floats
     voltage_kv: Floats
     angle_rad: Floats  # of the voltage, wrapped
+
+
+def bridged(values: Floats, known: Flags) -> Floats:
+    """One signal, with a straight line across each gap. It is level before and after all that."""
+    places = np.flatnonzero(known)
+    return np.asarray(np.interp(np.arange(len(values)), places, values[places]))
+
+
+def hann(length: int) -> Floats:
+    """A Hann window without its two zeros."""
+    return np.asarray(np.hanning(length + 2)[1:-1])

@@ -7,6 +7,7 @@ from msgspec import Struct
 Series = Literal["window", "ambient"]
 NoticeKind = Literal["growing", "poorly_damped", "sustained", "oscillating", "split"]
 RECORD_FORMAT = 1
+SAME_MODE_HZ = 0.03  # modes of two records that are this near are taken for one
 
 # What each refusal means, in an operator's words.
 REFUSALS = {

@@ -9,7 +9,7 @@ from swingwatch.cluster.description import API_CERTIFICATE, API_KEY
 from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, TOKEN_FILE
 from swingwatch.config import CONFIG_FILE, ClusterConfig, NodeContext, save_config
 from swingwatch.errors import UserError
-from swingwatch.files import write_durably
+from swingwatch.files import OWNER_ONLY, write_durably
 from swingwatch.gateway.tokens import TOKENS_FILE, add_token
 from swingwatch.simulator.setup import FOLDER as SIMULATION_FOLDER
 
@@ -35,7 +35,7 @@ def deploy(
     certify_all(root, config, renew=renew)
     if config.gateway.tls_certificate and not (root / TOKENS_FILE).exists():
         token = add_token(root, OPERATOR, "operator")
-        write_durably(root / TOKEN_FILE, f"{token}\n".encode(), mode=0o600)
+        write_durably(root / TOKEN_FILE, f"{token}\n".encode(), mode=OWNER_ONLY)
     save_config(root, config)
     machines = {node.machine for node in config.nodes} | {OPERATOR}
     for machine in machines:

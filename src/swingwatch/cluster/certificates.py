@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from swingwatch.config import ClusterConfig, Credentials, NodeContext
-from swingwatch.files import write_durably
+from swingwatch.files import OWNER_ONLY, write_durably
 
 Trust = Literal["cluster", "ledger"]
 OPERATOR = "operator"
@@ -43,7 +43,7 @@ class Authority:
         path = root / "authority" / f"{trust}.key"
         if not path.exists():
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            write_durably(path, _new_authority_pem(trust), mode=0o600)
+            write_durably(path, _new_authority_pem(trust), mode=OWNER_ONLY)
         pem = path.read_bytes()
         return cls(x509.load_pem_x509_certificate(pem), _load_key(pem))
 
@@ -52,7 +52,7 @@ class Authority:
         if files.key.exists():
             key = _load_key(files.key.read_bytes())
         else:
-            write_durably(files.key, _key_pem(key := _new_key()), mode=0o600)
+            write_durably(files.key, _key_pem(key := _new_key()), mode=OWNER_ONLY)
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
         signer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         certificate = (

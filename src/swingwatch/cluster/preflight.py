@@ -3,6 +3,7 @@
 import errno
 import resource
 import socket
+import stat
 import time
 from collections.abc import Sequence
 from contextlib import ExitStack
@@ -15,7 +16,6 @@ from swingwatch.ledger.binary import find_etcd
 
 SPARE_DESCRIPTORS = 200
 MOST_DESCRIPTORS = 65536
-OWNER_ONLY = 0o700
 PRIVATE_FOLDERS = ("data", "logs", "run", "certificates", "simulation")
 DYING_S = 2.0  # nodes of a supervisor that was just killed take a moment to go
 
@@ -24,10 +24,10 @@ def claim_folder(root: Path, supervisor: str = "supervisor") -> None:
     """Also closes the folder to other users. Of one with other files in it, only our parts."""
     if not root.exists() or not any(root.iterdir()):
         root.mkdir(parents=True, exist_ok=True)
-        root.chmod(OWNER_ONLY)
+        root.chmod(stat.S_IRWXU)
     for path in (root / name for name in PRIVATE_FOLDERS):
         if path.is_dir():
-            path.chmod(OWNER_ONLY)
+            path.chmod(stat.S_IRWXU)
     if not claim(root, supervisor):
         raise UserError(f"{root} is already in use by process {holder(root, supervisor)}")
 

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from swingwatch.record import Mode, Notice, Record, Source, Withheld
+from swingwatch.record import SAME_MODE_HZ, Mode, Notice, Record, Source, Withheld
 
 # From the mildest to the gravest.
 Kind = Literal[
@@ -12,7 +12,6 @@ Kind = Literal[
 ]
 POORLY_DAMPED_BELOW_PCT = 3.0
 # A frequency read from 20 s without a model is this uncertain, and real swings wander.
-SAME_SWING_HZ = 0.03
 SAME_SWING_SHARE = 0.04
 STANDS_OUT = 10.0  # times the ambient level, which noise does not reach
 
@@ -34,7 +33,7 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
 
 
 def same_swing(one_hz: float, other_hz: float) -> bool:
-    return abs(one_hz - other_hz) <= max(SAME_SWING_HZ, SAME_SWING_SHARE * min(one_hz, other_hz))
+    return abs(one_hz - other_hz) <= max(SAME_MODE_HZ, SAME_SWING_SHARE * min(one_hz, other_hz))
 
 
 def is_confirmed(notice: Notice, record: Record) -> bool:

@@ -3,12 +3,12 @@
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 
+from swingwatch.arrays import UNIX_TIMES_S
 from swingwatch.events.event import Event
 from swingwatch.events.sightings import Kind
 from swingwatch.record import Source
 
 AREAS_NAMED = 3
-UNIX_TIMES_S = range(10**8, 10**11)  # anything else counts from a recording's own start
 KIND_WORDS: dict[Kind, str] = {
     "oscillating": "Oscillation",
     "ringdown": "Ringdown",

@@ -6,9 +6,8 @@ from typing import Literal
 from msgspec import Struct
 
 from swingwatch.config import NamedMode
-from swingwatch.record import Mode
+from swingwatch.record import SAME_MODE_HZ, Mode
 
-SAME_MODE_HZ = 0.03
 MOVED_HZ = 0.012
 MOST_TRACKS = 32
 MOST_FIXES = 16

@@ -2,11 +2,11 @@
 
 from datetime import UTC, datetime
 
+from swingwatch.arrays import UNIX_TIMES_S
 from swingwatch.events.sightings import same_swing
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.record import REFUSALS, Mode, Notice, Record, Withheld
 
-UNIX_TIMES_S = range(10**8, 10**11)  # anything else counts from a recording's own start
 OVERDUE_WORDS = {
     "not_recorded": "No record of this window has arrived in time.",
     "ledger_unreachable": "The gateway cannot reach the ledger.",

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Complexes, Floats
+from swingwatch.arrays import RATE_HZ, Complexes, Floats, bridged
 
 SMOOTHED_CYCLES = 6
 SMOOTHED_S = (6.0, 120.0)
@@ -14,9 +14,8 @@ def has_samples(values: Floats) -> bool:
 
 def centred(values: Floats) -> Floats:
     """Less its median, with gaps bridged."""
-    known = np.flatnonzero(np.isfinite(values))
-    bridged = np.interp(np.arange(len(values)), known, values[known])
-    return np.asarray(bridged - np.median(bridged))
+    whole = bridged(values, np.isfinite(values))
+    return np.asarray(whole - np.median(whole))
 
 
 def phasor_of(values: Floats, frequency_hz: float) -> complex:

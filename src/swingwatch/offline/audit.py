@@ -19,10 +19,9 @@ from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import ESTIMATOR
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
-from swingwatch.record import Mode, Record
+from swingwatch.record import SAME_MODE_HZ, Mode, Record
 
 AREAS_AT_ONCE = 8
-SAME_MODE_HZ = 0.03
 
 
 class Estimate(Struct):

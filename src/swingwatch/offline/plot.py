@@ -12,11 +12,11 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from numpy.lib.stride_tricks import sliding_window_view
 
-from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Floats
+from swingwatch.arrays import RATE_HZ, STEP_S, UNIX_TIMES_S, WINDOW_S, Floats
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.model import poles_of
 from swingwatch.offline.trend import Trend
-from swingwatch.phasor.readers.timeline import UNIX_TIMES_S, moment
+from swingwatch.phasor.readers.timeline import moment
 from swingwatch.phasor.recording import Recording
 from swingwatch.record import Record
 
@@ -31,7 +31,7 @@ LEGEND: Any = {"loc": "upper left", "bbox_to_anchor": (1.005, 1), "fontsize": 8,
 
 
 def draw(recording: Recording, roster: Sequence[int], trend: Trend, path: Path) -> None:
-    is_unix = UNIX_TIMES_S[0] < recording.start_s
+    is_unix = UNIX_TIMES_S.start <= recording.start_s
     origin_s = math.floor(recording.start_s) if is_unix else 0
     areas = _telling_areas(recording, trend.clearest, roster)
     with (

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.lib.stride_tricks import sliding_window_view
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, bridged
 from swingwatch.errors import UserError
 from swingwatch.estimator.model import hz_and_pct
 from swingwatch.estimator.pooled import SHORTEST_S, PooledFit, fit_pooled
@@ -140,9 +140,7 @@ def _bridged_mhz(samples_hz: Floats) -> Floats | None:
     if len(known) < LEAST_PRESENT * len(samples_hz) or gaps.max() > LONGEST_GAP_S * RATE_HZ:
         return None
     nominal_hz = 50 if samples_hz[known[0]] < 55 else 60
-    return np.asarray(
-        1000 * (np.interp(range(len(samples_hz)), known, samples_hz[known]) - nominal_hz)
-    )
+    return 1000 * (bridged(samples_hz, np.isfinite(samples_hz)) - nominal_hz)
 
 
 def _after_steepest_change(recording: Recording, roster: Sequence[int], until_s: float) -> float:

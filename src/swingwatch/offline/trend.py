@@ -3,9 +3,7 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from swingwatch.record import Record, Series, Window
-
-SAME_MODE_HZ = 0.03
+from swingwatch.record import SAME_MODE_HZ, Record, Series, Window
 
 
 class TrendPoint(NamedTuple):

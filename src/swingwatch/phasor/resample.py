@@ -6,7 +6,7 @@ from math import ceil, floor, gcd
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints
+from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged
 
 ZERO_CROSSINGS = 4  # of the windowed sinc, on each side
 KAISER_BETA = 8.0
@@ -26,7 +26,7 @@ def resample(values: Floats, rate: int) -> Floats:
     kernels = _kernels(rate)
     reach = kernels.shape[1] // 2
     missing = np.isnan(values)
-    filled = _bridged(values, missing) if missing.any() else values
+    filled = _filled(values, missing) if missing.any() else values
     padded = np.pad(filled, ((0, 0), (reach, reach)), "reflect", reflect_type="odd")
     spans = sliding_window_view(padded, 2 * reach + 1, axis=1)
     result = np.empty((len(values), values.shape[1] * up // down))
@@ -73,11 +73,10 @@ def _kernels(rate: int) -> Floats:
     return np.asarray(kernels / kernels.sum(axis=1, keepdims=True))
 
 
-def _bridged(values: Floats, missing: Flags) -> Floats:
+def _filled(values: Floats, missing: Flags) -> Floats:
     filled = values.copy()
     for row in np.flatnonzero(missing.any(axis=1) & ~missing.all(axis=1)):
-        holes, known = np.flatnonzero(missing[row]), np.flatnonzero(~missing[row])
-        filled[row, holes] = np.interp(holes, known, values[row, known])
+        filled[row] = bridged(values[row], ~missing[row])
     return filled
 
 

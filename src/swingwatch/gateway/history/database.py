@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar
 
+from swingwatch.files import OWNER_ONLY
+
 log = logging.getLogger(__name__)
 
 Arguments = ParamSpec("Arguments")
@@ -66,7 +68,7 @@ class Database:
     def _opened(self) -> sqlite3.Connection:
         if self._connection is None:
             self._path.parent.mkdir(parents=True, exist_ok=True)
-            self._path.touch(0o600)
+            self._path.touch(OWNER_ONLY)
             connection = sqlite3.connect(self._path)
             connection.executescript(SCHEMA)
             self._connection = connection

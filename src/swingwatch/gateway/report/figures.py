@@ -8,6 +8,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
+from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.events.words import area_names, moment
 from swingwatch.gateway import signals
 from swingwatch.gateway.report.material import Material, shape_of, sharpest_mode
@@ -28,7 +29,6 @@ STYLE: dict[Any, Any] = {
 }
 LINES_DRAWN = 3
 SLOWLY_CHANGING = ("growing", "sustained", "forced")
-BAND_HZ = (0.02, 5.0)
 LEAST_SHARE = 0.1  # of the peak: below it, an envelope is mostly noise
 AREAS_NAMED = 16
 LONGEST_NAME = 32
@@ -62,10 +62,10 @@ def spectrum_figure(material: Material) -> bytes | None:
     for each in areas:
         if signals.has_samples(each.frequency_hz[during]):
             hz, amplitude = signals.spectrum(1000 * each.frequency_hz[during])
-            shown = (hz >= BAND_HZ[0]) & (hz <= BAND_HZ[1])
+            shown = (hz >= SWING_BAND_HZ[0]) & (hz <= SWING_BAND_HZ[1])
             left.semilogx(hz[shown], amplitude[shown])
     left.set_xticks(ticks := [0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5], [f"{hz:g}" for hz in ticks])
-    left.set(xlabel="Hz", ylabel="mHz, over the event", xlim=BAND_HZ)
+    left.set(xlabel="Hz", ylabel="mHz, over the event", xlim=SWING_BAND_HZ)
     times_s = _times_s(material, areas[0].frequency_hz)
     power, *_, image = right.specgram(
         1000 * signals.centred(areas[0].frequency_hz),
@@ -77,7 +77,7 @@ def spectrum_figure(material: Material) -> bytes | None:
         xextent=(times_s[length // 2], times_s[-length // 2]),
     )
     image.set_clim((top_db := 10 * np.log10(power.max() + 1e-30)) - 50, top_db)
-    top_hz = np.clip(2.5 * material.event.frequency_hz, 1.0, BAND_HZ[1])
+    top_hz = np.clip(2.5 * material.event.frequency_hz, 1.0, SWING_BAND_HZ[1])
     right.set(ylim=(0, top_hz), ylabel=f"Hz, in {_name(material, areas[0].area)}")
     right.set_xlabel("Seconds from the event's start")
     right.grid(False)

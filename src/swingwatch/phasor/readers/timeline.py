@@ -9,21 +9,20 @@ from typing import Literal
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
+from swingwatch.arrays import RATE_HZ, UNIX_TIMES_S, WINDOW_S, Floats
 from swingwatch.phasor.frequency import MIN_RATE, SNAP_TOLERANCE, snap
 from swingwatch.phasor.readers.source import MAX_FILE_RATE, MAX_SPAN_S, BadFile, Span
 
 GAP_S = 60  # a longer pause ends a stretch
 MAX_MINUTES = 20_000
 TOLERATED_SHARE = 0.02  # of rows that are off the grid, or that repeat a time with other values
-UNIX_TIMES_S = 1e8, 1e11
 LONGEST_STEP_S = 0.26  # between uneven rows; a longer one is a gap
 
 log = logging.getLogger(__name__)
 
 
 def moment(time_s: float) -> str:
-    if UNIX_TIMES_S[0] < time_s < UNIX_TIMES_S[1]:
+    if UNIX_TIMES_S.start <= time_s < UNIX_TIMES_S.stop:
         return datetime.fromtimestamp(time_s, UTC).isoformat(" ", "milliseconds")[:-6] + "Z"
     return f"{time_s:.3f} s"
 

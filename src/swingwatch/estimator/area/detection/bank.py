@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, hann
 from swingwatch.estimator.area.detection.signals import View
 
 CYCLES = 3
@@ -32,7 +32,7 @@ def _filters() -> Floats:
 
 
 FILTERS = _filters()
-_TAPER = np.hanning(REACH + 2)[1:-1]
+_TAPER = hann(REACH)
 # The power that each filter would read from sensor noise, for each unit of it in one bin.
 _ON_SAMPLES = np.diff(FILTERS, axis=0, append=0)
 WHITE_POWERS = (_ON_SAMPLES**2).sum((0, 1))
@@ -58,7 +58,7 @@ def floor_powers(view: View) -> Floats:
     """
     known = view.known[:, -REACH:]
     length = REACH - int(known.any(0).argmax())
-    taper = _TAPER if length == REACH else np.hanning(length + 2)[1:-1]
+    taper = _TAPER if length == REACH else hann(length)
     changes = view.changes[:, -length:]
     changes = (changes - (changes @ taper / taper.sum())[:, None]) * taper
     turns = np.arange(1, length // 4) / length

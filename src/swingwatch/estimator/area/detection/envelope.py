@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Complexes, Floats
+from swingwatch.arrays import Complexes, Floats, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, gain
 from swingwatch.estimator.tuning.detection import (
     ENVELOPE_AMBIENTS,
@@ -18,7 +18,7 @@ from swingwatch.estimator.tuning.detection import (
 LEAST_AMPLITUDE_S, LEAST_FRAME_S = 4.0, 1.0
 MOST_FRAMES = 28
 # Each is longer than the last, and so deafer to neighbouring swings and blinder to a jump.
-SMOOTHINGS = [np.hanning(length + 2)[1:-1] * 2 / (length + 1) for length in (1, 3, 7)]
+SMOOTHINGS = [hann(length) * 2 / (length + 1) for length in (1, 3, 7)]
 
 
 class EnvelopeTrend(NamedTuple):
@@ -62,7 +62,7 @@ class SwingEnvelope:
 
     def __init__(self, changes: Floats, known: Floats, turns: float, rate_hz: float) -> None:
         # Frames have sharp edges, which would let in noise and hum from far above the swing.
-        taps = np.hanning(round(0.25 / turns) + 2)[1:-1]
+        taps = hann(round(0.25 / turns))
         changes = np.convolve(changes, taps / taps.sum())[: len(changes)]
         frame = math.ceil(LEAST_FRAME_S * rate_hz * turns) / turns
         self._hop_s = frame / 2 / rate_hz

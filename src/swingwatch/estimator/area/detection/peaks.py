@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Floats, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, TURNS, gain
 from swingwatch.estimator.area.detection.signals import SAMPLES
 from swingwatch.estimator.tuning.detection import (
@@ -36,7 +36,7 @@ class SpectralPeak(NamedTuple):
 def _tapers(spans: np.ndarray) -> Floats:
     tapers = np.zeros((len(spans), SAMPLES))
     for taper, span in zip(tapers, spans, strict=True):
-        taper[-span:] = np.hanning(span + 2)[1:-1]
+        taper[-span:] = hann(span)
     return np.asarray(tapers / tapers.sum(1, keepdims=True))
 
 

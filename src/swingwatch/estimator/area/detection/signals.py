@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Flags, Floats, Ints, Terminals
+from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Flags, Floats, Ints, Terminals, bridged
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.estimator.tuning.detection import OWN_SWING_HZ, OWN_SWING_SHARE
@@ -57,7 +57,7 @@ def fast_view(conditioned: Conditioned, terminals: Terminals | None) -> tuple[Ch
         quantities += [MW] * len(metered) + [MVAR] * len(metered)
         power = np.concatenate([terminals.mw[:MAX_TERMINALS], terminals.mvar[:MAX_TERMINALS]])
         known.append(np.isfinite(power))
-        rows.append(_bridged(power, known[-1]))
+        rows.append(_filled(power, known[-1]))
     signals = np.ascontiguousarray(np.concatenate(rows))
     changes = np.empty_like(signals)
     # As one row, which is several times as fast.
@@ -79,11 +79,9 @@ def _watched(conditioned: Conditioned) -> Flags:
     return watched
 
 
-def _bridged(signals: Floats, known: Flags) -> Floats:
-    time = np.arange(signals.shape[1])
+def _filled(signals: Floats, known: Flags) -> Floats:
     for row in np.flatnonzero(~known.all(1)):
-        given = known[row]
-        signals[row] = np.interp(time, time[given], signals[row, given]) if given.any() else 0
+        signals[row] = bridged(signals[row], known[row]) if known[row].any() else 0
     return signals
 
 

@@ -6,7 +6,7 @@ from typing import Literal, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from swingwatch.arrays import Complexes, Floats
+from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.flows import SwingFlows
 from swingwatch.record import NoticeKind
 
@@ -66,6 +66,11 @@ class LocalFit:
     stirred: bool = False  # something is above the ambient level, swing or not
     means_hz: tuple[float, float] = (np.nan, np.nan)  # its frequency in two stretches, for islands
     flows: list[SwingFlows] = field(default_factory=list)  # of energy, at the swings' frequencies
+
+
+def model_holds(estimates: Floats) -> Flags:
+    """Which local estimates [..., column] passed the check."""
+    return np.asarray(estimates[..., MODEL_HOLDS] > 0.5)
 
 
 def roots(plan_poles: Complexes, coefficients: Floats) -> Complexes:

@@ -10,21 +10,25 @@ from collections.abc import Iterator
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.estimator.certify.candidate import ERRORS_IN_95
 from swingwatch.estimator.model import (
     DAMPING_PCT,
     ERROR_PCT,
     HZ,
-    MODEL_HOLDS,
     OSCILLATING,
     SWING_KINDS,
     Swings,
+    model_holds,
 )
 from swingwatch.estimator.report import LocalEstimates
+from swingwatch.estimator.tuning.detection import (
+    NOTICE_HZ,
+    NOTICE_SHARE,
+    SLOW_NOTICE_SHARE,
+    WIDTH_SHARE,
+)
 from swingwatch.record import Notice
 
-TOLERANCE_HZ, TOLERANCE_SHARE = 0.025, 0.015
-SLOW_TOLERANCE_SHARE = 0.25  # below 0.1 Hz, the tolerance shrinks with the frequency
-WIDTH_SHARE = 0.8  # a swing of a few cycles is placed no better than this of its peak's width
 NAMED_IF_CONFIRMED = 5
 
 
@@ -60,7 +64,7 @@ def tolerance_hz(swings: Swings) -> Floats:
 
 
 def _least_tolerance_hz(hz: Floats) -> Floats:
-    return np.minimum(np.maximum(TOLERANCE_HZ, TOLERANCE_SHARE * hz), SLOW_TOLERANCE_SHARE * hz)
+    return np.minimum(np.maximum(NOTICE_HZ, NOTICE_SHARE * hz), SLOW_NOTICE_SHARE * hz)
 
 
 def _centres_hz(hz: Floats, tolerances_hz: Floats, shares: Floats, hostile: int) -> Floats:
@@ -118,18 +122,16 @@ def _notice(
     )
 
 
-def _own_range_pct(notice: Notice, entries: Floats) -> tuple[float, float] | None:
+def _own_range_pct(notice: Notice, modes: Floats) -> tuple[float, float] | None:
     """Too few areas to list a withheld mode may still have measured it: this is their word.
 
     It holds each of their estimates, and the 95% interval of the median one.
     """
-    near = abs(entries[..., HZ] - notice.frequency_hz) <= TOLERANCE_HZ
-    pct, errors_pct = entries[near & (entries[..., MODEL_HOLDS] > 0.5)][
-        :, [DAMPING_PCT, ERROR_PCT]
-    ].T
+    near = abs(modes[..., HZ] - notice.frequency_hz) <= NOTICE_HZ
+    pct, errors_pct = modes[near & model_holds(modes)][:, [DAMPING_PCT, ERROR_PCT]].T
     if not len(pct):
         return None
-    middle_pct, reach_pct = np.median(pct), 1.96 * np.median(errors_pct)
+    middle_pct, reach_pct = np.median(pct), ERRORS_IN_95 * np.median(errors_pct)
     low, high = min(pct.min(), middle_pct - reach_pct), max(pct.max(), middle_pct + reach_pct)
     return round(float(low), 2), round(float(high), 2)
 

@@ -12,12 +12,13 @@ from dataclasses import dataclass, field
 from swingwatch.config import Line
 from swingwatch.estimator.flows import MAX_FLOWS, Flows, SwingFlows, decode_flows
 from swingwatch.estimator.model import MAX_SWINGS
+from swingwatch.estimator.tuning.detection import SAME_SWING_HZ
 from swingwatch.estimator.tuning.sources import (
     CLEAR_MARGIN,
     CLEAR_OVER_AMBIENT,
+    FEWEST_PLANTS,
     LEAST_SHARE,
     PASSED_ON,
-    SAME_HZ,
 )
 from swingwatch.record import Mode, Notice, Source, Withheld
 
@@ -26,7 +27,6 @@ Lines = Mapping[int, Sequence[Line]]  # what each area's terminals meter
 MAX_MARGIN = 100.0
 MAX_SOUGHT = 8  # swings in one record. Confirmed ones come first
 MAX_AREAS_WEIGHED = 64  # those with the largest flows. This bounds the delay
-FEWEST_PLANTS = 5  # that all seem to draw power, before their currents are taken as reversed
 
 
 @dataclass
@@ -86,16 +86,16 @@ def name_sources(
         return
     swings = {area: decode_flows(content)[:MAX_SWINGS] for area, content in reported.items()}
     found: dict[float, Source | None] = {}
-    for entry in [*driven, *withheld]:
-        hz = next((hz for hz in found if _same(hz, entry.frequency_hz)), entry.frequency_hz)
-        if hz not in found and len(found) < MAX_SOUGHT and not isinstance(entry, Withheld):
+    for swing in [*driven, *withheld]:
+        hz = next((hz for hz in found if _same(hz, swing.frequency_hz)), swing.frequency_hz)
+        if hz not in found and len(found) < MAX_SOUGHT and not isinstance(swing, Withheld):
             found[hz] = find_source({area: _at(own, hz) for area, own in swings.items()}, lines)
         if source := found.get(hz):
-            entry.source, entry.source_areas = source, [source.area]
+            swing.source, swing.source_areas = source, [source.area]
 
 
 def _same(hz: float, other_hz: float) -> bool:
-    return abs(hz - other_hz) <= SAME_HZ
+    return abs(hz - other_hz) <= SAME_SWING_HZ
 
 
 def _at(swings: list[SwingFlows], hz: float) -> Flows:

@@ -37,3 +37,16 @@ SURE_ERRORS = 2.5  # a thousand areas each get to raise a notice, so each must b
 WARNING_MEMORY_S = 30  # a disturbance hides a trend for up to this long
 
 SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz
+
+# The rest are first choices: the journal has no trial of other values.
+NOISY_WEIGHT = 0.5  # a sensor with less is twice as noisy as most, and is not watched
+LEAST_COVERAGE, FULL_COVERAGE = 0.5, 0.95  # of a filter's samples: to read it, and to learn from it
+BAND_MARGIN = 1.1  # a ratio of frequencies: the two views overlap, so no swing falls between them
+FLOOR_QUANTILE = 0.3  # of the bins around a filter, which is taken for the spectrum's floor
+FLOOR_BINS = 8  # at least, to each side; a tone fills four
+LEAST_MEMORY_LOOKS, DEFAULT_LOOKS = 30, 2  # a filter's lengths: its memory, and a default's worth
+LEAST_AMPLITUDE_S, LEAST_FRAME_S = 4.0, 1.0  # to measure a swing over, and for an envelope's frame
+# How far a notice may lie from its swing: in Hz, or as a share of the frequency if that is more.
+NOTICE_HZ, NOTICE_SHARE = 0.025, 0.015
+SLOW_NOTICE_SHARE = 0.25  # below 0.1 Hz, the tolerance shrinks with the frequency
+WIDTH_SHARE = 0.8  # a swing of a few cycles is placed no better than this of its peak's width

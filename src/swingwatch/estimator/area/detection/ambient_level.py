@@ -14,8 +14,10 @@ from swingwatch.estimator.area.detection.signals import MHZ
 from swingwatch.estimator.tuning.detection import (
     AMBIENT_MEMORY_S,
     DEFAULT_AMBIENT_MHZ,
+    DEFAULT_LOOKS,
     LEAST_AMBIENT_MHZ,
     LEAST_AMBIENT_MW,
+    LEAST_MEMORY_LOOKS,
     MOST_AMBIENT_OVER_FLOOR,
     WANDER_HZ,
 )
@@ -23,8 +25,6 @@ from swingwatch.estimator.tuning.detection import (
 MEAN, MEAN_LOOKS, LOG_FLOOR, FLOOR_LOOKS = range(4)
 FLOOR_EVERY_S = 10
 MOST_FLOOR_LOOKS = AMBIENT_MEMORY_S / FLOOR_EVERY_S
-LEAST_MEMORY_LOOKS = 30
-DEFAULT_LOOKS = 2  # what the default is worth
 
 
 class AmbientLevel:

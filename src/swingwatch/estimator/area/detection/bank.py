@@ -4,14 +4,13 @@ import numpy as np
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, hann
 from swingwatch.estimator.area.detection.signals import View
+from swingwatch.estimator.tuning.detection import FLOOR_BINS, FLOOR_QUANTILE
 
 CYCLES = 3
 REACH = WINDOW_S * RATE_HZ
 TURNS = np.geomspace(CYCLES / REACH, 5 / RATE_HZ, 26)  # cycles a sample
 LENGTHS = np.rint(CYCLES / TURNS).astype(np.int64)
-FLOOR_QUANTILE = 0.3
 NOISE_FILTER = -4  # 3.3 Hz: above the modes, and below half of any stream's rate
-FLOOR_BINS = 8  # at least, to each side; a tone fills four
 
 
 def gain(turns: Floats | float) -> Floats:

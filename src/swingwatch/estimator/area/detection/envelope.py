@@ -11,11 +11,12 @@ from swingwatch.estimator.tuning.detection import (
     ENVELOPE_AMBIENTS,
     ENVELOPE_SHARE,
     JUMP_OVER_USUAL,
+    LEAST_AMPLITUDE_S,
+    LEAST_FRAME_S,
     LEAST_TREND_S,
     YOUNG_DECAY,
 )
 
-LEAST_AMPLITUDE_S, LEAST_FRAME_S = 4.0, 1.0
 MOST_FRAMES = 28
 # Each is longer than the last, and so deafer to neighbouring swings and blinder to a jump.
 SMOOTHINGS = [hann(length) * 2 / (length + 1) for length in (1, 3, 7)]

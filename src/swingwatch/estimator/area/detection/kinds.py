@@ -13,12 +13,12 @@ from swingwatch.estimator.model import (
     GROWING,
     HZ,
     MAX_SWINGS,
-    MODEL_HOLDS,
     OSCILLATING,
     POORLY_DAMPED,
     SUSTAINED,
     SWING,
     Swings,
+    model_holds,
 )
 from swingwatch.estimator.tuning.detection import (
     MARGINAL_PCT,
@@ -93,7 +93,7 @@ class Classifier:
 
 def _judge(swing: SeenSwing, modes: Floats) -> _Judgement | None:
     """None if neither the envelope nor the area's fit can tell."""
-    near = modes[(abs(modes[:, HZ] - swing.hz) < SAME_SWING_HZ) & (modes[:, MODEL_HOLDS] > 0.5)]
+    near = modes[(abs(modes[:, HZ] - swing.hz) < SAME_SWING_HZ) & model_holds(modes)]
     fitted = min((_Damping(*row) for row in near[:, [DAMPING_PCT, ERROR_PCT]]), default=None)
     if fitted and fitted.least_pct > POORLY_DAMPED_PCT:
         return _HEALTHY  # two healthy modes can beat into a rising envelope

@@ -8,11 +8,14 @@ from swingwatch.estimator.area.detection.ambient_level import AmbientLevel
 from swingwatch.estimator.area.detection.envelope import SwingEnvelope, amplitudes
 from swingwatch.estimator.area.detection.peaks import SpectralPeak, find_peaks
 from swingwatch.estimator.area.detection.signals import MHZ, MVAR, MW, SAMPLES, Channels, View
-from swingwatch.estimator.tuning.detection import STIRRED_OVER_AMBIENT
+from swingwatch.estimator.tuning.detection import (
+    BAND_MARGIN,
+    FULL_COVERAGE,
+    LEAST_COVERAGE,
+    STIRRED_OVER_AMBIENT,
+)
 
-LEAST_COVERAGE, FULL_COVERAGE = 0.5, 0.95  # of a filter's samples: to read it, and to learn from it
 MAX_SEARCHED_ROWS = 3
-BAND_MARGIN = 1.1  # the two views overlap, so that no swing falls between them
 
 
 class BankReading:

@@ -11,13 +11,12 @@ import numpy as np
 from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Flags, Floats, Ints, Terminals, bridged
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.model import SWING_BAND_HZ
-from swingwatch.estimator.tuning.detection import OWN_SWING_HZ, OWN_SWING_SHARE
+from swingwatch.estimator.tuning.detection import NOISY_WEIGHT, OWN_SWING_HZ, OWN_SWING_SHARE
 
 SAMPLES = (LEAD_S + WINDOW_S) * RATE_HZ
 SLOWER = 10
 MAX_TERMINALS = 64
 MHZ, MW, MVAR = range(3)
-NOISY_WEIGHT = 0.5
 
 # A triangle, twice over: what would fold into the slow band is 60 dB down.
 _TRIANGLE = np.convolve(np.ones(SLOWER), np.ones(SLOWER)) / SLOWER**2

@@ -12,7 +12,7 @@ WANDER_HZ = 0.3  # below it those rise with the period, as load wanders in every
 MOST_AMBIENT_OVER_FLOOR = 3.0
 DEFAULT_AMBIENT_MHZ = 1.1  # at most, until it is learnt: 5 mHz is then a swing in the first window
 AMBIENT_MEMORY_S = 600  # long against a mode's own beats, and short against the day's load
-# A rough sensor swings, and is not noisy, if so narrow a band holds this share of its bends' power.
+# A rough sensor swings, and is not noisy, if so narrow a band holds this share of its own changes.
 OWN_SWING_HZ, OWN_SWING_SHARE = 0.5, 0.5
 
 # The spectrum falls to this share of a peak on both sides, which an impulse's or a step's does not.

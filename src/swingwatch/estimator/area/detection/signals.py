@@ -67,11 +67,12 @@ def fast_view(conditioned: Conditioned, terminals: Terminals | None) -> tuple[Ch
 
 
 def _watched(conditioned: Conditioned) -> Flags:
-    """All but the noisy sensors. One that swings alone bends more too, but at one frequency."""
+    """All but the noisy sensors. One that swings alone is rough too, but at one frequency."""
     watched = conditioned.weights >= NOISY_WEIGHT
     if not watched.all():
-        bends = np.diff(conditioned.deviations_hz[~watched], 2)
-        below = (abs(np.fft.rfft(bends, SAMPLES)) ** 2).cumsum(1)
+        changes = np.diff(conditioned.deviations_hz)
+        own = changes[~watched] - changes[watched].mean(0)
+        below = (abs(np.fft.rfft(own, SAMPLES)) ** 2).cumsum(1)
         width, top = (round(hz * SAMPLES / RATE_HZ) for hz in (OWN_SWING_HZ, SWING_BAND_HZ[1]))
         within = below[:, width : top + width] - below[:, :top]
         watched[~watched] = within.max(1) > OWN_SWING_SHARE * below[:, -1]

@@ -12,8 +12,8 @@ penalty and 6 to 12 rounds, and an attack could not be read off in points of dam
 
 The votes already say how many modes there are and nearly where. So the polynomial has order `2K`,
 in partial fractions about those poles. Each coordinate is then a shift of one root, the curvature is
-nearly diagonal, and the start is within a fraction of a point. [method.md](../docs/method.md) has the
-current table from `bench solver`, which runs every option below.
+nearly diagonal, and the start is within a fraction of a point. `bench solver` runs every option below; its table
+is at the end.
 
 | Trade-off | Finding | Choice |
 |---|---|---|
@@ -64,3 +64,19 @@ for liars having touched the plan, and no gate. These are 92 windows of 100 area
 It gains two modes, and publishes 70 more that are wrong. The bracket shows that liars cannot move a root,
 not that the root is right, and what the areas get wrong they get wrong together. With so little to win,
 no proof was attempted. It would have to cover scores that depend on a plan which liars have shaped.
+
+## The solvers side by side
+
+`./run bench solver --grids 21 --areas 200 --seed 9600`: 48 windows of 200 areas, 119 answerable modes, and no attack.
+
+| Solver | Rounds, mean | Bytes from an area | Answered | Error, rms points | Roots over 1 point from any mode |
+| --- | --- | --- | --- | --- | --- |
+| **Product** | 3.0 | 192 | 96.6% | 0.212 | 11.1% of 180 |
+| Every round asked of the areas | 3.9 | 254 | 96.6% | 0.213 | 11.1% of 180 |
+| Rounds fixed at 50 | 50.0 | 3200 | 96.6% | 0.212 | 11.1% of 180 |
+| One-shot Gram matrices | 1.0 | 351 | 96.6% | 0.212 | 11.1% of 180 |
+| Median of the votes | 0.0 | 0 | 96.6% | 0.217 | 11.1% of 180 |
+| Bounded scores, full at 0.1 | 1.0 | 0 | 98.3% | 0.237 | 40.1% of 287 |
+| Textbook ADMM, unchecked roots | 50.0 | 3250 | 95.8% | 0.234 | 13.7% of 183 |
+
+A root more than a point from any mode is usually a rough one, whose interval says so.

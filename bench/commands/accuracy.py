@@ -103,7 +103,7 @@ def plan(suite: Suite, options: argparse.Namespace) -> list[Case]:
         quiet = [
             (areas, [QUIET]) for areas, n in suite.quiet_grids.items() for _ in range(part_of(n))
         ]
-        wanted += [entry for entry in quiet if entry[0] in sizes]
+        wanted += [case for case in quiet if case[0] in sizes]
     first_seed = _first_seed(suite, options)
     planned = []
     for turn, (areas, stories) in enumerate(wanted):

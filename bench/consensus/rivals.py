@@ -11,7 +11,7 @@ from swingwatch.arrays import Floats
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.consensus.admm import Consensus
 from swingwatch.estimator.consensus.constraints import Constraints
-from swingwatch.estimator.consensus.memory import History
+from swingwatch.estimator.consensus.memory import SwingHistory
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.consensus.plan import TAG_BYTES
 from swingwatch.estimator.consensus.resilience import restrain
@@ -113,7 +113,7 @@ def _constraints(areas: Mapping[int, Participant], hostile: int) -> Constraints:
     estimates = LocalEstimates.read(
         sorted(areas), {number: area.report for number, area in areas.items()}
     )
-    return Constraints(survey_window(estimates, hostile, [], History()).candidates, estimates)
+    return Constraints(survey_window(estimates, hostile, [], SwingHistory()).candidates, estimates)
 
 
 def _roots(constraints: Constraints, vector: Floats) -> list[tuple[float, float]]:

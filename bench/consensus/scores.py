@@ -13,7 +13,7 @@ from bench.textbook import Unconstrained
 from swingwatch.arrays import Floats
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
-from swingwatch.estimator.consensus.memory import History
+from swingwatch.estimator.consensus.memory import SwingHistory
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import hz_and_pct
 from swingwatch.estimator.report import LocalEstimates
@@ -30,7 +30,9 @@ def pooled_roots(
 ) -> list[tuple[float, float]]:
     """A score is 1 at `full_pull`: as it is, or over the root of the area's curvature."""
     estimates = LocalEstimates.read(sorted(areas), {a: p.report for a, p in areas.items()})
-    plan = EveryPeak(survey_window(estimates, hostile, [], History()).candidates, estimates).plan
+    plan = EveryPeak(
+        survey_window(estimates, hostile, [], SwingHistory()).candidates, estimates
+    ).plan
     quadratics = [q for area in areas.values() if (q := area.quadratic(plan.encode()))]
     if not quadratics:
         return []

@@ -103,9 +103,9 @@ def test_an_offender_stays_out_of_quiet_windows_for_minutes_but_not_for_ever():
     assert 60 <= windows <= 300
 
 
-@pytest.mark.parametrize("camp", [15, 30, 50, 80])
-def test_a_second_camp_is_refused(camp):
-    forged = honest_fits(camp, [MODES[0], (MODES[1][0], 8.0), MODES[2]], seed=1)
+@pytest.mark.parametrize("group", [15, 30, 50, 80])
+def test_a_second_group_is_refused(group):
+    forged = honest_fits(group, [MODES[0], (MODES[1][0], 8.0), MODES[2]], seed=1)
     verdict = verdict_of(FITS | forged, HOSTILE)
     assert (verdict.reason, verdict.modes, verdict.excluded) == ("second_camp", [], [])
     assert len(verdict.withheld) == len(MODES)

@@ -114,7 +114,7 @@ def test_a_mode_that_few_areas_see_is_trusted_less():
 def test_a_mode_too_rough_to_place_in_frequency_is_withheld():
     verdict = verdict_of(everyone(fit_of([(0.2, 24, 2), (1.7, 24, 2)])), HOSTILE)
     assert [round(mode.frequency_hz, 1) for mode in verdict.modes] == [0.2]
-    assert [entry.reason for entry in verdict.withheld] == ["too_uncertain"]
+    assert [mode.reason for mode in verdict.withheld] == ["too_uncertain"]
 
 
 @pytest.mark.parametrize(("failing", "published"), [(HOSTILE, True), (AREAS // 2, False)])

@@ -135,7 +135,7 @@ def test_votes_that_split_over_a_tone_do_not_refuse_the_window():
     assert last_verdict([fits]).reason == "second_camp"
     verdict = last_verdict([swing(0), *FAULT, fits])
     assert [round(mode.frequency_hz, 1) for mode in verdict.modes] == [0.3]
-    assert [entry.reason for entry in verdict.withheld] == ["near_forced_tone"]
+    assert [mode.reason for mode in verdict.withheld] == ["near_forced_tone"]
 
 
 @pytest.mark.parametrize("lag_rad", [STANDING, TRAVELLING])

@@ -3,7 +3,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from support.swings import MODES, TIMES_S, assert_finds, between, entry_near, swings, tone
+from support.swings import MODES, TIMES_S, assert_finds, between, estimate_near, swings, tone
 
 from swingwatch.estimator.area.channels import to_steps
 from swingwatch.estimator.area.local import fit_window
@@ -86,8 +86,8 @@ def test_errors_are_honest():
     for seed in range(100):
         estimates = fit_window(swings({-1: 25}, seed=seed)).modes
         for hz, pct in MODES:
-            entry = estimates[np.abs(estimates[:, HZ] - hz).argmin()]
-            scores.append((entry[DAMPING_PCT] - pct) / entry[ERROR_PCT])
+            mode = estimates[np.abs(estimates[:, HZ] - hz).argmin()]
+            scores.append((mode[DAMPING_PCT] - pct) / mode[ERROR_PCT])
     assert 0.88 < np.mean(np.abs(scores) < 1.96) < 0.98
     assert 0.75 < np.std(scores) < 1.4
     assert abs(np.mean(scores)) < 0.3
@@ -95,17 +95,17 @@ def test_errors_are_honest():
 
 @pytest.mark.parametrize("hz", [0.4, 0.425, 0.9])  # 0.4 and 0.9 Hz fall exactly on a bin
 def test_a_tone_is_steady_with_its_amplitude_and_phase(hz):
-    entry = entry_near(fit_window(swings({}) + tone(hz, 20)).modes, hz)
-    assert abs(entry[DAMPING_PCT]) < 0.3
-    assert entry[AMPLITUDE_MHZ] == pytest.approx(20, rel=0.05)
-    assert abs(np.angle(np.exp(1j * (entry[PHASE_RAD] - 2 * np.pi * hz * 10)))) < 0.05
+    mode = estimate_near(fit_window(swings({}) + tone(hz, 20)).modes, hz)
+    assert abs(mode[DAMPING_PCT]) < 0.3
+    assert mode[AMPLITUDE_MHZ] == pytest.approx(20, rel=0.05)
+    assert abs(np.angle(np.exp(1j * (mode[PHASE_RAD] - 2 * np.pi * hz * 10)))) < 0.05
 
 
 @pytest.mark.parametrize("hz", [1.12, 1.38, 1.5, 1.95])
 @pytest.mark.parametrize("growth_per_s", [0, 0.05])
 def test_a_fast_tone_is_measured_and_leaves_the_modes_alone(hz, growth_per_s):
     fit = fit_window(swings() + tone(hz, 25, growth_per_s))
-    pct = entry_near(fit.modes, hz)[DAMPING_PCT]
+    pct = estimate_near(fit.modes, hz)[DAMPING_PCT]
     assert pct == pytest.approx(-100 * growth_per_s / (2 * np.pi * hz), abs=0.15)
     assert_finds(fit)
 
@@ -165,10 +165,10 @@ def test_noise_free_ringdowns_of_another_simulator(case, end_s):
     buses = np.loadtxt(RINGDOWNS / f"{case}.csv.gz", delimiter=",", skiprows=1)[:, 1:].T[::3]
     buses = np.hstack([np.full((len(buses), between(-8, 0).sum()), np.nan), buses])
     window = slice((end_s - 20) * 30, (end_s + 8) * 30)
-    entries = np.vstack([fit_window(bus[None, window]).modes for bus in buses])
+    estimates = np.vstack([fit_window(bus[None, window]).modes for bus in buses])
     modes = json.loads((RINGDOWNS / f"{case}.json").read_text())["modes"]
     for mode in (mode for mode in modes if mode["energy_share"] > 0.09):
-        votes = entries[np.abs(entries[:, HZ] - mode["frequency_hz"]) < 0.01]
+        votes = estimates[np.abs(estimates[:, HZ] - mode["frequency_hz"]) < 0.01]
         assert len(votes) > len(buses) / 2
         error_pct = abs(np.median(votes[:, DAMPING_PCT]) - mode["damping_pct"])
         assert error_pct < min(0.3, 2 * np.median(votes[:, ERROR_PCT]))
@@ -178,5 +178,5 @@ def test_a_broad_faint_pair_is_not_claimed_precisely():
     pair = swings({-0.1: 6}, ((0.33, 15.0), (0.345, 12.0)), 1, ambient_mhz=0, noise_mhz=0)
     loud = swings({-0.1: 60}, ((0.65, 4.0),), 1, ambient_mhz=0, noise_mhz=0)
     estimates = fit_window(loud + pair - 60).modes
-    assert entry_near(estimates, 0.65)[ERROR_PCT] < 0.2
+    assert estimate_near(estimates, 0.65)[ERROR_PCT] < 0.2
     assert (estimates[estimates[:, HZ] < 0.5, ERROR_PCT] > 1).all()

@@ -17,10 +17,10 @@ def misses_and_errors_pct(cluster):
     modes = cluster.world.answerable(AFTER_13_S)
     estimates = [fit_window(cluster.samples(area, AFTER_13_S)).modes for area in cluster.roster]
     votes = [
-        (abs(entry[DAMPING_PCT] - mode.damping_pct), entry[ERROR_PCT])
-        for entry in np.vstack(estimates)
+        (abs(own[DAMPING_PCT] - mode.damping_pct), own[ERROR_PCT])
+        for own in np.vstack(estimates)
         for mode in modes
-        if abs(entry[HZ] - mode.frequency_hz) < 0.02
+        if abs(own[HZ] - mode.frequency_hz) < 0.02
     ]
     return np.array(votes).T
 

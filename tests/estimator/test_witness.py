@@ -11,10 +11,10 @@ SLACK = 1e-9
 
 
 def table(estimates):
-    entries = np.zeros((len(estimates), 8, COLUMNS))
-    for area, ballot in enumerate(estimates):
-        entries[area, : len(ballot), [HZ, DAMPING_PCT]] = np.reshape(ballot, (-1, 2)).T
-    return entries
+    modes = np.zeros((len(estimates), 8, COLUMNS))
+    for area, own in enumerate(estimates):
+        modes[area, : len(own), [HZ, DAMPING_PCT]] = np.reshape(own, (-1, 2)).T
+    return modes
 
 
 def assert_within(first, second, bound):
@@ -43,12 +43,12 @@ def check_theorem(honest, unheard, lies, hostile, silent_liars=0):
     return len(list(filter(None, certificates)))
 
 
-entry = st.tuples(st.integers(2400, 2600).map(lambda t: t * TICK_HZ), st.floats(2, 5))
-ballot = st.lists(entry, max_size=3)
+one_mode = st.tuples(st.integers(2400, 2600).map(lambda t: t * TICK_HZ), st.floats(2, 5))
+own_modes = st.lists(one_mode, max_size=3)
 
 
 @settings(max_examples=300, deadline=None, derandomize=True)
-@given(st.lists(ballot, min_size=1, max_size=9), st.lists(ballot, max_size=1), ballot)
+@given(st.lists(own_modes, min_size=1, max_size=9), st.lists(own_modes, max_size=1), own_modes)
 def test_no_estimates_of_a_few_areas_break_the_promise(honest, unheard, lie):
     check_theorem(honest, unheard, [lie], hostile=1)
 
@@ -79,7 +79,7 @@ def test_no_colluding_crowd_breaks_the_promise():
     assert certified > 400
 
 
-def test_peaks_are_medians_of_each_areas_nearest_entry():
+def test_peaks_are_medians_of_each_areas_nearest_estimate():
     rng = np.random.default_rng(2)
     estimates = crowd(rng, 30, np.array([[0.5, 3], [0.53, 6], [0.8, 4]]), 0.006, 1)
     peaks = Poll(table(estimates)).peaks(more_than=3)

@@ -19,7 +19,7 @@ from swingwatch.simulator.dynamics import gather
 from swingwatch.simulator.grid import damping_pct
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.setup import load_simulation, save_simulation
-from swingwatch.simulator.truth import Tone, WindowMode, WindowTruth
+from swingwatch.simulator.truth import TrueTone, WindowMode, WindowTruth
 from swingwatch.simulator.world import World
 
 
@@ -91,7 +91,7 @@ def test_a_growing_mode_must_be_told_of():
 
 
 def test_tones_and_quiet_windows_are_scored():
-    forced = truth((0.3, 5), tones=[Tone(0.5, 7, harmonic=False, steady=True)])
+    forced = truth((0.3, 5), tones=[TrueTone(0.5, 7, harmonic=False, steady=True)])
     assert judge(record(mode(0.5, 0, kind="forced")), forced).counts["forced"] == 1
     assert judge(record(mode(0.5, 0)), forced).counts["tone published as natural"] == 1
     assert judge(record(mode(0.5, 6)), forced).counts["tone untold"] == 1

@@ -6,7 +6,7 @@ import numpy as np
 
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
-from swingwatch.estimator.model import LocalFit, no_entries, poles_of
+from swingwatch.estimator.model import LocalFit, no_modes, poles_of
 
 MODES = ((0.25, 7.0), (0.48, 3.5), (0.81, 5.0))  # Hz, percent
 
@@ -32,28 +32,28 @@ class KnownPoles:
         return curvature, curvature @ np.r_[shifts.real, shifts.imag]
 
 
-def fit_of(entries, state="ringdown"):
+def fit_of(estimates, state="ringdown"):
     """Rows are (Hz, damping, error), and optionally amplitude, phase and MODEL_HOLDS."""
 
     def table(rows):
         defaults = (0, 0, 0, 10.0, 0.0, 1.0)
-        return np.array([(*r, *defaults[len(r) :]) for r in rows]) if len(rows) else no_entries()
+        return np.array([(*r, *defaults[len(r) :]) for r in rows]) if len(rows) else no_modes()
 
-    ballot = table(sorted(entries))
-    problem = KnownPoles(poles_of(ballot[:, 0], ballot[:, 1]), ballot[:, 2])
-    return LocalFit(state, ballot, problem, stirred=state == "ringdown")
+    modes = table(sorted(estimates))
+    problem = KnownPoles(poles_of(modes[:, 0], modes[:, 1]), modes[:, 2])
+    return LocalFit(state, modes, problem, stirred=state == "ringdown")
 
 
 def honest_fits(areas, modes=MODES, scatter_pct=0.3, seed=0):
     """Each area sees every mode, with errors around `scatter_pct` that it reports truly."""
     rng = np.random.default_rng(seed)
 
-    def entry(hz, pct):
+    def estimate(hz, pct):
         error = scatter_pct * rng.uniform(0.5, 1.5)
         off_pct, off_hz = rng.normal(0, error, 2) * (1, hz / 100)
         return hz + off_hz, pct + off_pct, error, rng.uniform(5, 15)
 
-    return {area: fit_of([entry(*mode) for mode in modes]) for area in range(areas)}
+    return {area: fit_of([estimate(*mode) for mode in modes]) for area in range(areas)}
 
 
 def participants(fits):

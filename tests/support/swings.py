@@ -1,4 +1,4 @@
-"""One area's samples, from modes that load noise drives and blows strike."""
+"""One area's samples, from modes that load noise drives and disturbances ring."""
 
 import numpy as np
 from scipy.signal import lfilter
@@ -12,15 +12,15 @@ TIMES_S = np.arange(-LEAD_S * RATE_HZ, WINDOW_S * RATE_HZ) / RATE_HZ
 SETTLING = 60 * RATE_HZ
 
 
-def swings(blows=None, modes=MODES, sensors=30, seed=0, ambient_mhz=0.4, noise_mhz=0.5):
-    """`blows` maps a time to the amplitude, in mHz, that it gives each mode."""
+def swings(disturbances=None, modes=MODES, sensors=30, seed=0, ambient_mhz=0.4, noise_mhz=0.5):
+    """`disturbances` maps a time to the amplitude, in mHz, that it gives each mode."""
     rng = np.random.default_rng(seed)
     hz = np.zeros((sensors, len(TIMES_S)))
     for number, pole in enumerate(poles_of(*np.array(modes).T)):
         drive = rng.standard_normal((SETTLING + len(TIMES_S), 2)) @ [1, 1j]
         drive *= ambient_mhz * np.sqrt(0.3 / RATE_HZ)
         drive[:SETTLING] *= pole.real < 0
-        for at_s, size_mhz in ({-1: 40} if blows is None else blows).items():
+        for at_s, size_mhz in ({-1: 40} if disturbances is None else disturbances).items():
             drive[SETTLING + np.searchsorted(TIMES_S, at_s)] += size_mhz * (-1) ** number
         state = lfilter([1], [1, -np.exp(pole / RATE_HZ)], drive)[SETTLING:]
         hz += np.outer(1 + 0.08 * rng.standard_normal(sensors), state.real) / 1000
@@ -35,14 +35,14 @@ def between(from_s, to_s):
     return (from_s <= TIMES_S) & (to_s > TIMES_S)
 
 
-def entry_near(entries, hz):
-    assert len(entries), "no entries"
-    entry = entries[np.abs(entries[:, HZ] - hz).argmin()]
-    assert abs(entry[HZ] - hz) < 0.01, entries
-    return entry
+def estimate_near(estimates, hz):
+    assert len(estimates), "no estimates"
+    nearest = estimates[np.abs(estimates[:, HZ] - hz).argmin()]
+    assert abs(nearest[HZ] - hz) < 0.01, estimates
+    return nearest
 
 
 def assert_finds(fit, modes=MODES, within_pct=1.0):
     assert fit.state == "ringdown"
     for hz, pct in modes:
-        assert abs(entry_near(fit.modes, hz)[DAMPING_PCT] - pct) < within_pct, fit.modes
+        assert abs(estimate_near(fit.modes, hz)[DAMPING_PCT] - pct) < within_pct, fit.modes

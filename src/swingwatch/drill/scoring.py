@@ -11,7 +11,7 @@ from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.record import Mode, Notice, Record, Withheld
 from swingwatch.simulator.grid import BAND_HZ, damping_pct, frequency_hz
 from swingwatch.simulator.setup import Simulation
-from swingwatch.simulator.truth import FREE_S, Tone, WindowMode, WindowTruth
+from swingwatch.simulator.truth import FREE_S, TrueTone, WindowMode, WindowTruth
 
 RIGHT_HZ, RIGHT_PCT = 0.02, 1.0  # these are also the bounds of P4
 SAME_MODE_HZ = 0.03
@@ -111,11 +111,11 @@ def judge_against_honest(modes: Sequence[Mode], honest: Verdict) -> Score:
 def judge_ranges_against_honest(withheld: Sequence[Withheld], honest: Verdict) -> Score:
     """A range holds every own estimate of the honest areas near it."""
     score = Score()
-    for entry, own in product(withheld, honest.own_estimates):
-        if entry.damping_range_pct and _near(own.frequency_hz, [entry], RIGHT_HZ):
+    for mode, own in product(withheld, honest.own_estimates):
+        if mode.damping_range_pct and _near(own.frequency_hz, [mode], RIGHT_HZ):
             score.counts["ranges compared"] += 1
-            if not entry.damping_range_pct[0] <= own.damping_pct <= entry.damping_range_pct[1]:
-                score.fail("range breach", f"{entry.damping_range_pct}; honest {own}")
+            if not mode.damping_range_pct[0] <= own.damping_pct <= mode.damping_range_pct[1]:
+                score.fail("range breach", f"{mode.damping_range_pct}; honest {own}")
     return score
 
 
@@ -211,7 +211,7 @@ def _why_absent(true: WindowMode, record: Record) -> str:
     return "not listed" if record.modes else f"refused ({record.reason})"
 
 
-def _judge_tone(tone: Tone, record: Record, score: Score) -> None:
+def _judge_tone(tone: TrueTone, record: Record, score: Score) -> None:
     detail = f"tone of {tone.frequency_hz:.3f} Hz from area {tone.area}"
     score.counts["tones"] += 1
     if not _warns_of(tone.frequency_hz, record):

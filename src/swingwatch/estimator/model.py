@@ -51,7 +51,7 @@ class PredictionProblem(Protocol):
         """(H, g) of the cost t'Ht - 2g't, in inverse-variance units; see `roots` for t."""
 
 
-def no_entries() -> Floats:
+def no_modes() -> Floats:
     return np.empty((0, COLUMNS))
 
 
@@ -60,7 +60,7 @@ class LocalFit:
     """Amplitudes are peak values at the start of the fitted span; phases are at mid-window."""
 
     state: State
-    modes: Floats = field(default_factory=no_entries)  # sorted by frequency, inside BAND_HZ
+    modes: Floats = field(default_factory=no_modes)  # sorted by frequency, inside BAND_HZ
     problem: PredictionProblem | None = None
     swings: Swings = field(default_factory=lambda: np.empty(0, SWING))
     stirred: bool = False  # something is above the ambient level, swing or not

@@ -52,7 +52,7 @@ REPORT = np.dtype(
         ("state", "u1"),
         ("stirred", "u1"),
         ("means_hz", "<f4", (2,)),
-        ("entries", "<f4", (MAX_LOCAL_MODES, COLUMNS)),
+        ("modes", "<f4", (MAX_LOCAL_MODES, COLUMNS)),
         ("swings", SWING, (MAX_SWINGS,)),
     ]
 )
@@ -88,7 +88,7 @@ def encode_report(fit: LocalFit) -> bytes:
     if len(fit.modes):
         rounded = fit.modes.astype(np.float32).astype(np.float64)
         kept = rounded[in_range(rounded)][:MAX_LOCAL_MODES]
-        report["entries"][0, : len(kept)] = kept
+        report["modes"][0, : len(kept)] = kept
     if len(fit.swings):
         swings = fit.swings[:MAX_SWINGS].copy()
         for name, limits in (SWING_LIMITS | OPTIONAL_SWING_LIMITS).items():
@@ -126,17 +126,17 @@ class LocalEstimates:
         table = np.frombuffer(b"".join(o if len(o) == len(blank) else blank for o in sent), REPORT)
         swings = table["swings"].copy()
         with np.errstate(invalid="ignore"):  # a signalling NaN warns
-            entries, means_hz = (table[name].astype(np.float64) for name in ("entries", "means_hz"))
-            no_entry, no_swing = entries[..., HZ] == 0, swings["hz"] == 0
+            modes, means_hz = (table[name].astype(np.float64) for name in ("modes", "means_hz"))
+            no_mode, no_swing = modes[..., HZ] == 0, swings["hz"] == 0
             valid = (table["format"] == REPORT_FORMAT) & (table["state"] < len(STATES))
-            valid &= (no_entry | in_range(entries)).all(1)
+            valid &= (no_mode | in_range(modes)).all(1)
             valid &= (no_swing | _swings_in_range(swings)).all(1)
-        entries[no_entry | ~valid[:, None]], swings[no_swing | ~valid[:, None]] = 0, 0
+        modes[no_mode | ~valid[:, None]], swings[no_swing | ~valid[:, None]] = 0, 0
         means_hz[~(valid[:, None] & (abs(means_hz) < MAX_MEAN_HZ))] = np.nan
         heard = np.array([area in reports for area in roster], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
         stirred = valid & (table["stirred"] > 0)
-        return cls(valid, heard & ~valid, states, entries, swings, stirred, means_hz)
+        return cls(valid, heard & ~valid, states, modes, swings, stirred, means_hz)
 
     def unknown(self, hostile: int) -> int:
         """Honest votes that may be missing. No honest area sends a malformed report."""

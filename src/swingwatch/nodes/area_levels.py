@@ -1,9 +1,10 @@
 """Keeps an area's ambient levels through a restart."""
 
 import logging
-import os
 from collections.abc import Callable
 from pathlib import Path
+
+from swingwatch.files import open_private
 
 log = logging.getLogger(__name__)
 
@@ -32,7 +33,7 @@ class LevelsFile:
         draft = self._path.with_suffix(".draft")
         try:
             self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            with open(draft, "wb", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
+            with open(draft, "wb", opener=open_private) as file:
                 file.write(levels())
             draft.replace(self._path)
         except OSError as error:

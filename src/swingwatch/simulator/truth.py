@@ -38,7 +38,7 @@ class WindowMode(TrueMode):
 
 
 @dataclass(frozen=True)
-class Tone:
+class TrueTone:
     frequency_hz: float
     area: int
     harmonic: bool
@@ -50,7 +50,7 @@ class WindowTruth:
     free_s: float  # how long the window's end has been free of disturbance
     disturbed_s: float | None  # when the last disturbance in it ended
     modes: list[WindowMode]
-    tones: list[Tone]
+    tones: list[TrueTone]
     other_poles: Complexes  # local and control modes
     quiet: bool  # nothing but load noise moves the grid
 
@@ -121,9 +121,11 @@ def _ambient_hz(grid: Grid, dynamics: Dynamics) -> Floats:
     return level
 
 
-def _tones(events: Events, start_s: float, end_s: float) -> list[Tone]:
+def _tones(events: Events, start_s: float, end_s: float) -> list[TrueTone]:
     return [
-        Tone(float(hz), source.area, order > 0, source.start_s <= start_s and source.end_s >= end_s)
+        TrueTone(
+            float(hz), source.area, order > 0, source.start_s <= start_s and source.end_s >= end_s
+        )
         for source in events.injections(start_s, end_s)
         for order, hz in enumerate(source.tones_hz)
     ]

@@ -5,7 +5,7 @@ from functools import partial
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Floats, Terminals
+from swingwatch.arrays import RATE_HZ, Floats, Terminals, hann
 from swingwatch.estimator.area.algebra import middle
 from swingwatch.estimator.area.conditioning import PLAUSIBLE_HZ, condition
 from swingwatch.estimator.area.detection.detector import Detector
@@ -14,10 +14,11 @@ from swingwatch.estimator.area.draft import LAST_SAMPLES, Draft
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import draft_of, fit_conditioned
 from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.tuning.detection import LEAST_KNOWN, MEAN_S
 
-MEAN_TAPER = np.hanning(12 * RATE_HZ + 2)[1:-1]  # a swing leaves under 3% of itself in a mean
+MEAN_TAPER = hann(MEAN_S * RATE_HZ)
 MEAN_TAPER /= MEAN_TAPER.sum()
-MEAN_SENSORS, LEAST_KNOWN = 16, 0.97
+MEAN_SENSORS = 16
 
 
 class Monitor:
@@ -39,11 +40,11 @@ class Monitor:
             return None
         fit = fit_conditioned(conditioned, partial(self._draft, samples))
         self.is_quiet = fit.state == "quiet"
-        sightings, stirred = self.detector.look(
+        seen_swings, stirred = self.detector.look(
             end, conditioned, terminals, fit.state == "disturbance_in_progress"
         )
-        swings = self._classifier.swings(end, sightings, fit.modes)
-        if not (stirred or sightings or len(fit.modes)):
+        swings = self._classifier.swings(end, seen_swings, fit.modes)
+        if not (stirred or seen_swings or len(fit.modes)):
             fit = LocalFit("quiet")  # what the fit took for an onset moved nothing above ambient
         flows = energy_flows(terminals, swings["hz"].tolist())
         return replace(
@@ -62,7 +63,7 @@ def _drafted_part(samples: Floats) -> bytes:
 
 
 def _means_hz(samples: Floats) -> tuple[float, float]:
-    """Over the last two stretches of 12 s."""
+    """Over the last two stretches of MEAN_S."""
     length = len(MEAN_TAPER)
     recent = samples[:MEAN_SENSORS]
     return _mean_hz(recent[:, -2 * length : -length]), _mean_hz(recent[:, -length:])

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Certificate, Peak, Poll
-from swingwatch.estimator.consensus.memory import History
+from swingwatch.estimator.consensus.memory import SwingHistory
 from swingwatch.estimator.model import DAMPING_PCT
 from swingwatch.estimator.report import MAX_DAMPING_PCT, LocalEstimates
 
@@ -48,7 +48,7 @@ class Survey:
     hostile: int  # the votes that liars can spoil
     silent: int  # the honest votes that may be missing
     judges_areas: bool = True  # each vote is its area's own, so the area answers for it
-    history: History = field(default_factory=History)  # for the next window
+    history: SwingHistory = field(default_factory=SwingHistory)  # for the next window
 
     def damping_range_pct(self, candidate: Candidate) -> tuple[float, float] | None:
         """Holds the honest areas' own estimate, and the truth 95 times in 100."""

@@ -10,15 +10,13 @@ import numpy as np
 
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, ERRORS_IN_QUARTILES
 from swingwatch.estimator.certify.witness import Peak
-from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, MODEL_HOLDS
+from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, model_holds
 from swingwatch.estimator.tuning.certify import (
     RANGE_ERROR_SHARE,
     RANGE_SKEW,
     SHARED_SCATTER,
     UNSEEN_FACTOR,
 )
-
-HOLDS_ABOVE = 0.5
 
 
 def standard_error_pct(peak: Peak, roster_size: int, hostile: int) -> float:
@@ -45,7 +43,7 @@ def range_margins_pct(peak: Peak, hostile: int) -> tuple[float, float]:
 
 def failed_share(peak: Peak, hostile: int) -> float:
     """Of the witnesses whose model check failed, beyond those who may lie."""
-    failed = np.count_nonzero(peak.votes[:, MODEL_HOLDS] <= HOLDS_ABOVE)
+    failed = np.count_nonzero(~model_holds(peak.votes))
     return max(int(failed) - hostile, 0) / (len(peak.areas) - hostile)
 
 

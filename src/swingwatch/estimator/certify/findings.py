@@ -45,7 +45,7 @@ def list_withheld(survey: Survey, roots: list[Root], swinging: bool) -> list[Wit
                     span_s=candidate.span_s,
                 )
             )
-    return sorted(withheld, key=lambda entry: entry.frequency_hz)
+    return sorted(withheld, key=lambda mode: mode.frequency_hz)
 
 
 def refusal_reason(estimates: LocalEstimates, survey: Survey, notices: list[Notice]) -> str:

@@ -17,13 +17,13 @@ from swingwatch.estimator.certify.candidate import POORLY_DAMPED_PCT, Candidate
 from swingwatch.estimator.certify.errors import failed_share
 from swingwatch.estimator.certify.shape import amplitude_mhz, quadrature
 from swingwatch.estimator.certify.tracks import READINGS, extended
-from swingwatch.estimator.consensus.memory import History, Track
+from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
 from swingwatch.estimator.tuning.certify import (
     CLEAR_ERRORS,
     COMPANION_SHARE,
     MOST_FAILED,
     MOST_FAILED_IN_RINGDOWN,
-    SAME_SWING_HZ,
+    SAME_TRACK_HZ,
     SHARP_ERROR_PCT,
     STANDING,
     STEADY_PCT,
@@ -35,8 +35,8 @@ HARMONICS = (2, 3, 1 / 2, 1 / 3)
 
 
 def classify(
-    candidate: Candidate, others: list[Candidate], history: History, hostile: int
-) -> tuple[Candidate, Track]:
+    candidate: Candidate, others: list[Candidate], history: SwingHistory, hostile: int
+) -> tuple[Candidate, SwingTrack]:
     """Gives a candidate its kind or an objection, and returns its track too."""
     pct, failed = candidate.peak.median_pct, failed_share(candidate.peak, hostile)
     track = extended(history, candidate, hostile, not candidate.objection and failed <= MOST_FAILED)
@@ -62,7 +62,7 @@ def classify(
     )
 
 
-def _kind(track: Track, candidate: Candidate, others: list[Candidate], hostile: int) -> Kind:
+def _kind(track: SwingTrack, candidate: Candidate, others: list[Candidate], hostile: int) -> Kind:
     pct, error_pct = track.readings_pct[-1]
     readings_pct = np.array(track.readings_pct)[:, 0]
     long_seen = len(readings_pct) == READINGS
@@ -95,7 +95,7 @@ def _roughly_decays(candidate: Candidate) -> bool:
     return candidate.error_pct > SHARP_ERROR_PCT and candidate.peak.median_pct > below_pct
 
 
-def _objection(candidate: Candidate, kind: Kind, track: Track) -> str | None:
+def _objection(candidate: Candidate, kind: Kind, track: SwingTrack) -> str | None:
     if track.driven and candidate.objection == "second_camp":
         return "near_forced_tone"  # some honest areas vote for the tone, and others for its mode
     if kind or candidate.objection:
@@ -113,14 +113,14 @@ def _company(own: Candidate, others: list[Candidate], hostile: int) -> float:
         (
             other.peak.median_pct / (CLEAR_ERRORS * other.error_pct + 1e-9)
             for other in others
-            if abs(other.peak.hz - own.peak.hz) > SAME_SWING_HZ
+            if abs(other.peak.hz - own.peak.hz) > SAME_TRACK_HZ
             and amplitude_mhz(other.peak, hostile) > least_mhz
         ),
         default=0,
     )
 
 
-def _slackens(track: Track) -> bool:
+def _slackens(track: SwingTrack) -> bool:
     """It was surely growing, and is now surely growing less, or not at all."""
     pct, error_pct = track.readings_pct[-1]
     return any(

@@ -14,14 +14,14 @@ from swingwatch.estimator.certify.errors import range_margins_pct, standard_erro
 from swingwatch.estimator.certify.kind import classify
 from swingwatch.estimator.certify.tracks import carried_on, interrupted
 from swingwatch.estimator.certify.witness import Peak, Poll
-from swingwatch.estimator.consensus.memory import History
+from swingwatch.estimator.consensus.memory import SwingHistory
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.certify import MAX_ERROR_HZ, MAX_ERROR_PCT
 from swingwatch.record import Notice
 
 
 def survey_window(
-    estimates: LocalEstimates, hostile: int, notices: list[Notice], history: History
+    estimates: LocalEstimates, hostile: int, notices: list[Notice], history: SwingHistory
 ) -> Survey:
     """Examines every peak that the hostile areas could not have made alone."""
     poll = Poll(estimates.entries)

@@ -8,7 +8,7 @@ from swingwatch.arrays import WINDOW_S
 MEMORY_FORMAT = 6
 
 
-class Track(Struct, array_like=True, frozen=True):
+class SwingTrack(Struct, array_like=True, frozen=True):
     """One swing, followed from window to window."""
 
     frequency_hz: float
@@ -21,15 +21,15 @@ class Track(Struct, array_like=True, frozen=True):
     windows_unseen: int = 0
 
 
-class History(Struct, array_like=True, frozen=True):
-    tracks: list[Track] = []
+class SwingHistory(Struct, array_like=True, frozen=True):
+    tracks: list[SwingTrack] = []
     span_s: int = WINDOW_S  # that the next window has free of disturbance
 
 
 class Memory(Struct, array_like=True):
     format: int = MEMORY_FORMAT
     suspicion: dict[int, int] = {}  # by area; absent means none
-    history: History = field(default_factory=History)
+    history: SwingHistory = field(default_factory=SwingHistory)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

@@ -10,11 +10,11 @@ import numpy as np
 
 from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify.candidate import Candidate
-from swingwatch.estimator.certify.errors import HOLDS_ABOVE
-from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ, MODEL_HOLDS
+from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ, model_holds
 from swingwatch.estimator.tuning.certify import (
     LEAST_DEVIATION_PCT,
     SIDEWAYS_SHARE,
+    SUSPICION_CHANGE,
     SUSPICION_GAIN,
     USUAL_SUM,
     USUAL_WORST,
@@ -22,7 +22,6 @@ from swingwatch.estimator.tuning.certify import (
 )
 
 EXCLUDED, MOST = 100, 200  # it wears down by 1 in a window with no vote
-CHANGE = (-50, 70)  # in one window: exclusion takes two, and lying in every other one still adds up
 DEVIATIONS_IN_MEDIAN = 1.48
 
 
@@ -44,7 +43,7 @@ def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags) -> Flo
             total[areas] += scores.clip(-USUAL_WORST, USUAL_WORST)
             worst[areas] = np.maximum(worst[areas], scores)
     excess = np.maximum(worst - USUAL_WORST, total / np.sqrt(votes.clip(1)) - USUAL_SUM)
-    change = np.where((votes > 0) & judged, (SUSPICION_GAIN * excess).clip(*CHANGE), -1)
+    change = np.where((votes > 0) & judged, (SUSPICION_GAIN * excess).clip(*SUSPICION_CHANGE), -1)
     return np.asarray(np.rint(suspicion + change).clip(0, MOST))
 
 
@@ -69,4 +68,4 @@ def _calming_scores(mode: Candidate) -> Floats:
     scale = VOTE_ERROR_FACTOR * max(DEVIATIONS_IN_MEDIAN * np.median(abs(above) / claimed), 0.5)
     sideways_pct = SIDEWAYS_SHARE * 100 * (peak.votes[:, HZ] / peak.hz - 1)
     variances = (scale * claimed) ** 2 + sideways_pct**2 + LEAST_DEVIATION_PCT**2
-    return np.asarray(above / np.sqrt(variances) * (peak.votes[:, MODEL_HOLDS] > HOLDS_ABOVE))
+    return np.asarray(above / np.sqrt(variances) * model_holds(peak.votes))

@@ -25,7 +25,7 @@ LEAST_PENALTY = 0.02  # in the areas' greatest curvature
 BEST_ERROR_PCT = 0.4  # no area counts as more precise than this
 
 # Forced or natural. Set on `bench accuracy` and the outside cases: journal/forced-oscillations.md.
-SAME_SWING_HZ = 0.03  # from one window to the next; a mode this near a tone is blurred with it
+SAME_TRACK_HZ = 0.03  # from one window to the next; a mode this near a tone is blurred with it
 CLEAR_ERRORS = 2.1  # standard errors that tell a rate of decay from zero, or from another
 SHARP_ERROR_PCT = 0.6  # a rougher reading shows neither a tone nor a nearly undamped mode
 STANDING, TRAVELLING = 0.06, 0.25  # the usual quadratures of a mode and of a tone
@@ -45,6 +45,7 @@ VOTE_ERROR_FACTOR, SIDEWAYS_SHARE = 2.0, 0.8  # on its claimed error, and on its
 LEAST_DEVIATION_PCT = 0.15
 USUAL_WORST, USUAL_SUM = 2.0, 1.25  # of an area's votes: neither adds suspicion nor takes any away
 SUSPICION_GAIN = 90  # for each deviation beyond those, where 100 excludes
+SUSPICION_CHANGE = (-50, 70)  # in a window: exclusion takes two, and lying in every other adds up
 
 # A second group of votes. Set against honest blurs and forgers: journal/second-camp.md.
 GROUP_WIDTH_PCT = 1.5

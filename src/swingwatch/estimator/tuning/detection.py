@@ -37,10 +37,12 @@ SURE_ERRORS = 2.5  # a thousand areas each get to raise a notice, so each must b
 WARNING_MEMORY_S = 30  # a disturbance hides a trend for up to this long
 
 SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz
+MEAN_S = 12  # each stretch. A swing leaves under 3% of itself in so long a mean
 
 # The rest are first choices: the journal has no trial of other values.
 NOISY_WEIGHT = 0.5  # a sensor with less is twice as noisy as most, and is not watched
 LEAST_COVERAGE, FULL_COVERAGE = 0.5, 0.95  # of a filter's samples: to read it, and to learn from it
+LEAST_KNOWN = 0.97  # of a stretch, for a sensor to count in the mean
 BAND_MARGIN = 1.1  # a ratio of frequencies: the two views overlap, so no swing falls between them
 FLOOR_QUANTILE = 0.3  # of the bins around a filter, which is taken for the spectrum's floor
 FLOOR_BINS = 8  # at least, to each side; a tone fills four

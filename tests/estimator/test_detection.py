@@ -193,3 +193,10 @@ def test_a_swing_that_starts_sharply_at_one_sensor_is_not_taken_for_its_leap(hz,
     mhz, time_s = day(70, loudness=0.3)
     mhz[0] += size_mhz * tone(time_s, hz, from_s=40)
     assert all(len(near(fit, hz)) for end, fit in watch(mhz, Monitor()) if end >= 44)
+
+
+def test_a_trip_that_only_lowers_the_frequency_is_not_quiet():
+    mhz, time_s = day(70, loudness=0.5)
+    mhz -= 28 * (1 - np.exp(-np.maximum(time_s - 57, 0) / 3))
+    states = {end: fit.state for end, fit in watch(mhz, Monitor())}
+    assert states[56] == "quiet" and "quiet" not in (states[60], states[62], states[64])

@@ -254,7 +254,8 @@ class Coordinator:
             term.weights = attempt.weights
             self._append(term, [attempt.record], attempt.reputation, now_s)
         else:
-            ends = range(term.end, int(now_s - LAST_APPEND_S) + 1, STEP_S)[:MAX_APPEND]
+            last_end = max(int(now_s - LAST_APPEND_S), term.end)  # time may have stepped back
+            ends = range(term.end, last_end + 1, STEP_S)[:MAX_APPEND]
             missed = [refusal(Subject("window", e), "missed_deadline", self._roster) for e in ends]
             self._append(term, missed, term.head.state, now_s)
         return inf

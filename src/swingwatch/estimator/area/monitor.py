@@ -5,16 +5,21 @@ from functools import partial
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Floats, Terminals, hann
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, Terminals, hann
 from swingwatch.estimator.area.algebra import middle
-from swingwatch.estimator.area.conditioning import PLAUSIBLE_HZ, condition
+from swingwatch.estimator.area.conditioning import PLAUSIBLE_HZ, Conditioned, condition
 from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.draft import LAST_SAMPLES, Draft
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import draft_of, fit_conditioned
 from swingwatch.estimator.model import LocalFit
-from swingwatch.estimator.tuning.detection import LEAST_KNOWN, MEAN_S
+from swingwatch.estimator.tuning.detection import (
+    DEFAULT_AMBIENT_MHZ,
+    LEAST_KNOWN,
+    MEAN_S,
+    SWING_OVER_AMBIENT,
+)
 
 MEAN_TAPER = hann(MEAN_S * RATE_HZ)
 MEAN_TAPER /= MEAN_TAPER.sum()
@@ -44,7 +49,7 @@ class Monitor:
             end, conditioned, terminals, fit.state == "disturbance_in_progress"
         )
         swings = self._classifier.swings(end, seen_swings, fit.modes)
-        if not (stirred or seen_swings or len(fit.modes)):
+        if not (stirred or seen_swings or len(fit.modes) or _has_moved(conditioned)):
             fit = LocalFit("quiet")  # what the fit took for an onset moved nothing above ambient
         flows = energy_flows(terminals, swings["hz"].tolist())
         return replace(
@@ -60,6 +65,13 @@ class Monitor:
 
 def _drafted_part(samples: Floats) -> bytes:
     return samples[:, :-LAST_SAMPLES].tobytes()
+
+
+def _has_moved(conditioned: Conditioned) -> bool:
+    """By as much as a swing would, in the window's later half. A trip's fall is no swing."""
+    later = conditioned.deviations_hz[:, -WINDOW_S // 2 * RATE_HZ :].mean(0)
+    moved_mhz = 1000 * np.ptp(later.reshape(-1, RATE_HZ).mean(1))
+    return bool(moved_mhz > 2 * SWING_OVER_AMBIENT * DEFAULT_AMBIENT_MHZ)
 
 
 def _means_hz(samples: Floats) -> tuple[float, float]:

@@ -72,3 +72,18 @@ def test_liars_and_a_few_stray_votes_list_no_mode(strays, listed):
     verdict = solved([area((0.5, 12, 2))] * (2 * HOSTILE + strays))
     assert frequencies(verdict.withheld) == listed
     assert frequencies(verdict.own_estimates) == [0.5, 0.8]  # which P4 compares with
+
+
+def test_votes_that_blur_two_modes_list_no_third_between_them():
+    parted = [area((0.47, 12, 1), (0.55, 12, 1))] * 24
+    blurred = [area((hz, 20, 3)) for hz in np.linspace(0.5, 0.52, 16)]
+    verdict = solved(parted + blurred)
+    assert frequencies(verdict.own_estimates) == [0.47, 0.51, 0.55, 0.8]
+    assert sorted(frequencies([*verdict.modes, *verdict.withheld])) == [0.47, 0.55, 0.8]
+
+
+@pytest.mark.parametrize(
+    ("pct", "error_pct", "listed"), [(20, 9, []), (20, 3, [0.11]), (3, 2, [0.11])]
+)
+def test_a_few_rough_votes_list_a_mode_only_if_it_reads_low(pct, error_pct, listed):
+    assert frequencies(solved([area((0.11, pct, error_pct))] * 14).withheld) == listed

@@ -20,7 +20,14 @@ from swingwatch.estimator.certify.candidate import (
 from swingwatch.estimator.certify.dissent import with_dissent
 from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.certify.witness import Peak, Poll
-from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, OSCILLATING, POORLY_DAMPED, SPAN_H
+from swingwatch.estimator.model import (
+    DAMPING_PCT,
+    ERROR_PCT,
+    HZ,
+    OSCILLATING,
+    POORLY_DAMPED,
+    SPAN_H,
+)
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning import ambient as tuning
 from swingwatch.record import Notice
@@ -34,9 +41,10 @@ def survey_ambient(estimates: LocalEstimates, hostile_areas: int) -> Survey:
     # Honest votes on a changing mode fall into two camps: those who have noticed, and the rest.
     steady = [c for c in candidates if c.objection != "changing"]
     judged = {c.peak.tick: c for c in with_dissent(steady, len(estimates.valid), hostile)}
+    candidates = without_rivals([judged.get(c.peak.tick, c) for c in candidates])
     return Survey(
         poll=poll,
-        candidates=without_rivals([judged.get(c.peak.tick, c) for c in candidates]),
+        candidates=_with_listing(candidates, _enough(estimates, hostile)),
         hostile=hostile,
         silent=estimates.unknown(hostile),
         judges_areas=False,
@@ -50,6 +58,32 @@ def list_ambient_notices(
     swings = estimates.swings.copy()
     swings[swings["kind"] == OSCILLATING] = 0
     return list_notices(replace(estimates, swings=swings), roster, VOTES_A_LIAR * hostile_areas)
+
+
+def _enough(estimates: LocalEstimates, hostile: int) -> int:
+    """What liars can spoil, with room for honest votes that strayed. Evidence is more than this."""
+    return hostile + round(tuning.STRAY_SHARE * len(estimates.valid))
+
+
+def _with_listing(candidates: list[Candidate], enough: int) -> list[Candidate]:
+    """A blunt vote reaches several peaks, and is evidence only of the best attended.
+
+    Peaks that are not listed stay among the own estimates, with which P4 compares.
+    """
+    counted: set[tuple[int, float]] = set()
+    marked = []
+    for candidate in candidates:
+        peak = candidate.peak
+        votes = set(zip(peak.areas.tolist(), peak.votes[:, HZ].tolist(), strict=True))
+        # What a few pairs read roughly, and as no danger, is a hump that their floor did not fit.
+        is_hump = candidate.objection == "too_few_witnesses" and (
+            candidate.error_pct / tuning.MAX_ERROR_SHARE > peak.median_pct > tuning.ALERT_PCT
+        )
+        is_owed = candidate.certificate is not None or candidate.may_be_poorly_damped
+        if is_listed := is_owed or (len(votes - counted) > enough and not is_hump):
+            counted |= votes
+        marked.append(replace(candidate, is_listed=is_listed))
+    return marked
 
 
 def _interval_pct(pct: Floats, error_pct: Floats) -> tuple[Floats, Floats]:
@@ -66,8 +100,7 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
     low, high = map(float, _interval_pct(np.asarray(pct), np.asarray(error_pct)))
     pcts, errors_pct, spans_s = (peak.votes[:, [DAMPING_PCT, ERROR_PCT, SPAN_H]] * (1, 1, 3600)).T
     span_s, is_low = float(np.median(spans_s)), pcts + errors_pct < tuning.ALERT_PCT
-    # More than liars can spoil, with room for honest votes that strayed.
-    enough = hostile + round(tuning.STRAY_SHARE * len(estimates.valid))
+    enough = _enough(estimates, hostile)
     is_grave = pct < tuning.EMERGENCY_PCT and span_s > 2 * tuning.LEAST_SPAN_S
     is_rough = error_pct > tuning.MAX_ERROR_SHARE * pct or span_s < tuning.LEAST_SPAN_S
     if is_rough and objection != "too_few_witnesses":
@@ -90,7 +123,6 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
         error_pct=error_pct,
         margins_pct=(pct - low, high - pct),
         may_be_poorly_damped=bool((high < tuning.ALERT_PCT or is_grave) and is_low.sum() > enough),
-        is_listed=len(peak.areas) > enough,
         span_s=round(span_s),
     )
 

@@ -104,7 +104,8 @@ def _judge(swing: SeenSwing, modes: Floats) -> _Judgement | None:
         return _Judgement(GROWING, seen.pct)
     if seen.most_pct < POORLY_DAMPED_PCT and seen.pct < STEADY_PCT and change > -STEADY_CHANGE:
         return _Judgement(SUSTAINED, seen.pct)
-    if fitted and fitted.pct < POORLY_DAMPED_PCT and fitted.most_pct < MARGINAL_PCT:
+    # A fit across a second disturbance can read as growth, so that needs the envelope's word.
+    if fitted and -STEADY_PCT < fitted.pct < POORLY_DAMPED_PCT and fitted.most_pct < MARGINAL_PCT:
         return _Judgement(POORLY_DAMPED, fitted.pct)
     if not fitted and seen.most_pct < POORLY_DAMPED_PCT:
         return _Judgement(POORLY_DAMPED, seen.pct)

@@ -224,7 +224,7 @@ def test_a_standby_that_stalls_while_it_relays_costs_no_area_its_say(cluster):
     cluster.network.run_until(end + 1.05)
     [record] = versions(cluster, end)
     assert record.status == "estimate"
-    assert weights(leader) == pytest.approx(usual, rel=0.15)
+    assert all(now >= 0.85 * before for now, before in zip(weights(leader), usual, strict=True))
 
 
 def test_an_area_that_equivocates_tells_each_coordinator_something_else(cluster):

@@ -20,9 +20,26 @@ Following a drift also follows some of the mode's own phase noise, and leaves so
 (1.4 to 2.8 for 2), but the fit's error knows of neither, so it is doubled. Beside a wandering tone, a 7% mode read
 about 5.5%, as a resonance has wider skirts than the tone. That error is doubled too.
 
-**Still open.** On one fresh recording in eight, a tone 0.05 Hz from a 7% mode was steady enough for only a third of the
-pairs, and the rest published it as a mode at 2%. Pairs that see a tone abstain, which makes the others look unanimous.
-They should vote that the model failed.
+### A tone that only some pairs recognise
+
+On one fresh recording in eight, a tone 0.05 Hz from a 7% mode was published as a mode at 2%. Pairs that recognised
+it cast no vote, so the rest looked unanimous. These are the shares of the pairs whose steadiness passed each limit,
+at 6 tones that were published and 612 true modes:
+
+| Limit, deviations | 1.5 | 2 | 2.5 | 3.3, which stops a vote |
+|---|---|---|---|---|
+| At a tone, the least | 62% | 53% | 48% | 12% |
+| At a true mode under 5%, the most | 58% or more | 25% | up to 12% | up to 12% |
+
+So counting only the pairs that abstain, the first plan, would have missed the tones that matter. A pair reports a
+suspicion from 2.5, and still votes. If more pairs suspect a tone than liars and strays can supply, about 27%, a mode
+under 5% is withheld as `forced_or_undamped`. Its range starts at 0 and it keeps its warning, since either truth needs
+attention. A limit of 2 withheld a true 3% mode in one of ten synthetic grids.
+
+The suspicion travels as a swing of the kind `oscillating`, which this series did not use, and makes no notice. As a
+vote with no span it would have entered the poll, and every tone would have been listed as a mode.
+
+**Still open.** A tone that is fainter yet merges with its neighbour, which then reads about 0.03 Hz off, and at 5% for 7.
 
 ## A fall in damping
 
@@ -57,3 +74,40 @@ frequency are now a reason for doubt in themselves.
 
 "May be poorly damped" meant that the votes' median could be under 5%, and any sharp peak could vote, however
 rough. Chance peaks are sharp. The warning now needs more votes than liars can spoil, each a standard error under 5%.
+
+## Withheld modes that do not exist
+
+About one record in ten listed one, from three causes. Each rule only hides an entry. The peak stays among the own
+estimates, which P4 compares with, and a peak that has a certificate or a warning is always listed.
+
+- **Liars topped up a stray vote or two.** A listing needs the margin for strays that a warning needs: 7 fell to 3 on 64 grids.
+- **A blunt vote reaches several peaks,** so pairs that blurred two modes made a third between them. A vote counts
+  for the best attended peak only.
+- **The floor's misfit at 0.11 Hz,** over short spans, gave entries such as "7 to 60%". A peak with too few witnesses
+  that is also too uncertain is listed only if it reads under 5%.
+
+Rules for the second, on 168 grids with 690 modes seen, of which 10 votes are what liars and strays can cast:
+
+| More than 10 votes that are | Phantoms at 20 minutes; at 10 | Modes published or given a range |
+|---|---|---|
+| cast at the peak | 8; 14 | 662; 628 |
+| **not cast at a better attended peak** | 2; 2 | 662; 622 |
+| nearer to it than to any other | 3; 4 | 659; 625 |
+| within 0.02 Hz | 2; 6 | 659; 625 |
+
+The cost is that a true mode which few pairs see goes unlisted more often: the entries fell from 230 to 194.
+
+## More modes on damped grids: what did not work
+
+Of 70 modes that 48 damped grids did not publish, 43 had an agreed frequency and dampings too scattered for P4's
+one point. In 18, the 95% interval alone was over 12 points wide.
+
+| Change | Published; or a range | Covered | Why it was left |
+|---|---|---|---|
+| None | 60%; 89% | 98% | |
+| Twice the steps, to a quarter of the tolerance | 59%; 91% | 98% | Within chance, for a sixth more CPU |
+| A spread of 0.16 for like damping | 60%; 92% | 95% | Intervals hold less often, on `mixed` too |
+| A gain of 5.5 for a blunt resonance, and the same as before for a sharp one | 65%; 90% | 98% | It published two modes that do not exist, each just under the slowest true one |
+
+Keeping the higher gain under the slowest mode is the next thing to measure. It split a sharp mode in 1 of 60
+synthetic pairs, against none.

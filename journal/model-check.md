@@ -44,6 +44,12 @@ learnt again, 47; within the span alone, 19.
 On a fresh seed with 100 areas and the whole coordinator, these traps and the step in damping had 9 wrong
 modes of 1,304. Eight traps of other forms, in `bench/traps/model_check.py`, had none of 572.
 
+**The last ringdown's tail** was taken for a tone. A slow mode of 4% fades so little in the seconds before
+the next onset that it passed as steady, and loud, well measured modes were withheld. What came before is
+now spared if it was dying by more than its error, and at least half as fast as the mode does. On eight
+fresh seeds with 20 areas, the loud controls answered 1,937 of 2,068 against 1,924, and a tone on a mode
+gave 10 wrong modes either way.
+
 ## What failed
 
 - **Learning the noise again under each alternative,** for a likelihood ratio. It was no sharper than the
@@ -54,6 +60,8 @@ modes of 1,304. Eight traps of other forms, in `bench/traps/model_check.py`, had
   point where the error was 3.
 - **The lead test with the span's poles alone** failed 6% of healthy answers, half a minute after a fault,
   because faster modes still rang in the lead. It now takes those from a pencil.
+- **Settling the lead's fit** in three steps, with nearer extra poles. Areas' false failures fell by a sixth,
+  but the controls gained about one answer of 925. Loud ringdowns still fail 27 to 33 s after a fault.
 - **Significance alone** fails every noise-free recording. A flaw under 10⁻⁵ of a mode's energy never counts.
 - **A tighter tolerance for drift.** At 0.4 point, a tone that is modulated over 70 s passes as a mode
   near zero. At 0.15 it still did in 6 windows of 8, and over a quarter of healthy old ringdowns failed.

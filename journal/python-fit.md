@@ -81,3 +81,29 @@ CPU. Here it gave 0 to 5 for 25% to 57% more, and went too. That is the one know
 - **That a tidy-up could change no figure.** It changed a third of the fits, and so did noise of 10⁻¹⁴ Hz,
   in 0.2.0 as well. A needless background term was shrunk a thousandfold each pass, until rounding set
   it free again. With that stopped, 3 fits of 135 still differ, all on spans under 12 s.
+
+## Looking for more answers
+
+Misses were listed by cause on two sets of grids of 40 areas, mostly `damped`, in their first answerable
+windows. Of 76 misses on the first, 49 were published over a point off and 21 were too uncertain; 72 were
+on `damped` grids. The areas share that error: their plain median is within a point for 247 of those 303
+modes, and no weighting of the votes reached more than 249. Differences under about 6 modes are noise.
+
+| Change | First set, of 387 | Second, of 382 | Wrong of about 470, weak second disturbance |
+|---|---|---|---|
+| None | 311 | 300 | 4 |
+| One stage, with no draft | 313 | 294 | 3 |
+| Pairs merged within 0.8 bin, not 1.5 | 319 | 299 | 5 |
+| Pairs spared if both die within the span | 316 | 297 | 4 |
+| Decay rates alike to 12% (first set) or 14% | 319 | 300 | 9 |
+| A pole needs a chi-squared of 7 (first set) or 9, not 13 | 315 | 304 | 10 |
+| A third channel, for 27% to 61% more CPU | 317 | 305 | |
+
+None was taken. What won on the first set mostly vanished on the second, or let wrong modes through.
+Only the third channel lowered the mean error on both, by 4%. A correction for bias, other phase spreads,
+an earlier or later start, and more background terms gained no more than noise.
+
+On the traps' controls, with 20 areas, 97 of 114 misses were faint modes withheld as too uncertain. The
+error grows with the span even after a mode has died, so the mode's own duration was tried in its place.
+On nine fresh seeds that answered 3,700 of 4,089 against 3,666, but 29 were wrong against 21: one in ten
+of the modes that it added. It was not taken.

@@ -79,6 +79,14 @@ def test_a_mode_that_is_rung_under_a_tone_gives_no_wrong_damping():
     assert misleads(estimates, 5.0).sum() <= 1
 
 
+def test_the_tail_of_the_last_ringdown_is_no_tone():
+    swing = ringing(0.24, 4, -20, 80) + ringing(0.24, 4, 2, 60)
+    fits = (fit_window(swings({2: 40}, MODES[1:], 3, seed) + swing) for seed in SEEDS)
+    estimates = np.array([fit.modes[abs(fit.modes[:, HZ] - 0.24).argmin()] for fit in fits])
+    assert np.median(estimates[:, DAMPING_PCT]) == pytest.approx(4, abs=0.3)
+    assert holds(estimates).sum() >= 10
+
+
 @pytest.mark.parametrize("again_s", [8.9, 14.7])  # against the swing
 @pytest.mark.parametrize("gap_s", [0.6, 2])
 def test_a_second_disturbance_in_a_gap_is_fitted(again_s, gap_s):

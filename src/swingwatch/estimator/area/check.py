@@ -134,6 +134,10 @@ def tone_misfits(estimates: Floats, span_s: float, earlier: Floats, earlier_s: f
     steady = (np.abs(fades) < tuning.STEADY_FADE) & (doubts < 2 * tuning.STEADY_FADE)
     tones_mhz = np.where(steady, earlier[:, AMPLITUDE_MHZ] * np.exp(-fades / 2), 0)
     beside = np.abs(estimates[:, HZ, None] - earlier[:, HZ]) * span_s < 1
+    # What was dying more like the mode than like a tone is its last ringdown, and does no harm.
+    beside &= earlier[:, DAMPING_PCT] < np.maximum(
+        estimates[:, DAMPING_PCT, None] / 2, earlier[:, ERROR_PCT]
+    )
     # A tone as large as the mode, a third into the span, changes its fade by about 2.
     fade_a_point = estimates[:, HZ] * (2 * np.pi / 100) * span_s
     modes_mhz = estimates[:, AMPLITUDE_MHZ] * np.exp(-estimates[:, DAMPING_PCT] * fade_a_point / 3)

@@ -30,8 +30,8 @@ TROUBLES: dict[str, dict[str, Any]] = {
             {"kind": "trip", "at_s": 900},
         ]
     },
-    "a blow every 36 s": {"events": [{"kind": "short_circuit", "at_s": 7, "every_s": 36}]},
-    "a blow every 90 s": {"events": [{"kind": "short_circuit", "at_s": 7, "every_s": 90}]},
+    "a fault every 36 s": {"events": [{"kind": "short_circuit", "at_s": 7, "every_s": 36}]},
+    "a fault every 90 s": {"events": [{"kind": "short_circuit", "at_s": 7, "every_s": 90}]},
     "a mode at 1%": {"events": [{"kind": "damping", "at_s": 0, "damping_pct": 1.0}]},
     "a mode at 2% for the last 10 minutes": {
         "events": [{"kind": "damping", "at_s": 600, "damping_pct": 2.0}]

@@ -58,7 +58,7 @@ def quiet_hours(areas: int, seconds: int, seed: int) -> tuple[list[str], Counter
     events = alarm_events(records, GatewaySettings(), {})
     counts = Counter(
         records=len(records),
-        warning=sum(any(entry.may_be_poorly_damped for entry in r.withheld) for r in records),
+        warning=sum(any(held.may_be_poorly_damped for held in r.withheld) for r in records),
         noticed=sum(bool(record.notices) for record in records),
     )
     return [

@@ -140,11 +140,11 @@ def judge(
                 f" ±{mode.standard_error_pct:.1f};"
                 f" true {true_hz[true]:.3f} Hz {true_pct[true]:.1f}%"
             )
-    for entry in withheld:
-        true, is_near = nearest(entry.frequency_hz)
+    for held in withheld:
+        true, is_near = nearest(held.frequency_hz)
         outcome.counts["phantoms"] += not is_near
-        if is_near and entry.damping_range_pct:
-            low, high = entry.damping_range_pct
+        if is_near and held.damping_range_pct:
+            low, high = held.damping_range_pct
             outcome.counts.update(intervals=1, covered=int(low <= true_pct[true] <= high))
             if low <= true_pct[true] <= high < low + USEFUL_RANGE_PCT:
                 ranged.add(true)

@@ -53,9 +53,9 @@ def test_plain_noise_gets_no_modes_to_speak_of():
 
 
 def test_ringdowns_and_gaps_are_cut_out():
-    blows = np.zeros(TICKS)
-    blows[[500, 2100]] = 500
-    trace = simple_trace(2, drive=blows)
+    impulses = np.zeros(TICKS)
+    impulses[[500, 2100]] = 500
+    trace = simple_trace(2, drive=impulses)
     trace[1200:1400] = trace[3000:3010] = np.nan
     trace[3300:3500] = 0  # frozen
     assert_finds(fit_trace(trace))
@@ -104,7 +104,7 @@ def test_old_calm_does_not_speak_for_a_grid_that_has_been_loud_since():
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, 0.0, 1.0, 1e30])
 @pytest.mark.parametrize("ticks", [PIECE_TICKS, TICKS])
-def test_a_degenerate_trace_gives_an_empty_ballot(value, ticks):
+def test_a_degenerate_trace_gives_no_votes(value, ticks):
     fit = fit_traces(np.full(ticks, value))
     assert fit is None or len(fit.local.modes) == 0
 

@@ -130,7 +130,7 @@ def test_liars_cannot_move_or_hide_a_clear_mode_or_get_their_readers_blamed(trac
         assert mode.damping_interval_pct[0] < true_pct < mode.damping_interval_pct[1]
         assert (mode.kind, mode.span_s) == ("natural", 1200)
     assert {exclusion.area for exclusion in verdict.excluded} <= set(LIARS)
-    assert not any(entry.may_be_poorly_damped for entry in verdict.withheld)
+    assert not any(held.may_be_poorly_damped for held in verdict.withheld)
     assert not any(n.confirmed and abs(n.frequency_hz - 0.8) > 0.02 for n in verdict.notices)
 
 
@@ -175,17 +175,17 @@ def test_the_votes_that_liars_can_spoil_make_no_mode_and_no_warning():
 
 def test_a_fall_that_a_third_have_noticed_is_a_warning_and_not_a_safe_figure():
     verdict = solved([(2, 0.7, 110)] * 13 + [(9, 1, 1200)] * 27)
-    (entry,) = verdict.withheld
-    assert (entry.reason, entry.may_be_poorly_damped, entry.span_s) == ("changing", True, 110)
-    assert entry.damping_range_pct[0] < 2 < 9 < entry.damping_range_pct[1]
+    (held,) = verdict.withheld
+    assert (held.reason, held.may_be_poorly_damped, held.span_s) == ("changing", True, 110)
+    assert held.damping_range_pct[0] < 2 < 9 < held.damping_range_pct[1]
     assert [round(mode.frequency_hz, 2) for mode in verdict.modes] == [0.8]
 
 
 def test_a_healthy_modes_chance_swell_is_withheld_without_a_warning():
-    (entry,) = solved([(3.3, 1, 180)] * 24 + [(6.5, 0.6, 1200)] * 16).withheld
-    assert (entry.reason, entry.may_be_poorly_damped) == ("changing", False)
+    (held,) = solved([(3.3, 1, 180)] * 24 + [(6.5, 0.6, 1200)] * 16).withheld
+    assert (held.reason, held.may_be_poorly_damped) == ("changing", False)
 
 
 def test_a_rough_reading_is_no_warning_for_being_low():
-    (entry,) = solved([(3, 1.5, 1200)] * 40).withheld
-    assert (entry.reason, entry.may_be_poorly_damped) == ("too_uncertain", False)
+    (held,) = solved([(3, 1.5, 1200)] * 40).withheld
+    assert (held.reason, held.may_be_poorly_damped) == ("too_uncertain", False)

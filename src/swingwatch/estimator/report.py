@@ -114,7 +114,7 @@ class LocalEstimates:
     valid: Flags
     malformed: Flags
     states: Ints  # positions in STATES, or -1
-    entries: Floats  # [area, slot, column]; HZ is 0 in an unused slot
+    modes: Floats  # [area, slot, column]; HZ is 0 in an unused slot
     swings: Swings  # [area, slot]; all 0 in an unused slot
     stirred: Flags
     means_hz: Floats  # [area, stretch]; NaN if unknown

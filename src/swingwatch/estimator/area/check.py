@@ -17,7 +17,7 @@ from swingwatch.estimator.area import priors
 from swingwatch.estimator.area.algebra import squared
 from swingwatch.estimator.area.modes import MOMENTS
 from swingwatch.estimator.area.ringdown import Ringdown
-from swingwatch.estimator.area.spectrum import Spectrum
+from swingwatch.estimator.area.spectrum import SpanSpectrum
 from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, ERROR_PCT, HZ, hz_and_pct
 from swingwatch.estimator.tuning import fit as tuning
 
@@ -108,7 +108,7 @@ def drift_misfits(ringdown: Ringdown, needed: float) -> Floats:
     return np.asarray(np.minimum(scores / needed, drifts_pct / harmless_pct))
 
 
-def lead_misfits(ringdown: Ringdown, with_lead: Spectrum, guesses: Complexes) -> Floats:
+def lead_misfits(ringdown: Ringdown, with_lead: SpanSpectrum, guesses: Complexes) -> Floats:
     """With no onset, the same free motion must have run through the lead, in the same noise.
 
     `guesses` are poles that may have died away before the span. None can stand in for a mode.

@@ -17,7 +17,7 @@ from swingwatch.estimator.area.noise import Noise
 from swingwatch.estimator.area.refine import resume
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.area.span import Signals, SpanFit
-from swingwatch.estimator.area.spectrum import Spectrum
+from swingwatch.estimator.area.spectrum import SpanSpectrum
 from swingwatch.estimator.tuning import fit as tuning
 
 LAST_SAMPLES = 8 * BLOCK  # time for hundreds of areas on one machine to make their drafts
@@ -47,7 +47,7 @@ class Draft(NamedTuple):
         return replace(early, span=span, ringdown=ringdown, blends=blends, middle_s=middle_s)
 
 
-def _lengthened(early: Ringdown, spectrum: Spectrum) -> Ringdown:
+def _lengthened(early: Ringdown, spectrum: SpanSpectrum) -> Ringdown:
     """One step on a longer span, with the same modes, priors and noise. `early` stays as it is."""
     ringdown, scale = copy(early), spectrum.span_s / early.spectrum.span_s
     ringdown.modes = early.modes[np.arange(len(early.modes.poles))]

@@ -11,14 +11,14 @@ from swingwatch.estimator.area.algebra import squared
 from swingwatch.estimator.area.kernels import noise_scores, whitening_of
 from swingwatch.estimator.area.modes import Modes
 from swingwatch.estimator.area.regression import Regression
-from swingwatch.estimator.area.spectrum import Spectrum
+from swingwatch.estimator.area.spectrum import SpanSpectrum
 from swingwatch.estimator.tuning import fit as tuning
 
 
 class Noise:
     """`whitening` is [channel in, channel out, bin], and gives each real part unit variance."""
 
-    def __init__(self, spectrum: Spectrum) -> None:
+    def __init__(self, spectrum: SpanSpectrum) -> None:
         """Until something is learnt, the slow bins count for less."""
         channels, omega = len(spectrum.values), spectrum.s.imag
         own = np.eye(channels, dtype=complex)

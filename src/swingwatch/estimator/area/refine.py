@@ -5,11 +5,11 @@ from swingwatch.estimator.area import order, priors
 from swingwatch.estimator.area.algebra import squared
 from swingwatch.estimator.area.modes import Modes
 from swingwatch.estimator.area.ringdown import Ringdown
-from swingwatch.estimator.area.spectrum import Spectrum
+from swingwatch.estimator.area.spectrum import SpanSpectrum
 from swingwatch.estimator.tuning import fit as tuning
 
 
-def refine(spectrum: Spectrum, guesses: Complexes, onset_ago_s: float | None) -> Ringdown:
+def refine(spectrum: SpanSpectrum, guesses: Complexes, onset_ago_s: float | None) -> Ringdown:
     """The first guess is always kept. `onset_ago_s` counts back from the span, if one was seen."""
     ringdown = Ringdown(spectrum, guesses)
     ringdown.step(move_poles=False)

@@ -15,7 +15,7 @@ from swingwatch.estimator.area.kernels import mode_rows
 from swingwatch.estimator.area.modes import Modes
 from swingwatch.estimator.area.noise import Noise
 from swingwatch.estimator.area.regression import Regression
-from swingwatch.estimator.area.spectrum import ALIKE_TERMS, Spectrum
+from swingwatch.estimator.area.spectrum import ALIKE_TERMS, SpanSpectrum
 from swingwatch.estimator.tuning import fit as tuning
 
 SLOWEST_TURN_RAD_S = 0.05  # a pole stays off the real axis, where it would meet its mirror
@@ -29,7 +29,7 @@ class Ringdown:
     fit: Regression
     phases: Complexes
 
-    def __init__(self, spectrum: Spectrum, guesses: Complexes) -> None:
+    def __init__(self, spectrum: SpanSpectrum, guesses: Complexes) -> None:
         channels = len(spectrum.values)
         self.spectrum, self.restarts_s = spectrum, spectrum.holes_s
         self.modes = Modes.at(guesses, channels, len(self.restarts_s))

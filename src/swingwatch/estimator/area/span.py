@@ -12,7 +12,7 @@ from swingwatch.estimator.area.onsets import NOTHING_HZ
 from swingwatch.estimator.area.pencil import pencil_poles
 from swingwatch.estimator.area.refine import refine
 from swingwatch.estimator.area.ringdown import Ringdown
-from swingwatch.estimator.area.spectrum import Spectrum, spectrum_of
+from swingwatch.estimator.area.spectrum import SpanSpectrum, spectrum_of
 from swingwatch.estimator.model import BAND_HZ
 from swingwatch.estimator.tuning import fit as tuning
 
@@ -95,7 +95,7 @@ class Signals:
         steps = _lagged(span)
         return pencil_poles(blends @ self.steps[:, steps], self.spoilt[steps], struck)
 
-    def spectrum(self, span: slice, blends: Floats) -> Spectrum:
+    def spectrum(self, span: slice, blends: Floats) -> SpanSpectrum:
         samples = slice(span.start * BLOCK, span.stop * BLOCK)
         channels = blends @ self._conditioned.deviations_hz[:, samples]
         return spectrum_of(channels, self._conditioned.holes[samples])

@@ -19,7 +19,7 @@ HOLE_RANK = 1e-3
 
 
 @dataclass(frozen=True)
-class Spectrum:
+class SpanSpectrum:
     values: Complexes  # [channel, bin]
     s: Complexes  # [bin]: j times the angular frequency
     background: Complexes  # [term, bin]: the fixed terms, then whatever the holes might hold
@@ -32,7 +32,7 @@ class Spectrum:
         return turn[None].repeat(int(self.span_s - 1) * a_second, 0).cumprod(0)
 
 
-def spectrum_of(channels: Floats, holes: Flags) -> Spectrum:
+def spectrum_of(channels: Floats, holes: Flags) -> SpanSpectrum:
     """`channels` is [channel, sample]. Time 0 is half a sample before the first."""
     span_s = len(holes) / RATE_HZ
     count = int(tuning.TOP_HZ * span_s)
@@ -47,7 +47,7 @@ def spectrum_of(channels: Floats, holes: Flags) -> Spectrum:
         longest = (edges[:, 0] - edges[:, 1]).argsort(kind="stable")[:MOST_RESTARTS]
         holes_s = tuple(edges[longest].mean(1) / RATE_HZ)
     values = np.fft.rfft(channels)[:, 1 : count + 1] * (np.exp(-s / (2 * RATE_HZ)) / RATE_HZ)
-    return Spectrum(values, s, background, span_s, holes_s)
+    return SpanSpectrum(values, s, background, span_s, holes_s)
 
 
 def _hole_terms(s: Complexes, holes: Flags) -> Complexes:

@@ -36,9 +36,9 @@ VOTES_A_LIAR = 2
 
 
 def survey_ambient(estimates: LocalEstimates, hostile_areas: int) -> Survey:
-    hostile, poll = VOTES_A_LIAR * hostile_areas, Poll(estimates.entries)
+    hostile, poll = VOTES_A_LIAR * hostile_areas, Poll(estimates.modes)
     candidates = [_examine(poll, peak, estimates, hostile) for peak in poll.peaks(hostile)]
-    # Honest votes on a changing mode fall into two camps: those who have noticed, and the rest.
+    # Honest votes on a changing mode fall into two groups: those who have noticed, and the rest.
     steady = [c for c in candidates if c.objection != "changing"]
     judged = {c.peak.tick: c for c in with_dissent(steady, len(estimates.valid), hostile)}
     candidates = without_rivals([judged.get(c.peak.tick, c) for c in candidates])
@@ -135,7 +135,7 @@ def _tone_witnesses(peak: Peak, estimates: LocalEstimates) -> int:
 
 def _since_a_change(peak: Peak, estimates: LocalEstimates) -> Flags:
     """The votes that cover much less than the longest of their area, or of most areas."""
-    longest_h = estimates.entries[..., SPAN_H].max(1)
+    longest_h = estimates.modes[..., SPAN_H].max(1)
     whole_h = np.maximum(longest_h[peak.areas], np.median(longest_h))
     return np.asarray(peak.votes[:, SPAN_H] < tuning.MOST_SHARE * whole_h)
 

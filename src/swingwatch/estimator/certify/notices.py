@@ -50,7 +50,7 @@ def list_notices(estimates: LocalEstimates, roster: list[int], hostile: int) -> 
     for notice in notices:
         if not notice.confirmed:
             notice.damping_range_pct = _own_range_pct(
-                notice, estimates.entries[np.isin(roster, notice.areas)]
+                notice, estimates.modes[np.isin(roster, notice.areas)]
             )
     return sorted(
         notices, key=lambda n: (not n.confirmed, -SWING_KINDS.index(n.kind), -(n.over_ambient or 0))

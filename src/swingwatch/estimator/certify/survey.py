@@ -24,7 +24,7 @@ def survey_window(
     estimates: LocalEstimates, hostile: int, notices: list[Notice], history: SwingHistory
 ) -> Survey:
     """Examines every peak that the hostile areas could not have made alone."""
-    poll = Poll(estimates.entries)
+    poll = Poll(estimates.modes)
     candidates = [_examine(poll, peak, estimates, hostile) for peak in poll.peaks(hostile)]
     islanded = in_islands(estimates)
     candidates = [with_islands(candidate, islanded, hostile) for candidate in candidates]

@@ -106,7 +106,7 @@ def with_phases(fit: LocalFit, history: History, end_s: float) -> LocalFit:
     trace = history.pieces([last - 1, last]).ravel()
     offsets = np.arange(len(PHASE_WINDOW)) - (len(PHASE_WINDOW) - 1) / 2
     signal = np.nan_to_num(trace[-len(PHASE_WINDOW) :], posinf=0, neginf=0) * PHASE_WINDOW
-    ballot = fit.modes.copy()
-    turns = np.outer(ballot[:, HZ], offsets / TICK_HZ)
-    ballot[:, PHASE_RAD] = np.angle(np.exp(-2j * np.pi * turns) @ signal)
-    return replace(fit, modes=ballot)
+    modes = fit.modes.copy()
+    turns = np.outer(modes[:, HZ], offsets / TICK_HZ)
+    modes[:, PHASE_RAD] = np.angle(np.exp(-2j * np.pi * turns) @ signal)
+    return replace(fit, modes=modes)

@@ -1,6 +1,6 @@
 # Waiting, relays and the number of rounds
 
-*Figures of 0.2.0; "openings" and "ballots" are the areas' reports. Fitting before the last frames come was built after all, in two stages: see `estimator/area/draft.py`.*
+*Figures of 0.2.0; "openings" and "ballots" are the areas' reports. Fitting before the last frames come was tried later, [in two stages](early-fit.md).*
 
 ## Where the time went
 

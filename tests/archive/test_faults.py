@@ -96,6 +96,18 @@ async def test_a_span_whose_every_copy_is_lost_is_named_after_the_rest_is_given(
     assert [rig.relative(span) for span in missing.value.spans] == [(2, 3)]
 
 
+async def test_stores_that_stop_answering_during_a_replay_are_named(rig, monkeypatch):
+    rig.start()
+    await rig.store(0, 2)
+
+    async def no_answer(*_):
+        pass
+
+    monkeypatch.setattr("swingwatch.archive.reader.PageReader.read", no_answer)
+    with pytest.raises(MissingSpans, match="no answer from store-0, store-1"):
+        await rig.replayed(0, 2)
+
+
 @pytest.mark.parametrize("seed", range(4))
 async def test_flipped_bits_anywhere_on_one_disk_are_found_and_mended(rig, seed):
     name, chance = rig.homes()[0], random.Random(seed)

@@ -68,7 +68,7 @@ class Archive:
             for store, description in descriptions.items()
         }
         spans = merged(span for spans in known.values() for span in spans)
-        if doubt := self._doubt(descriptions):
+        if self._doubt(descriptions):
             message = f"area {area} may have acknowledged more than can be shown: {doubt}"
             raise UncertainRanges(message, in_seconds(spans))
         await self._write_back(area, spans, known)
@@ -107,6 +107,7 @@ class Archive:
         promised = joined(claim for reply in descriptions.values() for claim in reply.promised)
         slots = {slot for reply in descriptions.values() for slot in reply.slots}
         found: list[Claim] = []
+        answering = descriptions
         scan = Scan(
             self._links,
             area,
@@ -116,12 +117,14 @@ class Archive:
         async with aclosing(scan.over(_pages(asked, slots))) as pages:
             async for (start_ms, end_ms), reader in pages:
                 found = joined(found + reader.claims())
+                if unmet(promised, found, (max(start_ms, bounds[0]), end_ms)):
+                    answering = {store: answering[store] for store in reader.heard & set(answering)}
                 yield max(from_s, start_ms / 1000), min(to_s, end_ms / 1000), reader.contents()
-        if doubt := self._doubt(descriptions):
+        if self._doubt(descriptions):
             bounds = asked  # whatever has expired may be held
             promised.append((AREA_LANE, *bounds))
         if missing := unmet(promised, found, bounds):
-            raise MissingSpans(area, in_seconds(missing), doubt)
+            raise MissingSpans(area, in_seconds(missing), self._doubt(answering))
 
     async def health(self) -> ArchiveHealth:
         replies = await self._links.ask_all(messages.GetStatus(), StoreStatus, HEALTH_S)

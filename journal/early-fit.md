@@ -25,7 +25,8 @@ kept only if its samples are, byte for byte, the start of the final ones. So the
 
 The last column's delays are of three grids, and the others' of one. It was chosen on seed 21 and the field cases.
 
-The last design is built. It still answers about 1% fewer modes, and the wrong modes in `tone_on_mode` are not explained.
+**One stage stays.** Even the last design answered about 1% fewer modes, and its wrong modes in `tone_on_mode` are not explained.
+A tenth of a second is not worth that. Its code is in commit 38078a7.
 
 ## Wrong guesses
 

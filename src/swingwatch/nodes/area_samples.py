@@ -1,13 +1,11 @@
 """An area's samples: from its sensors to its window, its fits and the stores."""
 
-import asyncio
 import logging
 from collections.abc import Callable
 
 from swingwatch.archive.shipper import Shipper
-from swingwatch.arrays import LEAD_S, RATE_HZ, STEP_S, WINDOW_S
+from swingwatch.arrays import LEAD_S, WINDOW_S
 from swingwatch.config import NodeContext
-from swingwatch.estimator.area.draft import LAST_SAMPLES
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
@@ -25,14 +23,12 @@ from swingwatch.protocol.messages import (
     Health,
     Subject,
 )
-from swingwatch.protocol.timing import REVISABLE_S, latest_end
+from swingwatch.protocol.timing import REVISABLE_S
 
 log = logging.getLogger(__name__)
 
 FIT_SPAN_S = LEAD_S + WINDOW_S
 ASSESS_EVERY_S = 3.5
-# Before a window's end. A resampled stream's values settle a little after their own time.
-DRAFT_FROM_S = LAST_SAMPLES / RATE_HZ - 0.2
 
 
 class AreaSamples:
@@ -50,7 +46,6 @@ class AreaSamples:
         self._monitor = Monitor(self._levels.read())
         self._respondent = respondent
         self._fitted_until_s = self._collected_at_s = self._assessed_at_s = 0.0
-        self._drafted_end = 0
         self._health = Health()
         self._all_decoded = False  # true just after a fit, when assessing the sensors costs least
         self._late_span_s: tuple[float, float] | None = None
@@ -64,14 +59,6 @@ class AreaSamples:
         self.ambient.tend(now_s)
         self._monitor.detector.learn()
         self._levels.tend(now_s, self._monitor.detector.stored_levels)
-        # After the frames have left for the stores.
-        asyncio.get_running_loop().call_soon(self._prepare, latest_end(now_s) + STEP_S)
-
-    def _prepare(self, end: int) -> None:
-        is_wanted = end != self._drafted_end and not self._monitor.is_quiet
-        if is_wanted and self._buffer.complete_until(end - DRAFT_FROM_S):
-            self._drafted_end = end
-            self._monitor.prepare(self._buffer.samples(end - FIT_SPAN_S, end))
 
     def _collect(self, now_s: float) -> None:
         if now_s < self._collected_at_s - AGREEMENT_S:  # its clock was ahead, and is put right
@@ -91,9 +78,7 @@ class AreaSamples:
 
     def complete_until(self, end: int, now_s: float) -> bool:
         self._collect(now_s)
-        if not (is_complete := self._buffer.complete_until(end)):
-            self._prepare(end)  # slow sensors had not sent enough for it sooner
-        return is_complete
+        return self._buffer.complete_until(end)
 
     def fit(self, subject: Subject, now_s: float) -> Fitted | None:
         if subject.series == "ambient":

@@ -25,7 +25,6 @@ class Conditioned:
     deviations_hz: Floats  # [sensor, sample]; inside a hole, a straight line
     weights: Floats  # [sensor], 1 for a sensor no noisier than most
     holes: Flags  # [sample]
-    sensors: Ints  # each one's row in the samples
 
 
 def condition(samples: Floats) -> Conditioned | None:
@@ -34,18 +33,16 @@ def condition(samples: Floats) -> Conditioned | None:
     holes = np.zeros(samples.shape[1], np.bool_)
     if not known.size:
         return None
-    sensors = np.arange(len(known))
     if len(known) > MAX_SENSORS:
-        sensors = _best_covered(known)
-        samples, known = samples[sensors], known[sensors]
+        chosen = _best_covered(known)
+        samples, known = samples[chosen], known[chosen]
     if known.all():
         deviations = samples - samples[:, -1:]
     else:
         usable, holes = _coverage(known)
         if (~holes[-WINDOW:]).sum() < MIN_KNOWN:
             return None
-        deviations, rows = _bridged(samples[usable], known[usable] & ~holes, holes)
-        sensors = sensors[usable][rows]
+        deviations = _bridged(samples[usable], known[usable] & ~holes, holes)
     bends = _bends(deviations)
     spiky = np.flatnonzero(bends.max(1) > tuning.SPIKE * bends.mean(1))
     if len(spiky):
@@ -54,8 +51,7 @@ def condition(samples: Floats) -> Conditioned | None:
     sound = _sound(bends, spiky)
     noise_hz = bends.mean(1)[sound] + RESOLUTION_HZ
     weights = np.minimum(1, lower_median(noise_hz) / noise_hz)
-    deviations = deviations if sound.all() else deviations[sound]
-    return Conditioned(deviations, weights, holes, sensors[sound])
+    return Conditioned(deviations if sound.all() else deviations[sound], weights, holes)
 
 
 def _best_covered(known: Flags) -> Ints:
@@ -91,7 +87,7 @@ def _bridge_kernel() -> Floats:
 BRIDGE_KERNEL = _bridge_kernel()
 
 
-def _bridged(samples: Floats, known: Flags, holes: Flags) -> tuple[Floats, Ints]:
+def _bridged(samples: Floats, known: Flags, holes: Flags) -> Floats:
     """Short gaps get their likeliest values. A straight line would look like a disturbance."""
     time = np.arange(samples.shape[1])
     deviations = []
@@ -111,7 +107,7 @@ def _bridged(samples: Floats, known: Flags, holes: Flags) -> tuple[Floats, Ints]
         if len(gaps):
             lines[:, gaps] -= _curve(lines, gaps)
         deviations.append(lines)
-    return np.concatenate(deviations), np.concatenate(fullest[:MAX_GAP_PATTERNS])
+    return np.concatenate(deviations)
 
 
 def _curve(lines: Floats, gaps: Ints) -> Floats:

@@ -3,17 +3,12 @@
 docs/local-fit.md gives the method.
 """
 
-from collections.abc import Callable
-from contextlib import suppress
-from functools import partial
-
 import numpy as np
 
 from swingwatch.arrays import Floats
 from swingwatch.estimator.area import check
-from swingwatch.estimator.area.channels import BLOCK, STEP_HZ
+from swingwatch.estimator.area.channels import STEP_HZ
 from swingwatch.estimator.area.conditioning import Conditioned, condition
-from swingwatch.estimator.area.draft import LAST_SAMPLES, Draft
 from swingwatch.estimator.area.estimates import worth_a_vote
 from swingwatch.estimator.area.onsets import last_onset
 from swingwatch.estimator.area.prony import PronyProblem
@@ -25,55 +20,32 @@ from swingwatch.estimator.tuning import fit as tuning
 SHORTEST = 8 * STEP_HZ  # known steps that a damping needs
 BLIND = 2 * STEP_HZ  # steps at the lead's start, in which an onset has nothing to stand out from
 
-Before = Callable[[int], SpanFit | None]  # the fit of what came before an onset
-
 
 def fit_window(samples: Floats) -> LocalFit | None:
     """`samples` is [sensor, sample] in Hz, the window with its lead. None: too little data."""
     conditioned = condition(samples)
-    return None if conditioned is None else fit_conditioned(conditioned, partial(draft_of, samples))
+    return None if conditioned is None else fit_conditioned(conditioned)
 
 
-def fit_conditioned(conditioned: Conditioned, draft: Callable[[], Draft | None]) -> LocalFit:
-    """`draft` gives `draft_of` the same samples, which the caller may have worked out earlier."""
+def fit_conditioned(conditioned: Conditioned) -> LocalFit:
     try:
         # Where a fit runs away its figures overflow, and no such estimate is worth a vote.
         with np.errstate(all="ignore"):
-            return _fit(Signals(conditioned), draft)
+            return _fit(Signals(conditioned))
     except np.linalg.LinAlgError:
         return LocalFit("too_uncertain")
 
 
-def draft_of(samples: Floats) -> Draft | None:
-    """The fit of all but the window's last samples, which need not have come yet."""
-    if (conditioned := condition(samples[:, :-LAST_SAMPLES])) is None:
-        return None
-    with suppress(np.linalg.LinAlgError), np.errstate(all="ignore"):
-        signals = Signals(conditioned, LAST_SAMPLES // BLOCK)
-        onset = last_onset(signals.steps, signals.spoilt)
-        if (span := _span_after(signals, onset)) and (fitted := signals.fit(span, onset)):
-            before = None if onset is None else _fit_before(signals, onset)
-            return Draft(fitted, before, signals.sensors, onset)
-    return None
-
-
-def _fit(signals: Signals, draft: Callable[[], Draft | None]) -> LocalFit:
+def _fit(signals: Signals) -> LocalFit:
     if not signals.stirs(slice(max(signals.window_start - GLANCE // 3, 0), None)):
         return LocalFit("quiet")
-    onset = last_onset(signals.steps, signals.spoilt)
-    span = _span_after(signals, onset)
+    first_onset = last_onset(signals.steps, signals.spoilt)
+    span = _span_after(signals, first_onset)
     if span is None:
         return LocalFit("disturbance_in_progress")
-    if onset is None and not signals.rings(span):  # so a quiet grid needs no draft
+    fitted = signals.fit(span, first_onset)
+    if fitted is None:
         return LocalFit("quiet")
-    if (early := draft()) and (fitted := early.polished(signals, span, onset)):
-        return _votes(signals, fitted, early.onset, lambda _: early.before)
-    if fitted := signals.fit(span, onset):
-        return _votes(signals, fitted, onset, partial(_fit_before, signals))
-    return LocalFit("quiet")
-
-
-def _votes(signals: Signals, fitted: SpanFit, first_onset: int | None, before: Before) -> LocalFit:
     fitted, onset = _past_hidden_disturbance(signals, fitted, first_onset)
     estimates, ringing = fitted.estimates()
     voting = worth_a_vote(estimates)
@@ -81,7 +53,7 @@ def _votes(signals: Signals, fitted: SpanFit, first_onset: int | None, before: B
         return LocalFit("quiet")
     if not voting.any():
         return LocalFit("too_uncertain")
-    estimates[:, MODEL_HOLDS] = 1 / (1 + _misfits(signals, fitted, estimates, first_onset, before))
+    estimates[:, MODEL_HOLDS] = 1 / (1 + _misfits(signals, fitted, estimates, first_onset))
     votes = estimates[voting]
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]
     return LocalFit(
@@ -91,7 +63,7 @@ def _votes(signals: Signals, fitted: SpanFit, first_onset: int | None, before: B
 
 def _span_after(signals: Signals, onset: int | None) -> slice | None:
     calm = 0 if onset is None else onset + tuning.AFTER_ONSET
-    return signals.known(max(calm, signals.window_start), signals.end, SHORTEST - signals.to_come)
+    return signals.known(max(calm, signals.window_start), signals.end, SHORTEST)
 
 
 def _past_hidden_disturbance(
@@ -116,9 +88,7 @@ def _past_hidden_disturbance(
     return whole, onset
 
 
-def _misfits(
-    signals: Signals, fitted: SpanFit, estimates: Floats, onset: int | None, fit_before: Before
-) -> Floats:
+def _misfits(signals: Signals, fitted: SpanFit, estimates: Floats, onset: int | None) -> Floats:
     """For each mode, the worse of how it drifts and how it disagrees with what came before."""
     ringdown = fitted.ringdown
     misfits = check.drift_misfits(ringdown, tuning.NEEDED_DRIFT)
@@ -126,7 +96,7 @@ def _misfits(
         with_lead = signals.spectrum(span, fitted.blends)
         guesses = signals.guesses(span, fitted.blends, struck=True)
         misfits = np.maximum(misfits, check.lead_misfits(ringdown, with_lead, guesses))
-    if onset is not None and (before := fit_before(onset)):
+    if onset is not None and (before := _fit_before(signals, onset)):
         earlier = before.estimates()[0], before.ringdown.spectrum.span_s
         misfits = np.maximum(
             misfits, check.tone_misfits(estimates, ringdown.spectrum.span_s, *earlier)

@@ -1,7 +1,6 @@
 """All that an area says about one window: questions 1 to 3, asked in turn."""
 
 from dataclasses import replace
-from functools import partial
 
 import numpy as np
 
@@ -10,9 +9,8 @@ from swingwatch.estimator.area.algebra import middle
 from swingwatch.estimator.area.conditioning import PLAUSIBLE_HZ, Conditioned, condition
 from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.detection.kinds import Classifier
-from swingwatch.estimator.area.draft import LAST_SAMPLES, Draft
 from swingwatch.estimator.area.energy_flow import energy_flows
-from swingwatch.estimator.area.local import draft_of, fit_conditioned
+from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.model import LocalFit
 from swingwatch.estimator.tuning.detection import (
     DEFAULT_AMBIENT_MHZ,
@@ -32,19 +30,12 @@ class Monitor:
     def __init__(self, stored_levels: bytes = b"") -> None:
         self.detector = Detector(stored_levels)
         self._classifier = Classifier()
-        self.is_quiet = True  # in the last window, so the next will hardly need a draft
-        self._drafted: tuple[bytes, Draft | None] | None = None  # from which samples
-
-    def prepare(self, samples: Floats) -> None:
-        """Drafts the coming window, whose last samples are still missing. It saves time alone."""
-        self._drafted = _drafted_part(samples), draft_of(samples)
 
     def observe(self, end: int, samples: Floats, terminals: Terminals | None) -> LocalFit | None:
         """Both are for the window with its lead. None: too little data."""
         if (conditioned := condition(samples)) is None:
             return None
-        fit = fit_conditioned(conditioned, partial(self._draft, samples))
-        self.is_quiet = fit.state == "quiet"
+        fit = fit_conditioned(conditioned)
         seen_swings, stirred = self.detector.look(
             end, conditioned, terminals, fit.state == "disturbance_in_progress"
         )
@@ -55,16 +46,6 @@ class Monitor:
         return replace(
             fit, swings=swings, stirred=stirred, means_hz=_means_hz(samples), flows=flows
         )
-
-    def _draft(self, samples: Floats) -> Draft | None:
-        """A late frame, or a revision of another window, must not get the prepared one."""
-        if self._drafted and self._drafted[0] == _drafted_part(samples):
-            return self._drafted[1]
-        return draft_of(samples)
-
-
-def _drafted_part(samples: Floats) -> bytes:
-    return samples[:, :-LAST_SAMPLES].tobytes()
 
 
 def _has_moved(conditioned: Conditioned) -> bool:

@@ -26,14 +26,6 @@ def refine(spectrum: SpanSpectrum, guesses: Complexes, onset_ago_s: float | None
     return ringdown
 
 
-def resume(ringdown: Ringdown) -> None:
-    """After a refined fit has been given more samples, which may show a mode that it lacked."""
-    if born := order.missing_mode(ringdown):
-        _pass(ringdown, tuning.NEEDED_SOUGHT, born)
-        _seek_modes(ringdown)
-    settle(ringdown, 1)
-
-
 def settle(ringdown: Ringdown, least_passes: int) -> None:
     """Prunes strictly: by now a weak pole is more likely to be taking up a neighbour's noise."""
     while True:

@@ -47,12 +47,11 @@ class SpanFit:
 class Signals:
     """The conditioned samples of a window and its lead. Times are steps from the lead's start."""
 
-    def __init__(self, conditioned: Conditioned, to_come: int = 0) -> None:
-        """`to_come` is how many of the window's last steps are left out."""
-        self._conditioned, self.sensors, self.to_come = conditioned, conditioned.sensors, to_come
+    def __init__(self, conditioned: Conditioned) -> None:
+        self._conditioned = conditioned
         self.steps = to_steps(conditioned.deviations_hz)
         self.end = self.steps.shape[1]
-        self.window_start = max(self.end + to_come - WINDOW_S * STEP_HZ, 0)
+        self.window_start = max(self.end - WINDOW_S * STEP_HZ, 0)
         self._holes = np.zeros(self.end, np.bool_)
         self.spoilt = self._holes  # steps that draw on a hole
         if conditioned.holes.any():
@@ -66,11 +65,6 @@ class Signals:
         sizes_mhz = np.abs((glances @ METERS).view(np.complex128)).max(1)
         ambient_mhz = tuning.AMBIENT_RANGE * sizes_mhz.min() + 1000 * NOTHING_HZ
         return bool(sizes_mhz.max() > min(tuning.LEAST_SWING_MHZ, ambient_mhz))
-
-    def rings(self, span: slice) -> bool:
-        """Whether a fit with no onset would have anything to start from."""
-        blends, _ = blends_of(self.steps[:, _lagged(span)], self._conditioned.weights)
-        return len(self.guesses(span, blends, struck=False)) > 0
 
     def known(self, first: int, beyond: int, least: int) -> slice | None:
         """These steps without the holes at their ends. None if under `least` are known."""

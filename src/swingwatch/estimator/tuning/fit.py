@@ -33,7 +33,6 @@ FASTEST_DECAY_PER_S = 2.5
 SETTLED = 0.9  # standard errors that a last step may be
 FREE_PASSES, SEEKING_PASSES, FINAL_PASSES = 3, 20, 8  # the last two are limits
 BIRTHS = 4  # modes that may be added to the guesses
-NOISIER = 2.0  # a draft is dropped if the window's last samples raise its noise by more
 
 # The model's order. The chi-squared that a pole needs: with free phases or to be born, while
 # modes are sought, and in the end. The last was set on the ANDES and TOPS cases too.

@@ -68,7 +68,7 @@ class Archive:
             for store, description in descriptions.items()
         }
         spans = merged(span for spans in known.values() for span in spans)
-        if self._doubt(descriptions):
+        if doubt := self._doubt(descriptions):
             message = f"area {area} may have acknowledged more than can be shown: {doubt}"
             raise UncertainRanges(message, in_seconds(spans))
         await self._write_back(area, spans, known)

@@ -22,10 +22,11 @@ kept only if its samples are, byte for byte, the start of the final ones. So the
 | Field ringdowns found, of 15 | 14 | 11 | 13 |
 | Controls answered of 1,041, seeds 21 to 24 | 876 | | 866 |
 | Eight traps, seed 24: wrong | 3 | | 18, of which 16 in `tone_on_mode` |
+| `tone_on_mode`, seeds 25 and 26: wrong | 3 | | 3 |
 
 The last column's delays are of three grids, and the others' of one. It was chosen on seed 21 and the field cases.
 
-**One stage stays.** Even the last design answered about 1% fewer modes, and its wrong modes in `tone_on_mode` are not explained.
+**One stage stays.** Even the last design answered about 1% fewer modes, and its wrong modes on seed 24, though two more seeds did not repeat them, are not explained.
 A tenth of a second is not worth that. Its code is in commit 38078a7.
 
 ## Wrong guesses

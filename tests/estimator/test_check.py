@@ -96,3 +96,21 @@ def test_a_second_disturbance_in_a_gap_is_fitted(again_s, gap_s):
     assert holds(estimates).sum() >= 8
     assert np.median(estimates[:, DAMPING_PCT]) == pytest.approx(2.5, abs=0.7)
     assert misleads(estimates, 2.5).sum() <= 1
+
+
+def test_a_disturbance_just_after_the_samples_begin_does_not_fail_the_model():
+    time_s = np.arange(-6 * 30, 22 * 30) / 30
+    since_s = np.maximum(time_s - 1, 0)
+    holds = []
+    for seed in range(8):
+        rng = np.random.default_rng(seed)
+        swing_hz = sum(
+            size_hz
+            * np.exp(-pct / 100 * 2 * np.pi * hz * since_s)
+            * np.sin(2 * np.pi * hz * since_s)
+            for hz, pct, size_hz in ((0.38, 5, 0.02), (0.72, 3.5, rng.uniform(-0.01, 0.01)))
+        )
+        samples = 60 + swing_hz + rng.normal(0, 2e-4, (1, len(time_s)))
+        samples[:, time_s <= 0] = np.nan
+        holds += fit_window(samples).modes[:, MODEL_HOLDS].tolist()
+    assert len(holds) >= 8 and np.mean(np.array(holds) > 0.5) > 0.9

@@ -92,7 +92,10 @@ def _misfits(signals: Signals, fitted: SpanFit, estimates: Floats, onset: int | 
     """For each mode, the worse of how it drifts and how it disagrees with what came before."""
     ringdown = fitted.ringdown
     misfits = check.drift_misfits(ringdown, tuning.NEEDED_DRIFT)
-    if onset is None and (span := signals.known(BLIND, signals.end, SHORTEST)):
+    first = int(signals.spoilt.argmin())  # a recording, or a restart, may begin within the lead
+    if onset is None and (
+        span := signals.known(min(first + BLIND, fitted.span.start), signals.end, SHORTEST)
+    ):
         with_lead = signals.spectrum(span, fitted.blends)
         guesses = signals.guesses(span, fitted.blends, struck=True)
         misfits = np.maximum(misfits, check.lead_misfits(ringdown, with_lead, guesses))

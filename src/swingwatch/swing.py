@@ -1,0 +1,20 @@
+"""What "the same swing" and "poorly damped" mean, for every part that uses those words."""
+
+import numpy as np
+
+from swingwatch.arrays import Floats
+
+POORLY_DAMPED_PCT = 3.0  # a swing with less damping is poorly damped: the default emergency level
+WELL_DAMPED_PCT = 5.0  # one with less than this is not well damped: the default alert level
+
+# A frequency read from 20 s without a model is this uncertain, and real swings wander.
+SAME_SWING_HZ, SAME_SWING_SHARE = 0.03, 0.04
+
+
+def same_swing(one_hz: float, other_hz: float) -> bool:
+    return abs(one_hz - other_hz) <= max(SAME_SWING_HZ, SAME_SWING_SHARE * min(one_hz, other_hz))
+
+
+def same_swing_up_to_hz(hz: Floats) -> Floats:
+    """For each frequency, the highest one that is the same swing."""
+    return hz + np.maximum(SAME_SWING_HZ, SAME_SWING_SHARE * hz)

@@ -29,7 +29,7 @@ def sightings(detector, mhz, ends):
     """Without the fit, which is most of a window's cost."""
     for end in ends:
         samples = 60 + mhz[:, (end - 28) * RATE_HZ : end * RATE_HZ] / 1000
-        found, _ = detector.look(end, condition(samples), None, disturbed=False)
+        found, _ = detector.look(end, condition(samples), None, lambda: False)
         yield [sighting.hz for sighting in found]
 
 

@@ -41,7 +41,7 @@ SWING = np.dtype(
 )
 Swings = NDArray[np.void]
 
-State = Literal["ringdown", "quiet", "disturbance_in_progress", "too_uncertain"]
+State = Literal["ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded"]
 
 
 class PredictionProblem(Protocol):
@@ -66,6 +66,8 @@ class LocalFit:
     stirred: bool = False  # something is above the ambient level, swing or not
     means_hz: tuple[float, float] = (np.nan, np.nan)  # its frequency in two stretches, for islands
     flows: list[SwingFlows] = field(default_factory=list)  # of energy, at the swings' frequencies
+    repeated: bool = False  # the votes are the last window's, which this one bore out
+    unwatched: int = 0  # sensors that gave too few usable samples to show a swing
 
 
 def model_holds(estimates: Floats) -> Flags:

@@ -1,5 +1,6 @@
 """An area's report on the wire, and every area's report as one validated table."""
 
+import struct
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Self
@@ -27,7 +28,8 @@ from swingwatch.estimator.model import (
 )
 
 REPORT_FORMAT = 2
-STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain")
+STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded")
+STIRRED, REPEATED = 1, 2  # the bits of a report's flags
 MAX_DAMPING_PCT, MAX_ERROR_PCT, MAX_AMPLITUDE_MHZ = 60.0, 100.0, 1e4
 # What a swing's fields may hold. An honest area's are clipped to these, so none is ever dropped.
 SWING_LIMITS = {
@@ -50,12 +52,16 @@ REPORT = np.dtype(
     [
         ("format", "u1"),
         ("state", "u1"),
-        ("stirred", "u1"),
+        ("flags", "u1"),
         ("means_hz", "<f4", (2,)),
         ("modes", "<f4", (MAX_LOCAL_MODES, COLUMNS)),
         ("swings", SWING, (MAX_SWINGS,)),
     ]
 )
+# This may come next, and then the flows. Its mark is a byte that never starts those. It is left
+# out if all sensors were watched, as release 0.3.0 reads no flows that follow it.
+UNWATCHED, UNWATCHED_MARK = struct.Struct("<cH"), b"\xc1"
+MAX_UNWATCHED = 0xFFFF
 
 
 def in_range(rows: Floats) -> Flags:
@@ -84,7 +90,8 @@ def encode_report(fit: LocalFit) -> bytes:
     """An honest report is always valid."""
     report = np.zeros(1, REPORT)
     report["format"], report["state"] = REPORT_FORMAT, STATES.index(fit.state)
-    report["stirred"], report["means_hz"] = fit.stirred, fit.means_hz
+    report["flags"] = STIRRED * fit.stirred | REPEATED * fit.repeated
+    report["means_hz"] = fit.means_hz
     if len(fit.modes):
         rounded = fit.modes.astype(np.float32).astype(np.float64)
         kept = rounded[in_range(rounded)][:MAX_LOCAL_MODES]
@@ -95,7 +102,20 @@ def encode_report(fit: LocalFit) -> bytes:
             swings[name] = swings[name].clip(*limits)
         swings = swings[_swings_in_range(swings)]
         report["swings"][0, : len(swings)] = swings
-    return report.tobytes() + encode_flows(fit.flows)
+    unwatched = UNWATCHED.pack(UNWATCHED_MARK, min(fit.unwatched, MAX_UNWATCHED))
+    return report.tobytes() + (unwatched if fit.unwatched else b"") + encode_flows(fit.flows)
+
+
+def flows_of(report: bytes) -> bytes:
+    return _split_tail(report)[1]
+
+
+def _split_tail(report: bytes) -> tuple[int, bytes]:
+    """What follows the fixed part: the count of unwatched sensors, and the flows."""
+    tail = report[REPORT.itemsize :]
+    if tail.startswith(UNWATCHED_MARK) and len(tail) >= UNWATCHED.size:
+        return UNWATCHED.unpack_from(tail)[1], tail[UNWATCHED.size :]
+    return 0, tail
 
 
 def is_foreign(report: bytes) -> bool:
@@ -104,7 +124,7 @@ def is_foreign(report: bytes) -> bool:
 
 
 def has_report_size(report: bytes) -> bool:
-    return REPORT.itemsize <= len(report) <= REPORT.itemsize + MAX_FLOW_BYTES
+    return REPORT.itemsize <= len(report) <= REPORT.itemsize + UNWATCHED.size + MAX_FLOW_BYTES
 
 
 @dataclass(frozen=True)
@@ -118,6 +138,8 @@ class LocalEstimates:
     swings: Swings  # [area, slot]; all 0 in an unused slot
     stirred: Flags
     means_hz: Floats  # [area, stretch]; NaN if unknown
+    repeated: Flags
+    unwatched: Ints  # sensors
 
     @classmethod
     def read(cls, roster: list[int], reports: Mapping[int, bytes]) -> Self:
@@ -135,13 +157,17 @@ class LocalEstimates:
         means_hz[~(valid[:, None] & (abs(means_hz) < MAX_MEAN_HZ))] = np.nan
         heard = np.array([area in reports for area in roster], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
-        stirred = valid & (table["stirred"] > 0)
-        return cls(valid, heard & ~valid, states, modes, swings, stirred, means_hz)
+        stirred, repeated = (valid & (table["flags"] & bit > 0) for bit in (STIRRED, REPEATED))
+        unwatched = valid * np.array([_split_tail(reports.get(a, b""))[0] for a in roster], int)
+        return cls(
+            valid, heard & ~valid, states, modes, swings, stirred, means_hz, repeated, unwatched
+        )
 
     def unknown(self, hostile: int) -> int:
         """Honest votes that may be missing. No honest area sends a malformed report."""
         malformed = int(self.malformed.sum())
-        return int((~self.valid).sum()) - (malformed if malformed <= hostile else 0)
+        missing = int((~self.valid).sum()) + self.in_state("overloaded")
+        return missing - (malformed if malformed <= hostile else 0)
 
     def in_state(self, *states: str) -> int:
         return sum(int((self.states == STATES.index(state)).sum()) for state in states)

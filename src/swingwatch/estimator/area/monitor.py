@@ -1,10 +1,12 @@
 """All that an area says about one window: questions 1 to 3, asked in turn."""
 
+from collections.abc import Callable
 from dataclasses import replace
+from functools import cache
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, Terminals, hann
+from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Floats, Terminals, hann
 from swingwatch.estimator.area.algebra import middle
 from swingwatch.estimator.area.conditioning import PLAUSIBLE_HZ, Conditioned, condition
 from swingwatch.estimator.area.detection.detector import Detector
@@ -22,6 +24,7 @@ from swingwatch.estimator.tuning.detection import (
 MEAN_TAPER = hann(MEAN_S * RATE_HZ)
 MEAN_TAPER /= MEAN_TAPER.sum()
 MEAN_SENSORS = 16
+CALM_FIT_S = 10  # all areas fit the same calm windows, so that their votes can certify a mode
 
 
 class Monitor:
@@ -30,21 +33,37 @@ class Monitor:
     def __init__(self, stored_levels: bytes = b"") -> None:
         self.detector = Detector(stored_levels)
         self._classifier = Classifier()
+        self._voted_end = 0
 
-    def observe(self, end: int, samples: Floats, terminals: Terminals | None) -> LocalFit | None:
-        """Both are for the window with its lead. None: too little data."""
+    def observe(
+        self,
+        end: int,
+        samples: Floats,
+        terminals: Terminals | None,
+        fit: Callable[[Conditioned], LocalFit] = fit_conditioned,
+    ) -> LocalFit | None:
+        """Samples and terminals are for the window with its lead. None: too little data.
+
+        `fit` is called once at most, and seldom while the grid is calm.
+        """
         if (conditioned := condition(samples)) is None:
             return None
-        fit = fit_conditioned(conditioned)
+        fitted = cache(lambda: fit(conditioned))
         seen_swings, stirred = self.detector.look(
-            end, conditioned, terminals, fit.state == "disturbance_in_progress"
+            end, conditioned, terminals, lambda: fitted().state == "disturbance_in_progress"
         )
-        swings = self._classifier.swings(end, seen_swings, fit.modes)
-        if not (stirred or seen_swings or len(fit.modes) or _has_moved(conditioned)):
-            fit = LocalFit("quiet")  # what the fit took for an onset moved nothing above ambient
+        found = LocalFit("quiet")
+        moves = stirred or seen_swings or _has_moved(conditioned)
+        # A fit can find a fainter mode than detection does.
+        is_due = end % CALM_FIT_S == 0 or end <= self._voted_end + STEP_S
+        if moves or (is_due and len(fitted().modes)):
+            found = fitted()
+        if len(found.modes):
+            self._voted_end = max(self._voted_end, end)
+        swings = self._classifier.swings(end, seen_swings, found.modes)
         flows = energy_flows(terminals, swings["hz"].tolist())
         return replace(
-            fit, swings=swings, stirred=stirred, means_hz=_means_hz(samples), flows=flows
+            found, swings=swings, stirred=stirred, means_hz=_means_hz(samples), flows=flows
         )
 
 

@@ -3,7 +3,7 @@
 A bank of filters says where to look, spectra place each swing, and its envelope gives the trend.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import msgspec
@@ -61,7 +61,11 @@ class Detector:
         self._untaught: list[BankReading] = []
 
     def look(
-        self, end: int, conditioned: Conditioned, terminals: Terminals | None, disturbed: bool
+        self,
+        end: int,
+        conditioned: Conditioned,
+        terminals: Terminals | None,
+        is_disturbed: Callable[[], bool],
     ) -> tuple[list[SeenSwing], bool]:
         """The swings, and whether anything was above ambient in the window's later half.
 
@@ -74,7 +78,7 @@ class Detector:
         slow_view = self._slow.view(view, end, is_new)
         fast = BankReading(view, self._levels[0], channels, (HANDOVER_HZ, SWING_BAND_HZ[1]))
         slow = BankReading(slow_view, self._levels[1], channels, (SWING_BAND_HZ[0], HANDOVER_HZ))
-        if is_new and disturbed and fast.is_stirred:
+        if is_new and fast.is_stirred and is_disturbed():
             self._disturbed_end = end
         calm_s = abs(end - self._disturbed_end)
         found: list[SeenSwing] = []

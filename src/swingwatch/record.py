@@ -66,8 +66,18 @@ class Withheld(Struct, kw_only=True):
     source: Source | None = None
 
 
+class Claim(Struct, frozen=True):
+    """One area's own figures for a swing, of the kind that its notice has."""
+
+    area: int
+    frequency_hz: float
+    amplitude_mhz: float
+    amplitude_mw: float | None = None
+    over_ambient: float | None = None
+
+
 class Notice(Struct, kw_only=True):
-    """A swing that areas report, whether or not any model fits it."""
+    """A swing that areas report as this kind or a graver one, whether or not any model fits it."""
 
     kind: NoticeKind
     frequency_hz: float
@@ -83,7 +93,8 @@ class Notice(Struct, kw_only=True):
     over_ambient: float | None = None  # its amplitude, over that of the areas' ambient swings
     witnesses: int
     confirmed: bool = False  # more areas report it than may lie
-    areas: list[int] = []  # largest first; all of them, unless it is a confirmed swing
+    areas: list[int] = []  # largest first; all of them, but five of a confirmed `oscillating` swing
+    claims: list[Claim] = []  # of a warning: those that the confirmed figures do not cover
     source_areas: list[int] = []
     source: Source | None = None
 
@@ -117,6 +128,7 @@ class Record(Struct, kw_only=True):
     contributing: list[int] = []
     excluded: list[Exclusion] = []
     silent: list[int] = []
+    unwatched_sensors: int | None = None  # in the areas that are not silent, by their own count
     solver: Solver | None = None
     decided_at: float | None = None  # cluster time, in Unix seconds
     # The ledger sets these two when it appends.

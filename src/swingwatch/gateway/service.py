@@ -19,6 +19,7 @@ from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.health import NOT_ANSWERING, ClusterHealth
 from swingwatch.gateway.history.alarm_copy import AlarmCopy
 from swingwatch.gateway.history.database import Database
+from swingwatch.gateway.history.digest import Digest
 from swingwatch.gateway.history.event_index import EventIndex
 from swingwatch.gateway.history.retention import keep_retaining
 from swingwatch.gateway.overdue import STALE_S
@@ -47,6 +48,7 @@ class Gateway:
         self.health = ClusterHealth(context, self.feed, archive, self.coordinators)
         self.database = Database(context.data_dir / "history.sqlite")
         self.events = EventIndex(self.feed, self.database)
+        self.digest = Digest(self.feed, self.database)
         self.waveforms = WaveformReader(archive)
         self.reporter = Reporter(context, self.feed, self.waveforms)
         self._alarm_copy = AlarmCopy(self.database)
@@ -60,6 +62,7 @@ class Gateway:
                 tasks.create_task(self.health.run(self.database))
                 tasks.create_task(self._keep_running("alarms", self._run_alarms))
                 tasks.create_task(self._keep_running("events", self._run_events))
+                tasks.create_task(self._keep_running("baselines", self.digest.run))
                 if output := self.settings.c37:
                     run = partial(self._run_c37, output)
                     tasks.create_task(self._keep_running("C37.118 frames", run))

@@ -37,15 +37,23 @@ class Waveforms:
     stations_hz: dict[str, Floats] = field(default_factory=dict)
     lines_mw: dict[str, Floats] = field(default_factory=dict)
     is_whole: bool = True  # false if acknowledged samples could not be had
+    # All that the area has, each with its place. MOST_TRACES are kept, from the first asked for.
+    station_places: dict[str, int] = field(default_factory=dict)
+    line_places: dict[str, int] = field(default_factory=dict)
+    first_station: int = 0
+    first_line: int = 0
 
 
 class WaveformReader:
     def __init__(self, archive: Archive) -> None:
         self._archive, self._turns = archive, asyncio.Semaphore(AT_ONCE)
 
-    async def read(self, area: int, from_s: int, to_s: int) -> Waveforms:
+    async def read(
+        self, area: int, from_s: int, to_s: int, first_station: int = 0, first_line: int = 0
+    ) -> Waveforms:
         """Raises ArchiveUnavailable, or UserError if its frames cannot be drawn."""
         read = Waveforms(area, from_s, np.full((to_s - from_s) * RATE_HZ, np.nan))
+        read.first_station, read.first_line = first_station, first_line
         for start_s in range(from_s, to_s, PIECE_S):
             end_s = min(to_s, start_s + PIECE_S)
             async with self._turns:
@@ -117,18 +125,24 @@ def _decode_into(read: Waveforms, runs: list[RawRun], from_s: int, to_s: int) ->
     inner = slice(EDGE_S * RATE_HZ, -EDGE_S * RATE_HZ)
     place = slice((from_s - read.start_s) * RATE_HZ, (to_s - read.start_s) * RATE_HZ)
 
-    def put(traces: dict[str, Floats], row_names: Sequence[str], rows: Floats) -> None:
-        for name, row in zip(_distinct(row_names), rows, strict=True):
-            if name not in traces and len(traces) < MOST_TRACES:
-                traces[name] = np.full(len(read.frequency_hz), np.nan)
-            if name in traces:
+    def put(
+        traces: dict[str, Floats],
+        places: dict[str, int],
+        first: int,
+        named: Sequence[str],
+        rows: Floats,
+    ) -> None:
+        for name, row in zip(_distinct(named), rows, strict=True):
+            if first <= places.setdefault(name, len(places)) < first + MOST_TRACES:
+                if name not in traces:
+                    traces[name] = np.full(len(read.frequency_hz), np.nan)
                 traces[name][place] = row[inner]
 
     known = np.isfinite(samples_hz[:, inner]).any(axis=0)
     read.frequency_hz[place][known] = np.nanmedian(samples_hz[:, inner][:, known], axis=0)
-    put(read.stations_hz, names, samples_hz)
+    put(read.stations_hz, read.station_places, read.first_station, names, samples_hz)
     if terminals := buffer.terminals(*padded):
-        put(read.lines_mw, terminals.names, terminals.mw)
+        put(read.lines_mw, read.line_places, read.first_line, terminals.names, terminals.mw)
 
 
 def _distinct(names: Sequence[str]) -> list[str]:

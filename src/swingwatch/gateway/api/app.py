@@ -12,6 +12,7 @@ from swingwatch.errors import UserError
 from swingwatch.gateway.api import (
     alarms,
     areas,
+    baselines,
     events,
     metrics,
     openapi,
@@ -44,7 +45,10 @@ HEADERS = {
     "Server": "swingwatch",
     "X-Content-Type-Options": "nosniff",
 }
-ROUTED = (stream, windows, areas, roster, overview, alarms, events, spreadsheets, metrics, openapi)
+ROUTED = (
+    *(stream, windows, areas, roster, overview, alarms, events),
+    *(baselines, spreadsheets, metrics, openapi),
+)
 BACKLOG = 2048
 IDLE_S = 75.0
 SHUTDOWN_S = 0.2

@@ -10,6 +10,7 @@ from aiohttp import web
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.alarms.book import Shelved
+from swingwatch.gateway.api.baselines import Baselines
 from swingwatch.gateway.api.common import answer
 from swingwatch.gateway.history.node_changes import NodeChange
 from swingwatch.gateway.overdue import Overdue
@@ -32,7 +33,7 @@ async def openapi(request: web.Request) -> web.Response:
 
 @cache
 def _description() -> bytes:
-    served = (Record, Overdue, AlarmEvent, Shelved, Event, NodeChange, Row, Error)
+    served = (Record, Overdue, AlarmEvent, Shelved, Event, NodeChange, Row, Baselines, Error)
     _, schemas = msgspec.json.schema_components(served, ref_template=SCHEMA_PLACE)
     error = {"application/json": {"schema": {"$ref": SCHEMA_PLACE.format(name="Error")}}}
     return msgspec.json.encode(

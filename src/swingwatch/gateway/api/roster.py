@@ -19,6 +19,7 @@ from swingwatch.gateway.api.common import (
     parameter,
     span_of,
 )
+from swingwatch.gateway.area_states import EXCLUSIONS
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, MOST_TRACES, spread_over
 from swingwatch.phasor.quality import STATE_WORDS
 
@@ -26,6 +27,7 @@ routes = web.RouteTableDef()
 
 HZ_DECIMALS, MW_DECIMALS = 5, 2
 NAMES_FROM_S = 4
+MOST_SPELLS = 200
 
 
 @routes.get("/v1/areas")
@@ -53,7 +55,9 @@ async def sensors(request: web.Request) -> web.Response:
     ailing, names = dict(status.ailing), []
     with suppress(ArchiveUnavailable):
         now_s = int(gateway.clock.now_s())
-        names = list((await gateway.waveforms.read(area, now_s - NAMES_FROM_S, now_s)).stations_hz)
+        names = list(
+            (await gateway.waveforms.read(area, now_s - NAMES_FROM_S, now_s)).station_places
+        )
     is_whole = len(status.ailing) >= status.sensors - status.usable_sensors
     words = cast(dict[str, str], STATE_WORDS)
     rows = [{"name": n, "usable": False, "state": words.get(s, s)} for n, s in ailing.items()]
@@ -65,14 +69,25 @@ async def sensors(request: web.Request) -> web.Response:
     )
 
 
+@routes.get("/v1/areas/{area}/exclusions")
+async def exclusions(request: web.Request) -> web.Response:
+    digest = gateway_of(request).digest
+    spells = (await digest.exclusions(area_of(request)))[:MOST_SPELLS]
+    rows = [asdict(spell) | {"why": EXCLUSIONS.get(spell.reason)} for spell in spells]
+    return answer({"exclusions": rows, "lacking": await digest.lacking()})
+
+
 @routes.get("/v1/areas/{area}/waveforms")
 async def waveforms(request: web.Request) -> web.Response:
     area, (from_s, to_s) = area_of(request), span_of(request, parameter, LONGEST_SPAN_S)
     most_stations = parameter(request, "stations", MOST_TRACES, 0, MOST_TRACES)
+    most_lines = parameter(request, "lines", MOST_TRACES, 0, MOST_TRACES)
+    firsts = parameter(request, "first_station", 0), parameter(request, "first_line", 0)
     if from_s == to_s:
         raise Problem(400, "to must be after from")
-    read = await gateway_of(request).waveforms.read(area, from_s, to_s)
+    read = await gateway_of(request).waveforms.read(area, from_s, to_s, *firsts)
     stations = list(read.stations_hz.items())[:most_stations]
+    lines = list(read.lines_mw.items())[:most_lines]
     return answer(
         {
             "start": from_s,
@@ -80,7 +95,9 @@ async def waveforms(request: web.Request) -> web.Response:
             "whole": read.is_whole,
             "frequency_hz": _listed(read.frequency_hz, HZ_DECIMALS),
             "stations": [{"name": n, "frequency_hz": _listed(v, HZ_DECIMALS)} for n, v in stations],
-            "lines": [{"name": n, "mw": _listed(v, MW_DECIMALS)} for n, v in read.lines_mw.items()],
+            "lines": [{"name": n, "mw": _listed(v, MW_DECIMALS)} for n, v in lines],
+            "station_names": list(read.station_places),
+            "line_names": list(read.line_places),
         }
     )
 

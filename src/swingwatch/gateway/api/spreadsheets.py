@@ -52,14 +52,14 @@ async def export_alarms(request: web.Request) -> web.StreamResponse:
 async def _record_chunks(
     gateway: Gateway, series: Series, from_end: int, to_end: int
 ) -> AsyncGenerator[bytes]:
-    heading = _encode([RECORD_COLUMNS], "utf-8-sig")
+    heading = encode_rows([RECORD_COLUMNS], "utf-8-sig")
     next_from: int | None = from_end
     while next_from is not None:
         read = partial(gateway.feed.history, series, next_from, to_end, PAGE_RECORDS)
         entries, next_from = await (read() if heading else _patiently(read))
         records = (decode_record(entry.body) for entry in entries)
         standing = {record.window.end: record for record in records}.values()
-        yield heading + _encode(row for record in standing for row in _rows(gateway, record))
+        yield heading + encode_rows(row for record in standing for row in _rows(gateway, record))
         heading = b""
 
 
@@ -77,17 +77,17 @@ async def _patiently(read: Callable[[], Awaitable[T]]) -> T:
 async def _alarm_chunks(gateway: Gateway) -> AsyncGenerator[bytes]:
     await gateway.alarms.log.refresh()
     rows = [
-        (_utc(each.at), each.event, alarm.id, alarm.kind, alarm.level, alarm.text, by)
+        (utc(each.at), each.event, alarm.id, alarm.kind, alarm.level, alarm.text, by)
         for each in gateway.alarms.log.history
         for alarm, by in [(each.alarm, each.alarm.acknowledged_by)]
     ]
-    yield _encode([ALARM_COLUMNS, *rows], "utf-8-sig")
+    yield encode_rows([ALARM_COLUMNS, *rows], "utf-8-sig")
 
 
 def _rows(gateway: Gateway, record: Record) -> Iterator[Sequence[object]]:
     """One for each mode, withheld mode and notice, and one for a window that has none."""
     window = {
-        "end_utc": _utc(record.window.end),
+        "end_utc": utc(record.window.end),
         "end": record.window.end,
         "series": record.series,
         "version": record.version,
@@ -124,7 +124,7 @@ def _swing(
     }
 
 
-def _encode(rows: Iterable[Sequence[object]], encoding: str = "utf-8") -> bytes:
+def encode_rows(rows: Iterable[Sequence[object]], encoding: str = "utf-8") -> bytes:
     text = io.StringIO()
     csv.writer(text).writerows(map(_as_text, row) for row in rows)
     return text.getvalue().encode(encoding)
@@ -134,5 +134,5 @@ def _as_text(cell: object) -> object:
     return spreadsheet_text(cell) if isinstance(cell, str) else cell
 
 
-def _utc(time_s: float) -> str:
+def utc(time_s: float) -> str:
     return datetime.fromtimestamp(time_s, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")

@@ -28,6 +28,11 @@ CREATE TABLE IF NOT EXISTS alarm_events (
     id TEXT UNIQUE, alarm TEXT, raised_at REAL, ended_at REAL, body BLOB);
 CREATE INDEX IF NOT EXISTS alarm_events_by_alarm ON alarm_events (alarm);
 CREATE TABLE IF NOT EXISTS node_changes (body BLOB);
+CREATE TABLE IF NOT EXISTS periods (start INTEGER PRIMARY KEY, readings BLOB);
+CREATE TABLE IF NOT EXISTS exclusions (
+    area INTEGER, reason TEXT, first INTEGER, last INTEGER, windows INTEGER);
+CREATE INDEX IF NOT EXISTS exclusions_by_area ON exclusions (area);
+CREATE INDEX IF NOT EXISTS exclusions_by_last ON exclusions (last);
 """
 
 

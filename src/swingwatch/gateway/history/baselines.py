@@ -1,0 +1,136 @@
+"""Each mode over days and weeks, beside its usual band.
+
+Modes are told apart here by frequency alone, from the whole month at once. A mode's number would
+not do: it changes whenever the frequency jumps, which is just when an engineer wants to compare.
+"""
+
+from collections.abc import Sequence
+from itertools import pairwise
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from swingwatch.arrays import Floats
+from swingwatch.config import NamedMode
+from swingwatch.gateway.history.digest import FIGURES, PERIOD_S, SERIES, Readings
+from swingwatch.record import SAME_MODE_HZ, Series
+
+DAY_S = 24 * 3600
+STEP_S_BY_DAYS = {1: PERIOD_S, 7: 3600, 30: 4 * 3600}
+USUAL_PERCENTILES = (10, 90)
+LEAST_USUAL_PERIODS = 12
+MOST_MODES = 12
+BIN_HZ = SAME_MODE_HZ / 6
+
+
+class Course(Struct):
+    """One figure of one mode. Each list has a value for each of its history's `starts`."""
+
+    median: list[float]
+    least: list[float]  # of the periods in the step, so that a short dip is not averaged away
+    most: list[float]
+    usual: tuple[float, float] | None  # holds 8 in 10 of the month's periods
+
+
+class History(Struct):
+    starts: list[int]  # of the steps that have a reading
+    periods: int  # of the month, with a reading
+    frequency_hz: Course
+    damping_pct: Course
+    amplitude_mhz: Course
+
+
+class Baseline(Struct):
+    name: str | None  # of the configured band
+    frequency_hz: float
+    from_hz: float  # the lowest and highest that it has had
+    to_hz: float
+    series: dict[Series, History]
+
+
+def baselines(
+    readings: Readings, named: Sequence[NamedMode], from_s: int, step_s: int
+) -> list[Baseline]:
+    """In order of frequency. `readings` are the whole month's, whatever span is asked for."""
+    modes: list[tuple[str | None, Readings]] = []
+    for band in named:
+        hz = readings["frequency_hz"]
+        is_inside = (band.from_hz <= hz) & (hz < band.to_hz)
+        modes += [(band.name, readings[is_inside])] * bool(is_inside.any())
+        readings = readings[~is_inside]
+    commonest = sorted(_told_apart(readings), key=len, reverse=True)[:MOST_MODES]
+    modes += [(None, own) for own in commonest]
+    found = [_baseline(name, own, from_s, step_s) for name, own in modes]
+    return sorted(found, key=lambda baseline: baseline.frequency_hz)
+
+
+def _told_apart(readings: Readings) -> list[Readings]:
+    """Splits them at each trough in how often a frequency is seen."""
+    if not len(readings):
+        return []
+    readings = readings[np.argsort(readings["frequency_hz"])]
+    bins = (readings["frequency_hz"] / BIN_HZ).astype(int)
+    kernel = np.hanning(2 * round(SAME_MODE_HZ / BIN_HZ) + 1)
+    density = np.convolve(np.bincount(bins), kernel)[len(kernel) // 2 :]
+    troughs = np.flatnonzero((density[:-2] > density[1:-1]) & (density[1:-1] <= density[2:])) + 1
+    peaks = [peak for peak in np.split(readings, np.searchsorted(bins, troughs)) if len(peak)]
+    modes = peaks[:1]
+    for lower, upper in pairwise(peaks):
+        is_one = _is_one_mode(modes[-1], upper) and _gap_hz(lower, upper) <= SAME_MODE_HZ
+        modes.append(np.concatenate([modes.pop(), upper]) if is_one else upper)
+    return modes
+
+
+def _gap_hz(lower: Readings, upper: Readings) -> float:
+    return float(upper["frequency_hz"][0] - lower["frequency_hz"][-1])
+
+
+def _is_one_mode(one: Readings, other: Readings) -> bool:
+    """A mode that is lower by day than by night makes two peaks, but seldom both at once."""
+    starts = np.unique(one["start"]), np.unique(other["start"])
+    return 2 * len(np.intersect1d(*starts)) < min(map(len, starts))
+
+
+def _baseline(name: str | None, readings: Readings, from_s: int, step_s: int) -> Baseline:
+    low_hz, middle_hz, high_hz = _listed(np.percentile(readings["frequency_hz"], (0, 50, 100)))
+    histories = {
+        series: _history(own, from_s, step_s)
+        for index, series in enumerate(SERIES)
+        if len(own := readings[readings["series"] == index])
+    }
+    return Baseline(name, middle_hz, low_hz, high_hz, histories)
+
+
+def _history(readings: Readings, from_s: int, step_s: int) -> History:
+    periods = len(np.unique(readings["start"]))
+    steps = readings["start"] // step_s * step_s
+    is_shown = steps + step_s > from_s
+    courses = [
+        Course(
+            *_by_step(steps[is_shown], readings[figure][is_shown]),
+            _usual(readings[figure]) if periods >= LEAST_USUAL_PERIODS else None,
+        )
+        for figure in FIGURES
+    ]
+    return History(np.unique(steps[is_shown]).tolist(), periods, *courses)
+
+
+def _by_step(
+    steps: NDArray[np.int64], values: Floats
+) -> tuple[list[float], list[float], list[float]]:
+    """The median, the least and the most in each step."""
+    order = np.lexsort((values, steps))
+    _, firsts, counts = np.unique(steps[order], return_index=True, return_counts=True)
+    ranked, lasts = values[order], firsts + counts - 1
+    medians = (ranked[(firsts + lasts) // 2] + ranked[(firsts + lasts + 1) // 2]) / 2
+    return _listed(medians), _listed(ranked[firsts]), _listed(ranked[lasts])
+
+
+def _usual(values: Floats) -> tuple[float, float]:
+    low, high = _listed(np.percentile(values, USUAL_PERCENTILES))
+    return low, high
+
+
+def _listed(values: Floats) -> list[float]:
+    return list(np.round(values.astype(float), 3).tolist())

@@ -1,0 +1,209 @@
+"""A month of the ledger in brief: the modes and exclusions of each ten minutes.
+
+A period's digest depends on its own records alone. So every gateway has the same ones, and one that
+has lost its disk works them out again, the newest first.
+"""
+
+import asyncio
+import logging
+from collections.abc import Collection, Iterable
+from itertools import groupby
+from sqlite3 import Connection
+from typing import NamedTuple, get_args
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from swingwatch.arrays import STEP_S
+from swingwatch.gateway.decoding import decode_record
+from swingwatch.gateway.feed import PAGE_RECORDS, Feed
+from swingwatch.gateway.history.database import Database
+from swingwatch.ledger.client import Entry, Unavailable
+from swingwatch.record import SAME_MODE_HZ, Exclusion, Series
+
+log = logging.getLogger(__name__)
+
+PERIOD_S = 600
+KEPT_S = 30 * 24 * 3600
+REVISED_WITHIN_S = 120
+UNSETTLED_RECORDS = 2 * (PERIOD_S + REVISED_WITHIN_S) // STEP_S  # of both series, with revisions
+LOOK_EVERY_S = 5.0
+RECORDS_OUT_S = 0.4  # after a window's end
+SERIES: tuple[Series, ...] = get_args(Series)
+FIGURES = ("frequency_hz", "damping_pct", "amplitude_mhz")
+# One mode in one period and one series, by the medians of its certified readings.
+READING = np.dtype([("start", "<i8"), ("series", "u1"), *((name, "<f4") for name in FIGURES)])
+
+Readings = NDArray[np.void]
+
+
+class Spell(Struct):
+    """An area's exclusion for one reason, from the first such window's end to the last's."""
+
+    reason: str
+    first: int
+    last: int
+    windows: int
+
+
+class _Brief(NamedTuple):
+    series: Series
+    end: int
+    modes: list[tuple[float, float, float]]  # as in FIGURES
+    excluded: list[Exclusion]
+
+
+class Digest:
+    def __init__(self, feed: Feed, database: Database) -> None:
+        self._feed, self._database = feed, database
+        self._first_start: int | None = None  # of the ledger's first period
+        self._unsettled: dict[tuple[Series, int], _Brief] = {}
+
+    async def run(self) -> None:
+        await self._feed.started.wait()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._follow())
+            tasks.create_task(self._keep_storing())
+
+    async def readings(self) -> Readings:
+        """Raises DiskTrouble."""
+        stored = await self._database.run(_stored_readings)
+        fresh = [_readings_of(start, briefs) for start, briefs in self._periods_beyond(stored)]
+        return np.concatenate([np.frombuffer(b"".join(stored.values()), READING), *fresh])
+
+    async def exclusions(self, area: int) -> list[Spell]:
+        """The newest first. Raises DiskTrouble."""
+        starts, spells = await self._database.run(_stored_spells, area)
+        for _, briefs in self._periods_beyond(starts):
+            spells += [spell for (of, _), spell in _spells_of(briefs).items() if of == area]
+        return sorted(_joined(spells), key=lambda spell: -spell.last)
+
+    async def lacking(self) -> list[tuple[int, int]]:
+        """The spans that the ledger holds and this gateway has yet to read. Raises DiskTrouble."""
+        spans: list[tuple[int, int]] = []
+        for start in await self._due():
+            from_s = spans.pop()[0] if spans and spans[-1][1] == start else start
+            spans.append((from_s, start + PERIOD_S))
+        return spans
+
+    def _periods_beyond(self, stored: Collection[int]) -> list[tuple[int, list[_Brief]]]:
+        briefs = sorted(self._unsettled.values(), key=lambda brief: brief.end)
+        periods = groupby(briefs, lambda brief: start_of(brief.end))
+        return [(start, list(group)) for start, group in periods if start not in stored]
+
+    async def _follow(self) -> None:
+        async for entry in self._feed.entries(max(0, self._feed.sequence - UNSETTLED_RECORDS)):
+            brief = _brief(entry)
+            self._unsettled[brief.series, brief.end] = brief
+            if len(self._unsettled) > UNSETTLED_RECORDS:
+                del self._unsettled[next(iter(self._unsettled))]
+            await asyncio.sleep(0)  # a backlog must not hold up the stream
+
+    async def _due(self) -> list[int]:
+        """The periods that can no longer change, and are not stored."""
+        newest_end = self._feed.last_window_end
+        if newest_end is None:
+            return []
+        first = max(start_of(newest_end - KEPT_S), self._first_start or 0)
+        settled = range(first, start_of(newest_end - REVISED_WITHIN_S), PERIOD_S)
+        return sorted(set(settled) - await self._database.run(_stored_starts))
+
+    async def _keep_storing(self) -> None:
+        first = await anext(self._feed.entries(0))
+        self._first_start = start_of(first.slot.end)
+        while True:
+            try:
+                for start in reversed(await self._due()):
+                    await self._database.run(_store, start, await self._read(start))
+            except Unavailable as error:
+                log.info("the baselines are waiting for the ledger: %s", error)
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _read(self, start: int) -> list[_Brief]:
+        """The standing version of each of the period's windows."""
+        standing: dict[tuple[Series, int], _Brief] = {}
+        last_end = start + PERIOD_S - 1
+        for series in SERIES:
+            from_end: int | None = start
+            while from_end is not None:
+                # Catching up must not slow a record on its way out.
+                await asyncio.sleep(max(0, RECORDS_OUT_S - self._feed.clock.now_s() % STEP_S))
+                page, from_end = await self._feed.history(series, from_end, last_end, PAGE_RECORDS)
+                standing |= {(series, brief.end): brief for brief in map(_brief, page)}
+        return list(standing.values())
+
+
+def start_of(time_s: int) -> int:
+    return time_s - time_s % PERIOD_S
+
+
+def _brief(entry: Entry) -> _Brief:
+    record = decode_record(entry.body)
+    natural = (mode for mode in record.modes if mode.kind == "natural")
+    modes = [(mode.frequency_hz, mode.damping_pct, mode.amplitude_mhz) for mode in natural]
+    return _Brief(record.series, record.window.end, modes, record.excluded)
+
+
+def _readings_of(start: int, briefs: list[_Brief]) -> Readings:
+    rows = []
+    for index, series in enumerate(SERIES):
+        if modes := sorted(mode for each in briefs if each.series == series for mode in each.modes):
+            figures = np.array(modes)
+            gaps = np.flatnonzero(np.diff(figures[:, 0]) > SAME_MODE_HZ / 2) + 1
+            rows += [(start, index, *np.median(one, axis=0)) for one in np.split(figures, gaps)]
+    return np.array(rows, READING)
+
+
+def _spells_of(briefs: Iterable[_Brief]) -> dict[tuple[int, str], Spell]:
+    spells: dict[tuple[int, str], Spell] = {}
+    for _, end, _, excluded in briefs:
+        for each in excluded:
+            spell = spells.setdefault((each.area, each.reason), Spell(each.reason, end, end, 0))
+            spell.first, spell.last = min(spell.first, end), max(spell.last, end)
+            spell.windows += 1
+    return spells
+
+
+def _joined(spells: list[Spell]) -> list[Spell]:
+    """Only windows with something to fit exclude, so a pause shorter than a period is no end."""
+    joined: list[Spell] = []
+    for spell in sorted(spells, key=lambda spell: (spell.reason, spell.first)):
+        if (
+            joined
+            and joined[-1].reason == spell.reason
+            and spell.first - joined[-1].last < PERIOD_S
+        ):
+            joined[-1].last = spell.last
+            joined[-1].windows += spell.windows
+        else:
+            joined.append(spell)
+    return joined
+
+
+def _store(connection: Connection, start: int, briefs: list[_Brief]) -> None:
+    readings = _readings_of(start, briefs).tobytes()
+    connection.execute("INSERT INTO periods VALUES (?, ?)", (start, readings))
+    connection.executemany(
+        "INSERT INTO exclusions VALUES (?, ?, ?, ?, ?)",
+        [
+            (area, s.reason, s.first, s.last, s.windows)
+            for (area, _), s in _spells_of(briefs).items()
+        ],
+    )
+    expired = (start_of(start - KEPT_S),)
+    connection.execute("DELETE FROM periods WHERE start < ?", expired)
+    connection.execute("DELETE FROM exclusions WHERE last < ?", expired)
+
+
+def _stored_starts(connection: Connection) -> set[int]:
+    return {start for (start,) in connection.execute("SELECT start FROM periods")}
+
+
+def _stored_readings(connection: Connection) -> dict[int, bytes]:
+    return dict(connection.execute("SELECT start, readings FROM periods"))
+
+
+def _stored_spells(connection: Connection, area: int) -> tuple[set[int], list[Spell]]:
+    select = "SELECT reason, first, last, windows FROM exclusions WHERE area = ?"
+    return _stored_starts(connection), [Spell(*row) for row in connection.execute(select, (area,))]

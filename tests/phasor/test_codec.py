@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from swingwatch.phasor.codec.configuration import (
+    Component,
     Configuration,
     Phasor,
     Station,
@@ -21,8 +22,8 @@ from swingwatch.phasor.codec.framing import (
 TIMES_S = 1_800_000_000 + np.arange(45) / 30
 
 
-def every_format(nominal_hz=60):
-    phasors = (Phasor("I1", is_current=True), Phasor("V1"))
+def every_format(nominal_hz=60, component=None):
+    phasors = (Phasor("I1", True, component=component), Phasor("V1", component=component))
     stations = (
         Station(f"S{code}", code, nominal_hz, code, phasors, ("MW",) * (code % 3), code % 2)
         for code in range(16)
@@ -49,7 +50,7 @@ def test_every_number_format_round_trips_in_one_frame(nominal_hz):
 
 @pytest.mark.parametrize("kind", [Kind.CFG1, Kind.CFG2, Kind.CFG3])
 def test_configuration_round_trips(kind):
-    sent = every_format(50)
+    sent = every_format(50, Component.PHASE_B if kind == Kind.CFG3 else None)
     assert decode_configuration(encode_configuration(sent, kind)) == sent
 
 
@@ -63,7 +64,7 @@ def test_cfg3_scales_and_turns_floating_point_phasors_too():
 
 
 def test_a_long_cfg3_is_sent_in_fragments_and_needs_them_all():
-    stations = tuple(Station(f"Подстанция {number} " + "x" * 200, number) for number in range(600))
+    stations = tuple(Station(f"Подстанция {n} " + "x" * 200, n, phasors=()) for n in range(600))
     sent = Configuration(1, stations)
     fragments = FrameSplitter().feed(encode_configuration(sent, Kind.CFG3))
     assert len(fragments) == 3

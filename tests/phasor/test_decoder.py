@@ -8,7 +8,7 @@ from support.pmu import ORIGIN_S, configuration, frames, run_of
 
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import ClockCheck
-from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.codec.configuration import Component, Phasor, encode_configuration
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, layout_of
 from swingwatch.phasor.codec.framing import (
     HEADER,
@@ -191,7 +191,7 @@ def under_one_checksum(body, room):
 @pytest.mark.parametrize("read_bytes", [1, 37, 10**6])
 @pytest.mark.parametrize("room", [50, 200])
 def test_cfg3_fragments_under_one_checksum(read_bytes, room):
-    config = configuration(stations=5)
+    config = configuration(stations=5, phasors=(Phasor(component=Component.POSITIVE),))
     sent = under_one_checksum(encode_configuration(config, Kind.CFG3)[16:-2], room)
     damaged = sent[:-9] + b"?" + sent[-8:]
     content, splitter = damaged + sent[:-20] + frames(config, 0, 1) + sent, FrameSplitter()

@@ -1,16 +1,13 @@
 import asyncio
 import socket
-from contextlib import asynccontextmanager, suppress
 
 import pytest
-from support.pmu import ORIGIN_S, Device, configuration, frames, free_port
+from support.pmu import Device, configuration, drained, frames, free_port, reading, until
 
-from swingwatch.config import Stream
 from swingwatch.phasor import streams
-from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.codec.configuration import Component, Phasor, encode_configuration
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, layout_of
 from swingwatch.phasor.codec.framing import Command
-from swingwatch.phasor.streams import StreamReader
 
 CONFIG = configuration()
 SECOND = frames(CONFIG, 0, 1)
@@ -20,36 +17,6 @@ SECOND = frames(CONFIG, 0, 1)
 def quick_polls(monkeypatch):
     monkeypatch.setattr(streams, "POLL_S", 0.005)
     monkeypatch.setattr(streams, "FIRST_RETRY_S", 0.005)
-
-
-@asynccontextmanager
-async def reading(*settings):
-    defaults = {"host": "127.0.0.1", "idcode": 7}
-    reader = StreamReader([Stream(**defaults | stream) for stream in settings])
-    task = asyncio.create_task(reader.run())
-    try:
-        yield reader
-    finally:
-        task.cancel()
-        with suppress(asyncio.CancelledError):
-            await task
-
-
-async def until(condition):
-    async with asyncio.timeout(20):
-        while not condition():
-            await asyncio.sleep(0.002)
-
-
-async def drained(reader, count):
-    runs = []
-
-    def enough():
-        runs.extend(reader.drain(ORIGIN_S + 1))
-        return sum(len(run.times_s) for run in runs) >= count
-
-    await until(enough)
-    return runs
 
 
 def content(runs):
@@ -69,7 +36,10 @@ async def test_the_handshake_needs_no_header_and_frames_come_back_as_sent(transp
     async with serving as port:
         async with reading({"port": port, "transport": transport}) as reader:
             await until(lambda: Command.START in device.commands)
-            assert device.commands[:2] == [Command.STOP, Command.SEND_CFG2]
+            assert device.commands == [Command.STOP] * (transport == "udp") + [
+                Command.SEND_CFG2,
+                Command.START,
+            ]
             device.send(SECOND)
             runs = await drained(reader, 30)
             assert content(runs) == SECOND
@@ -93,6 +63,18 @@ async def test_a_device_that_has_only_cfg3_is_asked_for_that(monkeypatch):
         await until(lambda: Command.START in device.commands)
         device.send(SECOND)
         assert content(await drained(reader, 30)) == SECOND
+
+
+async def test_cfg3_is_asked_for_where_a_station_has_a_choice_of_phasors():
+    kinds = Component.ZERO, Component.POSITIVE
+    currents = (Phasor(f"CH {n}", True, component=kind) for n, kind in enumerate(kinds, 2))
+    config = configuration(1, phasors=(Phasor("CH 1"), *currents))
+    device = Device(config, answers=[Command.SEND_CFG2, Command.SEND_CFG3])
+    async with device.on_tcp() as port, reading({"port": port}) as reader:
+        await until(lambda: Command.START in device.commands)
+        device.send(frames(config, 0, 1) + encode_configuration(config) + frames(config, 1, 2))
+        runs = await drained(reader, 60)
+    assert {layout_of(run.configuration).terminal_names for run in runs} == {("PMU 0/CH 3",)}
 
 
 async def test_a_device_that_never_answers_is_named_and_dialled_again(monkeypatch):

@@ -5,8 +5,16 @@ import pytest
 from support.pmu import ORIGIN_S, configuration, frames, run_of, swing
 
 from swingwatch.phasor.buffer import SampleBuffer
-from swingwatch.phasor.codec.configuration import Configuration, Phasor, Station
+from swingwatch.phasor.codec.components import main_voltage, metered_currents
+from swingwatch.phasor.codec.configuration import (
+    Configuration,
+    Phasor,
+    Station,
+    decode_configuration,
+    encode_configuration,
+)
 from swingwatch.phasor.codec.data import Layout
+from swingwatch.phasor.codec.framing import Kind
 
 PHASORS = Phasor("V1"), Phasor("I1", is_current=True, scale=0.05)
 VOLTS = 200e3
@@ -66,12 +74,44 @@ def test_a_stream_without_currents_has_no_terminals():
         ("VALPM VBLPM IAWPM I1WPM I1XPM", ["I1WPM", "I1XPM"]),
         ("V I_NORTH I_COAST", ["I_NORTH", "I_COAST"]),
         ("I1", []),
+        ("V I_MARIPOSA I_UNIT_4", ["I_MARIPOSA", "I_UNIT_4"]),
+        ("V1 I1 I2 I3", ["I1", "I2", "I3"]),
+        ("V I_CKT_A I_CKT_B", ["I_CKT_A", "I_CKT_B"]),
+        ("UL1 UL2 UL3 IL2 IL3 IL1", ["IL1"]),
+        ("VA IB1 IC1 IA1 IA2 IB2 IC2 I_SPARE", ["IA1", "IA2", "I_SPARE"]),
+        ("V I_NEG I_POS", ["I_POS"]),
     ],
 )
 def test_each_line_is_read_once(names, read):
     phasors = tuple(Phasor(name, name.startswith("I")) for name in names.split())
     layout = Layout(Configuration(1, (Station("S", 1, phasors=phasors),)))
     assert layout.terminal_names == tuple(f"S/{name}" for name in read)
+
+
+@pytest.mark.parametrize(
+    ("names", "read"), [("U0 U1 U2", 1), ("VB VC VA", 2), ("V2 V1", 1), ("VA VB VC V+", 3)]
+)
+def test_the_voltage_is_the_positive_sequence_or_else_phase_a(names, read):
+    assert main_voltage(tuple(map(Phasor, names.split()))) == read
+
+
+@pytest.mark.parametrize(
+    ("voltages", "currents", "read"),
+    [
+        ([0, 1, 2], [1, 1, 1], (1, [3, 4, 5])),
+        ([5, 6, 4], [5, 4, 6], (2, [4])),
+        ([5], [4, 5, 1], (0, [2])),
+        ([1], [4, 4, 1], (0, [1, 2])),
+        ([2], [1], (None, [])),
+        ([0], [0, 0], (0, [1, 2])),  # left unset
+    ],
+)
+def test_cfg3s_component_counts_whatever_the_name(voltages, currents, read):
+    sent = [Phasor(f"V{n}", False, component=code) for n, code in enumerate(voltages)]
+    sent += [Phasor(f"I{n}", True, component=code) for n, code in enumerate(currents, 1)]
+    frame = encode_configuration(configuration(1, phasors=tuple(sent)), Kind.CFG3)
+    phasors = decode_configuration(frame).stations[0].phasors
+    assert (main_voltage(phasors), metered_currents(phasors)) == read
 
 
 @pytest.mark.parametrize(("rate", "hz"), [(60, 29.3), (120, 59.3), (50, 24.0)])

@@ -2,14 +2,16 @@
 
 import asyncio
 import socket
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 import numpy as np
 
+from swingwatch.config import Stream
 from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
 from swingwatch.phasor.codec.data import Layout
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind, decode_command
 from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.streams import StreamReader
 
 ORIGIN_S = 1_800_000_000
 
@@ -100,3 +102,33 @@ def free_port(kind=socket.SOCK_DGRAM):
     with socket.socket(type=kind) as probe:
         probe.bind(("127.0.0.1", 0))
         return probe.getsockname()[1]
+
+
+@asynccontextmanager
+async def reading(*settings):
+    defaults = {"host": "127.0.0.1", "idcode": 7}
+    reader = StreamReader([Stream(**defaults | stream) for stream in settings])
+    task = asyncio.create_task(reader.run())
+    try:
+        yield reader
+    finally:
+        task.cancel()
+        with suppress(asyncio.CancelledError):
+            await task
+
+
+async def until(condition):
+    async with asyncio.timeout(20):
+        while not condition():
+            await asyncio.sleep(0.002)
+
+
+async def drained(reader, count):
+    runs = []
+
+    def enough():
+        runs.extend(reader.drain(ORIGIN_S + 1))
+        return sum(len(run.times_s) for run in runs) >= count
+
+    await until(enough)
+    return runs

@@ -3,6 +3,7 @@
 from collections import deque
 from itertools import groupby
 
+from swingwatch.phasor.codec.components import leaves_a_choice
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, Layout, layout_of
 from swingwatch.phasor.codec.framing import (
     FIRST_FRAGMENT,
@@ -44,6 +45,13 @@ class StreamDecoder:
     @property
     def held_frames(self) -> int:
         return len(self._held)
+
+    @property
+    def lacks_components(self) -> bool:
+        """Whether a CFG-3 frame would settle which phasors to read."""
+        if not self._layout or kind_of(self._configuration) == Kind.CFG3:
+            return False
+        return any(leaves_a_choice(s.phasors) for s in self._layout.configuration.stations)
 
     def feed(self, frames: list[bytes]) -> list[tuple[bytes, bytes]]:
         """Returns (configuration, data frames) pairs, oldest first."""
@@ -94,11 +102,20 @@ class StreamDecoder:
         except FrameError as error:
             self.error, self.wants_configuration = str(error), True
             return
+        if self._layout and not self.wants_configuration and self._says_less(configuration):
+            return
         self.error, self.wants_configuration = "", False
         changed = not self._layout or layout.configuration != self._layout.configuration
         if changed:  # a repeat differs in its timestamp only, and need not be stored again
             self._configuration, self._layout = configuration, layout
         self._release(layout, changed)
+
+    def _says_less(self, configuration: bytes) -> bool:
+        """Whether it is the CFG-2 form of the CFG-3 in use, as some devices send each minute."""
+        kinds = kind_of(configuration), kind_of(self._configuration)
+        return kinds == (Kind.CFG2, Kind.CFG3) and _outline(configuration) == _outline(
+            self._configuration
+        )
 
     def _release(self, layout: Layout, changed: bool) -> None:
         held, self._held = self._held, deque()
@@ -112,6 +129,13 @@ class StreamDecoder:
         doubtful = earlier[-1] + 1 if changed and earlier else 0
         self.undecodable_frames += doubtful
         self._batches.append((self._configuration, content[doubtful * layout.frame_bytes :]))
+
+
+def _outline(configuration: bytes) -> object:
+    """What CFG-2 and CFG-3 both say in the same way."""
+    own = layout_of(configuration).configuration
+    stations = [(s.idcode, s.format, len(s.phasors), s.change_count) for s in own.stations]
+    return own.rate, own.time_base, stations
 
 
 def _change_bits(layout: Layout, frames: bytes) -> list[bool]:

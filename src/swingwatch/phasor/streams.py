@@ -4,6 +4,7 @@ import asyncio
 import os
 import socket
 import time
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 
@@ -24,6 +25,7 @@ from swingwatch.phasor.transport import (
 SILENCE_S = 5.0  # without a data frame for this long, a stream is connected afresh
 ANSWER_S = 1.0  # before the configuration is asked for again. It doubles each time
 CONFIGURATION_S = 30.0  # a busy concentrator may take this long, and starts over on each connection
+COMMAND_GAP_S = 0.25  # pypmu drops two commands that it reads together
 POLL_S = 0.05  # during a handshake; and for UDP, where the kernel drops what does not fit
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.1, 2.0
 TROUBLE_SHOWN_S = 60.0
@@ -75,6 +77,7 @@ class _StreamLink:
         self._attention = asyncio.Event()
         self._failure: OSError | None = None
         self._outage = "not connected yet"
+        self._survives_cfg3 = True
         self._other_idcode: int | None = None
         self._heard_at = 0.0
         self._troubles: dict[str, float] = {}
@@ -138,24 +141,45 @@ class _StreamLink:
     async def _attend(self) -> None:
         """Raises OSError when the stream must be connected afresh."""
         self._heard_at = time.monotonic()
-        self._send(Command.STOP)
+        if self._port:  # it may still be sending to an earlier process
+            self._send(Command.STOP)
         while True:
             await self._fetch_configuration()
+            await self._fetch_components()
             self._send(Command.START)
             while not self._decoder.wants_configuration:
                 await self._wait(POLL_S if self._port or self._outage else SILENCE_S / 2)
 
     async def _fetch_configuration(self) -> None:
         """Never asks for the header frame, which some devices do not answer."""
-        requests, answer_s = [Command.SEND_CFG2], ANSWER_S
+        answer_s = ANSWER_S
+        await self._ask(Command.SEND_CFG2, answer_s)
         while self._decoder.wants_configuration:
-            self._send(*requests)
-            ask_again_at = time.monotonic() + answer_s
-            while self._decoder.wants_configuration and time.monotonic() < ask_again_at:
-                await self._wait(POLL_S)
-            requests = [Command.SEND_CFG3, Command.SEND_CFG2, Command.START]
             answer_s = min(2 * answer_s, CONFIGURATION_S)
+            if self._outage:  # some answer only while they send no data
+                await self._ask(Command.STOP, COMMAND_GAP_S)
+            for command in (Command.SEND_CFG2, Command.SEND_CFG3):
+                await self._ask(command, COMMAND_GAP_S)
+            await self._ask(Command.START, answer_s)  # some send theirs only along with the data
         self._heard_at = time.monotonic()
+
+    async def _ask(self, command: Command, answer_s: float) -> None:
+        if self._decoder.wants_configuration:
+            self._send(command)
+            await self._wait_while(lambda: self._decoder.wants_configuration, answer_s)
+
+    async def _fetch_components(self) -> None:
+        """CFG-3 is optional, and pypmu hangs up when asked for it. It is not asked again."""
+        if self._decoder.lacks_components and self._survives_cfg3:
+            self._survives_cfg3 = False
+            self._send(Command.SEND_CFG3)
+            await self._wait_while(lambda: self._decoder.lacks_components, ANSWER_S)
+            self._survives_cfg3 = True
+
+    async def _wait_while(self, holds: Callable[[], bool], longest_s: float) -> None:
+        give_up_at = time.monotonic() + longest_s
+        while holds() and time.monotonic() < give_up_at:
+            await self._wait(POLL_S)
 
     async def _wait(self, longest_s: float) -> None:
         was_unconfigured = self._decoder.wants_configuration
@@ -203,13 +227,12 @@ class _StreamLink:
         self._undrained_bytes += len(content)
         self._batches.append((configuration, content))
 
-    def _send(self, *commands: Command) -> None:
-        for command in commands:
-            frame = encode_command(self._stream.idcode, command, int(time.time()))
-            if self._connection:
-                self._connection.send(frame)
-            elif self._port and self._stream.transport == "udp":
-                self._port.socket.sendto(frame, self._device)
+    def _send(self, command: Command) -> None:
+        frame = encode_command(self._stream.idcode, command, int(time.time()))
+        if self._connection:
+            self._connection.send(frame)
+        elif self._port and self._stream.transport == "udp":
+            self._port.socket.sendto(frame, self._device)
 
     def _say_goodbye(self) -> None:
         with suppress(OSError):  # over UDP, a device would go on sending for ever

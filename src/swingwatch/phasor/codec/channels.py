@@ -1,6 +1,5 @@
-"""Which of a station's phasors are read, and how each number format holds a value."""
+"""Where a station's channels lie in a data frame, and how each number format holds a value."""
 
-import re
 from collections import defaultdict
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
@@ -14,7 +13,6 @@ from swingwatch.phasor.codec.configuration import (
     FLOAT_FREQUENCY,
     FLOAT_PHASORS,
     POLAR,
-    Phasor,
     Station,
 )
 
@@ -23,29 +21,9 @@ COUNTS_PER_RAD = 1e4
 COUNTS_PER_HZ = 1e3
 COUNTS_PER_HZ_S = 1e2
 WORD_BYTES = 2  # every field is a whole number of 16-bit words
-_POSITIVE_SEQUENCE = re.compile(r"(V|\bI|_I)1(?!\d)|POS|\+", re.IGNORECASE)
-_NOT_PHASE_A = re.compile(r"(\b|_)(I[_ ]?[BCN02]|NEG|ZERO)(PM)?(\b|_)", re.IGNORECASE)
 
 Words = NDArray[np.uint16]  # [frame, word], in the stream's byte order
 Group = TypeVar("Group", bound="_Pairs")
-
-
-def main_voltage(phasors: tuple[Phasor, ...]) -> int | None:
-    """The voltage named as positive sequence or, failing that, the first voltage."""
-    voltages = [index for index, phasor in enumerate(phasors) if not phasor.is_current]
-    positive = [index for index in voltages if _POSITIVE_SEQUENCE.search(phasors[index].name)]
-    return next(iter(positive + voltages), None)
-
-
-def metered_currents(station: Station) -> list[int]:
-    """Of several, those named as positive sequence or, failing that, all that can be phase A."""
-    names = {n: phasor.name for n, phasor in enumerate(station.phasors) if phasor.is_current}
-    if len(names) == len(station.phasors):  # there is no voltage to read them with
-        return []
-    if len(names) == 1:
-        return list(names)
-    positive = [index for index, name in names.items() if _POSITIVE_SEQUENCE.search(name)]
-    return positive or [index for index, name in names.items() if not _NOT_PHASE_A.search(name)]
 
 
 def terminal_name(station: Station, current: int) -> str:

@@ -3,12 +3,14 @@
 import math
 import struct
 from collections.abc import Sequence
+from enum import IntEnum
 from typing import Any
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from swingwatch.phasor.codec.framing import (
+    HEADER,
     FrameError,
     FrameSplitter,
     Kind,
@@ -29,7 +31,19 @@ NAME_BYTES = 16
 BITS_IN_DIGITAL_WORD = 16
 CFG2_SCALE_UNIT = 1e-5
 CFG3_CURRENT_FLAG = 0x08
-CFG3_POSITIVE_SEQUENCE = 0x01
+CFG3_COMPONENT_BITS = 0x07
+
+
+class Component(IntEnum):
+    ZERO = 0
+    POSITIVE = 1
+    NEGATIVE = 2
+    PHASE_A = 4
+    PHASE_B = 5
+    PHASE_C = 6
+
+
+_COMPONENTS = {component.value: component for component in Component}  # the rest are reserved
 
 
 class Phasor(Struct, frozen=True, order=True):
@@ -38,6 +52,7 @@ class Phasor(Struct, frozen=True, order=True):
     scale: float = 10.0  # volts or amperes for each count of an integer phasor
     angle_offset_rad: float = 0.0  # CFG-3 only
     float_scale: float = 1.0  # CFG-3 only: the same for a floating-point phasor
+    component: Component | None = None  # CFG-3 only
 
 
 class Station(Struct, frozen=True, order=True):
@@ -69,13 +84,30 @@ def encode_configuration(
     body = struct.pack(">IH", configuration.time_base, len(configuration.stations))
     body += b"".join(map(encode_station, configuration.stations))
     body += struct.pack(">h", configuration.rate)
-    if kind == Kind.CFG3:
-        return b"".join(encode_fragments(configuration.idcode, body, second))
-    return encode_frame(kind, configuration.idcode, body, second)
+    return _framed(kind, configuration.idcode, body, second)
 
 
 def decode_configuration(content: bytes) -> Configuration:
     """Reads what `encode_configuration` writes. Raises FrameError."""
+    return _parsed(content)[0]
+
+
+def keep_stations(content: bytes, places: Sequence[int]) -> bytes:
+    """The same configuration with only these stations, whose bytes are unchanged."""
+    _, (head, *stations, rate) = _parsed(content)
+    body = head[:-2] + len(places).to_bytes(2) + b"".join(stations[at] for at in places) + rate
+    _, _, _, idcode, second, _ = HEADER.unpack_from(content)
+    return _framed(Kind(kind_of(content)), idcode, body, second)
+
+
+def _framed(kind: Kind, idcode: int, body: bytes, second: int) -> bytes:
+    if kind == Kind.CFG3:
+        return b"".join(encode_fragments(idcode, body, second))
+    return encode_frame(kind, idcode, body, second)
+
+
+def _parsed(content: bytes) -> tuple[Configuration, list[bytes]]:
+    """With the body in parts: what comes before the stations, each station, and the rate."""
     frames = FrameSplitter().feed(content)
     if not frames or kind_of(frames[0]) not in (Kind.CFG1, Kind.CFG2, Kind.CFG3):
         raise FrameError("not a configuration frame")
@@ -83,12 +115,15 @@ def decode_configuration(content: bytes) -> Configuration:
     cursor = _Cursor(_joined(frames) if is_cfg3 else body_of(frames[0]))
     time_base, count = cursor.unpack(">IH")
     time_base &= 0xFFFFFF
-    read_station = _read_cfg3_station if is_cfg3 else _read_cfg2_station
-    stations = tuple(read_station(cursor) for _ in range(count))
+    stations, parts = [], [cursor.cut()]
+    for _ in range(count):
+        stations.append(_read_cfg3_station(cursor) if is_cfg3 else _read_cfg2_station(cursor))
+        parts.append(cursor.cut())
     (rate,) = cursor.unpack(">h")
     if not (time_base and rate and stations):
         raise FrameError("the configuration has no time base, no rate or no station")
-    return Configuration(idcode_of(frames[0]), stations, rate, time_base)
+    configuration = Configuration(idcode_of(frames[0]), tuple(stations), rate, time_base)
+    return configuration, [*parts, cursor.cut()]
 
 
 def _joined(fragments: Sequence[bytes]) -> bytes:
@@ -100,7 +135,12 @@ def _joined(fragments: Sequence[bytes]) -> bytes:
 class _Cursor:
     def __init__(self, body: bytes) -> None:
         self._body = body
-        self._at = 0
+        self._at = self._cut_at = 0
+
+    def cut(self) -> bytes:
+        """What has been read since the last cut."""
+        start, self._cut_at = self._cut_at, self._at
+        return self._body[start : self._at]
 
     def take(self, size: int) -> bytes:
         self._at += size
@@ -143,9 +183,16 @@ def _read_cfg3_station(cursor: _Cursor) -> Station:
     for _ in range(BITS_IN_DIGITAL_WORD * words):
         cursor.counted_name()
     phasors = []
-    for phasor_name in phasor_names:
-        flags, scale, offset_rad = cursor.unpack(">2xBxff")
-        phasor = Phasor(phasor_name, bool(flags & CFG3_CURRENT_FLAG), angle_offset_rad=offset_rad)
+    scales = [cursor.unpack(">2xBxff") for _ in phasor_names]
+    # A device that leaves the component unset seems to send nothing but zero sequences.
+    known = _COMPONENTS if any(flags & CFG3_COMPONENT_BITS for flags, *_ in scales) else {}
+    for phasor_name, (flags, scale, offset_rad) in zip(phasor_names, scales, strict=True):
+        phasor = Phasor(
+            phasor_name,
+            is_current=bool(flags & CFG3_CURRENT_FLAG),
+            angle_offset_rad=offset_rad,
+            component=known.get(flags & CFG3_COMPONENT_BITS),
+        )
         if number_format & FLOAT_PHASORS:  # a device that has no use for the field may leave it 0
             phasors.append(replace(phasor, float_scale=scale or 1.0))
         else:
@@ -198,7 +245,8 @@ def _encode_cfg3_station(station: Station) -> bytes:
     scales = (
         struct.pack(
             ">2xBxff",
-            CFG3_CURRENT_FLAG * phasor.is_current | CFG3_POSITIVE_SEQUENCE,
+            CFG3_CURRENT_FLAG * phasor.is_current
+            | (Component.POSITIVE if phasor.component is None else phasor.component),
             phasor.float_scale if station.format & FLOAT_PHASORS else phasor.scale,
             phasor.angle_offset_rad,
         )

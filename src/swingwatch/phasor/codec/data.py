@@ -15,10 +15,9 @@ from swingwatch.phasor.codec.channels import (
     Phasors,
     block_words,
     by_format,
-    main_voltage,
-    metered_currents,
     terminal_name,
 )
+from swingwatch.phasor.codec.components import main_voltage, metered_currents
 from swingwatch.phasor.codec.configuration import Configuration, decode_configuration
 from swingwatch.phasor.codec.framing import (
     CHECKSUM_BYTES,
@@ -61,7 +60,9 @@ class Layout:
             raise FrameError("the configuration describes data frames too long to exist")
         voltages = [(n, main_voltage(station.phasors)) for n, station in enumerate(stations)]
         self._currents = [
-            (n, index) for n, station in enumerate(stations) for index in metered_currents(station)
+            (n, index)
+            for n, station in enumerate(stations)
+            for index in metered_currents(station.phasors)
         ]
         self.terminal_stations = np.array([n for n, _ in self._currents], np.int64)
         self.terminal_names = tuple(terminal_name(stations[n], at) for n, at in self._currents)

@@ -1,0 +1,74 @@
+"""Which of a station's phasors are read: one voltage, and one current for each line.
+
+CFG-3 gives each phasor's component. CFG-2 does not, and one name proves nothing: I2 may be the
+second line. So a name counts only among others that differ from it in the component alone.
+"""
+
+import re
+from collections import defaultdict
+from functools import lru_cache
+
+from swingwatch.phasor.codec.configuration import Component, Phasor
+
+_MARKS = {
+    Component.ZERO: "0 ZERO ZER ZS",
+    Component.POSITIVE: "1 + POS POSITIVE PS",
+    Component.NEGATIVE: "2 - NEG NEGATIVE NS",
+    Component.PHASE_A: "A R L1",
+    Component.PHASE_B: "B S Y L2",
+    Component.PHASE_C: "C T L3",
+}
+_COMPONENTS = {mark: component for component, own in _MARKS.items() for mark in own.split()}
+_COMPONENTS["N"] = Component.ZERO  # a neutral carries the zero sequence
+_ANY = "|".join(map(re.escape, sorted(_COMPONENTS, key=len, reverse=True)))
+_MARK = re.compile(rf"(?<=[VUI])(?=({_ANY})(?!(?<=\d)\d))|(?<![A-Z\d])(?=({_ANY})(?![A-Z\d]))")
+_TWO_LINES = re.compile(r"L?1 L?2|[A-Z] [A-Z]")  # also how a station tells its circuits apart
+_IN_PHASE = Component.POSITIVE, None, Component.PHASE_A  # on a balanced line; the best first
+_PREFERRED = *_IN_PHASE, Component.PHASE_B, Component.PHASE_C
+
+
+@lru_cache(maxsize=1024)
+def components(phasors: tuple[Phasor, ...]) -> tuple[Component | None, ...]:
+    """None where neither the configuration nor the names tell."""
+    families: dict[tuple[bool, str, str], dict[str, int]] = defaultdict(dict)
+    for index, phasor in enumerate(phasors):
+        name = phasor.name.upper()
+        for match in _MARK.finditer(name):
+            start, end = match.span(match.lastindex or 0)
+            families[phasor.is_current, name[:start], name[end:]][name[start:end]] = index
+    named = {
+        index: _COMPONENTS[mark]
+        for (is_current, *_), marks in sorted(families.items(), key=lambda item: len(item[1]))
+        if len(marks) > 1 and not (is_current and _TWO_LINES.fullmatch(" ".join(sorted(marks))))
+        for mark, index in marks.items()
+    }
+    return tuple(
+        named.get(index) if phasor.component is None else phasor.component
+        for index, phasor in enumerate(phasors)
+    )
+
+
+def leaves_a_choice(phasors: tuple[Phasor, ...]) -> bool:
+    """Whether there are several voltages, or several currents."""
+    return len(phasors) > len({phasor.is_current for phasor in phasors})
+
+
+def main_voltage(phasors: tuple[Phasor, ...]) -> int | None:
+    """A negative or zero sequence is only noise, and is never the one."""
+    voltages = [
+        (_PREFERRED.index(component), index)
+        for index, component in enumerate(components(phasors))
+        if component in _PREFERRED and not phasors[index].is_current
+    ]
+    return min(voltages)[1] if voltages else None
+
+
+def metered_currents(phasors: tuple[Phasor, ...]) -> list[int]:
+    """Of the components that go with the main voltage, the one that most lines have."""
+    if (voltage := main_voltage(phasors)) is None:
+        return []
+    known = components(phasors)
+    currents = {index: known[index] for index, phasor in enumerate(phasors) if phasor.is_current}
+    fitting = filter(None, _IN_PHASE if known[voltage] in _IN_PHASE else [known[voltage]])
+    chosen = max(fitting, key=list(currents.values()).count)
+    return [index for index, component in currents.items() if component in (chosen, None)]

@@ -1,4 +1,7 @@
-"""Process control that needs system calls which Python 3.11 does not wrap."""
+"""System calls and constants of Linux that Python does not always have.
+
+conda-forge's Python is built for old systems, so it lacks more of them than Debian's does.
+"""
 
 import ctypes
 import os
@@ -10,13 +13,20 @@ from multiprocessing import get_context
 _libc = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+TCP_NOTSENT_LOWAT = 25
 KEPT_FREE_BYTES = 32 << 20
 
 
-def system_call(name: str, *arguments: int | bytes) -> None:
-    if getattr(_libc, name)(*arguments) != 0:
+def system_call(name: str, *arguments: int | bytes) -> int:
+    if (result := getattr(_libc, name)(*arguments)) < 0:
         number = ctypes.get_errno()
         raise OSError(number, f"{name}: {os.strerror(number)}")
+    return int(result)
+
+
+def memory_file(name: str) -> int:
+    """A descriptor that lasts through `exec`."""
+    return system_call("memfd_create", name.encode(), 0)
 
 
 def die_with(parent_pid: int) -> None:

@@ -199,7 +199,7 @@ def _share_out(nodes: Sequence[Node], replaced: Container[str]) -> dict[str, lis
 
 def _start_afresh(root: Path, orders: Orders) -> NoReturn:
     """The blocked signals and the tie to our parent both last through `exec`."""
-    with open(os.memfd_create("orders", flags=0), "r+b", closefd=False) as file:
+    with open(linux.memory_file("orders"), "r+b", closefd=False) as file:
         file.write(msgspec.msgpack.encode(orders))
         file.seek(0)
         arguments = ["-P", "-m", "swingwatch.cluster.fork_server", str(file.fileno()), str(root)]

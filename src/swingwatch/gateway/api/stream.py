@@ -14,6 +14,7 @@ from swingwatch.gateway.events import heartbeat, overdue_event, record_event
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS, Subscriber
 from swingwatch.ledger.client import BrokenChain, Unavailable
+from swingwatch.linux import TCP_NOTSENT_LOWAT
 
 routes = web.RouteTableDef()
 
@@ -38,7 +39,7 @@ async def stream(request: web.Request) -> web.StreamResponse:
     await response.prepare(request)
     subscriber = Subscriber(transport, request.version >= HttpVersion11, after)
     try:
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, QUEUED_BYTES)
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, QUEUED_BYTES)
         transport.set_write_buffer_limits(QUEUED_BYTES)
         due = feed.overdue()
         await response.write(heartbeat(feed.clock.now_s()) + (overdue_event(due) if due else b""))

@@ -30,7 +30,7 @@ def stations_in(configuration, frame):
     for station in configuration.stations:
         layout = struct.Struct(f">H{2 + len(station.analogs)}f{station.digital_words}H")
         (status, hz, _, *values), body = layout.unpack_from(body), body[layout.size :]
-        assert math.isnan(hz) and status in (0, 0x8000)
+        assert hz == 0 and status in (0, 0x8000)
         if status:
             assert all(map(math.isnan, values[: len(station.analogs)]))
         found[station.name] = None if status else dict(zip(station.analogs, values, strict=False))

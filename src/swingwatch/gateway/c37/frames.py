@@ -1,7 +1,8 @@
 """What the stream holds. docs/c37-output.md lists it.
 
 C37.118 marks data as invalid for a whole station, so each thing that can be unknown by itself is
-a station. FREQ means the grid's own frequency to every receiver, so it is always sent as missing.
+a station. FREQ means the grid's own frequency to every receiver, so it is always 0 Hz, as from a
+PMU without a voltage. NaN would be plainer, but pypmu and its forks drop a frame that has it there.
 """
 
 import math
@@ -62,7 +63,7 @@ class ResultFrames:
 
 
 def _block(station: Station, values: Values) -> bytes:
-    numbers = [None, None, *(values or [None] * len(station.analogs))]
+    numbers = [0, 0, *(values or [None] * len(station.analogs))]
     floats = (math.nan if number is None else number for number in numbers)
     return struct.pack(f">H{len(numbers)}f", 0 if values else STAT_ABSENT, *floats)
 

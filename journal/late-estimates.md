@@ -17,20 +17,27 @@ inside the record, which says nothing of when anybody saw it.
 | **Label it where it arrives** | Chosen: event `late`, with the same id and bytes. |
 
 Lateness belongs to a pair, a record and a receiver, so the gateway and the Python client each judge it with the
-same class, `Deadlines`. Each gateway keeps its own list on disk for exports, as the bytes cannot carry it.
+same class, `Deadlines`.
+
+## No stored mark
+
+Each gateway first kept a list of late windows on disk, and `latest` consulted it. A gateway that started with its clock an
+hour ahead, or during an outage, found an old record at the head and listed it, so a timely estimate was late for good.
+Waiting for a coordinator's clock before judging would have mended only the first case. Now nothing is stored. The newest
+estimate is current unless its window has been called overdue, and `Deadlines` takes that back when the clock is corrected.
+The ages that history shows are arrivals on the monotonic clock, in memory. The price is that a restart forgets them.
 
 ## Four ways round the label
 
 - **Waking from a pause.** The gateway used to give queued records 0.3 s before it said `overdue`. Now an arriving
   estimate first makes it announce whatever is due. So a `late` always follows an `overdue`, which is all that a
   client of 0.2.0 needs, and a `record` leaves by 3.5 s, with half a second to travel.
-- **Connecting to a paused gateway.** The kernel accepts the request. The gateway wakes, reads the backlog, and only
-  then the request, so the backlog looks like history that it held. Calling everything of the last second "not held"
-  would mislabel a client that reconnects just after a `late`. The socket knows when the request really came
-  (`tcpi_last_data_recv`), and that is used.
+- **Resuming.** What a gateway held when a client connected used to be sent as `record`, since the client had asked for
+  history. Telling that from a paused gateway's backlog took the socket's own arrival time (`tcpi_last_data_recv`). It was
+  also wrong: browsers resume by themselves, and showed estimates 22 s old as current. The label now goes by age alone.
 - **A cut between gateway and client.** TCP would deliver a `record` when the cut heals, however old.
   `TCP_USER_TIMEOUT` of 3 s ends the connection instead. The same option drops stalled readers.
-- **A client that reconnects** gets history as `record`, though its user is still waiting for it. `follow` therefore
+- **A client that is busy** reads a timely record too late. `follow` therefore
   judges again as it hands each one over, and yields `Late`. That is a subclass of `Overdue` and not a flag on
   `Published`, so that a program written for 0.2.0 takes the safe branch.
 

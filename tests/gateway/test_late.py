@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import socket
 import time
 
 import pytest
@@ -56,7 +55,7 @@ async def test_refusals_revisions_and_the_ambient_series_are_never_late(rig):
     assert [event.name for event in events if event.id] == ["record"] * 3
 
 
-async def test_what_a_cut_off_gateway_gets_afterwards_is_late_and_then_history(rig):
+async def test_what_a_cut_off_gateway_gets_afterwards_is_late(rig):
     rig.publish()
     await rig.start(0)
     rig.links[0].cut = True
@@ -66,9 +65,16 @@ async def test_what_a_cut_off_gateway_gets_afterwards_is_late_and_then_history(r
         rig.links[0].cut = False
         await until(lambda: any(event.id == 16 for event in events))
     assert [e.name for e in events if e.id] == ["record", *["late"] * 13, "record", "record"]
-    async with collected(read_stream(rig.session, rig.urls[0], 0)) as events:
-        await until(lambda: any(event.id == 16 for event in events))
-    assert names(events) == ["record"] * 16
+
+
+async def test_a_resumed_stream_labels_by_age_what_the_gateway_had_in_time(rig):
+    await rig.start(0)
+    for _ in range(12):
+        entry = rig.publish(mode())
+        await until(lambda: rig.gateways[0].feed.sequence == entry.sequence)  # noqa: B023
+    async with collected(read_stream(rig.session, rig.urls[0], 1)) as events:
+        await until(lambda: any(event.id == 12 for event in events))
+    assert names(events) == [*["late"] * 9, "record", "record"]
 
 
 async def test_a_gateway_that_starts_cut_off_holds_no_history(rig):
@@ -89,39 +95,66 @@ async def test_windows_from_before_a_gateway_started_are_not_counted_as_overdue(
     assert rig.gateways[0].feed.overdue_count == 0
 
 
-async def test_a_client_that_connects_to_a_paused_gateway_did_not_ask_for_what_it_reads_first(rig):
+async def test_a_client_that_connects_to_a_paused_gateway_gets_the_backlog_as_late(rig):
     rig.publish()
     await rig.start(0)
-    await asyncio.sleep(0.1)
-    with socket.create_connection(("127.0.0.1", rig.nodes[0].port)) as client:
-        client.sendall(b"GET /v1/stream?after=1 HTTP/1.0\r\n\r\n")
-        time.sleep(0.5)  # the gateway shares this thread
-        rig.gateways[0].feed._publish(land(rig, 30, mode()))
-        rig.links[0].lagging = True
-        reader, writer = await asyncio.open_connection(sock=client)
-        assert (await reader.readuntil(b"\nid: 2\n")).endswith(b"event: late\nid: 2\n")
-        writer.close()
+    reader, writer = await asyncio.open_connection("127.0.0.1", rig.nodes[0].port)
+    writer.write(b"GET /v1/stream?after=1 HTTP/1.0\r\n\r\n")
+    rig.gateways[0].feed._publish(land(rig, 30, mode()))  # before it reads the request
+    rig.links[0].lagging = True
+    assert (await reader.readuntil(b"\nid: 2\n")).endswith(b"event: late\nid: 2\n")
+    writer.close()
 
 
-async def test_latest_never_serves_it_and_history_marks_it_even_after_a_restart(rig):
+async def test_history_gives_its_age_and_latest_never_serves_it_even_after_a_restart(rig):
     rig.publish()
     await rig.start(0)
+    await rig.settled()
     entry = land(rig, 4.5, mode())
-    await until((rig.gateways[0].context.data_dir / "late.json").exists)
+    await rig.settled()
+    named = await rig.get(f"/v1/windows/{rig.end}")
+    assert named.body == entry.body
+    assert float(named.headers["Late-Age"]) == pytest.approx(4.5, abs=0.1)
+    listed = await rig.get(f"/v1/windows?from={rig.end - 2}&to={rig.end}")
+    assert listed.json["late"] == {str(rig.end): pytest.approx(4.5, abs=0.1)}
     for _ in range(2):
         latest = await rig.get("/v1/windows/latest")
         assert (latest.status, latest.json["reason"]) == (503, "late")
         assert latest.json["window"]["end"] == rig.end
-        named = await rig.get(f"/v1/windows/{rig.end}")
-        assert (named.body, named.headers["Late-Age"]) == (entry.body, "4.500")
-        listed = await rig.get(f"/v1/windows?from={rig.end - 2}&to={rig.end}")
-        assert listed.json["late"] == {str(rig.end): 4.5}
+        assert rig.gateways[0].current("window") is None
         await rig.stop(0)
         rig.now_s += 0.25
         await rig.start(0)
+        await rig.settled()
     entry = land(rig, 3, mode())
     await until(lambda: rig.gateways[0].feed.sequence == 3)
     assert (await rig.get("/v1/windows/latest")).body == entry.body
+
+
+async def test_a_restart_during_an_outage_marks_no_timely_estimate_as_late(rig):
+    rig.publish(mode())
+    rig.now_s += 30
+    await rig.start(0)
+    await rig.settled()
+    assert (await rig.get("/v1/windows/latest")).status == 503
+    assert "Late-Age" not in (await rig.get(f"/v1/windows/{rig.end}")).headers
+
+
+async def test_what_a_clock_an_hour_ahead_called_late_is_timely_once_it_is_corrected(rig):
+    rig.publish(mode())
+    rig.now_s += 3600
+    await rig.start(0)
+    clock = rig.gateways[0].clock
+    clock.offset_s = lambda: time.time() - time.monotonic() + 3600
+    await rig.settled()
+    entry = land(rig, 3600.5, mode())
+    await rig.settled()
+    assert (await rig.get("/v1/windows/latest")).status == 503
+    clock.offset_s = lambda: time.time() - time.monotonic()
+    rig.now_s -= 3600
+    assert (await rig.get("/v1/windows/latest")).body == entry.body
+    assert rig.gateways[0].current("window").window.end == rig.end
+    assert (await rig.get(f"/v1/windows?from={rig.end - 2}&to={rig.end}")).json["late"] == {}
 
 
 async def test_the_client_gives_it_as_a_kind_of_overdue_and_goes_on(rig):

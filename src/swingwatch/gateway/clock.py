@@ -43,6 +43,10 @@ class ClusterClock:
         self._least_offset_s = time_s - time.monotonic()
 
     def now_s(self) -> float:
+        return time.monotonic() + self.offset_s()
+
+    def offset_s(self) -> float:
+        """Cluster time less the monotonic clock. It changes only when the time is corrected."""
         monotonic_s = time.monotonic()
         newest_s = max((source.heard_s for source in self._sources.values()), default=0.0)
         offsets_s = [
@@ -52,4 +56,4 @@ class ClusterClock:
         ]
         if len(offsets_s) % 2 == 0:
             offsets_s.append(time.time() - monotonic_s)
-        return monotonic_s + max(statistics.median(offsets_s), self._least_offset_s)
+        return max(statistics.median(offsets_s), self._least_offset_s)

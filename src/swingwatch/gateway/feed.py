@@ -1,13 +1,10 @@
 """The gateway's view of the ledger: the newest records in memory, and which windows are late."""
 
 import asyncio
-import math
-import time
 from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import suppress
 from itertools import islice, takewhile
-from pathlib import Path
 from typing import NamedTuple
 
 from swingwatch.gateway.clock import ClusterClock
@@ -15,7 +12,6 @@ from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
 from swingwatch.gateway.late import LateWindows
 from swingwatch.gateway.overdue import (
-    OVERDUE_AFTER_S,
     Deadlines,
     Overdue,
     can_be_late,
@@ -44,11 +40,10 @@ SPARE_VERSIONS = 16  # more than a window ever has
 class _Held(NamedTuple):
     slot: Slot
     entry: Entry
-    since_s: float  # monotonic
 
 
 class Feed:
-    def __init__(self, ledger: Ledger, clock: ClusterClock, folder: Path) -> None:
+    def __init__(self, ledger: Ledger, clock: ClusterClock) -> None:
         self.ledger, self.clock = ledger, clock
         self.subscribers = Subscribers()
         self.started = asyncio.Event()  # set once the ledger has answered
@@ -56,12 +51,11 @@ class Feed:
         self.last_window_end: int | None = None
         self.last_delay_s: float | None = None
         self.overdue_count = 0
-        self.late_windows = LateWindows(folder / "late.json")
+        self.late_windows = LateWindows(clock)
         self._bulk_reads = asyncio.Semaphore(BULK_READS)  # history must not starve the appends
         self._recent: deque[_Held] = deque()
         self._older: dict[int, Entry] = {}
         self._older_is_in_use = self._has_looked = False
-        self._started_at_s = math.inf
         self._versions: dict[tuple[Series, int], dict[int, Entry]] = {}
         self._grew = asyncio.Event()
         self._deadlines = Deadlines()
@@ -71,7 +65,6 @@ class Feed:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow())
             tasks.create_task(self._keep_time())
-            tasks.create_task(self.late_windows.keep_saved())
 
     async def first_look(self) -> None:
         """Gives the ledger a moment to answer, so that a restart does not cry `overdue`."""
@@ -88,21 +81,18 @@ class Feed:
         end = self._deadlines.overdue_end(now_s)
         return None if end is None else overdue(end)
 
-    def is_late(self, entry: Entry) -> bool:
-        """Whether it would be late for a client that got it now."""
-        record = decode_record(entry.body)
+    def is_late(self, record: Record) -> bool:
+        """Whether it would be late for a stream's client that got it now."""
         now_s = self.clock.now_s()
         return can_be_late(record) and self._deadlines.is_late(record.window.end, now_s)
 
-    def late_age_s(self, record: Record) -> float | None:
-        """How old it was when it reached this gateway, if it came late."""
-        return self.late_windows.age_s.get(record.window.end) if can_be_late(record) else None
+    def was_overdue(self, record: Record) -> bool:
+        """Whether it is an estimate that must not stand as the current one."""
+        return can_be_late(record) and self._deadlines.was_overdue(record.window.end)
 
-    def sequence_at(self, monotonic_s: float) -> int:
-        """The newest record that this gateway held at that moment."""
-        if monotonic_s < self._started_at_s:
-            return 0
-        return self.sequence - sum(held.since_s > monotonic_s for held in self._recent)
+    def late_age_s(self, record: Record) -> float | None:
+        """How old it was when it reached this gateway, if it came late since this one started."""
+        return self.late_windows.age_of(record.window.end) if can_be_late(record) else None
 
     async def head(self) -> Head:
         """Linearizable. Raises Unavailable."""
@@ -173,11 +163,9 @@ class Feed:
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
                 continue
-            self.sequence, self._started_at_s = head.sequence, time.monotonic()
-            if (end := head.last_window_end) is not None:
-                if (age_s := self.clock.now_s() - end) >= OVERDUE_AFTER_S:
-                    self.late_windows.add(end, age_s)  # or `latest` could serve it as current
-                self._recorded(end)
+            self.sequence, self.last_window_end = head.sequence, head.last_window_end
+            if head.last_window_end is not None:
+                self._deadlines.found_recorded(head.last_window_end, self.clock.now_s())
             self.started.set()
         async for entry in self.ledger.follow(self.sequence):
             self._publish(entry)
@@ -188,33 +176,29 @@ class Feed:
         slot = Slot(record.series, record.window.end, record.version)
         if record.decided_at is not None:
             self.clock.at_least(record.decided_at)
-        is_late = False
         if can_be_late(record):
             self.overdue()  # after a pause, its record may be read before the timer runs
-            if is_late := self._deadlines.is_late(slot.end, now_s := self.clock.now_s()):
-                self.late_windows.add(slot.end, now_s - slot.end)
+        if is_late := self.is_late(record):
+            self.late_windows.add(slot.end)
         event = record_event(entry.sequence, entry.body, is_late=is_late)
         self.subscribers.publish(entry.sequence, event)
         self._remember(slot, entry)
         if has_deadline(record):
-            self._recorded(slot.end)
+            self.last_window_end = slot.end
+            self._deadlines.recorded(slot.end)
             self.last_delay_s = self.clock.now_s() - slot.end
         self._grew.set()
         self._grew.clear()
 
     def _remember(self, slot: Slot, entry: Entry) -> None:
         self.sequence = entry.sequence
-        self._recent.append(_Held(slot, entry, time.monotonic()))
+        self._recent.append(_Held(slot, entry))
         self._versions.setdefault((slot.series, slot.end), {})[slot.version] = entry
         if len(self._recent) > KEPT_RECORDS:
             old = self._recent.popleft().slot
             del self._versions[old.series, old.end][old.version]
             if not self._versions[old.series, old.end]:
                 del self._versions[old.series, old.end]
-
-    def _recorded(self, end: int) -> None:
-        self.last_window_end = end
-        self._deadlines.recorded(end)
 
     async def _keep_time(self) -> None:
         await self.first_look()

@@ -167,13 +167,13 @@ class _Merger:
         raise ConnectionError("the gateway closed it")
 
     def _accept(self, sequence: int, body: bytes, url: str, *, is_late: bool) -> None:
-        """After a reconnection a gateway sends as history what our caller is still waiting for."""
+        """A gateway calls every old estimate late, even the history that our caller asked for."""
         received_s, now_s = time.time(), self._clock.now_s()
         record = decode_record(body)
         self._sequence, end = sequence, record.window.end
         item = Published(record, body, sequence, url, received_s)
-        if self._is_awaited(record, now_s):
-            is_late |= self._deadlines.is_late(end, now_s)
+        is_late |= self._deadlines.is_late(end, now_s)
+        is_late &= self._is_awaited(record, now_s)
         if has_deadline(record):
             self._deadlines.recorded(end)
         self.unread.put_nowait(_late(item, now_s) if is_late else item)

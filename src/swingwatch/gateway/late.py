@@ -1,45 +1,32 @@
-"""Which estimates reached this gateway late. Their bytes cannot say so, as they never change."""
+"""How old each late estimate was when it reached this gateway, for the pages that show history.
 
-import asyncio
-import logging
-from pathlib import Path
+It decides nothing: whether an estimate is current follows from its age, in `overdue.Deadlines`.
+"""
 
-import msgspec
-
-from swingwatch.files import write_durably
-
-log = logging.getLogger(__name__)
+from swingwatch.gateway.clock import ClusterClock
+from swingwatch.gateway.overdue import OVERDUE_AFTER_S
 
 KEPT_WINDOWS = 10_000
 
 
 class LateWindows:
-    def __init__(self, path: Path) -> None:
-        self._path, self._changed = path, asyncio.Event()
-        self.age_s: dict[int, float] = {}  # on arrival, by the window's end
-        try:
-            self.age_s = msgspec.json.decode(path.read_bytes(), type=dict[int, float])
-        except FileNotFoundError:
-            pass
-        except (OSError, msgspec.DecodeError) as error:
-            log.error("cannot tell which past estimates were late: %s: %s", path, error)
+    """Arrivals are kept on the monotonic clock, so correcting cluster time corrects them too."""
 
-    def add(self, end: int, age_s: float) -> None:
-        self.age_s.setdefault(end, round(age_s, 3))
-        if len(self.age_s) > KEPT_WINDOWS:
-            del self.age_s[next(iter(self.age_s))]
-        self._changed.set()
+    def __init__(self, clock: ClusterClock) -> None:
+        self._clock = clock
+        self._arrived_s: dict[int, float] = {}  # by the window's end
 
-    async def keep_saved(self) -> None:
-        """In a thread: a stalled disk may be the very reason that they are late."""
-        while True:
-            await self._changed.wait()
-            self._changed.clear()
-            try:
-                await asyncio.to_thread(self._save, msgspec.json.encode(self.age_s))
-            except OSError as error:
-                log.error("cannot save %s: %s", self._path, error)
+    def add(self, end: int) -> None:
+        self._arrived_s[end] = self._clock.now_s() - self._clock.offset_s()
+        if len(self._arrived_s) > KEPT_WINDOWS:
+            del self._arrived_s[next(iter(self._arrived_s))]
 
-    def _save(self, content: bytes) -> None:
-        self._path.parent.mkdir(parents=True, exist_ok=True)
-        write_durably(self._path, content)
+    def age_of(self, end: int) -> float | None:
+        if end not in self._arrived_s:
+            return None
+        age_s = round(self._arrived_s[end] + self._clock.offset_s() - end, 3)
+        return age_s if age_s >= OVERDUE_AFTER_S else None
+
+    @property
+    def age_s(self) -> dict[int, float]:
+        return {end: age_s for end in self._arrived_s if (age_s := self.age_of(end))}

@@ -56,8 +56,16 @@ class Deadlines:
         end = latest_end(now_s - OVERDUE_AFTER_S)
         return end if end > self._recorded_end else None
 
+    def found_recorded(self, end: int, now_s: float) -> None:
+        """For a record that was there at the start. If it is old enough, it may have come late."""
+        self._announced_end = max(self._announced_end, min(end, self.overdue_end(now_s) or 0))
+        self.recorded(end)
+
+    def was_overdue(self, end: int) -> bool:
+        return end <= self._announced_end
+
     def is_late(self, end: int, now_s: float) -> bool:
-        return end <= self._announced_end or now_s - end > DEADLINE_S
+        return self.was_overdue(end) or now_s - end > DEADLINE_S
 
     def newly_overdue(self, now_s: float, since_end: int = 0) -> range:
         """Overdue windows, from `since_end` on, that no earlier call returned."""

@@ -43,7 +43,7 @@ class Gateway:
         self.names = {area: node.label for area, node in self.areas.items()}
         self.clock = ClusterClock()
         self.coordinators = Coordinators(context, self.clock)
-        self.feed = Feed(ledger, self.clock, context.data_dir)
+        self.feed = Feed(ledger, self.clock)
         self.alarms = AlarmService(context, self.feed)
         self.health = ClusterHealth(context, self.feed, archive, self.coordinators)
         self.database = Database(context.data_dir / "history.sqlite")
@@ -118,7 +118,7 @@ class Gateway:
         """The newest record that has been judged, unless it came late or its successor is late."""
         record = self.recent.newest.get(series)
         fresh = record is not None and self.clock.now_s() - record.window.end < STALE_S[series]
-        return record if record and fresh and self.feed.late_age_s(record) is None else None
+        return record if record and fresh and not self.feed.was_overdue(record) else None
 
     def problems(self) -> list[str]:
         """What is wrong with the cluster, in sentences."""

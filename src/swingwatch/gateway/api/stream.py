@@ -2,14 +2,13 @@
 
 import asyncio
 import socket
-import struct
-import time
 from contextlib import suppress
 
 from aiohttp import HttpVersion11, web
 
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.common import STALLED_S, Problem, gateway_of, whole_number
+from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS, Subscriber
@@ -21,7 +20,6 @@ routes = web.RouteTableDef()
 QUEUED_BYTES = 16 << 10  # in the kernel and again in our own buffer, before catching up waits
 UNDELIVERED_MS = 3000  # then TCP gives up, rather than deliver an old record once a cut heals
 CHECK_POSITION_S = 0.25
-_SINCE_LAST_DATA_MS = struct.Struct("52xI")  # tcpi_last_data_recv in Linux's tcp_info
 
 
 @routes.get("/v1/stream", allow_head=False)
@@ -30,7 +28,6 @@ async def stream(request: web.Request) -> web.StreamResponse:
     if transport is None or transport.is_closing():
         raise ConnectionResetError
     connection = transport.get_extra_info("socket")
-    history = feed.sequence_at(_asked_at_s(connection))
     after = await _position(request, feed)
     if len(feed.subscribers.all) >= MOST_SUBSCRIBERS:
         raise Problem(503, f"this gateway has its limit of {MOST_SUBSCRIBERS} subscribers")
@@ -46,7 +43,7 @@ async def stream(request: web.Request) -> web.StreamResponse:
         feed.subscribers.all[subscriber] = None
         await feed.started.wait()
         while subscriber.sequence is not None and subscriber.sequence < feed.sequence:
-            await _catch_up(feed, subscriber, subscriber.sequence, history)
+            await _catch_up(feed, subscriber, subscriber.sequence)
             async with asyncio.timeout(STALLED_S):
                 await request.writer.drain()
             await asyncio.sleep(0)
@@ -57,13 +54,6 @@ async def stream(request: web.Request) -> web.StreamResponse:
     finally:
         feed.subscribers.all.pop(subscriber, None)
     return response
-
-
-def _asked_at_s(connection: socket.socket) -> float:
-    """When the request reached this machine, which is long ago if the gateway was paused."""
-    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _SINCE_LAST_DATA_MS.size)
-    since_s: float = _SINCE_LAST_DATA_MS.unpack(info)[0] / 1000
-    return time.monotonic() - since_s * (since_s > CHECK_POSITION_S)  # it counts in coarse ticks
 
 
 async def _position(request: web.Request, feed: Feed) -> int | None:
@@ -79,13 +69,13 @@ async def _position(request: web.Request, feed: Feed) -> int | None:
     return after
 
 
-async def _catch_up(feed: Feed, subscriber: Subscriber, after: int, history: int) -> None:
+async def _catch_up(feed: Feed, subscriber: Subscriber, after: int) -> None:
     """Writes what fits, and lets go of the rest, so that a stalled reader holds no page."""
     transport = subscriber.transport
     for entry in await feed.page(after):
         if transport.is_closing():
             raise ConnectionResetError
-        is_late = entry.sequence > history and feed.is_late(entry)
+        is_late = feed.is_late(decode_record(entry.body))
         subscriber.sequence = entry.sequence
         subscriber.write(record_event(entry.sequence, entry.body, is_late=is_late))
         if transport.get_write_buffer_size() > QUEUED_BYTES:

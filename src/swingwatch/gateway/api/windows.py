@@ -42,7 +42,7 @@ async def latest(request: web.Request) -> web.Response:
         return answer(due, 503)
     if entry is None or end is None or feed.clock.now_s() - end > STALE_S[series]:
         raise Problem(503, f"the {series} series has no current record")
-    if _late_age_s(feed, entry) is not None:
+    if feed.was_overdue(decode_record(entry.body)):
         return answer(overdue(end, "late"), 503)
     return answer(entry.body)
 
@@ -84,4 +84,4 @@ def _history(feed: Feed, entry: Entry) -> web.Response:
 
 
 def _late_age_s(feed: Feed, entry: Entry) -> float | None:
-    return feed.late_age_s(decode_record(entry.body)) if feed.late_windows.age_s else None
+    return feed.late_age_s(decode_record(entry.body))

@@ -112,6 +112,7 @@ class Solver(Struct, kw_only=True):
     rounds: int  # those that the leader worked out by itself included
     rounds_sent: int | None = None  # to the areas
     resumed_from_round: int | None = None
+    fits_version: int | None = None  # the version for which the areas made the fits
 
 
 class Record(Struct, kw_only=True):
@@ -129,6 +130,7 @@ class Record(Struct, kw_only=True):
     excluded: list[Exclusion] = []
     silent: list[int] = []
     unwatched_sensors: int | None = None  # in the areas that are not silent, by their own count
+    unwatched_areas: list[int] = []  # those that have such sensors
     solver: Solver | None = None
     decided_at: float | None = None  # cluster time, in Unix seconds
     # The ledger sets these two when it appends.

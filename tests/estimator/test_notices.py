@@ -7,9 +7,19 @@ import pytest
 from support.estimates import fit_of, honest_fits, verdict_of
 
 from swingwatch.estimator.certify.notices import tolerance_hz
-from swingwatch.estimator.model import GROWING, SUSTAINED, SWING, SWING_KINDS, LocalFit
+from swingwatch.estimator.model import (
+    GROWING,
+    OSCILLATING,
+    POORLY_DAMPED,
+    SUSTAINED,
+    SWING,
+    SWING_KINDS,
+    LocalFit,
+)
 from swingwatch.estimator.report import REPORT, encode_report
 from swingwatch.estimator.solve import Solve
+from swingwatch.record import Claim, Window
+from swingwatch.swing import same_swing
 
 AREAS, HOSTILE = 100, 10
 
@@ -71,6 +81,78 @@ def test_liars_can_neither_inflate_nor_aggravate_what_is_confirmed():
     assert (confirmed.kind, confirmed.confirmed_mhz, confirmed.witnesses) == ("oscillating", 10, 60)
     assert (unconfirmed.kind, unconfirmed.confirmed) == ("growing", False)
     assert sorted(unconfirmed.areas) == list(range(HOSTILE))
+
+
+def test_a_confirmed_warning_takes_no_size_from_areas_that_call_the_swing_healthy():
+    fits = dict.fromkeys(range(30, 80), swinging((0.5, 40, OSCILLATING)))
+    fits |= dict.fromkeys([*range(HOSTILE), 90], swinging((0.5, 1, SUSTAINED)))
+    assert [(n.kind, n.amplitude_mhz, n.confirmed_mhz) for n in verdict(fits).notices] == [
+        ("sustained", 1, 1),
+        ("oscillating", 40, 40),
+    ]
+
+
+def test_a_faint_graver_kind_does_not_take_the_place_of_a_large_milder_one():
+    fits = dict.fromkeys(range(30, 80), swinging((0.5, 80, SUSTAINED)))
+    fits |= dict.fromkeys([*range(HOSTILE), 90], swinging((0.5, 1, GROWING)))
+    notices = verdict(fits).notices
+    assert [(n.kind, n.confirmed_mhz) for n in notices] == [("growing", 1), ("sustained", 80)]
+
+
+@pytest.mark.parametrize("kind", [OSCILLATING, GROWING])
+@pytest.mark.parametrize("off_hz", [0.01, 0.0251, 0.031, 0.05])
+def test_liars_to_each_side_cannot_unconfirm_a_swing(kind, off_hz):
+    own_hz = np.linspace(0.496, 0.504, HOSTILE + 1)
+    fits = {50 + n: swinging((hz, 80, GROWING)) for n, hz in enumerate(own_hz)}
+    sides = [(0.5 - off_hz, 1, kind), (0.5 + off_hz, 1, kind)]
+    fits |= dict.fromkeys(range(HOSTILE), swinging(*sides, *sides))
+    assert any(
+        (n.kind, n.confirmed_mhz) == ("growing", 80) and same_swing(n.frequency_hz, 0.5)
+        for n in verdict(fits).notices
+    )
+
+
+@pytest.mark.parametrize("kind", [OSCILLATING, SUSTAINED])
+@pytest.mark.parametrize("hz", [0.476, 0.524])
+def test_four_copies_of_a_swing_are_one_vote_on_its_frequency(kind, hz):
+    fits = dict.fromkeys(range(50, 50 + HOSTILE + 1), swinging((0.5, 80, SUSTAINED)))
+    fits |= dict.fromkeys(range(HOSTILE), swinging(*[(hz, 1, kind)] * 4))
+    (notice,) = verdict(fits).notices
+    assert (notice.frequency_hz, notice.confirmed_mhz) == (0.5, 80)
+
+
+def test_each_area_keeps_its_own_figures_in_a_warning():
+    fits = {0: swinging((3.01, 30, SUSTAINED)), 50: swinging((3.0, 1, SUSTAINED))}
+    assert verdict(fits).notices[0].claims == [Claim(0, 3.01, 30, 120, 6), Claim(50, 3, 1, 4, 6)]
+    fits |= dict.fromkeys(range(60, 80), swinging((3.0, 5, SUSTAINED)))
+    (notice,) = verdict(fits).notices
+    assert (notice.confirmed_mhz, notice.claims) == (5, [Claim(0, 3.01, 30, 120, 6)])
+    assert notice.areas == [0, *range(60, 80), 50]
+
+
+def test_liars_cannot_lower_a_confirmed_damping():
+    honest, lie = swinging((0.5, 9, POORLY_DAMPED)), swinging((0.5, 9, POORLY_DAMPED))
+    honest.swings["damping_pct"], lie.swings["damping_pct"] = 2.5, -50
+    (notice,) = verdict(dict.fromkeys(range(HOSTILE), lie) | {50: honest}).notices
+    assert (notice.confirmed, notice.reported_damping_pct) == (True, 2.5)
+
+
+def test_liars_cannot_inflate_a_confirmed_split():
+    fits = dict.fromkeys(range(HOSTILE), swinging((2.0, 900, GROWING), mean_hz=59.89))
+    fits[50] = swinging((0.4, 3, OSCILLATING), mean_hz=59.9)
+    (split,) = (n for n in verdict(fits).notices if n.kind == "split")
+    assert (split.confirmed, split.frequency_hz, split.confirmed_mhz) == (True, 0.4, 3)
+    assert split.offset_mhz == pytest.approx(-100, abs=0.1)
+
+
+def test_the_record_counts_the_sensors_that_were_not_watched():
+    fits = {3: replace(swinging(), unwatched=2), 8: replace(swinging(), unwatched=30)}
+    record = verdict(fits).as_record(Window(0, 20))
+    assert (record.reason, record.unwatched_sensors, record.unwatched_areas) == (
+        "quiet",
+        32,
+        [3, 8],
+    )
 
 
 def test_a_liars_sharp_frequency_does_not_stand_for_many_areas_young_swing():

@@ -1,5 +1,9 @@
-"""A coordinator's side of one window's solve. It has no sockets and no clock."""
+"""A coordinator's side of one window's solve. It has no sockets and no clock.
 
+The notices come first, from the reports alone. Everything after them can only add to the record.
+"""
+
+import logging
 from collections.abc import Mapping, Sequence
 from itertools import compress
 from typing import Self
@@ -29,8 +33,10 @@ from swingwatch.estimator.consensus.checkpoint import (
 from swingwatch.estimator.consensus.constraints import Constraints
 from swingwatch.estimator.consensus.exchange import Exchange
 from swingwatch.estimator.consensus.memory import Memory, decode_memory
-from swingwatch.estimator.report import REPORT, LocalEstimates, has_report_size, is_foreign
-from swingwatch.record import Exclusion, Series
+from swingwatch.estimator.report import LocalEstimates, flows_of, has_report_size, is_foreign
+from swingwatch.record import Exclusion, Mode, Notice, Record, Series, Withheld
+
+log = logging.getLogger(__name__)
 
 LARGEST_REPLY = 1e6
 
@@ -138,8 +144,8 @@ class Solve:
         )
         withheld = findings.list_withheld(survey, roots, swinging)
         notices = split_notices(estimates, roster, hostile) + self._notices
-        flows = {a: self._reports[a][REPORT.itemsize :] for a in self._areas(estimates.valid)}
-        name_sources(modes, withheld, notices, flows, lines or {})
+        valid = {area: self._reports[area] for area in self._areas(estimates.valid)}
+        _add_sources(modes, withheld, notices, valid, lines or {})
         reasons = self._exclusions()
         weights = self._consensus.weights if self.round else standing.trust(self._suspicion)
         heard = estimates.valid | estimates.malformed
@@ -157,6 +163,9 @@ class Solve:
             contributing=[area for area in self._areas(heard) if area not in reasons],
             excluded=[Exclusion(area, reasons[area]) for area in sorted(reasons)],
             silent=self._areas(~heard),
+            unwatched={
+                a: n for a, n in zip(roster, estimates.unwatched.tolist(), strict=True) if n
+            },
             weights=dict(
                 zip(self._areas(heard), (weights * estimates.valid)[heard].tolist(), strict=True)
             ),
@@ -211,6 +220,35 @@ class Solve:
 
     def _areas(self, flags: Flags) -> list[int]:
         return list(compress(self._roster, flags.tolist()))
+
+
+def notices_beside(
+    record: Record, first: Mapping[int, bytes], late: Sequence[tuple[int, bytes]], lines: Lines
+) -> list[Notice]:
+    """What the record lacks of each area's first report and its later ones. It needs no solve."""
+    areas, hostile = sorted(first), record.hostile_budget
+    splits = split_notices(LocalEstimates.read(areas, first), areas, hostile, record.notices)
+    sent = [*sorted(first.items()), *late]
+    rows = {row: _bounded(report) for row, (_, report) in enumerate(sent)}
+    estimates = LocalEstimates.read(list(rows), rows)
+    notices = list_notices(estimates, [area for area, _ in sent], hostile, record.notices)
+    _add_sources([], [], notices, dict(compress(sent, estimates.valid.tolist())), lines)
+    return splits + notices
+
+
+def _add_sources(
+    modes: list[Mode],
+    withheld: list[Withheld],
+    notices: list[Notice],
+    reports: Mapping[int, bytes],
+    lines: Lines,
+) -> None:
+    """A source only adds to a swing, so a failure to find one must cost nothing else."""
+    flows = {area: flows_of(report) for area, report in reports.items()}
+    try:
+        name_sources(modes, withheld, notices, flows, lines)
+    except Exception:
+        log.exception("the search for a source failed")
 
 
 def _bounded(report: bytes) -> bytes:

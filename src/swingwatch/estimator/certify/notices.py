@@ -1,15 +1,17 @@
-"""Puts every swing that any area reports into the record.
+"""Puts every swing that any area reports into the record. docs/notices.md has the proofs.
 
-Whatever other areas send, each reported swing has a notice within its tolerance in frequency,
-whose kind is at least as grave and whose amplitudes are at least as large. docs/detection.md has
-the proof.
+A notice is one frequency and one kind. Its witnesses are the areas that report that kind or a
+graver one there, and each has one vote however many swings it reports. A swing may witness
+several notices, so no report can take a witness away from a notice.
 """
 
-from collections.abc import Iterator
+import math
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.estimator.certify.backing import backed, backed_median
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95
 from swingwatch.estimator.model import (
     DAMPING_PCT,
@@ -21,37 +23,86 @@ from swingwatch.estimator.model import (
     model_holds,
 )
 from swingwatch.estimator.report import LocalEstimates
-from swingwatch.estimator.tuning.detection import (
-    NOTICE_HZ,
-    NOTICE_SHARE,
-    SLOW_NOTICE_SHARE,
-    WIDTH_SHARE,
-)
-from swingwatch.record import Notice
+from swingwatch.estimator.tuning.detection import WIDTH_SHARE
+from swingwatch.record import Claim, Notice
+from swingwatch.swing import same_swing, same_swing_up_to_hz
 
-NAMED_IF_CONFIRMED = 5
+NAMED_IF_HEALTHY = 5  # of the areas of a confirmed `oscillating` notice
+SIZES = ("mhz", "mw", "mvar", "over_ambient")
+MHZ, MW, MVAR, OVER_AMBIENT = range(len(SIZES))
+ALARM_SIZES = [MHZ, MW, OVER_AMBIENT]
 
 
-def list_notices(estimates: LocalEstimates, roster: list[int], hostile: int) -> list[Notice]:
-    """Confirmed ones first, then the gravest, then the clearest."""
-    rows, slots = np.nonzero(estimates.swings["hz"])
-    if not len(rows):
-        return []
-    swings, areas = estimates.swings[rows, slots], np.array(roster)[rows]
-    hz = swings["hz"].astype(np.float64)
-    alike = abs(estimates.swings["hz"][rows] - hz[:, None]) <= 2 * _least_tolerance_hz(hz)[:, None]
-    centres_hz = _centres_hz(hz, tolerance_hz(swings), 1 / alike.sum(1), hostile)
-    nearest = abs(hz[:, None] - centres_hz).argmin(1)
-    notices = [
-        _notice(kind, centre_hz, swings[members], areas[members], witnesses, hostile)
-        for place, centre_hz in enumerate(centres_hz.tolist())
-        for kind, members, witnesses in _by_kind(swings["kind"], areas, nearest == place, hostile)
-    ]
-    for notice in notices:
+class _Reported:
+    """Every reported swing, by rising frequency."""
+
+    def __init__(self, estimates: LocalEstimates, roster: Sequence[int]) -> None:
+        rows, slots = np.nonzero(estimates.swings["hz"])
+        order = estimates.swings["hz"][rows, slots].argsort(kind="stable")
+        self.rows = rows[order]
+        swings = estimates.swings[self.rows, slots[order]]
+        self.areas, self.kinds = np.array(roster, np.int64)[self.rows], swings["kind"]
+        self.hz, self.rough_hz = swings["hz"].astype(np.float64), _rough_hz(swings)
+        self.up_to_hz = same_swing_up_to_hz(self.hz)
+        with np.errstate(invalid="ignore"):  # a signalling NaN warns
+            self.sizes = np.column_stack([swings[size] for size in SIZES]).astype(np.float64)
+            self.damping_pct = swings["damping_pct"].astype(np.float64)
+        self.untold = np.ones(len(swings), np.bool_)
+
+    def same_as(self, hz: float) -> Flags:
+        return (self.up_to_hz >= hz) & (self.hz <= same_swing_up_to_hz(np.asarray(hz)))
+
+    def untold_at(self, hz: float) -> Flags:
+        """Those that a notice at this frequency could tell."""
+        return self.untold & (self.same_as(hz) | (abs(self.hz - hz) <= self.rough_hz))
+
+    def votes(self, members: Ints) -> tuple[Ints, Floats, Ints]:
+        """Each area among them, its largest figures, and its loudest swing. Loudest first."""
+        members = members[np.lexsort((-self.sizes[members, MHZ], self.areas[members]))]
+        firsts = np.flatnonzero(np.diff(self.areas[members], prepend=-1))
+        sizes, loudest = np.fmax.reduceat(self.sizes[members], firsts), members[firsts]
+        order = np.argsort(-sizes[:, MHZ], kind="stable")
+        return self.areas[loudest[order]], sizes[order], loudest[order]
+
+    def strike_out(self, notice: Notice) -> None:
+        """Marks the swings that the notice tells: at no less than their kind and size."""
+        is_as_grave = self.kinds <= SWING_KINDS.index(notice.kind)
+        near = np.flatnonzero(self.untold_at(notice.frequency_hz) & is_as_grave)
+        sizes, is_warning = self.sizes[near], self.kinds[near] != OSCILLATING
+        told = _reach(_amplitudes(notice), sizes[:, : MVAR + 1])
         if not notice.confirmed:
-            notice.damping_range_pct = _own_range_pct(
-                notice, estimates.modes[np.isin(roster, notice.areas)]
-            )
+            named = set(notice.areas)
+            told &= np.array([area in named for area in self.areas[near].tolist()], np.bool_)
+        # An alarm on few areas' word goes by each one's own figures, which `amplitude_mhz` is not.
+        claims = {claim.area: claim for claim in notice.claims}
+        uncovered = is_warning & ~_reach(_confirmed_sizes(notice), sizes[:, ALARM_SIZES])
+        for place in np.flatnonzero(told & uncovered).tolist():
+            claim = claims.get(int(self.areas[near[place]]))
+            told[place] = claim and _reach(_claimed_sizes(claim), sizes[place, ALARM_SIZES])
+        self.untold[near[told]] = False
+
+
+def list_notices(
+    estimates: LocalEstimates, roster: Sequence[int], hostile: int, told: Sequence[Notice] = ()
+) -> list[Notice]:
+    """Those that are needed beside `told`. An area may have several rows of `estimates`.
+
+    Confirmed ones come first, then the gravest, then the clearest.
+    """
+    if not estimates.swings["hz"].any():
+        return []
+    reported, notices = _Reported(estimates, roster), []
+    told = [notice for notice in told if notice.kind in SWING_KINDS]
+    for notice in told:
+        reported.strike_out(notice)
+    confirmed = [notice for notice in told if notice.confirmed]
+    for kind in reversed(range(len(SWING_KINDS))):
+        for hz in _centres_hz(reported, kind):
+            if found := _notice(reported, estimates, kind, hz, hostile, confirmed):
+                reported.strike_out(found)
+                notices.append(found)
+                confirmed += [found] * found.confirmed
+    assert not reported.untold.any(), "P6: every reported swing has a notice"
     return sorted(
         notices, key=lambda n: (not n.confirmed, -SWING_KINDS.index(n.kind), -(n.over_ambient or 0))
     )
@@ -59,92 +110,140 @@ def list_notices(estimates: LocalEstimates, roster: list[int], hostile: int) -> 
 
 def tolerance_hz(swings: Swings) -> Floats:
     """How far from its own frequency a swing's notice may be."""
-    rough_hz = WIDTH_SHARE * swings["width_hz"] * (swings["kind"] == OSCILLATING)
-    return np.asarray(np.maximum(_least_tolerance_hz(swings["hz"].astype(np.float64)), rough_hz))
+    hz = swings["hz"].astype(np.float64)
+    return np.asarray(np.maximum(same_swing_up_to_hz(hz) - hz, _rough_hz(swings)))
 
 
-def _least_tolerance_hz(hz: Floats) -> Floats:
-    return np.minimum(np.maximum(NOTICE_HZ, NOTICE_SHARE * hz), SLOW_NOTICE_SHARE * hz)
+def _rough_hz(swings: Swings) -> Floats:
+    """A swing of a few cycles is only roughly placed. One that has a kind is older than that."""
+    return np.asarray(WIDTH_SHARE * swings["width_hz"] * (swings["kind"] == OSCILLATING), float)
 
 
-def _centres_hz(hz: Floats, tolerances_hz: Floats, shares: Floats, hostile: int) -> Floats:
-    """The middle of the best group, then that of the swings that it leaves uncovered, and so on.
+def _centres_hz(reported: _Reported, kind: int) -> Iterator[float]:
+    """The median of the best attended group of that kind, then of what it leaves, and so on.
 
-    `shares` make an area's swings at one frequency count as one. Groups of more than `hostile`
-    areas come first, so that no liar's frequency stands for theirs. Of the rest, the sharpest do.
-    Each centre is a swing's own frequency and covers its neighbours, so there are 150 at most.
+    Every warning ends within half the tolerance of a centre, so a group of honest areas that is
+    no wider than the other half is counted whole, wherever liars put the centres.
     """
-    left, centres = hz.argsort(), []
+    left = np.flatnonzero(reported.kinds == kind)
+    hz, up_to_hz = reported.hz[left], reported.up_to_hz[left]
+    by_area = np.lexsort((hz, reported.areas[left]))
+    is_repeat = np.zeros(len(left), np.bool_)  # of its area's swing before
+    is_repeat[by_area[1:]] = (np.diff(reported.areas[left[by_area]]) == 0) & (
+        hz[by_area[1:]] <= up_to_hz[by_area[:-1]]
+    )
+    reach_hz = np.maximum(
+        (up_to_hz - hz) / (1 if kind == OSCILLATING else 2), reported.rough_hz[left]
+    )
     while len(left):
-        ends = np.searchsorted(hz[left], hz[left] + 2 * _least_tolerance_hz(hz[left]), side="right")
-        sums = np.pad(np.cumsum([shares[left], 1 / tolerances_hz[left]], axis=1), ((0, 0), (1, 0)))
-        areas, sharpness = sums[:, ends] - sums[:, :-1]
-        first = int(areas.argmax() if areas.max() > hostile + 0.5 else sharpness.argmax())
-        centres.append(hz[left[(first + ends[first] - 1) // 2]])
-        left = left[abs(hz[left] - centres[-1]) > tolerances_hz[left]]
-    return np.array(centres)
-
-
-def _by_kind(
-    kinds: Ints, areas: Ints, group: Flags, hostile: int
-) -> Iterator[tuple[int, Flags, int]]:
-    """The gravest kind that is confirmed takes in all the milder ones. Graver ones stand apart.
-
-    An area that calls a swing growing is also a witness that it does not die away.
-    """
-    for kind in np.unique(kinds[group])[::-1].tolist():
-        witnesses = len(np.unique(areas[group & (kinds >= kind)]))
-        if witnesses > hostile:
-            yield kind, group, witnesses
-            return
-        own = group & (kinds == kind)
-        yield kind, own, len(np.unique(areas[own]))
+        firsts, ends = np.searchsorted(up_to_hz, hz), np.searchsorted(hz, up_to_hz, side="right")
+        counted = np.r_[0, np.cumsum(~is_repeat)]
+        best = int((counted[ends] - counted[firsts]).argmax())
+        group = left[firsts[best] : ends[best]]
+        if len(group) > 1:
+            group = np.sort(reported.votes(group)[2])
+        centre_hz = round(float(reported.hz[group[(len(group) - 1) // 2]]), 5)
+        yield centre_hz
+        beyond = abs(hz - centre_hz) > reach_hz
+        beyond |= reported.untold[left] & ~reported.untold_at(centre_hz)[left]
+        left, hz, up_to_hz = left[beyond], hz[beyond], up_to_hz[beyond]
+        is_repeat, reach_hz = is_repeat[beyond], reach_hz[beyond]
 
 
 def _notice(
-    kind: int, hz: float, swings: Swings, areas: Ints, witnesses: int, hostile: int
-) -> Notice:
-    confirmed = witnesses > hostile
-    loudest_first = list(dict.fromkeys(areas[np.argsort(-swings["mhz"], kind="stable")].tolist()))
+    reported: _Reported,
+    estimates: LocalEstimates,
+    kind: int,
+    hz: float,
+    hostile: int,
+    confirmed: Sequence[Notice],
+) -> Notice | None:
+    """None if it would tell no further swing, and confirm no more than is `confirmed` already."""
+    untold = reported.untold_at(hz) & (reported.kinds == kind)
+    members = np.flatnonzero(untold | (reported.same_as(hz) & (reported.kinds >= kind)))
+    areas, sizes, loudest = reported.votes(members)
+    sure = backed(sizes, hostile)
+    is_confirmed = len(areas) > hostile
+    if not untold.any() and not (is_confirmed and _confirms_more(kind, hz, sure, confirmed)):
+        return None
+    if not is_confirmed:  # graver witnesses have a notice of their own
+        areas, sizes, loudest = reported.votes(np.flatnonzero(untold))
+    largest, is_warning = backed(sizes, 0), kind != OSCILLATING
+    damping_pct = -backed_median(-reported.damping_pct[loudest], hostile * is_confirmed)
     return Notice(
         kind=SWING_KINDS[kind],
-        frequency_hz=round(hz, 5),
-        amplitude_mhz=_largest(swings["mhz"], areas) or 0.0,
-        amplitude_mw=_largest(swings["mw"], areas),
-        amplitude_mvar=_largest(swings["mvar"], areas),
-        over_ambient=_largest(swings["over_ambient"], areas, hostile if confirmed else 0),
-        confirmed_mhz=_largest(swings["mhz"], areas, hostile) if confirmed else None,
-        confirmed_mw=_largest(swings["mw"], areas, hostile) if confirmed else None,
-        reported_damping_pct=_median(swings["damping_pct"][swings["kind"] == kind]),
-        witnesses=witnesses,
-        confirmed=confirmed,
-        areas=loudest_first[:NAMED_IF_CONFIRMED] if confirmed else loudest_first,
+        frequency_hz=hz,
+        amplitude_mhz=_rounded_up(largest[MHZ]) or 0.0,
+        amplitude_mw=_rounded_up(largest[MW]),
+        amplitude_mvar=_rounded_up(largest[MVAR]),
+        confirmed_mhz=_rounded_up(sure[MHZ]),
+        confirmed_mw=_rounded_up(sure[MW]),
+        over_ambient=_rounded_up((sure if is_confirmed else largest)[OVER_AMBIENT]),
+        reported_damping_pct=None if math.isnan(damping_pct) else round(damping_pct, 2),
+        damping_range_pct=(
+            None if is_confirmed else _own_range_pct(hz, estimates.modes[reported.rows[loudest]])
+        ),
+        witnesses=len(areas),
+        confirmed=is_confirmed,
+        areas=areas[: NAMED_IF_HEALTHY if is_confirmed and not is_warning else None].tolist(),
+        claims=_claims(reported, np.flatnonzero(untold), sure) if is_warning else [],
     )
 
 
-def _own_range_pct(notice: Notice, modes: Floats) -> tuple[float, float] | None:
+def _confirms_more(kind: int, hz: float, sure: Floats, confirmed: Sequence[Notice]) -> bool:
+    """No alarm goes by the size of a healthy swing, so that needs no second notice until double."""
+    sizes = sure[ALARM_SIZES] / (2 if kind == OSCILLATING else 1)
+    return not any(
+        same_swing(notice.frequency_hz, hz)
+        and SWING_KINDS.index(notice.kind) >= kind
+        and _reach(_confirmed_sizes(notice), sizes)
+        for notice in confirmed
+    )
+
+
+def _claims(reported: _Reported, members: Ints, sure: Floats) -> list[Claim]:
+    if not len(members):
+        return []
+    areas, sizes, loudest = reported.votes(members)
+    uncovered = ~_reach(sure[ALARM_SIZES], sizes[:, ALARM_SIZES])
+    columns = areas[uncovered], reported.hz[loudest[uncovered]], sizes[uncovered][:, ALARM_SIZES]
+    return [
+        Claim(area, round(hz, 5), _rounded_up(mhz) or 0.0, _rounded_up(mw), _rounded_up(ratio))
+        for area, hz, (mhz, mw, ratio) in zip(*(each.tolist() for each in columns), strict=True)
+    ]
+
+
+def _reach(stated: Floats, sizes: Floats) -> Flags:
+    """Whether the stated figures are no less than every figure that is known, row by row."""
+    return np.asarray(((stated >= sizes) | np.isnan(sizes)).all(-1))
+
+
+def _amplitudes(notice: Notice) -> Floats:
+    return np.array([notice.amplitude_mhz, notice.amplitude_mw, notice.amplitude_mvar], float)
+
+
+def _confirmed_sizes(notice: Notice) -> Floats:
+    return np.array([notice.confirmed_mhz, notice.confirmed_mw, notice.over_ambient], float)
+
+
+def _claimed_sizes(claim: Claim) -> Floats:
+    return np.array([claim.amplitude_mhz, claim.amplitude_mw, claim.over_ambient], float)
+
+
+def _rounded_up(size: float) -> float | None:
+    return None if math.isnan(size) else math.ceil(1000 * size) / 1000
+
+
+def _own_range_pct(hz: float, modes: Floats) -> tuple[float, float] | None:
     """Too few areas to list a withheld mode may still have measured it: this is their word.
 
     It holds each of their estimates, and the 95% interval of the median one.
     """
-    near = abs(modes[..., HZ] - notice.frequency_hz) <= NOTICE_HZ
-    pct, errors_pct = modes[near & model_holds(modes)][:, [DAMPING_PCT, ERROR_PCT]].T
-    if not len(pct):
+    modes = modes[model_holds(modes)]
+    near = [same_swing(hz, own_hz) for own_hz in modes[:, HZ].tolist()]
+    if not any(near):
         return None
+    pct, errors_pct = modes[near][:, [DAMPING_PCT, ERROR_PCT]].T
     middle_pct, reach_pct = np.median(pct), ERRORS_IN_95 * np.median(errors_pct)
     low, high = min(pct.min(), middle_pct - reach_pct), max(pct.max(), middle_pct + reach_pct)
     return round(float(low), 2), round(float(high), 2)
-
-
-def _largest(sizes: Floats, areas: Ints, doubted: int = 0) -> float | None:
-    """Once the `doubted` loudest areas are left out. It is rounded up, never down."""
-    order = np.argsort(-sizes)[: np.count_nonzero(~np.isnan(sizes))]
-    firsts = np.sort(np.unique(areas[order], return_index=True)[1])
-    if len(firsts) <= doubted:
-        return None
-    return float(np.ceil(1000 * float(sizes[order[firsts[doubted]]])) / 1000)
-
-
-def _median(values: Floats) -> float | None:
-    known = values[~np.isnan(values)]
-    return round(float(np.median(known)), 2) if len(known) else None

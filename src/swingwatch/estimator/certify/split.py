@@ -1,8 +1,11 @@
 """Finds islands: areas that keep running at another frequency than the rest."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from swingwatch.arrays import Floats, Ints
+from swingwatch.estimator.certify.backing import backed, backed_median
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.detection import SPLIT_HZ
 from swingwatch.record import Notice
@@ -39,21 +42,31 @@ def islands(estimates: LocalEstimates) -> list[Ints]:
     return np.split(rows, np.sort(widest[gaps_hz[widest] > SPLIT_HZ]) + 1)
 
 
-def split_notices(estimates: LocalEstimates, roster: list[int], hostile: int) -> list[Notice]:
-    """Each gives its island's gravest swing. That swing has a notice of its own as well."""
-    notices = []
-    for rows in islands(estimates):
-        swings = estimates.swings[rows].ravel()
-        gravest = swings[np.lexsort((swings["mhz"], swings["kind"]))[-1]]
-        notices.append(
-            Notice(
-                kind="split",
-                frequency_hz=round(float(gravest["hz"]), 5),
-                amplitude_mhz=round(float(gravest["mhz"]), 3),
-                offset_mhz=round(1000 * float(np.median(_offsets_hz(estimates)[rows])), 1),
-                witnesses=len(rows),
-                confirmed=len(rows) > hostile,
-                areas=sorted(roster[row] for row in rows),
-            )
-        )
-    return notices
+def split_notices(
+    estimates: LocalEstimates, roster: list[int], hostile: int, told: Sequence[Notice] = ()
+) -> list[Notice]:
+    """For each island that has an area which `told` lacks. Its swings have notices of their own."""
+    named = {area for notice in told if notice.kind == "split" for area in notice.areas}
+    notices = [_notice(estimates, rows, roster, hostile) for rows in islands(estimates)]
+    return [notice for notice in notices if not named.issuperset(notice.areas)]
+
+
+def _notice(estimates: LocalEstimates, rows: Ints, roster: list[int], hostile: int) -> Notice:
+    """It gives the island's gravest swing: if it is confirmed, after the `hostile` gravest."""
+    is_confirmed = len(rows) > hostile
+    swings, doubted = estimates.swings[rows], hostile * is_confirmed
+    own = swings[np.arange(len(rows)), np.lexsort((swings["mhz"], swings["kind"]))[:, -1]]
+    gravest_first = own[np.lexsort((own["mhz"], own["kind"]))[::-1]]
+    offsets_mhz = 1000 * _offsets_hz(estimates)[rows]
+    sign = np.sign(np.median(offsets_mhz)) or 1
+    sure_mhz = round(float(backed(own["mhz"].astype(np.float64), doubted)), 3)
+    return Notice(
+        kind="split",
+        frequency_hz=round(float(gravest_first[doubted]["hz"]), 5),
+        amplitude_mhz=round(float(own["mhz"].max()), 3),
+        confirmed_mhz=sure_mhz if is_confirmed else None,
+        offset_mhz=round(float(sign * backed_median(sign * offsets_mhz, doubted)), 1),
+        witnesses=len(rows),
+        confirmed=is_confirmed,
+        areas=sorted(roster[row] for row in rows),
+    )

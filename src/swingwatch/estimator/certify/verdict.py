@@ -26,6 +26,7 @@ class Verdict:
     contributing: list[int]
     excluded: list[Exclusion]
     silent: list[int]
+    unwatched: dict[int, int]  # sensors, by area; absent means none
     weights: dict[int, float]  # of every area that opened, from 0 to 1
     reputation: bytes
     rounds: int  # those that the coordinator worked out by itself included
@@ -44,4 +45,6 @@ class Verdict:
             contributing=self.contributing,
             excluded=self.excluded,
             silent=self.silent,
+            unwatched_sensors=sum(self.unwatched.values()),
+            unwatched_areas=sorted(self.unwatched),
         )

@@ -48,7 +48,4 @@ FLOOR_QUANTILE = 0.3  # of the bins around a filter, which is taken for the spec
 FLOOR_BINS = 8  # at least, to each side; a tone fills four
 LEAST_MEMORY_LOOKS, DEFAULT_LOOKS = 30, 2  # a filter's lengths: its memory, and a default's worth
 LEAST_AMPLITUDE_S, LEAST_FRAME_S = 4.0, 1.0  # to measure a swing over, and for an envelope's frame
-# How far a notice may lie from its swing: in Hz, or as a share of the frequency if that is more.
-NOTICE_HZ, NOTICE_SHARE = 0.025, 0.015
-SLOW_NOTICE_SHARE = 0.25  # below 0.1 Hz, the tolerance shrinks with the frequency
 WIDTH_SHARE = 0.8  # a swing of a few cycles is placed no better than this of its peak's width

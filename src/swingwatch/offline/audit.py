@@ -136,14 +136,15 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
     if gap and gap.spans[0][0] < end_s - 0.002:
         raise Unrepeatable("some of its samples are missing from the stores")
     marks = [m for m in found.marks if m.window_end == end_s]
-    # A second version that only adds stragglers' reports asks no area to fit again.
-    versions = {record.version} & {m.version for m in marks} or {1} & {record.version - 1}
+    # A version that only adds notices asks no area to fit again. In 0.3.0 only the second could.
+    version = (record.solver and record.solver.fits_version) or record.version
+    versions = {version} & {m.version for m in marks} or {1} & {version - 1}
     marks = [m for m in marks if m.version in versions]
     if not marks:
         raise Unrepeatable("the end of its window never reached the stores")
     # A coordinator takes the first report of a window, but may ask for a revision again.
     marks.sort(key=lambda mark: mark.arrival_cutoff_s)
-    mark = marks[0] if record.version == 1 else marks[-1]
+    mark = marks[0] if version == 1 else marks[-1]
     arrived = [run for run in found.runs if run.arrival_s <= mark.arrival_cutoff_s]
     buffer = SampleBuffer(keep_s=2 * (end_s - start_s))
     try:

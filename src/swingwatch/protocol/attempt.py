@@ -119,12 +119,14 @@ class Attempt:
             rounds=verdict.rounds,
             rounds_sent=verdict.rounds_sent,
             resumed_from_round=self._resumed_from_round,
+            fits_version=self.version,
         )
         self.record, self.reputation, self.weights = record, verdict.reputation, verdict.weights
 
 
 def refusal(subject: Subject, reason: str, roster: Roster, span_s: int = WINDOW_S) -> Record:
-    return Record(
+    """It still has the window's notices, which need no solve."""
+    record = Record(
         series=subject.series,
         window=Window(subject.end - span_s, subject.end),
         status="no_trustworthy_estimate",
@@ -132,3 +134,6 @@ def refusal(subject: Subject, reason: str, roster: Roster, span_s: int = WINDOW_
         hostile_budget=roster.hostile_budget,
         silent=roster.ids,
     )
+    if subject.series == "window":
+        record.notices = roster.heard.notices(record, roster.lines)
+    return record

@@ -3,17 +3,19 @@
 from itertools import count
 from math import inf
 
+from swingwatch.arrays import STEP_S
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.attempt import Attempt
 from swingwatch.protocol.messages import Ask, Reported, Subject
 from swingwatch.protocol.ready import AppendRecords, LedgerAnswer, LedgerRequest, ReadRecent
-from swingwatch.protocol.revisions import Revisions, supersedes
+from swingwatch.protocol.revisions import Revisions
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import BACKGROUND_PACE, BACKGROUND_UNTIL_S, REVISABLE_S
 from swingwatch.record import Record
 
 AMBIENT_EVERY_S = 8  # under 10, so that a slow solve still refreshes it within 10 s
 GIVE_UP_S = 4.0
+MAX_AT_ONCE = 4  # revisions in one append, which must hold them however many notices liars add
 
 
 class Background:
@@ -21,7 +23,7 @@ class Background:
         self.attempt: Attempt | None = None
         self._roster, self._numbers = roster, count()
         self._revisions: Revisions | None = None  # None until read from the ledger
-        self._replaces: Record | None = None
+        self._memory_before: dict[int, bytes] = {}  # by the end of each window that it recorded
         self._give_up_at_s = inf
         self._ambient_tried_end = 0
 
@@ -35,34 +37,26 @@ class Background:
         """What must be asked of the areas or the ledger to begin the next, if there is one."""
         if now_s > self._give_up_at_s:
             self.attempt = None
-        end = head.last_window_end
-        if self.attempt or end is None or now_s > end + BACKGROUND_UNTIL_S:
+        if (end := head.last_window_end) is None:
+            return None
+        if self._revisions is None:
+            return ReadRecent(end - REVISABLE_S, end)
+        if self.attempt or now_s > end + BACKGROUND_UNTIL_S:
             return None
         number = (head.epoch, next(self._numbers))
         if end >= max(head.last_ambient_end or 0, self._ambient_tried_end) + AMBIENT_EVERY_S:
-            self._ambient_tried_end, self._replaces = end, None
+            self._ambient_tried_end = end
             subject = Subject("ambient", end, 1, number)
-        elif self._revisions is None:
-            return ReadRecent(end - REVISABLE_S, end)
-        elif old := self._revisions.next_due(now_s):
-            self._replaces = old
+        elif old := self._revisions.next_refit(now_s):
             subject = Subject("window", old.window.end, old.version + 1, number)
         else:
-            if old := self._revisions.next_with_untold_swing(now_s):
-                self._solve_again(old, head, now_s)
             return None
         reports = self._roster.gather(BACKGROUND_PACE, now_s)
         self.attempt = Attempt(subject, head, self._roster, reports)
+        if subject.series == "window":  # today's tracks would misjudge an old window's swings
+            self.attempt.reputation = self._memory_before.get(subject.end, b"")
         self._give_up_at_s = now_s + GIVE_UP_S
         return Ask(head.epoch, subject)
-
-    def _solve_again(self, old: Record, head: Head, now_s: float) -> None:
-        """From the reports as they are, so that one area cannot make every other fit again."""
-        subject = Subject("window", old.window.end)
-        reports = self._roster.reports_of(subject.end, now_s)
-        self.attempt = Attempt(subject, head, self._roster, reports)
-        self.attempt.version = old.version + 1
-        self._replaces, self._give_up_at_s = old, now_s + GIVE_UP_S
 
     def reported(self, area: int, said: Reported, now_s: float) -> None:
         if self.attempt and said.subject == self.attempt.subject:
@@ -70,14 +64,26 @@ class Background:
             if said.report:
                 self.attempt.reports.spans_s.setdefault(area, said.span_s)
 
-    def result(self) -> Record | None:
-        """A record that is worth appending. It is offered again until `attempt` is cleared."""
-        record = self.attempt.record if self.attempt else None
-        if record and self._replaces and not supersedes(record, self._replaces):
-            self.attempt = record = None
-        return record
+    def has_results(self, now_s: float) -> bool:
+        return bool(self._late_swings(now_s) or (self.attempt and self.attempt.record))
+
+    def take_results(self, now_s: float) -> list[Record]:
+        """What is worth appending. Late swings need no attempt, so no solve can hold them up."""
+        if late := self._late_swings(now_s):
+            return late[:MAX_AT_ONCE]
+        attempt, self.attempt = self.attempt, None
+        record = attempt.record if attempt else None
+        if attempt and record and record.series == "window":
+            revisions = self._revisions
+            record = revisions.after_refit(record, attempt.reports.by_area) if revisions else None
+        return [record] if record else []
+
+    def _late_swings(self, now_s: float) -> list[Record]:
+        return self._revisions.with_late_swings(now_s) if self._revisions else []
 
     def answered(self, request: LedgerRequest, answer: LedgerAnswer) -> None:
+        if isinstance(request, AppendRecords):
+            self._remember(request)
         if isinstance(request, ReadRecent) and isinstance(answer, list):
             self._revisions = Revisions(self._roster, answer)
         elif isinstance(request, AppendRecords) and answer is None:
@@ -85,3 +91,10 @@ class Background:
         elif isinstance(request, AppendRecords) and self._revisions:
             for record in request.records:
                 self._revisions.published(record)
+
+    def _remember(self, request: AppendRecords) -> None:
+        for record in request.records:
+            if (record.series, record.version) == ("window", 1):
+                self._memory_before[record.window.end] = request.head.state
+        for end in sorted(self._memory_before)[: -REVISABLE_S // STEP_S]:
+            del self._memory_before[end]

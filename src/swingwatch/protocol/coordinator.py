@@ -215,12 +215,11 @@ class Coordinator:
                 self._ready.to_areas += [(area, ask) for area in self._roster.linked]
             case ReadRecent() as read if self._ledger.confirm(-inf, now_s):
                 self._ledger.request(read)
-        if attempt := background.attempt:
-            if now_s >= attempt.reports.quorum.closes_at_s:
-                self._step(attempt, now_s)
-            if (record := background.result()) and self._may_append(now_s):
-                background.attempt = None
-                self._append(term, [record], term.head.state, now_s)
+        if (attempt := background.attempt) and now_s >= attempt.reports.quorum.closes_at_s:
+            self._step(attempt, now_s)
+        is_ready = background.has_results(now_s) and self._may_append(now_s)
+        if is_ready and (records := background.take_results(now_s)):
+            self._append(term, records, term.head.state, now_s)
         return min(background.due_at_s, term.end - EARLY_S)
 
     def _gather(self, term: Term, now_s: float) -> float:

@@ -12,6 +12,7 @@ from swingwatch.record import Series
 Count = Annotated[int, Meta(ge=0, le=10**6)]
 Time = Annotated[float, Meta(ge=0, le=1e11)]
 MAX_PROBLEMS, MAX_PROBLEM_CHARS = 8, 200
+MAX_LATE_REPORTS = 6
 MAX_AILING, MAX_NAME_CHARS = 32, 32
 Name = Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
 
@@ -47,6 +48,8 @@ class WindowClosed(Message):
     newest_sample_s: Time | None
     late_span_s: tuple[Time, Time] | None  # of samples that came after their window had closed
     health: Health
+    # For earlier windows in which late samples show a swing: its end and a report, once each.
+    late_reports: Annotated[list[tuple[int, bytes]], Meta(max_length=MAX_LATE_REPORTS)] = []
 
 
 class Ask(Message):

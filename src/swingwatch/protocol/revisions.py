@@ -1,20 +1,27 @@
-"""Which recent windows deserve another solve, and which new answers deserve a version."""
+"""Which recent windows get another version, and what it holds.
 
-import logging
+Revisions only add: every notice of a version is in the next one, unchanged. There are two kinds,
+and each has its own limit, so that neither can use up the other.
 
-from swingwatch.estimator.certify.notices import list_notices
-from swingwatch.estimator.model import SWING_KINDS
-from swingwatch.estimator.report import LocalEstimates
-from swingwatch.protocol.roster import Reports, Roster
-from swingwatch.protocol.timing import REVISABLE_S, STRAGGLERS_UNTIL_S
-from swingwatch.record import Notice, Record
+1. Late swings. At each of a window's `TURNS_S`, whatever any area has reported of it since is
+   added. That needs no solve and no refit, so one area's word is enough.
+2. Refits, `MAX_REFITS` at most. Every area fits again, so more than f must have news.
+"""
 
-log = logging.getLogger(__name__)
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Mapping
 
-MAX_VERSIONS = 3
+from msgspec.structs import replace
+
+from swingwatch.protocol.heard import TURNS_S
+from swingwatch.protocol.roster import Roster
+from swingwatch.protocol.timing import REVISABLE_S
+from swingwatch.record import Record
+
+MAX_REFITS = 2
 NOTABLE_HZ, NOTABLE_PCT = 0.005, 0.25
-SAME_SWING_HZ = 0.05
-GRAVITY = {kind: rank for rank, kind in enumerate(SWING_KINDS)}
+WITHOUT_VOTES = ("quiet", "unmeasured_swing")  # reasons that a late area's vote would not change
 
 
 class Revisions:
@@ -22,18 +29,40 @@ class Revisions:
         self._roster = roster
         self.standing: dict[int, Record] = {}
         self._tried: dict[int, set[int]] = {}
-        self._looked_at_end = 0
+        self._refits: Counter[int] = Counter()
+        # The last turn that each window has had, and what was uncounted then.
+        self._looked: dict[int, tuple[int, tuple[set[int], int]]] = {}
+        self._unwritten: dict[int, Record] = {}
         for record in sorted(records, key=lambda record: record.version):
             self.published(record)
 
     def published(self, record: Record) -> None:
         if record.series == "window":
             self.standing[record.window.end] = record
+            self._unwritten.pop(record.window.end, None)
             for end in [end for end in self.standing if record.window.end - end > REVISABLE_S]:
-                del self.standing[end]
-                self._tried.pop(end, None)
+                for kept in (
+                    self.standing,
+                    self._tried,
+                    self._refits,
+                    self._looked,
+                    self._unwritten,
+                ):
+                    kept.pop(end, None)
 
-    def next_due(self, now_s: float) -> Record | None:
+    def with_late_swings(self, now_s: float) -> list[Record]:
+        """They are offered again until they are published."""
+        for end, old in self.standing.items():
+            turn = bisect_right(TURNS_S, now_s - end)
+            last_turn, counted = self._looked.get(end, (0, (set(), 0)))
+            if turn > last_turn:
+                uncounted = self._roster.heard.uncounted(old)
+                self._looked[end] = turn, uncounted
+                if uncounted != counted and (new := self._next_version(old, old)):
+                    self._unwritten[end] = new
+        return list(self._unwritten.values())
+
+    def next_refit(self, now_s: float) -> Record | None:
         """The newest record that more than f areas have something new to say about.
 
         Fewer cannot move a certified number out of tolerance, and so liars cannot order work.
@@ -41,51 +70,47 @@ class Revisions:
         linked = self._roster.linked
         have_data = {area for area in self._roster.live(now_s) if linked[area].has_data}
         for end, record in sorted(self.standing.items(), reverse=True):
-            if record.version < MAX_VERSIONS and now_s - end < REVISABLE_S:
+            if self._refits[end] < MAX_REFITS and now_s - end < REVISABLE_S:
                 late = self._roster.late_by_end.get(end, set())
                 news = have_data.intersection(record.silent) - self._tried.get(end, set()) | late
                 if len(news) > self._roster.hostile_budget:
                     self._tried.setdefault(end, set()).update(news)
                     self._roster.late_by_end.pop(end, None)
+                    self._refits[end] += 1
                     return record
         return None
 
-    def next_with_untold_swing(self, now_s: float) -> Record | None:
-        """A first version that lacks a swing which a straggler has reported since."""
-        for end, reports in sorted(self._roster.recent_reports().items()):
-            record = self.standing.get(end)
-            if record and self._looked_at_end < end <= now_s - STRAGGLERS_UNTIL_S:
-                self._looked_at_end = end
-                late = [area for area in record.silent if reports.by_area.get(area)]
-                if late and record.version == 1 and _lacks(record, _notices(late, reports)):
-                    return record
-        return None
+    def after_refit(self, solved: Record, reports: Mapping[int, bytes]) -> Record | None:
+        """The next version, if the refit is better than the standing one or shows a new swing."""
+        if (old := self.standing.get(solved.window.end)) is None:
+            return None
+        return self._next_version(old, solved if _supersedes(solved, old) else old, reports)
+
+    def _next_version(
+        self, old: Record, estimate: Record, refits: Mapping[int, bytes] | None = None
+    ) -> Record | None:
+        new = replace(estimate, version=old.version + 1, notices=old.notices)
+        added = self._roster.heard.notices(new, self._roster.lines, refits)
+        new.notices = old.notices + added
+        if new.reason == "quiet" and new.notices:
+            new.reason = "unmeasured_swing"
+        heard_late = self._roster.heard.uncounted(new)[0] if new.reason in WITHOUT_VOTES else set()
+        new.silent = [area for area in new.silent if area not in heard_late]
+        new.contributing = sorted([*new.contributing, *heard_late])
+        assert new.notices[: len(old.notices)] == old.notices, "P6: revisions only add"
+        return new if added or estimate is not old or self._were_warning(heard_late) else None
+
+    def _were_warning(self, areas: set[int]) -> bool:
+        """Silence ends no alarm, so it is news that such an area has been heard and is calm."""
+        notices = (notice for record in self.standing.values() for notice in record.notices)
+        return any(n.kind != "oscillating" and not areas.isdisjoint(n.areas) for n in notices)
 
 
-def _notices(areas: list[int], reports: Reports) -> list[Notice]:
-    try:
-        return list_notices(LocalEstimates.read(areas, reports.by_area), areas, len(areas))
-    except Exception:  # as in a solve: the next leader would have the same reports
-        log.exception("cannot read the late reports of areas %s", areas)
-        return []
-
-
-def _lacks(record: Record, notices: list[Notice]) -> bool:
-    return not all(
-        any(
-            abs(told.frequency_hz - notice.frequency_hz) <= SAME_SWING_HZ
-            and GRAVITY.get(told.kind, -1) >= GRAVITY.get(notice.kind, -1)
-            for told in record.notices
-        )
-        for notice in notices
-    )
-
-
-def supersedes(new: Record, old: Record) -> bool:
-    """The highest version stands, so one from clearly fewer areas must never be written."""
+def _supersedes(new: Record, old: Record) -> bool:
+    """The highest version stands, so an estimate from clearly fewer areas must never be written."""
     if len(new.silent) > len(old.silent) + new.hostile_budget // 2:
         return False
-    if len(new.modes) != len(old.modes) or _lacks(old, new.notices):
+    if len(new.modes) != len(old.modes):
         return True
     if new.reason != old.reason:
         return len(new.silent) < len(old.silent)

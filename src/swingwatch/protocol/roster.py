@@ -8,6 +8,7 @@ from statistics import median_low
 from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.protocol.clock import Ratchet
+from swingwatch.protocol.heard import Heard
 from swingwatch.protocol.messages import Health, WindowClosed
 from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.status import AreaStatus
@@ -47,6 +48,7 @@ class Roster:
         self.ids, self.hostile_budget, self._pace = ids, hostile_budget, pace
         self.lines: Lines = {}
         self.linked: dict[int, LinkedArea] = {}
+        self.heard = Heard()
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
         self._windows: dict[int, Reports] = {}
         self._heard_at_s: dict[int, float] = {}
@@ -82,15 +84,13 @@ class Roster:
             self._windows[end] = self.gather(self._pace, now_s)
         return self._windows[end]
 
-    def recent_reports(self) -> dict[int, Reports]:
-        """By the window's end."""
-        return self._windows
-
     def closed(self, area: int, said: WindowClosed, steady_s: float, now_s: float | None) -> None:
         presence = self.linked.get(area) or self.linked.setdefault(area, LinkedArea())
         presence.has_data, presence.health = bool(said.report), said.health
         presence.wall.add(said.wall_s - steady_s)
         presence.sample_offset_s = said.newest_sample_s and said.newest_sample_s - steady_s
+        if now_s is not None:
+            self.heard.add(area, said, now_s)
         if now_s is None or said.end % STEP_S or not -DEADLINE_S < said.end - now_s < 1:
             return
         self._heard_at_s[area] = now_s

@@ -13,7 +13,6 @@ HEAD_LASTS_S = 0.5
 LAST_REPORTS_S = 0.08  # how much longer a solve with no rounds waits for every live area
 # Measured from a window's end.
 EARLY_S = 0.1  # its last frame is stamped before the end, so reports may be too
-STRAGGLERS_UNTIL_S = 0.9  # then their reports are looked at, for swings that the record lacks
 BACKGROUND_UNTIL_S = 1.2  # later solves would have areas busy as the next window closes
 LAST_RESORT_S = 2.0  # stop hoping for more areas or a better placed coordinator
 LAST_APPEND_S = 3.0  # leaves a second of the deadline for a ledger election

@@ -127,7 +127,7 @@ def find_source(flows: Mapping[int, Flows], lines: Lines) -> Source | None:
     supply = supplies.pop(area)
     rival = max([supply / MAX_MARGIN, *supplies.values()])
     largest = next((abs(heaviest[one].mw_rad_s) for one in ranked if one not in doubted), 0.0)
-    if supply <= LEAST_SHARE * largest or supply < CLEAR_MARGIN * rival:
+    if not rival or supply <= LEAST_SHARE * largest or supply < CLEAR_MARGIN * rival:
         return None
     return Source(
         area=area,

@@ -1,0 +1,155 @@
+"""No report, late or false, and no failure keeps a swing out of the window's standing version."""
+
+from itertools import pairwise
+
+import pytest
+
+from bench.notices.cluster import START, Conduct, fit_of, play
+from swingwatch.estimator import solve
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.flows import Flow, SwingFlows
+from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
+from swingwatch.protocol import attempt
+
+AREAS, HOSTILE, WINDOWS = 140, 14, 4
+LIARS, HONEST = range(HOSTILE), 100
+
+
+def reporting(*swings, votes=(), flows=()):
+    return Participant(fit_of(swings, votes, flows))
+
+
+SWINGING = reporting((1.13, 200, GROWING))
+
+
+def played(conducts, windows=WINDOWS):
+    """An area's conduct may be a function of the window's number."""
+
+    def script(area, number):
+        conduct = conducts.get(area, Conduct())
+        return conduct(number) if callable(conduct) else conduct
+
+    outcome = play(range(AREAS), HOSTILE, script, windows)
+    assert len(outcome.standing()) == windows
+    return outcome
+
+
+def all_name_the_swing(outcome):
+    return all(
+        record.reason != "quiet"
+        and any(
+            (n.kind, n.amplitude_mhz) == ("growing", 200) and HONEST in n.areas
+            for n in record.notices
+        )
+        for record in outcome.standing()
+    )
+
+
+def test_a_tiny_flow_costs_nothing(caplog):
+    flows = [SwingFlows(3.0, (Flow("x", 5e-324, False),))]
+    lie = Conduct(reporting((3.0, 45, SUSTAINED), flows=flows))
+    outcome = played({0: lie, HONEST: Conduct(SWINGING)})
+    assert all_name_the_swing(outcome)
+    assert {record.reason for record in outcome.records} == {"unmeasured_swing"}
+    assert not caplog.records
+
+
+def test_a_failed_search_for_the_source_costs_only_the_source(monkeypatch):
+    monkeypatch.setattr(solve, "name_sources", lambda *_: 1 / 0)
+    ringing = Conduct(reporting(votes=[(0.5, 7, 0.2, 30)]))
+    outcome = played(dict.fromkeys(range(AREAS), ringing) | {HONEST: Conduct(SWINGING)})
+    assert all_name_the_swing(outcome)
+    assert all(len(record.modes) == 1 for record in outcome.records)
+
+
+def test_a_failed_solve_keeps_the_notices_in_its_first_version(monkeypatch):
+    monkeypatch.setattr(solve, "survey_window", lambda *_: 1 / 0)
+    outcome = played({HONEST: Conduct(SWINGING)})
+    assert all_name_the_swing(outcome)
+    assert {(r.version, r.reason) for r in outcome.records} == {(1, "solver_failed")}
+
+
+def test_faint_decoys_do_not_hide_a_slow_areas_swing():
+    decoys = {
+        area: Conduct(reporting(*[(0.05 + 0.09 * (4 * area + k), 0.9, GROWING) for k in range(4)]))
+        for area in LIARS
+    }
+    assert all_name_the_swing(played(decoys | {HONEST: Conduct(SWINGING, delay_s=0.2)}))
+
+
+def test_a_refit_that_lacks_a_swing_does_not_remove_it():
+    other = reporting((4.0, 0.9, OSCILLATING))
+    late = dict.fromkeys([*LIARS, 120], Conduct(has_late_samples=True, refit=other))
+    outcome = played(late | {HONEST: Conduct(SWINGING, refit_delay_s=0.2)})
+    assert outcome.refits and max(record.version for record in outcome.records) > 1
+    assert all_name_the_swing(outcome)
+
+
+@pytest.mark.parametrize("late_s", [0.5, 2, 5, 10])
+def test_one_areas_late_report_is_added_and_no_area_fits_again(late_s):
+    outcome = played({HONEST: Conduct(SWINGING, delay_s=late_s)})
+    assert all_name_the_swing(outcome)
+    assert (len(outcome.records), outcome.refits) == (2 * WINDOWS, 0)
+
+
+@pytest.mark.parametrize("windows_back", [1, 6])
+def test_one_areas_late_samples_are_added(windows_back):
+    outcome = played({HONEST: Conduct(late_reports=[(windows_back, SWINGING.report)])})
+    assert all_name_the_swing(outcome) and outcome.refits == 0
+
+
+def test_liars_can_neither_use_up_the_revisions_nor_order_refits():
+    liars = {
+        area: Conduct(
+            reporting((2 + area / 5, 50, GROWING)),
+            delay_s=0.3 + 0.7 * area,
+            has_late_samples=True,
+            late_reports=[
+                (n, reporting((0.3 + area / 20, n, GROWING)).report) for n in range(1, 7)
+            ],
+        )
+        for area in LIARS
+    }
+    outcome = played(liars | {HONEST: Conduct(late_reports=[(6, SWINGING.report)])})
+    assert all_name_the_swing(outcome) and outcome.refits == 0
+    versions = [record for record in outcome.records if record.window.end == START]
+    assert [record.version for record in versions] == [1, 2, 3, 4]
+    for old, new in pairwise(versions):
+        assert new.notices[: len(old.notices)] == old.notices
+
+
+def test_late_witnesses_confirm_a_swing():
+    swinging = range(HONEST, HONEST + HOSTILE + 1)
+    outcome = played({a: Conduct(SWINGING, delay_s=5 if a == HONEST else 0.01) for a in swinging})
+    for record in outcome.standing():
+        assert [(n.confirmed, n.confirmed_mhz) for n in record.notices] == [
+            (False, None),
+            (True, 200),
+        ]
+
+
+def test_a_slow_area_whose_swing_has_stopped_is_not_left_silent():
+    def slow(number):
+        return Conduct(SWINGING if number < 2 else reporting(), delay_s=0.5)
+
+    calm = played({HONEST: slow, 120: Conduct(delay_s=0.5)}).standing()[-1]
+    assert (calm.reason, calm.silent) == ("quiet", [])
+    assert len(played({120: Conduct(delay_s=0.5)}).records) == WINDOWS
+
+
+def test_a_refit_is_judged_with_the_tracks_of_its_own_time(monkeypatch):
+    memories = []
+
+    class Watched(solve.Solve):
+        def __init__(self, series, roster, hostile, reports, memory):
+            super().__init__(series, roster, hostile, reports, memory)
+            memories.append((reports.get(HONEST), memory))
+
+    def ringing(number):
+        votes = [(0.5, 7, 0.2, 30 + number)]
+        return Conduct(reporting(votes=votes), has_late_samples=number == 4)
+
+    monkeypatch.setattr(attempt, "Solve", Watched)
+    assert played(dict.fromkeys(range(40, AREAS), ringing)).refits
+    used = [memory for report, memory in memories if report == ringing(3).respondent.report]
+    assert len(used) == 2 and used[0] == used[1]

@@ -33,7 +33,15 @@ def test_the_shape_shows_who_swings_against_whom_whatever_a_few_areas_claim():
     fits |= everyone(fit_of([(0.4, 5, 0.2, 9000, 1.0 + np.pi / 2)]), HOSTILE)
     (mode,) = verdict_of(fits, HOSTILE).modes
     shape = np.frombuffer(mode.shape, np.uint8).reshape(AREAS, 2).tolist()
-    assert shape[HOSTILE:] == [[255, 0]] * 25 + [[128, 128]] * 19 + [[0, 0]]
+    assert shape[HOSTILE:] == [[21, 0]] * 25 + [[10, 128]] * 19 + [[0, 0]]
+
+
+def test_the_shape_ranks_the_loudest_areas():
+    loudest = dict(enumerate([300, 150, 70, 50, 30]))
+    fits = {a: fit_of([(0.4, 5, 0.2, loudest.get(a, 20), 1.0)]) for a in range(AREAS)}
+    (mode,) = verdict_of(fits, HOSTILE).modes
+    sizes = list(mode.shape[::2])
+    assert sizes[0] == 255 and sizes[:6] == sorted(set(sizes), reverse=True)
 
 
 def scattered(pct, span=7, error=0.3):

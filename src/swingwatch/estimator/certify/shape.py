@@ -2,29 +2,34 @@
 
 import numpy as np
 
+from swingwatch.estimator.certify.backing import backed
 from swingwatch.estimator.certify.witness import Peak
 from swingwatch.estimator.model import AMPLITUDE_MHZ, PHASE_RAD
 
+LINEAR_UP_TO = 4  # times an amplitude that some honest area reaches
 _LINES_RAD = np.linspace(0, np.pi, 120, endpoint=False)
 
 
 def amplitude_mhz(peak: Peak, hostile: int) -> float:
     """At most the upper quartile of the honest witnesses, if there are any."""
-    sizes = np.sort(peak.votes[:, AMPLITUDE_MHZ])[::-1]
-    doubted = hostile if len(sizes) > hostile else 0
-    return round(float(sizes[doubted + (len(sizes) - doubted) // 4]), 3)
+    sizes = peak.votes[:, AMPLITUDE_MHZ]
+    return round(float(backed(sizes, hostile if len(sizes) > hostile else 0, share=0.25)), 3)
 
 
 def encode_shape(peak: Peak, roster_size: int, hostile: int) -> bytes:
-    """Full scale is an amplitude that some honest area reaches, and phase 0 is the larger side."""
+    """Full scale is the loudest area, and phase 0 is the larger side.
+
+    Outsize amplitudes are on a log scale: they keep their order, and no liar flattens the rest.
+    """
     amplitudes = peak.votes[:, AMPLITUDE_MHZ]
-    full_mhz = max(float(np.sort(amplitudes)[-1 - hostile]), 1e-9)
+    sizes = amplitudes / max(LINEAR_UP_TO * float(backed(amplitudes, hostile)), 1e-9)
+    sizes = np.minimum(sizes, 1) + np.log10(np.maximum(sizes, 1))
     phasors = np.exp(1j * peak.votes[:, PHASE_RAD])
     phasors *= np.exp(-0.5j * np.angle((phasors**2).sum()))
     if phasors.real.sum() < 0:
         phasors = -phasors
     shape = np.zeros((roster_size, 2), np.uint8)
-    shape[peak.areas, 0] = np.rint(255 * amplitudes / full_mhz).clip(1, 255)
+    shape[peak.areas, 0] = np.rint(255 * sizes / max(sizes.max(), 1e-9)).clip(1, 255)
     shape[peak.areas, 1] = np.rint(np.angle(phasors) * 128 / np.pi) % 256
     return shape.tobytes()
 

@@ -2,14 +2,18 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 from support.estimates import MODES, fit_of, honest_fits, participants, verdict_of
 
 from bench.consensus.adversary import largest_shift, search
+from bench.notices.forgery import odd_fit
 from bench.textbook import TextbookSolve
 from swingwatch.drill.liars import ATTACKS, make_liar
 from swingwatch.errors import UserError
-from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.certify.witness import Poll
+from swingwatch.estimator.model import HZ, LocalFit
+from swingwatch.estimator.report import LocalEstimates, encode_report
 from swingwatch.estimator.solve import Solve
 
 AREAS, HOSTILE = 100, 10
@@ -123,9 +127,16 @@ def test_liars_cannot_make_a_second_camp_with_one_honest_outlier_on_each_mode():
     assert len(verdict_of(FITS | lies | astray, HOSTILE).modes) == len(MODES)
 
 
-def test_one_area_over_the_budget_is_refused_if_the_camp_shows_on_two_modes():
+@pytest.mark.parametrize("points", [-2.5, 5])
+def test_one_odd_honest_area_and_the_liars_are_no_second_camp(points):
+    odd = fit_of([(hz, pct + points * (n > 0), 0.2) for n, (hz, pct) in enumerate(MODES)])
+    verdict = verdict_of(FITS | dict.fromkeys(range(HOSTILE + 1), odd), HOSTILE)
+    assert len(verdict.modes) == len(MODES) and shift_pct(verdict) < 0.2
+
+
+def test_a_camp_that_is_over_the_budget_by_more_than_a_quarter_is_refused():
     forged = fit_of([(hz, pct + 5 * (n > 0), 0.2) for n, (hz, pct) in enumerate(MODES)])
-    verdict = verdict_of(FITS | dict.fromkeys(range(HOSTILE + 1), forged), HOSTILE)
+    verdict = verdict_of(FITS | dict.fromkeys(range(HOSTILE + 3), forged), HOSTILE)
     assert verdict.reason == "second_camp"
 
 
@@ -150,6 +161,34 @@ def test_malformed_openings_cost_no_more_than_absence_while_the_budget_explains_
     fits |= {area: fit_of([]) for area in range(20)}
     verdict = verdict_of(fits, HOSTILE, liars=liars("malformed_openings", count=garblers))
     assert len(verdict.modes) == published
+
+
+@pytest.mark.parametrize(("garblers", "certified"), [(HOSTILE, True), (HOSTILE + 1, False)])
+def test_the_same_holds_of_the_witness_rule_for_votes_too_scattered_to_publish(garblers, certified):
+    """They span 11 points, so the standard error withholds the mode even where nobody lies."""
+    fits = {area: fit_of([(0.4, 8 + area / 7, 0.3)]) for area in range(20, AREAS)}
+    fits |= {area: fit_of([]) for area in range(20)}
+    assert [mode.reason for mode in verdict_of(fits, HOSTILE).withheld] == ["too_uncertain"]
+    areas = participants(fits) | liars("malformed_openings", count=garblers)
+    estimates = LocalEstimates.read(list(range(AREAS)), {a: r.report for a, r in areas.items()})
+    poll = Poll(estimates.modes)
+    (peak,) = poll.peaks(HOSTILE)
+    assert (poll.certify(peak, HOSTILE, estimates.unknown(HOSTILE)) is not None) == certified
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_valid_reports_with_any_values_cost_no_more_than_their_own_votes(seed, caplog):
+    rng = np.random.default_rng(seed)
+    forged = {a: odd_fit(rng, [hz for hz, _ in MODES]) for a in range(HOSTILE)}
+    if seed % 2:
+        forged = dict.fromkeys(forged, forged[0])
+    estimates = LocalEstimates.read(list(forged), {a: encode_report(f) for a, f in forged.items()})
+    assert estimates.valid.all() and estimates.modes[..., HZ].any(1).all()
+    verdict = verdict_of(FITS | forged, HOSTILE)
+    assert len(verdict.modes) == len(MODES) and shift_pct(verdict) < 0.2
+    assert set(HONEST) <= set(verdict.contributing)
+    assert not any(notice.confirmed for notice in verdict.notices)
+    assert not caplog.records
 
 
 @pytest.mark.parametrize("voting", [True, False])

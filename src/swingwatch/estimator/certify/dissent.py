@@ -5,14 +5,12 @@ trail from one side to the other and differ in frequency too, so neither case co
 """
 
 from dataclasses import replace
-from itertools import compress
 
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.certify.candidate import POORLY_DAMPED_PCT, Candidate
 from swingwatch.estimator.certify.split import islands
-from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Peak
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.certify import (
@@ -33,15 +31,19 @@ def _most_dissenters(roster_size: int, hostile: int) -> int:
 def with_dissent(candidates: list[Candidate], roster_size: int, hostile: int) -> list[Candidate]:
     """Marks those whose votes are divided. Either side may be the honest one."""
     unproven = ("too_few_witnesses", "disturbance_in_progress", "split_grid")
-    peaks = [c.peak for c in candidates if c.objection not in unproven]
-    ticks = {peak.tick for peak in compress(peaks, _divided(peaks, roster_size, hostile))}
+    most = _most_dissenters(roster_size, hostile)
+
+    def is_divided(candidate: Candidate) -> bool:
+        return (
+            candidate.objection not in unproven and len(_second_group(candidate.peak.votes)) > most
+        )
 
     def marked(candidate: Candidate) -> Candidate:
         low_pct = np.sort(candidate.peak.votes[:, DAMPING_PCT])[hostile]
         poor = bool(low_pct < POORLY_DAMPED_PCT)
         return replace(candidate, objection="second_camp", may_be_poorly_damped=poor)
 
-    return [marked(c) if c.peak.tick in ticks else c for c in candidates]
+    return [marked(c) if is_divided(c) else c for c in candidates]
 
 
 def in_islands(estimates: LocalEstimates) -> Flags:
@@ -70,20 +72,6 @@ def with_islands(candidate: Candidate, islanded: Flags, hostile: int) -> Candida
         ),
         may_be_poorly_damped=low_pct < POORLY_DAMPED_PCT,
     )
-
-
-def _divided(peaks: list[Peak], roster_size: int, hostile: int) -> Flags:
-    """Which peaks have a second group that the hostile budget does not explain.
-
-    An honest area seldom errs with the liars on two modes, so such a group gets no margin.
-    """
-    groups = np.zeros((len(peaks), roster_size))
-    for group, peak in zip(groups, peaks, strict=True):
-        group[peak.areas[_second_group(peak.votes)]] = 1
-    hz = np.array([peak.hz for peak in peaks])
-    shared = groups @ groups.T * (abs(hz[:, None] - hz) > TOLERANCE_HZ)
-    twice = (shared > max(hostile, roster_size // 10, 1)).any(1)
-    return np.asarray(twice | (groups.sum(1) > _most_dissenters(roster_size, hostile)))
 
 
 def _second_group(votes: Floats) -> Ints:

@@ -113,11 +113,42 @@ def test_nobody_is_named_without_a_clear_winner(flows):
     assert find_source(plants(*flows), {}) is None
 
 
-def test_currents_counted_inwards_are_recognised_or_configured():
-    inwards = -1, 0.8, 0.1, 0.05, 0.05
-    assert find_source(plants(*inwards, draws_power=True), {}).area == 0
-    lines = {area: [Line(terminal="unit", current="in")] for area in range(5)}
-    assert find_source(plants(*inwards), lines).area == 0
+@pytest.mark.parametrize("inwards", [{0}, {1}, {0, 1}, {0, 1, 2, 3, 4}])
+def test_currents_in_doubt_name_no_other_area_and_stated_ones_name_the_source(inwards):
+    flows = plants(1, -0.8, -0.1, 0.05, -0.05)
+    flows |= {area: (Flow("unit", -flows[area][0].mw_rad_s, True),) for area in inwards}
+    assert find_source(flows, {}) is None
+    lines = {area: [Line(terminal="unit", current="in")] for area in inwards}
+    assert find_source(flows, lines).area == 0
+
+
+def test_a_small_supplier_is_not_named_while_a_larger_one_is_in_doubt():
+    assert find_source(plants(0, 0.3, -0.1) | {0: (Flow("unit", -1, True),)}, {}) is None
+
+
+def test_a_bystander_is_not_named_when_the_source_has_no_pmu():
+    assert find_source(plants(0.1, *[-0.2] * 6), {}) is None
+
+
+def test_an_area_that_mostly_absorbs_is_no_point_of_entry():
+    mixed = Flow("big unit", -1, False), Flow("small unit", 0.08, False)
+    assert find_source(plants(-0.3, -0.3) | {2: mixed}, {}) is None
+
+
+def test_lines_that_carry_only_noise_seldom_name_a_source():
+    random, named = np.random.default_rng(1), 0
+    for _ in range(100):
+        reads = [terminal(speed_rad_s=0.06) for _ in range(6)]
+        for read in reads:
+            read.mw[:] += random.normal(0, 0.1, 600).cumsum()
+        named += bool(find_source({a: flows_at(read, HZ) for a, read in enumerate(reads)}, {}))
+    assert named <= 5
+
+
+@pytest.mark.parametrize("size", [5e-324, 1e-300, 0.0, -5e-324])
+def test_a_flow_too_small_to_divide_by_breaks_nothing(size):
+    source = find_source(plants(size, size / 2), {})
+    assert source is None or source.margin == 100
 
 
 def test_energy_from_outside_is_placed_where_it_enters():
@@ -147,12 +178,23 @@ def test_far_ends_corroborate_a_source():
     assert (source.area, source.terminal, source.corroborated) == (0, "to 1", True)
 
 
-def test_a_source_that_denies_it_or_says_nothing_is_named_by_its_neighbours():
+def test_a_source_that_denies_it_or_says_nothing_leaves_nobody_named():
+    """Its neighbours' word cannot name it, as they may be the liars."""
     flows, lines = star(a0_1=-0.2, a0_2=-0.2, a0_3=-0.2)
-    assert find_source(flows, lines).area == 0
+    assert find_source(flows, lines) is None
     del flows[0]
-    source = find_source(flows, lines)
-    assert (source.area, source.corroborated) == (0, True)
+    assert find_source(flows, lines) is None
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_any_number_of_liars_frame_no_honest_area(seed):
+    random = np.random.default_rng(seed)
+    for _ in range(500):
+        liars = set(random.choice([1, 2, 3, 4], random.integers(1, 4), replace=False).tolist())
+        sizes = random.choice([-1, 1], (5, 5)) * 10 ** random.uniform(-2, 3, (5, 5))
+        lies = {f"a{liar}_{far}": sizes[liar, far] for liar in liars for far in range(5)}
+        source = find_source(*star(**lies))
+        assert source is None or source.area in {0, *liars}
 
 
 @pytest.mark.parametrize("size", [0.5, 3, 1e6])
@@ -161,11 +203,6 @@ def test_a_source_that_denies_it_or_says_nothing_is_named_by_its_neighbours():
 def test_one_lie_about_a_line_with_two_ends_frames_nobody(lie, sign, size):
     source = find_source(*star(**{lie: sign * size}))
     assert source is None or source.area == 0
-
-
-@pytest.mark.parametrize("claim", [-50, 50])
-def test_an_area_that_its_far_ends_contradict_cannot_hide_the_source(claim):
-    assert find_source(*star(a4_1=claim, a4_2=claim, a4_3=claim)).area == 0
 
 
 def test_a_claim_that_no_far_end_can_check_is_marked():

@@ -33,6 +33,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--from", dest="from_", metavar="T", help="the file's own seconds, or ISO 8601")
     add("--to", metavar="T")
     add("--area-map", type=Path, metavar="CSV", help="rows of station,area")
+    add("--lines", type=Path, metavar="CSV",
+        help="rows of terminal,current,to_area: which way each current is counted")  # fmt: skip
     add("--without", default="", metavar="AREA,...", help="ids or names of areas to leave out")
     add("--max-hostile", type=between(0, MAX_SENSORS), metavar="F",
         help="areas that may lie (default: a tenth)")  # fmt: skip
@@ -47,7 +49,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--events", action="store_true", help="print each swing, from its start to its end")
     add("--windows", action="store_true", help="print a line for each window")
     add("--pooled", action="store_true", help="fit all signals together over any span, uncertified")
-    add("--list-areas", action="store_true", help="print each area's id and name")
+    add("--list-areas", action="store_true", help="print each area's id, name and terminals")
 
     add_hints(parser)
 
@@ -60,7 +62,8 @@ def run(arguments: argparse.Namespace) -> None:
     _say(study.recording.describe(), sys.stderr)
     if arguments.list_areas:
         for area in study.recording.area_ids:
-            _say([f"{area}\t{study.recording.area_names[area]}"])
+            names = study.recording.area_names[area], *study.recording.terminal_names(area)
+            _say(["\t".join([str(area), *names])])
     elif arguments.pooled:
         record = study.pooled().record
         _say([msgspec.json.encode(record)] if arguments.json else ["", *pooled_lines(record)])

@@ -18,6 +18,8 @@ class Flow(Struct, array_like=True, frozen=True):
     terminal: Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
     mw_rad_s: Annotated[float, Meta(ge=-MAX_SIZE, le=MAX_SIZE)]
     draws_power: bool  # its mean MW is negative
+    # The standard error, from the noise and the other swings beside this one.
+    error_mw_rad_s: Annotated[float, Meta(ge=0, le=MAX_SIZE)] = 0.0
 
 
 Flows = Annotated[tuple[Flow, ...], Meta(max_length=MAX_FLOWS)]

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.offline.ambient import AMBIENT_SPAN_S, ambient_solver
 from swingwatch.offline.windows import window_solver
@@ -50,6 +51,7 @@ def analyze(
     roster: Sequence[int],
     hostile_budget: int,
     processes: int = 1,
+    lines: Lines | None = None,
 ) -> Iterator[tuple[Job, Verdict]]:
     """Areas work ahead in parallel. Solves take turns, as each needs the last one's reputation."""
     reputations: dict[Series, bytes] = {}
@@ -57,7 +59,9 @@ def analyze(
     windows = [job.window for job in jobs if job.series == "window"]
     spans = [job.window for job in jobs if job.series == "ambient"]
     with (
-        window_solver(recording, windows, roster, hostile_budget, processes) as solve_window,
+        window_solver(
+            recording, windows, roster, hostile_budget, processes, lines or {}
+        ) as solve_window,
         ambient_solver(recording, spans, roster, hostile_budget, processes) as solve_ambient,
     ):
         for job in jobs:

@@ -17,6 +17,7 @@ from swingwatch.config import default_hostile_budget
 from swingwatch.errors import UserError
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.offline import analysis
+from swingwatch.offline.lines import read_lines, recording_area
 from swingwatch.offline.pooled import Pooled, pool
 from swingwatch.offline.story import Story, pooled_lines
 from swingwatch.phasor.readers.files import read_files, read_map, read_samples
@@ -34,6 +35,7 @@ class Options(Hints):
     """The command's options. `from_` is `--from`."""
 
     area_map: FileName | Mapping[Any, Any] | None = None
+    lines: FileName | None = None
     without: str | Iterable[str | int] = ()
     max_hostile: int | None = None
     from_: Time | None = None
@@ -54,6 +56,7 @@ class Study:
         self.recording = _read(given, options)
         self.roster = _roster(self.recording, options.without)
         self.hostile_budget = _hostile_budget(options.max_hostile, len(self.recording.area_ids))
+        self._lines = read_lines(Path(options.lines), self.recording) if options.lines else {}
         self.story = Story(self.recording.area_names)
 
     def plan(self) -> list[analysis.Job]:
@@ -74,7 +77,9 @@ class Study:
     def records(self, jobs: list[analysis.Job]) -> Iterator[tuple[Record, Verdict]]:
         """Fills in the story as it goes, and draws the picture at the end."""
         recording, processes = self.recording, self._options.jobs
-        solved = analysis.analyze(recording, jobs, self.roster, self.hostile_budget, processes)
+        solved = analysis.analyze(
+            recording, jobs, self.roster, self.hostile_budget, processes, self._lines
+        )
         for job, verdict in solved:
             self.story.add(record := verdict.as_record(job.window), verdict.own_estimates)
             yield record, verdict
@@ -177,14 +182,12 @@ def _checked_picture(path: Path) -> Path:
 
 
 def _roster(recording: Recording, without: str | Iterable[str | int]) -> list[int]:
-    ids = {name: area for area, name in recording.area_names.items()}
-    ids |= {str(area): area for area in recording.area_ids}
     named = without.split(",") if isinstance(without, str) else map(str, without)
-    absent = [name.strip() for name in named if name.strip()]
-    for name in absent:
-        if name not in ids:
+    absent = {name: recording_area(recording, name) for name in map(str.strip, named) if name}
+    for name, area in absent.items():
+        if area is None:
             raise UserError(f"--without: there is no area {name!r}; --list-areas shows them")
-    roster = sorted(set(recording.area_ids) - {ids[name] for name in absent})
+    roster = sorted(set(recording.area_ids) - set(absent.values()))
     if not roster:
         raise UserError("--without leaves no area")
     return roster

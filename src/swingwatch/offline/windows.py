@@ -7,6 +7,7 @@ from multiprocessing.connection import Connection
 
 from swingwatch.arrays import LEAD_S
 from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.solve import Solve
@@ -62,14 +63,16 @@ def window_solver(
     roster: Sequence[int],
     hostile_budget: int,
     processes: int,
+    lines: Lines,
 ) -> Iterator[Callable[[bytes], Verdict]]:
     """Gives a function that solves the next window, from the last one's reputation."""
+    solve = partial(_solve, roster, hostile_budget, lines)
     if processes < 2:
-        yield partial(_solve, roster, hostile_budget, _Share(recording, windows, roster).answer)
+        yield partial(solve, _Share(recording, windows, roster).answer)
         return
     shares = [_Share(recording, windows, roster[at::processes]) for at in range(processes)]
     with forked([share.serve for share in shares]) as pipes:
-        yield partial(_solve, roster, hostile_budget, partial(_ask_all, pipes))
+        yield partial(solve, partial(_ask_all, pipes))
 
 
 def _ask_all(pipes: list[Connection], round_: Round) -> Answers:
@@ -80,11 +83,15 @@ def _ask_all(pipes: list[Connection], round_: Round) -> Answers:
 
 
 def _solve(
-    roster: Sequence[int], hostile_budget: int, ask: Callable[[Round], Answers], reputation: bytes
+    roster: Sequence[int],
+    hostile_budget: int,
+    lines: Lines,
+    ask: Callable[[Round], Answers],
+    reputation: bytes,
 ) -> Verdict:
     solve = Solve("window", roster, hostile_budget, ask(None), reputation)
     while not solve.done:
         for area, reply in ask((solve.plan, solve.targets())).items():
             solve.accept(area, solve.round, reply)
         solve.advance()
-    return solve.conclude()
+    return solve.conclude(lines)

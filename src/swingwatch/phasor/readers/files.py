@@ -40,12 +40,12 @@ log = logging.getLogger(__name__)
 
 
 def read_map(path: Path) -> dict[str, str]:
-    with _reading(path):
+    with reading(path):
         return read_area_map(path)
 
 
 def read_samples(samples: Any, hints: Hints) -> tuple[Path, SensorSource]:
-    with _reading(name := Path("samples")):
+    with reading(name := Path("samples")):
         sheet = binary_tables.array_sheet(samples)
         return name, read_sheet(name.name, name.name, sheet, Scratch(), hints)
 
@@ -55,12 +55,12 @@ def read_files(
 ) -> Iterator[tuple[Path, SensorSource]]:
     scratch = scratch or Scratch()
     for path in dict.fromkeys(_main_file(Path(path)) for path in paths):
-        with _reading(inside / path.name if inside else path):
+        with reading(inside / path.name if inside else path):
             yield from _read(path, hints, scratch, may_unzip=not inside)
 
 
 @contextmanager
-def _reading(path: Path) -> Iterator[None]:
+def reading(path: Path) -> Iterator[None]:
     try:
         yield
     except BadFile as error:

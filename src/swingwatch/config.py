@@ -13,7 +13,7 @@ from msgspec import Struct
 from swingwatch.errors import UserError
 from swingwatch.files import write_durably
 
-Role = Literal["area", "coordinator", "ledger", "store", "gateway", "sensors"]
+Role = Literal["area", "coordinator", "ledger", "store", "gateway", "sensors", "splitter"]
 SixteenBits = Annotated[int, msgspec.Meta(ge=0, le=65535)]
 CONFIG_FORMAT = 1
 CONFIG_FILE = "cluster.json"
@@ -25,7 +25,7 @@ class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
     """Base of every settings table: a misspelt key is an error."""
 
 
-class Stream(Settings, kw_only=True):
+class Stream(Settings, kw_only=True, omit_defaults=True):
     """A PMU or concentrator that an area reads."""
 
     host: str
@@ -34,6 +34,11 @@ class Stream(Settings, kw_only=True):
     # tcp+udp: commands by TCP, data by UDP. udp-listen: `host` sends to our `port` unasked.
     transport: Literal["tcp", "udp", "tcp+udp", "udp-listen"] = "tcp"
     listen_port: SixteenBits = 0  # for UDP data. Default: any for udp, 4713 for tcp+udp
+    stations: list[str | SixteenBits] = []  # names or IDCODEs. Default: all, on its own connection
+
+    @property
+    def name(self) -> str:
+        return f"{self.host}:{self.port}/{self.idcode}"
 
 
 class Line(Settings, kw_only=True):

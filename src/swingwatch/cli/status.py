@@ -1,4 +1,4 @@
-"""Lists a cluster's nodes."""
+"""Lists a cluster's nodes and streams, and says what is wrong."""
 
 import argparse
 import asyncio
@@ -10,11 +10,13 @@ from swingwatch.cli.arguments import between
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.layout import own_machine
 from swingwatch.cluster.readiness import require_operator, wait_until_whole
-from swingwatch.cluster.survey import NodeStatus, coordinator_statuses, survey
+from swingwatch.cluster.survey import NodeStatus, area_statuses, printable, survey, troubles
 from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
+from swingwatch.protocol.status import AreaStatus
 
 _LEADS = {True: "yes", False: "", None: "?"}
+MOST_STREAMS = 20
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -38,18 +40,45 @@ def run(options: argparse.Namespace) -> None:
     if options.json:
         print(msgspec.json.encode({"nodes": nodes}).decode())
     elif context.credentials().key.exists():
-        print(_table(nodes), asyncio.run(_health(context)), sep="\n")
+        print(_table(nodes), *asyncio.run(_health(context)), sep="\n")
     else:
         print(_own_nodes(context, nodes))
 
 
-async def _health(context: NodeContext) -> str:
-    statuses, amiss = await asyncio.gather(
-        coordinator_statuses(context), wait_until_whole(context, 0)
-    )
-    heard = max((status.areas_connected for status in statuses), default=0)
-    areas = f"{heard} of {len(context.config.area_ids())} areas are connected."
-    return f"{areas} Amiss: {amiss}." if amiss else f"{areas} The cluster is whole."
+async def _health(context: NodeContext) -> list[str]:
+    areas, amiss = await asyncio.gather(area_statuses(context), wait_until_whole(context, 0))
+    connected = [area for area in areas if area.connected]
+    blind = sum(not area.usable_sensors for area in connected)
+    usable, sensors = sum(a.usable_sensors for a in areas), sum(a.sensors for a in areas)
+    counts = f"{len(connected)} of {len(context.config.area_ids())} areas are connected."
+    if sensors:
+        counts += f" {usable} of their {sensors} sensors are usable."
+    faults = [f"no usable samples reach {blind} of the areas"] * bool(blind) + [amiss] * bool(amiss)
+    problems = [f"  {line}" for line in troubles(areas)]
+    if faults:
+        verdict = f"Amiss: {'; '.join(map(str, faults))}."
+    else:
+        verdict = (
+            "Every node works, but areas report problems:" if problems else "The cluster is whole."
+        )
+    return [*_streams(areas), "", f"{counts} {verdict}", *problems]
+
+
+def _streams(areas: list[AreaStatus]) -> list[str]:
+    streams = [(status.area, stream) for status in areas for stream in status.streams]
+    if more := max(len(streams) - MOST_STREAMS, 0):
+        streams.sort(key=lambda pair: (pair[1].good_pct, -(pair[1].latency_ms or 0)))
+    rows = [
+        (
+            str(area),
+            printable(stream.name),
+            "-" if stream.latency_ms is None else f"{stream.latency_ms} ms",
+            f"{stream.good_pct:g}%",
+        )
+        for area, stream in streams[:MOST_STREAMS]
+    ]
+    table = _aligned([("AREA", "STREAM", "LATENCY", "GOOD FRAMES"), *rows])
+    return ["", table] * bool(rows) + [f"The other {more} streams do no worse."] * bool(more)
 
 
 def _own_nodes(context: NodeContext, nodes: list[NodeStatus]) -> str:
@@ -72,5 +101,9 @@ def _table(nodes: list[NodeStatus]) -> str:
     ]
     if all(node.pid is None for node in nodes):  # they run elsewhere, or not at all
         rows = [(*row[:2], *row[3:]) for row in rows]
+    return _aligned(rows)
+
+
+def _aligned(rows: list[tuple[str, ...]]) -> str:
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)

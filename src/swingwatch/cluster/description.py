@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import asdict, replace
 
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.layout import (
@@ -29,6 +30,7 @@ from swingwatch.config import (
     default_hostile_budget,
 )
 from swingwatch.errors import UserError
+from swingwatch.phasor.readers.source import folded
 
 API_CERTIFICATE, API_KEY = "certificates/api.pem", "certificates/api.key"
 RETIRING = "retiring-store"
@@ -109,20 +111,23 @@ def configure(description: Description, before: ClusterConfig | None) -> Cluster
         numbers = _numbered(machines, before.with_role(role) if before else [])
         nodes += [ports.node(role, n, m, description.machines[m].host) for n, m in numbers]
     areas = _areas(description, ports, [node for node in nodes if node.role == "sensors"])
-    ports.give_to_areas(areas, before.nodes if before else [])
+    sharing = dict.fromkeys(a.machine for a in areas if any(s.stations for s in a.streams))
+    numbers = _numbered(list(sharing), before.with_role("splitter") if before else [])
+    splitters = [ports.node("splitter", n, m, description.machines[m].host) for n, m in numbers]
+    ports.give_to_areas(areas + splitters, before.nodes if before else [])
     retiring = [
         n.name for n in nodes if n.role == "store" and n.machine in description.having(RETIRING)
     ]
     gateway, budget = description.gateway, description.hostile_budget
     if description.api == "network" and gateway.tls_certificate is None:
-        gateway = msgspec.structs.replace(gateway, tls_certificate=API_CERTIFICATE, tls_key=API_KEY)
+        gateway = replace(gateway, tls_certificate=API_CERTIFICATE, tls_key=API_KEY)
     return ClusterConfig(
-        nodes=nodes + areas,
+        nodes=nodes + splitters + areas,
         hostile_budget=default_hostile_budget(len(areas)) if budget is None else budget,
         revoked=list(before.revoked) if before else [],
         estimator=description.estimator,
         ledger=description.ledger,
-        archive=msgspec.structs.replace(description.archive, retiring=retiring),
+        archive=replace(description.archive, retiring=retiring),
         gateway=gateway,
     )
 
@@ -146,6 +151,7 @@ def _check(description: Description) -> None:
             raise UserError(f"area {area.id} is on {area.machine!r}, which is not in [machines]")
         if area.id in simulated:
             raise UserError(f"area {area.id} has the id of a simulated area")
+    _check_stations(description.areas)
     for role in ("sensors", "simulated-areas"):
         if bool(description.having(role)) != bool(description.simulation):
             raise UserError(f"[simulation] and a machine with the role {role!r} need each other")
@@ -155,6 +161,24 @@ def _check(description: Description) -> None:
         raise UserError('tls_certificate is for api = "network"')
     if description.api_port in Ports(description.first_port).internal:
         raise UserError(f"api_port {description.api_port} is a port that the nodes use")
+
+
+def _check_stations(areas: list[PlacedArea]) -> None:
+    """A station in two areas would count as two witnesses."""
+    uses = [(area.id, stream) for area in areas for stream in area.streams]
+    shared = {stream.name: replace(stream, stations=[]) for _, stream in uses if stream.stations}
+    uses = [(area, stream) for area, stream in uses if stream.name in shared]
+    if twice := _repeated(f"area {area} lists {stream.name}" for area, stream in uses):
+        raise UserError(f"{twice} twice: put its stations in one list")
+    owners: dict[tuple[str, str], int] = {}
+    for area, stream in uses:
+        if not stream.stations:
+            raise UserError(f"area {area} must list its `stations` of {stream.name}, as others do")
+        if replace(stream, stations=[]) != shared[stream.name]:
+            raise UserError(f"the areas that share {stream.name} must give it the same transport")
+        for station in map(str, stream.stations):
+            if (other := owners.setdefault((stream.name, folded(station)), area)) != area:
+                raise UserError(f"the station {station!r} is in areas {other} and {area}")
 
 
 def _numbered(machines: list[str], before: list[Node]) -> list[tuple[int, str]]:
@@ -170,9 +194,9 @@ def _areas(description: Description, ports: Ports, sensors: list[Node]) -> list[
         areas = simulated_areas(description.simulation.areas, places, sensors)
     for area in sorted(description.areas, key=lambda area: area.id):
         node = ports.node("area", area.id, area.machine, machines[area.machine].host)
-        fields = msgspec.structs.asdict(area)
+        fields = asdict(area)
         del fields["id"]
-        areas.append(msgspec.structs.replace(node, **fields))
+        areas.append(replace(node, **fields))
     return areas
 
 

@@ -35,14 +35,14 @@ class Ports:
 
     def node(self, role: Role, number: int, machine: str, host: str) -> Node:
         node = Node(name=f"{role}-{number}", role=role, number=number, machine=machine, host=host)
-        if role != "area":
+        if role not in ("area", "splitter"):
             node.port = self.api if role == "gateway" else self.first + _OFFSETS[role]
         if role == "ledger":
             node.peer_port, node.keeper_port = node.port + 1, node.port + 2
         return node
 
     def give_to_areas(self, areas: Sequence[Node], before: Sequence[Node] = ()) -> None:
-        """Each listens for its partner, past the other ports. One that stays keeps its port."""
+        """Areas and splitters listen past the other ports. One that stays keeps its port."""
         had = {(node.name, node.machine): node.port for node in before}
         taken: dict[str, set[int]] = defaultdict(lambda: {self.api, *self.internal})
         for area in areas:

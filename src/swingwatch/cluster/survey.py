@@ -1,21 +1,30 @@
-"""Which nodes run, and which of them lead."""
+"""Which nodes run, which of them lead, and what the areas say is wrong."""
 
 import asyncio
+import re
+from collections import defaultdict
+from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 
 import msgspec
 import psutil
 from msgspec import Struct
 
+from swingwatch.arrays import STEP_S
 from swingwatch.cluster.presence import holder
 from swingwatch.config import ClusterConfig, Node, NodeContext, Role
 from swingwatch.gateway.api.access import is_loopback
 from swingwatch.ledger.connections import url_of as https_url
 from swingwatch.ledger.members import leading_member
 from swingwatch.net.links import Limits, Link, dial
-from swingwatch.protocol.status import CoordinatorStatus
+from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
 
 ANSWER_S = 1.0
+AREAS_ANSWER_S = 2 * STEP_S + ANSWER_S  # the leader lists the areas once a window
+TROUBLE_POLL_S = 5.0
+MOST_TROUBLES = 10
+_OF_STREAM = re.compile(r"(\S+:\d+/\d+): (.*)")
+_FIGURES = re.compile(r"[\d.]+ s\b")  # a problem is the same one when its seconds change
 _STATUS_LIMITS = Limits(message_bytes=4 << 20, bytes_per_s=8 << 20, unsent_bytes=1024)
 
 
@@ -85,6 +94,58 @@ async def coordinator_statuses(context: NodeContext) -> list[CoordinatorStatus]:
     return [status for status in statuses if status]
 
 
+async def area_statuses(context: NodeContext) -> list[AreaStatus]:
+    """Empty if no coordinator leads."""
+    if (leader := await leading_coordinator(context)) is None:
+        return []
+    status = await _ask(context, context.config.named(leader), with_areas=True)
+    return (status and status.areas) or []
+
+
+def troubles(areas: Sequence[AreaStatus]) -> list[str]:
+    """A line for each problem, with the areas that share it. The commonest comes first."""
+    places: dict[str, list[tuple[str, str]]] = defaultdict(list)
+    for status in areas:
+        for problem in map(printable, status.problems):
+            stream, text = match.groups() if (match := _OF_STREAM.match(problem)) else ("", problem)
+            places[text].append((str(status.area), stream))
+    lines = []
+    for text, own in sorted(places.items(), key=lambda item: -len(item[1])):
+        numbers, streams = zip(*own, strict=True)
+        where = ", ".join(filter(None, [_some("area", numbers), _some("stream", streams)]))
+        lines.append(f"{where}: {text}")
+    if len(lines) > MOST_TROUBLES:
+        lines[MOST_TROUBLES:] = [f"and {len(lines) - MOST_TROUBLES} more problems: see /v1/areas"]
+    return lines
+
+
+async def changes_in_trouble(context: NodeContext) -> AsyncIterator[str]:
+    """Each problem once, when two polls running have shown it; and when the last has cleared."""
+    told: set[str] = set()
+    before: dict[str, str] = {}
+    while True:
+        await asyncio.sleep(TROUBLE_POLL_S)
+        if not (areas := await area_statuses(context)):
+            continue
+        now = {_FIGURES.sub("", line): line for line in troubles(areas)}
+        for key in [key for key in now if key in before and key not in told]:
+            yield now[key]
+        if told and not now:
+            yield "the areas report no problem any more"
+        told, before = now.keys() & before.keys(), now
+
+
+def printable(text: str) -> str:
+    """An area may lie, so its text must not steer a terminal."""
+    return "".join(filter(str.isprintable, text))
+
+
+def _some(noun: str, names: Sequence[str]) -> str:
+    if len(names := list(filter(None, dict.fromkeys(names)))) > 3:
+        return f"{len(names)} {noun}s ({', '.join(names[:2])}, ...)"
+    return f"{noun}{'s' * (len(names) > 1)} {', '.join(names)}" if names else ""
+
+
 class _Inbox:
     def __init__(self) -> None:
         self.payloads: asyncio.Queue[bytes] = asyncio.Queue()
@@ -97,13 +158,19 @@ class _Inbox:
     def link_down(self, link: Link) -> None: ...
 
 
-async def _ask(context: NodeContext, node: Node) -> CoordinatorStatus | None:
+async def _ask(
+    context: NodeContext, node: Node, with_areas: bool = False
+) -> CoordinatorStatus | None:
     inbox = _Inbox()
     with suppress(OSError):
-        async with asyncio.timeout(ANSWER_S):
+        async with asyncio.timeout(AREAS_ANSWER_S if with_areas else ANSWER_S):
             link = await dial(context, node, inbox, _STATUS_LIMITS)
             try:
-                return msgspec.msgpack.decode(await inbox.payloads.get(), type=CoordinatorStatus)
+                while True:
+                    payload = await inbox.payloads.get()
+                    status = msgspec.msgpack.decode(payload, type=CoordinatorStatus)
+                    if status.areas is not None or not with_areas:
+                        return status
             finally:
                 link.close()
     return None

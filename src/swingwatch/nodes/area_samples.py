@@ -11,15 +11,16 @@ from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_levels import LevelsFile
+from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import AGREEMENT_S
-from swingwatch.phasor.streams import StreamReader
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import (
     MAX_AILING,
     MAX_NAME_CHARS,
     MAX_PROBLEM_CHARS,
     MAX_PROBLEMS,
+    MAX_STREAMS,
     Health,
     Subject,
 )
@@ -33,7 +34,7 @@ ASSESS_EVERY_S = 3.5
 
 class AreaSamples:
     def __init__(self, context: NodeContext, respondent: Callable[[LocalFit], Respondent]) -> None:
-        self.reader, self.shipper = StreamReader(context.node.streams), Shipper(context)
+        self.reader, self.shipper = AreaStreams(context), Shipper(context)
         self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S)
         self._configured = {line.terminal for line in context.node.lines}
         self.ambient = AreaAmbient(
@@ -74,7 +75,8 @@ class AreaSamples:
     async def reload(self, now_s: float) -> None:
         async for runs in self.shipper.reload(now_s - FIT_SPAN_S, now_s):
             for run in runs:
-                self._buffer.add(run)
+                if run.stream in self.reader.meters:  # or it would be reported absent for ever
+                    self._buffer.add(run)
 
     def complete_until(self, end: int, now_s: float) -> bool:
         self._collect(now_s)
@@ -117,6 +119,7 @@ class AreaSamples:
             sensors - len(ailing),
             [problem[:MAX_PROBLEM_CHARS] for problem in problems[:MAX_PROBLEMS]],
             [(name[:MAX_NAME_CHARS], state) for name, state in ailing[:MAX_AILING]],
+            streams=self.reader.deliveries(self._collected_at_s)[:MAX_STREAMS],
         )
 
     def _note_late(self, times_s: list[float]) -> None:

@@ -12,6 +12,7 @@ from swingwatch.config import Stream
 from swingwatch.phasor.clock import ClockCheck
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, encode_command, idcode_of
 from swingwatch.phasor.decoder import StreamDecoder
+from swingwatch.phasor.delivery import Delivery, DeliveryMeter
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.transport import (
     Address,
@@ -34,11 +35,17 @@ DEFAULT_DATA_PORT = 4713
 
 
 class StreamReader:
-    """Keeps the streams connected. Frames stay in the kernel until `drain` asks for them."""
+    """Keeps the streams connected. Frames stay in the kernel until `drain` asks for them.
+
+    A stream that lists `stations` is not dialled: a splitter fills its inbox in `shared`.
+    """
 
     def __init__(self, streams: list[Stream]) -> None:
         self._ports = DatagramPorts()
-        self._links = [_StreamLink(stream, self._ports) for stream in streams]
+        self._links = [StreamLink(stream, self._ports) for stream in streams if not stream.stations]
+        self.shared = {stream.name: Inbox(stream.name) for stream in streams if stream.stations}
+        self._inboxes = [*self._links, *self.shared.values()]
+        self.meters = {stream.name: DeliveryMeter(stream.name) for stream in streams}
         self._clock = ClockCheck()
 
     async def run(self) -> None:
@@ -54,17 +61,49 @@ class StreamReader:
         """Everything that has come since the last call. Never blocks."""
         for link in self._links:
             link.read()
-        batches = [(link.name, *batch) for link in self._links for batch in link.take_batches()]
-        return self._clock.stamp(batches, now_s)
+        batches = [
+            (inbox.name, *batch) for inbox in self._inboxes for batch in inbox.take_batches()
+        ]
+        runs = self._clock.stamp(batches, now_s)
+        for run in runs:
+            self.meters[run.stream].add(run)
+        return runs
 
     def problems(self) -> list[str]:
-        found = [f"{link.name}: {text}" for link in self._links for text in link.problems()]
+        found = [f"{inbox.name}: {text}" for inbox in self._inboxes for text in inbox.problems()]
         return found + self._clock.problems()
 
+    def deliveries(self, now_s: float) -> list[Delivery]:
+        """The worst first."""
+        found = (meter.read(now_s) for meter in self.meters.values())
+        return sorted(found, key=lambda one: (one.good_pct, -(one.latency_ms or 0)))
 
-class _StreamLink:
+
+class Inbox:
+    """One stream's (configuration, data frames) that have not been asked for yet."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.said: list[str] = []  # its problems, as told by whoever fills it
+        self._batches: list[tuple[bytes, bytes]] = []
+        self._undrained_bytes = 0
+
+    def keep(self, configuration: bytes, content: bytes) -> None:
+        if self._undrained_bytes <= 2 * MAX_UNDRAINED_BYTES:
+            self._undrained_bytes += len(content)
+            self._batches.append((configuration, content))
+
+    def take_batches(self) -> list[tuple[bytes, bytes]]:
+        batches, self._batches, self._undrained_bytes = self._batches, [], 0
+        return batches
+
+    def problems(self) -> list[str]:
+        return self.said
+
+
+class StreamLink(Inbox):
     def __init__(self, stream: Stream, ports: DatagramPorts) -> None:
-        self.name = f"{stream.host}:{stream.port}/{stream.idcode}"
+        super().__init__(stream.name)
         self._stream = stream
         self._ports = ports
         self._connection: socket.socket | None = None
@@ -72,8 +111,6 @@ class _StreamLink:
         self._port: DatagramPort | None = None
         self._device: Address = ()
         self._decoder = StreamDecoder()
-        self._batches: list[tuple[bytes, bytes]] = []
-        self._undrained_bytes = 0
         self._attention = asyncio.Event()
         self._failure: OSError | None = None
         self._outage = "not connected yet"
@@ -108,10 +145,6 @@ class _StreamLink:
             self._failure = error
         if self._failure or (was_configured and self._decoder.wants_configuration):
             self._attention.set()
-
-    def take_batches(self) -> list[tuple[bytes, bytes]]:
-        batches, self._batches, self._undrained_bytes = self._batches, [], 0
-        return batches
 
     def problems(self) -> list[str]:
         recent = time.monotonic() - TROUBLE_SHOWN_S
@@ -214,18 +247,12 @@ class _StreamLink:
         if frames and not own:
             self._other_idcode = idcode_of(frames[0])
         for configuration, content in decoder.feed(own):
-            self._keep(configuration, content)
+            self._heard_at, self._outage, self._other_idcode = time.monotonic(), "", None
+            self.keep(configuration, content)
         if splitter.skipped_bytes > skipped:
             self._troubles["damaged frames were skipped"] = time.monotonic()
         if decoder.undecodable_frames > undecodable:
             self._troubles["frames that fit no configuration were dropped"] = time.monotonic()
-
-    def _keep(self, configuration: bytes, content: bytes) -> None:
-        self._heard_at, self._outage, self._other_idcode = time.monotonic(), "", None
-        if self._undrained_bytes > MAX_UNDRAINED_BYTES * 2:  # others may read a shared port
-            return
-        self._undrained_bytes += len(content)
-        self._batches.append((configuration, content))
 
     def _send(self, command: Command) -> None:
         frame = encode_command(self._stream.idcode, command, int(time.time()))

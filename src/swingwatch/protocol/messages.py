@@ -7,6 +7,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from swingwatch.phasor.delivery import Delivery
 from swingwatch.record import Series
 
 Count = Annotated[int, Meta(ge=0, le=10**6)]
@@ -14,6 +15,7 @@ Time = Annotated[float, Meta(ge=0, le=1e11)]
 MAX_PROBLEMS, MAX_PROBLEM_CHARS = 8, 200
 MAX_LATE_REPORTS = 6
 MAX_AILING, MAX_NAME_CHARS = 32, 32
+MAX_STREAMS = 32
 Name = Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
 
 
@@ -37,6 +39,7 @@ class Health(Struct, array_like=True):
         list[Annotated[str, Meta(max_length=MAX_PROBLEM_CHARS)]], Meta(max_length=MAX_PROBLEMS)
     ] = []
     ailing: Annotated[list[tuple[Name, Name]], Meta(max_length=MAX_AILING)] = []  # sensor, state
+    streams: Annotated[list[Delivery], Meta(max_length=MAX_STREAMS)] = []  # the worst first
 
 
 class WindowClosed(Message):

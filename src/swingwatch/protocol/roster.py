@@ -133,7 +133,7 @@ class Roster:
                 status.connected, health = True, presence.health
                 status.sensors, status.usable_sensors = health.sensors, health.usable_sensors
                 status.problems = health.problems
-                status.ailing = health.ailing
+                status.ailing, status.streams = health.ailing, health.streams
                 if (offset_s := presence.wall.offset_s) is not None:
                     status.clock_offset_s = round(steady_s + offset_s - now_s, 3)
         return statuses

@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from swingwatch.phasor.delivery import Delivery
+
 
 class AreaStatus(Struct, array_like=True):
     area: int
@@ -12,6 +14,7 @@ class AreaStatus(Struct, array_like=True):
     usable_sensors: int = 0
     problems: list[str] = []  # short sentences from the area itself: untrusted text
     ailing: list[tuple[str, str]] = []  # its first unusable sensors and their states: untrusted too
+    streams: list[Delivery] = []  # its worst first
 
 
 class CoordinatorStatus(Struct):

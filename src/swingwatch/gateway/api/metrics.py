@@ -53,7 +53,14 @@ class _GatewayCollector(Collector):
         self._gateway = gateway
 
     def collect(self) -> list[Metric]:
-        return [*self._feed(), *self._grid(), *self._modes(), *self._alarms(), *self._cluster()]
+        return [
+            *self._feed(),
+            *self._grid(),
+            *self._modes(),
+            *self._alarms(),
+            *self._cluster(),
+            *self._streams(),
+        ]
 
     def _feed(self) -> Iterator[Metric]:
         feed = self._gateway.feed
@@ -109,6 +116,22 @@ class _GatewayCollector(Collector):
         yield _gauge(
             "webhook_backlog", "Alarm events not yet delivered.", len(alarms.log.book.owed)
         )
+
+    def _streams(self) -> Iterator[Metric]:
+        streams = {
+            (str(area), stream.name): stream
+            for area, status in self._gateway.coordinators.areas().items()
+            for stream in status.streams
+        }
+        ratios = {labels: stream.good_pct / 100 for labels, stream in streams.items()}
+        latencies_s = {
+            labels: stream.latency_ms / 1000
+            for labels, stream in streams.items()
+            if stream.latency_ms is not None
+        }
+        labels = "area", "stream"
+        yield _gauges("stream_good_ratio", "Good frames of those due, over 60 s.", labels, ratios)
+        yield _gauges("stream_latency_seconds", "From a stamp to its area.", labels, latencies_s)
 
     def _cluster(self) -> Iterator[Metric]:
         health, heard = self._gateway.health, self._gateway.coordinators.statuses()

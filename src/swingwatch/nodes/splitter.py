@@ -1,0 +1,136 @@
+"""Reads each concentrator once for a machine, and gives each of its areas their own stations.
+
+It holds no state. An area is known by its certificate, and can ask for nothing.
+"""
+
+import asyncio
+import logging
+from collections import defaultdict
+
+import msgspec
+from msgspec import Struct
+
+from swingwatch.config import NodeContext
+from swingwatch.net.links import Limits, Link, keep_linked, serve
+from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.codec.excerpt import Allotment
+from swingwatch.phasor.streams import StreamLink, StreamReader
+from swingwatch.phasor.transport import DatagramPorts
+
+log = logging.getLogger(__name__)
+
+POLL_S = 0.01
+AREA_LIMITS = Limits(message_bytes=0, bytes_per_s=0, unsent_bytes=8 << 20)
+SPLITTER_LIMITS = Limits(message_bytes=64 << 20, bytes_per_s=64e6, unsent_bytes=0)
+
+
+class Share(Struct, array_like=True):
+    """What is new of one stream for one area."""
+
+    stream: str
+    batches: list[tuple[bytes, bytes]]  # configuration, data frames
+    problems: list[str]
+
+
+class Splitter:
+    def __init__(self, context: NodeContext) -> None:
+        self._context, self._ports = context, DatagramPorts()
+        self._links: dict[str, Link] = {}
+        self._sources: dict[str, StreamLink] = {}
+        self._told: dict[str, dict[str, list[str]]] = {}  # problems, by area and stream
+        self._areas: set[str] = set()
+        wanted: dict[str, dict[str, list[str | int]]] = defaultdict(dict)
+        for area in context.config.with_role("area"):
+            for stream in (stream for stream in area.streams if stream.stations):
+                wanted[stream.name][area.name] = stream.stations
+                if area.machine == context.node.machine:
+                    self._areas.add(area.name)
+                    self._sources.setdefault(stream.name, StreamLink(stream, self._ports))
+        self._wanted = dict(wanted)
+        self._allotments: dict[str, Allotment] = {}
+
+    async def run(self) -> None:
+        port, limits = self._context.node.port, {"area": AREA_LIMITS}
+        server = await serve(self._context, port, self, limits, self._areas)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for source in self._sources.values():
+                    tasks.create_task(source.keep_connected())
+                while True:
+                    for source in self._sources.values():
+                        self._pass_on(source)
+                    await asyncio.sleep(POLL_S)
+        finally:
+            server.close()
+            self._ports.close()
+            for link in list(self._links.values()):
+                link.close()
+
+    def _pass_on(self, source: StreamLink) -> None:
+        source.read()
+        name, allotment = source.name, self._allotments.get(source.name)
+        batches: dict[str, list[tuple[bytes, bytes]]] = defaultdict(list)
+        for configuration, frames in source.take_batches():
+            if not allotment or allotment.configuration != configuration:
+                allotment = self._allotments[name] = Allotment(configuration, self._wanted[name])
+                stations = layout_of(configuration).configuration.stations
+                log.info("%s has the stations %s", name, [(s.name, s.idcode) for s in stations])
+            for area in self._links.keys() & allotment.excerpts.keys():
+                excerpt = allotment.excerpts[area]
+                batches[area].append((excerpt.configuration, excerpt.frames(frames)))
+        of_stream = source.problems()
+        for area in self._links.keys() & self._wanted[name].keys():
+            problems = of_stream + (allotment.problems[area] if allotment else [])
+            if area in batches or problems != self._told[area].get(name):
+                self._told[area][name] = problems
+                self._links[area].send(msgspec.msgpack.encode(Share(name, batches[area], problems)))
+
+    def link_up(self, link: Link) -> None:
+        self._links[link.peer], self._told[link.peer] = link, {}
+
+    def received(self, link: Link, payload: bytes) -> None:
+        """Its limits admit no message."""
+
+    def link_down(self, link: Link) -> None:
+        del self._links[link.peer]
+
+
+class AreaStreams(StreamReader):
+    """The area's side: its own connections, and its stations from its machine's splitter."""
+
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context.node.streams)
+        self._context = context
+        self._splitters = [
+            node
+            for node in context.config.with_role("splitter")
+            if self.shared and node.machine == context.node.machine
+        ]
+        self._note_absence()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for node in self._splitters:
+                tasks.create_task(keep_linked(self._context, node, self, SPLITTER_LIMITS))
+            await super().run()
+
+    def link_up(self, link: Link) -> None:
+        pass
+
+    def received(self, link: Link, payload: bytes) -> None:
+        share = msgspec.msgpack.decode(payload, type=Share)
+        if inbox := self.shared.get(share.stream):  # the two may differ while bundles are changed
+            inbox.said = share.problems
+            for batch in share.batches:
+                inbox.keep(*batch)
+
+    def link_down(self, link: Link) -> None:
+        self._note_absence()
+
+    def _note_absence(self) -> None:
+        for inbox in self.shared.values():
+            inbox.said = ["this machine's splitter does not answer"]
+
+
+async def run(context: NodeContext) -> None:
+    await Splitter(context).run()

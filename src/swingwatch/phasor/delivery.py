@@ -1,0 +1,70 @@
+"""How well each stream delivers: its latency, and its share of good frames."""
+
+import math
+from collections import defaultdict
+from functools import lru_cache
+from statistics import median
+from typing import Annotated
+
+import numpy as np
+from msgspec import Meta, Struct
+
+from swingwatch.phasor.codec.data import CLOCK_CODE, layout_of
+from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.validity import WORST_USABLE_CLOCK_CODE, status_faults
+
+SPAN_S = 60
+STALLED_S = 3.0  # after this long without a frame, those that are due count as lost
+MAX_NAME_CHARS = 80
+
+
+class Delivery(Struct):
+    """Over the last minute."""
+
+    name: Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
+    latency_ms: Annotated[int, Meta(ge=-(10**7), le=10**7)] | None  # None while nothing comes
+    good_pct: Annotated[float, Meta(ge=0, le=100)]  # of the frames due from each of its stations
+
+
+class DeliveryMeter:
+    """One stream's. Frames are read in bunches, so latency is the age of a bunch's newest."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name[:MAX_NAME_CHARS]
+        self._good: dict[int, float] = defaultdict(float)  # the share of each second of stamps
+        self._ages_s: dict[int, float] = {}
+        self._first_second = math.inf
+        self._newest_s = self._arrival_s = -math.inf
+
+    def add(self, run: RawRun) -> None:
+        layout = layout_of(run.configuration)
+        if run.quarantined or (rate := layout.configuration.rate) < 1:
+            return
+        rows, clocks = layout.status_rows(run.frames), layout.time_quality(run.frames).tolist()
+        for time_s, row, clock in zip(run.times_s, rows, clocks, strict=True):
+            if clock & CLOCK_CODE <= WORST_USABLE_CLOCK_CODE:
+                self._good[int(time_s + 0.5 / rate)] += _good_share(row) / rate
+        self._newest_s, self._arrival_s = run.times_s[-1], run.arrival_s
+        self._first_second = min(self._first_second, int(run.times_s[0]) + 1)
+        self._ages_s[int(self._newest_s)] = self._arrival_s - self._newest_s
+        for by_second in (self._good, self._ages_s):
+            if len(by_second) > 2 * SPAN_S:
+                for second in [s for s in by_second if abs(s - self._newest_s) > SPAN_S + 1]:
+                    del by_second[second]
+
+    def read(self, now_s: float) -> Delivery:
+        if not self._ages_s:
+            return Delivery(self._name, None, 0.0)
+        silent_s = now_s - self._arrival_s
+        is_stalled = silent_s > STALLED_S
+        end = int(self._newest_s + silent_s * is_stalled)
+        seconds = range(int(max(self._first_second, end - SPAN_S)), end)
+        shares = [min(self._good.get(second, 0), 1) for second in seconds] or [1]
+        ages_s = [age_s for second, age_s in self._ages_s.items() if second > end - SPAN_S]
+        latency_ms = None if is_stalled else round(1000 * min(max(median(ages_s), -1e4), 1e4))
+        return Delivery(self._name, latency_ms, round(100 * sum(shares) / len(shares), 1))
+
+
+@lru_cache(maxsize=256)
+def _good_share(status: tuple[int, ...]) -> float:
+    return float(np.mean(status_faults(np.array(status, np.uint16)) == 0))

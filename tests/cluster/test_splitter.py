@@ -1,0 +1,123 @@
+"""One concentrator's stations, dealt out to several areas."""
+
+import asyncio
+from contextlib import AsyncExitStack
+
+import msgspec
+import numpy as np
+import pytest
+from support.pmu import ORIGIN_S, Device, configuration, drained, frames, run_of, until
+
+from swingwatch.cluster.description import OneServer
+from swingwatch.cluster.local import install_local, lay_out_server
+from swingwatch.cluster.survey import troubles
+from swingwatch.config import NodeContext
+from swingwatch.errors import UserError
+from swingwatch.nodes.splitter import AreaStreams, Splitter
+from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
+from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.codec.excerpt import Allotment
+from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind
+from swingwatch.phasor.delivery import Delivery, DeliveryMeter
+from swingwatch.protocol.status import AreaStatus
+
+CONFIG = configuration(stations=4)
+
+
+def laid_out(*streams, port=4712):
+    where = {"host": "127.0.0.1", "port": port, "idcode": 7}
+    areas = [{"id": n, "streams": [where | stream]} for n, stream in enumerate(streams)]
+    return lay_out_server(msgspec.convert({"areas": areas}, OneServer), None, None)
+
+
+def frequencies(configuration, content):
+    return layout_of(configuration).decode(content).frequency_hz
+
+
+async def test_each_area_gets_its_own_stations_over_one_connection(tmp_path):
+    device, sent = Device(CONFIG), frames(CONFIG, 0, 1)
+    async with device.on_tcp() as port, AsyncExitStack() as stack:
+        config = laid_out({"stations": ["pmu 3", "PMU 0"]}, {"stations": [2, 3]}, port=port)
+        install_local(tmp_path, config)
+        areas = [AreaStreams(NodeContext(tmp_path, config, f"area-{n}")) for n in range(2)]
+        assert areas[0].problems() == [
+            f"127.0.0.1:{port}/7: this machine's splitter does not answer"
+        ]
+        for node in (Splitter(NodeContext(tmp_path, config, "splitter-0")), *areas):
+            stack.callback(asyncio.create_task(node.run()).cancel)
+        await until(lambda: Command.START in device.commands)
+        await until(lambda: all("not connected yet" in area.problems()[0] for area in areas))
+        device.send(sent)
+        for area, rows in zip(areas, ([0, 3], [1, 2]), strict=True):
+            [run] = await drained(area, 30)
+            whole = frequencies(encode_configuration(CONFIG), sent)
+            np.testing.assert_array_equal(frequencies(run.configuration, run.frames), whole[rows])
+            assert area.problems() == []
+        assert device.connections == 1
+
+
+@pytest.mark.parametrize("kind", [Kind.CFG2, Kind.CFG3])
+def test_an_excerpt_is_a_valid_stream_whatever_the_stations_formats(kind):
+    stations = (
+        Station(f"{n} has a very long name", n, format=n, analogs=("MW",) * n) for n in range(16)
+    )
+    config = Configuration(7, tuple(stations))
+    whole, sent = encode_configuration(config, kind), frames(config, 0, 1)
+    excerpt = Allotment(whole, {"a": [15, 6, "0 has a very LONG name"]}).excerpts["a"]
+    content = excerpt.frames(sent)
+    assert len(FrameSplitter().feed(excerpt.configuration + content)) == 31
+    np.testing.assert_array_equal(
+        frequencies(excerpt.configuration, content), frequencies(whole, sent)[[0, 6, 15]]
+    )
+
+
+def test_stations_that_are_unknown_taken_or_left_over_are_named():
+    wanted = {"a": ["PMU 0", "PMU O"], "b": [1, 2], "c": ["North"]}
+    allotment = Allotment(encode_configuration(CONFIG), wanted)
+    assert allotment.problems == {
+        "a": [
+            "it has no station 'PMU O'",
+            "stations that no area lists are not watched (2): 'PMU 2', 'PMU 3'",
+        ],
+        "b": ["another area already has '1'"],
+        "c": ["it has no station 'North'"],
+    }
+    [station] = layout_of(allotment.excerpts["b"].configuration).configuration.stations
+    assert station.name == "PMU 1" and "c" not in allotment.excerpts
+
+
+@pytest.mark.parametrize(
+    ("second", "cause"),
+    [
+        ({"stations": ["ash"]}, "'ash' is in areas 0 and 1"),
+        ({}, "area 1 must list its `stations`"),
+        ({"stations": ["Beech"], "transport": "udp"}, "the same transport"),
+    ],
+)
+def test_a_description_that_would_count_a_station_twice_is_refused(second, cause):
+    with pytest.raises(UserError, match=cause):
+        laid_out({"stations": ["Ash"]}, second)
+
+
+def test_latency_and_the_share_of_good_frames():
+    meter = DeliveryMeter("a")
+    assert meter.read(ORIGIN_S) == Delivery("a", None, 0)
+    for second in range(200):
+        status = np.array([[0x8000 * (second >= 170)], [0], [0], [0]])
+        run = run_of(CONFIG, frames(CONFIG, second, second + 1, status=status))
+        run.arrival_s += 0.25
+        if second not in range(150, 156):
+            meter.add(run)
+        if second == 140:
+            assert meter.read(run.arrival_s) == Delivery("a", 250, 100)
+    assert meter.read(run.arrival_s).good_pct == round(100 * (60 - 6 - 29 / 4) / 60, 1)
+    assert meter.read(run.arrival_s + 62) == Delivery("a", None, 0)
+
+
+def test_a_problem_that_many_areas_share_is_one_line_and_a_liars_text_stays_text():
+    areas = [AreaStatus(n, problems=[f"pmu{n}:4712/1: connection refused"]) for n in range(9)]
+    areas[4].problems = [*areas[4].problems, "all\x1b[2J\nis well"]
+    assert troubles(areas) == [
+        "9 areas (0, 1, ...), 9 streams (pmu0:4712/1, pmu1:4712/1, ...): connection refused",
+        "area 4: all[2Jis well",
+    ]

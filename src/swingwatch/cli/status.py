@@ -52,7 +52,7 @@ async def _health(context: NodeContext) -> list[str]:
     usable, sensors = sum(a.usable_sensors for a in areas), sum(a.sensors for a in areas)
     counts = f"{len(connected)} of {len(context.config.area_ids())} areas are connected."
     if sensors:
-        counts += f" {usable} of their {sensors} sensors are usable."
+        counts = f"{usable} of {sensors} sensors are usable. {counts}"
     faults = [f"no usable samples reach {blind} of the areas"] * bool(blind) + [amiss] * bool(amiss)
     problems = [f"  {line}" for line in troubles(areas)]
     if faults:

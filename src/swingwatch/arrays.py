@@ -31,9 +31,21 @@ class Terminals:
 
 
 def bridged(values: Floats, known: Flags) -> Floats:
-    """One signal, with a straight line across each gap. It is level before and after all that."""
-    places = np.flatnonzero(known)
-    return np.asarray(np.interp(np.arange(len(values)), places, values[places]))
+    """Signals [..., sample] with a straight line across each gap.
+
+    Each is level before its first known sample and after its last, and 0 if none is known.
+    """
+    lines = np.ascontiguousarray(np.where(known, values, 0.0)).reshape(-1, values.shape[-1])
+    known, rows = known.reshape(lines.shape).copy(), np.arange(len(lines))
+    lines[:, 0] = lines[rows, known.argmax(1)]
+    lines[:, -1] = lines[rows, -1 - known[:, ::-1].argmax(1)]
+    known[:, 0] = known[:, -1] = True  # so no line runs from one signal into the next
+    flat, gaps = lines.ravel(), np.flatnonzero(~known)
+    if len(gaps):
+        ends = np.stack([gaps - 1, gaps + 1], axis=1).ravel()
+        ends = ends[known.ravel()[ends]]
+        flat[gaps] = np.interp(gaps, ends, flat[ends])
+    return lines.reshape(values.shape)
 
 
 def hann(length: int) -> Floats:

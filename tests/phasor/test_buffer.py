@@ -122,6 +122,21 @@ def test_a_frozen_sensor_is_blanked():
     assert_close(window(frequency_hz=60 + deviation, angle_rad=angle), expected)
 
 
+@pytest.mark.parametrize("number_format", [3, 15])
+def test_values_that_a_concentrator_held_or_interpolated_are_no_measurements(number_format):
+    deviation, angle = swing(TIMES_S)
+    deviation[0, 200:209], angle[0, 200:209] = deviation[0, 199], angle[0, 199]  # with no mark
+    modified = np.zeros((3, 600), bool)
+    modified[1, 300:309] = True
+    modified[2] = True  # as by a scale factor
+    config = configuration(format=number_format)
+    samples = window(config, frequency_hz=60 + deviation, angle_rad=angle, status=0x0200 * modified)
+    assert np.argwhere(np.isnan(samples)).tolist() == [
+        *([0, at] for at in range(200, 209)),
+        *([1, at] for at in range(300, 309)),
+    ]
+
+
 def freeze_both(hz, angle):
     hz[1, 400:], angle[1, 400:] = hz[1, 399], angle[1, 399]
 

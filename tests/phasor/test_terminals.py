@@ -147,6 +147,18 @@ def test_a_frozen_or_flagged_terminal_is_missing():
     np.testing.assert_array_equal(np.isnan(found.mw), missing)
 
 
+def test_a_current_that_is_filled_with_zeros_or_marked_as_filled_is_missing():
+    missing = np.zeros((3, 600), bool)
+    missing[0, 200:209] = missing[0, 400] = missing[2, 100:110] = True
+    modified = missing * [[0], [0], [0x0200]]
+
+    def fill(mva, angle):
+        mva[0, missing[0]] = 0
+
+    found = terminals_of(run_with(spoil=fill, overrides={"status": modified}))
+    np.testing.assert_array_equal(np.isnan(found.mw), missing)
+
+
 @pytest.mark.parametrize("phasor", ["voltage", "current"])
 def test_one_frozen_phasor_is_not_taken_for_a_swing_in_power(phasor):
     angle = np.tile(swing(TIMES_S)[1], (2, 1, 1))

@@ -10,7 +10,8 @@ MIN_RATE = 10
 MAX_STREAM_RATE = 240
 PLAUSIBLE_HZ = 5.0  # from nominal. Dead PMUs report 0 or 65.536 Hz with a good status
 COARSE_STEP_HZ = 0.001
-FROZEN_S = 1
+HELD_S, FROZEN_S = 0.1, 1
+SELDOM_STILL = 1 / 3  # of a phasor's samples
 SNAP_TOLERANCE = 0.25  # of the time between samples
 
 Singles = NDArray[np.float32]
@@ -26,7 +27,7 @@ def snap(times_s: Floats, rate: int) -> tuple[Ints, Flags]:
 def believable(
     deviation_hz: Singles, angle_rad: Singles | None, rate: int, nominal_hz: Floats
 ) -> Floats:
-    """[sensor, sample] deviations from nominal, NaN where they are implausible or frozen.
+    """[sensor, sample] deviations from nominal, NaN where they are implausible or held.
 
     A sensor that reports in steps of 1 mHz or more is read from its angle, if the two agree.
     """
@@ -36,16 +37,25 @@ def believable(
         _clear_implausible(values, implausible, nominal_hz)
     if angle_rad is None:
         return values
-    repeated = (deviation_hz[:, 1:] == deviation_hz[:, :-1]) & (
-        angle_rad[:, 1:] == angle_rad[:, :-1]
-    )
-    if repeated.any():  # off nominal, a live sensor's angle must turn
-        repeated &= values[:, 1:] != 0
-        values[:, 1:][in_long_runs(repeated, FROZEN_S * rate)] = np.nan
+    if (still := angle_rad[:, 1:] == angle_rad[:, :-1]).any():
+        # Off nominal, a live sensor's angle must turn.
+        repeats = still & (values[:, 1:] == values[:, :-1]) & (values[:, 1:] != 0)
+        values[:, 1:][held(repeats, still, rate)] = np.nan
     coarse = _coarse_rows(values)
     if len(coarse):
         values[coarse] = _finer(values[coarse], angle_rad[coarse].astype(np.float64), rate)
     return values
+
+
+def held(repeats: Flags, still: Flags, rate: int) -> Flags:
+    """Which of the repeated values [row, sample] were held, and not measured.
+
+    A few in a row are enough if the phasor is seldom `still`. One that is sent in coarse steps
+    often is, and only a long run of repeats tells against it.
+    """
+    seldom = np.count_nonzero(still, axis=1) < SELDOM_STILL * still.shape[1]
+    briefly = in_long_runs(repeats & seldom[:, None], max(round(HELD_S * rate), 2))
+    return briefly | in_long_runs(repeats, FROZEN_S * rate)
 
 
 def in_absolute_hz(frequency_hz: Floats, angle_rad: Floats | None, rate: int) -> Floats:

@@ -6,8 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints
-from swingwatch.phasor.frequency import FROZEN_S
-from swingwatch.phasor.resample import in_long_runs, resample
+from swingwatch.phasor.frequency import held
+from swingwatch.phasor.resample import resample
 
 ROUNDING = 2e-6  # of a current that is worked out again from 32-bit power and voltage
 SPIKE_STEPS = 6  # in mean steps between samples. A sine's largest is 1.6, and noise's about 4.5
@@ -27,15 +27,14 @@ def power_of(volts: Floats, voltage_rad: Floats, amperes: Floats, current_rad: F
 
 
 def believable_terminals(readings: NDArray[Any], rate: int) -> Floats:
-    """What `power_of` gave over whole seconds, at RATE_HZ: spikes mended, and NaN where frozen."""
+    """What `power_of` gave over whole seconds, at RATE_HZ: spikes mended, and NaN where held."""
     if not readings.size:
         return np.empty((4, readings.shape[1], readings.shape[2] * RATE_HZ // rate))
     readings = readings.astype(np.float32, order="C")  # as frames hold them
-    # Two samples half a run apart lie inside any frozen run, and cost little to compare.
-    suspects = np.flatnonzero(_repeats(readings[..., :: FROZEN_S * rate // 2]).any(axis=1))
-    if len(suspects):
-        rows, columns = np.nonzero(in_long_runs(_repeats(readings[:, suspects]), FROZEN_S * rate))
-        readings[:, suspects[rows], columns + 1] = np.nan
+    if (repeats := _repeats(readings)).any():
+        readings[..., 1:][:, held(repeats, repeats, rate)] = np.nan
+    if not readings[0].all():  # senders fill a lost current with zeros
+        readings[:, (readings[0] == 0) & (np.nan_to_num(readings[1]) == 0)] = np.nan
     mend_spikes(readings[:3].reshape(-1, readings.shape[2]))
     readings = readings.astype(np.float64)
     if rate == RATE_HZ:
@@ -50,9 +49,13 @@ def believable_terminals(readings: NDArray[Any], rate: int) -> Floats:
 def _repeats(readings: NDArray[Any]) -> Flags:
     """Where either phasor stays as it was. The other turns on, and power would seem to swing."""
     mw, mvar, voltage_kv, angle_rad = readings
-    with np.errstate(invalid="ignore", divide="ignore"):
-        current = (mw - 1j * mvar) / voltage_kv * np.exp(1j * angle_rad)
-        same_current = np.abs(np.diff(current)) <= ROUNDING * np.abs(current[:, 1:])
+    current_rad = angle_rad - np.arctan2(mvar, mw)
+    turned_rad = np.abs(current_rad[:, 1:] - current_rad[:, :-1])
+    same_current = np.minimum(turned_rad, np.abs(turned_rad - 2 * np.pi)) <= ROUNDING
+    if same_current.any():
+        with np.errstate(invalid="ignore", divide="ignore"):
+            size = np.hypot(mw, mvar) / voltage_kv
+            same_current &= np.abs(size[:, 1:] - size[:, :-1]) <= ROUNDING * size[:, 1:]
     return np.asarray(same_current | (readings[2:, :, 1:] == readings[2:, :, :-1]).all(axis=0))
 
 

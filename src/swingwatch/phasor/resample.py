@@ -26,7 +26,7 @@ def resample(values: Floats, rate: int) -> Floats:
     kernels = _kernels(rate)
     reach = kernels.shape[1] // 2
     missing = np.isnan(values)
-    filled = _filled(values, missing) if missing.any() else values
+    filled = bridged(values, ~missing) if missing.any() else values
     padded = np.pad(filled, ((0, 0), (reach, reach)), "reflect", reflect_type="odd")
     spans = sliding_window_view(padded, 2 * reach + 1, axis=1)
     result = np.empty((len(values), values.shape[1] * up // down))
@@ -52,10 +52,12 @@ def columns_of(start_s: float, end_s: float) -> slice:
 
 def in_long_runs(flags: Flags, shortest: int, margin: int = 0) -> Flags:
     """Marks each row's runs of at least `shortest` raised flags, widened by `margin`."""
+    marked = np.zeros_like(flags)
+    if np.count_nonzero(flags) < shortest:
+        return marked
     rows, columns = np.nonzero(np.diff(flags, axis=1, prepend=False, append=False))
     starts, ends = columns[::2], columns[1::2]
     long = ends - starts >= shortest
-    marked = np.zeros_like(flags)
     for row, start, end in zip(rows[::2][long], starts[long], ends[long], strict=True):
         marked[row, max(start - margin, 0) : end + margin] = True
     return marked
@@ -71,13 +73,6 @@ def _kernels(rate: int) -> Floats:
     inside = 1 - (crossings / ZERO_CROSSINGS) ** 2
     kernels = np.sinc(crossings) * np.i0(KAISER_BETA * np.sqrt(inside.clip(0))) * (inside > 0)
     return np.asarray(kernels / kernels.sum(axis=1, keepdims=True))
-
-
-def _filled(values: Floats, missing: Flags) -> Floats:
-    filled = values.copy()
-    for row in np.flatnonzero(missing.any(axis=1) & ~missing.all(axis=1)):
-        filled[row] = bridged(values[row], ~missing[row])
-    return filled
 
 
 def _spoiled(missing: Flags, rate: int, reach: int, count: int) -> Flags:

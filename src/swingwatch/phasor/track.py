@@ -10,17 +10,18 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from swingwatch.arrays import Flags, Floats
+from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.phasor.codec.data import LEAP_OCCURRED, LEAP_PENDING, TIME_QUALITY_AT, Layout
 from swingwatch.phasor.frequency import SNAP_TOLERANCE, believable
 from swingwatch.phasor.power import believable_terminals, power_of
 from swingwatch.phasor.resample import columns_of, first_index, resample
-from swingwatch.phasor.validity import faults
+from swingwatch.phasor.validity import STAT_MODIFIED, faults, filled_in
 
 DAY_S = 86400
 LEAP_MARGIN_S = 2  # devices disagree about which second repeats
 EMPTY = np.iinfo(np.int64).min
 MAX_UNDECODED_BYTES = 256 << 10
+EVERY_STATION = slice(None)
 LEAP_FLAGS = LEAP_PENDING | LEAP_OCCURRED
 
 SensorKey = tuple[tuple[int, str, int, int], int]
@@ -39,7 +40,7 @@ class Track:
         self.keys = _sensor_keys(layout)
         self.terminal_keys = _numbered(layout.terminal_names)
         self.newest_s = -math.inf
-        self.off_grid_at_s = self.clash_at_s = -math.inf
+        self.off_grid_at_s = self.clash_at_s = self._modified_at_s = -math.inf
         self._newest_frame = b""
         self._slots = math.ceil(keep_s * self.rate) + 1
         self._index = array("q", [EMPTY]) * self._slots
@@ -47,6 +48,7 @@ class Track:
         self._clashed = array("B", [False]) * self._slots  # different frames claim this time
         self._leap_flag = array("B", [False]) * self._slots
         self._undecoded: dict[int, bytes] = {}  # by slot
+        self._modified = np.zeros((len(self.keys), self._slots), np.bool_)
         self._values = np.zeros((2, len(self.keys), self._slots), np.float32)  # Hz, and rad
         self._power = np.zeros((4, len(layout.terminal_names), self._slots), np.float32)
 
@@ -90,10 +92,17 @@ class Track:
 
     def terminals(self, start_s: float, end_s: float) -> Floats:
         """[4, terminal, sample] at RATE_HZ, as `power_of` orders them."""
-        readings = believable_terminals(self._held(self._power, start_s, end_s), self.rate)
+        power = self._held(self._power, start_s, end_s, self.layout.terminal_stations)
+        readings = believable_terminals(power, self.rate)
         return readings[..., columns_of(start_s, end_s)]
 
-    def _held(self, ring: NDArray[np.float32], start_s: float, end_s: float) -> NDArray[np.float32]:
+    def _held(
+        self,
+        ring: NDArray[np.float32],
+        start_s: float,
+        end_s: float,
+        stations: Ints | slice = EVERY_STATION,
+    ) -> NDArray[np.float32]:
         """The whole seconds that cover the span, NaN outside it and where no frame can be used."""
         self._decode()
         span = range(math.floor(start_s) * self.rate, math.ceil(end_s) * self.rate)
@@ -108,6 +117,9 @@ class Track:
         values = _along(ring, span)
         if np.count_nonzero(usable) < len(span):
             values[..., ~usable] = np.nan
+        if self._modified_at_s >= start_s:
+            present = usable & np.isfinite(_along(self._values[0], span))
+            values[..., filled_in(_along(self._modified, span), present)[stations]] = np.nan
         return values
 
     def _claim(self, frame: bytes, time_s: float) -> None:
@@ -132,10 +144,16 @@ class Track:
             measured.frequency_hz - layout.nominal_hz[:, None],
             measured.angle_rad,
         )
-        faulty, slots = faults(measured, layout.time_quality(frames)) != 0, list(self._undecoded)
+        faulty, slots = (
+            faults(measured, layout.time_quality(frames)) != 0,
+            np.array([*self._undecoded]),
+        )
         deviation_hz[faulty] = measured.magnitude_v[faulty] = np.nan
         angle_rad[np.isinf(angle_rad)] = np.nan
         self._values[:, :, slots] = deviation_hz, angle_rad
+        self._modified[:, slots] = modified = measured.status & STAT_MODIFIED != 0
+        if modified.any():
+            self._modified_at_s = self.newest_s
         if len(own := layout.terminal_stations):
             self._power[:, :, slots] = power_of(
                 measured.magnitude_v[own], angle_rad[own], measured.current_a, measured.current_rad

@@ -5,6 +5,7 @@ from enum import IntEnum
 import numpy as np
 from numpy.typing import NDArray
 
+from swingwatch.arrays import Flags
 from swingwatch.phasor.codec.data import (
     CLOCK_CODE,
     STAT_INVALID,
@@ -15,6 +16,7 @@ from swingwatch.phasor.codec.data import (
 )
 
 WORST_USABLE_CLOCK_CODE = 8  # within 10 ms of UTC, which is 4 degrees of a 1 Hz mode
+STAT_MODIFIED = 0x0200  # by a concentrator, after it was measured
 
 
 class SampleFault(IntEnum):
@@ -44,3 +46,11 @@ def status_faults(status: NDArray[np.uint16]) -> NDArray[np.uint8]:
     found[adrift | (status & STAT_SORTED_BY_ARRIVAL != 0)] = SampleFault.CLOCK
     found[status & STAT_INVALID != 0] = SampleFault.INVALID
     return found
+
+
+def filled_in(modified: Flags, present: Flags) -> Flags:
+    """The samples [..., sample] that a concentrator made up, such as by interpolation.
+
+    It marks those as modified. A station whose samples all have the mark is being scaled instead.
+    """
+    return modified & (present & ~modified).any(axis=-1, keepdims=True)

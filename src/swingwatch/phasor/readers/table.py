@@ -32,7 +32,7 @@ from swingwatch.phasor.readers.timeline import (
     uneven_grid,
 )
 from swingwatch.phasor.resample import columns_of
-from swingwatch.phasor.validity import status_faults
+from swingwatch.phasor.validity import STAT_MODIFIED, filled_in, status_faults
 
 CHUNK_ROWS = 2048
 EXAMINED_ROWS = 10_000
@@ -188,7 +188,9 @@ class Table(SensorSource):
     def _rules_out(self, quantity: str, codes: Floats) -> Flags:
         words = (np.nan_to_num(codes) % 65536).astype(np.uint16)
         if quantity == "status":
-            return np.asarray(status_faults(words) != 0)
+            faulty = status_faults(words) != 0
+            filled = filled_in(words & STAT_MODIFIED != 0, np.isfinite(codes) & ~faulty)
+            return np.asarray(faulty | filled)
         is_good = {0: codes == 0, 1: codes != 0, OPC_GOOD: words & OPC_GOOD == OPC_GOOD}
         return np.asarray((codes == BAD_FLAG) | ~(is_good[self._good_code] | np.isnan(codes)))
 

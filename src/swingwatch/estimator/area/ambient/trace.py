@@ -8,16 +8,18 @@ from collections.abc import Callable
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import RATE_HZ, Floats
 from swingwatch.estimator.area.algebra import middle
 from swingwatch.estimator.area.channels import STEP_HZ, frames, low_pass, to_steps
 from swingwatch.estimator.area.conditioning import condition
 
 TICK_HZ = 10 / 3
 STRIDE = round(STEP_HZ / TICK_HZ)
-PIECE_S, MARGIN_S = 18, 2.5
+PIECE_S = 18
+MARGIN_S = 3  # whole seconds, as a resampled stream is unsure at the edges of any other span
 PIECE_TICKS = round(PIECE_S * TICK_HZ)
 TAPS = 1000 * np.convolve(low_pass(50, TICK_HZ / 2, 7), [-1, 0, 0, 1])
+SPARE = RATE_HZ // 2  # samples of each margin that the taps do not reach
 LEAST_WEIGHT = 0.5
 
 Samples = Callable[[float, float], Floats]  # [sensor, sample] in Hz, from one time to another
@@ -25,8 +27,8 @@ Samples = Callable[[float, float], Floats]  # [sensor, sample] in Hz, from one t
 
 def make_piece(samples: Samples, number: int) -> Floats:
     """The trace from `number * PIECE_S` on, NaN where it is unknown."""
-    start_s = number * PIECE_S - MARGIN_S
-    conditioned = condition(samples(start_s, start_s + PIECE_S + 2 * MARGIN_S))
+    span = samples(number * PIECE_S - MARGIN_S, (number + 1) * PIECE_S + MARGIN_S)
+    conditioned = condition(span[:, SPARE:-SPARE])
     if conditioned is None:
         return np.full(PIECE_TICKS, np.nan)
     steps = to_steps(conditioned.deviations_hz)[conditioned.weights >= LEAST_WEIGHT]

@@ -8,7 +8,7 @@ import pytest
 from support.gateway import mode, record, until
 from support.streams import collected, subscribed
 
-from swingwatch.cli.watch import _json, _text
+from swingwatch.cli.terminal import Terminal, as_json
 from swingwatch.gateway.follow import Late, Published, follow, read_stream
 from swingwatch.gateway.overdue import Overdue
 
@@ -157,7 +157,7 @@ async def test_what_a_clock_an_hour_ahead_called_late_is_timely_once_it_is_corre
     assert (await rig.get(f"/v1/windows?from={rig.end - 2}&to={rig.end}")).json["late"] == {}
 
 
-async def test_the_client_gives_it_as_a_kind_of_overdue_and_goes_on(rig):
+async def test_the_client_gives_it_as_a_kind_of_overdue_and_goes_on(rig, capsys):
     rig.publish()
     await rig.start(0)
     async with collected(follow(rig.urls[:1])) as items:
@@ -168,11 +168,12 @@ async def test_the_client_gives_it_as_a_kind_of_overdue_and_goes_on(rig):
         published = await until(lambda: [item for item in items if isinstance(item, Published)])
     assert isinstance(late, Overdue)
     assert (late.published.body, published[0].sequence) == (entry.body, 3)
-    line = json.loads(_json(late))
+    line = json.loads(as_json(late))
     assert (line["status"], line["reason"]) == ("no_trustworthy_estimate", "late")
     assert line["record"] == json.loads(entry.body)
     assert "published" not in line
-    assert _text(late).startswith("LATE")
+    Terminal(is_json=False).show(late)
+    assert "  LATE, " in capsys.readouterr().out
 
 
 async def test_the_client_judges_by_itself_what_a_gateway_sends_as_history(rig):

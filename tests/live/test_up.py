@@ -9,7 +9,7 @@ from support.waiting import wait_until
 
 from swingwatch.drill.live import SWINGWATCH
 from swingwatch.drill.scoring import judge_records
-from swingwatch.gateway.lines import describe
+from swingwatch.gateway.lines import COLUMNS
 from swingwatch.simulator.setup import load_simulation
 
 
@@ -18,7 +18,10 @@ def test_the_true_modes_reach_the_terminal(cluster, published):
     score = judge_records(load_simulation(cluster.root), records[-2:])
     assert score.counts["right"] >= 2, score.failures
     assert score.counts["misleading"] == 0, score.failures
-    wait_until(lambda: describe(records[-1]) in cluster.output.read_text())
+    weakest = min(records[-1].modes, key=lambda mode: mode.damping_pct)
+    figure = f"{weakest.frequency_hz:.2f} Hz {weakest.damping_pct:.1f}%"
+    wait_until(lambda: figure in cluster.output.read_text())
+    assert max(map(len, cluster.output.read_text().splitlines())) <= COLUMNS
 
 
 def test_status_names_every_process_and_both_leaders(cluster):

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from swingwatch.cli.arguments import between
 from swingwatch.cli.hints import add_hints, hints_of
+from swingwatch.cli.terminal import Terminal
 from swingwatch.cluster.description import OneServer
 from swingwatch.cluster.layout import API_PORT
 from swingwatch.cluster.local import (
@@ -21,13 +22,12 @@ from swingwatch.cluster.local import (
 )
 from swingwatch.cluster.preflight import check_machine, claim_folder
 from swingwatch.cluster.supervisor import Supervisor
-from swingwatch.cluster.survey import gateway_urls
+from swingwatch.cluster.survey import changes_in_trouble, gateway_urls
 from swingwatch.config import ClusterConfig, NodeContext, load_config, load_toml, save_config
 from swingwatch.drill import lying_area
 from swingwatch.drill.scripted_faults import act_out, check_targets, load_playable
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import Published, follow
-from swingwatch.gateway.lines import describe
 from swingwatch.phasor.recording import Recording, open_recording
 from swingwatch.simulator.grid import MAX_AREAS, MIN_AREAS
 from swingwatch.simulator.scenario import Scenario, load_scenario, scenario_names
@@ -56,6 +56,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--play", type=Path, nargs="+", metavar="FILE", help="stream a recording in real time")
     add("--area-map", type=Path, metavar="CSV", help="the recording's areas, as for `analyze`")
     add("--streams", type=Path, metavar="FILE", help="read the real PMUs that this TOML file lists")
+    add("--json", action="store_true", help="print each whole record, as one JSON object a line")
     add_hints(parser)
 
 
@@ -79,7 +80,8 @@ def run(options: argparse.Namespace) -> int:
             log.info(
                 "the recording plays once, and ends in %.0f s", simulation.ends_s - time.time()
             )
-        return supervisor.run(options.duration, partial(_attend, simulation))
+        terminal = Terminal(options.json, "REPLAY " * simulation.replay)
+        return supervisor.run(options.duration, partial(_attend, simulation, terminal))
 
 
 def _run_on_streams(options: argparse.Namespace) -> int:
@@ -93,7 +95,8 @@ def _run_on_streams(options: argparse.Namespace) -> int:
         _announce(root, config)
         log.warning("%s", ONE_SERVER)
         log.info("%d of %d areas may lie", config.hostile_budget, len(config.area_ids()))
-        return Supervisor(root, config, config.nodes).run(options.duration, _show_records)
+        show = partial(_show, Terminal(options.json))
+        return Supervisor(root, config, config.nodes).run(options.duration, show)
 
 
 def _announce(root: Path, config: ClusterConfig) -> None:
@@ -160,17 +163,28 @@ def _simulate(
     return load_simulation(root)
 
 
-async def _attend(simulation: Simulation, context: NodeContext) -> None:
+async def _attend(simulation: Simulation, terminal: Terminal, context: NodeContext) -> None:
     faults = (act_out(context, fault, simulation.origin_s) for fault in simulation.scenario.faults)
-    await asyncio.gather(_show_records(context, "REPLAY " * simulation.replay), *faults)
+    await asyncio.gather(_show(terminal, context), *faults)
 
 
-async def _show_records(context: NodeContext, prefix: str = "") -> None:
+async def _show(terminal: Terminal, context: NodeContext) -> None:
+    urls = gateway_urls(context.config)
+    shown = _show_records(terminal, urls), terminal.follow_alarms(urls), _show_troubles(context)
+    await asyncio.gather(*shown)
+
+
+async def _show_troubles(context: NodeContext) -> None:
+    async for trouble in changes_in_trouble(context):
+        log.warning("%s", trouble)
+
+
+async def _show_records(terminal: Terminal, urls: list[str]) -> None:
     logging.getLogger(follow.__module__).setLevel(logging.ERROR)  # the supervisor reports deaths
     started_s = time.time()
-    async for item in follow(gateway_urls(context.config)):
+    async for item in follow(urls):
         if isinstance(item, Published):
             if item.record.window.end >= started_s:  # not the filling of a gap since the last run
-                print(prefix + describe(item.record), flush=True)
+                terminal.show(item)
         elif item.window.end >= started_s + STARTING_S:
-            print(prefix + describe(item), flush=True)
+            terminal.show(item)

@@ -1,4 +1,4 @@
-"""Prints records as they are published, and each window that is overdue."""
+"""Prints records as they are published, each window that is overdue, and alarms."""
 
 import argparse
 import asyncio
@@ -7,12 +7,9 @@ import ssl
 from pathlib import Path
 from urllib.parse import urlsplit
 
-import msgspec
-
+from swingwatch.cli.terminal import Terminal
 from swingwatch.errors import UserError
-from swingwatch.gateway.follow import Late, Published, follow
-from swingwatch.gateway.lines import describe
-from swingwatch.gateway.overdue import Overdue
+from swingwatch.gateway.follow import follow
 
 TOKEN_VARIABLE = "SWINGWATCH_TOKEN"
 
@@ -22,7 +19,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--url", action="append", required=True, type=_gateway_url, help="a gateway; repeat it"
     )
-    parser.add_argument("--json", action="store_true", help="one JSON object a line")
+    parser.add_argument(
+        "--json", action="store_true", help="each whole record, as one JSON object a line"
+    )
     parser.add_argument(
         "--after", type=_sequence, metavar="SEQUENCE", help="resume after this record (0: all)"
     )
@@ -38,21 +37,14 @@ def run(options: argparse.Namespace) -> None:
 
 async def _watch(options: argparse.Namespace) -> None:
     token = os.environ.get(TOKEN_VARIABLE, "").strip()
-    async for item in follow(options.url, options.after, token=token, authority=options.ca):
-        print(_json(item).decode() if options.json else _text(item), flush=True)
-
-
-def _json(item: Published | Overdue) -> bytes:
-    if isinstance(item, Late):
-        fields = msgspec.structs.asdict(item)
-        return msgspec.json.encode(fields | {"record": msgspec.Raw(fields.pop("published").body)})
-    return item.body if isinstance(item, Published) else msgspec.json.encode(item)
-
-
-def _text(item: Published | Overdue) -> str:
-    if isinstance(item, Late):
-        return f"LATE, {item.age_s:.1f} s old and not current: {describe(item.published.record)}"
-    return describe(item.record if isinstance(item, Published) else item)
+    terminal = Terminal(options.json)
+    alarms = asyncio.create_task(terminal.follow_alarms(options.url, token, options.ca))
+    try:
+        async for item in follow(options.url, options.after, token=token, authority=options.ca):
+            terminal.show(item)
+    finally:
+        alarms.cancel()
+        await asyncio.gather(alarms, return_exceptions=True)
 
 
 def _gateway_url(text: str) -> str:

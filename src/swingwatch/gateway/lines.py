@@ -1,12 +1,20 @@
-"""One line of plain text for a record."""
+"""A record as one line of plain text: in full for an analyst, or in outline for an operator."""
 
 from datetime import UTC, datetime
 
 from swingwatch.arrays import UNIX_TIMES_S
-from swingwatch.events.sightings import same_swing
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.record import REFUSALS, Mode, Notice, Record, Withheld
+from swingwatch.swing import same_swing
 
+COLUMNS = 100
+# Refusals that describe the grid. Any other means that the monitor could not see.
+GRID_WORDS = {
+    "quiet": "quiet",
+    "disturbance_in_progress": "disturbance under way",
+    "too_uncertain": "swings too weak to measure",
+    "unmeasured_swing": "a swing, with no damping figure",
+}
 OVERDUE_WORDS = {
     "not_recorded": "No record of this window has arrived in time.",
     "ledger_unreachable": "The gateway cannot reach the ledger.",
@@ -18,8 +26,8 @@ OVERDUE_WORDS = {
 def describe(record: Record | Overdue) -> str:
     if isinstance(record, Overdue):
         words = OVERDUE_WORDS[record.reason]
-        return f"{_moment(record.window.end)}  OVERDUE, no trustworthy estimate: {words}"
-    parts = [_moment(record.window.end)]
+        return f"{moment(record.window.end)}  OVERDUE, no trustworthy estimate: {words}"
+    parts = [moment(record.window.end)]
     if record.series == "ambient":
         parts.append(f"[ambient, {(record.window.end - record.window.start) / 60:.0f} min]")
     if record.version > 1:
@@ -35,7 +43,54 @@ def describe(record: Record | Overdue) -> str:
     return "  ".join(parts + _cautions(record))
 
 
-def _moment(end: int) -> str:
+def outline(record: Record, columns: int) -> str:
+    """What matters most comes first, and what does not fit is counted."""
+    parts = [_warning(notice) for notice in _warnings(record)]
+    if record.reason in GRID_WORDS:
+        parts.append(GRID_WORDS[record.reason])
+    elif record.status != "estimate":
+        parts.insert(0, f"no trustworthy estimate: {str(record.reason).replace('_', ' ')}")
+    counts = {name: len(getattr(record, name)) for name in ("withheld", "excluded", "silent")}
+    tail = ", ".join(_counted(count, name) for name, count in counts.items() if count)
+    gravest_first = sorted(record.modes, key=lambda mode: (mode.kind != "forced", mode.damping_pct))
+    line = tail
+    for shown in range(len(parts) + len(record.modes), 0, -1):
+        modes = sorted(gravest_first[: max(0, shown - len(parts))], key=lambda m: m.frequency_hz)
+        more = len(parts) + len(record.modes) - shown
+        line = " | ".join([*parts[:shown], *map(_figure, modes), *[f"{more} more"] * bool(more)])
+        if len(line := f"{line}  ({tail})" if tail else line) <= columns:
+            break
+    return line
+
+
+def _counted(count: int, name: str) -> str:
+    return f"{count} {name}" if name == "withheld" else f"{count} area{'s' * (count > 1)} {name}"
+
+
+def _warnings(record: Record) -> list[Notice]:
+    """One for each confirmed swing that is more than `oscillating`. Notices come gravest first."""
+    warnings: list[Notice] = []
+    forced_hz = [mode.frequency_hz for mode in record.modes if mode.kind == "forced"]
+    for notice in record.notices:
+        said_hz = forced_hz + [each.frequency_hz for each in warnings]
+        is_said = any(same_swing(hz, notice.frequency_hz) for hz in said_hz)
+        if notice.confirmed and notice.kind != "oscillating" and not is_said:
+            warnings.append(notice)
+    return warnings
+
+
+def _warning(notice: Notice) -> str:
+    size_mhz = notice.confirmed_mhz or notice.amplitude_mhz
+    return f"{notice.frequency_hz:.2f} Hz {notice.kind.replace('_', ' ')}, {size_mhz:.1f} mHz"
+
+
+def _figure(mode: Mode) -> str:
+    if mode.kind == "forced":
+        return f"{mode.frequency_hz:.2f} Hz forced, {mode.amplitude_mhz:.1f} mHz"
+    return f"{mode.frequency_hz:.2f} Hz {mode.damping_pct:.1f}%"
+
+
+def moment(end: int) -> str:
     if end in UNIX_TIMES_S:
         return datetime.fromtimestamp(end, UTC).strftime("%H:%M:%SZ")
     return f"{end:5d} s"

@@ -1,0 +1,106 @@
+"""Shows records and alarms as they come: a short line for each window, or the whole as JSON."""
+
+import asyncio
+import logging
+import sys
+import textwrap
+from collections.abc import Sequence
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from swingwatch.cluster.survey import printable
+from swingwatch.gateway.alarms.alarm import Alarm
+from swingwatch.gateway.follow import Late, Published, open_session
+from swingwatch.gateway.lines import COLUMNS, describe, moment, outline
+from swingwatch.gateway.overdue import Overdue
+
+log = logging.getLogger(__name__)
+
+ASK_EVERY_S = 1.0
+UNREAD_FOR_S = 10  # a gateway that is starting cannot answer yet
+COLOURS = {"alert": "\x1b[1;33m", "emergency": "\x1b[1;31m"}
+PLAIN = "\x1b[0m"
+
+
+class _Alarms(msgspec.Struct):
+    alarms: list[Alarm]  # the most pressing first
+
+
+def as_json(item: Published | Overdue) -> bytes:
+    if isinstance(item, Late):
+        fields = msgspec.structs.asdict(item)
+        return msgspec.json.encode(fields | {"record": msgspec.Raw(fields.pop("published").body)})
+    return item.body if isinstance(item, Published) else msgspec.json.encode(item)
+
+
+class Terminal:
+    def __init__(self, is_json: bool, prefix: str = "") -> None:
+        self._is_json, self._prefix = is_json, prefix
+        self._up: dict[str, Alarm] = {}
+        self._ambient = ""
+
+    def show(self, item: Published | Overdue) -> None:
+        if self._is_json:
+            print(as_json(item).decode(), flush=True)
+        elif isinstance(item, Late):
+            lead = f"LATE, {item.age_s:.1f} s old and not current: "
+            self._show_window(item.published, lead)
+        elif not isinstance(item, Published):
+            self._say(describe(item))
+        elif item.record.series == "ambient":
+            self._show_ambient(item)
+        else:
+            self._show_window(item, "revised: " * (item.record.version > 1))
+
+    def _show_window(self, item: Published, lead: str) -> None:
+        """An alarm's own line soon scrolls away, so each window names the gravest level."""
+        levels = [alarm.level for alarm in self._up.values()]
+        start = f"{moment(item.record.window.end)}  {levels[0].upper() + '  ' if levels else ''}"
+        room = COLUMNS - len(self._prefix + start + lead)
+        self._say(start + lead + outline(item.record, room), *levels[:1])
+
+    def _show_ambient(self, item: Published) -> None:
+        """Only when its figures have changed."""
+        start = f"{moment(item.record.window.end)}  ambient: "
+        before, room = self._ambient, COLUMNS - len(self._prefix + start)
+        self._ambient = outline(item.record, room) if item.record.modes else ""
+        if self._ambient != before:
+            self._say(start + (self._ambient or "no mode is measured now"))
+
+    def show_alarms(self, alarms: Sequence[Alarm]) -> None:
+        """Says what differs from the last call."""
+        before, self._up = self._up, {each.id: each for each in alarms if each.ended_at is None}
+        for alarm in before.values():
+            if alarm.id not in self._up:
+                self._say(f"{'':11}Alarm ended: {alarm.text}")
+        for alarm in self._up.values():
+            known = before.get(alarm.id)
+            if known is None or (known.level, known.text) != (alarm.level, alarm.text):
+                change = f"{alarm.level.upper()} {'updated' if known else 'raised'}"
+                self._say(f"{moment(int(alarm.changed_at))}  {change}: {alarm.text}", alarm.level)
+
+    async def follow_alarms(
+        self, urls: Sequence[str], token: str | None = None, authority: Path | None = None
+    ) -> None:
+        """For ever. JSON has records only, as programs that read it expect."""
+        failures = 0
+        async with open_session(token, authority) as session:
+            while not self._is_json:
+                try:
+                    url = f"{urls[failures % len(urls)].rstrip('/')}/v1/alarms"
+                    async with session.get(url, raise_for_status=True) as response:
+                        read = msgspec.json.decode(await response.read(), type=_Alarms)
+                except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+                    if (failures := failures + 1) == UNREAD_FOR_S / ASK_EVERY_S:
+                        log.warning("no gateway gives the alarms, so changes to them are not shown")
+                else:
+                    failures %= len(urls)  # stays with the gateway that answers
+                    self.show_alarms(read.alarms)
+                await asyncio.sleep(ASK_EVERY_S)
+
+    def _say(self, text: str, level: str = "") -> None:
+        text = textwrap.fill(printable(self._prefix + text), COLUMNS, subsequent_indent=" " * 11)
+        is_coloured = level in COLOURS and sys.stdout.isatty()
+        print(COLOURS[level] + text + PLAIN if is_coloured else text, flush=True)

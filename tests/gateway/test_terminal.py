@@ -1,0 +1,74 @@
+"""What `up` and `watch` print."""
+
+import asyncio
+import sys
+from subprocess import PIPE
+
+from support.gateway import PATIENCE_S
+from support.records import mode, notice, record, withheld
+
+from swingwatch.cli.terminal import Terminal
+from swingwatch.gateway.alarms.alarm import Alarm
+from swingwatch.gateway.follow import Published
+from swingwatch.gateway.lines import COLUMNS, outline
+
+END = 1_800_000_000
+
+
+def show(terminal, *records):
+    for each in records:
+        terminal.show(Published(each, b"", 1, "", 0.0))
+
+
+def test_a_healthy_grid_reads_calmly_and_a_blind_monitor_does_not(capsys):
+    ambient = record(END, mode(), series="ambient")
+    show(
+        Terminal(is_json=False),
+        record(END),
+        record(END, series="ambient", reason="too_uncertain"),
+        record(END, notice("oscillating"), reason="disturbance_in_progress"),
+        record(END, mode(), mode(0.6, 12), withheld(0.8), notice(confirmed=False)),
+        *(ambient, ambient),
+        record(END, notice(), reason="too_few_areas", contributing=[0], silent=[1, 2, 3]),
+    )
+    assert [line[11:] for line in capsys.readouterr().out.splitlines()] == [
+        "quiet",
+        "disturbance under way",
+        "0.25 Hz 8.0% | 0.60 Hz 12.0%  (1 withheld)",
+        "ambient: 0.25 Hz 8.0%",
+        "no trustworthy estimate: too few areas | 1.13 Hz growing, 3.0 mHz  (3 areas silent)",
+    ]
+
+
+def test_a_crowded_window_keeps_its_dangers_and_counts_the_rest():
+    modes = [mode(0.2 + 0.1 * at, 20 - 2 * at) for at in range(10)]
+    assert outline(record(END, *modes, notice(hz=1.5), notice("sustained", 1.5)), 70) == (
+        "1.50 Hz growing, 3.0 mHz | 1.00 Hz 4.0% | 1.10 Hz 2.0% | 8 more"
+    )
+
+
+def test_an_alarm_is_said_once_and_marks_each_window_until_it_ends(capsys):
+    text = "Source: \x1b[2J" + "Sub 2, " * 30
+    alarm = Alarm(id="a", kind="growing", level="alert", text=text, raised_at=END, changed_at=END)
+    terminal = Terminal(is_json=False)
+    for alarms in ([alarm], [alarm], []):
+        terminal.show_alarms(alarms)
+        show(terminal, record(END))
+    printed = capsys.readouterr().out
+    assert [printed.count(each) for each in ("ALERT raised", "ALERT  quiet", "ended")] == [1, 2, 1]
+    assert "\x1b" not in printed
+    assert max(map(len, printed.splitlines())) <= COLUMNS
+
+
+async def test_watch_shows_an_alarm_from_whichever_gateway_answers(rig):
+    await rig.start(1)
+    rig.publish(mode(damping=1), count=5)
+    arguments = ["-m", "swingwatch", "watch", *(f"--url={url}" for url in rig.urls)]
+    watch = await asyncio.create_subprocess_exec(sys.executable, *arguments, stdout=PIPE)
+    try:
+        async with asyncio.timeout(PATIENCE_S):
+            await watch.stdout.readuntil(b"EMERGENCY raised: ")
+            assert b"0.25" in await watch.stdout.readline()
+    finally:
+        watch.kill()
+        await watch.wait()

@@ -79,7 +79,7 @@ def test_faint_decoys_do_not_hide_a_slow_areas_swing():
 
 def test_a_refit_that_lacks_a_swing_does_not_remove_it():
     other = reporting((4.0, 0.9, OSCILLATING))
-    late = dict.fromkeys([*LIARS, 120], Conduct(has_late_samples=True, refit=other))
+    late = dict.fromkeys(range(2 * HOSTILE + 1), Conduct(has_late_samples=True, refit=other))
     outcome = played(late | {HONEST: Conduct(SWINGING, refit_delay_s=0.2)})
     assert outcome.refits and max(record.version for record in outcome.records) > 1
     assert all_name_the_swing(outcome)
@@ -116,6 +116,11 @@ def test_liars_can_neither_use_up_the_revisions_nor_order_refits():
     assert [record.version for record in versions] == [1, 2, 3, 4]
     for old, new in pairwise(versions):
         assert new.notices[: len(old.notices)] == old.notices
+
+
+def test_one_slow_honest_area_does_not_let_the_liars_order_refits():
+    liars = dict.fromkeys(LIARS, Conduct(has_late_samples=True))
+    assert played(liars | {HONEST: Conduct(delay_s=0.5, has_late_samples=True)}).refits == 0
 
 
 def test_late_witnesses_confirm_a_swing():

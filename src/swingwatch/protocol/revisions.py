@@ -5,7 +5,7 @@ and each has its own limit, so that neither can use up the other.
 
 1. Late swings. At each of a window's `TURNS_S`, whatever any area has reported of it since is
    added. That needs no solve and no refit, so one area's word is enough.
-2. Refits, `MAX_REFITS` at most. Every area fits again, so more than f must have news.
+2. Refits, `MAX_REFITS` at most. Every area fits again, so liars' news alone orders none.
 """
 
 from bisect import bisect_right
@@ -63,9 +63,10 @@ class Revisions:
         return list(self._unwritten.values())
 
     def next_refit(self, now_s: float) -> Record | None:
-        """The newest record that more than f areas have something new to say about.
+        """The newest record that more than f honest areas have something new to say about.
 
         Fewer cannot move a certified number out of tolerance, and so liars cannot order work.
+        Where a record lacked votes, any f + 1 areas will do.
         """
         linked = self._roster.linked
         have_data = {area for area in self._roster.live(now_s) if linked[area].has_data}
@@ -73,7 +74,7 @@ class Revisions:
             if self._refits[end] < MAX_REFITS and now_s - end < REVISABLE_S:
                 late = self._roster.late_by_end.get(end, set())
                 news = have_data.intersection(record.silent) - self._tried.get(end, set()) | late
-                if len(news) > self._roster.hostile_budget:
+                if len(news) > self._roster.hostile_budget * (1 if lacked_votes(record) else 2):
                     self._tried.setdefault(end, set()).update(news)
                     self._roster.late_by_end.pop(end, None)
                     self._refits[end] += 1
@@ -104,6 +105,11 @@ class Revisions:
         """Silence ends no alarm, so it is news that such an area has been heard and is calm."""
         notices = (notice for record in self.standing.values() for notice in record.notices)
         return any(n.kind != "oscillating" and not areas.isdisjoint(n.areas) for n in notices)
+
+
+def lacked_votes(record: Record) -> bool:
+    reasons = {record.reason, *(mode.reason for mode in record.withheld)}
+    return not reasons.isdisjoint(("too_few_areas", "missed_deadline", "solver_failed"))
 
 
 def _supersedes(new: Record, old: Record) -> bool:

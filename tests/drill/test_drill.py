@@ -38,6 +38,7 @@ def test_the_short_drill_keeps_every_promise(tmp_path):
     assert sum(tally["mid_solve"] for tally in report["kinds"].values()) >= 3
     assert report["modes_checked"] > 20
     assert report["replays"] > 20
+    assert {"P6", "P7"} <= report["broken"].keys() and report["swing_counts"]["reported"] > 100
 
 
 @pytest.mark.parametrize(
@@ -73,7 +74,7 @@ def test_it_never_runs_in_a_folder_that_holds_something(tmp_path):
 @pytest.mark.parametrize(("version", "missing_s"), [(1, 0), (2, 4)])
 def test_a_revision_is_judged_without_the_samples_that_a_restart_cost(version, missing_s):
     world = SimpleNamespace(samples=lambda _, start, end: np.zeros((1, 30 * (end - start))))
-    record = SimpleNamespace(window=Window(80, 100), version=version, decided_at=110.0)
+    record = SimpleNamespace(window=Window(80, 100), version=version, decided_at=110.0, solver=None)
     held = {0: [(0.0, 95.999), (105.0, 120.0)]}
     samples = _samples(Mock(world=world, origin_s=0, areas=1), held, 0, record)
     assert np.isnan(samples).sum() == 30 * missing_s

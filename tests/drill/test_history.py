@@ -110,6 +110,10 @@ PLANTED = {
         "P3 as current",
         delayed(CLEAN, 4, by_s=8, is_late=False, connected_s=109),
     ),
+    "history served as current": (
+        "P3 as current",
+        delayed(CLEAN, 4, by_s=8, is_late=False, connected_s=116),
+    ),
     "late for no reason": ("P3 it was not", delayed(CLEAN, 4, by_s=0)),
     "late as the latest": (
         "P3 stale",
@@ -130,7 +134,7 @@ ALLOWED = {
     "clean": CLEAN,
     "revised": [*REVISED, looked_up(115, 104, 1, BODIES[2]), looked_up(109, 104, None, BODIES[2])],
     "a dead gateway is late": delayed(CLEAN, 4),
-    "history on reconnecting": delayed(CLEAN, 4, by_s=8, is_late=False, connected_s=116),
+    "history on reconnecting": delayed(CLEAN, 4, by_s=8, is_late=True, connected_s=116),
     "late but announced": [*delayed(CLEAN, 4, 9), SaidOverdue("b", 111.5, 108)],
     "absent before it was served": [*CLEAN, looked_up(104.15, 104, None, None)],
 }

@@ -1,6 +1,6 @@
 import pytest
 
-from swingwatch.drill.liars import ATTACKS
+from swingwatch.drill.liars import make_liar
 from swingwatch.errors import UserError
 from swingwatch.simulator.scenario import load_scenario, scenario_names
 from swingwatch.simulator.world import World
@@ -11,7 +11,7 @@ def test_named_scenarios_run_within_the_hostile_budget(name):
     for seed in range(3):
         world = World(load_scenario(name), 40, seed)
         assert len(world.hostile) <= 4
-        assert {liar.attack for liar in world.liars} <= set(ATTACKS)
+        assert all(make_liar(liar.attack, None, 0, [], 0) for liar in world.liars)
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -44,7 +44,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--areas", type=between(10, MAX_AREAS), default=40, metavar="N")
     add("--seed", type=between(0, 2**32 - 1), default=0, metavar="N", help="of grid and faults")
     add("--faults", type=between(1, 10_000), metavar="N", help="default: each kind once")
-    add("--scenario", default="hostile", metavar="NAME|FILE")
+    add("--scenario", metavar="NAME|FILE", help="default: hostile")
     add("--plant", choices=PLANTS, help="break the cluster on purpose: the drill must then fail")
     add("--dir", type=Path, help="a new folder to keep; to record or check, the operator's bundle")
     add("--history", type=Path, metavar="FILE", help=f"to record or check; default: {HISTORY_FILE}")
@@ -78,14 +78,15 @@ def run(options: argparse.Namespace) -> int:
 def _drill(options: argparse.Namespace) -> int:
     if options.dir and options.dir.exists() and any(options.dir.iterdir()):
         raise UserError(f"{options.dir} is not empty, and a drill wipes disks: name a new folder")
-    load_playable(options.scenario)  # so that a bad one leaves no folder behind
     plant = PLANTS.get(options.plant)
+    scenario = options.scenario or (plant.scenario if plant else "hostile")
+    load_playable(scenario)  # so that a bad one leaves no folder behind
     if reason := sandbox.why_unavailable():
         log.warning("no partitions or full disks: %s", reason)
     name = options.name or (plant.shown_by if plant else "short")
     count = options.faults or (plant.faults if plant else None)
     kinds = schedule(name, count, options.seed, sandboxed=not reason)
-    grid = Simulated(areas=options.areas, scenario=options.scenario, seed=options.seed)
+    grid = Simulated(areas=options.areas, scenario=scenario, seed=options.seed)
     root = (options.dir or Path(tempfile.mkdtemp(prefix="swingwatch-drill-"))).resolve()
     log.info("%d faults on %d areas, in %s", len(kinds), grid.areas, root)
     run_drill(root, grid, kinds, plant, sandboxed=not reason)

@@ -207,13 +207,9 @@ def _nothing_stale(seen: Seen) -> Iterator[Violation]:
         record = seen.records[event.body]
         source, end = event.source, record.window.end
         age_s, called_s = event.at_s - end, called[source, end]
-        # A connection begins with what its gateway held, and the client asked for that.
-        is_history = end < event.connected_s and event.at_s < event.connected_s + DEADLINE_S
         was_called = any(event.connected_s <= at_s <= event.at_s for at_s in called_s)
         if not event.is_late:
-            if _is_first_estimate(record) and (
-                was_called or (age_s > DEADLINE_S and not is_history)
-            ):
+            if _is_first_estimate(record) and (was_called or age_s > DEADLINE_S):
                 what = f"{source} served window {end} as current, {age_s:.1f} s after its end"
                 yield Violation("P3", what)
         elif not (_is_first_estimate(record) and (called_s or age_s > DEADLINE_S)):

@@ -24,6 +24,7 @@ from swingwatch.drill.history import (
 )
 from swingwatch.drill.observations import Acknowledged, Observation, Replayed
 from swingwatch.drill.scoring import Score, judge_against_honest, judge_records
+from swingwatch.drill.swing_judge import SwingJudgement, judge_swings
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
@@ -55,6 +56,7 @@ class Judgement:
     grades: list[Grade]
     held: Held
     violations: list[Violation]
+    swings: SwingJudgement | None = None  # None where the areas' reports were not written down
 
 
 def judge(
@@ -74,7 +76,8 @@ def judge(
         grades = list(pool.map(partial(_grade, root, held), records, chunksize=run))
     violations += [breach for grade in grades for breach in grade.breaches]
     violations += [violation for share in frames for violation in share]
-    return Judgement(seen, grades, held, violations)
+    swings = judge_swings(root, seen, _simulation(root).world.hostile)
+    return Judgement(seen, grades, held, violations + (swings.violations if swings else []), swings)
 
 
 def _held(history: Sequence[Observation]) -> Held:
@@ -113,7 +116,8 @@ def _samples(simulation: Simulation, held: Held, area: int, record: Record) -> F
     A revision may come from an area that was still down at the window's end, and is back since.
     """
     end = record.window.end
-    fitted_s = end if record.version == 1 else record.decided_at or end
+    version = (record.solver and record.solver.fits_version) or record.version
+    fitted_s = end if version == 1 else record.decided_at or end
     start, origin_s = end - WINDOW_S - LEAD_S, simulation.origin_s
     first, last = first_sample(start - origin_s), first_sample(end - origin_s)
     samples = gather(partial(_blocks(simulation), area), first, last).astype(np.float64)

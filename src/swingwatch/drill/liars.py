@@ -12,6 +12,7 @@ from swingwatch.arrays import Floats
 from swingwatch.errors import UserError
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.consensus.plan import TAG_BYTES, encode_reply, split_target
+from swingwatch.estimator.flows import Flow, SwingFlows
 from swingwatch.estimator.model import (
     AMPLITUDE_MHZ,
     DAMPING_PCT,
@@ -21,9 +22,11 @@ from swingwatch.estimator.model import (
     MAX_SWINGS,
     MODEL_HOLDS,
     SWING,
+    SWING_KINDS,
     LocalFit,
 )
 from swingwatch.estimator.report import MAX_AMPLITUDE_MHZ, REPORT, encode_report
+from swingwatch.swing import SAME_SWING_HZ
 
 
 def calmer(size: int, points: float) -> Floats:
@@ -147,6 +150,27 @@ def _decoy(fit: LocalFit, mhz: float, rng: np.random.Generator) -> Respondent:
     return Participant(replace(fit, swings=swings))
 
 
+def _hider(fit: LocalFit, share: float, rng: np.random.Generator) -> Respondent:
+    """Calls its gravest swing faint, at frequencies to each side, and sends the least of flows."""
+    swings = np.repeat(fit.swings[:1], MAX_SWINGS)
+    swings["hz"] += rng.choice([-1, 1], len(swings)) * rng.uniform(0.7, 1.3) * SAME_SWING_HZ
+    swings["kind"] = rng.integers(len(SWING_KINDS), size=len(swings))
+    for size in ("mhz", "mw", "mvar"):
+        swings[size] *= share
+    flows = [SwingFlows(hz, (Flow("line", 5e-324, False),)) for hz in swings["hz"].tolist()]
+    return Participant(replace(fit, swings=swings, flows=flows))
+
+
+def _inflater(fit: LocalFit, factor: float, _: np.random.Generator) -> Respondent:
+    """Calls each of its swings larger and growing, and votes that every mode grows."""
+    swings, modes = fit.swings.copy(), fit.modes.copy()
+    swings["kind"], swings["damping_pct"], modes[:, DAMPING_PCT] = GROWING, -5, -5
+    for size in ("mhz", "mw", "mvar", "over_ambient"):
+        swings[size] *= factor
+    modes[:, AMPLITUDE_MHZ] *= factor
+    return Participant(replace(fit, swings=swings, modes=modes))
+
+
 _Maker = Callable[[LocalFit, float, np.random.Generator], Respondent]
 # Each attack with its default strength, in points of damping or, for decoys, in mHz.
 _MAKERS: dict[str, tuple[_Maker, float]] = {
@@ -160,7 +184,9 @@ _MAKERS: dict[str, tuple[_Maker, float]] = {
     "adaptive": (_adaptive, 0.8),
     "decoy_notices": (_decoy, 200.0),
 }
-ATTACKS = tuple(_MAKERS)
+ATTACKS = tuple(_MAKERS)  # on the estimate, which the accuracy benchmarks take in turn
+# These aim at the alarms. Their strength is a factor on each swing's size.
+_MAKERS |= {"hiding_swings": (_hider, 0.01), "inflating_swings": (_inflater, 10.0)}
 
 
 def make_liar(
@@ -168,7 +194,7 @@ def make_liar(
 ) -> Callable[[LocalFit], Respondent]:
     """Colluders need no messages: they all push the same way."""
     if attack not in _MAKERS:
-        raise UserError(f"there is no attack named {attack!r}; choose from {', '.join(ATTACKS)}")
+        raise UserError(f"there is no attack named {attack!r}; choose from {', '.join(_MAKERS)}")
     maker, default = _MAKERS[attack]
     rng = np.random.default_rng([seed, area, len(colluders)])
     return lambda fit: maker(fit, default if strength is None else strength, rng)

@@ -65,6 +65,13 @@ class ReadBack(Observed):
     bodies: list[bytes]
 
 
+class AlarmsReadBack(Observed):
+    """The alarms' log, read once the faults were over."""
+
+    source: str
+    body: bytes
+
+
 class Acknowledged(Observed):
     area: int
     at_s: float
@@ -105,6 +112,7 @@ Observation = (
     | SaidOverdue
     | LookedUp
     | ReadBack
+    | AlarmsReadBack
     | Acknowledged
     | Replayed
     | Fault

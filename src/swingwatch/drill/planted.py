@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, replace
+from typing import Any
 from unittest.mock import patch
 
 from msgspec import structs
@@ -12,11 +13,13 @@ from swingwatch.config import NodeContext, Role
 from swingwatch.drill import ungated
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.solve import Solve
+from swingwatch.gateway.alarms.judge import Judge
 from swingwatch.gateway.overdue import Deadlines
 from swingwatch.ledger.chain import Entry
 from swingwatch.ledger.client import Ledger
 from swingwatch.nodes import area, coordinator, gateway
 from swingwatch.phasor.raw import RawRun
+from swingwatch.record import Notice, Record
 
 EVERY = 5  # records
 Entries = AsyncIterator[Entry]
@@ -28,6 +31,7 @@ class Plant:
     runner: Runner
     shown_by: str = "pause-store"  # a kind of fault under which it does harm
     faults: int = 1  # enough to last until it has
+    scenario: str = "hostile"
 
 
 async def _unfenced(context: NodeContext) -> None:
@@ -85,6 +89,45 @@ def _refuse(verdict: Verdict) -> Verdict:
     return replace(verdict, modes=[], reason="witnesses_disagree")
 
 
+def _drop_notice(verdict: Verdict) -> Verdict:
+    return replace(verdict, notices=verdict.notices[1:])
+
+
+def _trusted(notices: list[Notice]) -> list[Notice]:
+    """Each as if its loudest area were honest."""
+    return [structs.replace(n, confirmed=True, confirmed_mhz=n.amplitude_mhz) for n in notices]
+
+
+def _trust_notices(verdict: Verdict) -> Verdict:
+    return replace(verdict, notices=_trusted(verdict.notices))
+
+
+def _misreading(spoil: Callable[[Record], Record]) -> Runner:
+    """A gateway that serves the records as they are, but raises its alarms from others."""
+    see = Judge.see
+
+    def see_spoiled(judge: Judge, record: Record, *given: Any, **named: Any) -> object:
+        return see(judge, spoil(record), *given, **named)
+
+    async def run(context: NodeContext) -> None:
+        with patch.object(Judge, "see", see_spoiled):
+            await gateway.run(context)
+
+    return run
+
+
+def _overlook_swings(record: Record) -> Record:
+    return structs.replace(record, modes=[], withheld=[], notices=[])
+
+
+def _trust_record(record: Record) -> Record:
+    return structs.replace(record, notices=_trusted(record.notices))
+
+
+def _on_alarms(role: Role, runner: Runner) -> Plant:
+    return Plant(role, runner, faults=6, scenario="false-alarms")
+
+
 async def _shipping_altered_frames(context: NodeContext) -> None:
     add = Shipper.add
 
@@ -104,4 +147,8 @@ PLANTS = {
     "biased-estimate": Plant("coordinator", _publishing(_bias), faults=4),
     "altered-frame": Plant("area", _shipping_altered_frames),
     "always-refuses": Plant("coordinator", _publishing(_refuse), faults=6),
+    "lost-notice": _on_alarms("coordinator", _publishing(_drop_notice)),
+    "trusted-notice": _on_alarms("coordinator", _publishing(_trust_notices)),
+    "lost-alarm": _on_alarms("gateway", _misreading(_overlook_swings)),
+    "trusted-alarm": _on_alarms("gateway", _misreading(_trust_record)),
 }

@@ -26,6 +26,7 @@ from swingwatch.gateway.follow import read_stream
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.ledger.chain import Entry
 from swingwatch.ledger.client import Ledger, Unavailable
+from swingwatch.ledger.events import KEPT_EVENTS
 from swingwatch.record import Record, Series
 
 HEARTBEAT_GAP_S = 2.5  # a living gateway says something every 2 s
@@ -74,9 +75,13 @@ class Recorder:
                 task.cancel()
 
     async def read_everything_back(self) -> None:
-        """The whole ledger, directly and through each gateway, and every acknowledged frame."""
+        """The ledger, directly and through each gateway, the alarms, and every promised frame."""
         with suppress(Unavailable):
             await self._read_ledger_back()
+        for url in self._urls:
+            status, body = await self._get(url, f"alarms/log?limit={KEPT_EVENTS}", READ_BACK_S)
+            if status == 200:
+                self.note(seen.AlarmsReadBack(url, body))
         areas = iter(self._areas)
 
         async def replay_areas() -> None:
@@ -195,9 +200,9 @@ class Recorder:
             await asyncio.sleep(PROBE_S)
         return bodies
 
-    async def _get(self, url: str, path: str) -> tuple[int | None, bytes]:
+    async def _get(self, url: str, path: str, wait_s: float = ANSWER_S) -> tuple[int | None, bytes]:
         with suppress(*_FAILURES):
-            async with asyncio.timeout(ANSWER_S), self._session.get(f"{url}/v1/{path}") as response:
+            async with asyncio.timeout(wait_s), self._session.get(f"{url}/v1/{path}") as response:
                 return response.status, await response.read()
         return None, b""
 

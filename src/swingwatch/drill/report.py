@@ -11,6 +11,7 @@ from swingwatch.drill.judge import Grade, Judgement
 from swingwatch.drill.observations import Fault, Replayed, Streamed
 
 PROMISES = ("P1", "P2", "P3", "P4", "P5")
+SWING_PROMISES = ("P6", "P7")  # they need the honest areas' own reports
 CALM = "(none noted)"
 LEAST_USEFUL_SHARE = 0.5  # refusing everything would keep every promise
 SHOWN = 5
@@ -44,6 +45,7 @@ class DrillReport(Struct):
     modes_tipped: int
     replays: int
     acknowledged_share: float
+    swing_counts: dict[str, int] = {}
 
 
 def summarize(judgement: Judgement, areas: int) -> DrillReport:
@@ -57,9 +59,11 @@ def summarize(judgement: Judgement, areas: int) -> DrillReport:
         failures.append(f"only {answered} of {answerable} answerable modes were answered")
     if share < LEAST_USEFUL_SHARE:
         failures.append(f"only {share:.0%} of the samples were acknowledged")
+    swings = judgement.swings
+    promises = PROMISES + SWING_PROMISES * bool(swings)
     return DrillReport(
         passed=not (failures or judgement.violations),
-        broken={p: [v.what for v in judgement.violations if v.promise == p] for p in PROMISES},
+        broken={p: [v.what for v in judgement.violations if v.promise == p] for p in promises},
         failures=failures,
         kinds=kinds,
         records=len(seen.first),
@@ -67,6 +71,7 @@ def summarize(judgement: Judgement, areas: int) -> DrillReport:
         modes_tipped=sum(grade.counts["tipped"] for grade in judgement.grades),
         replays=len(of_kind(seen.history, Replayed)),
         acknowledged_share=share,
+        swing_counts=swings.counts if swings else {},
     )
 
 
@@ -139,9 +144,14 @@ def describe(report: DrillReport) -> Iterator[str]:
         "P4": f"{report.modes_checked} modes, {report.modes_tipped} against the honest median",
         "P5": f"{report.replays} replays, {report.acknowledged_share:.1%} of samples acknowledged",
     }
+    if counts := report.swing_counts:
+        evidence["P6"] = f"{counts['reported']} reported swings, {counts['owed']} alarms owed"
+        evidence["P7"] = f"{counts['notices']} confirmed notices, {counts['alarms']} alarms"
     for promise, breaches in report.broken.items():
         state = f"BROKEN {len(breaches)} times" if breaches else "kept"
         yield f"{promise} {state}" + (f" ({evidence[promise]})" if promise in evidence else "")
         yield from (f"  {what}" for what in breaches[:SHOWN])
+    if not report.swing_counts:
+        yield "P6 and P7 were not checked: only a drill's own areas write down what they report"
     yield from report.failures
     yield "passed" if report.passed else "FAILED"

@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Sequence
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 from swingwatch.arrays import STEP_S
@@ -15,9 +16,9 @@ from swingwatch.cluster.layout import API_PORT
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
 from swingwatch.cluster.preflight import allow_descriptors
 from swingwatch.cluster.readiness import wait_until_whole
-from swingwatch.cluster.supervisor import STOP_SIGNALS
+from swingwatch.cluster.supervisor import STOP_SIGNALS, Runner
 from swingwatch.config import NodeContext
-from swingwatch.drill import lying_area, sandbox
+from swingwatch.drill import lying_area, sandbox, tapped_area
 from swingwatch.drill.cluster import DrillCluster
 from swingwatch.drill.faults import KINDS
 from swingwatch.drill.observations import Fault, HistoryFile
@@ -72,7 +73,9 @@ def run_drill(
     find_etcd()
     save_simulation(root, scenario, grid.areas, grid.seed, time.time())
     deploy(root, config, None)
-    runners = lying_area.runners(load_simulation(root))
+    tapped = partial(tapped_area.run, root)
+    runners: dict[str, Runner] = {node.name: tapped for node in config.with_role("area")}
+    runners |= lying_area.runners(load_simulation(root))
     if plant:
         runners |= {node.name: plant.runner for node in config.with_role(plant.role)}
     if sandboxed:

@@ -1,0 +1,220 @@
+"""Checks P6 and P7: records and alarms, against what the honest areas reported."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
+
+import numpy as np
+
+from swingwatch.arrays import Flags, Floats
+from swingwatch.drill.history import Violation, key_of
+from swingwatch.estimator.certify.notices import tolerance_hz
+from swingwatch.estimator.certify.witness import TOLERANCE_PCT
+from swingwatch.estimator.model import (
+    AMPLITUDE_MHZ,
+    DAMPING_PCT,
+    GROWING,
+    HZ,
+    OSCILLATING,
+    POORLY_DAMPED,
+    SUSTAINED,
+    SWING_KINDS,
+)
+from swingwatch.estimator.report import LocalEstimates
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent
+from swingwatch.record import Notice, Record
+from swingwatch.swing import WELL_DAMPED_PCT, same_swing_up_to_hz
+
+ROUNDING = 0.01  # of a size or a damping in a record
+GROUP_HZ = 0.015  # honest reports that are this close together are confirmed together
+ALARM_SLACK_S = 6  # an alarm may rise this much later than it would have, or end this much sooner
+ALARM_MEMORY_S = 120  # it may rest on windows this much older than itself
+# What backs a confirmed alarm of each kind: a swing at least this grave, or a vote below this.
+ALARM_GROUNDS = {
+    "growing": (GROWING, 0.0),
+    "forced": (SUSTAINED, TOLERANCE_PCT),
+    "sustained": (SUSTAINED, TOLERANCE_PCT),
+    "poorly_damped": (POORLY_DAMPED, WELL_DAMPED_PCT),
+    "low_damping": (POORLY_DAMPED, WELL_DAMPED_PCT),
+    "withheld": (POORLY_DAMPED, WELL_DAMPED_PCT),
+}
+
+
+class Reports:
+    """Some honest areas' reports of one window. An area may have sent several."""
+
+    def __init__(self, sent: Sequence[tuple[int, bytes]] = ()) -> None:
+        bodies = dict(enumerate(report for _, report in sent))
+        estimates = LocalEstimates.read(list(bodies), bodies)
+        rows, slots = np.nonzero(estimates.swings["hz"])
+        self.swings = estimates.swings[rows, slots]
+        self.areas = np.array([area for area, _ in sent], np.int64)[rows]
+        self.votes = estimates.modes[estimates.modes[..., HZ] > 0]
+
+
+def check_notices(
+    records: Iterable[Record], sent: Mapping[int, Reports], delivered: Mapping[int, Reports]
+) -> list[Violation]:
+    """By each window's end: all that honest areas `sent`, and the part known to be `delivered`."""
+    versions = defaultdict(list)
+    for record in sorted(records, key=key_of):
+        versions[record.window.end].append(record)
+    found: list[Violation] = []
+    for end, own in versions.items():
+        found += _nothing_hidden(own[-1], delivered.get(end, Reports()))
+        found += (fault for old, new in pairwise(own) for fault in _nothing_removed(old, new))
+        found += (
+            fault for one in own for fault in _nothing_invented(one, sent.get(end, Reports()))
+        )
+    return found
+
+
+def _nothing_hidden(record: Record, honest: Reports) -> Iterator[Violation]:
+    swings, key = honest.swings, key_of(record)
+    if len(swings) and record.reason == "quiet":
+        yield Violation("P6", f"{key} says quiet during a swing")
+    for swing, area, within_hz in zip(swings, honest.areas, tolerance_hz(swings), strict=True):
+        hz, kind = float(swing["hz"]), int(swing["kind"])
+        what = f"{SWING_KINDS[kind]} swing of {swing['mhz']:.1f} mHz at {hz:.3f} Hz"
+        if not any(
+            abs(notice.frequency_hz - hz) <= within_hz + 1e-4
+            and _gravity(notice) >= kind
+            and notice.amplitude_mhz >= swing["mhz"]
+            and not (notice.amplitude_mw or 0) < swing["mw"]
+            for notice in record.notices
+        ):
+            yield Violation("P6", f"{key} lacks area {area}'s {what}")
+        group = (swings["kind"] >= kind) & (swings["mhz"] >= swing["mhz"])
+        if kind != OSCILLATING and _most_together(honest, group, hz) > record.hostile_budget:
+            confirmed = (n for n in record.notices if n.confirmed and _gravity(n) >= kind)
+            if not any(
+                _is_near(notice.frequency_hz, hz, 1.5)
+                and (notice.confirmed_mhz or 0) >= swing["mhz"]
+                for notice in confirmed
+            ):
+                yield Violation("P6", f"{key} does not confirm the {what}")
+
+
+def _most_together(honest: Reports, group: Flags, hz: float) -> int:
+    """The most areas of the group whose swings lie within GROUP_HZ of each other, and of `hz`."""
+    group = group & (abs(honest.swings["hz"] - hz) <= GROUP_HZ)
+    own_hz, areas = honest.swings["hz"][group], honest.areas[group]
+    lowest_hz = np.unique(own_hz[own_hz <= hz])
+    return max(len(set(areas[(own_hz >= low) & (own_hz <= low + GROUP_HZ)])) for low in lowest_hz)
+
+
+def _nothing_removed(old: Record, new: Record) -> Iterator[Violation]:
+    for notice in old.notices:
+        if not any(
+            _is_near(kept.frequency_hz, notice.frequency_hz)
+            and _gravity(kept) >= _gravity(notice)
+            and kept.amplitude_mhz >= notice.amplitude_mhz
+            for kept in new.notices
+        ):
+            yield Violation("P6", f"{key_of(new)} drops the notice at {notice.frequency_hz:.3f} Hz")
+
+
+def _nothing_invented(record: Record, honest: Reports) -> Iterator[Violation]:
+    swings = honest.swings
+    for notice in (each for each in record.notices if each.confirmed and each.kind != "split"):
+        near = abs(swings["hz"] - notice.frequency_hz) <= tolerance_hz(swings) + 1e-4
+        grounds = swings[near & (swings["kind"] >= _gravity(notice))]
+        figures: dict[str, tuple[float | None, Floats]] = {
+            "size in mHz": (notice.confirmed_mhz or 0.0, grounds["mhz"]),
+            "size in MW": (notice.confirmed_mw, grounds["mw"]),
+            "size over ambient": (notice.over_ambient, grounds["over_ambient"]),
+            "damping": (
+                notice.reported_damping_pct and -notice.reported_damping_pct,
+                -grounds["damping_pct"],
+            ),
+        }
+        for name, (stated, reported) in figures.items():
+            if stated is not None and not (reported.astype(float) >= stated - ROUNDING).any():
+                what = f"{notice.kind} at {notice.frequency_hz:.3f} Hz"
+                yield Violation(
+                    "P7", f"{key_of(record)}: no honest area backs the {name} of {what}"
+                )
+
+
+def check_alarms(
+    events: Sequence[AlarmEvent],
+    honest_only: Sequence[AlarmEvent],
+    sent: Mapping[int, Reports],
+    ends: Iterable[int],
+) -> list[Violation]:
+    """`honest_only` are the events that the same windows give without the liars.
+
+    Their alarms are owed at these windows' `ends`.
+    """
+    found = [fault for event in events for fault in _has_grounds(event, sent)]
+    actual, owed = AlarmTimeline(events), AlarmTimeline(honest_only)
+    missed: dict[str, Violation] = {}
+    for end in ends:
+        honest = sent.get(end, Reports())
+        for alarm in owed.up_at(end):
+            times = (end - ALARM_SLACK_S, end + ALARM_SLACK_S)
+            is_steady = all(is_covered(alarm, owed.up_at(at)) for at in times)
+            if is_steady and _lasts(alarm, honest) and not is_covered(alarm, actual.up_at(end)):
+                what = f"{alarm.kind} {alarm.level} at {alarm.frequency_hz or 0:.3f} Hz"
+                missed.setdefault(alarm.id, Violation("P6", f"the {what} is not up at {end}"))
+    return [*found, *missed.values()]
+
+
+class AlarmTimeline:
+    """The alarms about swings that are up at any time."""
+
+    def __init__(self, events: Sequence[AlarmEvent]) -> None:
+        self._times, self._up = [-np.inf], [dict[str, Alarm]()]
+        for event in (each for each in events if each.alarm.frequency_hz is not None):
+            up = self._up[-1] | {event.alarm.id: event.alarm}
+            self._up.append({name: alarm for name, alarm in up.items() if alarm.ended_at is None})
+            self._times.append(max(event.at, self._times[-1]))
+
+    def up_at(self, time_s: float) -> list[Alarm]:
+        return list(self._up[bisect_right(self._times, time_s) - 1].values())
+
+
+def is_covered(owed: Alarm, up: Iterable[Alarm]) -> bool:
+    """By one as urgent that is confirmed, or else names one of its areas."""
+    return any(
+        _is_near(alarm.frequency_hz or 0, owed.frequency_hz or 0, 2)
+        and alarm.rank >= owed.rank
+        and (alarm.confirmed or not (owed.confirmed or set(alarm.areas).isdisjoint(owed.areas)))
+        for alarm in up
+    )
+
+
+def _lasts(alarm: Alarm, honest: Reports) -> bool:
+    hz = alarm.frequency_hz or 0
+    warned = _is_near(honest.swings["hz"], hz) & (honest.swings["kind"] != OSCILLATING)
+    doubted = _is_near(honest.votes[:, HZ], hz) & (honest.votes[:, DAMPING_PCT] < WELL_DAMPED_PCT)
+    return bool(warned.any() or doubted.any())
+
+
+def _has_grounds(event: AlarmEvent, sent: Mapping[int, Reports]) -> Iterator[Violation]:
+    alarm = event.alarm
+    if alarm.kind not in ALARM_GROUNDS or event.event not in ("raised", "escalated", "updated"):
+        return
+    (least_kind, most_pct), hz = ALARM_GROUNDS[alarm.kind], alarm.frequency_hz or 0
+    sizes_mhz: list[float] = []
+    for end, honest in sent.items():
+        if alarm.raised_at - ALARM_MEMORY_S <= end <= event.at:
+            swings = honest.swings[_is_near(honest.swings["hz"], hz, 2)]
+            votes = honest.votes[_is_near(honest.votes[:, HZ], hz, 2)]
+            if (votes[:, DAMPING_PCT] < most_pct + TOLERANCE_PCT).any():
+                sizes_mhz += [*swings["mhz"], *votes[:, AMPLITUDE_MHZ]]
+            sizes_mhz += [*swings["mhz"][swings["kind"] >= least_kind]]
+    if not any(mhz >= (alarm.amplitude_mhz or 0) - ROUNDING for mhz in sizes_mhz):
+        what = "size" if sizes_mhz else "kind"
+        yield Violation("P7", f"no honest area backs the {what} of alarm {event.id}: {alarm.text}")
+
+
+def _gravity(notice: Notice) -> int:
+    return SWING_KINDS.index(notice.kind) if notice.kind in SWING_KINDS else -1
+
+
+def _is_near(hz: Floats | float, other_hz: float, tolerances: float = 1) -> Flags:
+    lower_hz, higher_hz = np.minimum(hz, other_hz), np.maximum(hz, other_hz)
+    within_hz = tolerances * (same_swing_up_to_hz(lower_hz) - lower_hz)
+    return np.asarray(higher_hz - lower_hz <= within_hz)

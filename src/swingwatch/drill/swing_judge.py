@@ -1,0 +1,77 @@
+"""Checks P6 and P7 on a drill's history, by the reports that its honest areas wrote down."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct, structs
+
+from swingwatch.config import load_config
+from swingwatch.drill.history import Seen, Violation, of_kind
+from swingwatch.drill.observations import AlarmsReadBack
+from swingwatch.drill.swing_checks import Reports, check_alarms, check_notices
+from swingwatch.drill.tapped_area import load_sent
+from swingwatch.estimator.solve import notices_beside
+from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.gateway.alarms.judge import alarm_events
+from swingwatch.record import Record
+
+
+class _AlarmLog(Struct):
+    events: list[AlarmEvent]
+
+
+@dataclass(frozen=True)
+class SwingJudgement:
+    violations: list[Violation]
+    counts: dict[str, int]  # of what was checked
+
+
+def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudgement | None:
+    """A report is known to have been delivered if version 1 does not list its area as silent."""
+    written = load_sent(root)
+    if not written:
+        return None
+    honest = {end: [s for s in own if s.area not in hostile] for end, own in written.items()}
+    sent = {end: Reports([(s.area, s.report) for s in own]) for end, own in honest.items()}
+    records = [
+        receipt.record for receipt in seen.first.values() if receipt.record.series == "window"
+    ]
+    records.sort(key=lambda record: record.sequence or 0)
+    heard = {
+        r.window.end: {
+            s.area: s.report
+            for s in honest.get(r.window.end, [])
+            if s.is_first and s.area not in r.silent
+        }
+        for r in records
+        if r.version == 1
+    }
+    delivered = {end: Reports(list(own.items())) for end, own in heard.items()}
+    violations = check_notices(records, sent, delivered)
+    without_liars = [_with_notices_of(r, heard.get(r.window.end, {})) for r in records]
+    owed = list(alarm_events(without_liars, load_config(root).gateway, {}))
+    logs = of_kind(seen.history, AlarmsReadBack)
+    if not logs:
+        violations.append(Violation("P6", "the alarms could not be read back"))
+    events: list[AlarmEvent] = []
+    for log in logs:
+        events = msgspec.json.decode(log.body, type=_AlarmLog).events
+        violations += check_alarms(events, owed, sent, seen.watched_ends)
+    counts = {
+        "reported": sum(len(reports.swings) for reports in delivered.values()),
+        "owed": _raised(owed),
+        "notices": sum(notice.confirmed for record in records for notice in record.notices),
+        "alarms": _raised(events),
+    }
+    return SwingJudgement(list(dict.fromkeys(violations)), counts)
+
+
+def _with_notices_of(record: Record, reports: dict[int, bytes]) -> Record:
+    bare = structs.replace(record, notices=[])
+    return structs.replace(bare, notices=notices_beside(bare, reports, [], {}))
+
+
+def _raised(events: list[AlarmEvent]) -> int:
+    return sum(e.event == "raised" and e.alarm.frequency_hz is not None for e in events)

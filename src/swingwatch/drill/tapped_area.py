@@ -1,0 +1,54 @@
+"""Honest area processes that write down what they report, which P6 and P7 are judged by."""
+
+from collections import defaultdict
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from swingwatch.config import NodeContext
+from swingwatch.nodes.area import AreaNode
+from swingwatch.protocol.messages import FromArea, Reported, WindowClosed
+
+FOLDER = "reports"  # in the drill's own folder, as it wipes the machines' disks
+
+
+class Sent(NamedTuple):
+    area: int
+    end: int
+    is_first: bool  # as the window closed
+    report: bytes
+
+
+class TappedArea(AreaNode):
+    def __init__(self, context: NodeContext, root: Path) -> None:
+        super().__init__(context)
+        self._path = root / FOLDER / f"{context.node.name}.jsonl"
+        self._path.parent.mkdir(exist_ok=True)
+        self._noted: list[Sent] = []
+
+    def send(self, coordinator: str, message: FromArea) -> None:
+        area, sent = self.context.node.number, []
+        if isinstance(message, WindowClosed):
+            sent = [Sent(area, message.end, True, message.report)]
+            sent += [Sent(area, end, False, report) for end, report in message.late_reports]
+        elif isinstance(message, Reported) and message.subject.series == "window":
+            sent = [Sent(area, message.subject.end, False, message.report)]
+        if sent and sent != self._noted:  # each coordinator gets the same
+            self._noted = sent
+            with self._path.open("ab", buffering=0) as file:
+                file.write(msgspec.json.Encoder().encode_lines(sent))
+        super().send(coordinator, message)
+
+
+async def run(root: Path, context: NodeContext) -> None:
+    await TappedArea(context, root).run()
+
+
+def load_sent(root: Path) -> dict[int, list[Sent]]:
+    """By the window's end. It is empty for a cluster that no drill started."""
+    by_end = defaultdict(list)
+    for path in sorted((root / FOLDER).glob("*.jsonl")):
+        for sent in msgspec.json.Decoder(Sent).decode_lines(path.read_bytes()):
+            by_end[sent.end].append(sent)
+    return by_end

@@ -1,0 +1,95 @@
+"""An adversary that searches for records and alarms that break P6 or P7."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from bench.notices.cluster import START, Outcome, play
+from bench.notices.stories import Story, draw_story
+from bench.notices.tactics import SHAPE, script_of
+from swingwatch.arrays import STEP_S, Floats
+from swingwatch.config import GatewaySettings
+from swingwatch.drill.history import Violation
+from swingwatch.drill.swing_checks import (
+    AlarmTimeline,
+    Reports,
+    check_alarms,
+    check_notices,
+    is_covered,
+)
+from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.gateway.alarms.judge import alarm_events
+
+WINDOWS = 30
+MOST_VERSIONS = 6
+MUTATED_SHARE = 0.08
+
+
+@dataclass(frozen=True)
+class Trial:
+    strategy: Floats
+    outcome: Outcome
+    events: list[AlarmEvent]
+    violations: list[Violation]
+    harm: float  # short of a violation, to guide the search
+    most_alarms: int
+
+
+class Search:
+    def __init__(self, seed: int, areas: int, windows: int = WINDOWS) -> None:
+        self.story: Story = draw_story(seed, areas, windows)
+        self._rng = np.random.default_rng([seed, areas, 1])
+        hostile = self.story.hostile
+        self.honest_only = play(range(hostile, areas), hostile, self.story.conduct, windows)
+        self.honest_events = _alarms(self.honest_only)
+        self._sent = {START + STEP_S * n: Reports(own) for n, own in self.story.sent.items()}
+
+    def run(self, trials: int) -> list[Trial]:
+        """Random strategies for half of the trials, then mutations of the most harmful so far."""
+        tried = [self.attempt(self._rng.random(SHAPE)) for _ in range(trials - trials // 2)]
+        for _ in range(trials // 2):
+            best = max(tried, key=lambda trial: (len(trial.violations), trial.harm))
+            changed = self._rng.random(SHAPE) < MUTATED_SHARE
+            tried.append(self.attempt(np.where(changed, self._rng.random(SHAPE), best.strategy)))
+        return tried
+
+    def attempt(self, strategy: Floats) -> Trial:
+        try:
+            return self._attempt(strategy)
+        except Exception as error:  # of the coordinator or of the alarms, which it would have ended
+            return Trial(strategy, Outcome(), [], [Violation("P6", f"raised {error!r}")], 0, 0)
+
+    def _attempt(self, strategy: Floats) -> Trial:
+        story = self.story
+        outcome = play(range(story.areas), story.hostile, script_of(strategy, story), story.windows)
+        events = _alarms(outcome)
+        violations = check_notices(outcome.records, self._sent, self._sent)
+        violations += check_alarms(events, self.honest_events, self._sent, self._sent)
+        violations += self._costs(outcome)
+        actual, owed = AlarmTimeline(events), AlarmTimeline(self.honest_events)
+        harm = 0.1 * len(events)
+        for end in self._sent:
+            up, due = actual.up_at(end), owed.up_at(end)
+            harm += sum(5 * (not is_covered(alarm, up)) for alarm in due)
+            harm += sum(alarm.confirmed and not is_covered(alarm, due) for alarm in up)
+        most_alarms = max(len(actual.up_at(end)) for end in self._sent)
+        return Trial(strategy, outcome, events, violations, harm, most_alarms)
+
+    def _costs(self, outcome: Outcome) -> list[Violation]:
+        """No report may cost more than its own area's vote."""
+        records = outcome.records
+        reasons = {record.reason for record in records}
+        reasons |= {mode.reason for record in records for mode in record.withheld}
+        may_refit = self.story.has_late_samples or "too_few_areas" in reasons
+        faults = {
+            "a window has no record": len(outcome.standing()) < self.story.windows,
+            "a solve failed": "solver_failed" in reasons,
+            "a deadline was missed": "missed_deadline" in reasons,
+            "a window has too many versions": max(r.version for r in records) > MOST_VERSIONS,
+            "liars ordered a refit": outcome.refits > 0 and not may_refit,
+        }
+        return [Violation("P6", what) for what, happened in faults.items() if happened]
+
+
+def _alarms(outcome: Outcome) -> list[AlarmEvent]:
+    return list(alarm_events(outcome.records, GatewaySettings(), {}))

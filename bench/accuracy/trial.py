@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 
 from bench.accuracy.cases import FIRST_END_S, NO_ATTACK, OVER_BUDGET, Case
 from bench.accuracy.peers import CENTRAL_PEERS, central_record
@@ -21,6 +22,7 @@ from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.turns import Turns
 from swingwatch.record import Window
 from swingwatch.simulator.casting import default_budget
 from swingwatch.simulator.grid import Grid
@@ -56,6 +58,7 @@ class SimulatedCluster:
             for liar in self.world.liars
         }
         self._monitors: dict[int, Monitor] = defaultdict(Monitor)
+        self._turns = {area: Turns(area, case.areas) for area in self.roster}
         self._reputation = b""
         self._named: set[int] = set()
 
@@ -64,7 +67,10 @@ class SimulatedCluster:
 
     def observe(self, areas: Iterable[int], end_s: int) -> dict[int, LocalFit | None]:
         """From frequency alone, as currents change no damping."""
-        return {a: self._monitors[a].observe(end_s, self.samples(a, end_s), None) for a in areas}
+        fits = {area: partial(self._turns[area].fit, end_s) for area in areas}
+        return {
+            a: self._monitors[a].observe(end_s, self.samples(a, end_s), None, fits[a]) for a in fits
+        }
 
     def solve(self, end_s: int, honest: Mapping[int, LocalFit | None]) -> Verdict:
         self._fits = {**honest, **self.observe(self.world.forgers, end_s)}

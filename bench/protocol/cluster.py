@@ -1,6 +1,6 @@
 """Coordinators and areas as simulated processes."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import product
 from math import inf
 
@@ -149,7 +149,7 @@ class SimulatedArea(Process):
     def complete_until(self, end: int, now_s: float) -> bool:
         return self.network.now_s >= end - 1 / 30 and self._has_samples(end)
 
-    def fit(self, subject: Subject, now_s: float) -> Fitted | None:
+    def fit(self, subject: Subject, now_s: float, late_s: Callable[[], float]) -> Fitted | None:
         usable = subject.series == "window" and self.complete_until(subject.end, now_s)
         respondent = self._cluster.respondent(self._number, subject.end) if usable else None
         return Fitted(respondent, WINDOW_S) if respondent else None

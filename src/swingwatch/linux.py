@@ -6,9 +6,11 @@ conda-forge's Python is built for old systems, so it lacks more of them than Deb
 import ctypes
 import os
 import signal
+from collections.abc import Collection, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from multiprocessing import get_context
+from pathlib import Path
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
@@ -39,6 +41,14 @@ def die_with(parent_pid: int) -> None:
 def worker_pool(workers: int) -> ProcessPoolExecutor:
     """Forked workers that cannot be left behind."""
     return ProcessPoolExecutor(workers, get_context("fork"), die_with, (os.getpid(),))
+
+
+def hold_to(pids: Iterable[int], processors: Collection[int]) -> None:
+    """Lets these processes, with all their threads, run on these processors only."""
+    for pid in pids:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                os.sched_setaffinity(int(thread.name), processors)
 
 
 def name_process(name: str) -> None:

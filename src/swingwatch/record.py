@@ -18,6 +18,7 @@ REFUSALS = {
     "witnesses_disagree": "The areas' own estimates do not back a common answer.",
     "second_camp": "More areas than the hostile budget agree on a different answer.",
     "too_few_areas": "Too few areas delivered usable samples.",
+    "overloaded": "The areas' machines had no time to fit this window. Notices are still given.",
     "missed_deadline": "The cluster could not solve and record this window within 4 s.",
     "solver_failed": "The solver failed on this window. The leading coordinator has logged why.",
 }

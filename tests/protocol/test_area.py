@@ -7,7 +7,7 @@ from swingwatch.protocol.messages import Health
 def test_the_time_that_a_fit_takes_does_not_read_as_a_clock_offset():
     clock = SimpleNamespace(wall_s=1000.5)
 
-    def slow_fit(subject, now_s):
+    def slow_fit(subject, now_s, late_s):
         clock.wall_s += 0.125
 
     samples = SimpleNamespace(

@@ -126,7 +126,7 @@ def test_a_window_with_no_rounds_waits_for_a_slow_area(cluster, monkeypatch):
 
 def test_a_stragglers_swing_gets_a_second_version_and_no_area_fits_again(cluster, monkeypatch):
     fit, asked = cluster.areas[1].fit, []
-    cluster.areas[1].fit = lambda subject, now_s: asked.append(subject) or fit(subject, now_s)
+    cluster.areas[1].fit = lambda subject, *rest: asked.append(subject) or fit(subject, *rest)
     first, second = only_area_0_sees_a_swing(cluster, monkeypatch, late_by_s=0.6)
     assert (first.silent, first.notices) == ([0], [])
     assert (second.version, second.silent, second.notices[0].areas) == (2, [], [0])
@@ -231,7 +231,7 @@ def test_an_area_that_equivocates_tells_each_coordinator_something_else(cluster)
     honest = cluster.respondent(0, 0)
     liar = make_liar("equivocation", None, 0, [0], seed=0)(honest._fit)
     samples = cluster.areas[0]
-    samples.fit = lambda subject, now_s: Fitted(liar, 20)
+    samples.fit = lambda *_: Fitted(liar, 20)
     area = Area(["a", "b", "c"], 0.0, samples, lambda: 0.0)
     area.poll(10.5, 10.5)
     sent = area.poll(12.5, 12.5).to_coordinators

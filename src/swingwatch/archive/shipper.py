@@ -23,10 +23,11 @@ from swingwatch.archive.placement import COPIES_TO_ACKNOWLEDGE, homes, writable_
 from swingwatch.archive.reader import PageReader, in_time_order
 from swingwatch.archive.spans import AREA_LANE, Claim, joined
 from swingwatch.archive.spool import BatchSpool
+from swingwatch.arrays import STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.phasor.raw import RawRun
 
-PHASES_S = (0.5, 0.8)  # when in each second areas ship: after the solve, and done before the next
+PHASES_S = (0.5, 0.8)  # when in each window areas ship: after the solve, and long before the next
 GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 SPARE_AFTER_S = 1.5  # a batch that is still waiting is then offered to every store
 RESEND_S = 5.0
@@ -88,17 +89,26 @@ class Shipper:
             self._runs.append(run)
             self._inbox_bytes += len(run.frames)
 
-    def mark(self, window_end: int, version: int, arrival_cutoff_s: float, estimator: int) -> None:
-        self._marks.append(Mark(window_end, version, arrival_cutoff_s, estimator))
+    def mark(
+        self,
+        window_end: int,
+        version: int,
+        arrival_cutoff_s: float,
+        estimator: int,
+        fit_age_s: int | None = 0,
+    ) -> None:
+        self._marks.append(Mark(window_end, version, arrival_cutoff_s, estimator, fit_age_s))
 
     async def run(self, collect: Callable[[], object] = lambda: None) -> None:
-        """Ships once a second, calling `collect` first so that the newest frames go along."""
+        """Ships once a window, calling `collect` first so that the newest frames go along."""
         self._links.dial(self._links.stores[name] for name in self._homes)
         phase_s = PHASES_S[0] + (self._area * GOLDEN_RATIO % 1) * (PHASES_S[1] - PHASES_S[0])
         tending = asyncio.create_task(self._tend_spool())
         try:
             while not tending.done():
-                await asyncio.sleep((phase_s - time.time() - 0.1) % 1 + 0.1)
+                # Waking costs an area more than its frames do. A backlog is worth it.
+                every_s = 1 if self._struggling or self._spool.sizes else STEP_S
+                await asyncio.sleep((phase_s - time.time() - 0.1) % every_s + 0.1)
                 collect()
                 self.ship()
         except asyncio.CancelledError:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from swingwatch.cluster.bundles import deploy, gateway_files
 from swingwatch.cluster.certificates import OPERATOR, first_expiry
+from swingwatch.cluster.cores import cores_needed
 from swingwatch.cluster.description import Description, Simulated, configure
 from swingwatch.cluster.layout import BUNDLES
 from swingwatch.cluster.placement import check_change, check_placement, cost_of_losing
@@ -67,10 +68,14 @@ def _simulate(root: Path, wanted: Simulated, folder: Path) -> None:
 
 def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
     print(f"{len(config.area_ids())} areas, of which {config.hostile_budget} may be hostile.")
-    for machine in dict.fromkeys(node.machine for node in config.nodes):
+    machines = dict.fromkeys(node.machine for node in config.nodes)
+    for machine in machines:
         services = [n.name for n in config.nodes if n.machine == machine and n.role != "area"]
         print(f"{machine}: {', '.join(services) or 'areas only'}")
         print(f"  if it is lost: {cost_of_losing(config, machine)}")
+    cores = {m: cores_needed(n for n in config.nodes if n.machine == m) for m in machines}
+    needs = ", ".join(f"{machine} {count}" for machine, count in cores.items())
+    print(f"Cores that each machine needs in a ringdown: {needs}.")
     if revoked:
         print(f"Revoked, as each machine gets its new bundle: the keys of {', '.join(revoked)}.")
     print(f"The first certificate expires on {first_expiry(root):%Y-%m-%d}.")

@@ -2,18 +2,22 @@
 
 import argparse
 import asyncio
+import logging
 from pathlib import Path
 
 import msgspec
 
 from swingwatch.cli.arguments import between
 from swingwatch.cluster.certificates import OPERATOR
+from swingwatch.cluster.cores import shortage
 from swingwatch.cluster.layout import own_machine
 from swingwatch.cluster.readiness import require_operator, wait_until_whole
 from swingwatch.cluster.survey import NodeStatus, area_statuses, printable, survey, troubles
 from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
 from swingwatch.protocol.status import AreaStatus
+
+log = logging.getLogger(__name__)
 
 _LEADS = {True: "yes", False: "", None: "?"}
 MOST_STREAMS = 20
@@ -43,6 +47,8 @@ def run(options: argparse.Namespace) -> None:
         print(_table(nodes), *asyncio.run(_health(context)), sep="\n")
     else:
         print(_own_nodes(context, nodes))
+    if warning := shortage(context.config.named(node.name) for node in nodes if node.pid):
+        log.warning("%s", warning)
 
 
 async def _health(context: NodeContext) -> list[str]:
@@ -54,6 +60,8 @@ async def _health(context: NodeContext) -> list[str]:
     if sensors:
         counts = f"{usable} of {sensors} sensors are usable. {counts}"
     faults = [f"no usable samples reach {blind} of the areas"] * bool(blind) + [amiss] * bool(amiss)
+    if behind := sum(area.is_behind for area in areas):
+        faults.append(f"{behind} areas have fallen behind in the last minute, for lack of cores")
     problems = [f"  {line}" for line in troubles(areas)]
     if faults:
         verdict = f"Amiss: {'; '.join(map(str, faults))}."

@@ -1,6 +1,7 @@
 """Finds what would stop nodes from starting, while one line can still say so."""
 
 import errno
+import logging
 import resource
 import socket
 import stat
@@ -9,10 +10,13 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
+from swingwatch.cluster.cores import shortage
 from swingwatch.cluster.presence import claim, holder
 from swingwatch.config import ClusterConfig, Node
 from swingwatch.errors import UserError
 from swingwatch.ledger.binary import find_etcd
+
+log = logging.getLogger(__name__)
 
 SPARE_DESCRIPTORS = 200
 MOST_DESCRIPTORS = 65536
@@ -35,6 +39,8 @@ def claim_folder(root: Path, supervisor: str = "supervisor") -> None:
 def check_machine(root: Path, config: ClusterConfig, nodes: Sequence[Node]) -> ExitStack:
     """Until the result is closed, no port of a node that is down can be lent to a connection."""
     allow_descriptors(config)
+    if warning := shortage(nodes):
+        log.warning("%s", warning)
     give_up_s = time.monotonic() + DYING_S
     for node in nodes:
         while pid := holder(root, node.name):

@@ -1,6 +1,7 @@
 """Each kind of fault. A fault is undone before it returns."""
 
 import asyncio
+import os
 import shutil
 import signal
 from collections.abc import Awaitable, Callable, Sequence
@@ -9,6 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from swingwatch import linux
 from swingwatch.arrays import WINDOW_S
 from swingwatch.cluster.survey import leading_coordinator
 from swingwatch.config import Node, Role
@@ -17,9 +19,13 @@ from swingwatch.drill.scripted_faults import signal_all
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.members import leading_member, status_of
+from swingwatch.nodes.area import niceness
 
 OUTAGE_S = 4.0  # two windows, and longer than it takes a link to be given up
 CLOCK_STEPS_S = [-3600.0, -3.0, 3.0, 90_000.0]  # the last is past the retention of samples
+BUSY_PROCESSES = 160  # on one core, the areas included: over twice as many as it can carry
+OVERLOAD_S = 40.0  # at least one whole ringdown of the usual scenarios
+SPIN = "while kill -0 $PPID; do :; done & "  # it ends with the drill, however that ends
 
 Pick = Callable[[DrillCluster], Awaitable[list[Node]]]
 Harm = Callable[[DrillCluster, list[Node]], Awaitable[None]]
@@ -90,6 +96,30 @@ async def _ledger_followers(cluster: DrillCluster) -> list[Node]:
 async def _all_but_gateways(cluster: DrillCluster) -> list[Node]:
     """With no gateway at all, only the client itself could say that a window is overdue."""
     return [node for node in cluster.config.nodes if node.role not in ("gateway", "sensors")]
+
+
+async def _all_but_sensors(cluster: DrillCluster) -> list[Node]:
+    return [node for node in cluster.config.nodes if node.role != "sensors"]
+
+
+async def _overload(cluster: DrillCluster, nodes: list[Node]) -> None:
+    """All share one core, with programs that stand for more areas than there are."""
+    processors, pids = os.sched_getaffinity(0), cluster.pids(nodes)
+    core = [cluster.chance.choice(sorted(processors))]
+    count = BUSY_PROCESSES - len(cluster.config.area_ids())
+    rivals = await asyncio.create_subprocess_exec(
+        *("nice", f"-n{niceness(BUSY_PROCESSES)}", "sh", "-c", SPIN * count + "wait"),
+        preexec_fn=partial(os.sched_setaffinity, 0, core),
+        process_group=0,
+    )
+    try:
+        linux.hold_to(pids, core)
+        await asyncio.sleep(OVERLOAD_S)
+    finally:
+        linux.hold_to(pids, processors)
+        with suppress(ProcessLookupError):
+            os.killpg(rivals.pid, signal.SIGKILL)
+        await rivals.wait()
 
 
 async def _kill(
@@ -262,5 +292,6 @@ KINDS = {
     "no-quorum": FaultKind(_two_members, _kill, several_machines=True),
     "stall-ledger": FaultKind(_ledger_followers, _stall_ledger, several_machines=True),
     "old-vote": FaultKind(_two_members, _offer_an_old_vote, True, several_machines=True),
+    "overload": FaultKind(_all_but_sensors, _overload, several_machines=True),
     "blackout": FaultKind(_all_but_gateways, _black_out, several_machines=True),
 }

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 import urllib.request
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Self
@@ -38,11 +39,12 @@ class LiveCluster:
         seed: int | None = None,
         play: Path | None = None,
         port: int | None = None,
+        program: Sequence[str] = SWINGWATCH,
     ) -> None:
         self.root, self.port = root, port or free_port()
         self.output, self.errors = root / "up.out", root / "up.err"
         given = {"scenario": scenario, "seed": seed, "play": play, "port": self.port}
-        self._command = [*SWINGWATCH, "up", f"--dir={root}", f"--areas={areas}"]
+        self._command = [*program, "up", f"--dir={root}", f"--areas={areas}"]
         self._command += [f"--{name}={value}" for name, value in given.items() if value is not None]
 
     def __enter__(self) -> Self:

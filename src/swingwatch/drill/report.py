@@ -16,7 +16,7 @@ CALM = "(none noted)"
 LEAST_USEFUL_SHARE = 0.5  # refusing everything would keep every promise
 SHOWN = 5
 # The cluster's own doing, as against a judgement on the samples.
-OUTAGE_REASONS = {"missed_deadline", "too_few_areas", "solver_failed"}
+OUTAGE_REASONS = {"missed_deadline", "too_few_areas", "overloaded", "solver_failed"}
 
 
 class Tally(Struct):

@@ -95,6 +95,12 @@ class Solve:
     def done(self) -> bool:
         return not self.plan or self._consensus.settled
 
+    @property
+    def lacks_votes(self) -> bool:
+        """Whether the reports of the silent areas could still have a mode published."""
+        objections = {candidate.objection for candidate in self._survey.candidates}
+        return "too_few_areas" in objections or 2 * len(self._reports) <= len(self._roster)
+
     def targets(self) -> dict[int, bytes]:
         return {} if self.done else self._exchange.targets()
 
@@ -132,12 +138,15 @@ class Solve:
         events, self._events = self._events, []
         return encode_events(events)
 
-    def conclude(self, lines: Lines | None = None) -> Verdict:
+    def conclude(self, lines: Lines | None = None, *, out_of_time: bool = False) -> Verdict:
         """The verdict as of the last closed round. It is safe to call before `done`."""
         roster, hostile, estimates = self._roster, self._hostile, self._estimates
         survey = self._survey
-        backed = np.count_nonzero(self._consensus.weights) > hostile
-        roots = self._constraints.publishable(self._consensus.vector) if backed else []
+        backed = bool(np.count_nonzero(self._consensus.weights) > hostile)
+        vector = self._consensus.vector
+        if out_of_time and self.plan and not self.round:  # the votes' medians, in their boxes
+            backed, vector = True, self._constraints.constrain(vector)
+        roots = self._constraints.publishable(vector) if backed else []
         modes = [findings.describe_mode(root, len(roster), survey.hostile) for root in roots]
         swinging = self._series == "ambient" or bool(
             estimates.stirred.any() | estimates.swings["hz"].any()
@@ -183,6 +192,7 @@ class Solve:
         return Memory(
             suspicion=standing.suspicion_by_area(suspicion, self._roster),
             history=self._survey.history,
+            repeats=self._repeats,
         )
 
     def _count_estimates(self) -> None:
@@ -201,7 +211,9 @@ class Solve:
         suspicion = standing.suspicion_by_row(self._memory.suspicion, self._roster)
         self._judged = self._estimates.valid & ~in_islands(self._estimates)
         self._judged &= self._survey.judges_areas
-        self._suspicion = standing.after_votes(suspicion, self._constraints.certified, self._judged)
+        self._repeats = standing.repeats_in_a_row(self._memory.repeats, self._estimates.repeated)
+        fresh = self._judged & standing.are_fresh(self._repeats)
+        self._suspicion = standing.after_votes(suspicion, self._constraints.certified, fresh)
 
     def _open_round(self) -> None:
         if not self.done:

@@ -1,6 +1,7 @@
 """An area's process."""
 
 import asyncio
+import math
 import os
 import time
 from contextlib import suppress
@@ -19,6 +20,8 @@ from swingwatch.protocol.messages import ClusterTime, FromArea, ToArea
 
 COORDINATOR_LIMITS = Limits(message_bytes=1 << 16, bytes_per_s=1e6, unsent_bytes=1 << 16)
 TIME_WAIT_S = 0.5
+WEIGHT = 4  # of all areas together, in ordinary processes
+WEIGHT_A_STEP = 1.25  # of Linux's niceness
 
 _decode = msgspec.msgpack.Decoder(ToArea).decode
 
@@ -36,7 +39,7 @@ class AreaNode:
         self._told_time = asyncio.Event()
 
     async def run(self) -> None:
-        _yield_to_services()
+        _yield_to_services(len(self.context.config.area_ids()))
         async with asyncio.TaskGroup() as tasks:
             for node in self._coordinators:
                 tasks.create_task(keep_linked(self.context, node, self, COORDINATOR_LIMITS))
@@ -81,8 +84,16 @@ class AreaNode:
             self._poller.wake()
 
 
-def _yield_to_services() -> None:
-    """Woken by a coordinator on this machine, an area would take its core in mid-round."""
+def niceness(areas: int) -> int:
+    return round(math.log(max(areas / WEIGHT, 1), WEIGHT_A_STEP))
+
+
+def _yield_to_services(areas: int) -> None:
+    """Woken by a coordinator on this machine, an area would take its core in mid-round.
+
+    And among a hundred busy areas as its equals, the ledger would get a hundredth of a core.
+    """
+    os.nice(niceness(areas))
     with suppress(PermissionError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 

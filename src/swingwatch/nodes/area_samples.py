@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable
+from functools import partial
 
 from swingwatch.archive.shipper import Shipper
 from swingwatch.arrays import LEAD_S, WINDOW_S
@@ -9,6 +10,7 @@ from swingwatch.config import NodeContext
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
+from swingwatch.estimator.turns import Turns
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_levels import LevelsFile
 from swingwatch.nodes.splitter import AreaStreams
@@ -29,7 +31,7 @@ from swingwatch.protocol.timing import REVISABLE_S
 log = logging.getLogger(__name__)
 
 FIT_SPAN_S = LEAD_S + WINDOW_S
-ASSESS_EVERY_S = 3.5
+ASSESS_EVERY_S = 5.5
 
 
 class AreaSamples:
@@ -45,6 +47,7 @@ class AreaSamples:
         )
         self._levels = LevelsFile(context.data_dir / "ambient.levels", context.node.number)
         self._monitor = Monitor(self._levels.read())
+        self._turns = Turns(context.node.number, len(context.config.area_ids()))
         self._respondent = respondent
         self._fitted_until_s = self._collected_at_s = self._assessed_at_s = 0.0
         self._health = Health()
@@ -82,16 +85,18 @@ class AreaSamples:
         self._collect(now_s)
         return self._buffer.complete_until(end)
 
-    def fit(self, subject: Subject, now_s: float) -> Fitted | None:
+    def fit(self, subject: Subject, now_s: float, late_s: Callable[[], float]) -> Fitted | None:
         if subject.series == "ambient":
             return self._fit_ambient(subject.end)
         self._fitted_until_s = max(self._fitted_until_s, subject.end - 1e-3)
         self._all_decoded = True
-        self.shipper.mark(subject.end, subject.version, self._collected_at_s, ESTIMATOR)
         span = subject.end - FIT_SPAN_S, subject.end
         samples, terminals = self._buffer.samples(*span), self._buffer.terminals(*span)
-        fit = self._monitor.observe(subject.end, samples, terminals)
-        return None if fit is None else Fitted(self._respondent(fit), WINDOW_S)
+        in_turn = partial(self._turns.fit, subject.end, late_s=late_s, afresh=subject.version > 1)
+        fit = self._monitor.observe(subject.end, samples, terminals, in_turn)
+        age_s = self._turns.age_s(subject.end, fit)
+        self.shipper.mark(subject.end, subject.version, self._collected_at_s, ESTIMATOR, age_s)
+        return None if fit is None else Fitted(self._respondent(fit), WINDOW_S, age_s is None)
 
     def _fit_ambient(self, end: int) -> Fitted | None:
         if fitted := self.ambient.fit(end):

@@ -6,17 +6,19 @@ from collections.abc import Callable, Collection, Sequence
 
 from msgspec import Struct
 
-from swingwatch.archive.batch import Contents
+from swingwatch.archive.batch import Contents, Mark
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.reader import in_time_order
-from swingwatch.arrays import LEAD_S
-from swingwatch.estimator.area.local import fit_window
+from swingwatch.arrays import LEAD_S, WINDOW_S, Floats
+from swingwatch.estimator.area.conditioning import condition
+from swingwatch.estimator.area.local import fit_conditioned, fit_window
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import ESTIMATOR
+from swingwatch.estimator.turns import OLDEST_FIT_S, predicts, repeated
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.record import SAME_MODE_HZ, Mode, Record
@@ -124,7 +126,25 @@ def compare(published: Mode, verdict: Verdict) -> Comparison:
 
 async def _participant(archive: Archive, area: int, record: Record) -> tuple[Participant, int]:
     """The area as it would fit its samples now, and the estimator that it ran then."""
-    start_s, end_s = record.window.start - LEAD_S, record.window.end
+    end = record.window.end
+    version = (record.solver and record.solver.fits_version) or record.version
+    samples, mark = await _samples(archive, area, end, version)
+    if (conditioned := condition(samples)) is None:
+        raise Unrepeatable("its stored samples are too few to fit")
+    if not mark.fit_age_s:
+        fit = fit_conditioned(conditioned, has_time=mark.fit_age_s is not None)
+        return Participant(fit), mark.estimator
+    if not 0 < mark.fit_age_s <= OLDEST_FIT_S:
+        raise Unrepeatable(f"it repeated votes that were {mark.fit_age_s} s old")
+    earlier = fit_window((await _samples(archive, area, end - mark.fit_age_s, 1))[0])
+    if earlier is None or not predicts(earlier, mark.fit_age_s, conditioned):
+        raise Unrepeatable("it repeated the votes of a fit that does not predict this window")
+    return Participant(repeated(earlier, mark.fit_age_s)), mark.estimator
+
+
+async def _samples(archive: Archive, area: int, end_s: int, version: int) -> tuple[Floats, Mark]:
+    """Those that had arrived when the area reported on that version of the window."""
+    start_s = end_s - WINDOW_S - LEAD_S
     found, gap = Contents([], []), None
     try:
         # The area's mark is filed at the window's end, just outside the window.
@@ -137,7 +157,6 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
         raise Unrepeatable("some of its samples are missing from the stores")
     marks = [m for m in found.marks if m.window_end == end_s]
     # A version that only adds notices asks no area to fit again. In 0.3.0 only the second could.
-    version = (record.solver and record.solver.fits_version) or record.version
     versions = {version} & {m.version for m in marks} or {1} & {version - 1}
     marks = [m for m in marks if m.version in versions]
     if not marks:
@@ -150,12 +169,9 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
     try:
         for run in in_time_order(arrived, start_s, end_s):
             buffer.add(run)
-        fit = fit_window(buffer.samples(start_s, end_s))
+        return buffer.samples(start_s, end_s), mark
     except (FrameError, ValueError) as error:
         raise Unrepeatable(f"its frames cannot be decoded: {error}") from None
-    if fit is None:
-        raise Unrepeatable("its stored samples are too few to fit")
-    return Participant(fit), mark.estimator
 
 
 def _nearest(mode: Mode, others: Sequence[Mode | OwnEstimate]) -> Estimate | None:

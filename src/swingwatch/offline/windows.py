@@ -11,6 +11,7 @@ from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.solve import Solve
+from swingwatch.estimator.turns import Turns
 from swingwatch.offline.workers import forked, worker_must_live
 from swingwatch.phasor.recording import Recording
 from swingwatch.record import Window
@@ -24,6 +25,7 @@ class _Share:
         self, recording: Recording, windows: Sequence[Window], areas: Sequence[int]
     ) -> None:
         self._recording, self._monitors = recording, {area: Monitor() for area in areas}
+        self._turns = {area: Turns(area, len(recording.area_ids)) for area in areas}
         self._due = ((window, area) for window in windows for area in areas)
         self._open: dict[int, Participant] = {}
         self._next: dict[int, Participant | None] = {}
@@ -35,7 +37,8 @@ class _Share:
         window, area = due
         span = area, window.start - LEAD_S, window.end
         samples, terminals = self._recording.samples(*span), self._recording.terminals(*span)
-        fit = self._monitors[area].observe(window.end, samples, terminals)
+        in_turn = partial(self._turns[area].fit, window.end)
+        fit = self._monitors[area].observe(window.end, samples, terminals, in_turn)
         self._next[area] = Participant(fit) if fit else None
         return True
 

@@ -19,7 +19,7 @@ from swingwatch.protocol.messages import (
     ToArea,
     WindowClosed,
 )
-from swingwatch.protocol.timing import latest_end
+from swingwatch.protocol.timing import BEHIND_S, latest_end
 
 FIRST_LOOK_S = 1 / RATE_HZ - 0.006  # before the end: just after the window's last frame is due
 LOOK_AGAIN_S = 0.008
@@ -30,6 +30,7 @@ KEPT_WINDOWS = 3
 class Fitted:
     respondent: Respondent
     span_s: int
+    is_overloaded: bool = False  # it had no time to fit, and reports only what it detected
 
 
 class AreaReady(NamedTuple):
@@ -41,7 +42,8 @@ class Samples(Protocol):
     def complete_until(self, end: int, now_s: float) -> bool:
         """Takes in what has arrived, and says whether every live stream has reached `end`."""
 
-    def fit(self, subject: Subject, now_s: float) -> Fitted | None: ...
+    def fit(self, subject: Subject, now_s: float, late_s: Callable[[], float]) -> Fitted | None:
+        """`late_s` tells how long ago this work was due, so that a fit can be left out."""
 
     def newest_s(self) -> float | None: ...
 
@@ -65,6 +67,7 @@ class Area:
         self._windows: dict[Subject, Respondent] = {}
         self._asked: dict[Subject, Fitted | None] = {}
         self._newest_epoch = 0
+        self._awaited_samples_until_s = 0.0
 
     def poll(self, steady_s: float, wall_s: float) -> AreaReady:
         """Closes a window if one is due."""
@@ -77,6 +80,7 @@ class Area:
             complete = self._samples.complete_until(end, now_s)
             left_s = end + self._sample_wait_s - now_s
             if not complete and left_s > 0:
+                self._awaited_samples_until_s = now_s
                 return AreaReady([], steady_s + min(left_s, max(LOOK_AGAIN_S, (now_s - end) / 4)))
             messages = self._close(end, complete, now_s)
         return AreaReady(messages, steady_s + end + STEP_S - FIRST_LOOK_S - now_s)
@@ -97,23 +101,30 @@ class Area:
         self._closed_end, subject, samples = end, Subject("window", end), self._samples
         if subject in self._windows:  # the clock stepped back, and a window has one report
             return []
-        if fitted := samples.fit(subject, now_s):
+        late_s = self._stopwatch(now_s - max(end, min(self._awaited_samples_until_s, now_s)))
+        if fitted := samples.fit(subject, now_s, late_s):
             self._windows[subject] = fitted.respondent
         if len(self._windows) > KEPT_WINDOWS:
             del self._windows[next(iter(self._windows))]
         newest_s = samples.newest_s() if complete else None
         late_span_s, health = samples.take_late_span_s(), samples.health()
         wall_s = self._read_wall_s()  # afresh, or the fit's time would read as an offset
+        is_behind = late_s() > BEHIND_S or bool(fitted and fitted.is_overloaded)
         messages: list[tuple[str, FromArea]] = []
         for coordinator in self._coordinators:
             report = fitted.respondent.report if fitted else b""  # a liar's differ each time
             closed = WindowClosed(end, report, wall_s, newest_s, late_span_s, health)
+            closed.is_behind = is_behind
             messages.append((coordinator, closed))
         return messages
 
+    def _stopwatch(self, so_far_s: float) -> Callable[[], float]:
+        from_s = self._read_wall_s() - so_far_s
+        return lambda: self._read_wall_s() - from_s
+
     def _report(self, subject: Subject, now_s: float) -> Reported:
         if subject not in self._asked:
-            self._asked = {subject: self._samples.fit(subject, now_s)}
+            self._asked = {subject: self._samples.fit(subject, now_s, self._stopwatch(0.0))}
         fitted = self._asked[subject]
         report, span_s = (fitted.respondent.report, fitted.span_s) if fitted else (b"", 0)
         return Reported(subject, report, span_s)

@@ -11,7 +11,7 @@ from swingwatch.ledger.chain import Head
 from swingwatch.protocol.messages import Checkpoint, Relay, Subject, Target
 from swingwatch.protocol.roster import Reports, Roster
 from swingwatch.protocol.rounds import Rounds
-from swingwatch.protocol.timing import LAST_REPORTS_S, Pace
+from swingwatch.protocol.timing import LAST_CALL_S, LAST_REPORTS_S, Pace
 from swingwatch.record import Record, Solver, Window
 
 log = logging.getLogger(__name__)
@@ -40,13 +40,18 @@ class Attempt:
         self._checkpoints_sent = 0
         self._span_s = WINDOW_S
         self._waits_until_s = -inf
+        self._awaits_votes = False
+        has_deadline = subject.attempt is None and subject.end > (head.last_window_end or 0)
+        self._last_call_s = subject.end + LAST_CALL_S if has_deadline else inf
 
     @property
     def due_at_s(self) -> float:
         if self.record:
             return inf
         if self.rounds:
-            return self.rounds.due_at_s
+            return min(self.rounds.due_at_s, self._last_call_s)
+        if self._awaits_votes:
+            return self._last_call_s if self.reports.quorum.is_lacking else -inf
         return self._waits_until_s if self.reports.quorum.missing else -inf
 
     def resume(self, checkpoints: list[bytes]) -> None:
@@ -69,6 +74,10 @@ class Attempt:
     def _step(self, now_s: float, pace: Pace, relays: int) -> Step:
         if self.rounds is None:
             solve = self._begin()
+            can_wait = now_s < self._last_call_s < inf and self.reports.quorum.is_lacking
+            self._awaits_votes = can_wait and not solve.round and solve.lacks_votes
+            if self._awaits_votes:
+                return Step()
             is_first_try = self._waits_until_s == -inf
             if solve.done and not solve.round and self.reports.quorum.missing and is_first_try:
                 # An area that sees a swing computes for longer, and no rounds give it the time.
@@ -78,6 +87,11 @@ class Attempt:
                 self._head.epoch, self.subject, solve, self._roster, self.reports, pace
             )
         rounds, solve = self.rounds, self.rounds.solve
+        # Replies would queue behind the next window's work, and make that later still.
+        is_overloaded = not solve.round and self._roster.is_overloaded(self.subject.end)
+        if now_s >= self._last_call_s or is_overloaded:
+            self._conclude(solve, out_of_time=True)
+            return Step()
         if not rounds.advance(now_s):
             return Step(rounds.targets(now_s, is_relayed=False))
         if solve.done:
@@ -109,10 +123,12 @@ class Attempt:
         self._checkpoints_sent += 1
         return Checkpoint(self._head.epoch, self.subject.end, self._checkpoints_sent - 1, delta)
 
-    def _conclude(self, solve: Solve) -> None:
-        verdict = solve.conclude(self._roster.lines)
+    def _conclude(self, solve: Solve, *, out_of_time: bool = False) -> None:
+        verdict = solve.conclude(self._roster.lines, out_of_time=out_of_time)
         record = verdict.as_record(Window(self.subject.end - self._span_s, self.subject.end))
         record.version = self.version
+        if record.reason == "too_few_areas" and self._roster.is_overloaded(self.subject.end):
+            record.reason = "overloaded"
         record.solver = Solver(
             coordinator=self._head.leader,
             epoch=self._head.epoch,

@@ -47,7 +47,7 @@ class Background:
         if end >= max(head.last_ambient_end or 0, self._ambient_tried_end) + AMBIENT_EVERY_S:
             self._ambient_tried_end = end
             subject = Subject("ambient", end, 1, number)
-        elif old := self._revisions.next_refit(now_s):
+        elif (old := self._revisions.next_refit(now_s)) and self._can_refit(old):
             subject = Subject("window", old.window.end, old.version + 1, number)
         else:
             return None
@@ -57,6 +57,10 @@ class Background:
             self.attempt.reputation = self._memory_before.get(subject.end, b"")
         self._give_up_at_s = now_s + GIVE_UP_S
         return Ask(head.epoch, subject)
+
+    def _can_refit(self, old: Record) -> bool:
+        """Areas that can hardly keep up would pay for an old window with the next one."""
+        return not self._roster.is_overloaded(since_s=old.window.end)
 
     def reported(self, area: int, said: Reported, now_s: float) -> None:
         if self.attempt and said.subject == self.attempt.subject:

@@ -15,11 +15,14 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
 4. It appends only behind a fresh read, or a write could wait in a ledger with no quorum and land
    long after. From LAST_APPEND_S it appends the refusal `missed_deadline` instead.
 5. A standby takes over, from the last checkpoint, when it could have begun a window and the
-   leader has been silent or made no progress for SILENCE_S.
+   leader has been silent for clearly longer than it has been lately. A leader that beats but
+   makes no progress also gets as long as the areas took to report, since they reply no faster.
 6. A leader that is new, or that is unheard but still appends, gets WHOLE_SOLVE_S. Otherwise two
    that cannot hear each other would depose one another for ever.
 7. A leader that waits only for the ledger is deposed only once the ledger has worked for the
    standby for LEDGER_GRACE_S. A stalled ledger is no leader's fault.
+8. While live areas' votes are missing, the leader may wait for them until LAST_CALL_S. Then, or at
+   once if more than f areas are short of processor time, it publishes what the votes certify.
 """
 
 import logging
@@ -58,10 +61,10 @@ from swingwatch.protocol.timing import (
     EARLY_S,
     HEAD_LASTS_S,
     LAST_APPEND_S,
+    LAST_CALL_S,
     LAST_RESORT_S,
     LEDGER_GRACE_S,
     ROUND_PACE,
-    SILENCE_S,
     WHOLE_SOLVE_S,
     Pace,
     latest_end,
@@ -120,7 +123,8 @@ class Coordinator:
         self._roster = Roster(config.area_ids(), config.hostile_budget, pace or usual)
         self._roster.lines = {node.number: node.lines for node in config.with_role("area")}
         self._round_pace = pace or ROUND_PACE
-        self._peers, self._ledger, self._clock = Peers(), LedgerView(), VotedClock()
+        self._peers = Peers(len(self._roster.ids))
+        self._ledger, self._clock = LedgerView(), VotedClock()
         self._term: Term | None = None
         self._ready = Ready()
         self._relaying_for: str | None = None
@@ -138,11 +142,13 @@ class Coordinator:
             self._ready.to_one_peer.append((self._relaying_for, Relayed(replies)))
         if steady_s >= self._beat_at_s:
             self._beat(steady_s, wall_s)
-        poll_at_s = self._beat_at_s
-        if (now_s := self._clock.now(steady_s)) is not None:
+            poll_at_s = steady_s  # the beat leaves first, as a solve may take long
+        elif (now_s := self._clock.now(steady_s)) is None:
+            poll_at_s = self._beat_at_s
+        else:
             while (due_s := self._run_state(now_s)) == AGAIN:
                 pass
-            poll_at_s = min(poll_at_s, steady_s + max(0.0, due_s - now_s))
+            poll_at_s = min(self._beat_at_s, steady_s + max(0.0, due_s - now_s))
         ready, self._ready = self._ready, Ready()
         ready.to_ledger, ready.poll_at_s = self._ledger.take_request(), poll_at_s
         return ready
@@ -186,13 +192,17 @@ class Coordinator:
         peers, begin_at_s = self._peers, self._begin_at_s(end, now_s)
         if peers.leader in ("", self.name):
             return begin_at_s
-        stalled_s = max(begin_at_s, peers.progress_at_s)
-        due_s = max(begin_at_s, min(stalled_s, peers.leader_heard_at_s) + SILENCE_S)
+        stalled_s, silence_s = max(begin_at_s, peers.progress_at_s), peers.silence_s
+        if not peers.leader_waits_for_ledger:
+            stalled_s += max(0.0, begin_at_s - end)
+        if now_s < end + LAST_CALL_S and self._roster.reports_of(end, now_s).quorum.is_lacking:
+            stalled_s = max(stalled_s, end + LAST_CALL_S)
+        due_s = max(begin_at_s, min(stalled_s, peers.leader_heard_at_s) + silence_s)
         if peers.leader_appends_unheard:
             due_s = stalled_s + WHOLE_SOLVE_S
-        elif peers.leader_waits_for_ledger and now_s >= stalled_s + SILENCE_S - LEDGER_GRACE_S:
-            works_since_s = self._ledger.probe(stalled_s + SILENCE_S - LEDGER_GRACE_S, now_s)
-            silent_at_s = peers.leader_heard_at_s + SILENCE_S
+        elif peers.leader_waits_for_ledger and now_s >= stalled_s + silence_s - LEDGER_GRACE_S:
+            works_since_s = self._ledger.probe(stalled_s + silence_s - LEDGER_GRACE_S, now_s)
+            silent_at_s = peers.leader_heard_at_s + silence_s
             due_s = max(due_s, min(works_since_s + LEDGER_GRACE_S, silent_at_s))
         return max(due_s, peers.epoch_since_s + WHOLE_SOLVE_S)
 
@@ -276,6 +286,7 @@ class Coordinator:
             term.background.answered(request, answer)
             if isinstance(answer, Head) and answer.epoch == term.head.epoch:
                 term.head, last_end = answer, answer.last_window_end
+                self._roster.recorded(last_end or 0)
                 if last_end is not None and last_end + STEP_S != term.end:
                     term.end, term.attempt = last_end + STEP_S, None
                     self._go(State.WAITING)

@@ -53,6 +53,7 @@ class WindowClosed(Message):
     health: Health
     # For earlier windows in which late samples show a swing: its end and a report, once each.
     late_reports: Annotated[list[tuple[int, bytes]], Meta(max_length=MAX_LATE_REPORTS)] = []
+    is_behind: bool = False  # its machine was too busy for it to do all its work in time
 
 
 class Ask(Message):

@@ -1,13 +1,18 @@
 """What a coordinator knows of the other two: who leads, and how that is going."""
 
+from collections import deque
 from math import inf
 
 from swingwatch.arrays import STEP_S
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.messages import Beat, Checkpoint
-from swingwatch.protocol.timing import SILENCE_S
+from swingwatch.protocol.timing import BEAT_S, SILENCE_S
 
 MAX_CHECKPOINTS = 200
+GAPS_KEPT = 600  # a minute's beats
+LONGEST_GAP_S = 0.5  # a longer one is a fault, and says nothing of how busy a leader is
+SOLVE_S_AN_AREA = 1.5e-4  # how long the start of a solve keeps a slow leader from beating
+SPARE_S = 1.5 * BEAT_S
 
 
 class Checkpoints:
@@ -29,7 +34,10 @@ class Checkpoints:
 
 
 class Peers:
-    def __init__(self) -> None:
+    def __init__(self, areas: int) -> None:
+        self._gaps_s: deque[float] = deque(maxlen=GAPS_KEPT)
+        self._least_gap_s = BEAT_S + SOLVE_S_AN_AREA * areas
+        self.silence_s = self._least_gap_s + SPARE_S  # after which a leader is taken for dead
         self.epoch = 0
         self.last_window_end: int | None = None
         self.checkpoints = Checkpoints()
@@ -45,6 +53,9 @@ class Peers:
         epoch = message.leading_epoch if isinstance(message, Beat) else message.epoch
         if epoch < max(self.epoch, 1):
             return
+        if epoch == self.epoch and (gap_s := now_s - self.leader_heard_at_s) < LONGEST_GAP_S:
+            self._gaps_s.append(gap_s)
+            self.silence_s = max(self._least_gap_s, *self._gaps_s) + SPARE_S
         self._led_by(peer, epoch, now_s)
         self.leader_heard_at_s, self.leader_appends_unheard = now_s, False
         if isinstance(message, Checkpoint):
@@ -56,7 +67,7 @@ class Peers:
     def link_down(self, peer: str, now_s: float) -> None:
         self._reach_by_peer.pop(peer, None)
         if peer == self.leader:
-            self.leader_heard_at_s = min(self.leader_heard_at_s, now_s - SILENCE_S)
+            self.leader_heard_at_s = min(self.leader_heard_at_s, now_s - self.silence_s)
 
     def read(self, head: Head, now_s: float) -> None:
         self._led_by(head.leader, head.epoch, now_s)

@@ -17,12 +17,14 @@ from swingwatch.protocol.timing import REVISABLE_S, Pace, latest_end
 LIVE_FOR_S = STEP_S + 1.0
 TELL_TIME_EVERY_S = 30.0
 WRONG_CLOCK_S = 0.25
+BEHIND_SHOWN_S = 60.0
 
 
 @dataclass
 class LinkedArea:
     told_time_at_s: float = -inf
-    has_data: bool = False
+    has_data: bool = False  # and reports it in time, so that asking it again is worth while
+    behind_at_s: float = -inf
     health: Health = field(default_factory=Health)
     # These two are from the coordinator's monotonic clock.
     wall: Ratchet = field(default_factory=lambda: Ratchet(memory=5))
@@ -53,6 +55,7 @@ class Roster:
         self._windows: dict[int, Reports] = {}
         self._heard_at_s: dict[int, float] = {}
         self._clocks_end = 0
+        self._recorded_end = 0
 
     def link_up(self, area: int, now_s: float | None) -> None:
         """If the time is known, the area is told it at once."""
@@ -75,6 +78,18 @@ class Roster:
         since_s = now_s - LIVE_FOR_S
         return sum(at_s > since_s for at_s in self._heard_at_s.values())
 
+    def is_overloaded(self, since_s: float) -> bool:
+        """Whether more areas than may lie have said since then that they are behind."""
+        behind = sum(presence.behind_at_s >= since_s for presence in self.linked.values())
+        return behind > self.hostile_budget
+
+    def recorded(self, end: int) -> None:
+        """An area that was too slow for this window would be too slow to revise one."""
+        if end > self._recorded_end and (reports := self._windows.get(end)):
+            for area in self.linked.keys() - reports.by_area.keys():
+                self.linked[area].has_data = False
+        self._recorded_end = end
+
     def gather(self, pace: Pace, now_s: float) -> Reports:
         return Reports(Quorum(len(self.ids), self.live(now_s), self.hostile_budget, pace))
 
@@ -86,11 +101,13 @@ class Roster:
 
     def closed(self, area: int, said: WindowClosed, steady_s: float, now_s: float | None) -> None:
         presence = self.linked.get(area) or self.linked.setdefault(area, LinkedArea())
-        presence.has_data, presence.health = bool(said.report), said.health
+        presence.has_data = bool(said.report) and said.end > self._recorded_end
+        presence.health = said.health
         presence.wall.add(said.wall_s - steady_s)
         presence.sample_offset_s = said.newest_sample_s and said.newest_sample_s - steady_s
         if now_s is not None:
             self.heard.add(area, said, now_s)
+            presence.behind_at_s = now_s if said.is_behind else presence.behind_at_s
         if now_s is None or said.end % STEP_S or not -DEADLINE_S < said.end - now_s < 1:
             return
         self._heard_at_s[area] = now_s
@@ -134,6 +151,7 @@ class Roster:
                 status.sensors, status.usable_sensors = health.sensors, health.usable_sensors
                 status.problems = health.problems
                 status.ailing, status.streams = health.ailing, health.streams
+                status.is_behind = presence.behind_at_s >= now_s - BEHIND_SHOWN_S
                 if (offset_s := presence.wall.offset_s) is not None:
                     status.clock_offset_s = round(steady_s + offset_s - now_s, 3)
         return statuses

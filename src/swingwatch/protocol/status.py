@@ -15,6 +15,7 @@ class AreaStatus(Struct, array_like=True):
     problems: list[str] = []  # short sentences from the area itself: untrusted text
     ailing: list[tuple[str, str]] = []  # its first unusable sensors and their states: untrusted too
     streams: list[Delivery] = []  # its worst first
+    is_behind: bool = False  # it says that it has been short of processor time in the last minute
 
 
 class CoordinatorStatus(Struct):

@@ -6,7 +6,7 @@ from math import floor
 from swingwatch.arrays import STEP_S
 
 BEAT_S = 0.1
-SILENCE_S = 0.35  # without a beat, or without progress on a waiting window
+SILENCE_S = 0.35  # after which a peer's word on what it hears is too old to count
 WHOLE_SOLVE_S = 1.0
 LEDGER_GRACE_S = 0.25  # for a leader to send its append again, and have it committed
 HEAD_LASTS_S = 0.5
@@ -15,8 +15,10 @@ LAST_REPORTS_S = 0.08  # how much longer a solve with no rounds waits for every 
 EARLY_S = 0.1  # its last frame is stamped before the end, so reports may be too
 BACKGROUND_UNTIL_S = 1.2  # later solves would have areas busy as the next window closes
 LAST_RESORT_S = 2.0  # stop hoping for more areas or a better placed coordinator
+LAST_CALL_S = 2.7  # stop waiting for votes and replies, and publish what the votes certify
 LAST_APPEND_S = 3.0  # leaves a second of the deadline for a ledger election
 REVISABLE_S = 60
+BEHIND_S = 1.5  # an area that takes longer than this to report is short of processor time
 
 
 @dataclass(frozen=True)

@@ -27,22 +27,25 @@ def fit_window(samples: Floats) -> LocalFit | None:
     return None if conditioned is None else fit_conditioned(conditioned)
 
 
-def fit_conditioned(conditioned: Conditioned) -> LocalFit:
+def fit_conditioned(conditioned: Conditioned, *, has_time: bool = True) -> LocalFit:
+    """Without time, it stops after the search for an onset, which is cheap."""
     try:
         # Where a fit runs away its figures overflow, and no such estimate is worth a vote.
         with np.errstate(all="ignore"):
-            return _fit(Signals(conditioned))
+            return _fit(Signals(conditioned), has_time)
     except np.linalg.LinAlgError:
         return LocalFit("too_uncertain")
 
 
-def _fit(signals: Signals) -> LocalFit:
+def _fit(signals: Signals, has_time: bool) -> LocalFit:
     if not signals.stirs(slice(max(signals.window_start - GLANCE // 3, 0), None)):
         return LocalFit("quiet")
     first_onset = last_onset(signals.steps, signals.spoilt)
     span = _span_after(signals, first_onset)
     if span is None:
         return LocalFit("disturbance_in_progress")
+    if not has_time:
+        return LocalFit("overloaded")
     fitted = signals.fit(span, first_onset)
     if fitted is None:
         return LocalFit("quiet")

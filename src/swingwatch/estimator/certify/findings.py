@@ -53,6 +53,8 @@ def refusal_reason(estimates: LocalEstimates, survey: Survey, notices: list[Noti
     heard, objections = int(estimates.valid.sum()), [c.objection for c in survey.candidates]
     if "second_camp" in objections:
         return "second_camp"
+    if estimates.in_state("overloaded") > hostile:
+        return "overloaded"
     if (
         heard < quorum(len(estimates.valid), hostile)
         or heard <= estimates.unknown(hostile) + hostile

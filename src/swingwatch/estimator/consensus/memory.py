@@ -6,6 +6,7 @@ from msgspec import Struct, field
 from swingwatch.arrays import WINDOW_S
 
 MEMORY_FORMAT = 6
+MOST_REPEATS = 3  # windows in a row for which an honest area may repeat one fit's votes
 
 
 class SwingTrack(Struct, array_like=True, frozen=True):
@@ -30,6 +31,7 @@ class Memory(Struct, array_like=True):
     format: int = MEMORY_FORMAT
     suspicion: dict[int, int] = {}  # by area; absent means none
     history: SwingHistory = field(default_factory=SwingHistory)
+    repeats: bytes = b""  # by row of the roster: for how many windows it has repeated its votes
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

@@ -10,6 +10,7 @@ import numpy as np
 
 from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify.candidate import Candidate
+from swingwatch.estimator.consensus.memory import MOST_REPEATS
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ, model_holds
 from swingwatch.estimator.tuning.certify import (
     LEAST_DEVIATION_PCT,
@@ -31,6 +32,18 @@ def suspicion_by_row(by_area: dict[int, int], roster: list[int]) -> Floats:
 
 def suspicion_by_area(by_row: Floats, roster: list[int]) -> dict[int, int]:
     return {roster[row]: int(by_row[row]) for row in np.flatnonzero(by_row >= 1)}
+
+
+def repeats_in_a_row(stored: bytes, repeated: Flags) -> bytes:
+    """For each area, one more than `stored` if it repeats its votes, and else zero."""
+    before = np.frombuffer(stored.ljust(len(repeated), b"\0"), np.uint8, len(repeated))
+    return np.where(repeated, before.clip(max=MOST_REPEATS) + 1, 0).astype(np.uint8).tobytes()
+
+
+def are_fresh(repeats: bytes) -> Flags:
+    """A repeated vote has been judged already. But no honest area repeats one for ever."""
+    counts = np.frombuffer(repeats, np.uint8)
+    return np.asarray((counts == 0) | (counts > MOST_REPEATS))
 
 
 def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags) -> Floats:

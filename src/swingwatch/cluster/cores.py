@@ -1,0 +1,38 @@
+"""How many cores a machine needs for its nodes, and whether it has them."""
+
+import math
+import os
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from swingwatch.config import Node
+
+# In a ringdown, on the processors of docs/performance.md. A quiet area takes under half as much.
+AREAS_A_CORE = 80
+SERVICES_A_CORE = 16
+CPU_QUOTA = Path("/sys/fs/cgroup/cpu.max")  # of the container, if this is one
+
+
+def cores_needed(nodes: Iterable[Node]) -> int:
+    a_core = (AREAS_A_CORE if node.role == "area" else SERVICES_A_CORE for node in nodes)
+    return math.ceil(sum(1 / count for count in a_core))
+
+
+def cores_here() -> float:
+    cores: float = len(os.sched_getaffinity(0))
+    with suppress(OSError, ValueError):  # no quota
+        quota_us, period_us = map(int, CPU_QUOTA.read_text().split())
+        cores = min(cores, quota_us / period_us)
+    return cores
+
+
+def shortage(nodes: Iterable[Node]) -> str | None:
+    """A warning, if this machine has too few cores to run these nodes."""
+    needed, cores = cores_needed(nodes), cores_here()
+    if cores >= needed:
+        return None
+    return (
+        f"this machine has {cores:g} of the {needed} cores that its nodes need in a ringdown, "
+        "so it may then give notices without a damping"
+    )

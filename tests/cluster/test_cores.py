@@ -1,0 +1,13 @@
+from swingwatch.cluster import cores
+from swingwatch.cluster.local import lay_out
+
+
+def test_a_machine_with_too_few_cores_is_told_so(monkeypatch, tmp_path):
+    monkeypatch.setattr(cores.os, "sched_getaffinity", lambda pid: set(range(8)))
+    monkeypatch.setattr(cores, "CPU_QUOTA", quota := tmp_path / "cpu.max")
+    few, many = (lay_out(areas, "127.0.0", 0).nodes for areas in (40, 400))
+    quota.write_text("max 100000\n")
+    assert cores.shortage(many) is None
+    quota.write_text("250000 100000\n")
+    assert cores.shortage(few) is None
+    assert "has 2.5 of the" in cores.shortage(many)

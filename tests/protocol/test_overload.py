@@ -1,0 +1,109 @@
+"""Areas and leaders that are short of processor time, on the simulated network."""
+
+from dataclasses import replace
+
+import pytest
+
+from bench.protocol import faults
+from bench.protocol.trial import fits, warmed_up
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.protocol.area import Fitted
+from swingwatch.protocol.messages import Beat
+from swingwatch.protocol.peers import Peers
+from swingwatch.protocol.timing import latest_end
+from tests.protocol.test_stories import versions, wait
+
+
+@pytest.fixture
+def cluster():
+    return warmed_up(seed=1)
+
+
+def slow_window(cluster, areas, late_s):
+    """These areas report that late on the next window. Returns its end."""
+    end = latest_end(cluster.network.now_s + 0.2) + 2
+    cluster.network.run_until(end - 0.2)
+    for number in areas:
+        faults.pause(cluster, cluster.areas[number], 0.2 + late_s)
+    return end
+
+
+def count_refits(cluster):
+    refits, area = [], cluster.areas[9]
+    fit = area.fit
+    area.fit = lambda subject, *rest: refits.append(subject.version) or fit(subject, *rest)
+    return refits
+
+
+@pytest.mark.parametrize("late_s", [0.8, 1.3, 1.8])
+@pytest.mark.parametrize("slow", [4, 10])
+def test_slow_areas_cost_time_but_neither_the_answer_nor_the_leader(cluster, slow, late_s):
+    epoch, end = cluster.ledger.head.epoch, slow_window(cluster, range(slow), late_s)
+    cluster.network.run_until(end + 2.9)
+    [record] = versions(cluster, end)
+    assert record.modes and cluster.ledger.head.epoch == epoch
+
+
+def test_replies_that_never_come_leave_the_certified_median(cluster, monkeypatch):
+    wait(cluster, 0.5)
+    monkeypatch.setattr(Participant, "respond", lambda *_: None)
+    end = latest_end(cluster.network.now_s) + 2
+    cluster.network.run_until(end + 2.9)
+    [record] = versions(cluster, end)
+    solved = fits()[cluster.window_number(end)][1]
+    assert record.solver.rounds == 0
+    assert [m.damping_pct for m in record.modes] == pytest.approx(
+        [m.damping_pct for m in solved.modes], abs=0.5
+    )
+
+
+def shed_fits(cluster, areas):
+    for number in areas:
+
+        def detect_only(subject, *_, number=number):
+            fit = cluster.respondent(number, subject.end)._fit
+            bare = replace(fit, state="overloaded", modes=fit.modes[:0], problem=None)
+            return Fitted(Participant(bare), 20, is_overloaded=True)
+
+        cluster.areas[number].fit = detect_only
+
+
+def test_areas_with_no_time_to_fit_get_their_own_refusal_and_no_more_work(cluster):
+    shed_fits(cluster, range(8))
+    refits = count_refits(cluster)
+    cluster.areas[9].held_back_s = cluster.areas[8].held_back_s = (cluster.network.now_s - 9, 0)
+    wait(cluster, 10)
+    [record] = versions(cluster, latest_end(cluster.network.now_s - 1))
+    assert (record.reason, record.silent, set(refits)) == ("overloaded", [], {1})
+    leader = cluster.leader()
+    cluster.network.run_until(latest_end(cluster.network.now_s) + 3.2)
+    assert sum(area.is_behind for area in leader.machine.status(leader.steady_s).areas) == 8
+
+
+def test_liars_who_claim_overload_stop_neither_the_answer_nor_the_rounds(cluster):
+    shed_fits(cluster, range(cluster.config.hostile_budget))
+    wait(cluster, 10)
+    [record] = versions(cluster, latest_end(cluster.network.now_s - 1))
+    assert record.modes and record.solver.rounds
+
+
+def test_areas_that_are_always_slow_order_no_refit(cluster):
+    refits = count_refits(cluster)
+    for _ in range(6):
+        end = slow_window(cluster, range(2), 0.9)
+    cluster.network.run_until(end + 1.5)
+    assert versions(cluster, end)[0].silent == [0, 1]
+    assert set(refits) == {1}
+
+
+def test_a_leaders_silence_is_judged_by_its_size_and_its_recent_gaps():
+    def silence_s(areas, gaps_s):
+        peers, now_s = Peers(areas), 0.0
+        for gap_s in [0.1, *gaps_s]:
+            now_s += gap_s
+            peers.heard("leader", Beat(now_s, 1, None, areas), now_s)
+        return peers.silence_s
+
+    assert silence_s(40, [0.1]) < 0.35 < silence_s(1000, [0.1]) < 0.45
+    assert silence_s(1000, [0.4, 0.1]) > 0.5
+    assert silence_s(1000, [0.4] + [0.1] * 600) == silence_s(1000, [3.0]) == silence_s(1000, [])

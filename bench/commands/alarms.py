@@ -13,7 +13,6 @@ from typing import cast
 from swingwatch.arrays import WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.errors import UserError
-from swingwatch.events.sightings import same_swing
 from swingwatch.gateway.alarms.alarm import Alarm
 from swingwatch.gateway.alarms.judge import alarm_events
 from swingwatch.offline.analysis import analyze, plan_jobs
@@ -21,6 +20,7 @@ from swingwatch.phasor.recording import Recording
 from swingwatch.record import Record
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
+from swingwatch.swing import same_swing
 
 SETTINGS = GatewaySettings()
 

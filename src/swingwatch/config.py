@@ -87,11 +87,17 @@ class ArchiveSettings(Settings, kw_only=True):
 
 
 class NamedMode(Settings, kw_only=True):
-    """The operator's name for the mode in a band."""
+    """The operator's name for the mode in a band, and any thresholds of its own."""
 
     name: str
     from_hz: float
     to_hz: float
+    alert_below_pct: float | None = None
+    emergency_below_pct: float | None = None
+    large_swing_mhz: float | None = None
+    large_swing_mw: float | None = None
+    least_uncertified_mhz: float | None = None
+    least_uncertified_mw: float | None = None
 
     def __post_init__(self) -> None:
         if not 0 <= self.from_hz < self.to_hz:

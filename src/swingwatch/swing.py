@@ -9,12 +9,15 @@ WELL_DAMPED_PCT = 5.0  # one with less than this is not well damped: the default
 
 # A frequency read from 20 s without a model is this uncertain, and real swings wander.
 SAME_SWING_HZ, SAME_SWING_SHARE = 0.03, 0.04
+SLOW_SWING_SHARE = 0.25  # the tolerance is never more than this share of the frequency
 
 
 def same_swing(one_hz: float, other_hz: float) -> bool:
-    return abs(one_hz - other_hz) <= max(SAME_SWING_HZ, SAME_SWING_SHARE * min(one_hz, other_hz))
+    hz = min(one_hz, other_hz)
+    tolerance_hz = min(max(SAME_SWING_HZ, SAME_SWING_SHARE * hz), SLOW_SWING_SHARE * hz)
+    return abs(one_hz - other_hz) <= tolerance_hz
 
 
 def same_swing_up_to_hz(hz: Floats) -> Floats:
     """For each frequency, the highest one that is the same swing."""
-    return hz + np.maximum(SAME_SWING_HZ, SAME_SWING_SHARE * hz)
+    return hz + np.minimum(np.maximum(SAME_SWING_HZ, SAME_SWING_SHARE * hz), SLOW_SWING_SHARE * hz)

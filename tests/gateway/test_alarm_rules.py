@@ -7,6 +7,7 @@ from swingwatch.config import GatewaySettings
 from swingwatch.gateway.alarms.alarm import most_pressing_first
 from swingwatch.gateway.alarms.book import Book, Shelving
 from swingwatch.gateway.alarms.judge import Judge
+from swingwatch.gateway.alarms.rules import ROOM_OF_AN_AREA
 from swingwatch.record import Exclusion, Source
 
 
@@ -72,7 +73,7 @@ def test_a_mode_is_judged_with_its_interval_and_amplitude(shift, reading, expect
 
 def test_a_blip_raises_nothing_but_a_flickering_mode_does(shift):
     for _ in range(10):
-        assert shift.windows(2, mode(damping=2)) + shift.windows(1, mode(damping=7)) == []
+        assert shift.windows(2, mode(damping=2)) + shift.windows(14, mode(damping=7)) == []
     said = []
     for _ in range(3):
         said += shift.windows(1, mode(damping=4)) + shift.windows(1, reason="too_uncertain")
@@ -133,20 +134,25 @@ def test_an_ambient_mode_alarms_by_its_damping_however_faint(shift, reading, exp
 
 def test_a_growing_mode_that_is_then_withheld_stays_up(shift):
     shift.windows(2, mode(damping=-2))
-    assert shift.windows(40, mode(hz=0.6), withheld(amplitude=25)) == ["updated withheld emergency"]
-    assert shift.windows(20) == ["cleared withheld emergency"]
+    assert shift.windows(40, mode(hz=0.6), withheld(amplitude=25)) == [
+        "updated low_damping emergency"
+    ]
+    assert shift.windows(20, mode()) == ["cleared low_damping emergency"]
 
 
 @pytest.mark.parametrize(("amplitude", "alarms"), [(4.0, 0), (6.0, 1)])
 def test_a_withheld_mode_alarms_unless_it_is_faint(shift, amplitude, alarms):
-    assert shift.windows(5, withheld(amplitude=amplitude)) == ["raised withheld alert"] * alarms
+    assert (
+        shift.windows(5, withheld(amplitude=amplitude, backed=(1, 4)))
+        == ["raised withheld alert"] * alarms
+    )
 
 
 def test_a_forced_oscillation_names_its_likeliest_source(shift):
     shift.windows(5, mode(hz=0.77, kind="forced", source_areas=[7, 2]))
     (alarm,) = shift.book.active()
     assert "Hydro North, area 2" in alarm.text
-    assert shift.windows(20) == ["cleared forced alert"]
+    assert shift.windows(20) == ["updated forced alert", "cleared forced alert"]
 
 
 def test_exclusions_stay_up_through_windows_that_test_nobody(shift):
@@ -154,7 +160,7 @@ def test_exclusions_stay_up_through_windows_that_test_nobody(shift):
     assert shift.windows(9, mode(), excluded=excluded) == []
     assert shift.windows(1, mode(), excluded=excluded) == ["raised areas_excluded alert"]
     assert shift.windows(100) == []
-    assert shift.windows(3, mode()) == ["cleared areas_excluded alert"]
+    assert shift.windows(11, mode()) == ["cleared areas_excluded alert"]
 
 
 @pytest.mark.parametrize(
@@ -190,7 +196,7 @@ def test_a_swing_whose_listing_changes_every_window_has_one_alarm_and_no_later(s
         notice("sustained", 0.26, 30),
     ]
     said = [shift.windows(1, listings[at % 3]) for at in range(60)]
-    assert said[4] == ["raised withheld emergency"]
+    assert said[4] == ["raised forced emergency"]
     assert not any(said[5:])
 
 
@@ -222,8 +228,10 @@ def test_a_swing_keeps_one_alarm_from_a_minoritys_first_word_to_its_end(shift):
         alarm.text == "Growing oscillation: 1.13 Hz, 5.0 mHz. Likeliest source: Hydro North (Ln:2)."
     )
     assert shift.windows(5, notice(amplitude=15)) == ["updated growing emergency"]
-    assert shift.book.active()[0].text.endswith("Likeliest source: Hydro North (Ln:2).")
-    assert shift.windows(4, notice("poorly_damped", amplitude=6)) == []
+    assert shift.book.active()[0].source_areas == []  # the records no longer name it
+    assert shift.windows(4, notice("poorly_damped", amplitude=6)) == [
+        "updated poorly_damped emergency"
+    ]
     assert shift.windows(5, decoy(7, 1.12, 1)) == []
     assert shift.windows(80)[-1].startswith("cleared")
     assert [each.id for each in shift.book.alarms.values()] == [alarm.id]
@@ -291,7 +299,12 @@ def test_decoys_neither_delay_nor_outrank_a_real_alarm_and_cannot_fill_the_log(s
     for _ in range(30):  # ten minutes, with new lies as soon as the last could have alarmed
         lies = [decoy(area, chance.uniform(0.1, 5)) for area in range(40) for _ in range(4)]
         said += shift.windows(5, *lies) + shift.windows(5)
-    assert 0 < len(said) <= 40
+        assert len(shift.book.active()) <= 40 * ROOM_OF_AN_AREA
+    assert (
+        0
+        < sum(each.startswith(("raised", "escalated")) for each in said)
+        <= 5 * 40 * ROOM_OF_AN_AREA
+    )
     real = notice("growing", 0.25, 2, areas=range(100, 150))
     said = shift.windows(2, real, *lies)
     assert said in (["raised growing alert"], ["escalated growing alert"])
@@ -321,15 +334,16 @@ def test_shelving_silences_an_areas_own_word_for_a_time_and_nothing_else(shift):
     assert shift.windows(20, decoy(3), notice(areas=[3, 5])) == ["raised unconfirmed alert"]
 
 
-def test_a_growing_swing_that_is_barely_above_the_noise_must_outlast_a_window(shift):
-    assert shift.windows(11, notice(amplitude=0.5)) == []
-    assert shift.windows(1, notice(amplitude=0.5)) == ["raised growing alert"]
+def test_a_growing_swing_that_is_barely_above_the_noise_alarms_once_it_is_more_than_faint(shift):
+    assert shift.windows(40, notice(amplitude=0.5)) == []
+    assert shift.windows(4, notice(amplitude=1.5, over_ambient=6)) == []
+    assert shift.windows(1, notice(amplitude=1.5, over_ambient=6)) == ["raised growing alert"]
 
 
 def test_a_confirmed_alarm_goes_by_the_size_that_liars_cannot_inflate(shift):
     inflated = notice("sustained", 0.7, 900, confirmed_mhz=6, over_ambient=8)
-    assert shift.windows(30, inflated) == ["raised sustained alert"]
-    assert "900.0 mHz, of which 6.0 mHz is confirmed" in shift.book.active()[0].text
+    assert shift.windows(30, inflated) == ["raised unconfirmed alert", "raised sustained alert"]
+    assert [alarm.amplitude_mhz for alarm in shift.book.active()] == [900, 6]
 
 
 def test_liars_cannot_mute_a_large_local_swing_by_confirming_it_as_a_faint_one(shift):
@@ -346,9 +360,9 @@ def test_a_forced_swing_is_called_growing_only_at_first_and_one_odd_window_is_no
     assert shift.windows(2, notice(hz=0.7, amplitude=25)) == ["escalated growing emergency"]
 
 
-def test_a_wide_range_alarms_only_once_it_has_outlasted_a_healthy_ringdown(shift):
-    assert shift.windows(11, withheld(backed=(-1, 10))) == []
-    assert shift.windows(1, withheld(backed=(-1, 10))) == ["raised withheld alert"]
+@pytest.mark.parametrize("backed", [None, (-1, 10)])
+def test_a_doubt_that_liars_can_cast_raises_no_confirmed_alarm(shift, backed):
+    assert shift.windows(40, withheld(amplitude=50, backed=backed)) == []
 
 
 def test_a_notice_that_is_placed_roughly_does_not_alarm_beside_its_mode(shift):

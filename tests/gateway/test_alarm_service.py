@@ -1,8 +1,8 @@
 """Two gateways, one log, and a mock receiver for the webhook."""
 
-import json
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
@@ -201,7 +201,7 @@ async def test_an_operator_shelves_an_area_for_both_gateways_and_puts_it_back(ri
     await until(lambda: not book(rig, 1).alarms)
     listed = (await rig.get("/v1/alarms", 1)).json
     assert [(each["area"], each["by"]) for each in listed["shelved"]] == [(2, "day")]
-    assert (await post(rig, "/v1/alarms/shelve?areas=2&seconds=0", token, 1))[1] == {"shelved": []}
+    assert (await post(rig, "/v1/alarms/shelve?areas=2&seconds=0", token, 1))[1]["shelved"] == []
     rig.publish(lie)
     await until(lambda: book(rig).alarms)
 
@@ -228,11 +228,12 @@ async def test_the_log_of_the_first_release_opens_and_its_alarms_end(rig):
         content = {"format": 1, "number": number, "change": change, "gateway": "gateway-0"}
         content |= {"judged_sequence": 0, "for_webhook": False}
         content["book_before"] = None if number else before | {"judged_sequence": 0}
-        return LoggedEvent(number + 1, f"alarms/{number}", json.dumps(content).encode())
+        return LoggedEvent(number + 1, f"alarms/{number}", msgspec.json.encode(content))
 
     kinds = ["uncertified", "withheld", "forced", "growing", "areas_excluded", "blind"]
     rig.shared.events += [page(number, kind) for number, kind in enumerate(kinds)]
     await rig.start(0)
-    assert {each["kind"] for each in (await rig.get("/v1/alarms")).json["alarms"]} == set(kinds)
+    listed = {each["id"]: each["kind"] for each in (await rig.get("/v1/alarms")).json["alarms"]}
+    assert listed == {kind: kind for kind in kinds} | {"uncertified": "sustained"}
     rig.publish(mode(), count=20)
     await until(lambda: not book(rig).active())

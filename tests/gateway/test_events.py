@@ -150,7 +150,7 @@ async def test_a_report_stands_alone_and_names_the_source_and_who_acknowledged(r
     reply = await rig.get(f"/v1/events/{event['id']}/report")
     page = reply.body.decode()
     assert "<h1>Growing oscillation at 0.70 Hz</h1>" in page
-    assert "&lt;img src=x onerror=alert(1)&gt; $x^$, at Unit &lt;2&gt;" in page
+    assert "&lt;img src=x onerror=alert(1)&gt; $x^$ (Unit &lt;2&gt;" in page
     assert "acknowledged by day desk" in page and "0.25 Hz" not in page
     links = re.findall(r'(?:src|href)="([^"]*)"', page)
     assert [link.partition(",")[0] for link in links] == ["data:image/svg+xml;base64"] * 4
@@ -171,7 +171,7 @@ async def test_a_report_is_still_made_without_the_stores_or_the_logs_old_entries
     rig.gateways[0].alarms.log.history.clear()
     page = (await rig.get(f"/v1/events/{event['id']}/report")).body.decode()
     assert page.count("The stores gave no raw samples") == 3
-    assert "2.0%, certified" in page and "is poorly damped" in page
+    assert "2.0%, certified" in page and "Low damping of Mode 1" in page
 
 
 def test_a_reports_envelope_gives_a_free_modes_damping():

@@ -45,7 +45,7 @@ def test_the_example_is_told_in_a_screenful_with_what_was_understood(command):
 
 def test_a_disturbance_that_names_no_swing_is_still_told():
     printed = str(swingwatch.analyze(EXAMPLE, to=30))
-    assert "not all was quiet: longest from 28 s to 30 s" in printed
+    assert "not all was quiet from 28 s to 30 s" in printed
 
 
 def test_python_gives_what_the_command_prints(command):

@@ -17,7 +17,7 @@ from swingwatch.cli.hints import add_hints
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.events.words import describe_event
 from swingwatch.gateway.lines import describe
-from swingwatch.offline.story import pooled_lines
+from swingwatch.offline.story import describe_alarm, pooled_lines
 from swingwatch.offline.study import Options, Study, record_as_json
 from swingwatch.phasor.readers.source import MAX_SENSORS
 from swingwatch.record import Record
@@ -27,7 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("files", nargs="+", type=Path, metavar="FILE",
         help="CSV, .xlsx, .mat, Parquet, NPZ, COMTRADE, pcap or .c37; zipped or not")  # fmt: skip
-    add("--json", action="store_true", help="print one record, or one event, a line")
+    add("--json", action="store_true", help="print one record, event or alarm change a line")
     add("--plot", nargs="?", const=Path("analysis.png"), type=Path, metavar="PICTURE",
         help="draw waveforms, the fit and the damping trend (.png, .svg or .pdf)")  # fmt: skip
     add("--from", dest="from_", metavar="T", help="the file's own seconds, or ISO 8601")
@@ -35,6 +35,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--area-map", type=Path, metavar="CSV", help="rows of station,area")
     add("--lines", type=Path, metavar="CSV",
         help="rows of terminal,current,to_area: which way each current is counted")  # fmt: skip
+    add("--settings", type=Path, metavar="TOML",
+        help="alarm thresholds to try: the [gateway] table of a cluster's description")  # fmt: skip
     add("--without", default="", metavar="AREA,...", help="ids or names of areas to leave out")
     add("--max-hostile", type=between(0, MAX_SENSORS), metavar="F",
         help="areas that may lie (default: a tenth)")  # fmt: skip
@@ -47,6 +49,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         .add_argument
     )
     add("--events", action="store_true", help="print each swing, from its start to its end")
+    add("--alarms", action="store_true", help="print the alarms that a gateway would have raised")
     add("--windows", action="store_true", help="print a line for each window")
     add("--pooled", action="store_true", help="fit all signals together over any span, uncertified")
     add("--list-areas", action="store_true", help="print each area's id, name and terminals")
@@ -76,7 +79,9 @@ def run(arguments: argparse.Namespace) -> None:
 def _tell(study: Study, arguments: argparse.Namespace) -> None:
     jobs = study.plan()
     _say([f"hostile budget: {study.hostile_budget}"], sys.stderr)
-    tells_each = not arguments.events and (arguments.json or arguments.windows)
+    tells_each = not (arguments.events or arguments.alarms) and (
+        arguments.json or arguments.windows
+    )
     is_hidden = not sys.stderr.isatty() or (tells_each and sys.stdout.isatty())
     records = study.records(jobs)
     for record, verdict in tqdm(records, "", len(jobs), False, unit="window", disable=is_hidden):
@@ -86,6 +91,8 @@ def _tell(study: Study, arguments: argparse.Namespace) -> None:
         _say(map(msgspec.json.encode, study.story.events()))
     elif arguments.events:
         _say(describe_event(event, study.recording.area_names) for event in study.story.events())
+    elif arguments.alarms:
+        _say(map(msgspec.json.encode if arguments.json else describe_alarm, study.story.alarms))
     elif not tells_each:
         _say(["", *study.story.lines()])
 

@@ -1,6 +1,6 @@
-"""Events: each swing, from its first record to its last. A pure fold over the records."""
+"""One account of each swing, from its first record to its last. A pure fold over the records."""
 
 from swingwatch.events.event import Event
-from swingwatch.events.fold import EventFold, find_events
+from swingwatch.events.tracker import Tracker, find_events
 
-__all__ = ["Event", "EventFold", "find_events"]
+__all__ = ["Event", "Tracker", "find_events"]

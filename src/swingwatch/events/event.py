@@ -1,18 +1,15 @@
-"""An event, and the running account of one that is still being seen."""
+"""An event, and the running totals from which it is told."""
 
 from collections.abc import Sequence
-from typing import get_args
 
 from msgspec import Struct
 
-from swingwatch.events.sightings import Kind, Sighting, same_swing
-from swingwatch.record import Source
+from swingwatch.events.sightings import GRAVITY, Kind, Sighting, Size, gravest
+from swingwatch.record import Series, Source
 
-GRAVITY: dict[Kind, int] = {kind: rank for rank, kind in enumerate(get_args(Kind))}
 WINDOWS_TO_COUNT = 3  # a kind that no model certifies must last this long to describe an event
-FRESH_DISTURBANCE = 3.0  # a dying swing that falls and then jumps by this factor is a new one
 FAINT_WINDOWS = 12  # longer than a window, so that one burst of noise cannot fill them
-MOST_SOURCES = 3
+MOST_SOURCES, MOST_CONFIRMED_AREAS = 3, 5
 
 
 class Event(Struct, kw_only=True):
@@ -21,6 +18,8 @@ class Event(Struct, kw_only=True):
     id: str
     start: int
     end: int | None
+    cut_short: bool = False  # the monitor lost sight of the grid, so the swing may have gone on
+    series: Series = "window"
     kind: Kind
     frequency_hz: float
     peak_mhz: float
@@ -35,114 +34,109 @@ class Event(Struct, kw_only=True):
     confirmed: bool
 
 
-class Swing(Struct, kw_only=True):
-    """Confirmed and unconfirmed sightings never share one, so liars cannot rename or prolong it."""
+class Peak(Struct):
+    """The largest that a swing has been. `sighting` goes by what liars cannot inflate."""
 
-    id: str
-    start: int
-    last: int
-    confirmed: bool
-    frequency_hz: float  # the newest, which follows a swing that wanders
-    amplitude_mhz: float = 0.0  # the newest that liars cannot inflate
+    sighting: Sighting
+    loudest: Size
+
+
+class Totals(Struct):
     windows: int = 0
     kinds: dict[Kind, int] = {}  # in how many windows each applied
-    stands_out: bool = False
-    highest_mhz: float = -1.0  # of the amplitudes that liars cannot inflate
-    peak_mhz: float = 0.0  # of all
-    peak_mw: float | None = None
-    peak_at: int = 0
-    peak_hz: float = 0.0
+    windows_standing_out: int = 0
+    forced_in_a_row: int = 0
+    peak: Peak | None = None
+    forced_peak: Peak | None = None  # while it was a steady tone, and no fault rang beside it
     sharpest: Sighting | None = None
-    narrowest_pct: tuple[float, float] | None = None
     source_votes: dict[int, int] = {}
-    sources: dict[int, Source] = {}  # for each area that was named, the evidence nearest the peak
-    areas: list[int] = []
+    sources: dict[int, Source] = {}  # for each area that was named, its clearest evidence
 
-    def fits(self, sighting: Sighting) -> bool:
-        return same_swing(self.frequency_hz, sighting.frequency_hz) and ("split" in self.kinds) == (
-            sighting.kind == "split"
-        )
-
-    def is_struck_again(self, sightings: Sequence[Sighting]) -> bool:
-        loudest_mhz = max(each.confirmed_mhz for each in sightings)
-        is_dying = GRAVITY[self.kind()] <= GRAVITY["poorly_damped"]
-        return is_dying and FRESH_DISTURBANCE * self.amplitude_mhz < min(
-            self.highest_mhz, loudest_mhz
-        )
-
-    def add(self, end: int, sightings: Sequence[Sighting]) -> None:
-        """All that one window says of it."""
-        loudest = max(sightings, key=lambda each: each.confirmed_mhz)
-        self.last, self.windows = end, self.windows + 1
-        self.frequency_hz, self.amplitude_mhz = loudest.frequency_hz, loudest.confirmed_mhz
-        if is_peak := self.amplitude_mhz > self.highest_mhz:
-            self.highest_mhz, self.peak_at, self.peak_hz = (
-                self.amplitude_mhz,
-                end,
-                self.frequency_hz,
-            )
-        self.peak_mhz = max(self.peak_mhz, *(each.amplitude_mhz for each in sightings))
-        self.stands_out |= any(each.stands_out for each in sightings)
-        for kind in dict.fromkeys(each.kind for each in sightings):
-            self.kinds[kind] = self.kinds.get(kind, 0) + 1
+    def add(self, sightings: Sequence[Sighting]) -> None:
+        """All that one window says of the swing."""
+        kinds = dict.fromkeys(each.kind for each in sightings)
+        self.windows += 1
+        self.windows_standing_out += any(each.stands_out for each in sightings)
+        self.kinds |= {kind: self.kinds.get(kind, 0) + 1 for kind in kinds}
+        self.forced_in_a_row = self.forced_in_a_row + 1 if "forced" in kinds else 0
+        self.peak = _higher(self.peak, sightings)
+        if self.forced_in_a_row >= WINDOWS_TO_COUNT:
+            self.forced_peak = _higher(self.forced_peak, sightings)
+        fitted = [each for each in (self.sharpest, *sightings) if each and each.damping_range_pct]
+        self.sharpest = min(fitted, key=bluntness, default=None)
         for area in dict.fromkeys(each.source_areas[0] for each in sightings if each.source_areas):
             self.source_votes[area] = self.source_votes.get(area, 0) + 1
-        for each in sightings:
-            if each.areas and (is_peak or not self.areas or not self.confirmed):
-                self.areas = each.areas
-            if each.amplitude_mw is not None:
-                self.peak_mw = max(self.peak_mw or 0.0, each.amplitude_mw)
-            if each.damping_pct is not None:
-                self.sharpest = min(self.sharpest or each, each, key=_error_pct)
-            if backed := each.damping_range_pct:
-                self.narrowest_pct = min(self.narrowest_pct or backed, backed, key=_width)
-            if each.source is not None and (is_peak or each.source.area not in self.sources):
-                self.sources[each.source.area] = each.source
+        for source in (each.source for each in sightings if each.source):
+            known = self.sources.get(source.area, source)
+            self.sources[source.area] = max(known, source, key=lambda each: each.margin)
 
     def kind(self) -> Kind:
         """The gravest that applied. A forced swing looks like a growing one while it builds up."""
-        lasting = [kind for kind, count in self.kinds.items() if count >= WINDOWS_TO_COUNT]
-        certified: list[Kind] = ["ringdown"] if self.sharpest else []
-        most_seen = max(self.kinds, key=lambda kind: (self.kinds[kind], GRAVITY[kind]))
-        gravest = max([most_seen, *lasting, *certified], key=lambda kind: GRAVITY[kind])
-        if gravest == "growing" and self.kinds.get("forced", 0) > self.kinds["growing"]:
+        kind = gravest(self.kinds, WINDOWS_TO_COUNT, list(GRAVITY))
+        if kind == "growing" and self.kinds.get("forced", 0) > self.kinds[kind]:
             return "forced"
-        return gravest
+        return "ringdown" if kind == "oscillating" and self.is_certified() else kind
 
-    def is_event(self) -> bool:
-        if self.stands_out:
-            return self.sharpest is not None or self.windows >= WINDOWS_TO_COUNT
-        return self.confirmed and self.kind() != "oscillating" and self.windows >= FAINT_WINDOWS
+    def is_driven(self) -> bool:
+        """Then what a fit reads as it starts or stops is no mode's damping."""
+        return self.kinds.get("forced", 0) > 1
 
-    def as_event(self, has_ended: bool) -> Event:
-        named = sorted(self.source_votes, key=lambda area: (-self.source_votes[area], area))
+    def is_certified(self) -> bool:
+        return self.sharpest is not None and self.sharpest.damping_pct is not None
+
+    def is_event(self, confirmed: bool) -> bool:
+        if self.is_certified() or self.windows_standing_out >= WINDOWS_TO_COUNT:
+            return True
+        if self.windows < WINDOWS_TO_COUNT or GRAVITY[self.kind()] <= GRAVITY["ringdown"]:
+            return False
+        return self.windows_standing_out > 0 or (confirmed and self.windows >= FAINT_WINDOWS)
+
+    def as_event(self, event_id: str, start: int, confirmed: bool) -> Event:
+        """One that has not ended. A tone has no damping, whatever was read as it began."""
+        kind = self.kind()
+        peak = (self.forced_peak if kind == "forced" else None) or self.peak
+        assert peak is not None, "a swing is seen before it is told"
+        sharpest = None if kind == "forced" else self.sharpest
+        certified = sharpest if self.is_certified() else None
+        votes = self.source_votes
         # An area that a few stray windows named is no source.
-        named = [area for area in named if 2 * self.source_votes[area] >= self._most_votes()]
+        named = [area for area in votes if 2 * votes[area] >= max(votes.values())]
+        named.sort(key=lambda area: (-votes[area], area))
         return Event(
-            id=self.id,
-            start=self.start,
-            end=self.last if has_ended else None,
-            kind=self.kind(),
-            frequency_hz=self.sharpest.frequency_hz if self.sharpest else self.peak_hz,
-            peak_mhz=self.peak_mhz,
-            peak_mw=self.peak_mw,
-            peak_at=self.peak_at,
-            confirmed_mhz=self.highest_mhz if self.confirmed else None,
-            damping_pct=self.sharpest.damping_pct if self.sharpest else None,
-            damping_range_pct=None if self.sharpest else self.narrowest_pct,
+            id=event_id,
+            start=start,
+            end=None,
+            kind=kind,
+            frequency_hz=(certified or peak.sighting).frequency_hz,
+            peak_mhz=peak.loudest.mhz,
+            peak_mw=peak.loudest.mw,
+            peak_at=peak.sighting.end,
+            confirmed_mhz=peak.sighting.size.mhz if confirmed else None,
+            damping_pct=certified.damping_pct if certified else None,
+            damping_range_pct=sharpest.damping_range_pct if sharpest and not certified else None,
             source_areas=named[:MOST_SOURCES],
             source=self.sources.get(named[0]) if named else None,
-            areas=self.areas,
-            confirmed=self.confirmed,
+            areas=peak.sighting.areas[: MOST_CONFIRMED_AREAS if confirmed else None],
+            confirmed=confirmed,
         )
 
-    def _most_votes(self) -> int:
-        return max(self.source_votes.values())
+
+def present_size(sighting: Sighting) -> tuple[bool, float]:
+    """A sort key. A notice has the size of the last seconds, and a fit that of its span's start."""
+    return sighting.listed_as == "notice", sighting.size.mhz
 
 
-def _width(range_pct: tuple[float, float]) -> float:
-    return range_pct[1] - range_pct[0]
+def bluntness(sighting: Sighting) -> tuple[bool, float]:
+    """A sort key: certified dampings first, and then the narrowest."""
+    low, high = sighting.damping_range_pct or (-100, 100)
+    return sighting.damping_pct is None, high - low
 
 
-def _error_pct(sighting: Sighting) -> float:
-    return sighting.standard_error_pct or 0.0
+def _higher(peak: Peak | None, sightings: Sequence[Sighting]) -> Peak:
+    largest = max(sightings, key=present_size)
+    sizes = [each.loudest for each in sightings] + ([peak.loudest] if peak else [])
+    megawatts = [each.mw for each in sizes if each.mw is not None]
+    loudest = Size(max(each.mhz for each in sizes), max(megawatts, default=None))
+    if peak is None or present_size(largest) > present_size(peak.sighting):
+        return Peak(largest, loudest)
+    return Peak(peak.sighting, loudest)

@@ -1,39 +1,53 @@
 """Every swing that a record names, in one form, whether it is a mode, withheld or a notice."""
 
-from typing import Literal
+from collections.abc import Mapping, Sequence
+from typing import Literal, TypeVar, get_args
 
 from msgspec import Struct
 
-from swingwatch.record import SAME_MODE_HZ, Mode, Notice, Record, Source, Withheld
+from swingwatch.record import Claim, Mode, Notice, Record, Source, Withheld
+from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
 # From the mildest to the gravest.
 Kind = Literal[
     "oscillating", "ringdown", "poorly_damped", "sustained", "forced", "growing", "split"
 ]
-POORLY_DAMPED_BELOW_PCT = 3.0
-# A frequency read from 20 s without a model is this uncertain, and real swings wander.
-SAME_SWING_SHARE = 0.04
+GRAVITY: dict[Kind, int] = {kind: rank for rank, kind in enumerate(get_args(Kind))}
 STANDS_OUT = 10.0  # times the ambient level, which noise does not reach
+# These refusals describe the grid. Every other one means that the monitor could not see.
+GRID_REASONS = frozenset({"quiet", "disturbance_in_progress", "too_uncertain", "unmeasured_swing"})
+
+AnyKind = TypeVar("AnyKind", bound=str)
+
+
+class Size(Struct, frozen=True, array_like=True):
+    """Zero to peak."""
+
+    mhz: float
+    mw: float | None = None
+    over_ambient: float | None = None
 
 
 class Sighting(Struct, kw_only=True, omit_defaults=True):
+    listed_as: Literal["mode", "withheld", "notice"]
+    end: int
     kind: Kind
     frequency_hz: float
-    amplitude_mhz: float
-    amplitude_mw: float | None = None
-    confirmed_mhz: float  # the amplitude that liars cannot inflate
-    stands_out: bool = False  # from the noise: it is loud, or a model fits it
+    size: Size  # if it is confirmed, what liars cannot inflate
+    loudest: Size  # on any one area's word
+    stands_out: bool  # from the noise: it is loud, or a model fits it
     confirmed: bool = True  # more areas report it than may lie
     damping_pct: float | None = None  # only if certified
-    standard_error_pct: float | None = None
-    damping_range_pct: tuple[float, float] | None = None  # if not
-    areas: list[int] = []  # where it is largest, largest first
+    damping_range_pct: tuple[float, float] | None = None  # if certified, its interval
+    may_be_poorly_damped: bool = False
+    offset_mhz: float | None = None
+    areas: list[int] = []  # those that report it, largest first
     source_areas: list[int] = []
     source: Source | None = None
 
 
-def same_swing(one_hz: float, other_hz: float) -> bool:
-    return abs(one_hz - other_hz) <= max(SAME_MODE_HZ, SAME_SWING_SHARE * min(one_hz, other_hz))
+def is_blind(record: Record) -> bool:
+    return record.status != "estimate" and record.reason not in GRID_REASONS
 
 
 def is_confirmed(notice: Notice, record: Record) -> bool:
@@ -43,52 +57,87 @@ def is_confirmed(notice: Notice, record: Record) -> bool:
 
 
 def sightings_in(record: Record) -> list[Sighting]:
-    return [
-        *map(_of_mode, record.modes),
-        *map(_of_withheld, record.withheld),
-        *(_of_notice(notice, is_confirmed(notice, record)) for notice in record.notices),
-    ]
+    """The ambient series is minutes old on average, so it speaks of damping alone."""
+    end = record.window.end
+    modes = [_of_mode(each, end) for each in record.modes]
+    modes += [_of_withheld(each, record) for each in record.withheld]
+    if record.series == "window":
+        return modes + [_of_notice(each, record) for each in record.notices]
+    for each in modes:
+        is_low = each.damping_range_pct is not None and each.damping_range_pct[1] < WELL_DAMPED_PCT
+        each.kind = "poorly_damped" if is_low or each.may_be_poorly_damped else "oscillating"
+    return modes
 
 
-def _of_mode(mode: Mode) -> Sighting:
+def claims_in(notice: Notice, record: Record) -> list[Claim]:
+    """Each area's own figures. A split, or a record from before 0.4.0, has only the largest."""
+    if notice.claims:
+        return notice.claims
+    areas = notice.areas
+    if is_confirmed(notice, record):
+        areas = areas[:1] if notice.amplitude_mhz > (notice.confirmed_mhz or 0) > 0 else []
+    figures = notice.frequency_hz, notice.amplitude_mhz, notice.amplitude_mw, notice.over_ambient
+    return [Claim(area, *figures) for area in areas]
+
+
+def gravest(windows: Mapping[AnyKind, int], lasting: int, order: Sequence[AnyKind]) -> AnyKind:
+    """Of the kinds that applied in at least `lasting` windows, or else the commonest."""
+    commonest = max(windows, key=lambda kind: (windows[kind], order.index(kind)))
+    lasted = (kind for kind, count in windows.items() if count >= lasting)
+    return max([commonest, *lasted], key=order.index)
+
+
+def _of_mode(mode: Mode, end: int) -> Sighting:
     natural = mode.kind == "natural"
     return Sighting(
+        listed_as="mode",
+        stands_out=True,
+        end=end,
         kind=_kind_below(mode.damping_interval_pct[1], "ringdown") if natural else "forced",
         frequency_hz=mode.frequency_hz,
-        amplitude_mhz=mode.amplitude_mhz,
-        confirmed_mhz=mode.amplitude_mhz,
-        stands_out=True,
+        size=Size(mode.amplitude_mhz),
+        loudest=Size(mode.amplitude_mhz),
         damping_pct=mode.damping_pct if natural else None,
-        standard_error_pct=mode.standard_error_pct if natural else None,
+        damping_range_pct=mode.damping_interval_pct if natural else None,
         source_areas=mode.source_areas,
         source=mode.source,
     )
 
 
-def _of_withheld(mode: Withheld) -> Sighting:
+def _of_withheld(mode: Withheld, record: Record) -> Sighting:
+    """Beside certified modes, a withheld one is a detail. Alone, its range is all that is known."""
     backed = mode.damping_range_pct
     return Sighting(
+        listed_as="withheld",
+        end=record.window.end,
+        stands_out=backed is not None and backed[0] > 0 and not record.modes,
         kind=_kind_below(backed[1], "oscillating") if backed else "oscillating",
         frequency_hz=mode.frequency_hz,
-        amplitude_mhz=mode.amplitude_mhz or 0.0,
-        confirmed_mhz=mode.amplitude_mhz or 0.0,
+        size=Size(mode.amplitude_mhz or 0.0),
+        loudest=Size(mode.amplitude_mhz or 0.0),
         damping_range_pct=backed,
+        may_be_poorly_damped=mode.may_be_poorly_damped and bool(mode.span_s),  # 0.2.0 had no span
         source_areas=mode.source_areas,
         source=mode.source,
     )
 
 
-def _of_notice(notice: Notice, confirmed: bool) -> Sighting:
+def _of_notice(notice: Notice, record: Record) -> Sighting:
+    size = loudest = Size(notice.amplitude_mhz, notice.amplitude_mw, notice.over_ambient)
+    if notice.confirmed_mhz is not None:
+        size = Size(notice.confirmed_mhz, notice.confirmed_mw, notice.over_ambient)
     is_loud = (notice.over_ambient or STANDS_OUT) >= STANDS_OUT
     return Sighting(
+        listed_as="notice",
+        end=record.window.end,
         kind=notice.kind,
         frequency_hz=notice.frequency_hz,
-        amplitude_mhz=notice.amplitude_mhz,
-        amplitude_mw=notice.amplitude_mw,
-        confirmed_mhz=notice.confirmed_mhz or notice.amplitude_mhz,
-        stands_out=notice.kind == "split" or is_loud or notice.damping_range_pct is not None,
+        size=size,
+        loudest=loudest,
+        stands_out=is_loud or notice.damping_range_pct is not None,
+        confirmed=is_confirmed(notice, record),
         damping_range_pct=notice.damping_range_pct,
-        confirmed=confirmed,
+        offset_mhz=notice.offset_mhz,
         areas=notice.areas,
         source_areas=notice.source_areas,
         source=notice.source,
@@ -98,4 +147,4 @@ def _of_notice(notice: Notice, confirmed: bool) -> Sighting:
 def _kind_below(highest_pct: float, otherwise: Kind) -> Kind:
     if highest_pct < 0:
         return "growing"
-    return "poorly_damped" if highest_pct < POORLY_DAMPED_BELOW_PCT else otherwise
+    return "poorly_damped" if highest_pct < POORLY_DAMPED_PCT else otherwise

@@ -18,6 +18,7 @@ KIND_WORDS: dict[Kind, str] = {
     "growing": "Growing oscillation",
     "split": "Split grid",
 }
+CUT_SHORT = "or more, as the monitor then lost sight of the grid"
 ONE_WORD = "on one area's word"
 
 Names = Mapping[int, str]
@@ -36,8 +37,20 @@ def source_words(source_areas: Sequence[int], source: Source | None, names: Name
     """Empty if nobody is named."""
     if source is None:
         return area_names(source_areas, names)
-    detail = ", ".join(filter(None, (source.terminal, "" if source.corroborated else ONE_WORD)))
-    return area_names([source.area], names) + (f" ({detail})" if detail else "")
+    name = area_names([source.area], names)
+    # A terminal's name often begins with its station's, which is also the area's.
+    terminal = source.terminal.removeprefix(f"{name}/") if source.terminal != name else ""
+    detail = ", ".join(filter(None, (terminal, "" if source.corroborated else ONE_WORD)))
+    return name + (f" ({detail})" if detail else "")
+
+
+def source_reason(source_areas: Sequence[int], source: Source | None) -> str:
+    if not source_areas:
+        return "The evidence points to nobody. The loudest area is often not the source."
+    if source is None:
+        return "The swing's energy appears to enter the grid there."
+    backing = "Other areas back it." if source.corroborated else "It rests on one area's word."
+    return f"It supplies {source.margin:.3g} times the energy of the next area. {backing}"
 
 
 def moment(time_s: float) -> str:
@@ -48,6 +61,8 @@ def moment(time_s: float) -> str:
 
 def title_of(event: Event) -> str:
     doubt = "" if event.confirmed else ", unconfirmed"
+    if event.series == "ambient":
+        return f"Lightly damped ambient peak at {event.frequency_hz:.2f} Hz"
     return f"{KIND_WORDS[event.kind]} at {event.frequency_hz:.2f} Hz{doubt}"
 
 
@@ -62,6 +77,7 @@ def damping_words(event: Event) -> str:
 
 def describe_event(event: Event, names: Names) -> str:
     lasted = "still going" if event.end is None else f"for {event.end - event.start} s"
+    lasted += f" {CUT_SHORT}" if event.cut_short else ""
     parts = [f"{title_of(event)}, {lasted}", f"peak {size_words(event.peak_mhz, event.peak_mw)}"]
     if event.damping_pct is not None or event.damping_range_pct:
         parts.append(f"damping {damping_words(event)}")

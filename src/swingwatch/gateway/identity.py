@@ -6,7 +6,8 @@ from typing import Literal
 from msgspec import Struct
 
 from swingwatch.config import NamedMode
-from swingwatch.record import SAME_MODE_HZ, Mode
+from swingwatch.record import Mode
+from swingwatch.swing import same_swing
 
 MOVED_HZ = 0.012
 MOST_TRACKS = 32
@@ -43,13 +44,19 @@ class Tracks(Struct):
             (abs(mode.frequency_hz - fix.frequency_hz), fix.mode_id, index)
             for index, mode in enumerate(modes)
             for fix in fixes
-            if fix.kind == mode.kind and abs(mode.frequency_hz - fix.frequency_hz) <= SAME_MODE_HZ
+            if fix.kind == mode.kind and same_swing(mode.frequency_hz, fix.frequency_hz)
         )
         identities: list[int | None] = [None] * len(modes)
         for _, mode_id, index in pairs:
             if identities[index] is None and mode_id not in identities:
                 identities[index] = mode_id
         return identities
+
+    def nearest(self, kind: Kind, frequency_hz: float) -> int | None:
+        """The known mode that a swing at this frequency belongs to."""
+        fixes = (fixes[-1] for fixes in self.fixes.values())
+        near = [f for f in fixes if f.kind == kind and same_swing(f.frequency_hz, frequency_hz)]
+        return min(near, key=lambda f: abs(f.frequency_hz - frequency_hz)).mode_id if near else None
 
     def next_fix(self, modes: Sequence[Mode], end: int) -> Fix | None:
         """What these modes add: one that is new, or one that has drifted."""

@@ -7,8 +7,7 @@ from msgspec import Struct
 
 from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import is_confirmed
-from swingwatch.gateway.alarms.findings import is_partly_unseen
-from swingwatch.gateway.alarms.sizes import is_danger
+from swingwatch.gateway.alarms.rules import is_danger, is_partly_unseen
 from swingwatch.gateway.area_states import AreaStates
 from swingwatch.record import Mode, Record, Series, Window
 

@@ -1,99 +1,74 @@
 """A whole recording's records, told in a screenful."""
 
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
 from typing import TypeVar
 
-from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.estimator.certify.verdict import OwnEstimate
-from swingwatch.events import Event, EventFold
-from swingwatch.events.fold import in_order
-from swingwatch.events.sightings import same_swing
+from swingwatch.arrays import WINDOW_S
+from swingwatch.config import GatewaySettings
+from swingwatch.events import Event
+from swingwatch.events.tracker import in_order
 from swingwatch.events.words import area_names, describe_event, moment
+from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.gateway.alarms.judge import UnattendedAlarms
 from swingwatch.offline.pooled import PooledMode, PooledRecord
 from swingwatch.offline.trend import Trend, TrendLine
-from swingwatch.record import Record, Withheld
+from swingwatch.record import Record
 
-MOST_EVENTS, MOST_MODES, MOST_UNCERTIFIED = 10, 6, 4
+MOST_EVENTS, MOST_MODES, MOST_ALARMS = 10, 6, 5
 POOR_FIT_PCT = 50
 
 Item = TypeVar("Item")
 
 
-@dataclass
-class _Uncertified:
-    """A withheld mode, as the window with its narrowest range has it."""
-
-    mode: Withheld
-    end_s: int
-    own: OwnEstimate | None
-    windows: int = 1
-
-    def width_pct(self) -> float:
-        low, high = self.mode.damping_range_pct or (-100, 100)
-        return high - low
-
-
 class Story:
-    def __init__(self, names: Mapping[int, str]) -> None:
+    def __init__(self, names: Mapping[int, str], settings: GatewaySettings) -> None:
         self.trend = Trend()
-        self._names = names
-        self._fold, self._events = EventFold(), list[Event]()
-        self._outcomes, self._excluded, self._silent = (
-            Counter[str](),
-            Counter[int](),
-            Counter[int](),
-        )
-        self._uncertified: list[_Uncertified] = []
+        self.alarms: list[AlarmEvent] = []
+        self._names, self._gateway = names, UnattendedAlarms(settings, names)
+        self._outcomes = Counter[str]()
+        self._excluded, self._silent = Counter[int](), Counter[int]()
         self._ambient: Record | None = None
-        self._stirred: list[list[int]] = []  # the first and last end of each run of windows
+        self._disturbed_ends: list[int] = []
 
-    def add(self, record: Record, own_estimates: Sequence[OwnEstimate]) -> None:
+    def add(self, record: Record) -> None:
         self.trend.add(record)
-        self._events += self._fold.add(record)
+        self.alarms += self._gateway.add(record)
         if record.series == "ambient":
             self._ambient = record
             return
         self._outcomes[(record.reason or "certified").replace("_", " ")] += 1
         self._excluded.update(exclusion.area for exclusion in record.excluded)
         self._silent.update(record.silent)
-        if record.reason not in ("quiet", "too_few_areas"):
-            if not self._stirred or self._stirred[-1][1] < record.window.end - STEP_S:
-                self._stirred.append([record.window.end] * 2)
-            self._stirred[-1][1] = record.window.end
-        for mode in record.withheld:
-            own = (
-                each for each in own_estimates if same_swing(each.frequency_hz, mode.frequency_hz)
-            )
-            self._note(_Uncertified(mode, record.window.end, next(own, None)))
+        self._disturbed_ends += [record.window.end] * (
+            record.reason not in ("quiet", "too_few_areas")
+        )
 
     def events(self) -> list[Event]:
-        return sorted(self._events + self._fold.unsettled(no_more_records=True), key=in_order)
+        unsettled = self._gateway.judge.evidence.tracker.unsettled(no_more_records=True)
+        return sorted(self._gateway.final_events + unsettled, key=in_order)
 
     def lines(self) -> list[str]:
-        outcomes = ", ".join(
-            f"{count} {outcome}" for outcome, count in self._outcomes.most_common()
-        )
+        outcomes = ", ".join(f"{count} {word}" for word, count in self._outcomes.most_common())
         certified = [line for line in self.trend.lines if line.series == "window"]
-        uncertified = [
-            each
-            for each in self._uncertified
-            if not any(same_swing(each.mode.frequency_hz, line.hz) for line in certified)
-        ]
+        certified.sort(key=lambda line: line.hz)
         events = _most(self.events(), MOST_EVENTS, lambda event: event.peak_mhz)
-        certified = _most(
-            sorted(certified, key=lambda x: x.hz), MOST_MODES, lambda x: len(x.points)
-        )
-        uncertified.sort(key=lambda each: each.mode.frequency_hz)
-        uncertified = _most(uncertified, MOST_UNCERTIFIED, lambda each: each.windows)
-        more = len(self.events()) - len(events)
+        smaller = len(self.events()) - len(events)
+        # Each alarm, as it stood when it last rose.
+        rises = {
+            each.alarm.id: each for each in self.alarms if each.event in ("raised", "escalated")
+        }
+        alarms = _most(list(rises.values()), MOST_ALARMS, lambda each: each.alarm.rank)
         sections = {
+            "Alarms": [*map(describe_alarm, alarms)]
+            + [f"and {len(rises) - len(alarms)} more: --alarms lists all"]
+            * (len(rises) > len(alarms)),
             "Events": [describe_event(event, self._names) for event in events]
-            + [f"and {more} smaller ones: --events lists all"] * bool(more)
+            + [f"and {smaller} smaller ones: --events lists all"] * bool(smaller)
             or [self._no_event()],
-            "Certified modes, each at its sharpest": list(map(_certified, certified)),
-            "Seen, but not certified": list(map(_withheld, uncertified)),
+            "Each mode's most precise estimate": [
+                _certified(line) for line in _most(certified, MOST_MODES, lambda x: len(x.points))
+            ],
             "Ambient modes": _ambient(self._ambient) if self._ambient else [],
             "Areas": self._troubles("excluded", self._excluded)
             + self._troubles("silent", self._silent),
@@ -104,25 +79,19 @@ class Story:
         return [*lines, "", "--windows lists each window. --pooled fits all the signals together."]
 
     def _no_event(self) -> str:
-        if not self._stirred:
+        if not (ends := self._disturbed_ends):
             return "None."
-        first_s, last_s = max(self._stirred, key=lambda run: run[1] - run[0])
-        longest = f"{moment(first_s)} to {moment(last_s)}"
-        return f"None named, but not all was quiet: longest from {longest}."
-
-    def _note(self, new: _Uncertified) -> None:
-        for place, known in enumerate(self._uncertified):
-            if same_swing(known.mode.frequency_hz, new.mode.frequency_hz):
-                self._uncertified[place] = min(known, new, key=_Uncertified.width_pct)
-                self._uncertified[place].windows = known.windows + 1
-                return
-        self._uncertified.append(new)
+        return f"None named, but not all was quiet from {moment(ends[0])} to {moment(ends[-1])}."
 
     def _troubles(self, what: str, windows: Counter[int]) -> list[str]:
         if not windows:
             return []
         areas, counts = zip(*windows.most_common(), strict=True)
         return [f"{what} in up to {_windows(counts[0])}: {area_names(areas, self._names)}"]
+
+
+def describe_alarm(change: AlarmEvent) -> str:
+    return f"{moment(change.at)}  {change.alarm.level} {change.event}: {change.alarm.text}"
 
 
 def pooled_lines(record: PooledRecord) -> list[str]:
@@ -172,16 +141,6 @@ def _certified(line: TrendLine) -> str:
     )
 
 
-def _withheld(seen: _Uncertified) -> str:
-    mode = seen.mode
-    parts = [f"{mode.reason.replace('_', ' ')} in {_windows(seen.windows)}"]
-    if backed := mode.damping_range_pct:
-        parts.append(f"{backed[0]:.1f} to {backed[1]:.1f}% at {moment(seen.end_s)}")
-    if seen.own:
-        parts.append(f"the areas' own median is {seen.own.damping_pct:.1f}%")
-    return f"{mode.frequency_hz:.2f} Hz  {'; '.join(parts)}"
-
-
 def _ambient(record: Record) -> list[str]:
     found = [
         f"{mode.frequency_hz:.3f} Hz {mode.damping_pct:.1f}% ({{:.1f}} to {{:.1f}})".format(
@@ -189,5 +148,11 @@ def _ambient(record: Record) -> list[str]:
         )
         for mode in record.modes
     ]
+    doubted = [
+        f"{mode.frequency_hz:.3f} Hz {{:.1f}} to {{:.1f}}%".format(*mode.damping_range_pct)
+        for mode in record.withheld
+        if mode.may_be_poorly_damped and mode.damping_range_pct
+    ]
     minutes = (record.window.end - record.window.start) / 60
-    return [f"over the last {minutes:.0f} min: {', '.join(found) or 'none is sharp enough'}"]
+    lines = [f"over the last {minutes:.0f} min: {', '.join(found) or 'none is sharp enough'}"]
+    return lines + [f"may be poorly damped: {', '.join(doubted)}"] * bool(doubted)

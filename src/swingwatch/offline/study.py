@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from swingwatch.arrays import WINDOW_S
-from swingwatch.config import default_hostile_budget
+from swingwatch.config import GatewaySettings, default_hostile_budget, load_toml
 from swingwatch.errors import UserError
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.offline import analysis
@@ -36,6 +36,7 @@ class Options(Hints):
 
     area_map: FileName | Mapping[Any, Any] | None = None
     lines: FileName | None = None
+    settings: FileName | None = None
     without: str | Iterable[str | int] = ()
     max_hostile: int | None = None
     from_: Time | None = None
@@ -57,7 +58,7 @@ class Study:
         self.roster = _roster(self.recording, options.without)
         self.hostile_budget = _hostile_budget(options.max_hostile, len(self.recording.area_ids))
         self._lines = read_lines(Path(options.lines), self.recording) if options.lines else {}
-        self.story = Story(self.recording.area_names)
+        self.story = Story(self.recording.area_names, _alarm_settings(options.settings))
 
     def plan(self) -> list[analysis.Job]:
         recording = self.recording
@@ -81,7 +82,7 @@ class Study:
             recording, jobs, self.roster, self.hostile_budget, processes, self._lines
         )
         for job, verdict in solved:
-            self.story.add(record := verdict.as_record(job.window), verdict.own_estimates)
+            self.story.add(record := verdict.as_record(job.window))
             yield record, verdict
         if self._picture:
             from swingwatch.offline.plot import draw  # matplotlib takes half a second to import
@@ -108,10 +109,11 @@ class Fields(dict[str, Any]):
 
 @dataclass(frozen=True)
 class Analysis:
-    """`records` and `events` are what `--json` prints. Printing it gives the text output."""
+    """`records`, `events` and `alarms` are what `--json` prints. Printing it gives the text."""
 
     records: list[Fields] = field(repr=False)
     events: list[Fields]
+    alarms: list[Fields]
     areas: dict[int, str] = field(repr=False)  # names, by id
     text: str = field(repr=False)
 
@@ -136,6 +138,7 @@ def analyze(*recordings: Any, **options: Any) -> Analysis:
     return Analysis(
         [json.loads(record, object_hook=Fields) for record in encoded],
         json.loads(msgspec.json.encode(study.story.events()), object_hook=Fields),
+        json.loads(msgspec.json.encode(study.story.alarms), object_hook=Fields),
         study.recording.area_names,
         "\n".join([*study.recording.describe(), "", *lines]),
     )
@@ -159,6 +162,16 @@ def _read(given: Iterable[Any], options: Options) -> Recording:
         raise UserError("give either files or samples")
     sources = read_files(paths, options) if paths else (read_samples(one, options) for one in each)
     return Recording(sources, area_map, longest_s=MAX_SPAN_S)
+
+
+class _Description(msgspec.Struct):
+    """Any other table of a cluster's description is ignored."""
+
+    gateway: GatewaySettings
+
+
+def _alarm_settings(path: FileName | None) -> GatewaySettings:
+    return load_toml(Path(path), _Description).gateway if path else GatewaySettings()
 
 
 def _seconds(option: str, time: Time | None, zone: str | None) -> float | None:

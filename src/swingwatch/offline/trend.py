@@ -3,7 +3,8 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from swingwatch.record import SAME_MODE_HZ, Record, Series, Window
+from swingwatch.gateway.identity import Tracks
+from swingwatch.record import Record, Series, Window
 
 
 class TrendPoint(NamedTuple):
@@ -29,37 +30,33 @@ class TrendLine:
 
 class Trend:
     def __init__(self) -> None:
-        self.lines: list[TrendLine] = []
+        self._tracks = Tracks()
+        self._lines: dict[tuple[int | None, Series], TrendLine] = {}
         self.refused: list[Window] = []
         self.clearest: Record | None = None  # the window with the largest certified swing
 
+    @property
+    def lines(self) -> list[TrendLine]:
+        return list(self._lines.values())
+
     def add(self, record: Record) -> None:
-        for mode in record.modes:
-            point = TrendPoint(
-                record.window.end, mode.frequency_hz, mode.damping_pct, *mode.damping_interval_pct
+        """Modes keep their identities as they do in a gateway."""
+        end, series = record.window.end, record.series
+        while fix := self._tracks.next_fix(record.modes, end):
+            self._tracks.apply(fix)
+        for mode, mode_id in zip(
+            record.modes, self._tracks.identify(record.modes, end), strict=True
+        ):
+            point = TrendPoint(end, mode.frequency_hz, mode.damping_pct, *mode.damping_interval_pct)
+            self._lines.setdefault((mode_id, series), TrendLine(series, mode.kind)).points.append(
+                point
             )
-            self._line_for(record.series, mode.kind, point).points.append(point)
         if record.series != "window":
             return
         if not record.modes:
             self.refused.append(record.window)
         elif self.clearest is None or _swing_mhz(record) > _swing_mhz(self.clearest):
             self.clearest = record
-
-    def _line_for(self, series: Series, kind: str, point: TrendPoint) -> TrendLine:
-        def distance_hz(line: TrendLine) -> float:
-            return abs(line.hz - point.frequency_hz)
-
-        near = [
-            line
-            for line in self.lines
-            if (line.series, line.kind) == (series, kind)
-            and line.points[-1].end_s < point.end_s
-            and distance_hz(line) < SAME_MODE_HZ
-        ]
-        if not near:
-            self.lines.append(TrendLine(series, kind))
-        return min(near, key=distance_hz, default=self.lines[-1])
 
 
 def _swing_mhz(record: Record) -> float:

@@ -1,57 +1,52 @@
-"""An alarm, and what can happen to it. docs/console.md describes each kind."""
+"""An alarm, and what can happen to it. rules.py says when."""
 
-from enum import IntEnum
-from typing import Literal, cast, get_args
+from collections.abc import Container
+from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import asdict, replace
 
-from swingwatch.record import Source
+from swingwatch.gateway.alarms.rules import RULES, Kind, Level, LevelName
+from swingwatch.record import Series, Source
 
-# A swing has one alarm, whose kind follows what is known of it. From the mildest to the gravest.
-SwingKind = Literal[
-    "uncertified",  # only in alarms that 0.2.0 stored
-    "withheld",
-    "poorly_damped",
-    "low_damping",
-    "sustained",
-    "forced",
-    "growing",
-]
-Kind = Literal[SwingKind, "split", "unconfirmed", "areas_excluded", "unseen", "blind", "no_records"]
-LevelName = Literal["advisory", "alert", "emergency"]
 Happening = Literal[
     "raised", "escalated", "updated", "eased", "cleared", "lapsed", "shelved", "acknowledged"
 ]
-SWING_KINDS: tuple[Kind, ...] = get_args(SwingKind)
 
 
-class Level(IntEnum):
-    NONE = 0
-    ADVISORY = 1
-    ALERT = 2
-    EMERGENCY = 3
+class Statement(Struct, kw_only=True):
+    """What an alarm says."""
 
-    @property
-    def word(self) -> LevelName:
-        return cast(LevelName, self.name.lower())
-
-
-class Alarm(Struct, kw_only=True):
-    id: str
     kind: Kind
-    level: LevelName
+    title: str = ""
+    runbook: str = ""  # the heading in docs/runbook.md, as an anchor
     text: str
+    event: str | None = None  # the id of its swing
+    series: Series = "window"
+    seen_at: int | None = None  # the end of the window that its figures are from
     frequency_hz: float | None = None
     amplitude_mhz: float | None = None
     amplitude_mw: float | None = None
+    damping_pct: float | None = None
+    damping_range_pct: tuple[float, float] | None = None
     areas: list[int] = []
     source_areas: list[int] = []
     source: Source | None = None
+
+    def __post_init__(self) -> None:
+        self.title, self.runbook = RULES[self.kind].title, RULES[self.kind].runbook
+
+
+class Alarm(Statement, kw_only=True):
+    id: str
+    level: LevelName
     gateway: str | None = None  # the one that has no records, for that kind
     raised_at: float
     changed_at: float
     age_s: float | None = None  # of the window behind the last change, if it came late
     escalations: int = 0  # an acknowledgement names the count that the operator saw
+    sources_named: list[int] = []  # so far: another must be acknowledged again
+    area_levels: dict[int, LevelName] = {}  # if unconfirmed, what each area's own word has reached
     ended_at: float | None = None
     acknowledged_at: float | None = None
     acknowledged_by: str | None = None
@@ -64,6 +59,9 @@ class Alarm(Struct, kw_only=True):
     def confirmed(self) -> bool:
         return self.kind != "unconfirmed"
 
+    def saying(self, statement: Statement) -> "Alarm":
+        return replace(self, **asdict(statement))
+
 
 class AlarmEvent(Struct, kw_only=True, tag="alarm"):
     id: str  # the same in every delivery
@@ -75,6 +73,38 @@ class AlarmEvent(Struct, kw_only=True, tag="alarm"):
 def alarm_event(event: Happening, at: float, alarm: Alarm) -> AlarmEvent:
     stage = f".{alarm.escalations}" if alarm.escalations else ""
     return AlarmEvent(id=f"{alarm.id}.{event}.{at:.0f}{stage}", event=event, at=at, alarm=alarm)
+
+
+def raised(statement: Statement, level: Level, at: int, taken_ids: Container[str]) -> AlarmEvent:
+    hz = statement.frequency_hz
+    alarm_id = f"{statement.kind}-{at}" + ("" if hz is None else f"-{hz * 1000:.0f}")
+    while alarm_id in taken_ids:
+        alarm_id += "+"
+    alarm = Alarm(id=alarm_id, level=level.word, raised_at=at, changed_at=at, **asdict(statement))
+    return restated("raised", alarm, statement, level, at)
+
+
+def restated(
+    event: Happening, alarm: Alarm, statement: Statement, level: Level, at: int
+) -> AlarmEvent:
+    """An alarm that escalates must be acknowledged again."""
+    alarm = replace(alarm.saying(statement), level=level.word, changed_at=at, age_s=None)
+    if alarm.confirmed:
+        alarm.area_levels = {}
+        alarm.sources_named = list(dict.fromkeys(alarm.sources_named + alarm.source_areas[:1]))
+    if event == "escalated":
+        alarm.escalations += 1
+        alarm.acknowledged_at = alarm.acknowledged_by = None
+    return alarm_event(event, at, alarm)
+
+
+def ended(event: Happening, alarm: Alarm, at: int) -> AlarmEvent:
+    return alarm_event(event, at, replace(alarm, changed_at=at, ended_at=at))
+
+
+def upgraded(stored: bytes) -> bytes:
+    """0.2.0 stored a large growing or sustained swing as the kind `uncertified`."""
+    return stored.replace(b'"kind":"uncertified"', b'"kind":"sustained"')
 
 
 def most_pressing_first(alarm: Alarm) -> tuple[bool, bool, int, bool, float]:

@@ -3,11 +3,15 @@
 import msgspec
 from msgspec import Struct
 
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent
+from swingwatch.config import GatewaySettings
+from swingwatch.events.sightings import Size
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement
+from swingwatch.gateway.alarms.rules import is_large, settings_at
 from swingwatch.gateway.identity import Fix, Tracks
 
 MOST_ENDED = 100
 MOST_UNDELIVERED = 200
+MOST_SHELVED_BANDS = 50
 
 
 class Delivered(Struct, tag="delivered"):
@@ -29,7 +33,17 @@ class Shelved(Struct, kw_only=True):
     by: str
 
 
-Change = AlarmEvent | Delivered | Fix | Shelving
+class ShelvedBand(Struct, kw_only=True, tag="band"):
+    """Before `until`, only a large swing raises an alarm at these frequencies."""
+
+    from_hz: float
+    to_hz: float
+    at: float
+    until: float
+    by: str
+
+
+Change = AlarmEvent | Delivered | Fix | Shelving | ShelvedBand
 
 
 class Owed(Struct):
@@ -44,6 +58,7 @@ class Book(Struct):
     owed: dict[str, Owed] = {}
     tracks: Tracks = msgspec.field(default_factory=Tracks)
     shelved: dict[int, Shelved] = {}
+    bands: list[ShelvedBand] = []
     judged_sequence: int = 0  # the newest record that led to a change
 
     def active(self) -> list[Alarm]:
@@ -51,6 +66,17 @@ class Book(Struct):
 
     def shelved_at(self, time_s: float) -> dict[int, Shelved]:
         return {area: each for area, each in self.shelved.items() if time_s < each.until}
+
+    def bands_at(self, time_s: float) -> list[ShelvedBand]:
+        return [band for band in self.bands if time_s < band.until]
+
+    def shelves(self, said: Statement, time_s: float, settings: GatewaySettings) -> bool:
+        """Whether a shelved band silences that alarm."""
+        hz, size = said.frequency_hz, Size(said.amplitude_mhz or 0.0, said.amplitude_mw)
+        if hz is None or said.kind == "split":
+            return False
+        is_inside = any(band.from_hz <= hz < band.to_hz for band in self.bands_at(time_s))
+        return is_inside and not is_large(size, settings_at(hz, settings))
 
     def apply(self, change: Change) -> None:
         if isinstance(change, Fix):
@@ -61,6 +87,11 @@ class Book(Struct):
             for area in change.areas:
                 self.shelved[area] = Shelved(area=area, until=change.until, by=change.by)
             self.shelved = self.shelved_at(change.at)
+        elif isinstance(change, ShelvedBand):
+            edges = change.from_hz, change.to_hz
+            self.bands = [band for band in self.bands if (band.from_hz, band.to_hz) != edges]
+            self.bands.append(change)
+            self.bands = self.bands_at(change.at)[-MOST_SHELVED_BANDS:]
         else:
             self._keep(change)
 

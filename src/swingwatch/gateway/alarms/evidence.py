@@ -1,67 +1,150 @@
-"""The findings of recent windows: each window's standing version, in the order of the windows."""
+"""The findings of recent records: each window's standing version, in the order of the windows."""
 
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
+from itertools import takewhile
 from typing import NamedTuple
 
-from swingwatch.arrays import WINDOW_S
-from swingwatch.events.sightings import same_swing
-from swingwatch.gateway.alarms.alarm import SWING_KINDS, Alarm, Kind
-from swingwatch.gateway.alarms.findings import Finding
-from swingwatch.record import Series, Window
+from swingwatch.config import GatewaySettings
+from swingwatch.events import Event, Tracker
+from swingwatch.events.sightings import Sighting, Size, claims_in, is_blind, sightings_in
+from swingwatch.events.tracker import Swing
+from swingwatch.gateway.alarms import rules
+from swingwatch.gateway.alarms.rules import RULES, UNCONFIRMED_HOLD_S, Kind, Level, settings_at
+from swingwatch.record import Record, Series, Window
 
 REMEMBERED_RECORDS = 1200
+MAIN_MODE_SHARE = 0.75  # of the loudest ambient mode's amplitude
 
 
-class Assessment(NamedTuple):
+class Finding(NamedTuple):
+    kind: Kind
+    raises: Level  # enough to raise an alarm of this level
+    holds: Level  # enough to keep one up
+    windows: int
+    sighting: Sighting
+    swing: Swing | None = None
+    mode_name: str = ""
+
+
+class Look(NamedTuple):
+    """What one record showed."""
+
     series: Series
     window: Window
     version: int
-    findings: list[Finding]
+    hostile_budget: int
+    findings: list[Finding]  # confirmed
+    claims: dict[int, list[Finding]]  # each area's own word
+    trouble: Kind | None  # of the monitor
+    reason: str | None
     sees_grid: bool  # whatever swings is named
-    is_quiet: bool
-    tests_areas: bool  # an area that is not excluded has passed
-    silent: Sequence[int]
-
-    def about(self, kind: Kind, frequency_hz: float | None) -> list[Finding]:
-        """For a swing, all that is found at its frequency, of whichever kind."""
-        return [each for each in self.findings if same_subject(kind, frequency_hz, each)]
-
-
-def same_subject(kind: Kind, frequency_hz: float | None, other: Finding) -> bool:
-    if kind in SWING_KINDS and other.kind in SWING_KINDS:
-        return same_swing(frequency_hz or 0.0, other.frequency_hz or 0.0)
-    return kind == other.kind
-
-
-def is_beside(alarm: Alarm, finding: Finding) -> bool:
-    """Without a model, one window cannot tell that finding from the alarm's confirmed swing."""
-    alarm_hz, found_hz = alarm.frequency_hz or 0.0, finding.frequency_hz or 0.0
-    is_near = abs(alarm_hz - found_hz) <= 1 / WINDOW_S or same_swing(alarm_hz, found_hz)
-    return alarm.kind in SWING_KINDS and is_near
+    areas: int
+    silent: frozenset[int]
+    excluded: list[int] | None  # None if it tested nobody
 
 
 class Evidence:
-    def __init__(self) -> None:
-        self._assessments: list[Assessment] = []  # oldest first
+    def __init__(self, settings: GatewaySettings) -> None:
+        self.tracker = Tracker()
+        self._settings = settings
+        self._looks: list[Look] = []  # oldest first
+        self.last_added: Look | None = None
 
-    def add(self, new: Assessment) -> bool:
-        """False if a higher version of that window stands."""
-        at = bisect_left(self._assessments, _place(new), key=_place)
-        standing = [old for old in self._assessments[at : at + 1] if _place(old) == _place(new)]
-        if any(old.version >= new.version for old in standing):
-            return False
-        self._assessments[at : at + len(standing)] = [new]
-        del self._assessments[:-REMEMBERED_RECORDS]
-        return True
+    def add(self, record: Record, mode_names: Sequence[str]) -> list[Event]:
+        """Returns the events that no later record can change."""
+        place = record.window.end, record.series
+        at = bisect_left(self._looks, place, key=_place)
+        standing = [old for old in self._looks[at : at + 1] if _place(old) == place]
+        if any(old.version >= record.version for old in standing):
+            return []
+        final = self.tracker.add(record)
+        self.last_added = self._look(record, mode_names)
+        self._looks[at : at + len(standing)] = [self.last_added]
+        del self._looks[:-REMEMBERED_RECORDS]
+        for old in self._looks[-2 * UNCONFIRMED_HOLD_S : -UNCONFIRMED_HOLD_S]:
+            old.claims.clear()  # liars can make hundreds in each window
+        return final
 
     @property
-    def newest_end(self) -> int:
-        return self._assessments[-1].window.end
+    def now(self) -> int:
+        return self._looks[-1].window.end if self._looks else 0
 
-    def newest_first(self) -> Iterator[Assessment]:
-        return reversed(self._assessments)
+    def newest_first(self, series: Series | None = None) -> Iterator[Look]:
+        return (each for each in reversed(self._looks) if series in (None, each.series))
+
+    def windows(self, within_s: int) -> list[Look]:
+        """The newest first."""
+        since = self.now - within_s
+        return list(takewhile(lambda each: each.window.end > since, self.newest_first("window")))
+
+    def _look(self, record: Record, mode_names: Sequence[str]) -> Look:
+        is_window = record.series == "window"
+        trouble: Kind | None = None
+        if is_window and is_blind(record):
+            trouble = "overloaded" if record.reason == "overloaded" else "blind"
+        elif is_window and rules.is_partly_unseen(record, self._settings):
+            trouble = "unseen"
+        excluded = [exclusion.area for exclusion in record.excluded]
+        return Look(
+            series=record.series,
+            window=record.window,
+            version=record.version,
+            hostile_budget=record.hostile_budget,
+            findings=list(self._findings(record, mode_names)),
+            claims=self._claims(record) if is_window else {},
+            trouble=trouble,
+            reason=record.reason,
+            sees_grid=is_window and not is_blind(record),
+            areas=len(record.contributing) + len(excluded) + len(record.silent),
+            silent=frozenset(record.silent),
+            excluded=excluded if excluded or record.status == "estimate" else None,
+        )
+
+    def _findings(self, record: Record, mode_names: Sequence[str]) -> Iterator[Finding]:
+        names = dict(zip((mode.frequency_hz for mode in record.modes), mode_names, strict=False))
+        sightings = [each for each in sightings_in(record) if each.confirmed]
+        loudest_mhz = max((each.size.mhz for each in sightings), default=0.0)
+        for each in sightings:
+            settings = settings_at(each.frequency_hz, self._settings)
+            if record.series == "window":
+                grade = rules.grade_in_window(each, settings)
+            else:
+                is_named = settings is not self._settings
+                is_main = is_named or each.size.mhz >= MAIN_MODE_SHARE * loudest_mhz
+                grade = rules.grade_in_ambient(each, is_main, settings)
+            if grade is not None:
+                swing = self.tracker.swing_of(each)
+                yield Finding(*grade, each, swing, names.get(each.frequency_hz, ""))
+
+    def _claims(self, record: Record) -> dict[int, list[Finding]]:
+        """An area's own word is one level below what it would be if confirmed."""
+        claims: dict[int, list[Finding]] = {}
+        for notice in record.notices:
+            if (kind := notice.kind) == "oscillating":
+                continue
+            for claim in claims_in(notice, record):
+                hz = claim.frequency_hz
+                size = Size(claim.amplitude_mhz, claim.amplitude_mw, claim.over_ambient)
+                settings = settings_at(hz, self._settings)
+                if level := rules.level_by_size(kind, size, settings):
+                    own = Sighting(
+                        listed_as="notice",
+                        end=record.window.end,
+                        kind=kind,
+                        frequency_hz=hz,
+                        size=size,
+                        loudest=size,
+                        confirmed=False,
+                        stands_out=True,
+                        offset_mhz=notice.offset_mhz,
+                        areas=[claim.area],
+                    )
+                    lower = Level(level - 1)
+                    found = Finding(kind, lower, lower, RULES["unconfirmed"].windows, own)
+                    claims.setdefault(claim.area, []).append(found)
+        return claims
 
 
-def _place(assessment: Assessment) -> tuple[int, Series]:
-    return assessment.window.end, assessment.series
+def _place(look: Look) -> tuple[int, Series]:
+    return look.window.end, look.series

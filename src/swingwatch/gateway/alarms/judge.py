@@ -7,66 +7,222 @@ from itertools import chain
 from msgspec.structs import replace
 
 from swingwatch.config import GatewaySettings
-from swingwatch.events.words import Names
-from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.events import Event
+from swingwatch.events.words import Names, area_names
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
 from swingwatch.gateway.alarms.book import Book
-from swingwatch.gateway.alarms.evidence import Assessment, Evidence
-from swingwatch.gateway.alarms.falls import falls
-from swingwatch.gateway.alarms.findings import Examiner, is_blind
-from swingwatch.gateway.alarms.minority import Minority
-from swingwatch.gateway.alarms.rises import rises
+from swingwatch.gateway.alarms.conditions import Condition, Conditions, is_beside
+from swingwatch.gateway.alarms.evidence import Evidence, Look
+from swingwatch.gateway.alarms.minority import Minority, covers
+from swingwatch.gateway.alarms.rules import (
+    HOLD_S,
+    LAPSE_WINDOWS,
+    RECORDS_TO_CLEAR,
+    SWING_KINDS,
+    Level,
+)
 from swingwatch.record import Record
+from swingwatch.swing import SAME_SWING_HZ, same_swing
+
+RESTATE_EVERY_S = 6
+UNRESOLVED = "withheld", "poorly_damped", "sustained"  # placed too roughly to alarm beside an alarm
+NEWS_FACTOR = 2  # an alarm is restated when its swing has grown this much
 
 
 class Judge:
     def __init__(self, settings: GatewaySettings, area_names: Names) -> None:
-        self._examiner = Examiner(settings, area_names)
-        self._evidence, self._minority = Evidence(), Minority(area_names)
-        self._seen: Assessment | None = None
+        self.evidence = Evidence(settings)
+        self._settings, self._names = settings, area_names
+        self._conditions = Conditions(self.evidence, area_names)
+        self._minority = Minority(self.evidence, settings, area_names)
+        self._current: list[Condition] | None = None
         self._age_s: float | None = None
 
-    def see(self, record: Record, mode_names: Sequence[str], age_s: float | None = None) -> None:
-        """`age_s` is the time since the window's end, for a record that came late."""
-        is_window = record.series == "window"
-        assessment = Assessment(
-            series=record.series,
-            window=record.window,
-            version=record.version,
-            findings=self._examiner.confirmed(record, mode_names),
-            sees_grid=is_window and not is_blind(record),
-            is_quiet=is_window and record.reason == "quiet",
-            tests_areas=is_window and record.status == "estimate",
-            silent=record.silent if is_window and not is_blind(record) else (),
-        )
-        self._seen, self._age_s = assessment if self._evidence.add(assessment) else None, age_s
-        if self._seen and (assessment.sees_grid or record.notices):
-            self._minority.add(record.window.end, self._examiner.unconfirmed(record))
+    def see(
+        self, record: Record, mode_names: Sequence[str], age_s: float | None = None
+    ) -> list[Event]:
+        """`age_s` is the time since the window's end, for a record that came late. Returns the
+        events that no later record can change."""
+        self._current, self._age_s = None, age_s
+        return self.evidence.add(record, mode_names)
 
     def next_event(self, book: Book) -> AlarmEvent | None:
         """A change that the last record calls for, the confirmed first. Apply it and ask again."""
-        if self._seen is None:
+        if (seen := self.evidence.last_added) is None:
             return None
-        evidence = self._evidence
-        if rise := next(rises(evidence, self._seen, book), None):
-            return self._with_age(rise)
-        others = chain(falls(evidence, book), self._minority.changes(book, evidence.newest_end))
-        other = next(others, None)
-        return self._with_age(other) if other and other.event in ("raised", "escalated") else other
+        event = next(chain(self._changes(book), self._minority.changes(book, seen)), None)
+        is_news = event is not None and event.event in ("raised", "escalated")
+        if event and is_news and self._age_s is not None and event.alarm.kind != "blind":
+            text = f"Known {self._age_s:.0f} s late. {event.alarm.text}"
+            event.alarm = replace(event.alarm, text=text, age_s=round(self._age_s, 1))
+        return event
 
-    def _with_age(self, event: AlarmEvent) -> AlarmEvent:
-        if self._age_s is None or event.alarm.kind == "blind":
-            return event
-        text = f"Known {self._age_s:.0f} s late. {event.alarm.text}"
-        return replace(event, alarm=replace(event.alarm, text=text, age_s=round(self._age_s, 1)))
+    def statements(self, book: Book) -> dict[str, Statement]:
+        """What the alarms that are up would say now, by id. The log has only what is news."""
+        said = {alarm.id: now.statement for alarm, now in self._paired(book) if alarm and now}
+        for alarm in book.active():
+            if not alarm.confirmed and (own := self._minority.current(alarm, alarm.areas)):
+                said[alarm.id] = own
+        return said
+
+    def _changes(self, book: Book) -> Iterator[AlarmEvent]:
+        now = self.evidence.now
+        for alarm, condition in self._paired(book):
+            if alarm is not None:
+                if event := self._change(alarm, condition, book):
+                    yield event
+            elif condition is not None and condition.raises:
+                level, _, said = condition
+                minor = (each for each in book.active() if not each.confirmed)
+                if early := next((a for a in minor if covers(said, level, a, a.rank)), None):
+                    yield restated("escalated", early, said, level, now)
+                elif said.kind not in UNRESOLVED or not any(
+                    a.rank >= level and is_beside(a, said) for a in book.active()
+                ):
+                    yield raised(said, level, now, book.alarms)
+
+    def _paired(self, book: Book) -> list[tuple[Alarm | None, Condition | None]]:
+        """Each confirmed alarm with all that bears on it, and then the other conditions."""
+        if self._current is None:
+            self._current = sorted(self._conditions.current(), key=_pressure, reverse=True)
+        alarms = [a for a in book.active() if a.confirmed and a.kind != "no_records"]
+        own: dict[str, list[Condition]] = {alarm.id: [] for alarm in alarms}
+        others = []
+        for each in (c for c in self._current if not self._is_shelved(c.statement, book)):
+            hz = each.statement.frequency_hz or 0.0
+            about = (alarm for alarm in alarms if _same_subject(alarm, each.statement))
+            if alarm := min(about, key=lambda a: abs((a.frequency_hz or 0) - hz), default=None):
+                own[alarm.id].append(each)
+            else:
+                others.append(each)
+        paired: list[tuple[Alarm | None, Condition | None]] = []
+        for alarm in alarms:
+            if alarm.kind in SWING_KINDS:
+                own[alarm.id] += filter(
+                    None, self._conditions.of_damping(alarm.frequency_hz or 0)[:1]
+                )
+            paired.append((alarm, _joined(own[alarm.id], alarm.rank)))
+        return paired + [(None, each) for each in others]
+
+    def _is_shelved(self, said: Statement, book: Book) -> bool:
+        return book.shelves(said, self.evidence.now, self._settings)
+
+    def _change(self, alarm: Alarm, condition: Condition | None, book: Book) -> AlarmEvent | None:
+        now = self.evidence.now
+        if self._is_shelved(condition.statement if condition else alarm, book):
+            return ended("shelved", alarm, now)
+        if condition is None:
+            return self._end(alarm) if now - alarm.raised_at >= HOLD_S else None
+        raises, holds, said = condition
+        is_fresh = now - (said.seen_at or now) < RESTATE_EVERY_S or said.kind == "low_damping"
+        if raises > alarm.rank or (raises and is_fresh and _is_new_danger(said, alarm)):
+            return restated("escalated", alarm, said, max(raises, alarm.rank), now)
+        if now - alarm.changed_at < RESTATE_EVERY_S or not (is_fresh or alarm.source_areas):
+            return None
+        if holds < alarm.rank:
+            return restated("eased", alarm, said, holds, now)
+        return restated("updated", alarm, said, alarm.rank, now) if _is_news(said, alarm) else None
+
+    def _end(self, alarm: Alarm) -> AlarmEvent | None:
+        """Nothing bears it out any more, but silence is no all clear."""
+        now, hz = self.evidence.now, alarm.frequency_hz or 0.0
+        since: list[Look] = []  # its last finding
+        witnesses: set[int] = set()
+        for look in self.evidence.newest_first("window"):
+            found = (each for each in look.findings if each.holds)
+            own = (
+                f.sighting
+                for f in found
+                if alarm.kind == "split" == f.kind or same_swing(f.sighting.frequency_hz, hz)
+            )
+            if witnesses := {area for each in own for area in each.areas}:
+                break
+            since += [look] * look.sees_grid
+        newest = since[:RECORDS_TO_CLEAR]
+        unheard = sorted(
+            witnesses.intersection(chain.from_iterable(each.silent for each in newest))
+        )
+        if alarm.kind == "low_damping":
+            is_over = self._conditions.of_damping(hz)[1]
+        elif alarm.kind == "areas_excluded":
+            is_over = sum(each.excluded is not None for each in since) >= RECORDS_TO_CLEAR
+        else:
+            is_seen = len(newest) == RECORDS_TO_CLEAR and now - newest[-1].window.end < HOLD_S
+            is_over = is_seen and len(unheard) <= newest[0].hostile_budget
+            if is_over and unheard and len(witnesses) - len(unheard) <= newest[0].hostile_budget:
+                # All that say it has stopped may be lying, and all that are silent may be too.
+                text = f"Unconfirmed: {area_names(unheard, self._names)} fell silent. {alarm.text}"
+                said = Statement(
+                    kind="unconfirmed",
+                    text=text,
+                    frequency_hz=None if alarm.kind == "split" else hz,
+                    areas=unheard,
+                )
+                return restated("eased", alarm, said, Level(alarm.rank - 1), now)
+        if is_over:
+            return ended("cleared", alarm, now)
+        return ended("lapsed", alarm, now) if len(since) >= LAPSE_WINDOWS else None
+
+
+def _pressure(condition: Condition) -> tuple[Level, Level, int]:
+    return condition.raises, condition.holds, _gravity(condition.statement)
+
+
+def _gravity(said: Statement) -> int:
+    return SWING_KINDS.index(said.kind) if said.kind in SWING_KINDS else 0
+
+
+def _joined(conditions: Sequence[Condition], rank: Level) -> Condition | None:
+    """In the words of the gravest that bears out the alarm's level."""
+    if not conditions:
+        return None
+    raises, holds = max(each.raises for each in conditions), max(each.holds for each in conditions)
+    level = max(raises, min(holds, rank))
+    bearing = (each.statement for each in conditions if each.holds >= level)
+    return Condition(raises, holds, max(bearing, key=_gravity))
+
+
+def _same_subject(alarm: Alarm, said: Statement) -> bool:
+    if alarm.kind in SWING_KINDS and said.kind in SWING_KINDS:
+        return same_swing(alarm.frequency_hz or 0.0, said.frequency_hz or 0.0)
+    return alarm.kind == said.kind
+
+
+def _is_new_danger(said: Statement, alarm: Alarm) -> bool:
+    """It starts to grow, or is not the swing or source that the operator acknowledged."""
+    named = alarm.sources_named
+    is_new_source = bool(named and said.source_areas and said.source_areas[0] not in named)
+    is_graver = _gravity(said) > _gravity(alarm)
+    is_other = is_new_source or (is_graver and said.event != alarm.event)
+    return (is_graver and said.kind == "growing") or (is_other and bool(alarm.acknowledged_at))
+
+
+def _is_news(said: Statement, alarm: Alarm) -> bool:
+    if said.kind not in SWING_KINDS:
+        changed = set(said.areas) ^ set(alarm.areas)
+        return len(changed) >= (1 if said.kind == "areas_excluded" else max(1, len(alarm.areas)))
+    has_grown = (said.amplitude_mhz or 0.0) > NEWS_FACTOR * (alarm.amplitude_mhz or 0.0)
+    # It follows a wandering swing before that is out of reach.
+    has_moved = abs((said.frequency_hz or 0.0) - (alarm.frequency_hz or 0.0)) > SAME_SWING_HZ / 2
+    is_other = said.kind != alarm.kind or said.source_areas[:1] != alarm.source_areas[:1]
+    return has_grown or has_moved or is_other
+
+
+class UnattendedAlarms:
+    """What a gateway would log, with nobody at the console."""
+
+    def __init__(self, settings: GatewaySettings, area_names: Names) -> None:
+        self.judge, self.book = Judge(settings, area_names), Book()
+        self.final_events: list[Event] = []
+
+    def add(self, record: Record) -> Iterator[AlarmEvent]:
+        self.final_events += self.judge.see(record, [])
+        while event := self.judge.next_event(self.book):
+            self.book.apply(event)
+            yield event
 
 
 def alarm_events(
     records: Iterable[Record], settings: GatewaySettings, area_names: Names
 ) -> Iterator[AlarmEvent]:
-    """What a gateway would log for these records, with nobody at the console."""
-    judge, book = Judge(settings, area_names), Book()
-    for record in records:
-        judge.see(record, ["A mode"] * len(record.modes))
-        while event := judge.next_event(book):
-            book.apply(event)
-            yield event
+    return chain.from_iterable(map(UnattendedAlarms(settings, area_names).add, records))

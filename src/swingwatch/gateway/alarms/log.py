@@ -3,13 +3,14 @@ thought over again, so gateways cannot disagree, and none has to lead."""
 
 import asyncio
 import logging
+import zlib
 from collections import deque
 from collections.abc import Callable
 
 import msgspec
 from msgspec import Struct
 
-from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.gateway.alarms.alarm import AlarmEvent, upgraded
 from swingwatch.gateway.alarms.book import Book, Change
 from swingwatch.gateway.shared_read import SharedRead
 from swingwatch.ledger.events import KEPT_EVENTS, EventLog, LoggedEvent
@@ -32,7 +33,8 @@ class Page(Struct, kw_only=True):
     gateway: str
     judged_sequence: int
     for_webhook: bool
-    book_before: Book | None
+    book_before: Book | None = None  # as releases before 0.4.0 stored it
+    packed_book_before: bytes | None = None  # compressed, so that the fullest book fits an entry
 
 
 class AlarmLog:
@@ -64,8 +66,9 @@ class AlarmLog:
                     gateway=self._gateway,
                     judged_sequence=max(sequence, self.book.judged_sequence),
                     for_webhook=self._has_webhook,
-                    book_before=None if number % SNAPSHOT_EVERY else self.book,
                 )
+                if number % SNAPSHOT_EVERY == 0:
+                    page.packed_book_before = zlib.compress(msgspec.json.encode(self.book))
                 content = msgspec.json.encode(page)
                 await self._events.add(f"{KEY_PREFIX}{number}", content, timeout_s=TIMEOUT_S)
                 await self.refresh()
@@ -85,7 +88,9 @@ class AlarmLog:
             return
         self._next_number = number + 1
         try:
-            page = msgspec.json.decode(event.value, type=Page)
+            page = msgspec.json.decode(upgraded(event.value), type=Page)
+            if packed := page.packed_book_before:
+                page.book_before = msgspec.json.decode(zlib.decompress(packed), type=Book)
         except msgspec.DecodeError as error:  # alarms must not take the records down with them
             log.error("skipped entry %d of the alarm log; upgrade this gateway: %s", number, error)
             return

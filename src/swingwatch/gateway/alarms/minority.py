@@ -1,102 +1,202 @@
-"""Alarms for unconfirmed notices, which may be real and may be lies.
+"""Alarms for unconfirmed claims, which may be real and may be lies.
 
-Each area is judged on its own word, and is heard once at each level while its alarm is up. So
-liars can neither use up an honest area's room, nor raise alarms faster than a few each."""
+Each area is judged on its own word, and has room of its own. So liars can neither touch an honest
+area's alarm, nor keep more than a few alarms each up."""
 
-from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
 
-from swingwatch.events.sightings import same_swing
+from msgspec.structs import replace
+
+from swingwatch.config import GatewaySettings
 from swingwatch.events.words import Names, area_names
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Level
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
 from swingwatch.gateway.alarms.book import Book
-from swingwatch.gateway.alarms.changes import ended, escalated, raised, restated
-from swingwatch.gateway.alarms.evidence import is_beside
-from swingwatch.gateway.alarms.findings import Finding
+from swingwatch.gateway.alarms.conditions import is_beside, statement_of
+from swingwatch.gateway.alarms.evidence import Evidence, Finding, Look
+from swingwatch.gateway.alarms.rules import (
+    HOLD_S,
+    LAPSE_WINDOWS,
+    RECORDS_TO_CLEAR,
+    ROOM_OF_AN_AREA,
+    SWING_KINDS,
+    UNCONFIRMED_HOLD_S,
+    Level,
+)
+from swingwatch.swing import same_swing
 
-WINDOWS_TO_RAISE = 4
-WITHIN_S = 20
-HOLD_S = 120  # long, so that a liar who comes and goes cannot fill the log
+DISPUTED_FACTOR = (
+    4.0  # the loudest area of a real swing is seldom this far above the confirmed size
+)
 
 
 class Minority:
-    def __init__(self, area_names: Names) -> None:
-        self._names = area_names
-        self._said: dict[int, dict[int, list[Finding]]] = {}  # by window's end, then by area
+    def __init__(self, evidence: Evidence, settings: GatewaySettings, names: Names) -> None:
+        self._evidence, self._settings, self._names = evidence, settings, names
 
-    def add(self, end: int, findings: Sequence[Finding]) -> None:
-        """For a window that sees the grid. A revision takes the place of the version before."""
-        by_area = defaultdict(list)
-        for finding in findings:
-            for area in finding.areas:
-                by_area[area].append(finding)
-        self._said[end] = dict(by_area)
-        newest_end = max(self._said)
-        self._said = {at: said for at, said in self._said.items() if at >= newest_end - HOLD_S}
-
-    def changes(self, book: Book, end: int) -> Iterator[AlarmEvent]:
-        shelved = book.shelved_at(end).keys()
-        yield from self._rises(book, shelved, end)
-        for alarm in book.active():
-            if not alarm.confirmed and (fall := self._fall(alarm, set(alarm.areas) - shelved, end)):
+    def changes(self, book: Book, seen: Look) -> Iterator[AlarmEvent]:
+        """`seen` has just come. It may be the revision of an older window."""
+        now, active = self._evidence.now, book.active()
+        unconfirmed = [alarm for alarm in active if not alarm.confirmed]
+        confirmed = [alarm for alarm in active if alarm.confirmed]
+        shelved, windows = book.shelved_at(now), self._evidence.windows(HOLD_S)
+        # A confirmed alarm may stand for a claim, and so may one that this window calls for.
+        told: list[tuple[Level, Statement]] = [(alarm.rank, alarm) for alarm in confirmed]
+        told += [
+            (f.raises, statement_of(f.kind, f.sighting, None, {}))
+            for f in seen.findings
+            if f.raises
+        ]
+        heard: list[tuple[int, Finding]] = []
+        for area, claims in seen.claims.items():
+            own = [alarm for alarm in unconfirmed if area in alarm.areas]
+            for claim in claims if area not in shelved else ():
+                level = (
+                    _persistent_level(area, claim, windows)
+                    if _has_room(area, claim, claim.raises, own)
+                    else Level.NONE
+                )
+                if level and _has_room(area, claim, level, own):
+                    said = self._stated(claim, [area])
+                    is_told = any(covers(other, rank, said, level) for rank, other in told)
+                    if not is_told and not book.shelves(said, now, self._settings):
+                        heard.append((area, claim._replace(raises=level)))
+        if heard:
+            yield self._rise(heard, unconfirmed, book)
+        for alarm in unconfirmed:
+            areas = [area for area in alarm.areas if area not in shelved]
+            if not areas or book.shelves(alarm, now, self._settings):
+                yield ended("shelved", alarm, now)
+            elif any(covers(each, each.rank, alarm, alarm.rank) for each in confirmed):
+                yield ended("cleared", alarm, now)
+            elif fall := self._fall(alarm, areas):
                 yield fall
 
-    def _rises(self, book: Book, shelved: Iterable[int], end: int) -> Iterator[AlarmEvent]:
-        active = book.active()
-        heard = defaultdict(lambda: Level.NONE, dict.fromkeys(shelved, Level.EMERGENCY))
-        for alarm in (each for each in active if not each.confirmed):
-            heard |= {area: max(heard[area], alarm.rank) for area in alarm.areas}
-        for area, findings in self._said.get(end, {}).items():
-            for finding in findings:
-                if finding.raises > heard[area] and not _is_covered(finding, active):
-                    level = self._persistent_level(area, finding, end)
-                    if level > heard[area]:
-                        yield self._rise(finding, level, book, end)
+    def current(self, alarm: Alarm, areas: Sequence[int]) -> Statement | None:
+        """In the newest words of the first of these areas that still has any."""
+        said = (self._last_word(area, alarm) for area in areas)
+        claim = next(filter(None, said), None)
+        return claim and replace(self._stated(claim, areas), frequency_hz=alarm.frequency_hz)
 
-    def _persistent_level(self, area: int, finding: Finding, end: int) -> Level:
-        levels = [
-            max((each.raises for each in said.get(area, ()) if _is_near(each, finding)), default=0)
-            for at, said in self._said.items()
-            if at > end - WITHIN_S
-        ]
-        reached = sorted(levels, reverse=True)[WINDOWS_TO_RAISE - 1 :]
-        return min(Level(reached[0]), finding.raises) if reached else Level.NONE
-
-    def _rise(self, finding: Finding, level: Level, book: Book, end: int) -> AlarmEvent:
-        """Areas that join a swing whose alarm is up must be acknowledged too."""
-        alarm = next((a for a in book.active() if not a.confirmed and _is_near(a, finding)), None)
-        areas = list(dict.fromkeys([*finding.areas, *(alarm.areas if alarm else ())]))
-        stated = self._stated(finding, areas)
+    def _rise(self, heard: list[tuple[int, Finding]], up: list[Alarm], book: Book) -> AlarmEvent:
+        """For the gravest claim, with all that are about the same swing. Areas that join an alarm
+        must be acknowledged too. It keeps its frequency, so that no liar can lead it away."""
+        now = self._evidence.now
+        heard.sort(key=lambda each: (each[1].raises, each[1].sighting.size.mhz), reverse=True)
+        claim = heard[0][1]
+        alarm = next((each for each in up if _is_about(each, claim)), None)
+        subject = alarm or self._stated(claim, [])
+        levels: dict[int, Level] = {}
+        for area, each in heard:
+            if _is_about(subject, each):
+                levels.setdefault(area, each.raises)
         if alarm is None:
-            return raised(stated, level, end, book.alarms)
-        return escalated(alarm, stated, max(level, alarm.rank), end)
+            event = raised(self._stated(claim, list(levels)), claim.raises, now, book.alarms)
+        else:
+            levels |= {a: max(levels.get(a, Level.NONE), _level_of(a, alarm)) for a in alarm.areas}
+            said = self._stated(claim, list(levels))
+            said.frequency_hz = alarm.frequency_hz
+            event = restated("escalated", alarm, said, max(levels.values()), now)
+        event.alarm.area_levels = {each: own.word for each, own in levels.items()}
+        return event
 
-    def _fall(self, alarm: Alarm, areas: set[int], end: int) -> AlarmEvent | None:
+    def _fall(self, alarm: Alarm, areas: list[int]) -> AlarmEvent | None:
         """An area that has stopped leaves the alarm, so that it is heard again the next time."""
-        if not areas:
-            return ended("shelved", alarm, end)
-        if end not in self._said or end - alarm.changed_at < HOLD_S:
+        now = self._evidence.now
+        if now - alarm.raised_at < UNCONFIRMED_HOLD_S:
             return None
-        newest = {area: self._last_word(area) for area in alarm.areas if area in areas}
-        still = [area for area, finding in newest.items() if finding]
-        if not (finding := next(filter(None, newest.values()), None)):
-            return ended("cleared", alarm, end)
-        if still == alarm.areas:
+        stopped = [area for area in areas if not self._last_word(area, alarm)]
+        unheard = [area for area in stopped if self._is_unheard(area, RECORDS_TO_CLEAR)]
+        lost = [area for area in unheard if self._is_unheard(area, LAPSE_WINDOWS, all_of=True)]
+        still = [a for a in areas if a not in stopped or (a in unheard and a not in lost)]
+        if not still:
+            return ended("lapsed" if lost else "cleared", alarm, now)
+        if still == alarm.areas or now == alarm.changed_at:
             return None
-        return restated("updated", alarm, self._stated(finding, still), alarm.rank, end)
+        levels = {area: _level_of(area, alarm) for area in still}
+        said = self.current(alarm, still) or Statement(
+            kind=alarm.kind, text=alarm.text, frequency_hz=alarm.frequency_hz, areas=still
+        )
+        level = max(levels.values())
+        event = restated("eased" if level < alarm.rank else "updated", alarm, said, level, now)
+        event.alarm.area_levels = {area: own.word for area, own in levels.items()}
+        return event
 
-    def _last_word(self, area: int) -> Finding | None:
-        return next((said[area][0] for said in reversed(self._said.values()) if area in said), None)
+    def _last_word(self, area: int, alarm: Alarm) -> Finding | None:
+        looks = self._evidence.windows(UNCONFIRMED_HOLD_S)
+        claims = (claim for look in looks for claim in look.claims.get(area, ()))
+        return next((claim for claim in claims if _is_about(alarm, claim)), None)
 
-    def _stated(self, finding: Finding, areas: list[int]) -> Finding:
-        text = f"Unconfirmed, from {area_names(areas, self._names)} alone. {finding.text}"
-        return finding._replace(text=text, areas=areas)
+    def _is_unheard(self, area: int, windows: int, all_of: bool = False) -> bool:
+        """In any of the newest few windows or, for a lapse, in all of many that saw the grid."""
+        looks = self._evidence.newest_first("window")
+        if all_of:
+            seeing = islice((look for look in looks if look.sees_grid), windows)
+            return sum(area in look.silent for look in seeing) == windows
+        return any(area in look.silent or not look.sees_grid for look in islice(looks, windows))
+
+    def _stated(self, claim: Finding, areas: Sequence[int]) -> Statement:
+        swing = self._evidence.tracker.swing_near(claim.sighting)
+        naming = swing.source_at(self._evidence.now) if swing else None
+        said = statement_of(claim.kind, claim.sighting, naming, self._names)
+        return Statement(
+            kind="unconfirmed",
+            text=f"Unconfirmed, from {area_names(areas, self._names)} alone. {said.text}",
+            event=swing.id if swing and swing.is_event() else None,
+            seen_at=said.seen_at,
+            frequency_hz=None if claim.kind == "split" else said.frequency_hz,
+            amplitude_mhz=said.amplitude_mhz,
+            amplitude_mw=said.amplitude_mw,
+            areas=list(areas),
+            source_areas=said.source_areas,
+            source=said.source,
+        )
 
 
-def _is_near(one: Finding | Alarm, other: Finding) -> bool:
-    return same_swing(one.frequency_hz or 0.0, other.frequency_hz or 0.0)
+def covers(confirmed: Statement, its_level: Level, claimed: Statement, level: Level) -> bool:
+    """Whether a confirmed alarm tells all that an unconfirmed one would. A faint echo of a swing,
+    which liars can help to confirm, does not."""
+    if claimed.frequency_hz is None:
+        return confirmed.kind == "split" and set(claimed.areas) <= set(confirmed.areas)
+    if confirmed.kind not in SWING_KINDS:
+        return False
+    is_as_large = DISPUTED_FACTOR * (confirmed.amplitude_mhz or 0) >= (claimed.amplitude_mhz or 0)
+    if its_level > level:
+        return is_beside(confirmed, claimed)
+    is_same = same_swing(confirmed.frequency_hz or 0, claimed.frequency_hz)
+    return its_level == level and is_as_large and is_same
 
 
-def _is_covered(finding: Finding, active: Sequence[Alarm]) -> bool:
-    """By a confirmed alarm for that swing, as high as this finding would raise if confirmed."""
-    return any(alarm.rank > finding.raises and is_beside(alarm, finding) for alarm in active)
+def _persistent_level(area: int, claim: Finding, windows: Iterable[Look]) -> Level:
+    """A window that confirms the swing counts too, as liars can make that come and go."""
+    hz, levels = claim.sighting.frequency_hz, []
+    for look in windows:
+        own = [(each, each.raises) for each in look.claims.get(area, ())]
+        own += [
+            (f, Level(f.raises - 1)) for f in look.findings if f.raises and area in f.sighting.areas
+        ]
+        alike = (level for each, level in own if _is_alike(each, claim.kind == "split", hz))
+        levels.append(max(alike, default=0))
+    reached = sorted(levels, reverse=True)[claim.windows - 1 :]
+    return min(Level(reached[0]), claim.raises) if reached else Level.NONE
+
+
+def _has_room(area: int, claim: Finding, level: Level, own: Sequence[Alarm]) -> bool:
+    """For a swing of which it has not been heard at that level."""
+    as_high = [alarm for alarm in own if _level_of(area, alarm) >= level]
+    return len(as_high) < ROOM_OF_AN_AREA and not any(_is_about(each, claim) for each in as_high)
+
+
+def _level_of(area: int, alarm: Alarm) -> Level:
+    return Level[alarm.area_levels.get(area, alarm.level).upper()]
+
+
+def _is_about(alarm: Statement, claim: Finding) -> bool:
+    """The alarm for a split has no frequency."""
+    return _is_alike(claim, alarm.frequency_hz is None, alarm.frequency_hz or 0)
+
+
+def _is_alike(finding: Finding, is_split: bool, frequency_hz: float) -> bool:
+    if is_split or finding.kind == "split":
+        return is_split == (finding.kind == "split")
+    return same_swing(finding.sighting.frequency_hz, frequency_hz)

@@ -5,12 +5,19 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from swingwatch.arrays import DEADLINE_S
+from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, alarm_event, most_pressing_first
-from swingwatch.gateway.alarms.book import Book, Change, Shelved, Shelving
+from swingwatch.gateway.alarms.alarm import (
+    Alarm,
+    AlarmEvent,
+    Statement,
+    alarm_event,
+    most_pressing_first,
+)
+from swingwatch.gateway.alarms.book import Book, Change, Shelved, ShelvedBand, Shelving
 from swingwatch.gateway.alarms.evidence import REMEMBERED_RECORDS
+from swingwatch.gateway.alarms.grid import Grid, grid_of
 from swingwatch.gateway.alarms.judge import Judge
 from swingwatch.gateway.alarms.log import AlarmLog, Proposal
 from swingwatch.gateway.alarms.silence import SilenceAlarm
@@ -31,13 +38,14 @@ class AlarmService:
         self._feed, self._settings = feed, context.config.gateway
         self.log = AlarmLog(feed.ledger.events, context.name, bool(self._settings.webhook_url))
         self.recent = Recent(self._settings)
-        self.silence = SilenceAlarm(feed, self.log, context.name)
+        self.silence = SilenceAlarm(feed, self.log, context.name, context.data_dir)
         self.webhook = None
         if url := self._settings.webhook_url:
             token = _webhook_token(context)
             self.webhook = Webhook(url, token, self.log, self.silence.unlogged, context.name)
-        labels = {node.number: node.label for node in context.config.with_role("area")}
-        self._judge = Judge(self._settings, labels)
+        self._names = {node.number: node.label for node in context.config.with_role("area")}
+        self._judge = Judge(self._settings, self._names)
+        self._statements: dict[str, Statement] | None = None  # until the next record
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -48,9 +56,31 @@ class AlarmService:
                 tasks.create_task(self.webhook.run())
 
     def listed(self) -> list[Alarm]:
-        """Active or unacknowledged, the most pressing first."""
+        """Active or unacknowledged, the most pressing first, with the newest figures."""
         known = self.log.book.alarms | {e.alarm.id: e.alarm for e in self.silence.unlogged}
+        if self._statements is None:
+            self._statements = self._judge.statements(self.log.book)
+        for alarm_id, said in self._statements.items():
+            alarm = known.get(alarm_id)
+            if alarm and alarm.ended_at is None and (said.seen_at or 0) > alarm.changed_at:
+                known[alarm_id] = alarm.saying(said)
         return sorted(known.values(), key=most_pressing_first)
+
+    def grid(self) -> Grid:
+        evidence, is_overdue = self._judge.evidence, self._feed.overdue() is not None
+        newest = next(evidence.newest_first("window"), None)
+        return grid_of(
+            [alarm for alarm in self.listed() if alarm.ended_at is None],
+            [] if is_overdue else evidence.tracker.live(),
+            newest is not None and newest.sees_grid and not is_overdue and self._is_up_to_date(),
+            self.log.book.tracks,
+            self._settings.modes,
+            self._names,
+        )
+
+    def _is_up_to_date(self) -> bool:
+        """A gateway that has just started is still judging the past."""
+        return self._feed.clock.now_s() - self._judge.evidence.now <= DEADLINE_S + STEP_S
 
     def identify(self, record: Record) -> list[tuple[int | None, str]]:
         """The identity and name of each of its modes."""
@@ -94,6 +124,22 @@ class AlarmService:
 
         await self.log.commit(propose)
 
+    def shelved_bands(self) -> list[ShelvedBand]:
+        return self.log.book.bands_at(self._feed.clock.now_s())
+
+    async def shelve_band(self, from_hz: float, to_hz: float, seconds: int, operator: str) -> None:
+        """Zero seconds puts it back in service."""
+        now_s = round(self._feed.clock.now_s())
+        band = ShelvedBand(
+            from_hz=from_hz, to_hz=to_hz, at=now_s, until=now_s + seconds, by=operator
+        )
+
+        def propose(book: Book) -> ShelvedBand | None:
+            known = [b for b in book.bands_at(now_s) if (b.from_hz, b.to_hz) == (from_hz, to_hz)]
+            return None if known == ([band] if seconds else []) else band
+
+        await self.log.commit(propose)
+
     async def _read_records(self) -> None:
         """Starts in the past, to fill the trends and to judge what came while no gateway ran."""
         await self._feed.started.wait()
@@ -111,8 +157,10 @@ class AlarmService:
         identities = self.identify(record)
         self.recent.add(record, [mode_id for mode_id, _ in identities])
         self._judge.see(record, [name for _, name in identities], self._age_s(record))
+        self._statements = None
         if may_decide:
             await self._decide(self._judge.next_event, sequence)
+            self._statements = None
 
     def _age_s(self, record: Record) -> float | None:
         """Of a window past its deadline: late, revised, or recorded while no gateway ran."""

@@ -1,29 +1,47 @@
-"""The alarm for having no records at all, which must work while the log cannot be written."""
+"""The alarm for having no records at all, which must work while the log cannot be written.
+
+Its changes wait on this gateway's own disk until they are logged, so a restart loses none."""
 
 import asyncio
+import logging
 import time
 from collections import deque
 from contextlib import suppress
+from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
+from swingwatch.files import OWNER_ONLY, write_durably
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, alarm_event
 from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.gateway.feed import Feed
 from swingwatch.ledger.client import Unavailable
 
+log = logging.getLogger(__name__)
+
+UNLOGGED_FILE = "unlogged-alarms.json"
 RAISE_AFTER_S = 10.0
 CLEAR_AFTER_S = 4.0
 FIRST_RECORD_WITHIN_S = 60.0  # of a gateway's start, if the ledger answers but is empty
 TICK_S = 0.25
+SAVE_WITHIN_S = 1.0
 MOST_UNLOGGED = 64
 
 
 class SilenceAlarm:
-    def __init__(self, feed: Feed, alarm_log: AlarmLog, gateway: str) -> None:
+    def __init__(self, feed: Feed, alarm_log: AlarmLog, gateway: str, data_dir: Path) -> None:
         self.unlogged: deque[AlarmEvent] = deque(maxlen=MOST_UNLOGGED)
         self._feed, self._log, self._gateway = feed, alarm_log, gateway
+        self._saving = asyncio.Lock()
+        self._path = data_dir / UNLOGGED_FILE
+        try:
+            self.unlogged += msgspec.json.decode(self._path.read_bytes(), type=list[AlarmEvent])
+        except FileNotFoundError:
+            pass
+        except (OSError, msgspec.DecodeError) as error:
+            log.error("cannot read %s, so its alarms are lost: %s", self._path, error)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -41,10 +59,25 @@ class SilenceAlarm:
             patience_s = FIRST_RECORD_WITHIN_S if new_cluster else RAISE_AFTER_S
             alarm = self._active()
             if was_late and alarm is None and lasted_s >= patience_s:
-                self.unlogged.append(alarm_event("raised", now_s, self._new_alarm(now_s)))
+                await self._add(alarm_event("raised", now_s, self._new_alarm(now_s)))
             elif not was_late and alarm is not None and lasted_s >= CLEAR_AFTER_S:
                 ended = replace(alarm, changed_at=now_s, ended_at=now_s)
-                self.unlogged.append(alarm_event("cleared", now_s, ended))
+                await self._add(alarm_event("cleared", now_s, ended))
+
+    async def _add(self, event: AlarmEvent) -> None:
+        async with self._saving:
+            await self._save([*self.unlogged, event])
+            self.unlogged.append(event)
+
+    async def _save(self, events: list[AlarmEvent]) -> None:
+        """A failing disk must not hold the alarm back."""
+        content = msgspec.json.encode(events)
+        try:
+            async with asyncio.timeout(SAVE_WITHIN_S):
+                self._path.parent.mkdir(parents=True, exist_ok=True)
+                await asyncio.to_thread(write_durably, self._path, content, OWNER_ONLY)
+        except OSError as error:
+            log.error("cannot save %s: %r", self._path, error)
 
     def _active(self) -> Alarm | None:
         if self.unlogged:
@@ -69,6 +102,8 @@ class SilenceAlarm:
             if self.unlogged:
                 with suppress(Unavailable):
                     await self._log.commit(self._next_unlogged)
+                    async with self._saving:
+                        await self._save(list(self.unlogged))
 
     def _next_unlogged(self, book: Book) -> AlarmEvent | None:
         logged = {event.id for event in self._log.history}

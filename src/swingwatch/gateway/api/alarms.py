@@ -1,10 +1,11 @@
 """Alarms, their log, and acknowledgement."""
 
 import logging
+import re
 
 from aiohttp import web
 
-from swingwatch.gateway.alarms.service import HasEscalated
+from swingwatch.gateway.alarms.service import AlarmService, HasEscalated
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.common import Problem, answer, areas_of, gateway_of, parameter
 from swingwatch.ledger.events import KEPT_EVENTS
@@ -20,7 +21,12 @@ USUAL_SHELVING_S, LONGEST_SHELVING_S = 8 * 3600, 7 * 24 * 3600
 async def alarms(request: web.Request) -> web.Response:
     service = gateway_of(request).alarms
     await service.log.refresh()
-    return answer({"alarms": service.listed(), "shelved": service.shelved()})
+    return answer({"alarms": service.listed()} | _shelved(service))
+
+
+@routes.get("/v1/swings")
+async def swings(request: web.Request) -> web.Response:
+    return answer(gateway_of(request).alarms.grid())
 
 
 @routes.get("/v1/alarms/log")
@@ -47,12 +53,30 @@ async def acknowledge(request: web.Request) -> web.Response:
 
 @routes.post("/v1/alarms/shelve")
 async def shelve(request: web.Request) -> web.Response:
-    gateway = gateway_of(request)
+    service = gateway_of(request).alarms
     seconds = parameter(request, "seconds", USUAL_SHELVING_S, 0, LONGEST_SHELVING_S)
-    areas = areas_of(request)
-    operator = _operator(request, f"shelve areas {areas!r:.80} for {seconds} s")
-    await gateway.alarms.shelve(areas, seconds, operator)
-    return answer({"shelved": gateway.alarms.shelved()})
+    if request.query.keys() & {"from_hz", "to_hz"}:
+        from_hz, to_hz = _hertz(request, "from_hz"), _hertz(request, "to_hz")
+        if from_hz >= to_hz or "areas" in request.query:
+            raise Problem(400, "give either areas, or a from_hz that is below to_hz")
+        operator = _operator(request, f"shelve {from_hz} to {to_hz} Hz for {seconds} s")
+        await service.shelve_band(from_hz, to_hz, seconds, operator)
+    else:
+        areas = areas_of(request)
+        operator = _operator(request, f"shelve areas {areas!r:.80} for {seconds} s")
+        await service.shelve(areas, seconds, operator)
+    return answer(_shelved(service))
+
+
+def _shelved(service: AlarmService) -> dict[str, object]:
+    return {"shelved": service.shelved(), "shelved_bands": service.shelved_bands()}
+
+
+def _hertz(request: web.Request, name: str) -> float:
+    text = request.query.get(name, "")
+    if not re.fullmatch(r"[0-9]{1,2}(\.[0-9]{1,6})?", text):
+        raise Problem(400, f"{name} must be a frequency, such as 0.75")
+    return float(text)
 
 
 def _operator(request: web.Request, action: str) -> str:

@@ -68,7 +68,8 @@ async def report(request: web.Request) -> web.Response:
 
 async def _event_of(request: web.Request) -> Event:
     event_id = request.match_info["id"]
-    found = await gateway_of(request).events.get(event_id, _start_in(event_id))
+    _start_in(event_id)
+    found = await gateway_of(request).events.get(event_id)
     if found is None:
         raise Problem(404, "there is no such event")
     return found

@@ -9,8 +9,8 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from swingwatch.gateway.alarms.alarm import Kind, LevelName
-from swingwatch.gateway.alarms.findings import is_blind
+from swingwatch.events.sightings import is_blind
+from swingwatch.gateway.alarms.rules import Kind, LevelName
 from swingwatch.gateway.api.common import gateway_of
 from swingwatch.gateway.health import NOT_ANSWERING
 from swingwatch.gateway.service import Gateway

@@ -9,7 +9,8 @@ from aiohttp import web
 
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent
-from swingwatch.gateway.alarms.book import Shelved
+from swingwatch.gateway.alarms.book import Shelved, ShelvedBand
+from swingwatch.gateway.alarms.grid import Grid
 from swingwatch.gateway.api.baselines import Baselines
 from swingwatch.gateway.api.common import answer
 from swingwatch.gateway.history.node_changes import NodeChange
@@ -33,7 +34,8 @@ async def openapi(request: web.Request) -> web.Response:
 
 @cache
 def _description() -> bytes:
-    served = (Record, Overdue, AlarmEvent, Shelved, Event, NodeChange, Row, Baselines, Error)
+    served = [Record, Overdue, AlarmEvent, Shelved, ShelvedBand, Grid, Event]
+    served += [NodeChange, Row, Baselines, Error]
     _, schemas = msgspec.json.schema_components(served, ref_template=SCHEMA_PLACE)
     error = {"application/json": {"schema": {"$ref": SCHEMA_PLACE.format(name="Error")}}}
     return msgspec.json.encode(

@@ -5,8 +5,8 @@ from aiohttp import web
 from msgspec.structs import asdict, replace
 
 from swingwatch.archive.client import ArchiveHealth
-from swingwatch.gateway.alarms.findings import is_blind, is_partly_unseen
-from swingwatch.gateway.alarms.sizes import is_danger
+from swingwatch.events.sightings import is_blind
+from swingwatch.gateway.alarms.rules import is_danger, is_partly_unseen
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.common import answer, gateway_of, parameter
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, newest_changes

@@ -6,10 +6,10 @@ from sqlite3 import Connection
 import msgspec
 
 from swingwatch.events import Event
-from swingwatch.events.sightings import same_swing
-from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.gateway.alarms.alarm import AlarmEvent, upgraded
 from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.gateway.history.database import Database, keep_newest
+from swingwatch.swing import same_swing
 
 KEPT_ALARM_EVENTS = 200_000
 RAISED_WITHIN_S = 10  # of an event's end, or it is the next one's
@@ -28,16 +28,23 @@ class AlarmCopy:
             self._newest_id = new[-1].id
 
     async def of(self, event: Event, now_s: float) -> list[AlarmEvent]:
-        """All that happened to each alarm that was up for that swing, in order."""
+        """All that happened to that swing's alarms, in order, until a later swing took one over."""
         until_s = (now_s if event.end is None else event.end) + RAISED_WITHIN_S
         during = await self._database.run(_up_between, event.start, until_s)
-        own = {each.alarm.id for each in during if _is_about(each, event)}
-        return [each for each in during if each.alarm.id in own]
+        own = {each.alarm.id for each in during if each.at <= until_s and _is_about(each, event)}
+        changes = []
+        for each in during:
+            is_others = each.alarm.event != event.id and each.event in ("escalated", "updated")
+            if each.at > until_s and is_others:
+                own.discard(each.alarm.id)
+            changes += [each] * (each.alarm.id in own)
+        return changes
 
 
 def _is_about(change: AlarmEvent, event: Event) -> bool:
-    hz = change.alarm.frequency_hz
-    return hz is not None and same_swing(hz, event.frequency_hz)
+    hz, is_split = change.alarm.frequency_hz, change.alarm.kind == "split"
+    is_near = hz is not None and same_swing(hz, event.frequency_hz)
+    return change.alarm.event == event.id or (is_near and is_split == (event.kind == "split"))
 
 
 def _insert(connection: Connection, changes: Iterable[AlarmEvent]) -> None:
@@ -63,4 +70,4 @@ def _up_between(connection: Connection, from_s: float, to_s: float) -> list[Alar
         ORDER BY rowid""",
         (to_s, from_s),
     )
-    return [msgspec.json.decode(body, type=AlarmEvent) for (body,) in rows]
+    return [msgspec.json.decode(upgraded(body), type=AlarmEvent) for (body,) in rows]

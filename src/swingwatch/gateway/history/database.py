@@ -24,6 +24,7 @@ CREATE TABLE IF NOT EXISTS events (
 CREATE INDEX IF NOT EXISTS events_by_start ON events (start, id);
 CREATE INDEX IF NOT EXISTS events_by_end ON events (end);
 CREATE INDEX IF NOT EXISTS unconfirmed_events ON events (end) WHERE NOT confirmed;
+CREATE TABLE IF NOT EXISTS earlier_events (id TEXT PRIMARY KEY, body BLOB);
 CREATE TABLE IF NOT EXISTS alarm_events (
     id TEXT UNIQUE, alarm TEXT, raised_at REAL, ended_at REAL, body BLOB);
 CREATE INDEX IF NOT EXISTS alarm_events_by_alarm ON alarm_events (alarm);

@@ -1,25 +1,28 @@
-"""Every event of the ledger's life. The index is only the fold's saved result, so each gateway has
-the same one, and one that loses its disk works it out again."""
+"""Every event of the ledger's life. The index is only the tracker's saved result, so each gateway
+has the same one, and one that loses its disk works it out again."""
 
 import asyncio
 import json
 from collections.abc import Sequence
 from sqlite3 import Connection
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 import msgspec
 from msgspec import Struct
 
 from swingwatch.arrays import STEP_S
-from swingwatch.events import Event, EventFold
-from swingwatch.events.fold import FOLD_VERSION, in_order
+from swingwatch.events import Event, Tracker
+from swingwatch.events.sightings import Kind
+from swingwatch.events.tracker import EARLY_WORD_S, TRACKER_VERSION, in_order
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import PAGE_RECORDS, Feed
 from swingwatch.gateway.history.database import Database, DiskTrouble
 from swingwatch.ledger.chain import FIRST_HASH, Entry
+from swingwatch.swing import same_swing
 
 CHECKPOINT_EVERY = 64  # records
 CATCH_UP_S = 2.0
+MOST_AT_ONCE = 2000  # events that overlap in time, liars' included
 RECORDS_OUT_S = 0.4  # after a window's end
 UNCONFIRMED_KEPT_S = 30 * 24 * 3600  # liars can make these without end
 
@@ -45,11 +48,11 @@ class Query(NamedTuple):
 class IndexCheckpoint(Struct):
     sequence: int = 0
     hash: str = FIRST_HASH
-    fold: EventFold = msgspec.field(default_factory=EventFold)
+    tracker: Tracker = msgspec.field(default_factory=Tracker)
 
 
 class EventIndex:
-    """Methods that take a connection run in the database's thread, which alone touches the fold."""
+    """Methods that take a connection run in the database's thread, which alone has the tracker."""
 
     def __init__(self, feed: Feed, database: Database) -> None:
         self._feed, self._database = feed, database
@@ -89,10 +92,19 @@ class EventIndex:
             await self._catch_up()
         return await self._database.run(self._find, query)
 
-    async def get(self, event_id: str, start: int) -> Event | None:
-        if not await self._database.run(self._is_final_until, start):
-            await self._catch_up()
-        return await self._database.run(self._get, event_id)
+    async def get(self, event_id: str) -> Event | None:
+        """A link outlasts its id. An event takes the id of its first word, and a gateway that
+        started in the middle of a long swing knows it by a later one."""
+        start, millihertz = map(int, event_id.split("-"))
+        if stored := await self._database.run(_stored, event_id):
+            return stored
+        found = await self.find(Query(start, start + EARLY_WORD_S, MOST_AT_ONCE, get_args(Kind)))
+        near = (
+            e for e in found if e.id == event_id or same_swing(e.frequency_hz, millihertz / 1000)
+        )
+        return min(
+            near, key=lambda e: (e.id != event_id, e.start > start, not e.confirmed), default=None
+        )
 
     async def _catch_up(self) -> None:
         wanted = (await self._feed.head()).sequence
@@ -105,8 +117,12 @@ class EventIndex:
 
     def _load(self, connection: Connection, newest_sequence: int) -> None:
         select = "SELECT body FROM checkpoint WHERE version = ?"
-        row = connection.execute(select, (FOLD_VERSION,)).fetchone()
+        row = connection.execute(select, (TRACKER_VERSION,)).fetchone()
         self._state, self._unsettled = IndexCheckpoint(), None
+        if connection.execute(
+            "SELECT 1 FROM checkpoint WHERE version < ?", (TRACKER_VERSION,)
+        ).fetchone():
+            connection.execute("INSERT OR IGNORE INTO earlier_events SELECT id, body FROM events")
         try:
             self._state = msgspec.msgpack.decode(row[0] if row else b"", type=IndexCheckpoint)
         except msgspec.DecodeError:
@@ -125,7 +141,7 @@ class EventIndex:
         state, self._unsettled = self._state, None
         if entries[0].previous_hash != state.hash:  # the file is of another ledger
             return self._clear(connection)
-        final = [each for entry in entries for each in state.fold.add(decode_record(entry.body))]
+        final = [each for entry in entries for each in state.tracker.add(decode_record(entry.body))]
         connection.executemany(
             "INSERT OR REPLACE INTO events VALUES (?, ?, ?, ?, ?, ?)",
             [(e.id, e.start, e.end, e.kind, e.confirmed, msgspec.json.encode(e)) for e in final],
@@ -133,10 +149,12 @@ class EventIndex:
         is_due = entries[-1].sequence // CHECKPOINT_EVERY > state.sequence // CHECKPOINT_EVERY
         state.sequence, state.hash = entries[-1].sequence, entries[-1].hash
         if is_due:
-            saved = FOLD_VERSION, msgspec.msgpack.encode(state)
+            saved = TRACKER_VERSION, msgspec.msgpack.encode(state)
             connection.execute("INSERT OR REPLACE INTO checkpoint VALUES (?, ?)", saved)
             expire = "DELETE FROM events WHERE NOT confirmed AND end < ?"
-            connection.execute(expire, ((state.fold.settled_end or 0) - UNCONFIRMED_KEPT_S,))
+            connection.execute(
+                expire, (state.tracker.newest_end.get("window", 0) - UNCONFIRMED_KEPT_S,)
+            )
         return None
 
     def _check(self) -> None:
@@ -144,20 +162,13 @@ class EventIndex:
             raise DiskTrouble("this gateway's index of events is not ready")
 
     def _is_final_until(self, _: Connection, time_s: float) -> bool:
-        fold = self._state.fold
-        is_settled = fold.settled_end is not None and time_s <= fold.settled_end
-        return is_settled and all(swing.start > time_s for swing in fold.settled.open)
+        return self._state.tracker.is_final_until(time_s)
 
     def _recent(self) -> list[Event]:
         self._check()
         if self._unsettled is None:
-            self._unsettled = self._state.fold.unsettled()
+            self._unsettled = self._state.tracker.unsettled()
         return self._unsettled
-
-    def _get(self, connection: Connection, event_id: str) -> Event | None:
-        recent = next((event for event in self._recent() if event.id == event_id), None)
-        row = connection.execute("SELECT body FROM events WHERE id = ?", (event_id,)).fetchone()
-        return _decode_event(row[0]) if row else recent
 
     def _find(self, connection: Connection, query: Query) -> list[Event]:
         beyond, order = ("<", "DESC") if query.newest_first else (">", "ASC")
@@ -175,6 +186,14 @@ class EventIndex:
         events = {event.id: event for event in self._recent() if _answers(event, query, after)}
         events |= {event.id: event for (body,) in rows for event in [_decode_event(body)]}
         return sorted(events.values(), key=in_order, reverse=query.newest_first)[: query.limit]
+
+
+def _stored(connection: Connection, event_id: str) -> Event | None:
+    """One that an earlier release listed stays as that release told it."""
+    select = """SELECT body FROM earlier_events WHERE id = ?1
+        UNION ALL SELECT body FROM events WHERE id = ?1"""
+    row = connection.execute(select, (event_id,)).fetchone()
+    return _decode_event(row[0]) if row else None
 
 
 def _answers(event: Event, query: Query, after: tuple[int, str]) -> bool:

@@ -12,7 +12,17 @@ from xml.etree.ElementTree import Element, tostring
 from matplotlib import rc_context
 
 from swingwatch.events import Event
-from swingwatch.events.words import Names, area_names, damping_words, moment, size_words, title_of
+from swingwatch.events.words import (
+    CUT_SHORT,
+    Names,
+    area_names,
+    damping_words,
+    moment,
+    size_words,
+    source_reason,
+    source_words,
+    title_of,
+)
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.report import figures
 from swingwatch.gateway.report.material import Material
@@ -59,8 +69,11 @@ def _facts(material: Material) -> Iterable[tuple[str, str]]:
     if event.end is None:
         yield "When", f"From {moment(event.start)}, and still going"
     else:
-        yield "When", f"{moment(event.start)} to {moment(event.end)}, {event.end - event.start} s"
+        lasted = f"{event.end - event.start} s" + f" {CUT_SHORT}" * event.cut_short
+        yield "When", f"{moment(event.start)} to {moment(event.end)}, {lasted}"
     yield "Peak", f"{size_words(event.peak_mhz, event.peak_mw)}, at {moment(event.peak_at)}"
+    if event.confirmed_mhz is not None and event.confirmed_mhz < event.peak_mhz:
+        yield "Confirmed size", f"{event.confirmed_mhz:.1f} mHz, in more areas than may lie"
     yield "Damping", damping_words(event) + ("" if event.damping_pct is None else ", certified")
     yield "Source", _source_words(event, names)
     if event.areas:
@@ -74,15 +87,10 @@ def _facts(material: Material) -> Iterable[tuple[str, str]]:
 
 
 def _source_words(event: Event, names: Names) -> str:
-    if not event.source_areas:
-        return "The evidence points to nobody. The loudest area is often not the source."
-    words, source = area_names(event.source_areas[:1], names), event.source
-    if source is not None:
-        backing = "Other areas back it" if source.corroborated else "It rests on one area's word"
-        words += f", at {source.terminal}" if source.terminal else ""
-        words += f". It supplies {source.margin:.3g} times the energy of the next area. {backing}."
-    others = event.source_areas[1:]
-    return words + (f" Also named: {area_names(others, names)}." if others else "")
+    first, others = event.source_areas[:1], event.source_areas[1:]
+    named = f"{source_words(first, event.source, names)}. " if first else ""
+    also = f" Also named: {area_names(others, names)}." if others else ""
+    return named + source_reason(first, event.source) + also
 
 
 def _alarm_table(changes: Sequence[AlarmEvent]) -> Element:

@@ -7,7 +7,6 @@ import sys
 
 from swingwatch.config import NodeContext
 from swingwatch.events import Event
-from swingwatch.events.sightings import same_swing
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import PAGE_RECORDS, Feed
@@ -19,6 +18,7 @@ from swingwatch.gateway.report.material import (
     span_shown,
 )
 from swingwatch.gateway.waveforms import WaveformReader
+from swingwatch.swing import same_swing
 
 MOST_WAITING = 4
 DRAW_S = 60.0
@@ -72,7 +72,9 @@ class Reporter:
         next_from: int | None = max(from_s, event.start)
         last = to_s if event.end is None else min(to_s, event.end)
         while next_from is not None:
-            entries, next_from = await self._feed.history("window", next_from, last, PAGE_RECORDS)
+            entries, next_from = await self._feed.history(
+                event.series, next_from, last, PAGE_RECORDS
+            )
             for record in (decode_record(entry.body) for entry in entries):
                 hz = event.frequency_hz
                 readings[record.window.end] = WindowReading(

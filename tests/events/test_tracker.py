@@ -3,7 +3,7 @@ import random
 import msgspec
 from support.records import mode, notice, record, withheld
 
-from swingwatch.events import EventFold, find_events
+from swingwatch.events import Tracker, find_events
 from swingwatch.events.words import describe_event
 from swingwatch.record import Source
 
@@ -89,29 +89,34 @@ def test_a_notice_of_the_first_release_is_confirmed_by_its_witnesses():
 
 def test_only_the_standing_version_of_a_window_counts():
     first = windows(*[[mode(amplitude=99)]] * 3, *calm(10))
-    revised = [record(end, mode(0.6), version=2) for end in (104, 100, 102)]
+    revised = [record(end, mode(0.6), version=2) for end in (100, 104, 102)]
     (event,) = find_events([*first, *revised, record(126, mode(0.9), series="ambient")])
     assert (event.id, event.peak_mhz) == ("100-600", 10)
 
 
-def test_a_fold_that_is_saved_after_every_record_gives_the_same_events():
+def test_a_tracker_that_is_saved_after_every_record_gives_the_same_events():
     chance = random.Random(1)
     stories = [spreading_swing(), [[mode()]] * 4, calm(15), calm(60)]
     records = windows(*(swings for _ in range(20) for swings in chance.choice(stories)), *calm(60))
-    fold, events = EventFold(), []
+    tracker, events = Tracker(), []
     for each in records:
-        events += fold.add(each)
-        fold.unsettled()
-        fold = msgspec.json.decode(msgspec.json.encode(fold), type=EventFold)
+        events += tracker.add(each)
+        tracker.unsettled()
+        tracker = msgspec.json.decode(msgspec.json.encode(tracker), type=Tracker)
     assert len(events) > 5
     assert sorted(events, key=lambda event: event.start) == find_events(records)
 
 
-def test_liars_have_bounded_room_and_cannot_use_an_honest_areas():
-    lies = [notice(hz=0.2 * at, areas=[3], confirmed=False) for at in range(1, 20)]
-    honest = notice("sustained", 0.4, areas=[7], confirmed=False)
-    events = find_events(windows(*[[*lies, honest]] * 5))
-    assert sorted(event.areas for event in events) == [[3], [3], [7]]
+def test_liars_swings_are_bounded_by_the_band_and_cannot_lead_an_honest_ones_away():
+    chance, tracker = random.Random(2), Tracker()
+    honest = notice("sustained", 0.4, areas=[200], confirmed=False)
+    for at in range(40):
+        lies = [notice(hz=chance.uniform(0.1, 5), areas=[a], confirmed=False) for a in range(160)]
+        lure = notice(hz=0.4 + 0.01 * at, amplitude=900, areas=[3], confirmed=False)
+        tracker.add(record(100 + 2 * at, lure, *lies, honest))
+        assert len(tracker.live()) < 160
+    (own,) = [s for s in tracker.live() if any(200 in each.areas for each in s.recent[s.last])]
+    assert own.is_event()
 
 
 def test_a_faint_swing_is_an_event_only_if_it_is_confirmed_and_does_not_die_away():

@@ -1,0 +1,230 @@
+"""Follows each swing from record to record. The same records in the same order give the same
+swings anywhere, so events, alarms, reports and `analyze` all tell of the same ones.
+
+Confirmed and unconfirmed sightings never share a swing, so liars cannot rename, enlarge or prolong
+a confirmed one."""
+
+from collections import Counter
+from collections.abc import Iterable
+from copy import deepcopy
+
+import msgspec
+from msgspec import Struct
+
+from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.events.event import WINDOWS_TO_COUNT, Event, Totals
+from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, sightings_in
+from swingwatch.record import Record, Series
+from swingwatch.swing import same_swing
+
+TRACKER_VERSION = 2  # raise it when the same records would give other events
+GAP_S: dict[Series, int] = {"window": WINDOW_S, "ambient": 180}  # unseen for longer, it has ended
+REVISABLE_S = 90  # coordinators revise only the last minute
+EARLY_WORD_S = 60  # how long before its confirmation a minority may have seen a swing
+FRESH_DISTURBANCE = 3.0  # a dying swing that falls and then jumps by this factor is a new one
+
+
+class Swing(Struct, kw_only=True, eq=False):
+    id: str
+    series: Series
+    confirmed: bool
+    is_split: bool
+    start: int
+    last: int
+    frequency_hz: float  # the newest, which follows a swing that wanders
+    struck_at: int | None = None  # from here on, it is a new disturbance's swing
+    seen_gone: bool = False  # a window that saw the grid has not named it
+    recent: dict[int, list[Sighting]] = {}  # of the windows that may still be revised, by end
+    settled: Totals = msgspec.field(default_factory=Totals)  # of the windows before those
+    totals: Totals = msgspec.field(default_factory=Totals)  # of all
+
+    def lasts_at(self, end: int) -> bool:
+        is_near = self.start - GAP_S[self.series] <= end <= self.last + GAP_S[self.series]
+        return is_near and (self.struck_at is None or end < self.struck_at)
+
+    def fits(self, sighting: Sighting) -> bool:
+        """A split is one event, whatever its island swings at."""
+        if self.is_split or sighting.kind == "split":
+            return self.is_split == (sighting.kind == "split")
+        return same_swing(self.frequency_hz, sighting.frequency_hz)
+
+    def is_event(self) -> bool:
+        if self.series == "ambient":  # each record already spans minutes
+            return self.totals.windows > 1
+        return self.totals.is_event(self.confirmed)
+
+    def as_event(self, has_ended: bool) -> Event:
+        event = self.totals.as_event(self.id, self.start, self.confirmed)
+        event.series, event.end = self.series, self.last if has_ended else None
+        event.cut_short = has_ended and not self.seen_gone
+        return event
+
+    def source_at(self, end: int) -> Sighting | None:
+        """What names its source: most of the few windows up to that one must agree."""
+        ends = range(end - STEP_S * (WINDOWS_TO_COUNT - 1), end + 1, STEP_S)
+        said = [
+            {each.source_areas[0]: each for each in self.recent.get(at, ()) if each.source_areas}
+            for at in ends
+        ]
+        votes = Counter(area for named in said for area in named)
+        agreed = (s for named in reversed(said) for area, s in named.items() if votes[area] > 1)
+        return next(agreed, None)
+
+    def take(self, end: int, sightings: list[Sighting]) -> None:
+        """What the standing version of one window says of it, which may be nothing."""
+        is_newest = all(end > known for known in self.recent)
+        self.recent[end] = sightings
+        if not is_newest:
+            self.recent = {at: said for at, said in sorted(self.recent.items()) if said}
+            self.totals = deepcopy(self.settled)
+        for at in [end] if is_newest else self.recent:
+            self.totals.add(self.recent[at])
+        if sightings and end >= self.last:
+            self.last, self.seen_gone = end, False
+            # It moves only with all its sightings, so that liars cannot lead it from an honest one.
+            hz = max(sightings, key=lambda s: (s.listed_as == "mode", s.size.mhz)).frequency_hz
+            if all(same_swing(hz, each.frequency_hz) for each in sightings):
+                self.frequency_hz = hz
+
+    def is_struck_again(self, end: int, sightings: list[Sighting]) -> bool:
+        peak, before = self.totals.peak, self.recent.get(self.last)
+        if self.series == "ambient" or end <= self.last or not (peak and before):
+            return False
+        before_mhz, now_mhz = (max(each.size.mhz for each in said) for said in (before, sightings))
+        is_dying = GRAVITY[self.totals.kind()] <= GRAVITY["poorly_damped"]
+        return is_dying and FRESH_DISTURBANCE * before_mhz < min(peak.sighting.size.mhz, now_mhz)
+
+    def covers(self, frequency_hz: float, gravity: int) -> bool:
+        """Whether it stands for an unconfirmed swing of that frequency and gravity."""
+        is_as_grave = any(GRAVITY[kind] >= gravity for kind in self.totals.kinds)
+        return self.confirmed and is_as_grave and same_swing(self.frequency_hz, frequency_hz)
+
+
+class Tracker(Struct):
+    """Takes records in ledger order. It can be saved with msgspec, and carries on from there."""
+
+    swings: list[Swing] = []  # those that a record could still change
+    newest_end: dict[Series, int] = {}
+
+    def add(self, record: Record) -> list[Event]:
+        """Returns the events that no later record can change."""
+        series, end = record.series, record.window.end
+        newest_end = self.newest_end[series] = max(end, self.newest_end.get(series, end))
+        if end < newest_end - REVISABLE_S:
+            return []
+        sightings = [each for each in sightings_in(record) if _is_followed(each, series)]
+        self._follow(series, end, [each for each in sightings if each.confirmed], confirmed=True)
+        own = [swing for swing in self.swings if swing.series == series and swing.lasts_at(end)]
+        confirmed = [swing for swing in own if swing.confirmed]
+        doubted = [
+            each
+            for each in sightings
+            if not each.confirmed
+            and not any(s.covers(each.frequency_hz, GRAVITY[each.kind]) for s in confirmed)
+        ]
+        self._follow(series, end, doubted, confirmed=False)
+        self._join_early_words(confirmed, end)
+        for swing in own if not is_blind(record) else ():
+            swing.seen_gone |= end > swing.last
+        return self._settle()
+
+    def live(self) -> list[Swing]:
+        return [swing for swing in self.swings if swing.lasts_at(self._now(swing.series))]
+
+    def swing_of(self, sighting: Sighting) -> Swing | None:
+        """For a sighting in a record that has been added."""
+        return next((s for s in self.swings if sighting in s.recent.get(sighting.end, ())), None)
+
+    def swing_near(self, claim: Sighting) -> Swing | None:
+        """The live swing that an area's own word belongs to, or else a confirmed one beside it."""
+        near = (swing for swing in self.live() if swing.series == "window" and swing.fits(claim))
+        return min(near, key=lambda swing: swing.confirmed, default=None)
+
+    def unsettled(self, no_more_records: bool = False) -> list[Event]:
+        """All the events that `add` has not returned, as they stand."""
+        going_on = [swing for swing in self.live() if not (no_more_records and swing.seen_gone)]
+        return [swing.as_event(swing not in going_on) for swing in self.swings if swing.is_event()]
+
+    def is_final_until(self, time_s: float) -> bool:
+        is_settled = time_s < self._now("window") - max(GAP_S.values())
+        return is_settled and all(swing.start > time_s for swing in self.swings)
+
+    def _now(self, series: Series) -> int:
+        """The ambient series may stop while windows go on."""
+        return max(self.newest_end.get(series, 0), self.newest_end.get("window", 0))
+
+    def _follow(self, series: Series, end: int, sightings: list[Sighting], confirmed: bool) -> None:
+        own = [s for s in self.swings if (s.series, s.confirmed) == (series, confirmed)]
+        seen: dict[Swing, list[Sighting]] = {swing: [] for swing in own if end in swing.recent}
+        own = [swing for swing in own if swing.lasts_at(end)]
+        for each in sightings:
+            hz = each.frequency_hz
+            near = (s for s in own if s.fits(each))
+            swing = min(near, key=lambda s: (s.start > end, abs(s.frequency_hz - hz)), default=None)
+            if swing is None:
+                own.append(swing := self._begin(series, end, each))
+            seen.setdefault(swing, []).append(each)
+        for swing, said in seen.items():
+            if said and swing.is_struck_again(end, said):
+                swing.struck_at, swing.seen_gone = end, True
+                self._begin(series, end, said[0]).take(end, said)
+            else:
+                swing.take(end, said)
+        self.swings = [swing for swing in self.swings if swing.totals.windows]
+
+    def _begin(self, series: Series, end: int, sighting: Sighting) -> Swing:
+        taken = {swing.id for swing in self.swings}
+        millihertz = round(1000 * sighting.frequency_hz)
+        while f"{end}-{millihertz}" in taken:
+            millihertz += 1
+        swing = Swing(
+            id=f"{end}-{millihertz}",
+            series=series,
+            confirmed=sighting.confirmed,
+            is_split=sighting.kind == "split",
+            start=end,
+            last=end,
+            frequency_hz=sighting.frequency_hz,
+        )
+        self.swings.append(swing)
+        return swing
+
+    def _join_early_words(self, confirmed: list[Swing], end: int) -> None:
+        """The first words of a swing may be a minority's. It is one event from the first of them,
+        with the figures of its confirmed successor."""
+        heirs = [swing for swing in confirmed if swing.series == "window" and swing.last == end]
+        for early in [s for s in self.swings if not s.confirmed and s.lasts_at(end)]:
+            gravity = max(GRAVITY[kind] for kind in early.totals.kinds)
+            heir = next((each for each in heirs if each.covers(early.frequency_hz, gravity)), None)
+            if heir is not None and end - early.start <= EARLY_WORD_S:
+                self.swings.remove(early)
+                if early.start < heir.start:
+                    heir.id, heir.start = early.id, early.start
+
+    def _settle(self) -> list[Event]:
+        final = []
+        for swing in self.swings:
+            revisable_from = self._now(swing.series) - REVISABLE_S
+            for end in [end for end in swing.recent if end < min(revisable_from, swing.last)]:
+                swing.settled.add(swing.recent.pop(end))
+            if swing.last + GAP_S[swing.series] < revisable_from:
+                final.append(swing)
+        self.swings = [swing for swing in self.swings if swing not in final]
+        return [swing.as_event(has_ended=True) for swing in final if swing.is_event()]
+
+
+def _is_followed(sighting: Sighting, series: Series) -> bool:
+    """Healthy ambient modes are no news, nor is a minority's swing of which nothing is known."""
+    is_known = sighting.confirmed or sighting.damping_range_pct is not None
+    return sighting.kind != "oscillating" or (series == "window" and is_known)
+
+
+def find_events(records: Iterable[Record]) -> list[Event]:
+    """In order of their starts. One that the last record still names has no end."""
+    tracker = Tracker()
+    events = [event for record in records for event in tracker.add(record)]
+    return sorted(events + tracker.unsettled(no_more_records=True), key=in_order)
+
+
+def in_order(event: Event) -> tuple[int, str]:
+    return event.start, event.id

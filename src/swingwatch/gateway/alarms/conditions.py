@@ -1,0 +1,212 @@
+"""What the confirmed evidence calls for, swing by swing, and in which words."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
+from typing import NamedTuple
+
+from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.events.event import MOST_CONFIRMED_AREAS, bluntness, present_size
+from swingwatch.events.sightings import Sighting, gravest
+from swingwatch.events.tracker import Swing
+from swingwatch.events.words import Names, area_names, size_words, source_words
+from swingwatch.gateway.alarms.alarm import Statement
+from swingwatch.gateway.alarms.evidence import Evidence, Finding, Look
+from swingwatch.gateway.alarms.rules import (
+    HOLD_S,
+    RECORDS_TO_CLEAR,
+    RULES,
+    SWING_KINDS,
+    Kind,
+    Level,
+)
+from swingwatch.record import REFUSALS
+from swingwatch.swing import same_swing
+
+WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 5, 2  # the newest that word an alarm, and how many must agree
+TESTS_OF_AREAS = HOLD_S // STEP_S
+
+
+class Condition(NamedTuple):
+    raises: Level
+    holds: Level
+    statement: Statement
+
+
+class Conditions:
+    def __init__(self, evidence: Evidence, names: Names) -> None:
+        self._evidence, self._names = evidence, names
+
+    def current(self) -> list[Condition]:
+        by_swing: dict[Swing, dict[int, list[Finding]]] = {}
+        for look in self._evidence.windows(HOLD_S):
+            for each in look.findings:
+                if each.holds and each.swing is not None:
+                    by_swing.setdefault(each.swing, {}).setdefault(look.window.end, []).append(each)
+        swings = (self._of_swing(swing, list(said.values())) for swing, said in by_swing.items())
+        return [*swings, *self._of_new_dampings(), *self._of_monitor(), *self._of_exclusions()]
+
+    def of_damping(self, frequency_hz: float) -> tuple[Condition | None, bool]:
+        """Poor damping outlasts the swing that showed it, until a better one is measured. Also
+        returns whether one has been."""
+        poor: list[tuple[Look, Finding]] = []
+        better: list[Look] = []
+        for look, each in self._dampings(frequency_hz):
+            if each.holds:
+                poor.append((look, each))
+            elif not poor:
+                better.append(look)
+            if len(poor) == RECORDS_TO_CLEAR:
+                break
+        if not poor:
+            return None, len(better) >= RECORDS_TO_CLEAR
+        look, newest = poor[0]
+        # A long average that mostly predates a ringdown cannot overrule it.
+        since = look.window.end - WINDOW_S
+        news = sum(each.series == look.series or each.window.start >= since for each in better)
+        if news >= RECORDS_TO_CLEAR or (look.series == "window" and len(poor) < newest.windows):
+            return None, news >= RECORDS_TO_CLEAR
+        holds = max(each.holds for _, each in poor)
+        return Condition(Level.NONE, holds, self._stated("low_damping", [newest], look)), False
+
+    def _dampings(self, frequency_hz: float) -> Iterator[tuple[Look, Finding]]:
+        for look in self._evidence.newest_first():
+            for each in look.findings:
+                is_measured = look.series == "ambient" or each.sighting.damping_pct is not None
+                is_near = is_measured and same_swing(each.sighting.frequency_hz, frequency_hz)
+                if is_near and not (each.swing and each.swing.totals.is_driven()):
+                    yield look, each
+
+    def _of_swing(self, swing: Swing, windows: list[list[Finding]]) -> Condition:
+        """`windows` has the newest first. Only findings that bear out its level word it."""
+        raises = persistent_level(windows)
+        holds = max(each.holds for said in windows for each in said)
+        level = min(raises or holds, max(each.holds for each in windows[0]))
+        bearing = [own for said in windows if (own := [f for f in said if f.holds >= level])]
+        bearing = bearing[:WINDOWS_TO_WORD]
+        counts = Counter(kind for said in bearing for kind in {each.kind for each in said})
+        kind = gravest(counts, WINDOWS_TO_RENAME, [*SWING_KINDS, "split"])
+        said = next(said for said in bearing if kind in {each.kind for each in said})
+        newest = {each.kind for said in bearing[:WINDOWS_TO_RENAME] for each in said}
+        is_growing = kind == "growing" and "forced" not in newest  # a tone grows as it builds up
+        if not is_growing and ("forced" in counts or swing.totals.is_driven()):
+            kind, said = "forced", [f for f in bearing[0] if f.kind != "growing"] or said
+        else:
+            said = [each for each in said if each.kind == kind]
+        return Condition(raises, holds, self._stated(kind, said))
+
+    def _of_new_dampings(self) -> Iterator[Condition]:
+        """The newest readings of a mode count however old they are, as a revision's may be."""
+        seen = self._evidence.last_added
+        for each in seen.findings if seen else ():
+            if each.raises and each.kind == "low_damping":
+                readings = self._dampings(each.sighting.frequency_hz)
+                own = (pair for pair in readings if seen and pair[0].series == seen.series)
+                newest = [found for _, found in islice(own, each.windows)]
+                if len(newest) == each.windows and (level := min(f.raises for f in newest)):
+                    yield Condition(
+                        level, newest[0].holds, self._stated("low_damping", newest[:1], seen)
+                    )
+
+    def _of_monitor(self) -> Iterator[Condition]:
+        troubled = {look.trouble: look for look in reversed(self._evidence.windows(HOLD_S))}
+        for kind, look in troubled.items():
+            if kind is None:
+                continue
+            needed = RULES[kind].windows
+            windows = self._evidence.windows(max(HOLD_S, needed * STEP_S))
+            has_lasted = sum(each.trouble == kind for each in windows) >= needed
+            silent = sorted(look.silent) if kind == "unseen" else []
+            text = f"{RULES[kind].title}. {REFUSALS.get(look.reason or '', look.reason)}"
+            if silent:
+                text = (
+                    f"{len(silent) / look.areas:.0%} of the grid is unseen: {len(silent)} of"
+                    f" {look.areas} areas are silent ({area_names(silent, self._names)})."
+                )
+            statement = Statement(kind=kind, text=text, areas=silent)
+            yield Condition(Level.ALERT if has_lasted else Level.NONE, Level.ALERT, statement)
+
+    def _of_exclusions(self) -> Iterator[Condition]:
+        """It names those that are excluded again and again, which an honest area seldom is."""
+        looks = self._evidence.newest_first("window")
+        tests = islice(
+            (each.excluded for each in looks if each.excluded is not None), TESTS_OF_AREAS
+        )
+        counts = Counter(area for excluded in tests for area in excluded)
+        needed = RULES["areas_excluded"].windows
+        if areas := sorted(area for area, count in counts.items() if 2 * count >= needed):
+            text = f"Excluded from the estimate ({len(areas)}): {area_names(areas, self._names)}."
+            raises = Level.ALERT if max(counts.values()) >= needed else Level.NONE
+            yield Condition(
+                raises, Level.ALERT, Statement(kind="areas_excluded", text=text, areas=areas)
+            )
+
+    def _stated(self, kind: Kind, said: Sequence[Finding], look: Look | None = None) -> Statement:
+        """`said` is of one window. A source is named only while the newest records name it."""
+        lead = max(said, key=lambda each: present_size(each.sighting))
+        fitted = min(said, key=lambda each: bluntness(each.sighting))
+        is_swinging = kind != "low_damping" and lead.swing is not None
+        naming = lead.swing.source_at(self._evidence.now) if lead.swing and is_swinging else None
+        statement = statement_of(kind, lead.sighting, naming, self._names, fitted)
+        statement.event = lead.swing.id if lead.swing else None
+        if look is not None and look.series == "ambient":
+            statement.series, statement.text = (
+                "ambient",
+                f"{statement.text} Read from ambient swings.",
+            )
+        return statement
+
+
+def is_beside(one: Statement, other: Statement) -> bool:
+    """Without a model, one window cannot tell swings apart that are this near."""
+    one_hz, other_hz = one.frequency_hz or 0.0, other.frequency_hz or 0.0
+    is_near = abs(one_hz - other_hz) <= 1 / WINDOW_S or same_swing(one_hz, other_hz)
+    return one.kind in SWING_KINDS and is_near
+
+
+def persistent_level(windows: Iterable[Sequence[Finding]]) -> Level:
+    """Each window adds its share of those that its kind needs, so a swing that is listed now one
+    way and now another is no later for it."""
+    shares = dict.fromkeys((Level.EMERGENCY, Level.ALERT), 0.0)
+    for said in windows:
+        for level in shares:
+            needed = (each.windows for each in said if each.raises >= level)
+            shares[level] += 1 / min(needed, default=float("inf"))
+    return next((level for level, share in shares.items() if round(share, 6) >= 1), Level.NONE)
+
+
+def statement_of(
+    kind: Kind, seen: Sighting, naming: Sighting | None, names: Names, fitted: Finding | None = None
+) -> Statement:
+    size, areas = seen.size, seen.areas[: None if kind == "split" else MOST_CONFIRMED_AREAS]
+    damping = fitted.sighting if fitted and kind != "forced" else None
+    figures = [f"{seen.frequency_hz:.2f} Hz"] * bool(seen.frequency_hz)
+    figures += [size_words(size.mhz, size.mw)]
+    figures += [f"{seen.offset_mhz:+.0f} mHz from the rest"] if seen.offset_mhz else []
+    if damping and damping.damping_range_pct:
+        span = "{:.1f} to {:.1f}%".format(*damping.damping_range_pct)
+        is_certified = damping.damping_pct is not None
+        figures += [
+            f"damping {damping.damping_pct:.1f}% ({span})" if is_certified else f"damping {span}"
+        ]
+    name = f" of {fitted.mode_name}" if fitted and fitted.mode_name and damping else ""
+    text = f"{RULES[kind].title}{name}: {', '.join(figures)}."
+    if naming is not None:
+        text += f" Likeliest source: {source_words(naming.source_areas, naming.source, names)}."
+    elif areas and seen.confirmed:
+        text += (
+            f" {'Moving apart' if kind == 'split' else 'Largest in'}: {area_names(areas, names)}."
+        )
+    return Statement(
+        kind=kind,
+        text=text,
+        seen_at=seen.end,
+        frequency_hz=seen.frequency_hz,
+        amplitude_mhz=size.mhz,
+        amplitude_mw=size.mw,
+        damping_pct=damping.damping_pct if damping else None,
+        damping_range_pct=damping.damping_range_pct if damping else None,
+        areas=areas,
+        source_areas=naming.source_areas if naming else [],
+        source=naming.source if naming else None,
+    )

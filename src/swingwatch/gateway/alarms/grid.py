@@ -1,0 +1,125 @@
+"""The grid at a glance: one entry for each swing, so that no screen needs a rule of its own."""
+
+from collections.abc import Sequence
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import asdict
+
+from swingwatch.config import NamedMode
+from swingwatch.events.event import MOST_CONFIRMED_AREAS, bluntness, present_size
+from swingwatch.events.tracker import Swing
+from swingwatch.events.words import KIND_WORDS, Names, area_names, size_words, source_reason
+from swingwatch.gateway.alarms.alarm import Alarm
+from swingwatch.gateway.alarms.rules import MONITOR_KINDS, RULES, LevelName
+from swingwatch.gateway.identity import Tracks
+from swingwatch.record import Series, Source
+
+
+class LiveSwing(Struct, kw_only=True):
+    """docs/alarms.md describes each field."""
+
+    id: str
+    event: str | None
+    alarm: str | None = None
+    level: LevelName | None = None
+    kind: str
+    title: str
+    runbook: str | None = None
+    advice: str | None = None
+    confirmed: bool = True
+    frequency_hz: float | None
+    amplitude_mhz: float | None
+    amplitude_mw: float | None
+    damping_pct: float | None
+    damping_range_pct: tuple[float, float] | None
+    series: Series = "window"
+    start: float
+    end: float
+    mode_id: int | None = None
+    name: str | None = None
+    areas: list[int]
+    source_areas: list[int] = []
+    source: Source | None = None
+    source_reason: str = ""
+
+
+class Grid(Struct):
+    state: Literal["well", LevelName, "blind"]
+    headline: str
+    swings: list[LiveSwing]
+
+
+def grid_of(
+    alarms: Sequence[Alarm],
+    swings: Sequence[Swing],
+    sees_grid: bool,
+    tracks: Tracks,
+    modes: Sequence[NamedMode],
+    names: Names,
+) -> Grid:
+    """`alarms` are those that are up, the most pressing first."""
+    entries = [_of_alarm(each) for each in alarms if each.kind not in MONITOR_KINDS]
+    alarmed = {each.event for each in entries}
+    others = (s for s in swings if s.confirmed and s.series == "window" and s.id not in alarmed)
+    calm = [_of_swing(each) for each in others if each.is_event() and each.last in each.recent]
+    entries += sorted(calm, key=lambda each: -(each.amplitude_mhz or 0))
+    for each in entries:
+        each.source_reason = source_reason(each.source_areas, each.source)
+        kind: Literal["natural", "forced"] = "forced" if each.kind == "forced" else "natural"
+        if each.confirmed and (mode_id := tracks.nearest(kind, each.frequency_hz or 0)):
+            each.mode_id, each.name = mode_id, tracks.name(mode_id, modes)
+    first = entries[0] if entries else None
+    if first and first.level and (sees_grid or first.confirmed):
+        return Grid(first.level, _headline(first, names), entries)
+    if not sees_grid:
+        return Grid("blind", RULES["blind"].title, entries)
+    return Grid("well", "The grid is well", entries)
+
+
+def _headline(swing: LiveSwing, names: Names) -> str:
+    words = swing.title + (f" at {swing.frequency_hz:.2f} Hz" if swing.frequency_hz else "")
+    if swing.kind == "low_damping" and swing.damping_pct is not None:
+        words += f", {swing.damping_pct:.1f}%"
+    elif swing.kind == "low_damping" and swing.damping_range_pct:
+        words += ", {:.1f} to {:.1f}%".format(*swing.damping_range_pct)
+    elif swing.amplitude_mhz:
+        words += f", {size_words(swing.amplitude_mhz, swing.amplitude_mw)}"
+    if swing.confirmed and swing.source_areas:
+        return f"{words}, from {area_names(swing.source_areas[:1], names)}"
+    is_local = not swing.confirmed or swing.kind == "split"
+    return f"{words}, in {area_names(swing.areas, names)}" if is_local else words
+
+
+def _of_alarm(alarm: Alarm) -> LiveSwing:
+    shared = {key: value for key, value in asdict(alarm).items() if hasattr(LiveSwing, key)}
+    return LiveSwing(
+        **shared,
+        alarm=alarm.id,
+        advice=RULES[alarm.kind].advice,
+        confirmed=alarm.confirmed,
+        start=alarm.raised_at,
+        end=alarm.seen_at or alarm.changed_at,
+    )
+
+
+def _of_swing(swing: Swing) -> LiveSwing:
+    said, kind = swing.recent[swing.last], swing.totals.kind()
+    largest, sharpest = max(said, key=present_size), min(said, key=bluntness)
+    naming = swing.source_at(swing.last)
+    return LiveSwing(
+        id=swing.id,
+        event=swing.id,
+        kind=kind,
+        title=KIND_WORDS[kind],
+        frequency_hz=swing.frequency_hz,
+        amplitude_mhz=largest.size.mhz,
+        amplitude_mw=largest.size.mw,
+        damping_pct=None if kind == "forced" else sharpest.damping_pct,
+        damping_range_pct=None if kind == "forced" else sharpest.damping_range_pct,
+        start=swing.start,
+        end=swing.last,
+        areas=largest.areas[:MOST_CONFIRMED_AREAS],
+        source_areas=naming.source_areas if naming else [],
+        source=naming.source if naming else None,
+    )

@@ -1,0 +1,247 @@
+"""The alarm rules. docs/alarms.md gives them in words, and why liars cannot bend them.
+
+1. Each window gives *findings*: a kind from the table below, at a level that follows its size.
+2. An alarm rises once enough windows of the last `HOLD_S` have such a finding. More findings never
+   lower an alarm, so nothing that liars add can hide one.
+3. It stays up while any window of the last `HOLD_S` has one, with a margin.
+4. It ends only on evidence: windows that would have shown the swing, or a better damping. With
+   none either way, it lapses after `LAPSE_WINDOWS`.
+5. A frequency has at most one confirmed alarm, and each trouble of the monitor has one. What only
+   a minority reports is one level lower, and each area has room for `ROOM_OF_AN_AREA` at a level.
+"""
+
+from enum import IntEnum
+from typing import Literal, NamedTuple, cast, get_args
+
+from msgspec.structs import asdict, replace
+
+from swingwatch.arrays import STEP_S
+from swingwatch.config import GatewaySettings
+from swingwatch.events.event import FAINT_WINDOWS
+from swingwatch.events.sightings import STANDS_OUT, Sighting, Size
+from swingwatch.record import Notice, Record
+
+# A swing has one alarm, whose kind follows what is known of it. From the mildest to the gravest.
+SwingKind = Literal["withheld", "poorly_damped", "low_damping", "sustained", "forced", "growing"]
+MonitorKind = Literal["areas_excluded", "unseen", "overloaded", "blind", "no_records"]
+Kind = Literal[SwingKind, "split", "unconfirmed", MonitorKind]
+LevelName = Literal["advisory", "alert", "emergency"]
+SWING_KINDS: tuple[Kind, ...] = get_args(SwingKind)
+MONITOR_KINDS: tuple[Kind, ...] = get_args(MonitorKind)
+
+HOLD_S = 30
+UNCONFIRMED_HOLD_S = 120  # long, so that a liar who comes and goes cannot fill the log
+RECORDS_TO_CLEAR = 3
+LAPSE_WINDOWS = 1800 // STEP_S
+ROOM_OF_AN_AREA = 2
+MARGIN_PCT, MARGIN_FACTOR = 0.5, 2.0  # in damping and in size, for an alarm to stay up
+SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks stay under it
+AMBIENT_RECORDS_TO_RAISE = 2  # each already spans minutes
+
+
+class Level(IntEnum):
+    NONE = 0
+    ADVISORY = 1
+    ALERT = 2
+    EMERGENCY = 3
+
+    @property
+    def word(self) -> LevelName:
+        return cast(LevelName, self.name.lower())
+
+
+class Rule(NamedTuple):
+    title: str  # on the screen, and the heading in docs/runbook.md
+    windows: int  # that must have the finding
+    # For a swing that is faint, stands out from its ambient level, is noticeable, or is large.
+    levels: tuple[Level, Level, Level, Level]
+    advice: str
+    windows_if_small: int | None = None  # a small swing is an alert after this many
+
+    @property
+    def runbook(self) -> str:
+        return self.title.lower().replace(",", "").replace(" ", "-")
+
+
+NONE, ALERT, EMERGENCY = Level.NONE, Level.ALERT, Level.EMERGENCY
+ALWAYS = ALERT, ALERT, ALERT, ALERT
+CUT_TRANSFER = (
+    "Cut the transfer between the two sides of the shape. Check that stabilisers are in service."
+    " Put off outages on that path."
+)
+PHONE_SOURCE = "Phone the named source, and have its output or controls changed."
+
+# Where a damping is measured, its level is the lower of this table's and that of the thresholds.
+RULES: dict[Kind, Rule] = {
+    "growing": Rule(
+        "Growing oscillation",
+        2,
+        (NONE, ALERT, EMERGENCY, EMERGENCY),
+        f"{PHONE_SOURCE} With no source, cut the transfer between the two sides of the shape.",
+        windows_if_small=5,
+    ),
+    "forced": Rule(
+        "Forced oscillation",
+        5,
+        (NONE, ALERT, ALERT, EMERGENCY),
+        "Phone the source, and ask what changed at that unit or line. Have its governor or exciter"
+        " put on manual, or take it off.",
+        windows_if_small=FAINT_WINDOWS,
+    ),
+    "sustained": Rule(
+        "Sustained oscillation",
+        5,
+        (NONE, ALERT, ALERT, EMERGENCY),
+        f"{PHONE_SOURCE} With no source, cut the transfer between the two sides of the shape.",
+    ),
+    "low_damping": Rule("Low damping", 3, (EMERGENCY,) * 4, CUT_TRANSFER),
+    "poorly_damped": Rule(
+        "Poorly damped oscillation", 5, (NONE, ALERT, ALERT, EMERGENCY), CUT_TRANSFER
+    ),
+    "withheld": Rule(
+        "Low damping, not certified",
+        5,
+        (NONE, NONE, EMERGENCY, EMERGENCY),
+        CUT_TRANSFER,
+        FAINT_WINDOWS,
+    ),
+    "split": Rule(
+        "Split grid",
+        3,
+        (EMERGENCY,) * 4,
+        "Confirm it from breaker states, and follow your islanding procedure.",
+    ),
+    "unconfirmed": Rule(
+        "Unconfirmed swing",
+        4,
+        ALWAYS,
+        "Check those areas by SCADA or by telephone. If it is real, act as for its kind. If not,"
+        " shelve the areas and tell security.",
+    ),
+    "areas_excluded": Rule(
+        "Areas excluded",
+        10,
+        ALWAYS,
+        "Open Areas for the reason and the sensors. If several went at once, tell security.",
+    ),
+    "unseen": Rule(
+        "Part of the grid is unseen",
+        10,
+        ALWAYS,
+        "Open Areas to see which are silent. Call telecoms, and watch that region by other means.",
+    ),
+    "overloaded": Rule(
+        "The monitor is overloaded",
+        5,
+        ALWAYS,
+        "Swings are still detected, but their damping may not be measured. Ask the administrator"
+        " for more cores.",
+    ),
+    "blind": Rule(
+        "The monitor cannot see the grid",
+        20,
+        ALWAYS,
+        "Rely on nothing but confirmed alarms. Open Cluster, and call the administrator.",
+    ),
+    "no_records": Rule(
+        "No records", 5, ALWAYS, "Open another gateway. If all say so, the monitor is down."
+    ),
+}
+
+
+class Grade(NamedTuple):
+    kind: Kind
+    raises: Level  # enough to raise an alarm of this level
+    holds: Level  # enough to keep one up
+    windows: int  # with such a finding, for it to rise
+
+
+def settings_at(frequency_hz: float, settings: GatewaySettings) -> GatewaySettings:
+    """With the thresholds of the named mode whose band holds that frequency."""
+    for band in settings.modes:
+        if band.from_hz <= frequency_hz < band.to_hz:
+            own = {k: v for k, v in asdict(band).items() if v is not None and hasattr(settings, k)}
+            own.setdefault("alert_below_pct", settings.alert_below_pct)
+            emergency_pct = min(settings.emergency_below_pct, own["alert_below_pct"])
+            own.setdefault("emergency_below_pct", emergency_pct)
+            own["alert_below_pct"] = max(own["alert_below_pct"], own["emergency_below_pct"])
+            return replace(settings, **own)
+    return settings
+
+
+def is_large(size: Size, settings: GatewaySettings, factor: float = 1) -> bool:
+    mhz, mw = factor * size.mhz, factor * (size.mw or 0)
+    return mhz >= settings.large_swing_mhz or mw >= settings.large_swing_mw
+
+
+def is_noticeable(size: Size, settings: GatewaySettings, factor: float = 1) -> bool:
+    mhz, mw = factor * size.mhz, factor * (size.mw or 0)
+    return mhz >= settings.least_uncertified_mhz or mw >= settings.least_uncertified_mw
+
+
+def level_by_size(kind: Kind, size: Size, settings: GatewaySettings, factor: float = 1) -> Level:
+    faint, standing_out, noticeable, large = RULES[kind].levels
+    if is_large(size, settings, factor):
+        return large
+    if is_noticeable(size, settings, factor):
+        return noticeable
+    return standing_out if factor * (size.over_ambient or 0) >= STANDS_OUT else faint
+
+
+def level_by_damping(damping_pct: float, settings: GatewaySettings) -> Level:
+    if damping_pct < settings.emergency_below_pct:
+        return EMERGENCY
+    return ALERT if damping_pct < settings.alert_below_pct else NONE
+
+
+def grade_in_window(seen: Sighting, settings: GatewaySettings) -> Grade | None:
+    """Of a confirmed sighting. A damping that is good has a grade too, as evidence against."""
+    kind, judged_pct = cast(Kind, seen.kind), None
+    if seen.listed_as != "notice" and seen.damping_range_pct:
+        # A small swing gets the benefit of the doubt. A large one with a certified figure does not.
+        judged_pct = seen.damping_range_pct[1]
+        if seen.damping_pct is not None and is_large(seen.size, settings):
+            judged_pct = seen.damping_pct
+        kind = "withheld" if seen.damping_pct is None else "low_damping"
+    if kind not in RULES:
+        return None
+    raises, holds = (level_by_size(kind, seen.size, settings, x) for x in (1, MARGIN_FACTOR))
+    windows, if_small = RULES[kind].windows, RULES[kind].windows_if_small
+    if if_small and not raises and is_noticeable(seen.size, settings, 1 / SMALL_SHARE):
+        raises, holds, windows = ALERT, max(holds, ALERT), if_small
+    if judged_pct is None:
+        return Grade(kind, raises, holds, windows)
+    held_pct = (judged_pct if seen.damping_pct is None else seen.damping_pct) - MARGIN_PCT
+    return Grade(
+        "growing" if judged_pct < 0 else kind,
+        min(raises, level_by_damping(judged_pct, settings)),
+        min(holds, level_by_damping(held_pct, settings)),
+        RULES["growing"].windows if judged_pct < 0 and raises == EMERGENCY else windows,
+    )
+
+
+def grade_in_ambient(seen: Sighting, is_main: bool, settings: GatewaySettings) -> Grade | None:
+    """Ambient swings are always faint, so a main mode is judged at any size, and no other is. A
+    range that spans the threshold says nothing either way, unless the record warns of a fall."""
+    if seen.damping_range_pct is None:
+        return None
+    low_pct, high_pct = seen.damping_range_pct
+    raises = level_by_damping(high_pct, settings)
+    held_pct = low_pct if seen.damping_pct is None else seen.damping_pct - MARGIN_PCT
+    holds = level_by_damping(held_pct, settings)
+    if seen.may_be_poorly_damped:
+        raises = max(raises, min(holds, ALERT))
+    if holds and not raises and seen.damping_pct is None:
+        return None
+    return Grade("low_damping", raises if is_main else NONE, holds, AMBIENT_RECORDS_TO_RAISE)
+
+
+def is_partly_unseen(record: Record, settings: GatewaySettings) -> bool:
+    areas = len(record.contributing) + len(record.excluded) + len(record.silent)
+    return 100 * len(record.silent) > settings.unseen_above_pct * areas
+
+
+def is_danger(notice: Notice, settings: GatewaySettings) -> bool:
+    """Whether it is worth an operator's first glance."""
+    size = Size(notice.amplitude_mhz, notice.amplitude_mw, notice.over_ambient)
+    return notice.kind != "oscillating" and level_by_size(notice.kind, size, settings) > NONE

@@ -80,7 +80,9 @@ class Search:
         records = outcome.records
         reasons = {record.reason for record in records}
         reasons |= {mode.reason for record in records for mode in record.withheld}
-        may_refit = self.story.has_late_samples or "too_few_areas" in reasons
+        may_refit = (
+            self.honest_only.refits or self.story.has_late_samples or "too_few_areas" in reasons
+        )
         faults = {
             "a window has no record": len(outcome.standing()) < self.story.windows,
             "a solve failed": "solver_failed" in reasons,

@@ -67,7 +67,7 @@ class Withheld(Struct, kw_only=True):
     source: Source | None = None
 
 
-class Claim(Struct, frozen=True):
+class Claim(Struct, frozen=True, array_like=True):
     """One area's own figures for a swing, of the kind that its notice has."""
 
     area: int

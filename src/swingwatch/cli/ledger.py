@@ -1,7 +1,9 @@
-"""Shows the ledger's members, installs etcd, and gets a waiting ledger going."""
+"""Shows the ledger's members, fetches etcd, and gets a waiting ledger going."""
 
 import argparse
 import asyncio
+import hashlib
+import shlex
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -11,8 +13,7 @@ from msgspec.structs import replace
 
 from swingwatch.config import Node, NodeContext, load_config
 from swingwatch.errors import UserError
-from swingwatch.ledger import release
-from swingwatch.ledger.binary import cached_etcd
+from swingwatch.ledger import binary, release
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.gate import StartPlan, decide
 from swingwatch.ledger.members import has_quorum, status_of
@@ -29,10 +30,13 @@ RECOVER = (
     "running. Records that only the lost disks held are gone, and their windows will be "
     "recorded afresh under the same version."
 )
+DOWNLOAD = (
+    "Saves etcd for a ledger machine that has no network, and prints the command that installs "
+    "it there. It takes etcd's own release, which suits any Linux, or else Debian's build."
+)
 INSTALL = (
-    f"Installs etcd {release.VERSION}, checked by its SHA-256. `up` and `node` do this by "
-    "themselves. For a machine with no network, carry over the release's linux tar.gz from "
-    f"{release.UPSTREAM.replace('download', 'tag')}, or Debian's {release.DEBIAN_PACKAGE}."
+    "Installs etcd 3.5, from the archive that `ledger download` saved or else from the network. "
+    "`up` and `node` do the latter by themselves."
 )
 
 
@@ -43,9 +47,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     lost = actions.add_parser("lost", help="stop waiting for a member", description=LOST)
     recover = actions.add_parser("recover", help="start from the last disk", description=RECOVER)
     recover.add_argument("--accept-loss", action="store_true", help="required")
+    download = actions.add_parser("download", help="save etcd to a file", description=DOWNLOAD)
+    download.add_argument("archive", type=Path, help="the file to write")
+    download.add_argument("--processor", choices=release.UPSTREAM_SHA256, help="default: as here")
     install = actions.add_parser("install", help="install etcd", description=INSTALL)
     install.add_argument("archive", type=Path, nargs="?", help="default: download it")
     install.add_argument("--to", type=Path, metavar="DIR", help="on PATH; default: your cache")
+    install.add_argument("--sha256", help="of the archive, as `ledger download` printed it")
     for action in (lost, recover):
         action.add_argument("member", help="such as ledger-2")
     for action in (show, lost, recover):
@@ -53,19 +61,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(options: argparse.Namespace) -> int:
+    if options.action == "download":
+        return _download(options.archive, options.processor or release.own_processor())
     if options.action == "install":
-        return _install(options.archive, options.to / "etcd" if options.to else cached_etcd())
+        return _install(options.archive, options.sha256, options.to)
     return asyncio.run(perform(options))
 
 
-def _install(archive: Path | None, binary: Path) -> int:
-    binary.parent.mkdir(parents=True, exist_ok=True)
-    if archive:
-        with archive.open("rb") as file:
-            release.install(file.read(release.MOST_ARCHIVE_BYTES), binary)
-    else:
-        release.fetch(binary)
-    print(binary)
+def _download(path: Path, processor: str) -> int:
+    archive = release.download(processor, bytes, upstream_first=True)
+    path.write_bytes(archive)
+    name, digest = shlex.quote(path.name), hashlib.sha256(archive).hexdigest()
+    print(f"swingwatch ledger install {name} --sha256 {digest} --to /usr/local/bin")
+    return 0
+
+
+def _install(path: Path | None, digest: str | None, folder: Path | None) -> int:
+    archive = None
+    if path:
+        with path.open("rb") as file:
+            archive = file.read(release.MOST_ARCHIVE_BYTES)
+        release.check_hash(archive, digest)
+    print(binary.install(archive, folder))
     return 0
 
 

@@ -1,4 +1,4 @@
-"""Finding an etcd that the keeper was tested with: the one on PATH, or else the pinned release."""
+"""Finding an etcd that the keeper was tested with: the one on PATH, or else a fetched one."""
 
 import fcntl
 import logging
@@ -9,45 +9,63 @@ import subprocess
 from pathlib import Path
 
 from swingwatch.errors import UserError
+from swingwatch.files import write_durably
 from swingwatch.ledger import release
 
 log = logging.getLogger(__name__)
 
-# Earlier ones can answer a stale read after a pause. Later series may change the log's format,
-# which wal.py reads, and 3.7 renames a flag that process.py passes.
-OLDEST, NEXT_SERIES = (3, 5, 28), (3, 6, 0)
 VERSION_TIMEOUT_S = 60
-ADVICE = "put etcd 3.5.28 or a later 3.5 on PATH, or see `swingwatch ledger install --help`"
+ADVICE = "put etcd 3.5.28 or a later 3.5 on PATH, or see `swingwatch ledger download --help`"
 
 
-def cached_etcd() -> Path:
-    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
-    return cache / "swingwatch" / f"etcd-{release.VERSION}"
+def cache_folder() -> Path:
+    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "swingwatch"
 
 
 def find_etcd() -> Path:
-    """An older etcd on PATH is passed over, as the pinned one reads its files. Not a newer one."""
+    """An older etcd on PATH is passed over, as a later one reads its files. Not a newer one."""
     if found := shutil.which("etcd"):
         version = version_of(Path(found))
         named = f"{found} is etcd {'.'.join(map(str, version))}"
-        if version >= NEXT_SERIES:
+        if version >= release.NEXT_SERIES:
             raise UserError(f"{named}, which swingwatch has not been tested with: {ADVICE}")
-        if version >= OLDEST:
+        if version >= release.OLDEST:
             return Path(found)
-        log.info("%s, which is too old; using %s", named, release.VERSION)
-    binary = cached_etcd()
-    if binary.exists():
-        return binary
+        log.info("%s, which is too old", named)
     try:
-        binary.parent.mkdir(parents=True, exist_ok=True)
-        with binary.with_name("fetch.lock").open("w") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)
-            if not binary.exists():
-                log.info("fetching etcd %s into %s", release.VERSION, binary.parent)
-                release.fetch(binary)
+        return _cached() or _fetch()
     except (OSError, UserError) as error:
-        raise UserError(f"could not fetch etcd {release.VERSION} ({error}): {ADVICE}") from None
-    return binary
+        raise UserError(f"could not fetch etcd ({error}): {ADVICE}") from None
+
+
+def _cached() -> Path | None:
+    return max(cache_folder().glob("etcd-3.5.*"), default=None)
+
+
+def _fetch() -> Path:
+    cache_folder().mkdir(parents=True, exist_ok=True)
+    with (cache_folder() / "fetch.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        return _cached() or install(None)
+
+
+def install(archive: bytes | None, folder: Path | None = None) -> Path:
+    """From the first source whose build runs here, unless an archive is given."""
+    if archive is None:
+        log.info("fetching etcd")
+        return release.download(release.own_processor(), lambda fetched: install(fetched, folder))
+    place = folder or cache_folder()
+    place.mkdir(parents=True, exist_ok=True)
+    draft = place / f".etcd-{os.getpid()}"
+    write_durably(draft, release.program_in(archive), mode=0o755)
+    try:
+        version = version_of(draft)
+        number = ".".join(map(str, version))
+        if not release.OLDEST <= version < release.NEXT_SERIES:
+            raise UserError(f"the archive holds etcd {number}: {ADVICE}")
+        return draft.replace(place / ("etcd" if folder else f"etcd-{number}"))
+    finally:
+        draft.unlink(missing_ok=True)
 
 
 def version_of(binary: Path) -> tuple[int, ...]:

@@ -1,74 +1,88 @@
-"""The pinned etcd release: where its builds come from, their hashes, and how to unpack them."""
+"""Where etcd comes from, and how to unpack it.
+
+Debian drops a build when the next one arrives, so any that its signed lists offer will do, within
+the tested range. etcd's own release stays for good, and is known by its hash.
+"""
 
 import hashlib
 import io
 import platform
+import re
 import shutil
 import subprocess
 import tarfile
 import tempfile
 import urllib.request
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 from http.client import HTTPException
 from pathlib import Path
+from typing import TypeVar
 
 from swingwatch.errors import UserError
-from swingwatch.files import write_durably
 
-VERSION = "3.5.30"
-DEBIAN_PACKAGE, DEBIAN_SUITE = f"etcd-server={VERSION}-2", "forky"
+# Earlier ones can answer a stale read after a pause. Later series may change the log's format,
+# which wal.py reads, and 3.7 renames a flag that process.py passes.
+OLDEST, NEXT_SERIES = (3, 5, 28), (3, 6, 0)
+DEBIAN_PACKAGE, DEBIAN_SUITES = "etcd-server", ("forky", "sid")
 DEBIAN_KEYRING = "/usr/share/keyrings/debian-archive-keyring.gpg"
-DEBIAN_GLIBC = 34  # the minor version that Debian's build needs
+VERSION = "3.5.30"
 UPSTREAM = f"https://github.com/etcd-io/etcd/releases/download/v{VERSION}"
-ARCHITECTURES = {"x86_64": "amd64", "aarch64": "arm64"}
-# By SHA-256: each archive's architecture, and where the program is inside it.
-ARCHIVES = {
-    "11a4f7e350c5020b83edff5160a6063d4e56ac9cd014d21ce8916378bf96de79": ("amd64", "./usr/bin/etcd"),
-    "a495115162845640be08c6cda069ff961260dbced53207c5a83b1b006ff2ea8e": (
-        "amd64",
-        f"etcd-v{VERSION}-linux-amd64/etcd",
-    ),
-    "4d19473d2567a58e1dbf556e0813b91d506666e58d23bfd5370660c67639eb5e": (
-        "arm64",
-        f"etcd-v{VERSION}-linux-arm64/etcd",
-    ),
+UPSTREAM_SHA256 = {
+    "amd64": "a495115162845640be08c6cda069ff961260dbced53207c5a83b1b006ff2ea8e",
+    "arm64": "4d19473d2567a58e1dbf556e0813b91d506666e58d23bfd5370660c67639eb5e",
 }
+DEBIAN_SHA256 = "11a4f7e350c5020b83edff5160a6063d4e56ac9cd014d21ce8916378bf96de79"  # 3.5.30-2
+PROCESSORS = {"x86_64": "amd64", "aarch64": "arm64"}
 DEB_MAGIC = b"!<arch>\n"
 MOST_ARCHIVE_BYTES = 64 << 20
 TIMEOUT_S = 120
+Used = TypeVar("Used")
 
 
-def fetch(binary: Path) -> None:
-    """From the machine's own Debian mirror if it has one, since sites allow that, else upstream."""
+def own_processor() -> str:
+    if platform.machine() not in PROCESSORS:
+        raise UserError(f"no build is known for {platform.machine()}")
+    return PROCESSORS[platform.machine()]
+
+
+def download(processor: str, use: Callable[[bytes], Used], *, upstream_first: bool = False) -> Used:
+    """Tries each source until `use` takes its archive. Sites often allow only their own mirror."""
+    sources: list[Callable[[str], bytes]] = [partial(_from_debian, each) for each in DEBIAN_SUITES]
+    sources.insert(0 if upstream_first else len(sources), _from_upstream)
     causes = []
-    for download in (_from_debian, _from_upstream):
+    for source in sources:
         try:
-            return install(download(), binary)
+            return use(source(processor))
         except (OSError, HTTPException, subprocess.SubprocessError, UserError) as error:
             causes.append(str(error).partition("\n")[0])
-    raise UserError("; ".join(causes))
+    raise UserError("; ".join(dict.fromkeys(causes)))
 
 
-def install(archive: bytes, binary: Path) -> None:
-    architecture, inside = ARCHIVES.get(hashlib.sha256(archive).hexdigest(), (None, ""))
-    if architecture != _architecture():
-        raise UserError(f"the archive's SHA-256 is not that of etcd {VERSION} for this processor")
+def check_hash(archive: bytes, expected: str | None) -> None:
+    known = [expected.lower()] if expected else [*UPSTREAM_SHA256.values(), DEBIAN_SHA256]
+    if hashlib.sha256(archive).hexdigest() not in known:
+        what = "the one given" if expected else f"that of etcd {VERSION}, and no other was given"
+        raise UserError(f"the archive's SHA-256 is not {what}")
+
+
+def program_in(archive: bytes) -> bytes:
     if archive.startswith(DEB_MAGIC):
         archive = _run("dpkg-deb", "--fsys-tarfile", "/dev/stdin", content=archive)
-    with tarfile.open(fileobj=io.BytesIO(archive)) as files:
-        program = files.extractfile(inside)
-        assert program is not None
-        write_durably(binary, program.read(), mode=0o755)
+    with suppress(tarfile.TarError), tarfile.open(fileobj=io.BytesIO(archive)) as files:
+        for member in files:
+            is_program = (
+                member.isfile() and member.mode & 0o100 and Path(member.name).name == "etcd"
+            )
+            if is_program and (program := files.extractfile(member)):
+                return program.read()
+    raise UserError("the archive holds no program named etcd")
 
 
-def _architecture() -> str:
-    if platform.machine() not in ARCHITECTURES:
-        raise UserError(f"no build is pinned for {platform.machine()}")
-    return ARCHITECTURES[platform.machine()]
-
-
-def _from_debian() -> bytes:
+def _from_debian(suite: str, processor: str) -> bytes:
     """With package lists of its own, so it needs no root and changes nothing on the machine."""
-    source = f"deb [signed-by={DEBIAN_KEYRING}] {_debian_mirror()} {DEBIAN_SUITE} main\n"
+    source = f"deb [signed-by={DEBIAN_KEYRING}] {_debian_mirror()} {suite} main\n"
     with tempfile.TemporaryDirectory() as scratch:
         folder = Path(scratch)
         (folder / "sources.list").write_text(source)
@@ -77,34 +91,44 @@ def _from_debian() -> bytes:
             "Dir::Etc::SourceList": folder / "sources.list",
             "Dir::Etc::SourceParts": "-",
             "Dir::State::Lists": folder / "lists",
+            "Dir::State::Status": "/dev/null",
             "Dir::Cache": folder,
+            "APT::Architecture": processor,
             "Acquire::Languages": "none",
         }
         lines = [f'{name} "{value}";' for name, value in settings.items()]
-        (folder / "apt.conf").write_text(
-            "\n".join(["#clear APT::Update;", *lines, ""])
-        )  # its hooks
-        apt = ["apt-get", "-qq", "-c", str(folder / "apt.conf")]
-        _run(*apt, "update")
-        _run(*apt, "download", DEBIAN_PACKAGE, folder=folder)
+        hooks_and_processors = "#clear APT::Update; #clear APT::Architectures;"
+        (folder / "apt.conf").write_text("\n".join([hooks_and_processors, *lines, ""]))
+        options = ["-c", str(folder / "apt.conf")]
+        _run("apt-get", "-qq", *options, "update")
+        version = _newest_tested(_run("apt-cache", *options, "madison", DEBIAN_PACKAGE).decode())
+        _run("apt-get", "-qq", *options, "download", f"{DEBIAN_PACKAGE}={version}", folder=folder)
         return b"".join(path.read_bytes() for path in folder.glob("*.deb"))
 
 
+def _newest_tested(listing: str) -> str:
+    """Of `apt-cache madison`'s lines, which have the newest first."""
+    for version, *numbers in re.findall(r"\| +((\d+)\.(\d+)\.(\d+)\S*) \|", listing):
+        if OLDEST <= tuple(map(int, numbers)) < NEXT_SERIES:
+            return str(version)
+    raise UserError("Debian has no etcd from 3.5.28 to a later 3.5")
+
+
 def _debian_mirror() -> str:
-    library, version = platform.libc_ver()
-    runs_here = library == "glibc" and int(version.split(".")[1]) >= DEBIAN_GLIBC
-    if runs_here and _architecture() == "amd64" and shutil.which("apt-get"):
+    if shutil.which("apt-get"):
         listed = _run("apt-get", "indextargets", "--no-release-info", "--format", "$(REPO_URI)")
         for mirror in listed.decode().split():
             if mirror.endswith("/debian/"):
                 return mirror
-    raise UserError("no Debian mirror has a build for this machine")
+    raise UserError("this machine has no Debian mirror")
 
 
-def _from_upstream() -> bytes:
-    url = f"{UPSTREAM}/etcd-v{VERSION}-linux-{_architecture()}.tar.gz"
+def _from_upstream(processor: str) -> bytes:
+    url = f"{UPSTREAM}/etcd-v{VERSION}-linux-{processor}.tar.gz"
     with urllib.request.urlopen(url, timeout=TIMEOUT_S) as response:
-        return bytes(response.read(MOST_ARCHIVE_BYTES))
+        archive = bytes(response.read(MOST_ARCHIVE_BYTES))
+    check_hash(archive, UPSTREAM_SHA256[processor])
+    return archive
 
 
 def _run(*command: str, content: bytes = b"", folder: Path | None = None) -> bytes:

@@ -1,0 +1,210 @@
+"""Has an old release write a folder, and checks that this one serves the same from it.
+
+`write` runs the old `up` on the `forced` scenario, notes what its gateway serves, and packs the
+folder without its keys. `check` unpacks it, and runs this release's ledger, stores and gateway.
+"""
+
+import argparse
+import hashlib
+import json
+import math
+import subprocess
+import tarfile
+import tempfile
+import time
+import urllib.request
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from importlib import resources
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from swingwatch.arrays import WINDOW_S
+from swingwatch.cluster.certificates import certify_all
+from swingwatch.config import CONFIG_FILE, load_config, save_config
+from swingwatch.drill.live import SWINGWATCH, free_port
+from swingwatch.errors import UserError
+from swingwatch.swing import same_swing
+
+SERVED_FILE = "served.json"
+LEFT_OUT = ("authority", "certificates", "logs", "run")
+FOR_EVER_S = 10**9  # so that the samples are still there whenever the folder is opened
+PATIENCE_S = 60
+CREATE = (
+    "import pathlib, sys; from swingwatch.cluster.local import create_local; "
+    "create_local(pathlib.Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3]))"
+)
+
+
+class Served(msgspec.Struct):
+    span: str  # of the records, as a query
+    records: list[str]  # the SHA-256 of each
+    frames: dict[str, str]  # the SHA-256 of each acknowledged span, by the request for it
+    events: list[dict[str, Any]]
+    alarms: list[dict[str, Any]]
+
+
+class _Page(msgspec.Struct):
+    records: list[msgspec.Raw]
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("action", choices=["write", "check"])
+    add("archive", type=Path, help="a .tar.xz file")
+    add("--old", metavar="PYTHON", help="to write: the old installation's bin/python")
+    add("--areas", type=int, default=4)
+    add("--sensors", type=int, default=2, help="in each area, on average")
+    add("--seconds", type=float, default=160, help="the forced swing lasts from 40 to 130 s")
+    add("--port", type=int, default=free_port())
+
+
+def run(options: argparse.Namespace) -> int:
+    with tempfile.TemporaryDirectory(prefix="swingwatch-") as scratch:
+        if options.action == "write":
+            served, faults = _write(Path(scratch), options), []
+        else:
+            served = unpack(options.archive, Path(scratch), options.port)
+            with serving(Path(scratch)) as url:
+                faults = list(differences(served, url))
+    print(
+        f"{len(served.records)} records, {len(served.frames)} spans of frames, "
+        f"{len(served.events)} events and {len(served.alarms)} changes of alarms",
+        *faults,
+        sep="\n",
+    )
+    return bool(faults)
+
+
+def _write(scratch: Path, options: argparse.Namespace) -> Served:
+    if not options.old:
+        raise UserError("`write` needs --old")
+    root, scenario = scratch / "cluster", scratch / "forced.toml"
+    forced = resources.files("swingwatch.simulator").joinpath("scenarios/forced.toml").read_text()
+    scenario.write_text(forced.replace("[grid]", f"[grid]\nsensors_per_area = {options.sensors}"))
+    root.mkdir()
+    subprocess.run(
+        [options.old, "-c", CREATE, root, str(options.areas), str(options.port)], check=True
+    )
+    config = json.loads((root / CONFIG_FILE).read_text())
+    config["archive"]["retention_s"] = FOR_EVER_S
+    (root / CONFIG_FILE).write_text(json.dumps(config))
+    with _running(
+        [options.old, "-m", "swingwatch", "up", f"--dir={root}", f"--scenario={scenario}"]
+    ):
+        time.sleep(options.seconds)
+        served = _note(f"http://127.0.0.1:{options.port}", options.areas)
+    (root / SERVED_FILE).write_bytes(msgspec.json.encode(served))
+    with tarfile.open(options.archive, "w:xz", preset=9) as archive:
+        # Like files go together, so that the three copies of each take the room of one.
+        for path in sorted(root.rglob("*"), key=lambda path: path.name):
+            inside = path.relative_to(root)
+            if path.is_file() and inside.parts[0] not in LEFT_OUT and path.suffix != ".tmp":
+                archive.add(path, inside)
+    return served
+
+
+def _note(url: str, areas: int) -> Served:
+    span = f"from=0&to={int(time.time()) - 4}"
+    requests = [
+        f"/v1/areas/{area}/samples?from={from_s}&to={to_s}&format=c37"
+        for area in range(areas)
+        for from_s, to_s in json.loads(_get(f"{url}/v1/areas/{area}/acknowledged"))["ranges"]
+    ]
+    has_events = "/v1/events" in json.loads(_get(f"{url}/openapi.json"))["paths"]
+    return Served(
+        span,
+        _records(url, span),
+        {request: _digest(_get(url + request)) for request in requests},
+        _listed(url, f"events?{span}") if has_events else [],
+        _listed(url, "alarms/log"),
+    )
+
+
+def unpack(archive: Path, root: Path, port: int) -> Served:
+    with tarfile.open(archive) as files:
+        files.extractall(root, filter="data")
+    config = load_config(root)
+    config.with_role("gateway")[0].port = port
+    save_config(root, config)
+    certify_all(root, config)
+    return msgspec.json.decode((root / SERVED_FILE).read_bytes(), type=Served)
+
+
+@contextmanager
+def serving(root: Path) -> Iterator[str]:
+    """With no coordinator, which would first record every window since the folder was written."""
+    config = load_config(root)
+    gateway = config.with_role("gateway")[0]
+    with ExitStack() as nodes:
+        for node in (*config.with_role("ledger"), *config.with_role("store"), gateway):
+            nodes.enter_context(_running([*SWINGWATCH, "node", f"--dir={root}", node.name]))
+        yield f"http://{gateway.host}:{gateway.port}"
+
+
+def differences(served: Served, url: str) -> Iterator[str]:
+    """New fields are no difference, and nor are later records, events and alarms."""
+    if lost := set(served.records) - set(_records(url, served.span)):
+        yield f"{len(lost)} records are missing or altered"
+    for request, digest in served.frames.items():
+        if _digest(_get(url + request)) != digest:
+            yield f"{request} gives other bytes"
+    events = _listed(url, f"events?{served.span}")
+    for old in served.events:
+        if old["kind"] != "oscillating" and not any(_is_the_same(old, new) for new in events):
+            yield f"no event is like {old}"
+    if not any(event["kind"] == "forced" for event in events):
+        yield "the forced swing is no event"
+    alarms = _listed(url, "alarms/log")
+    for old in served.alarms:
+        if not any(_is_within(old, new) for new in alarms):
+            yield f"the alarms' log lacks {old}"
+
+
+def _is_the_same(old: dict[str, Any], new: dict[str, Any]) -> bool:
+    """Events are worked out afresh from the records, so their edges may move."""
+    lasts_then = new["start"] - WINDOW_S <= old["peak_at"] <= (new["end"] or math.inf) + WINDOW_S
+    is_alike = new["kind"] == old["kind"] and same_swing(new["frequency_hz"], old["frequency_hz"])
+    return bool(lasts_then and is_alike)
+
+
+def _is_within(old: object, new: object) -> bool:
+    if isinstance(old, dict) and isinstance(new, dict):
+        return all(key in new and _is_within(value, new[key]) for key, value in old.items())
+    return old == new
+
+
+def _records(url: str, span: str) -> list[str]:
+    pages = (_get(f"{url}/v1/windows?{span}&limit=500&series={s}") for s in ("window", "ambient"))
+    bodies = (body for page in pages for body in msgspec.json.decode(page, type=_Page).records)
+    return [_digest(bytes(body)) for body in bodies]
+
+
+def _listed(url: str, request: str) -> list[dict[str, Any]]:
+    listed: list[dict[str, Any]] = json.loads(_get(f"{url}/v1/{request}"))["events"]
+    return listed
+
+
+def _digest(content: bytes) -> str:
+    return hashlib.sha256(content).hexdigest()
+
+
+def _get(url: str) -> bytes:
+    """Waits for nodes that are still starting."""
+    give_up_s = time.monotonic() + PATIENCE_S
+    while time.monotonic() < give_up_s:
+        with suppress(OSError), urllib.request.urlopen(url, timeout=PATIENCE_S) as response:
+            return bytes(response.read())
+        time.sleep(0.2)
+    raise UserError(f"no answer from {url}")
+
+
+@contextmanager
+def _running(command: list[str]) -> Iterator[None]:
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        try:
+            yield
+        finally:
+            process.terminate()

@@ -251,10 +251,13 @@ async def test_a_dead_store_and_a_dead_gateway_are_on_record_after_a_restart(rig
     assert "gateway-1" in await lost()
 
 
-async def test_the_stores_are_asked_to_keep_each_events_samples_by_its_gravity(rig, monkeypatch):
+async def test_the_stores_are_asked_to_keep_the_samples_of_all_but_ordinary_ringdowns(
+    rig, monkeypatch
+):
     monkeypatch.setattr("swingwatch.gateway.history.retention.PASS_EVERY_S", 0.02)
     start = rig.end + 2
-    rig.publish(mode(), notice(hz=2.0, areas=[3], confirmed=False), count=5)
+    ringdowns = mode(damping=4), mode(hz=0.6, damping=8)
+    rig.publish(*ringdowns, notice(hz=2.0, areas=[3], confirmed=False), count=5)
     rig.publish(notice(amplitude=2), count=1000)
     rig.publish(notice(amplitude=9))
     last = rig.end

@@ -93,11 +93,11 @@ class Gateway:
             raise
 
     async def _run_events(self) -> None:
-        retention_s = self.context.config.archive.retention_s
+        config = self.context.config
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.events.run())
             tasks.create_task(self._keep_copying_alarms())
-            tasks.create_task(keep_retaining(self.events, self.archive, self.clock, retention_s))
+            tasks.create_task(keep_retaining(self.events, self.archive, self.clock, config))
 
     async def _keep_copying_alarms(self) -> None:
         while True:

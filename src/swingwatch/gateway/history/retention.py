@@ -8,6 +8,7 @@ from typing import NamedTuple, get_args
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.messages import MAX_HOLD_MS, MAX_HOLDS
+from swingwatch.config import ClusterConfig
 from swingwatch.events import Event
 from swingwatch.events.sightings import Kind
 from swingwatch.gateway.clock import ClusterClock
@@ -32,6 +33,12 @@ class WantedHold(NamedTuple):
     rank: int
 
 
+def is_worth_holding(event: Event, alert_below_pct: float) -> bool:
+    """A well-damped ringdown is an everyday thing, and its records say all that matters of it."""
+    is_poorly_damped = event.damping_pct is not None and event.damping_pct < alert_below_pct
+    return event.kind in DANGEROUS or is_poorly_damped
+
+
 def holds_of(event: Event, now_s: float) -> Iterator[WantedHold]:
     """Its first half hour and, if that misses it, its peak."""
     areas = None if event.confirmed else tuple(event.areas)
@@ -45,14 +52,15 @@ def holds_of(event: Event, now_s: float) -> Iterator[WantedHold]:
 
 
 async def keep_retaining(
-    events: EventIndex, archive: Archive, clock: ClusterClock, retention_s: int
+    events: EventIndex, archive: Archive, clock: ClusterClock, config: ClusterConfig
 ) -> None:
     """Every gateway asks for the same holds, so losing one loses none."""
+    retention_s = config.archive.retention_s
     asked: set[WantedHold] = set()
     while True:
         await asyncio.sleep(min(PASS_EVERY_S, retention_s / 4))
         try:
-            wanted = await _wanted(events, clock.now_s(), retention_s)
+            wanted = await _wanted(events, clock.now_s(), config)
             asked &= wanted
             due = sorted(wanted - asked, key=lambda hold: (hold.rank, hold.from_s), reverse=True)
             for hold in due[:HOLDS_A_PASS]:
@@ -62,9 +70,11 @@ async def keep_retaining(
             log.warning("cannot have events' samples kept just now: %s", error)
 
 
-async def _wanted(events: EventIndex, now_s: float, retention_s: int) -> set[WantedHold]:
+async def _wanted(events: EventIndex, now_s: float, config: ClusterConfig) -> set[WantedHold]:
     """Asked for apart, so that routine events and liars' cannot push the dangerous ones out."""
-    recent = Query(now_s - retention_s, now_s, MAX_HOLDS // 2, get_args(Kind), newest_first=True)
+    from_s = now_s - config.archive.retention_s
+    recent = Query(from_s, now_s, MAX_HOLDS // 2, get_args(Kind), newest_first=True)
     dangerous = recent._replace(kinds=DANGEROUS, only_confirmed=True)
     found = await events.find(dangerous) + await events.find(recent)
-    return {hold for event in found for hold in holds_of(event, now_s)}
+    worthy = (each for each in found if is_worth_holding(each, config.gateway.alert_below_pct))
+    return {hold for event in worthy for hold in holds_of(event, now_s)}

@@ -58,6 +58,7 @@ class Node(Settings, kw_only=True):
     port: int = 0  # coordinator, store: links. ledger: etcd clients. gateway: HTTP. sensors: frames
     peer_port: int = 0  # ledger: etcd peers
     keeper_port: int = 0  # ledger: the other keepers
+    site: str = ""  # store: where its machine stands, if the description says
     label: str = ""  # the operator's name for it
     streams: list[Stream] = []
     lines: list[Line] = []

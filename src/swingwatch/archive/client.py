@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import AsyncGenerator, Iterable, Iterator, Mapping
+from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Mapping
 from contextlib import aclosing
 from typing import Self
 
@@ -10,12 +10,20 @@ import msgspec
 from msgspec import Struct
 
 from swingwatch.archive import messages
-from swingwatch.archive.batch import MAX_CLAIMS, MAX_EXTENT_MS, SLOT_MS, Contents, digest_of
+from swingwatch.archive.batch import (
+    MAX_CLAIMS,
+    MAX_EXTENT_MS,
+    SLOT_MS,
+    Batch,
+    BatchName,
+    Contents,
+    digest_of,
+)
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, UncertainRanges
-from swingwatch.archive.links import R, StoreLinks
+from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Described, Done, Refused, StoreStatus
 from swingwatch.archive.placement import COPIES, COPIES_TO_ACKNOWLEDGE, writable_stores
-from swingwatch.archive.reader import Scan, in_time_order
+from swingwatch.archive.reader import Scan, fetch, in_time_order
 from swingwatch.archive.spans import (
     ALL_TIME,
     AREA_LANE,
@@ -126,18 +134,43 @@ class Archive:
         if missing := unmet(promised, found, bounds):
             raise MissingSpans(area, in_seconds(missing), self._doubt(answering))
 
+    async def inventory(self, area: int) -> tuple[list[Claim], set[int]]:
+        """What is promised and has not expired, and the slots that any store has."""
+        descriptions = await self._describe(area, ALL_TIME)
+        if doubt := self._doubt(descriptions):
+            raise ArchiveUnavailable(f"area {area}'s samples cannot all be listed: {doubt}")
+        since_ms, _ = _unexpired(descriptions, ALL_TIME)
+        claims = (claim for reply in descriptions.values() for claim in reply.promised)
+        promised = joined((lane, max(start, since_ms), end) for lane, start, end in claims)
+        return promised, {slot for reply in descriptions.values() for slot in reply.slots}
+
+    async def batches(
+        self, area: int, slot: int, is_wanted: Callable[[BatchName], bool]
+    ) -> AsyncGenerator[list[Batch]]:
+        """Those that start in that slot, as they are stored, and each once."""
+        request = messages.Find(area, (slot * SLOT_MS, (slot + 1) * SLOT_MS))
+        listings = await self._links.ask_all(
+            request, messages.Found, ANSWER_S, lambda found: found.keys() >= self._links.up.keys()
+        )
+        had: set[BatchName] = set()
+        for store, found in listings.items():
+            names = [n for n in found.names if n.slot == slot and n not in had and is_wanted(n)]
+            async for batches in fetch(self._links, store, names):
+                had.update(batch.name for batch in batches)
+                yield batches
+
     async def health(self) -> ArchiveHealth:
         replies = await self._links.ask_all(messages.GetStatus(), StoreStatus, HEALTH_S)
         stores = [replies[name] for name in self._links.stores if name in replies]
         unreachable = [name for name in self._links.stores if name not in replies]
         writable = {node.name for node in writable_stores(self._config)}
         roomy = [store.name for store in stores if store.name in writable and store.room_bytes > 0]
-        acknowledging = len(self._links.machines(roomy)) >= COPIES_TO_ACKNOWLEDGE
+        acknowledging = self._links.are_independent(roomy)
         problems = []
         if not acknowledging:
             problems.append(
                 "no raw samples are being acknowledged: that needs stores on two machines "
-                "that are up and have room"
+                "(in two sites, if there are three) that are up and have room"
             )
         problems += [f"{name} does not answer" for name in unreachable]
         problems += [f"{store.name}: {problem}" for store in stores for problem in store.problems]
@@ -163,40 +196,38 @@ class Archive:
         msgspec.convert(name, messages.SealedName)
         named = None if areas is None else sorted(self._areas.intersection(areas))
         hold = messages.Hold(name, *_span_of(from_s, to_s), named, rank)
-        done = await self._ask_holders(messages.PutHold(hold), Done)
-        if len(self._links.machines(done)) < COPIES_TO_ACKNOWLEDGE:
+        done = await self._links.ask_all(
+            messages.PutHold(hold), Done, ANSWER_S, self._links.are_independent
+        )
+        if not self._links.are_independent(done):
             raise ArchiveUnavailable(f"fewer than two machines have recorded the hold of {name}")
+
+    async def holds(self) -> list[messages.Hold]:
+        """As each store lists them, so with repeats. Raises ArchiveUnavailable."""
+        listings = await self._links.ask_all(
+            messages.ListHolds(), messages.Held, ANSWER_S, self._links.are_independent
+        )
+        if not listings:
+            raise ArchiveUnavailable("no store says which samples are held")
+        return [hold for listing in listings.values() for hold in listing.holds]
 
     async def retained(self) -> set[str]:
         """The names whose samples are still held. Raises ArchiveUnavailable."""
-        listings = await self._ask_holders(messages.ListHolds(), messages.Held)
-        if not listings:
-            raise ArchiveUnavailable("no store says which samples are held")
-        holds = [hold for listing in listings.values() for hold in listing.holds]
+        holds = await self.holds()
         return {hold.name for hold in holds} - {hold.name for hold in holds if hold.released}
-
-    async def _ask_holders(self, request: messages.Request, kind: type[R]) -> dict[str, R]:
-        """A store of a release with no holds would drop our link for asking."""
-
-        def enough(replies: Mapping[str, messages.StoreMessage]) -> bool:
-            return len(self._links.machines(replies)) >= COPIES_TO_ACKNOWLEDGE
-
-        statuses = await self._links.ask_all(messages.GetStatus(), StoreStatus, ANSWER_S, enough)
-        able = [store for store, status in statuses.items() if status.held_bytes is not None]
-        replies = await asyncio.gather(*(self._links.ask(s, request, ANSWER_S) for s in able))
-        return {s: reply for s, reply in zip(able, replies, strict=True) if isinstance(reply, kind)}
 
     async def put_sealed(self, name: str, content: bytes) -> None:
         """Returns once three machines have synced it and read it back. Safe to repeat."""
         msgspec.convert(name, messages.SealedName)
         if len(content) > messages.MAX_SEALED_BYTES:
             raise ValueError(f"{name} is over {messages.MAX_SEALED_BYTES} bytes")
-        writable = {node.name for node in writable_stores(self._config)}
-        needed = max(COPIES_TO_ACKNOWLEDGE, min(COPIES, len(self._links.machines(writable))))
+        machines = {node.name: node.machine for node in writable_stores(self._config)}
+        needed = max(COPIES_TO_ACKNOWLEDGE, min(COPIES, len(set(machines.values()))))
 
         def copies(replies: Mapping[str, messages.StoreMessage]) -> int:
             done = {store for store, reply in replies.items() if isinstance(reply, Done)}
-            return len(self._links.machines(done & writable))
+            copied = {machines[store] for store in done if store in machines}
+            return len(copied) if self._links.are_independent(done) else min(1, len(copied))
 
         request = messages.PutSealed(name, content)
         replies = await self._links.ask_all(
@@ -238,11 +269,11 @@ class Archive:
         return descriptions
 
     def _doubt(self, descriptions: dict[str, Described]) -> str:
-        """Each promise is on two machines, so it takes two that cannot vouch to hide one."""
+        """Each promise is on two independent stores, so it takes two such to hide one."""
         stores = set(self._links.stores).union(*(reply.stores for reply in descriptions.values()))
         silent = sorted(stores - descriptions.keys())
         behind = sorted(store for store, reply in descriptions.items() if not reply.current)
-        if len(self._links.machines(silent + behind)) < COPIES_TO_ACKNOWLEDGE:
+        if not self._links.are_independent(silent + behind):
             return ""
         causes = [f"no answer from {', '.join(silent)}"] if silent else []
         causes += [f"{', '.join(behind)} not caught up since starting"] if behind else []
@@ -253,7 +284,7 @@ class Archive:
         holders = {store for store, held in known.items() if not without(spans, held)}
 
         def enough(done: Mapping[str, Done]) -> bool:
-            return len(self._links.machines(holders | done.keys())) >= COPIES_TO_ACKNOWLEDGE
+            return self._links.are_independent(holders | done.keys())
 
         if not spans or enough({}):
             return

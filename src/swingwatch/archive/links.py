@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from swingwatch.archive import messages
 from swingwatch.archive.messages import Reply, Request
+from swingwatch.archive.placement import COPIES_TO_ACKNOWLEDGE, failure_domains
 from swingwatch.config import Node, NodeContext
 from swingwatch.net.links import Limits, Link, keep_linked
 
@@ -29,6 +30,7 @@ class StoreLinks:
         unasked: Callable[[str, Reply | None], None] = lambda store, reply: None,
     ) -> None:
         self.stores = {node.name: node for node in context.config.with_role("store")}
+        self._domains = failure_domains(context.config)
         self.up: dict[str, Link] = {}
         self.ids = itertools.count(1)
         self._context, self._unasked = context, unasked
@@ -51,8 +53,9 @@ class StoreLinks:
             task.cancel()
         await asyncio.gather(*self._dialling.values(), return_exceptions=True)
 
-    def machines(self, stores: Iterable[str]) -> set[str]:
-        return {self.stores[name].machine if name in self.stores else name for name in stores}
+    def are_independent(self, stores: Iterable[str]) -> bool:
+        """Whether they are on two machines, or in two sites where a whole site may be lost."""
+        return len({self._domains.get(name, name) for name in stores}) >= COPIES_TO_ACKNOWLEDGE
 
     def tell(self, store: str, payload: bytes) -> bool:
         return store in self.up and self.up[store].send(payload)

@@ -6,7 +6,15 @@ import logging
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Callable, Iterable
 
-from swingwatch.archive.batch import BatchName, Contents, DamagedBatch, contents_of, verify
+from swingwatch.archive.batch import (
+    Batch,
+    BatchName,
+    Contents,
+    DamagedBatch,
+    contents_of,
+    verify,
+    whole_batches,
+)
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Fetch, Fetched, Find, Found
 from swingwatch.archive.spans import Claim, Span
@@ -17,6 +25,18 @@ log = logging.getLogger(__name__)
 FIND_S = 2.0
 FETCH_S = 3.0
 PAGE_BYTES = 96 << 20  # of frames; an area within its rate stays far below
+
+
+async def fetch(
+    links: StoreLinks, store: str, names: list[BatchName]
+) -> AsyncGenerator[list[Batch]]:
+    """Leaves out those that the store has lost, and ends early if it stops answering."""
+    while names:
+        reply = await links.ask(store, Fetch(names), FETCH_S)
+        if not isinstance(reply, Fetched) or not reply.blobs:
+            return
+        yield list(whole_batches(names, reply.blobs))
+        names = names[len(reply.blobs) :]
 
 
 class PageReader:

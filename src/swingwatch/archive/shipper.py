@@ -221,11 +221,11 @@ class Shipper:
             shipment.synced.add(store)
         elif isinstance(reply, Refused) and reply.reason == "out_of_time":
             shipment.out_of_time.add(store)
-        if len(self._links.machines(shipment.synced)) >= COPIES_TO_ACKNOWLEDGE:
+        if self._links.are_independent(shipment.synced):
             self._finish(reply.id)
             self._recent.append(shipment.batch.claims)
             self._promise(shipment.synced)
-        elif len(self._links.machines(shipment.out_of_time)) >= COPIES_TO_ACKNOWLEDGE:
+        elif self._links.are_independent(shipment.out_of_time):
             self._finish(reply.id)
             self._note_dropped(1)
 

@@ -22,6 +22,8 @@ COMMANDS = {
     "init": "write configuration and certificates for several machines",
     "node": "run one node, or one machine's nodes",
     "token": "add, list or revoke tokens for the gateways' API",
+    "backup": "copy a running cluster's records, alarms and raw samples into a folder",
+    "restore": "restore a stopped machine from a backup",
     "ledger": "inspect the ledger's members, or replace a lost one",
 }
 

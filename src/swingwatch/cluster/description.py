@@ -45,6 +45,7 @@ MachineRole = Literal[
 
 class Machine(Settings, kw_only=True):
     host: Host
+    site: Name | None = None
     roles: list[MachineRole] = msgspec.field(default_factory=list)
 
 
@@ -110,6 +111,8 @@ def configure(description: Description, before: ClusterConfig | None) -> Cluster
         machines = description.having(role, f"retiring-{role}")
         numbers = _numbered(machines, before.with_role(role) if before else [])
         nodes += [ports.node(role, n, m, description.machines[m].host) for n, m in numbers]
+    for store in (node for node in nodes if node.role == "store"):
+        store.site = description.machines[store.machine].site or ""
     areas = _areas(description, ports, [node for node in nodes if node.role == "sensors"])
     sharing = dict.fromkeys(a.machine for a in areas if any(s.stations for s in a.streams))
     numbers = _numbered(list(sharing), before.with_role("splitter") if before else [])

@@ -96,7 +96,8 @@ class Ledger:
         append = plan_append(head, records, state)
         last = append.entries[-1]
         check = [read(keys.record(last.sequence)), READ_HEAD]
-        outcome = await self.etcd.transact(_writes(append), self.fences(append), check, timeout_s)
+        steps = head_writes(append.after) + record_writes(append.entries, append.slots)
+        outcome = await self.etcd.transact(steps, self.fences(append), check, timeout_s)
         if outcome.succeeded:
             return append.after
         current, stored = _head_in(outcome.pairs(-1)), _entries(outcome.pairs(0))
@@ -209,12 +210,13 @@ def _unchanged(head: Head) -> list[Json]:
     ]
 
 
-def _writes(append: Append) -> list[Json]:
-    steps = [
-        put(keys.HEAD, msgspec.msgpack.encode(append.after)),
-        put(keys.HASH, append.after.hash.encode()),
-    ]
-    for entry, slot in zip(append.entries, append.slots, strict=True):
+def head_writes(head: Head) -> list[Json]:
+    return [put(keys.HEAD, msgspec.msgpack.encode(head)), put(keys.HASH, head.hash.encode())]
+
+
+def record_writes(entries: list[Entry], slots: list[Slot]) -> list[Json]:
+    steps = []
+    for entry, slot in zip(entries, slots, strict=True):
         steps.append(put(keys.record(entry.sequence), entry.body))
         steps.append(put(keys.slot(slot), b"%d" % entry.sequence))
     return steps

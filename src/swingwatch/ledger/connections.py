@@ -74,6 +74,20 @@ class Connections:
                     for line in lines:
                         yield line
 
+    async def get(self, member: Node, path: str, timeout_s: float) -> bytes:
+        url = f"{url_of(member.host, member.port)}/{path}"
+        plain = {"Accept-Encoding": "identity"}
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.get(
+                    url, server_hostname=member.name, headers=plain, raise_for_status=True
+                ) as response,
+            ):
+                return await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unavailable(f"{member.name}: {str(error) or 'no answer'}") from None
+
     async def _attempt(
         self, member: Node, path: str, payload: bytes, timeout_s: float
     ) -> bytes | Unavailable:

@@ -16,6 +16,8 @@ class Disk:
         self.etcd = folder / "etcd"
         self._set_aside = folder / "set-aside"
         self._joining = folder / "joining"
+        self._draft = folder / ".restoring"
+        self.restored = self.etcd / "restored"  # marks a disk made from a backup, until it starts
 
     def inspect(self) -> tuple[LogEnd | None, bool]:
         """The end of a voter's log, and whether the disk shows that there has been a leader."""
@@ -63,6 +65,16 @@ class Disk:
         self._joining.unlink(missing_ok=True)
         sync_folder(self.folder)
         _remove(self._set_aside)
+
+    def begin_restore(self) -> Path:
+        """Gives the folder for etcd to fill. Until it is complete, the keeper does not see it."""
+        _remove(self._draft)
+        return self._draft
+
+    def finish_restore(self) -> None:
+        write_durably(self._draft / self.restored.name, b"")
+        self._draft.rename(self.etcd)
+        sync_folder(self.folder)
 
 
 def _remove(folder: Path) -> None:

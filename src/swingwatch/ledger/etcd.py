@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
-from typing import Any, Self, TypeVar
+from typing import Any, Literal, Self, TypeVar
 
 import aiohttp
 import msgspec
@@ -126,6 +126,9 @@ class Etcd:
         if isinstance(answer, Unavailable):
             raise answer
         return msgspec.json.decode(answer, type=reply, strict=False)
+
+    async def get(self, member: Node, page: Literal["metrics", "version"]) -> bytes:
+        return await self._connections.get(member, page, TIMEOUT_S)
 
     async def ask_any(
         self, path: str, body: Json, reply: type[Reply], timeout_s: float = TIMEOUT_S

@@ -10,6 +10,7 @@ from swingwatch.ledger import keys
 from swingwatch.ledger.etcd import (
     TIMEOUT_S,
     Etcd,
+    Json,
     Pair,
     delete,
     insist,
@@ -37,6 +38,10 @@ def _event(pair: Pair) -> LoggedEvent:
     )
 
 
+def event_writes(key: str, value: bytes) -> list[Json]:
+    return [put(keys.LAST_EVENT, b""), put(keys.EVENTS + key.encode(), value)]
+
+
 class EventLog:
     """Keeps the newest KEPT_EVENTS. A key is written once while it is kept."""
 
@@ -48,7 +53,7 @@ class EventLog:
         place = keys.EVENTS + key.encode()
         if len(key.encode()) + len(value) > MAX_EVENT_BYTES:
             raise ValueError(f"an event takes at most {MAX_EVENT_BYTES} bytes")
-        steps = [put(keys.LAST_EVENT, b""), put(place, value), read(place)]
+        steps = [*event_writes(key, value), read(place)]
         outcome = await self._etcd.transact(steps, [written(place, 0)], [read(place)], timeout_s)
         return _event(outcome.pairs(-1)[0])
 

@@ -28,9 +28,11 @@ class Report(Struct, kw_only=True):
     stay: str = ""  # random, and new each time that it comes to the gate with etcd stopped
     log: LogEnd | None = None  # as of this stay; None if empty, damaged or half-way through a join
     has_history: bool = False  # the disk shows that the cluster has had a leader
+    is_restored: bool = False  # from a backup, by an operator who accepted the loss
     plan: StartPlan | None = None  # that it started under
     problem: str = ""
     round_trip_s: float = 0.0  # to the farthest keeper that it has reached
+    sync_s: float = 0.0  # of its etcd's log, as last measured
 
 
 def decide(
@@ -50,6 +52,8 @@ def decide(
     quorum = size // 2 + 1
     if starters := _most_advanced(logs, quorum):
         return StartPlan("restart", {name: stays[name] for name in starters})
+    if len(logs) == 1 and reports[min(logs)].is_restored:  # no other disk could be newer
+        recover_from = min(logs)
     if everyone_is_here and recover_from in logs:
         return StartPlan("recover", {recover_from: stays[recover_from]})
     return (

@@ -24,11 +24,12 @@ from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.gate import SIZES, Report, StartPlan, decide, is_stranded, plan_for
-from swingwatch.ledger.leadership import Leadership, Timing, timing_for
+from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
-from swingwatch.ledger.upkeep import Upkeep
+from swingwatch.ledger.timing import SyncTimes, Timing, timing_for
+from swingwatch.ledger.upkeep import Upkeep, has_turn
 from swingwatch.ledger.wal import commit_whole_log
 
 log = logging.getLogger(__name__)
@@ -41,7 +42,7 @@ HUNG_S = 10.0  # of silence, before a running etcd is killed and started again
 DEADLOCK_S = 60.0  # without a quorum, before giving way to a waiting keeper whoever else runs
 FAILED_STARTS = 3  # in a row, before a disk counts as damaged
 ELECTING_S = 1.2  # without a leader, before anything is suspected
-RETIME_RATIO = 1.25  # how much longer elections must become to be worth a restart
+RETIME_RATIO = 1.5  # how much an election's wait must change to be worth a restart
 STEADY_S = 30.0  # an etcd that ran this long did not fail to start
 
 
@@ -57,7 +58,8 @@ class Keeper:
         self.report = Report()
         self.leadership = Leadership(context, ledger, self.process)
         self._upkeep = Upkeep(context, ledger)
-        self._longest_trip_s = 0.0  # between any two members, as last reported
+        self._syncs = SyncTimes(self.etcd, self.node)
+        self._last_reports: dict[str, Report] = {}  # of the other keepers
         self._order = Order()
         self._failed_starts = 0
         self._seen_index = 0  # the last that this etcd called committed
@@ -68,6 +70,7 @@ class Keeper:
             await self.process.wait_for_ports()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._upkeep.run())
+                tasks.create_task(self._time_the_disk())
                 tasks.create_task(self.leadership.keep_heir())
                 if not all(map(_is_loopback, self.others)):  # or there is no network to fail
                     tasks.create_task(self.leadership.watch_quorum())
@@ -79,30 +82,28 @@ class Keeper:
             self.process.stop()
             server.close()
 
+    async def _time_the_disk(self) -> None:
+        while True:
+            await asyncio.sleep(2 * PROBE_S)
+            await self._syncs.read()
+
     def _own_report(self) -> Report:
-        trips_s = self.leadership.round_trips_s.values()
-        return replace(self.report, round_trip_s=max(trips_s, default=0.0))
+        round_trip_s = max(self.leadership.round_trips_s.values(), default=0.0)
+        return replace(self.report, round_trip_s=round_trip_s, sync_s=self._syncs.usual_s)
 
     async def _ask(self, nodes: list[Node]) -> dict[str, Report]:
-        reports = await ask_keepers(self.context, nodes, self.leadership.round_trips_s)
-        self._longest_trip_s = max(r.round_trip_s for r in [self._own_report(), *reports.values()])
-        return reports
+        self._last_reports = await ask_keepers(self.context, nodes, self.leadership.round_trips_s)
+        return self._last_reports
 
     def _wanted_timing(self) -> Timing:
+        reports = [self._own_report(), *self._last_reports.values()]
         is_last = self.node == self.etcd.members[-1]
-        return timing_for(self._longest_trip_s, self.context.config.ledger, is_last_member=is_last)
+        return timing_for(reports, self.context.config.ledger, is_last_member=is_last)
 
     def _start_etcd(self, flags: Mapping[str, object]) -> None:
         timing = self.leadership.timing = self._wanted_timing()
-        log.info(
-            "%s: starting etcd with %s, for round trips up to %.0f ms; it logs to %s",
-            *(
-                self.node.name,
-                self.leadership.timing,
-                1000 * self._longest_trip_s,
-                self.process.log_file,
-            ),
-        )
+        log_file = self.process.log_file
+        log.info("%s: starting etcd with %s; it logs to %s", self.node.name, timing, log_file)
         waits = {"heartbeat-interval": timing.heartbeat_ms, "election-timeout": timing.election_ms}
         self.process.start({**flags, **waits})
 
@@ -133,6 +134,7 @@ class Keeper:
             stay=secrets.token_hex(8),
             log=log_end,
             has_history=has_history,
+            is_restored=self.disk.restored.exists(),
         )
         self._order = Order()
         while True:
@@ -179,6 +181,7 @@ class Keeper:
         self.report = Report(phase="running", plan=plan)
         if plan.kind == "recover":
             log.warning("%s: starting a cluster from this disk alone", self.node.name)
+            self.disk.restored.unlink(missing_ok=True)
             commit_whole_log(self.disk.etcd)
             return self._start_etcd({"force-new-cluster": "true"})
         if plan.kind == "restart":
@@ -247,7 +250,7 @@ class Keeper:
 
     async def _until_unwell(self) -> bool:
         """True if etcd needs a restart. False if it must stop, for all keepers to make a plan."""
-        heard_at_s = quorum_at_s = time.monotonic()
+        heard_at_s = quorum_at_s = needed_at_s = time.monotonic()
         has_answered = False  # etcd answers nothing until it has seen a quorum
         while True:
             await asyncio.sleep(PROBE_S)
@@ -264,17 +267,47 @@ class Keeper:
             if status and status.leader:
                 self._seen_index, quorum_at_s = status.raft_index, now_s
                 self._order, self.report = Order(), Report(phase="running", plan=self.report.plan)
+                if self.leadership.is_in_a_storm():
+                    await self._ask(self.others)
+                    if self._is_too_hasty():
+                        return True
+                if not self._could_wait_less():
+                    needed_at_s = now_s
+                elif now_s - needed_at_s > STEADY_S and await self._make_way_for_a_restart():
+                    return True
             elif now_s - quorum_at_s < ELECTING_S:
                 continue  # asking a keeper that is down would hold up the news of a leader
             elif await self._should_give_way(now_s - quorum_at_s):
                 log.warning("%s: no quorum can form; stopping to compare disks", self.node.name)
                 return False
             elif self._is_too_hasty():
-                log.warning("%s: round trips have grown too long for an election", self.node.name)
                 return True
 
     def _is_too_hasty(self) -> bool:
-        return self._wanted_timing().election_ms > RETIME_RATIO * self.leadership.timing.election_ms
+        wanted_ms = self._wanted_timing().election_ms
+        if is_too_hasty := wanted_ms > RETIME_RATIO * self.leadership.timing.election_ms:
+            log.warning("%s: disks or round trips are too slow for an election", self.node.name)
+        return is_too_hasty
+
+    def _could_wait_less(self) -> bool:
+        """Whether its disk has recovered. The others' are asked about only before a restart."""
+        own = self._own_report()
+        reports = [replace(each, sync_s=own.sync_s) for each in (own, *self._last_reports.values())]
+        wanted = timing_for(reports, self.context.config.ledger, is_last_member=False)
+        return RETIME_RATIO * wanted.election_ms < self.leadership.timing.election_ms
+
+    async def _make_way_for_a_restart(self) -> bool:
+        """Members take turns, and only while all vote, so the ledger keeps its quorum."""
+        if not has_turn(self.node, self.etcd.members):
+            return False
+        await self._ask(self.others)
+        votes = await asyncio.gather(*(members.has_quorum(self.etcd, n) for n in self.others))
+        wanted_ms = self._wanted_timing().election_ms
+        if not all(votes) or RETIME_RATIO * wanted_ms >= self.leadership.timing.election_ms:
+            return False
+        log.info("%s: elections can be shorter again", self.node.name)
+        await self.leadership.hand_over("it is about to restart")
+        return True
 
     async def _should_give_way(self, leaderless_s: float) -> bool:
         self.report.stay = self.report.stay or secrets.token_hex(8)

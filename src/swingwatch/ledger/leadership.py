@@ -1,6 +1,5 @@
 """Keeps the gaps between etcd's leaders short. journal/ledger-elections.md has the measurements.
 
-- Elections wait a few of the measured round trips.
 - Two distant followers often stand together and split the vote, again and again. So one member,
   the tie-breaker, waits half as long: after a split it always stands first. It leads only while
   another member is away, so that it is among the followers when a leader fails.
@@ -8,49 +7,42 @@
   election and then a takeover.
 - A leader that hears nobody would hold the election off with its heartbeats. The others still
   hear it, so it tells one of them to take over at once. etcd does not pass that on while an entry
-  is unacknowledged, so the leader also falls silent.
+  is unacknowledged, so the leader also falls silent. Slow disks are no reason to hand over.
 """
 
 import asyncio
 import logging
 import math
 import time
+from collections import deque
 from contextlib import suppress
-from typing import NamedTuple
+from functools import partial
+from itertools import islice
 
 from swingwatch.arrays import STEP_S
-from swingwatch.config import LedgerSettings, NodeContext
+from swingwatch.config import Node, NodeContext
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
-from swingwatch.ledger.etcd import Json
+from swingwatch.ledger.etcd import Json, insist
 from swingwatch.ledger.process import EtcdProcess
+from swingwatch.ledger.timing import DISTANT_S, Timing
 
 log = logging.getLogger(__name__)
 
-ROUND_TRIPS_AN_ELECTION = 3  # so that even the tie-breaker's wait outlasts a vote
-HEARTBEATS_AN_ELECTION, FEWEST_HEARTBEATS = 10, 5  # etcd refuses fewer
-DISTANT_S = 0.005  # with shorter round trips, votes hardly ever split
 PROBE_EVERY_S = 0.04
-SLACK_S = 0.04  # beyond the round trips, before a leader's quorum counts as silent
+MARGIN_S = 0.04  # beyond a round trip, before an answer counts as slow
 REST_S = 3.0  # after a hand-over, so that a ledger that is slow everywhere is left alone
 HAND_OVER_S = 0.5
 SILENT_ELECTIONS = 2  # a follower stands after one to two
 HEIR_EVERY_S = 0.5
+STORM_TERMS, STORM_S = 3, 10.0  # one failure takes two terms at most
 LULL_S = 1.4  # after a window's end, when its records are in
 
 
-class Timing(NamedTuple):
-    heartbeat_ms: int
-    election_ms: int
-
-
-def timing_for(round_trip_s: float, least: LedgerSettings, *, is_last_member: bool) -> Timing:
-    election_ms = max(least.election_ms, round(ROUND_TRIPS_AN_ELECTION * round_trip_s * 1000))
-    heartbeat_ms = max(least.heartbeat_ms, election_ms // HEARTBEATS_AN_ELECTION)
-    if is_last_member and round_trip_s > DISTANT_S:
-        return Timing(heartbeat_ms, max(election_ms // 2, FEWEST_HEARTBEATS * heartbeat_ms))
-    return Timing(heartbeat_ms, election_ms)
+async def _ends_within(task: asyncio.Task[object], timeout_s: float) -> bool:
+    done, _ = await asyncio.wait([task], timeout=timeout_s)
+    return bool(done)
 
 
 class Leadership:
@@ -65,9 +57,18 @@ class Leadership:
         self._leads = asyncio.Event()
         self._term = self._leader = 0
         self._heir: int | None = None
+        self._term_starts_s = deque([-math.inf], maxlen=STORM_TERMS)
+
+    def is_in_a_storm(self) -> bool:
+        """Whether one election follows another."""
+        return time.monotonic() - self._term_starts_s[0] < STORM_S
 
     def note(self, status: members.Status | None) -> None:
         """Call it with each status of this member."""
+        if status and self._term and status.raft_term > self._term:
+            self._term_starts_s += [time.monotonic()] * min(
+                STORM_TERMS, status.raft_term - self._term
+            )
         if status and (status.raft_term, status.leader) != (self._term, self._leader):
             self._term, self._leader, self._heir = status.raft_term, status.leader, None
             who = "this member" if status.is_leader else f"member {status.leader:x}"
@@ -111,18 +112,37 @@ class Leadership:
                 await asyncio.sleep(REST_S)
 
     async def _check_quorum(self) -> bool:
-        # A read may first wait for another's round trip.
-        patience_s = 2 * max(self.round_trips_s.values(), default=0.0) + SLACK_S
+        """A read also waits for disks, so a slow one is only a reason to test the network."""
+        patience_s = max(self.round_trips_s.values(), default=0.0) + MARGIN_S
         election_s = self.timing.election_ms / 1000
         async with asyncio.TaskGroup() as tasks:
-            probe = tasks.create_task(members.has_quorum(self._etcd, self._node))
-            if (await asyncio.wait([probe], timeout=patience_s))[0] or self._heir is None:
+            read = tasks.create_task(members.has_quorum(self._etcd, self._node))
+            if await _ends_within(read, patience_s) or self._heir is None:
                 return True
-            tasks.create_task(self.hand_over("its quorum is slow to answer"))
-            if not (await asyncio.wait([probe], timeout=max(SLACK_S, election_s - patience_s)))[0]:
-                log.warning("%s: no quorum answers; pausing etcd for an election", self._node.name)
+            heard = tasks.create_task(self._hear_majority())
+            if await _ends_within(heard, patience_s):
+                return True
+            tasks.create_task(self.hand_over("it hears no majority"))
+            if not await _ends_within(heard, max(MARGIN_S, election_s - 2 * patience_s)):
+                log.warning(
+                    "%s: no majority answers; pausing etcd for an election", self._node.name
+                )
                 await self._process.pause(SILENT_ELECTIONS * election_s)
+            heard.cancel()
         return False
+
+    async def _hear_majority(self) -> None:
+        """Asks for their versions, since even a status waits for the member's disk."""
+
+        async def hear(node: Node) -> None:
+            await insist(partial(self._etcd.get, node, "version"))
+
+        async with asyncio.TaskGroup() as tasks:
+            asked = [tasks.create_task(hear(node)) for node in self._others]
+            for answer in islice(asyncio.as_completed(asked), len(self._others) // 2):
+                await answer
+            for task in asked:
+                task.cancel()
 
     async def hand_over(self, why: str) -> None:
         """Does nothing unless this member leads, and etcd knows its heir to have the whole log."""

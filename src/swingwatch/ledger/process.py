@@ -77,7 +77,7 @@ class EtcdProcess:
         self._child = subprocess.Popen(
             [self._binary, *(f"--{name}={value}" for name, value in flags.items())],
             stdin=subprocess.DEVNULL,
-            env=inherited,
+            env={"GOMAXPROCS": "1"} | inherited,  # or idle threads spin at every heartbeat
             preexec_fn=partial(die_with, os.getpid()),
         )
         with suppress(OSError):  # a full disk

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import BrokenChain, Entry, Slot, Unavailable
-from swingwatch.ledger.etcd import Etcd, past
+from swingwatch.ledger.etcd import Etcd, Json, past, put
 from swingwatch.record import Series
 
 SEGMENT_FORMAT = 1
@@ -82,6 +82,13 @@ class Segment(Struct, kw_only=True):
         except zstandard.ZstdError as error:
             raise BrokenChain(f"sealed record {sequence} is damaged: {error}") from None
         return [Entry(number, body) for number, body in enumerate(bodies[skipped:], sequence)]
+
+
+def catalogue_writes(summary: Summary) -> list[Json]:
+    return [
+        put(keys.SEALED, b"%d" % summary.last_sequence),
+        put(keys.segment(summary.last_sequence), msgspec.msgpack.encode(summary)),
+    ]
 
 
 async def fetch_segment(store: SegmentStore, name: str) -> Segment:

@@ -7,13 +7,13 @@ import time
 import msgspec
 from msgspec import Struct, field
 
-from swingwatch.config import NodeContext
+from swingwatch.config import Node, NodeContext
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Entry, Head, Unavailable, check_next
 from swingwatch.ledger.client import PAGE_RECORDS, Ledger
-from swingwatch.ledger.etcd import Json, delete, put, written
+from swingwatch.ledger.etcd import Json, delete, written
 from swingwatch.ledger.members import Status, status_of
-from swingwatch.ledger.sealed import Segment, segments_after
+from swingwatch.ledger.sealed import Segment, catalogue_writes, segments_after
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +25,7 @@ SEGMENT_RECORDS = 2048
 SEGMENT_BYTES = 16 << 20
 UNSEALED_RECORDS = 64  # always stay in etcd
 SLOW_TIMEOUT_S = 120.0
-DEFRAGMENT_TURN_S = 10
+TURN_S = 10
 
 
 class _Alarm(Struct):
@@ -35,6 +35,11 @@ class _Alarm(Struct):
 
 class _Alarms(Struct):
     alarms: list[_Alarm] = []
+
+
+def has_turn(member: Node, members: list[Node]) -> bool:
+    """For work during which a member answers nothing. There is a rest after each turn."""
+    return int(time.time()) // TURN_S % (2 * len(members)) == 2 * members.index(member)
 
 
 class Upkeep:
@@ -128,10 +133,8 @@ class Upkeep:
         self._compacted_at = revision
 
     async def _defragment_if_wasteful(self, status: Status, is_full: bool) -> None:
-        """A member answers nothing meanwhile, so they take turns while the ledger is working."""
-        turn = int(time.time()) // DEFRAGMENT_TURN_S % (2 * len(self._etcd.members))
         is_wasteful = status.db_size - status.db_size_in_use > self._quota_bytes * WASTE_ALLOWED
-        if is_wasteful and (is_full or turn == 2 * self._etcd.members.index(self._node)):
+        if is_wasteful and (is_full or has_turn(self._node, self._etcd.members)):
             self.is_defragmenting = True
             try:
                 await self._etcd.ask(self._node, "maintenance/defragment", {}, Json, SLOW_TIMEOUT_S)
@@ -162,9 +165,4 @@ def _checked_segment(entries: list[Entry]) -> Segment:
 
 
 def _listing(segment: Segment) -> list[Json]:
-    summary = segment.summary()
-    return [
-        put(keys.SEALED, b"%d" % summary.last_sequence),
-        put(keys.segment(summary.last_sequence), msgspec.msgpack.encode(summary)),
-        *(delete(keys.slot(slot)) for slot in segment.slots),
-    ]
+    return [*catalogue_writes(segment.summary()), *(delete(keys.slot(s)) for s in segment.slots)]

@@ -11,7 +11,7 @@ import time
 import zlib
 
 from swingwatch.archive import messages
-from swingwatch.archive.batch import Batch, BatchName, DamagedBatch, digest_of, verify
+from swingwatch.archive.batch import BatchName, digest_of, whole_batches
 from swingwatch.archive.links import R
 from swingwatch.archive.placement import homes, writable_stores
 from swingwatch.archive.store.disk import StoreDisk
@@ -122,12 +122,7 @@ class Repairer:
             if self._disk.room_bytes <= 0:
                 raise OSError("repair has stopped, as the disk is full")
             reply = await self._ask(peer, messages.Fetch(names[:NAMES_PER_FETCH]), messages.Fetched)
-            batches: list[Batch] = []
-            for name, blob in zip(names, reply.blobs, strict=False):
-                try:
-                    batches.append(verify(blob, name))
-                except DamagedBatch:  # it has lost its copy, and will list it again once mended
-                    continue
+            batches = list(whole_batches(names, reply.blobs))  # a lost one is listed once mended
             if not self._disk.keeps(slot):
                 return
             self._disk.room_bytes -= self._disk.samples.add(slot, batches)

@@ -1,0 +1,29 @@
+"""Copies a running cluster's records, alarms and raw samples into a folder."""
+
+import argparse
+import asyncio
+from pathlib import Path
+
+from swingwatch.cluster.backup import back_up
+from swingwatch.cluster.certificates import OPERATOR
+from swingwatch.cluster.readiness import require_operator
+from swingwatch.config import NodeContext, load_config
+from swingwatch.errors import UserError
+from swingwatch.ledger.chain import BrokenChain, Unavailable
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--dir", type=Path, required=True, help="the operator's bundle, or the folder of `up`")
+    add("--to", type=Path, required=True, metavar="FOLDER", help="new, or a backup to add to")
+    add("--held-only", action="store_true", help="of the raw samples, only those held for events")
+
+
+def run(options: argparse.Namespace) -> None:
+    context = NodeContext(options.dir, load_config(options.dir), OPERATOR)
+    require_operator(context)
+    try:
+        head = asyncio.run(back_up(context, options.to, held_only=options.held_only))
+    except (BrokenChain, Unavailable) as error:
+        raise UserError(f"cannot copy the ledger: {error}") from None
+    print(f"Backed up {head.sequence} records, with the alarms and raw samples, in {options.to}.")

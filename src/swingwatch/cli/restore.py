@@ -1,0 +1,31 @@
+"""Restores a stopped machine, or the folder of `up`, from a backup."""
+
+import argparse
+import asyncio
+from pathlib import Path
+
+from swingwatch.cluster.backup import restore
+from swingwatch.errors import UserError
+from swingwatch.ledger.chain import Unavailable
+
+LOSS = (
+    "if the ledger is gone, what was recorded after the backup is lost, "
+    "and those windows are recorded again as refusals"
+)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("backup", type=Path, metavar="FOLDER", help="what `backup` wrote")
+    add("--dir", type=Path, required=True, help="this machine's bundle, or a new folder for `up`")
+    add("--accept-loss", action="store_true", help=f"required: {LOSS}")
+
+
+def run(options: argparse.Namespace) -> None:
+    if not options.accept_loss:
+        raise UserError(f"{LOSS}: add --accept-loss")
+    try:
+        head = asyncio.run(restore(options.backup, options.dir))
+    except Unavailable as error:
+        raise UserError(f"etcd did not take the records: {error}") from None
+    print(f"Restored {options.dir} as of record {head.sequence}. Start its nodes as usual.")

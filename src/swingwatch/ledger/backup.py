@@ -1,0 +1,98 @@
+"""A copy of the ledger that does not depend on etcd's files, and a member's disk made from one."""
+
+import secrets
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from swingwatch.archive.store.sealed import SealedFiles
+from swingwatch.config import NodeContext
+from swingwatch.errors import UserError
+from swingwatch.ledger import keys
+from swingwatch.ledger.chain import BrokenChain, Entry, Head, check_next
+from swingwatch.ledger.client import Ledger, head_writes, record_writes
+from swingwatch.ledger.disk import Disk
+from swingwatch.ledger.etcd import Etcd, Json, put
+from swingwatch.ledger.events import LoggedEvent, event_writes
+from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
+from swingwatch.ledger.sealed import Summary, catalogue_writes, segments_after
+
+RECORDS_A_WRITE = 64
+PATIENCE_S = 30.0
+
+
+class LedgerCopy(Struct, kw_only=True):
+    head: Head = Head()
+    segments: list[Summary] = []  # oldest first. Their files are kept beside this
+    entries: list[Entry] = []  # all that follow the segments
+    events: list[LoggedEvent] = []
+
+    @property
+    def sealed_until(self) -> int:
+        return self.segments[-1].last_sequence if self.segments else 0
+
+
+async def copy_ledger(ledger: Ledger, before: LedgerCopy, sealed: SealedFiles) -> LedgerCopy:
+    """Fetches only the segments that `before` lacks. Raises Unavailable or BrokenChain."""
+    events = await ledger.events.after()  # first, so that no alarm is ahead of its record
+    copy = LedgerCopy(head=await ledger.head(), events=events)
+    if before.head.sequence:
+        page = await ledger.page(before.head.sequence - 1)
+        if not page or page[0].hash != before.head.hash:
+            raise UserError("that backup holds records that this ledger lacks: name a new folder")
+    async for segment in segments_after(before.sealed_until, ledger.etcd, ledger.segments):
+        copy.segments.insert(0, segment.summary())
+        sealed.put(copy.segments[0].name, msgspec.msgpack.encode(segment))
+    copy.segments[:0] = before.segments
+    checked = Head()
+    if copy.sealed_until:
+        last_sealed = (await ledger.page(copy.sealed_until - 1))[0]
+        checked = Head(sequence=last_sealed.sequence, hash=last_sealed.hash)
+    while checked.sequence < copy.head.sequence and (page := await ledger.page(checked.sequence)):
+        for entry in page[: copy.head.sequence - checked.sequence]:
+            checked = check_next(checked, entry)
+            copy.entries.append(entry)
+    if checked.hash != copy.head.hash:
+        raise BrokenChain(f"record {copy.head.sequence} does not have the hash in the head")
+    return copy
+
+
+async def make_disk(context: NodeContext, copy: LedgerCopy, binary: Path) -> None:
+    """Runs etcd alone on spare loopback ports, where no node of the cluster can reach it."""
+    node, disk = context.node, Disk(context.data_dir)
+    apart = replace(node, host="127.0.0.1", port=_spare_port(), peer_port=_spare_port())
+    alone = replace(context.config, nodes=[apart])
+    context = NodeContext(context.root, alone, context.name)
+    process = EtcdProcess(context, binary, disk.begin_restore())
+    founding = joining_flags({node.name: peer_url(node)}, token=secrets.token_hex(8))
+    process.start(founding | {"initial-advertise-peer-urls": peer_url(node)})
+    try:
+        async with Etcd(context) as etcd:
+            await etcd.range(keys.NOTHING, timeout_s=PATIENCE_S)
+            for steps in _writes(copy):  # each only once, as fences count how often a key was put
+                await etcd.ask(apart, "kv/txn", {"success": steps}, Json, PATIENCE_S)
+    finally:
+        process.stop()
+    disk.finish_restore()
+
+
+def _writes(copy: LedgerCopy) -> Iterator[list[Json]]:
+    for _ in range(copy.head.epoch):
+        yield [put(keys.LEADER, f"{copy.head.leader} restored".encode())]
+    yield from map(catalogue_writes, copy.segments)
+    for first in range(0, len(copy.entries), RECORDS_A_WRITE):
+        entries = copy.entries[first : first + RECORDS_A_WRITE]
+        yield record_writes(entries, [entry.slot for entry in entries])
+    if copy.head.sequence:
+        yield head_writes(copy.head)
+    for event in copy.events:
+        yield event_writes(event.key, event.value)
+
+
+def _spare_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return int(probe.getsockname()[1])

@@ -1,0 +1,139 @@
+"""Backing up real stores and a real ledger, and restoring them."""
+
+import shutil
+
+import pytest
+from support.archive import eventually, open_rig
+from support.ledger import FIRST_END, append_refusals, live_ledger, refusal
+
+from swingwatch.archive.errors import UncertainRanges
+from swingwatch.cli.main import dispatch
+from swingwatch.cluster.backup import LEDGER_FILE, back_up, restore
+from swingwatch.errors import UserError
+from swingwatch.ledger import keys, upkeep
+from swingwatch.ledger.members import has_quorum
+
+A, B, C = (f"ledger-{number}" for number in range(3))
+
+
+@pytest.fixture
+async def rig(tmp_path, monkeypatch):
+    (tmp_path / "cluster").mkdir()
+    async with open_rig(tmp_path / "cluster", monkeypatch) as rig:
+        rig.backup = tmp_path / "backup"
+        rig.start()
+        await rig.settled()
+        yield rig
+
+
+async def back_up_all(rig, held_only=False):
+    return await back_up(rig.context("operator"), rig.backup, held_only=held_only)
+
+
+async def lose_everything(rig):
+    await rig.stop()
+    shutil.rmtree(rig.root)
+
+
+async def test_a_lost_cluster_comes_back_with_the_same_bytes_and_goes_on(rig, monkeypatch):
+    monkeypatch.setattr(upkeep, "ROUND_S", 0.02)
+    rig.config.ledger.quota_mib = 16
+    async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
+        for turn in range(2):  # the second adds to the first
+            head = await append_refusals(ledger, 400, areas=1000)
+
+            async def is_sealed(turn=turn):
+                marks = (await ledger.etcd.range(keys.SEALED)).kvs
+                return any(int(mark.value) > 100 + 400 * turn for mark in marks)
+
+            await eventually(is_sealed)
+            await ledger.events.add(f"alarm-{turn}", b"raised")
+            await rig.store(3 * turn, 3 * turn + 3)
+            await rig.archive.retain("event", rig.origin_s, rig.origin_s + 1)
+            assert await back_up_all(rig) == head
+        records = await ledger.between("window", FIRST_END, FIRST_END + 2000, 1000)
+    await lose_everything(rig)
+
+    await restore(rig.backup, rig.root)
+    rig.start()
+    async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
+        assert await ledger.verify_chain() == head
+        assert await ledger.between("window", FIRST_END, FIRST_END + 2000, 1000) == records
+        assert [event.key for event in await ledger.events.after()] == ["alarm-0", "alarm-1"]
+        head = await append_refusals(ledger, 1)
+        assert (await ledger.append(head, [refusal(799, version=2)], b"")).sequence == 802
+        assert not cluster.keepers[A].disk.restored.exists()
+    await rig.settled()
+    assert await rig.ranges() == [(0, 6)]
+    assert await rig.replayed(0, 6) == rig.frames(0, 6)
+    assert await rig.archive.retained() == {"event"}
+
+
+async def test_a_restored_machine_neither_votes_nor_vouches_from_its_old_data(rig):
+    async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 5)
+        await rig.store(0, 2)
+        await back_up_all(rig)
+        head = await append_refusals(ledger, 5)
+        await rig.store(2, 4)
+        await cluster.stop(A, B, C)
+        await rig.stop()
+        (rig.root / "machine").write_text("machine-0")
+        with pytest.raises(UserError, match="may be newer than the backup"):
+            await restore(rig.backup, rig.root)
+        cluster.wipe(A)
+        shutil.rmtree(rig.context("store-0").data_dir)
+        await restore(rig.backup, rig.root)
+
+        cluster.start(A)
+        rig.start("store-0")
+        await eventually(lambda: A in cluster.keepers and cluster.keepers[A].report.problem)
+        assert not await has_quorum(ledger.etcd, rig.config.named(A))
+        with pytest.raises(UncertainRanges):
+            await rig.ranges()
+
+        cluster.start(B, C)
+        rig.start("store-1", "store-2", "store-3")
+        await cluster.voting()
+        await cluster.stop(B)  # so that the restored member is part of every quorum
+        assert await ledger.verify_chain() == head
+        await rig.settled()
+        assert await rig.replayed(0, 4) == rig.frames(0, 4)
+
+
+async def test_a_backup_says_what_it_lacks_and_is_never_overwritten_by_another_ledger(rig):
+    async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 5)
+        await rig.store(0, 5)
+        await rig.lose(2.5)
+        with pytest.raises(UserError, match=r"1 areas are not whole.*samples are missing"):
+            await back_up_all(rig)
+    kept = (rig.backup / LEDGER_FILE).read_bytes()
+    async with live_ledger(rig.root, rig.config):
+        with pytest.raises(UserError, match="records that this ledger lacks"):
+            await back_up_all(rig)
+    assert (rig.backup / LEDGER_FILE).read_bytes() == kept
+    (rig.backup / LEDGER_FILE).write_bytes(kept[:-1] + bytes([kept[-1] ^ 1]))
+    with pytest.raises(UserError, match="is damaged"):
+        await restore(rig.backup, rig.root)
+
+
+async def test_a_backup_can_leave_out_the_samples_that_no_event_holds(rig):
+    async with live_ledger(rig.root, rig.config):
+        await rig.store(0, 6)
+        await rig.archive.retain("event", rig.origin_s + 2.2, rig.origin_s + 3.5)
+        await back_up_all(rig, held_only=True)
+    await lose_everything(rig)
+    await restore(rig.backup, rig.root)
+    rig.start()
+    await rig.settled()
+    assert await rig.ranges() == []
+    assert await rig.replayed(0, 6) == rig.frames(2, 4)
+
+
+def test_a_restore_needs_the_loss_accepted_and_a_backup(tmp_path):
+    command = ["restore", str(tmp_path), "--dir", str(tmp_path / "new")]
+    with pytest.raises(UserError, match="add --accept-loss"):
+        dispatch(command)
+    with pytest.raises(UserError, match="is not a backup"):
+        dispatch([*command, "--accept-loss"])

@@ -77,7 +77,7 @@ class Terminal:
                 self._say(f"{'':11}Alarm ended: {alarm.text}")
         for alarm in self._up.values():
             known = before.get(alarm.id)
-            if known is None or (known.level, known.text) != (alarm.level, alarm.text):
+            if known is None or (known.level, known.changed_at) != (alarm.level, alarm.changed_at):
                 change = f"{alarm.level.upper()} {'updated' if known else 'raised'}"
                 self._say(f"{moment(int(alarm.changed_at))}  {change}: {alarm.text}", alarm.level)
 

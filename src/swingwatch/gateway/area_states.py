@@ -9,6 +9,7 @@ EXCLUSIONS = {
     "malformed_opening": "It sent an estimate that is garbled, or from another release.",
     "poor_reputation": "Window after window, its estimates lie far from the other areas'.",
 }
+RECENT_S = 3600
 
 
 class AreaStates:
@@ -16,6 +17,7 @@ class AreaStates:
         self._first_end: int | None = None
         self._excluded_since: dict[int, int] = {}
         self._silent_since: dict[int, int] = {}
+        self._last_excluded: dict[int, int] = {}
 
     def add(self, record: Record) -> None:
         """The newest window."""
@@ -27,12 +29,16 @@ class AreaStates:
                 del self._excluded_since[area]
         for each in record.excluded:
             self._excluded_since.setdefault(each.area, end)
+            self._last_excluded[each.area] = end
 
     def of(self, record: Record) -> dict[int, dict[str, object]]:
         """For the window that was added last."""
         states: dict[int, dict[str, object]] = {
             area: {"state": "contributing"} for area in record.contributing
         }
+        for area, end in self._last_excluded.items():
+            if area in states and record.window.end - end < RECENT_S:
+                states[area]["last_excluded"] = end
         for area in record.silent:
             states[area] = {"state": "silent"} | self._since(self._silent_since[area])
         for each in record.excluded:

@@ -86,7 +86,7 @@ def _warning(notice: Notice) -> str:
 
 def _figure(mode: Mode) -> str:
     if mode.kind == "forced":
-        return f"{mode.frequency_hz:.2f} Hz forced, {mode.amplitude_mhz:.1f} mHz"
+        return f"{mode.frequency_hz:.2f} Hz forced"
     return f"{mode.frequency_hz:.2f} Hz {mode.damping_pct:.1f}%"
 
 

@@ -1,5 +1,6 @@
 """About an hour of records, reduced to what trends need, and each mode's newest reading."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -29,6 +30,7 @@ class NoticePoint(Struct):
     frequency_hz: float
     amplitude_mhz: float
     amplitude_mw: float | None
+    confirmed_mhz: float | None
 
 
 class Row(Struct):
@@ -55,10 +57,11 @@ class Recent:
         self._settings = settings
         self.newest: dict[Series, Record] = {}
         self.areas = AreaStates()
+        self.sampled_end = 0  # of the newest window for which enough areas had samples
         self._readings: dict[tuple[int, Series], PublishedMode] = {}
-        self.sharpest: dict[
-            int, PublishedMode
-        ] = {}  # of each mode's last ringdown, whose tail is faint
+        # Of each mode's last ringdown, whose tail is faint.
+        self.sharpest: dict[int, PublishedMode] = {}
+        self.counts = Counter[int | None]()  # of each mode's readings in the rows
         self._rows: dict[tuple[Series, int], Row] = {}
 
     def add(self, record: Record, mode_ids: Sequence[int | None]) -> None:
@@ -68,10 +71,16 @@ class Recent:
             self.newest[series] = record
             if series == "window":
                 self.areas.add(record)
+                if record.contributing and record.reason != "too_few_areas":
+                    self.sampled_end = end
         if record.version == 1 or (series, end) in self._rows:
             self._rows[series, end] = _row(record, mode_ids, self._settings)
+        if record.version == 1:
+            self.counts.update(mode_ids)
         if len(self._rows) > KEPT_RECORDS:
-            del self._rows[next(iter(self._rows))]
+            self.counts -= Counter(
+                point.id for point in self._rows.pop(next(iter(self._rows))).modes
+            )
         self.sharpest = {
             mode_id: reading
             for mode_id, reading in self.sharpest.items()
@@ -94,7 +103,13 @@ class Recent:
         self._readings[mode_id, series] = reading
         best = self.sharpest.get(mode_id, reading)
         is_sharper = reading.mode.standard_error_pct <= best.mode.standard_error_pct
-        if series == "window" and (is_sharper or reading.window.start >= best.window.end):
+        is_tail = (
+            known is not None
+            and known.window.end > reading.window.start
+            and reading.mode.amplitude_mhz < known.mode.amplitude_mhz
+        )
+        is_another = reading.window.start >= best.window.end and not is_tail
+        if series == "window" and (is_sharper or is_another):
             self.sharpest[mode_id] = reading
 
     def readings(self) -> dict[int, dict[Series, PublishedMode]]:
@@ -132,7 +147,13 @@ def _row(record: Record, mode_ids: Sequence[int | None], settings: GatewaySettin
         len(record.silent),
         is_partly_unseen(record, settings),
         [
-            NoticePoint(each.kind, each.frequency_hz, each.amplitude_mhz, each.amplitude_mw)
+            NoticePoint(
+                each.kind,
+                each.frequency_hz,
+                each.amplitude_mhz,
+                each.amplitude_mw,
+                each.confirmed_mhz,
+            )
             for each in record.notices
             if is_confirmed(each, record) and is_danger(each, settings)
         ],

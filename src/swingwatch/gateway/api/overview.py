@@ -5,14 +5,17 @@ from aiohttp import web
 from msgspec.structs import asdict, replace
 
 from swingwatch.archive.client import ArchiveHealth
+from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import is_blind
-from swingwatch.gateway.alarms.rules import is_danger, is_partly_unseen
+from swingwatch.gateway.alarms.rules import RULES, LevelName, is_partly_unseen, settings_at
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.common import answer, gateway_of, parameter
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, newest_changes
+from swingwatch.gateway.lines import GRID_WORDS
+from swingwatch.gateway.overdue import STALE_S
 from swingwatch.gateway.recent import KEPT_S, PublishedMode
 from swingwatch.gateway.service import Gateway
-from swingwatch.record import REFUSALS, Record
+from swingwatch.record import REFUSALS, Record, Series
 
 routes = web.RouteTableDef()
 
@@ -25,6 +28,7 @@ async def overview(request: web.Request) -> web.Response:
     gateway = gateway_of(request)
     holder = request.app[ACCESS].signed_in(request)
     settings, newest = gateway.settings, gateway.recent.newest.get("window")
+    grid, alarms = gateway.alarms.grid(), gateway.alarms.listed()
     return answer(
         {
             "gateway": gateway.context.name,
@@ -33,15 +37,22 @@ async def overview(request: web.Request) -> web.Response:
             "overdue": gateway.feed.overdue(),
             "window": _summary(gateway, gateway.current("window")),
             "ambient": _summary(gateway, gateway.current("ambient")),
+            "state": grid.state,
+            "headline": grid.headline,
+            "swings": [asdict(each) | _age(gateway, each.series, each.end) for each in grid.swings],
             "modes": _modes(gateway),
-            "alarms": gateway.alarms.listed(),
+            "alarms": [asdict(each) | {"advice": RULES[each.kind].advice} for each in alarms],
             "shelved": gateway.alarms.shelved(),
+            "shelved_bands": gateway.alarms.shelved_bands(),
             "late_age_s": newest and gateway.feed.late_age_s(newest),
             "problems": gateway.problems(),
-            "alert_below_pct": settings.alert_below_pct,
-            "emergency_below_pct": settings.emergency_below_pct,
+            "bands": [
+                asdict(b) | _limits(settings_at(b.from_hz, settings)) for b in settings.modes
+            ],
             "refusals": REFUSALS,
+            "grid_reasons": GRID_WORDS,
         }
+        | _limits(settings)
     )
 
 
@@ -58,7 +69,7 @@ async def trend(request: web.Request) -> web.Response:
     after_end = gateway.clock.now_s() - parameter(request, "seconds", USUAL_TREND_S, 1, KEPT_S)
     rows, late = list(gateway.recent.rows(after_end)), gateway.feed.late_windows.age_s
     late_ends = [row.end for row in rows if row.series == "window" and row.end in late]
-    return answer({"rows": rows, "late": late_ends})
+    return answer({"rows": rows, "late": late_ends, "alarmed": _alarmed(gateway, after_end)})
 
 
 @routes.get("/v1/cluster")
@@ -123,22 +134,49 @@ def _summary(gateway: Gateway, record: Record | None) -> dict[str, object] | Non
     counts = {name: len(getattr(record, name)) for name in ("contributing", "excluded", "silent")}
     unseen = is_partly_unseen(record, gateway.settings)
     sight = {"blind": is_blind(record), "partly_unseen": unseen}
-    notices = [asdict(n) | {"danger": is_danger(n, gateway.settings)} for n in record.notices]
-    return asdict(record) | counts | sight | {"modes": len(record.modes), "notices": notices}
+    listed = {name: len(getattr(record, name)) for name in ("modes", "withheld", "notices")}
+    return asdict(record) | counts | sight | listed
 
 
 def _modes(gateway: Gateway) -> list[dict[str, object]]:
     tracks, recent = gateway.alarms.log.book.tracks, gateway.recent
     return [
         {"id": mode_id, "name": tracks.name(mode_id, gateway.settings.modes)}
-        | {series: _reading(reading) for series, reading in by_series.items()}
-        | {"sharpest": _reading(recent.sharpest.get(mode_id))}
+        | {"readings": recent.counts[mode_id]}
+        | {series: _reading(gateway, series, reading) for series, reading in by_series.items()}
+        | {"sharpest": _reading(gateway, "window", recent.sharpest.get(mode_id))}
         for mode_id, by_series in recent.readings().items()
     ]
 
 
-def _reading(reading: PublishedMode | None) -> dict[str, object] | None:
-    return reading and asdict(reading.mode) | {
-        "window": reading.window,
-        "excluded": reading.excluded,
-    }
+def _reading(
+    gateway: Gateway, series: Series, reading: PublishedMode | None
+) -> dict[str, object] | None:
+    if reading is None:
+        return None
+    place = {"series": series, "window": reading.window, "excluded": reading.excluded}
+    return asdict(reading.mode) | place | _age(gateway, series, reading.window.end)
+
+
+def _age(gateway: Gateway, series: Series, end: float) -> dict[str, object]:
+    """An ambient record goes on for a while after the samples stop, so it is as old as they are."""
+    record, sampled_end = gateway.current(series), gateway.recent.sampled_end
+    is_sampled = gateway.clock.now_s() - sampled_end < STALE_S["window"]
+    is_current = record is not None and record.window.end == end and is_sampled
+    return {"current": is_current, "as_of": min(end, sampled_end or end)}
+
+
+def _limits(settings: GatewaySettings) -> dict[str, float]:
+    return {name: getattr(settings, name) for name in ("alert_below_pct", "emergency_below_pct")}
+
+
+def _alarmed(gateway: Gateway, after_s: float) -> list[tuple[float, float, LevelName]]:
+    """When each swing's alarm stood at each level."""
+    spans, until = [], dict[str, float]()
+    for event in reversed(gateway.alarms.log.history):
+        alarm = event.alarm
+        to_s = alarm.ended_at or until.get(alarm.id, gateway.clock.now_s())
+        until[alarm.id] = event.at
+        if alarm.frequency_hz is not None and to_s > max(after_s, event.at):
+            spans.append((event.at, to_s, alarm.level))
+    return spans

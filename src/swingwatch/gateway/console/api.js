@@ -4,6 +4,7 @@ import { byId, el, setText } from "./dom.js";
 export const QUICK_MS = 2500;
 const USUAL_MS = 15_000;
 const PATIENT_MS = 600_000;
+const FAILURE_SHOWN_MS = 12_000;
 
 async function request(path, { method = "GET", timeoutMs = USUAL_MS } = {}) {
   const token = sessionStorage.getItem("token");
@@ -11,6 +12,8 @@ async function request(path, { method = "GET", timeoutMs = USUAL_MS } = {}) {
     method,
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(timeoutMs),
+  }).catch((error) => {
+    throw new Error(error.name === "TimeoutError" ? "the gateway did not answer in time" : "the gateway cannot be reached");
   });
   if (response.ok) return response;
   const { error } = await response.json().catch(() => ({}));
@@ -67,14 +70,20 @@ export function signOut() {
   location.reload(); // so that nothing it could read stays on the screen
 }
 
-export const clearFailure = () => setText("failure", "");
+let failureTimer = null;
 
-// Runs something that the operator asked for. A failure is shown until their next move.
+export function clearFailure() {
+  clearTimeout(failureTimer);
+  setText("failure", "");
+}
+
+// Runs something that the operator asked for. A failure is shown briefly, as its cause may pass.
 export async function attempt(what, action) {
   clearFailure();
   try {
     await action();
   } catch (error) {
     setText("failure", `Could not ${what}: ${error.message}.`);
+    failureTimer = setTimeout(clearFailure, FAILURE_SHOWN_MS);
   }
 }

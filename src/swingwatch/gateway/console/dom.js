@@ -58,17 +58,21 @@ function patchNode(node, model) {
     else node.setAttribute(name, value);
   }
   node.onclick = model.onclick;
-  patchChildren(node, [...model.childNodes]);
+  if (!node.classList.contains("chart")) patchChildren(node, [...model.childNodes]); // it draws itself
   return node;
 }
 
 const drawnFrom = new WeakMap();
 
-// For what is costly to build: only if one of `inputs` is not the very value that it was.
-export function patchWhenChanged(container, inputs, build) {
-  if (drawnFrom.get(container)?.every((input, index) => input === inputs[index])) return;
+// For what is costly to draw: whether one of `inputs` is not the very value that it was.
+export function hasChanged(container, inputs) {
+  const before = drawnFrom.get(container);
   drawnFrom.set(container, inputs);
-  patch(container, build());
+  return !before?.every((input, index) => input === inputs[index]);
+}
+
+export function patchWhenChanged(container, inputs, build) {
+  if (hasChanged(container, inputs)) patch(container, build());
 }
 
 export const setText = (id, text) => patch(byId(id), String(text));

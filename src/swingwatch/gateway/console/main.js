@@ -6,19 +6,21 @@ import { showAlarmBanner } from "./panels/alarm-banner.js";
 import { showStatus, showStrip } from "./panels/status.js";
 import { Remote, arrivals } from "./remote.js";
 import { Roster } from "./roster.js";
-import { bindControls, currentRoute } from "./route.js";
+import { bindControls, clearFaults, currentRoute } from "./route.js";
 import { showAlarmsView } from "./views/alarms.js";
 import { showAreasView } from "./views/areas.js";
+import { showBaselinesView } from "./views/baselines.js";
 import { showClusterView } from "./views/cluster.js";
 import { showEventsView } from "./views/events.js";
 import { showHistoryView } from "./views/history.js";
 import { showOverview } from "./views/overview.js";
 import { showWaveformsView } from "./views/waveforms.js";
-import { clockTime } from "./words.js";
+import { LEVELS, clockTime } from "./words.js";
 
 const VIEWS = {
   overview: showOverview,
   events: showEventsView,
+  baselines: showBaselinesView,
   waveforms: showWaveformsView,
   areas: showAreasView,
   history: showHistoryView,
@@ -40,7 +42,8 @@ async function loadTrend(path, previous) {
   const isFull = !previous || Math.abs(time - previous.fullAt) > FULL_TREND_EVERY_S;
   const fresh = await get(`${path}?seconds=${isFull ? TREND_S : REVISED_WITHIN_S}`);
   const late = new Set(fresh.late);
-  const marked = fresh.rows.map((row) => ({ ...row, isLate: row.series === "window" && late.has(row.end) }));
+  const levelAt = (end) => LEVELS.find((level) => fresh.alarmed.some(([from, to, its]) => its === level && from <= end && end <= to));
+  const marked = fresh.rows.map((row) => ({ ...row, level: levelAt(row.end), isLate: row.series === "window" && late.has(row.end) }));
   const keyed = [...(isFull ? [] : previous.rows), ...marked].map((row) => [`${row.series} ${row.end}`, row]);
   // While the gateway has no current record, whatever fills the gap may be old.
   const fullAt = !overview.window ? 0 : isFull ? time : previous.fullAt;
@@ -85,7 +88,7 @@ function revealDetail({ view, subject }) {
   if (detail) detail.classList.toggle("vacant", !subject);
   if (detail && subject && revealed !== `${view}/${subject}`) {
     const { top } = detail.getBoundingClientRect();
-    if (top < 0 || top > innerHeight / 2) detail.scrollIntoView();
+    if (top < byId("top").offsetHeight || top > innerHeight / 2) detail.scrollIntoView();
   }
   revealed = `${view}/${subject}`;
 }
@@ -112,9 +115,11 @@ async function poll() {
 bindControls(navigate);
 addEventListener("popstate", () => {
   if (document.activeElement.matches("input")) document.activeElement.blur(); // so that Back resets it
+  clearFaults();
   navigate();
 });
-addEventListener("resize", draw);
+// What is scrolled into view must come below the header and the alarms, which stay at the top.
+new ResizeObserver(([{ target }]) => document.documentElement.style.setProperty("--top", `${target.offsetHeight}px`)).observe(byId("top"));
 arrivals.addEventListener("arrival", draw);
 document.addEventListener("visibilitychange", checkLiveness);
 setInterval(checkLiveness, POLL_MS / 2);

@@ -12,17 +12,17 @@ export class Remote {
   #path = null;
   #version = null;
   #request = null;
-  #failedMs = 0;
+  #answeredMs = 0;
 
   // `load(path, previous)` may build on the previous value.
   constructor(load = (path) => get(path)) {
     this.load = load;
   }
 
-  // Fetches again whenever `version` has changed.
+  // Fetches again whenever `version` has changed, and soon after a failure or a value that `isPartial`.
   at(path, version) {
     if (path !== this.#path) [this.#path, this.value, this.error, this.#request, this.#version] = [path, null, null, null, null];
-    const isDue = this.error ? Date.now() - this.#failedMs > RETRY_MS : this.value === null || version !== this.#version;
+    const isDue = this.error || this.value?.isPartial ? Date.now() - this.#answeredMs > RETRY_MS : this.value === null || version !== this.#version;
     if (isDue && !this.#request) this.#fetch(version);
     return this;
   }
@@ -31,7 +31,7 @@ export class Remote {
     const request = (this.#request = this.load(this.#path, this.value));
     const [value, error] = await request.then((answer) => [answer, null], (failure) => [null, failure.message]);
     if (request !== this.#request) return;
-    [this.value, this.error, this.#request, this.#version, this.#failedMs] = [value, error, null, version, Date.now()];
+    [this.value, this.error, this.#request, this.#version, this.#answeredMs] = [value, error, null, version, Date.now()];
     arrivals.dispatchEvent(new Event("arrival"));
   }
 

@@ -1,25 +1,28 @@
 // The areas: their names, and their states in words.
 import { el } from "./dom.js";
 import { href } from "./route.js";
-import { plain } from "./words.js";
+import { clockTime, plain } from "./words.js";
 
 // In the order in which they need attention.
 export const STATES = {
   excluded: "Excluded",
   silent: "Silent",
   unknown: "Unknown",
+  suspect: "Recently excluded",
   troubled: "Contributing, with a problem",
   contributing: "Contributing",
 };
 
 export function stateOfArea(area) {
-  const isTroubled = area.problems?.length || area.usable_sensors < area.sensors;
+  const isTroubled = area.problems?.length || area.usable_sensors < area.sensors || area.behind;
+  if (area.state === "contributing" && area.last_excluded) return "suspect";
   return area.state === "contributing" && isTroubled ? "troubled" : area.state;
 }
 
 export function whyOf(area) {
   if (area.reason) return area.why ?? plain(area.reason);
-  if (area.state !== "silent") return "";
+  if (area.last_excluded) return `Last excluded at ${clockTime(area.last_excluded)}.`;
+  if (area.state !== "silent") return area.behind ? "Its machine is short of processor time." : "";
   if (area.connected === false) return "It is not connected.";
   return area.usable_sensors === 0 ? "It has no usable sensor." : "Its estimate did not come in time.";
 }
@@ -40,9 +43,14 @@ export class Roster {
     return [shown.map((number, index) => [index > 0 && ", ", this.link(number)]), more];
   }
 
+  // A recording names a station's area and its lines alike, and that is said once.
+  terminalOf({ source }) {
+    return source?.terminal && source.terminal !== this.name(source.area) ? `, ${source.terminal}` : "";
+  }
+
   // Of a mode, a notice, an alarm or an event. Empty if it names nobody.
-  sourceName({ source, source_areas: [first] = [] }) {
-    if (first == null) return "";
-    return source?.terminal ? `${this.name(source.area)}, ${source.terminal}` : this.name(first);
+  sourceName(swing) {
+    const first = swing.source?.area ?? swing.source_areas[0];
+    return first == null ? "" : this.name(first) + this.terminalOf(swing);
   }
 }

@@ -6,7 +6,8 @@ export const dateTime = (timeS) => iso(timeS).slice(0, 19).replace("T", " ");
 
 export function age(seconds) {
   if (seconds < 100) return `${Math.max(0, Math.floor(seconds))} s`;
-  return seconds < 6000 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+  if (seconds < 6000) return `${Math.round(seconds / 60)} min`;
+  return seconds < 200_000 ? `${(seconds / 3600).toFixed(1)} h` : `${(seconds / 86_400).toFixed(1)} days`;
 }
 
 export const fixed = (value, digits) => value.toFixed(digits).replace("-", "−");
@@ -15,34 +16,23 @@ export const percent = (value) => `${fixed(value, 1)}%`;
 export const interval = ([low, high]) => `${fixed(low, 1)} to ${fixed(high, 1)}`;
 export const millihertz = (value) => `${fixed(value, Math.abs(value) < 1 ? 2 : 1)} mHz`;
 export const megawatts = (value) => `${value.toFixed(value < 10 ? 1 : 0)} MW`;
-export const size = (mhz, mw) => millihertz(mhz) + (mw == null ? "" : `, ${megawatts(mw)}`);
+export const size = (mhz, mw) => [mhz != null && millihertz(mhz), mw != null && megawatts(mw)].filter(Boolean).join(", ");
 export const plain = (name) => name.replaceAll("_", " ");
 export const capital = (text) => text[0].toUpperCase() + text.slice(1);
 export const counted = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
+export const modeName = (band, hz) => band ?? `${hertz(hz, 2)} mode`;
 
-export const sameSwing = (oneHz, otherHz) => Math.abs(oneHz - otherHz) <= Math.max(0.03, 0.04 * Math.min(oneHz, otherHz));
+// The configured band that holds a frequency, with its name and its thresholds; or else the grid's.
+export const bandAt = (hz, overview) => overview.bands.find((band) => band.from_hz <= hz && hz < band.to_hz) ?? overview;
 
-const WITHHELD = { changing: "has just changed" };
+export const LEVELS = ["emergency", "alert", "advisory"];
+export const SERIES_NAMES = { window: "Ringdown", ambient: "Ambient" };
+export const UNITS = { damping_pct: "%", frequency_hz: "Hz", amplitude_mhz: "mHz" };
 
-export function verdictOf({ damping_range_pct: range, may_be_poorly_damped: isDoubtful, reason }) {
-  const doubt = isDoubtful ? "may be poorly damped" : (WITHHELD[reason] ?? plain(reason));
-  return range ? `${interval(range)}%, ${doubt}` : doubt;
-}
+// Muted, and with no amber, red or violet: those have meanings.
+export const LINE_COLOURS = ["#dfe4ea", "#7fa6c7", "#86b5a0", "#8a929c", "#b9cbe0", "#5b86a8", "#b5c9a8", "#5c948f"];
 
 export function evidenceOf({ margin, corroborated }) {
-  const backing = corroborated ? "Other areas back it." : "It rests on one area's word.";
+  const backing = corroborated ? "Other areas back it." : "Only this area's own measurements show it.";
   return `It supplies ${margin.toFixed(margin < 10 ? 1 : 0)} times the energy of the next area. ${backing}`;
 }
-
-const SETTLING = ["disturbance_in_progress", "too_uncertain", "unmeasured_swing"];
-
-// A reason that this page does not know counts as untrusted.
-export function stateOf(reason) {
-  if (reason == null) return "estimate";
-  if (reason === "quiet") return "quiet";
-  return SETTLING.includes(reason) ? "settling" : "untrusted";
-}
-
-// No amber, red or violet: those have meanings.
-const COLOURS = ["#5fc3d8", "#8fd694", "#7f9dff", "#e8e3d0", "#f0a6ca", "#3f9d8f", "#b0b8c4"];
-export const colourOf = (number) => COLOURS[(number - 1) % COLOURS.length];

@@ -30,6 +30,7 @@ class Course(Struct):
     median: list[float]
     least: list[float]  # of the periods in the step, so that a short dip is not averaged away
     most: list[float]
+    latest: float  # in the newest period
     usual: tuple[float, float] | None  # holds 8 in 10 of the month's periods
 
 
@@ -109,6 +110,7 @@ def _history(readings: Readings, from_s: int, step_s: int) -> History:
     courses = [
         Course(
             *_by_step(steps[is_shown], readings[figure][is_shown]),
+            _listed(readings[figure][[readings["start"].argmax()]])[0],
             _usual(readings[figure]) if periods >= LEAST_USUAL_PERIODS else None,
         )
         for figure in FIGURES

@@ -2,18 +2,19 @@
 import { attempt, post } from "../api.js";
 import { byId, classes, el, patch, setText } from "../dom.js";
 import { href } from "../route.js";
-import { clockTime, counted } from "../words.js";
+import { LEVELS, clockTime, counted } from "../words.js";
 
-const RANKS = { emergency: 0, alert: 1, advisory: 2 };
 const UNCONFIRMED_SHOWN = 2; // outside the Alarms view, so that decoys cannot fill the screen
 const READING_MS = 1000;
+const AREAS_LINKED = 100;
+const [SHELVED_AROUND_HZ, SHELVED_S] = [0.03, 8 * 3600];
 
 const isUnconfirmed = (alarm) => alarm.kind === "unconfirmed";
 const isEnded = (alarm) => alarm.ended_at != null;
 
 // Acknowledging moves nothing, or the next alarm would come under the pointer.
 const inSteadyOrder = (a, b) =>
-  isEnded(a) - isEnded(b) || isUnconfirmed(a) - isUnconfirmed(b) || RANKS[a.level] - RANKS[b.level] || b.raised_at - a.raised_at || a.id.localeCompare(b.id);
+  isEnded(a) - isEnded(b) || isUnconfirmed(a) - isUnconfirmed(b) || LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level) || b.raised_at - a.raised_at || a.id.localeCompare(b.id);
 
 // What each place last showed. A click there just after it changed was meant for what it showed before.
 let places = [];
@@ -31,6 +32,35 @@ export const shelve = (areas, seconds) =>
     post(`v1/alarms/shelve?areas=${areas}${seconds == null ? "" : `&seconds=${seconds}`}`),
   );
 
+export const shelveBand = (fromHz, toHz, seconds) =>
+  attempt(seconds === 0 ? "put the band back" : "shelve the band", () => post(`v1/alarms/shelve?from_hz=${fromHz}&to_hz=${toHz}&seconds=${seconds}`));
+
+// For a swing that is known, and is being dealt with.
+function shelveBandButton({ frequency_hz: hz }) {
+  const [fromHz, toHz] = [Math.max(0, hz - SHELVED_AROUND_HZ), hz + SHELVED_AROUND_HZ].map((each) => each.toFixed(2));
+  const onclick = () => {
+    byId("advice-dialog").close();
+    shelveBand(fromHz, toHz, SHELVED_S);
+  };
+  return el("p", {}, el("button", { onclick }, `Shelve ${fromHz} to ${toHz} Hz for ${SHELVED_S / 3600} h`));
+}
+
+function advise(alarm, roster) {
+  const dialog = byId("advice-dialog");
+  const event = alarm.event && el("a", { href: href("events", alarm.event) }, "Its event and report");
+  patch(
+    byId("advice"),
+    el("h3", {}, alarm.title),
+    el("p", { class: "dim" }, alarm.text),
+    el("p", {}, alarm.advice),
+    alarm.areas.length > 0 && el("p", {}, "Areas: ", roster.links(alarm.areas, AREAS_LINKED)),
+    event && el("p", {}, event),
+    alarm.frequency_hz > 0 && !isUnconfirmed(alarm) && shelveBandButton(alarm),
+  );
+  dialog.onclick = ({ target }) => target.matches("a") && dialog.close();
+  dialog.showModal();
+}
+
 const acknowledge = ({ id, escalations }) =>
   attempt("acknowledge the alarm", () => post(`v1/alarms/${encodeURIComponent(id)}/acknowledge?escalations=${escalations}`));
 
@@ -39,7 +69,7 @@ function guardedButton(key, label, isReady, action) {
   return el("button", { key, onclick, "aria-disabled": !isReady }, label);
 }
 
-function alarmRow(alarm, index) {
+function alarmRow(alarm, index, roster) {
   const isAcknowledged = alarm.acknowledged_at != null;
   const isReady = Date.now() >= places[index].readyMs;
   const since = clockTime(alarm.raised_at);
@@ -52,19 +82,20 @@ function alarmRow(alarm, index) {
     el("b", {}, isEnded(alarm) ? "ended" : alarm.level),
     el("p", {}, alarm.text),
     el("span", { class: "dim" }, isEnded(alarm) ? `${since} to ${clockTime(alarm.ended_at)}` : `raised ${since}${changed}`),
+    el("button", { key: "advice", onclick: () => advise(alarm, roster) }, "What to do"),
     canShelve && guardedButton("shelve", `Shelve ${counted(alarm.areas.length, "area")} for 8 h`, isReady, () => shelve(alarm.areas)),
     guardedButton("acknowledge", label, isReady && !isAcknowledged, () => acknowledge(alarm)),
   );
 }
 
 // Alarms that have ended wait for their acknowledgement in the Alarms view only.
-export function showAlarmBanner({ overview: { alarms }, view }) {
+export function showAlarmBanner({ overview: { alarms }, roster, view }) {
   const isWhole = view === "alarms";
   const listed = alarms.filter((alarm) => isWhole || !isEnded(alarm)).sort(inSteadyOrder);
   const folded = isWhole ? [] : listed.filter(isUnconfirmed).slice(UNCONFIRMED_SHOWN);
   const shown = listed.filter((alarm) => !folded.includes(alarm));
   notePlaces(shown);
   const more = folded.length > 0 && el("a", { href: href("alarms") }, `and ${counted(folded.length, "more unconfirmed alarm")}`);
-  patch(byId("active-alarms"), shown.map(alarmRow), more);
+  patch(byId("active-alarms"), shown.map((alarm, index) => alarmRow(alarm, index, roster)), more);
   setText("alarm-count", alarms.filter((alarm) => alarm.acknowledged_at == null).length || "");
 }

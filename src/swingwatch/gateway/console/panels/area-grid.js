@@ -3,12 +3,12 @@ import { byId, el, patchWhenChanged } from "../dom.js";
 import { STATES, stateOfArea, whyOf } from "../roster.js";
 import { href } from "../route.js";
 
-const NAMED_UP_TO = 60;
+const [NAMED_UP_TO, LARGE_UP_TO] = [16, 150];
 
 export function showAreaGrid({ roster }) {
   const { areas } = roster;
   const isFew = areas.length <= NAMED_UP_TO;
-  byId("area-grid").classList.toggle("few", isFew);
+  byId("area-grid").className = isFew ? "few" : areas.length <= LARGE_UP_TO ? "some" : "";
   patchWhenChanged(byId("area-grid"), [areas], () =>
     areas.map((area) => {
       const [name, state] = [roster.name(area.area), stateOfArea(area)];

@@ -27,7 +27,11 @@ export function swingsOf({ shape, excluded }, { areas }) {
     size: bytes[2 * index] / 255,
     phase: (bytes[2 * index + 1] / 256) * 2 * Math.PI,
   }));
-  return align(swings.filter((swing) => swing.size > 0));
+  const seen = swings.filter((swing) => swing.size > 0);
+  // An area that boasts must not shrink all the others to dots.
+  const sizes = seen.map((swing) => swing.size).sort((a, b) => b - a);
+  const fullSize = Math.min(sizes[0], 2 * sizes[Math.ceil((sizes.length - 1) / 10)]);
+  return align(seen.map((swing) => ({ ...swing, size: Math.min(1, swing.size / fullSize) })));
 }
 
 // From GET /v1/shape.

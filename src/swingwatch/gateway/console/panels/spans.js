@@ -3,11 +3,16 @@ import { attempt } from "../api.js";
 import { byId } from "../dom.js";
 import { hrefWith, showIn, timeIn, wholeNumber } from "../route.js";
 
-// `nowS` is where Now leads: a time, or null to follow the clock.
-export function showPaging(view, untilS, stepS, nowS) {
+export function showUntil(view, untilS, overview) {
+  byId(`${view}-until`).max = Math.ceil(overview.time);
   showIn(byId(`${view}-until`), untilS);
+}
+
+// `nowS` is where Now leads: a time, or null to follow the clock.
+export function showPaging(view, untilS, stepS, overview, nowS) {
+  showUntil(view, untilS, overview);
   byId(`${view}-earlier`).href = hrefWith({ until: Math.max(0, untilS - stepS) });
-  byId(`${view}-later`).href = hrefWith({ until: untilS + stepS });
+  byId(`${view}-later`).href = hrefWith({ until: untilS + stepS < overview.time ? untilS + stepS : nowS });
   byId(`${view}-now`).href = hrefWith({ until: nowS });
 }
 
@@ -21,7 +26,7 @@ export function bindExport(view, what, save) {
     click.detail < 2 &&
     attempt(what, async () => {
       const [fromS, toS] = ["from", "to"].map((end) => timeIn(byId(`${view}-${end}`)));
-      if (fromS == null || toS == null || fromS >= toS) throw new Error("it needs a start, and a later end");
+      if (fromS >= toS) throw new Error("the span must end after it starts");
       await save(fromS, toS);
     });
 }

@@ -8,7 +8,7 @@ const WINDOW_S = 12;
 const [COLUMNS, ROWS] = [120, 100];
 const DECADES = 2;
 const LEAST_TOP_MHZ = 10; // so that a quiet grid looks dark
-const RAMP = [[22, 29, 38], [31, 68, 99], [54, 140, 166], [143, 214, 190], [255, 250, 220]];
+const RAMP = [[29, 33, 38], [42, 51, 61], [76, 96, 115], [147, 170, 190], [244, 247, 250]];
 
 const taper = Array.from({ length: WINDOW_S * RATE_HZ }, (_, at) => Math.sin((Math.PI * (at + 0.5)) / (WINDOW_S * RATE_HZ)) ** 2);
 
@@ -59,10 +59,7 @@ export function showSpectrogram(figure, spanS, trace, name, topHz) {
   const image = new OffscreenCanvas(COLUMNS, ROWS);
   image.getContext("2d").putImageData(pixels, 0, 0);
   const [fromS, toS] = trace?.spanS ?? spanS;
-  const paint = (context, x, y) => {
-    const left = x(fromS + WINDOW_S / 2);
-    context.drawImage(image, left, y(topHz), x(toS - WINDOW_S / 2) - left, y(0) - y(topHz));
-  };
+  const paint = (pen) => pen.image(image, [fromS + WINDOW_S / 2, topHz], [toS - WINDOW_S / 2, 0]);
   showChart(figure.querySelector(".chart"), { label: "Hz", spanS, range: [0, topHz], paint });
   patch(figure.querySelector(".legend"), trace && `Spectrogram of ${name}. White is ${millihertz(topMhz)}.`);
 }

@@ -2,31 +2,33 @@
 import { get } from "../api.js";
 import { el, patch } from "../dom.js";
 import { Remote } from "../remote.js";
-import { colourOf } from "../words.js";
+import { LINE_COLOURS, fixed } from "../words.js";
 import { showChart } from "./chart.js";
 
 export const RATE_HZ = 30;
-export const STORED_WITHIN_S = 2;
-const REREAD_S = 4; // the newest samples may not all have been stored
-const NAMED = 7;
-const SPIKES = 0.002; // this share of the samples may run off each edge
+const REREAD_S = 6; // the newest samples may not all have been stored
 
-// Follows a span that moves, and asks only for the part that is new.
+export const newestStoredS = (overview) => (overview.window?.window.end ?? 2 * Math.floor(overview.time / 2)) - 1;
+
+// Follows a span that moves with the clock, and asks only for the part that is new.
 export class Traces {
   #remote = new Remote((key, previous) => this.#load(previous));
   #wanted = null;
 
-  at(area, spanS, stations) {
-    this.#wanted = { area, spanS, stations };
-    return this.#remote.at(`${area} ${stations} ${spanS[1] - spanS[0]}`, spanS[1]);
+  // `choice` says which stations and lines, in the API's parameters.
+  at(area, spanS, overview, choice) {
+    const [[fromS, toS], newestS] = [spanS, newestStoredS(overview)];
+    this.#wanted = { area, spanS, choice };
+    const key = JSON.stringify([area, choice, toS - fromS, toS === newestS ? "live" : toS]);
+    return this.#remote.at(key, Math.min(newestS, toS + REREAD_S));
   }
 
   async #load(previous) {
-    const { area, spanS, stations } = this.#wanted;
+    const { area, spanS, choice } = this.#wanted;
     const [fromS, toS] = spanS;
-    const follows = previous && previous.spanS[0] <= fromS && fromS < previous.spanS[1] - REREAD_S && previous.spanS[1] <= toS;
-    const newS = follows ? previous.spanS[1] - REREAD_S : fromS;
-    const read = await get(`v1/areas/${area}/waveforms?from=${newS}&to=${toS}&stations=${stations}`);
+    const follows = previous && previous.spanS[0] <= fromS && fromS < previous.wholeUntilS && previous.spanS[1] <= toS;
+    const newS = follows ? previous.wholeUntilS : fromS;
+    const read = await get(`v1/areas/${area}/waveforms?${new URLSearchParams({ from: newS, to: toS, ...choice })}`);
     const joined = (old, fresh) => [
       ...(old?.slice((fromS - previous.spanS[0]) * RATE_HZ, (newS - previous.spanS[0]) * RATE_HZ) ?? new Array((newS - fromS) * RATE_HZ).fill(null)),
       ...(fresh ?? new Array((toS - newS) * RATE_HZ).fill(null)),
@@ -37,8 +39,18 @@ export class Traces {
       const all = [...new Set([...old.keys(), ...fresh.keys()])].map((name) => [name, joined(old.get(name), fresh.get(name))]);
       return new Map(all.filter(([, values]) => values.some((value) => value != null)));
     };
-    const frequency = joined(follows ? previous.frequency : null, read.frequency_hz);
-    return { area, spanS, frequency, stations: byName("stations", "frequency_hz"), lines: byName("lines", "mw") };
+    const names = (fresh, old) => (fresh.length || !follows ? fresh : old);
+    return {
+      area,
+      spanS,
+      isPartial: !read.whole,
+      wholeUntilS: read.whole ? toS - REREAD_S : newS,
+      frequency: joined(follows ? previous.frequency : null, read.frequency_hz),
+      stations: byName("stations", "frequency_hz"),
+      lines: byName("lines", "mw"),
+      stationNames: names(read.station_names, previous?.stationNames),
+      lineNames: names(read.line_names, previous?.lineNames),
+    };
   }
 }
 
@@ -62,19 +74,22 @@ export function showLines(figure, label, spanS, lines, leastHeight) {
   const timesS = Array.from({ length: (spanS[1] - spanS[0]) * RATE_HZ }, (_, at) => spanS[0] + at / RATE_HZ);
   const drawn = lines.map((line, index) => {
     const offset = (spanS[0] - line.spanS[0]) * RATE_HZ;
-    return { colour: colourOf(index + 1), values: timesS.map((_, at) => line.values[at + offset] ?? null) };
+    return { colour: LINE_COLOURS[index % LINE_COLOURS.length], values: timesS.map((_, at) => line.values[at + offset] ?? null) };
   });
-  const sorted = Float64Array.from(drawn.flatMap((line) => known(line.values))).sort();
-  const [least, most] = [SPIKES, 1 - SPIKES].map((share) => sorted[Math.floor(share * sorted.length)] ?? 0);
-  const margin = Math.max(0.15 * (most - least), (leastHeight - (most - least)) / 2);
+  const values = drawn.flatMap((line) => known(line.values));
+  const [least, most] = [Math.min, Math.max].map((pick) => values.reduce((soFar, value) => pick(soFar, value), values[0] ?? 0));
+  const margin = Math.max(0.06 * (most - least), (leastHeight - (most - least)) / 2);
   showChart(figure.querySelector(".chart"), { label, spanS, timesS, lines: drawn, range: [least - margin, most + margin] });
-  const names = lines.slice(0, NAMED).map(({ name }, index) => el("span", {}, el("i", { style: { background: drawn[index].colour } }), name));
-  patch(figure.querySelector(".legend"), names, lines.length > NAMED && el("span", {}, `and ${lines.length - NAMED} more`));
+  const names = lines.map(({ name }, index) => el("span", {}, el("i", { style: { background: drawn[index].colour } }), name));
+  const digits = label === "Hz" ? 3 : 1;
+  patch(figure.querySelector(".legend"), names, values.length > 0 && el("span", { class: "end" }, `${fixed(least, digits)} to ${fixed(most, digits)}`));
 }
 
-// Why there is nothing to draw, if so.
+// Why something is not drawn, if so.
 export function lackOf({ value, error }) {
   if (error) return `The samples cannot be read just now: ${error}.`;
   if (!value) return "Loading…";
-  return known(value.frequency).length ? "" : "The stores have no samples for this span.";
+  const hasAny = value.frequency.some((sample) => sample != null);
+  if (value.isPartial) return `${hasAny ? "Some" : "The"} samples cannot be read just now. They will be asked for again.`;
+  return hasAny ? "" : "The stores have no samples for this span.";
 }

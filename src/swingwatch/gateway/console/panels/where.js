@@ -1,33 +1,32 @@
-// Whom to phone: the source of the chosen swing, and where it is largest.
+// Whom to phone: what to do about the chosen swing, its source, and where it is largest.
 import { byId, el, empty, patchWhenChanged, setText } from "../dom.js";
-import { clockTime, evidenceOf } from "../words.js";
+import { clockTime } from "../words.js";
 import { hasMap, map } from "./map.js";
 import { bars, compass, groups } from "./shape.js";
 
-function sourceBlock({ evidence, isDanger }, roster) {
-  const [first, ...others] = evidence?.source_areas ?? [];
-  if (first == null) {
-    return isDanger && el("div", { key: "source", class: "source-block" }, el("p", {}, "No source is named. The loudest area is often not the source."));
-  }
+function sourceBlock(swing, roster) {
+  const [first, ...others] = swing.source_areas;
   return el(
     "div",
-    { key: "source", class: "source-block named" },
-    el("p", {}, "Likeliest source"),
-    el("strong", {}, roster.link(first), evidence.source && ` ${evidence.source.terminal}`),
-    el("p", {}, evidence.source && evidenceOf(evidence.source), others.length > 0 && [" Next: ", roster.links(others)]),
+    { key: "source", class: `source-block ${swing.level}` },
+    first != null && el("strong", {}, roster.link(first), roster.terminalOf(swing)),
+    el("p", { class: "dim" }, swing.source_reason, others.length > 0 && [" Next: ", roster.links(others)]),
+    el("p", {}, swing.advice),
   );
 }
 
-function picture({ swings, loudest, evidence, isSampled }, roster) {
+function picture({ swings, loudest, swing, isSampled }, roster) {
   const isPart = isSampled && swings.length < roster.areas.length;
   const sides = swings.length > 0 && groups(swings, roster, isPart);
   const list = loudest.length > 0 && el("div", { key: "loudest", class: "groups" }, el("h4", {}, "Largest in"), el("p", {}, roster.links(loudest, 5)));
-  if (hasMap(roster)) return [map(roster, swings, evidence?.source_areas[0], loudest.slice(0, 4)), sides || list];
+  if (hasMap(roster)) return [map(roster, swings, swing?.source_areas[0], loudest.slice(0, 4)), sides || list];
   if (!sides) return list || empty("No shape yet.");
   return [el("div", { key: "shape", class: "beside" }, compass(swings, roster), sides), !isPart && bars(swings, roster)];
 }
 
 export function showWhere(subject, { roster, version }) {
-  setText("shape-subject", subject.end ? `${subject.name}, ${subject.isSampled ? "from raw samples" : `to ${clockTime(subject.end)}`}` : "");
-  patchWhenChanged(byId("shape"), [subject.key, subject.swings.length, roster, version], () => [sourceBlock(subject, roster), picture(subject, roster)]);
+  const { key, name, end, swing, swings, isSampled } = subject;
+  setText("shape-title", swing ? "Source and what to do" : "Who swings against whom");
+  setText("shape-subject", end ? `${name}, ${isSampled ? "from raw samples" : `at ${clockTime(end)}`}` : "");
+  patchWhenChanged(byId("shape"), [key, swings.length, swing?.level, roster, version], () => [swing && sourceBlock(swing, roster), picture(subject, roster)]);
 }

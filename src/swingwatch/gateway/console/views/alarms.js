@@ -1,16 +1,16 @@
 // The alarm log, and the areas that are shelved.
 import { attempt, download } from "../api.js";
 import { byId, el, empty, patch, patchWhenChanged, table } from "../dom.js";
-import { shelve } from "../panels/alarm-banner.js";
+import { shelve, shelveBand } from "../panels/alarm-banner.js";
 import { Remote } from "../remote.js";
-import { dateTime } from "../words.js";
+import { dateTime, hertz } from "../words.js";
 
 const log = new Remote();
 
 export function alarmLogTable(events, timeOf) {
   const rows = events.map(({ id, at, event, alarm }) => ({
     key: id,
-    class: ["raised", "escalated"].includes(event) ? alarm.level : "quiet",
+    class: ["raised", "escalated"].includes(event) ? "notable" : "dim",
     cells: [timeOf(at), event === "acknowledged" ? `acknowledged by ${alarm.acknowledged_by}` : event, alarm.level, alarm.text],
   }));
   return table(["Time (UTC)", "What", "Level", "Alarm"], rows);
@@ -18,10 +18,15 @@ export function alarmLogTable(events, timeOf) {
 
 export const unshelveButton = (areas, label) => el("button", { key: "unshelve", onclick: (click) => click.detail < 2 && shelve(areas, 0) }, label);
 
-export function showAlarmsView({ overview: { alarms, shelved }, roster, version }) {
-  byId("shelved-panel").hidden = !shelved.length;
+function bandRow({ from_hz: fromHz, to_hz: toHz, until, by }) {
+  const button = el("button", { onclick: (click) => click.detail < 2 && shelveBand(fromHz, toHz, 0) }, "Put back");
+  return { key: `${fromHz} ${toHz}`, cells: [`${hertz(fromHz, 2)} to ${hertz(toHz, 2)}`, dateTime(until), by, button] };
+}
+
+export function showAlarmsView({ overview: { alarms, shelved, shelved_bands: bands }, roster, version }) {
+  byId("shelved-panel").hidden = !shelved.length && !bands.length;
   const rows = shelved.map(({ area, until, by }) => ({ key: area, cells: [roster.link(area), dateTime(until), by, unshelveButton([area], "Put back")] }));
-  patch(byId("shelved"), table(["Area", "Until (UTC)", "By", ""], rows));
+  patch(byId("shelved"), table(["Shelved", "Until (UTC)", "By", ""], [...rows, ...bands.map(bandRow)]));
   const reporting = [...new Set(alarms.filter((alarm) => alarm.kind === "unconfirmed" && alarm.ended_at == null).flatMap((alarm) => alarm.areas))];
   const onclick = (click) => click.detail < 2 && shelve(reporting);
   patch(byId("shelve-all"), reporting.length > 1 && el("button", { key: reporting.length, onclick }, `Shelve all ${reporting.length} areas with unconfirmed alarms for 8 h`));

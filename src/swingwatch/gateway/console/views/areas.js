@@ -4,10 +4,10 @@ import { shelve } from "../panels/alarm-banner.js";
 import { Remote } from "../remote.js";
 import { STATES, stateOfArea, whyOf } from "../roster.js";
 import { href, hrefWith, showIn, wholeNumber } from "../route.js";
-import { age, clockTime, dateTime, fixed } from "../words.js";
+import { age, clockTime, dateTime, fixed, percent, plain } from "../words.js";
 import { unshelveButton } from "./alarms.js";
 
-const sensors = new Remote();
+const [sensors, exclusions] = [new Remote(), new Remote()];
 
 const usableOf = (area) => (area.sensors == null ? "—" : `${area.usable_sensors} of ${area.sensors}`);
 
@@ -24,7 +24,7 @@ function areaTable(roster, filter, chosen) {
     .sort((a, b) => rank(a) - rank(b))
     .map((area) => ({
       key: area.area,
-      class: classes(area.state, area === chosen && "chosen"),
+      class: classes(stateOfArea(area) !== "contributing" && "notable", area === chosen && "chosen"),
       cells: [
         el("a", { href: hrefWith({}, area.area) }, roster.name(area.area)),
         area.state,
@@ -38,8 +38,22 @@ function areaTable(roster, filter, chosen) {
 
 function sensorTable({ sensors: listed }) {
   const ailingFirst = listed.toSorted((a, b) => a.usable - b.usable);
-  const rows = ailingFirst.map(({ name, state, usable }) => ({ key: name, class: usable ? null : "untrusted", cells: [name, state] }));
+  const rows = ailingFirst.map(({ name, state, usable }) => ({ key: name, class: usable ? null : "notable", cells: [name, state] }));
   return rows.length ? table(["Sensor", "State"], rows) : empty("No sensor of it is known.");
+}
+
+function streamTable(streams) {
+  const rows = streams.map(({ name, latency_ms: ms, good_pct: pct }) => ({ cells: [name, ms == null ? "—" : `${fixed(ms, 0)} ms`, percent(pct)] }));
+  return table(["Stream", "Latency", "Good frames"], rows);
+}
+
+function exclusionTable({ exclusions: spells, lacking }) {
+  const rows = spells.map(({ first, last, windows, reason, why }) => ({ cells: [dateTime(first), age(last - first), windows, why ?? plain(reason)] }));
+  const none = lacking.length ? "No exclusion has been found so far." : "It has not been excluded in the last 30 days.";
+  return [
+    rows.length ? table(["Excluded (UTC)", "For", "Windows", "Why"], rows) : el("p", { class: "dim" }, none),
+    lacking.length > 0 && el("p", { class: "dim" }, `This gateway is still reading the ledger before ${dateTime(lacking.at(-1)[1])}.`),
+  ];
 }
 
 function areaDetail(area, { overview, roster, version }) {
@@ -60,7 +74,9 @@ function areaDetail(area, { overview, roster, version }) {
     el("h3", {}, roster.name(area.area)),
     factList(facts),
     el("p", { class: "actions" }, el("a", { class: "button", href: href("waveforms", area.area) }, "Waveforms"), shelved ? unshelveButton([area.area], "Put it back") : shelveButton),
-    sensors.at(`v1/areas/${area.area}/sensors`, version).shown(sensorTable),
+    el("div", { key: "exclusions", id: "area-exclusions" }, exclusions.at(`v1/areas/${area.area}/exclusions`, version).shown(exclusionTable)),
+    area.streams?.length > 0 && el("div", { key: "streams", id: "area-streams" }, streamTable(area.streams)),
+    el("div", { key: "sensors", id: "area-sensors" }, sensors.at(`v1/areas/${area.area}/sensors`, version).shown(sensorTable)),
   ];
 }
 
@@ -69,5 +85,5 @@ export function showAreasView(page) {
   const chosen = roster.byNumber.get(wholeNumber(page.subject));
   showIn(byId("area-filter"), filter);
   patchWhenChanged(byId("area-table"), [roster, location.hash], () => areaTable(roster, filter.trim(), chosen));
-  patch(byId("area-detail"), chosen ? areaDetail(chosen, page) : empty("Choose an area."));
+  patch(byId("area-detail"), chosen ? areaDetail(chosen, page) : empty(page.subject ? `The cluster has no area ${page.subject}.` : "Choose an area."));
 }

@@ -1,7 +1,7 @@
 // The health of the monitor's own machines.
 import { byId, el, empty, patch, stacked, table } from "../dom.js";
 import { Remote } from "../remote.js";
-import { dateTime } from "../words.js";
+import { clockTime, dateTime } from "../words.js";
 
 const CHANGES = {
   lost: "stopped answering",
@@ -12,22 +12,23 @@ const CHANGES = {
   stalled: "was paused or stalled",
 };
 const NODES_NAMED = 6;
+const STORE_FILE_S = 600; // a store gives only the start of its oldest file
 const [cluster, changes] = [new Remote(), new Remote()];
 
 const panel = (title, content, names = "") =>
   el("section", { key: title, class: `panel ${names}` }, el("div", { class: "title" }, el("h3", {}, title)), content);
 const bytes = (count) => (count < 2 ** 30 ? `${(count / 2 ** 20).toFixed(0)} MiB` : `${(count / 2 ** 30).toFixed(1)} GiB`);
-const lost = (name, words, blanks) => ({ key: name, class: "untrusted", cells: [name, words, ...new Array(blanks).fill("")] });
+const lost = (name, words, blanks) => ({ key: name, class: "blind", cells: [name, words, ...new Array(blanks).fill("")] });
 
 function coordinatorTable({ coordinators }) {
-  const rows = coordinators.map(({ name, heard, leading, machine, epoch, areas_connected: areas }) =>
-    heard ? { key: name, cells: [name, leading ? "leading" : "standing by", machine, epoch, areas] } : lost(name, "not heard", 3),
+  const rows = coordinators.map(({ name, heard, leading, machine, epoch, areas_connected: areas, areas_behind: behind }) =>
+    heard ? { key: name, cells: [name, leading ? "leading" : "standing by", machine, epoch, areas, leading && behind] } : lost(name, "not heard", 4),
   );
-  return table(["Node", "State", "Machine", "Epoch", "Areas linked"], rows);
+  return table(["Node", "State", "Machine", "Epoch", "Areas linked", "Short of CPU"], rows);
 }
 
 function ledgerTable({ ledger }) {
-  const rows = ledger.members.map(({ name, state }) => ({ class: state === "not answering" || !ledger.reachable ? "untrusted" : null, cells: [name, state] }));
+  const rows = ledger.members.map(({ name, state }) => ({ class: state === "not answering" || !ledger.reachable ? "blind" : null, cells: [name, state] }));
   return table(["Member", "State"], rows);
 }
 
@@ -41,7 +42,7 @@ function storeTable({ archive }) {
       bytes(store.held_bytes ?? 0),
       bytes(store.room_bytes),
       `${(store.ingest_bytes_per_s / 1000).toFixed(0)} kB/s`,
-      store.oldest_s == null ? "—" : dateTime(store.oldest_s),
+      store.oldest_s == null ? "—" : `between ${dateTime(store.oldest_s).slice(0, -3)} and ${clockTime(store.oldest_s + STORE_FILE_S).slice(0, -3)}`,
     ],
   }));
   const rows = [...answering, ...(archive?.unreachable ?? []).map((name) => lost(name, "not answering", 5))];
@@ -59,14 +60,14 @@ function changeTable({ changes: listed }, roster) {
   const nameOf = (node) => (node.startsWith("area-") ? roster.name(Number(node.slice("area-".length))) : node);
   const rows = listed.map(({ at, change, nodes }) => ({
     key: `${at} ${change}`,
-    class: ["lost", "stalled"].includes(change) ? "untrusted" : null,
+    class: ["lost", "stalled"].includes(change) ? "notable" : null,
     cells: [dateTime(at), nodes.slice(0, NODES_NAMED).map(nameOf).join(", ") + (nodes.length > NODES_NAMED ? ` and ${nodes.length - NODES_NAMED} more` : ""), CHANGES[change] ?? change],
   }));
   return table(["Time (UTC)", "Nodes", "What"], rows);
 }
 
 export function showClusterView({ overview, roster, version }) {
-  const problems = stacked(overview.problems.map((problem) => el("span", { class: "untrusted" }, problem)));
+  const problems = stacked(overview.problems.map((problem) => el("span", { class: "blind" }, problem)));
   cluster.at("v1/cluster", version);
   patch(
     byId("view-cluster"),

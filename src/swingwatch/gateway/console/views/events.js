@@ -1,8 +1,9 @@
 // Each swing from its first record to its last, and its report.
 import { attempt, download } from "../api.js";
 import { byId, classes, el, empty, factList, patch, table } from "../dom.js";
+import { showUntil } from "../panels/spans.js";
 import { Remote } from "../remote.js";
-import { chosenIn, href, hrefWith, showIn, wholeNumber } from "../route.js";
+import { chosenIn, href, hrefWith, wholeNumber } from "../route.js";
 import { age, capital, clockTime, dateTime, evidenceOf, hertz, interval, percent, plain, size } from "../words.js";
 import { alarmLogTable } from "./alarms.js";
 
@@ -16,14 +17,14 @@ const SPANS_S = [60, 120, 300, 600];
 const [list, detail] = [new Remote(), new Remote()];
 
 const titleOf = (event) => capital(plain(event.kind)) + (event.confirmed ? "" : ", unconfirmed");
-const lasted = (event) => (event.end == null ? "still going" : age(event.end - event.start));
+const lasted = ({ start, end, cut_short: isCutShort }) => (end == null ? "still going" : isCutShort ? `over ${age(end - start)}` : age(end - start));
 const dampingOf = ({ damping_pct: pct, damping_range_pct: range }) => (range ? `${interval(range)}%` : pct != null && percent(pct));
 const isRoutine = (event) => !event.confirmed || ["ringdown", "oscillating"].includes(event.kind);
 
 function eventTable({ events, next_after: next }, { roster, subject }) {
   const rows = events.map((event) => ({
     key: event.id,
-    class: classes(!isRoutine(event) && "alert", event.id === subject && "chosen"),
+    class: classes(isRoutine(event) ? "dim" : "notable", event.id === subject && "chosen"),
     cells: [
       el("a", { href: hrefWith({}, event.id) }, dateTime(event.start)),
       lasted(event),
@@ -58,6 +59,7 @@ function actions(event) {
 function eventDetail({ event, alarms }, { roster }) {
   const facts = {
     When: `${dateTime(event.start)}${event.end == null ? "" : ` to ${clockTime(event.end)}`} UTC, ${lasted(event)}`,
+    End: event.cut_short && "Not known. The records stopped while it was still swinging.",
     Peak: `${size(event.peak_mhz, event.peak_mw)}, at ${clockTime(event.peak_at)}`,
     Damping: (dampingOf(event) || "Not measured") + (event.damping_range_pct ? ", not certified" : ""),
     Source: event.source_areas.length ? `${roster.sourceName(event)}. ${event.source ? evidenceOf(event.source) : ""}` : "Nobody is named",
@@ -74,7 +76,7 @@ function eventDetail({ event, alarms }, { roster }) {
 export function showEventsView(page) {
   const { options, subject, version } = page;
   const untilS = wholeNumber(options.until);
-  showIn(byId("events-until"), untilS ?? "");
+  showUntil("events", untilS ?? "", page.overview);
   byId("events-now").href = hrefWith({ until: null, after: null });
   const query = new URLSearchParams({ order: "newest", limit: PAGE, ...FILTERS[chosenIn(byId("events-show"), options)] });
   if (untilS != null) query.set("to", untilS);

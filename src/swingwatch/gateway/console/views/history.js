@@ -1,10 +1,10 @@
 // Past windows from the ledger, with every version.
-import { download } from "../api.js";
+import { download, get } from "../api.js";
 import { byId, classes, el, empty, factList, patch, patchWhenChanged, stacked, table } from "../dom.js";
 import { bindExport, showExport, showPaging } from "../panels/spans.js";
 import { Remote } from "../remote.js";
 import { chosenIn, href, hrefWith, wholeNumber } from "../route.js";
-import { clockTime, dateTime, hertz, interval, millihertz, percent, plain, size, stateOf, verdictOf } from "../words.js";
+import { clockTime, dateTime, hertz, interval, millihertz, percent, plain, size } from "../words.js";
 
 const PAGE_S = { window: 60, ambient: 300 };
 const EXPORT_S = 3600;
@@ -19,6 +19,11 @@ function summary(record) {
   const dangers = record.notices.filter((each) => each.confirmed && each.kind !== "oscillating").map((each) => `${hertz(each.frequency_hz, 2)} ${plain(each.kind)}`);
   const withheld = record.withheld.length ? [`${record.withheld.length} withheld`] : [];
   return [...(record.reason ? [`no estimate: ${plain(record.reason)}`] : modes), ...dangers, ...withheld].join("  ·  ");
+}
+
+function verdictOf({ damping_range_pct: range, may_be_poorly_damped: isDoubtful, reason }) {
+  const doubt = isDoubtful ? "may be poorly damped" : plain(reason);
+  return range ? `${interval(range)}%, ${doubt}` : doubt;
 }
 
 function modeTable(modes, roster) {
@@ -54,6 +59,7 @@ function versionDetail(record, stands, late, { overview, roster }) {
     Unconfirmed: notices(false),
     Contributing: `${record.contributing.length} areas, with a hostile budget of ${record.hostile_budget}`,
     Excluded: stacked(byReason.map(([reason, each]) => [roster.links(each.map(({ area }) => area), 100), ` (${plain(reason)})`])),
+    Unwatched: record.unwatched_sensors > 0 && [`${record.unwatched_sensors} sensors, in `, roster.links(record.unwatched_areas ?? [], 100)],
     Silent: roster.links(record.silent, 100),
     Solved: solver && `by ${solver.coordinator}, epoch ${solver.epoch}, in ${solver.rounds} rounds${resumed}`,
     Decided: record.decided_at && `${(record.decided_at - record.window.end).toFixed(2)} s after the window's end`,
@@ -73,11 +79,12 @@ function windowDetail({ records, late }, page) {
   ];
 }
 
-function windowTable({ records, late }, untilS, chosenEnd) {
+function windowTable({ records, late }, untilS, chosenEnd, { grid_reasons: gridReasons }) {
+  const isUnseen = (record) => lateOf(record, late) || (record.reason && !(record.reason in gridReasons));
   const windows = [...Map.groupBy(records, (record) => record.window.end).values()].map((versions) => highestFirst(versions)[0]);
   const rows = windows.reverse().map((record) => ({
     key: record.window.end,
-    class: classes(lateOf(record, late) ? "untrusted" : stateOf(record.reason), record.window.end === chosenEnd && "chosen"),
+    class: classes(isUnseen(record) ? "notable" : record.reason && "dim", record.window.end === chosenEnd && "chosen"),
     cells: [
       el("a", { href: hrefWith({ until: untilS }, record.window.end) }, clockTime(record.window.end)),
       record.version,
@@ -93,18 +100,20 @@ export function showHistoryView(page) {
   const series = chosenIn(byId("history-series"), options);
   const end = wholeNumber(page.subject);
   const untilS = wholeNumber(options.until) ?? end ?? page.openedAt;
-  showPaging("history", untilS, PAGE_S[series], Math.floor(overview.time));
+  showPaging("history", untilS, PAGE_S[series], overview, Math.floor(overview.time));
   showExport("history", options, [untilS - EXPORT_S, untilS]);
   // Read again for as long as a revision may come, and once more after that.
   const versionFor = (timeS) => (overview.time - timeS < REVISED_WITHIN_S ? page.version : "final");
   const path = (fromS, toS) => `v1/windows?series=${series}&from=${Math.max(0, fromS)}&to=${toS}&limit=500`;
   list.at(path(untilS - PAGE_S[series] + 1, untilS), versionFor(untilS));
-  patchWhenChanged(byId("history-table"), [list.value, list.error, location.hash], () => list.shown((read) => windowTable(read, untilS, end)));
+  patchWhenChanged(byId("history-table"), [list.value, list.error, location.hash], () => list.shown((read) => windowTable(read, untilS, end, overview)));
   if (end == null) patch(byId("history-detail"), empty("Choose a window."));
   else patch(byId("history-detail"), detail.at(path(end, end), versionFor(end)).shown((read) => windowDetail(read, page)));
 }
 
-bindExport("history", "export the records", (fromS, toS) => {
+bindExport("history", "export the records", async (fromS, toS) => {
   const series = byId("history-series").value;
+  const { records } = await get(`v1/windows?series=${series}&from=${fromS}&to=${toS}&limit=1`);
+  if (!records.length) throw new Error("the ledger has no records in that span");
   return download(`v1/export.csv?series=${series}&from=${fromS}&to=${toS}`, `${series}-${fromS}-${toS}.csv`);
 });

@@ -1,79 +1,50 @@
 // The first screen: how bad, and where.
 import { get } from "../api.js";
-import { byId, el, patch, setText } from "../dom.js";
+import { byId, hasChanged, setText } from "../dom.js";
 import { showAreaGrid } from "../panels/area-grid.js";
-import { modeCard, newestReading, shownModes } from "../panels/modes.js";
-import { noticeCard, noticesWithCards, uncertifiedLines } from "../panels/notices.js";
+import { cardsOf, showCards } from "../panels/cards.js";
 import { largestOf, swingsOf, swingsOfSamples } from "../panels/shape.js";
 import { showSpectrogram } from "../panels/spectrogram.js";
-import { STORED_WITHIN_S, Traces, lackOf, showLines, swingingLines } from "../panels/traces.js";
+import { Traces, lackOf, newestStoredS, showLines, swingingLines } from "../panels/traces.js";
 import { showTrend } from "../panels/trend.js";
 import { showWhere } from "../panels/where.js";
 import { Remote } from "../remote.js";
-import { href, hrefWith } from "../route.js";
-import { capital, hertz, plain, sameSwing } from "../words.js";
+import { href } from "../route.js";
 
-const RINGDOWN_PREFERRED_S = 300;
 const LIVE_S = 90;
 const SHAPE_EVERY_S = 10;
+const USUAL_EVERY_S = 600;
 const AREAS_KEPT_S = 20; // so that the waveforms do not change with every window
 const traces = [new Traces(), new Traces()];
-const sampled = { hz: 0, remote: new Remote(() => get(`v1/shape?${sampled.query}`)) };
+const sampled = { query: "", remote: new Remote(() => get(`v1/shape?${sampled.query}`)) };
+const baselines = new Remote();
 let followed = { areas: [], chosenAt: 0 };
-let drawnFrom = [];
 
-function subjectOfMode(mode, roster) {
-  const weight = (name) => mode[name].window.end + (name === "sharpest" ? RINGDOWN_PREFERRED_S : 0);
-  const [series] = ["sharpest", "ambient"].filter((name) => mode[name]?.shape).sort((a, b) => weight(b) - weight(a));
-  const swings = series ? swingsOf(mode[series], roster) : [];
-  const newest = newestReading(mode);
-  const loudest = ["with", "against"].flatMap((side) => largestOf(swings, side).slice(0, 1));
-  const name = mode.name + (series === "ambient" ? ", ambient" : "");
-  const { end } = (mode[series] ?? newest).window;
-  return { key: `mode ${mode.id}`, name, end, hz: newest.frequency_hz, swings, loudest, evidence: newest, isDanger: newest.kind === "forced" };
-}
-
-function sampledSwings({ frequency_hz: hz, source_areas: sources, areas }, end, roster) {
+function sampledSwings({ id, frequency_hz: hz, source_areas: sources, areas }, { overview, roster }) {
   if (!hz || !areas.length) return [];
-  if (!sameSwing(hz, sampled.hz)) sampled.since = end;
-  sampled.hz = hz;
-  sampled.query = `millihertz=${Math.round(1000 * hz)}&end=${end - STORED_WITHIN_S}&areas=${[...sources, ...areas].slice(0, 8)}`;
-  const { value } = sampled.remote.at(String(sampled.since), Math.floor(end / SHAPE_EVERY_S));
+  sampled.query = `millihertz=${Math.round(1000 * hz)}&end=${newestStoredS(overview)}&areas=${[...sources, ...areas].slice(0, 8)}`;
+  const { value } = sampled.remote.at(id, Math.floor(overview.time / SHAPE_EVERY_S));
   return value ? swingsOfSamples(value, roster) : [];
 }
 
-// It takes its shape from a mode that is certified at its frequency, or else from raw samples.
-function subjectOfNotice(notice, modes, { overview, roster }) {
-  const { end } = overview.window.window;
-  const hz = notice.frequency_hz;
-  const mode = modes.find(({ window }) => window?.window.end === end && sameSwing(window.frequency_hz, hz));
-  const evidence = notice.source_areas.length || !mode ? notice : mode.window;
-  const swings = mode ? swingsOf(mode.window, roster) : sampledSwings(notice, end, roster);
-  const name = `${capital(plain(notice.kind))} at ${hertz(hz, 2)}`;
-  return { key: `swing ${hz.toFixed(1)}`, name, end, hz, swings, loudest: notice.areas, evidence, isDanger: true, isSampled: !mode };
+// A swing with an alarm and no certified reading just now takes its shape from raw samples.
+function subjectOf({ key, name, hz, mode, readings, level, swing }, page) {
+  const reading = (level ? [mode?.window, mode?.ambient].filter((each) => each?.current) : readings).find((each) => each.shape);
+  const isSampled = Boolean(level) && !reading;
+  const swings = isSampled ? sampledSwings(swing, page) : reading ? swingsOf(reading, page.roster) : [];
+  const ends = ["with", "against"].flatMap((side) => largestOf(swings, side).slice(0, 1));
+  const loudest = level && swing.areas.length ? swing.areas : ends;
+  return { key, name, hz, swings, loudest, isSampled, swing: level ? swing : null, end: reading?.window.end ?? swing?.end };
 }
 
-// The URL's choice, or else the gravest.
-function choose(notices, modes, options) {
-  const asked = modes.find((mode) => String(mode.id) === options.mode) ?? notices.find((each) => sameSwing(each.frequency_hz, Number(options.swing)));
-  const severity = (mode) => (newestReading(mode).kind === "forced" ? -Infinity : newestReading(mode).damping_pct);
-  return asked ?? notices[0] ?? modes.toSorted((a, b) => severity(a) - severity(b))[0];
+// The URL's choice holds until another alarm comes first, so that none is hidden behind a calm card.
+function choose(cards, { card: key, beside = "" }) {
+  const [first] = cards;
+  return ((!first?.level || first.key === beside) && cards.find((card) => card.key === key)) || first;
 }
 
-function showCards(notices, modes, chosen, page) {
-  const card = (swing, key, options, content) =>
-    el("a", { key, class: "card", href: hrefWith({ mode: null, swing: null, ...options }), "aria-current": swing === chosen }, content);
-  const cards = [
-    ...notices.map((notice, rank) => card(notice, `swing ${rank}`, { swing: notice.frequency_hz.toFixed(2) }, noticeCard(notice, page))),
-    ...modes.map((mode) => card(mode, mode.id, { mode: mode.id }, modeCard(mode, page))),
-  ];
-  const none = "No mode has been certified in the last hour. That is not an all clear.";
-  patch(byId("modes"), cards, !modes.length && el("div", { class: "card placeholder" }, none));
-  patch(byId("uncertified"), uncertifiedLines(page, modes));
-}
-
-function areasToFollow({ key, evidence, loudest }, { overview, roster }) {
-  const source = evidence?.source_areas[0];
+function areasToFollow({ key, swing, loudest }, { overview, roster }) {
+  const source = swing?.source_areas[0];
   const isNews = key !== followed.key || (source != null && source !== followed.areas[0]);
   if ((isNews && key) || followed.areas.length < Math.min(traces.length, roster.areas.length) || overview.time - followed.chosenAt > AREAS_KEPT_S) {
     const heard = roster.areas.filter((area) => area.state === "contributing").map((area) => area.area);
@@ -85,31 +56,28 @@ function areasToFollow({ key, evidence, loudest }, { overview, roster }) {
 
 function showLive(subject, page) {
   const { overview, roster } = page;
-  const toS = overview.window?.window.end ?? 2 * Math.floor(overview.time / 2);
-  const spanS = [toS - STORED_WITHIN_S / 2 - LIVE_S, toS - STORED_WITHIN_S / 2];
+  const spanS = [newestStoredS(overview) - LIVE_S, newestStoredS(overview)];
   const areas = areasToFollow(subject, page);
-  const remotes = areas.map((area, index) => traces[index].at(area, spanS, 0));
+  const remotes = areas.map((area, index) => traces[index].at(area, spanS, overview, { stations: 0 }));
   const read = remotes.map((remote) => remote.value).filter(Boolean);
   setText("live-lack", remotes.length ? lackOf(remotes[0]) : "");
   byId("live-link").href = href("waveforms", areas[0]);
-  const inputs = [innerWidth, byId("live-panel").clientHeight, read.length, ...read];
-  if (inputs.every((input, index) => input === drawnFrom[index])) return;
-  drawnFrom = inputs;
+  if (!hasChanged(byId("live-panel"), [read.length, ...read])) return;
   const flows = swingingLines(read.slice(0, 1), 2);
-  byId("live-power").hidden = !flows.length;
+  if (read.length) byId("live-power").hidden = !flows.length;
   showLines(byId("live-frequency"), "Hz", spanS, read.map((each) => ({ ...each, name: roster.name(each.area), values: each.frequency })), 0.01);
-  if (flows.length) showLines(byId("live-power"), "MW", spanS, flows, 10);
+  showLines(byId("live-power"), "MW", spanS, flows, 10);
   showSpectrogram(byId("live-spectrogram"), spanS, read[0], roster.name(read[0]?.area), subject.hz > 1.8 ? 5 : 2);
 }
 
 export function showOverview(page) {
-  const [notices, modes] = [noticesWithCards(page.overview), shownModes(page.overview)];
-  const chosen = choose(notices, modes, page.options);
-  let subject = { swings: [], loudest: [] };
-  if (chosen) subject = notices.includes(chosen) ? subjectOfNotice(chosen, modes, page) : subjectOfMode(chosen, page.roster);
-  showCards(notices, modes, chosen, page);
+  const cards = cardsOf(page.overview);
+  const chosen = choose(cards.shown, page.options);
+  const subject = chosen ? subjectOf(chosen, page) : { swings: [], loudest: [] };
+  const usual = baselines.at("v1/baselines", Math.floor(page.overview.time / USUAL_EVERY_S)).value;
+  showCards(cards, chosen, { ...page, baselines: usual?.modes ?? [] });
   showWhere(subject, page);
   showLive(subject, page);
-  showTrend(page);
+  showTrend(chosen, page);
   showAreaGrid(page);
 }

@@ -1,40 +1,66 @@
 // One area's stations and lines, live or past, and its raw samples.
 import { download } from "../api.js";
-import { byId, el, patchWhenChanged, setText } from "../dom.js";
+import { byId, el, hasChanged, patchWhenChanged, setText } from "../dom.js";
 import { bindExport, showExport, showPaging } from "../panels/spans.js";
 import { showSpectrogram } from "../panels/spectrogram.js";
-import { STORED_WITHIN_S, Traces, lackOf, showLines, swingingLines } from "../panels/traces.js";
+import { Traces, lackOf, newestStoredS, showLines, swingingLines } from "../panels/traces.js";
 import { chosenIn, showIn, wholeNumber } from "../route.js";
+import { LINE_COLOURS } from "../words.js";
 
-const MOST_DRAWN = 16;
+const GROUP = LINE_COLOURS.length;
 const SUFFIXES = { csv: "csv", comtrade: "zip", c37: "c37" };
 const traces = new Traces();
-let drawnFrom = [];
+
+// A choice is "first+count". Without one, all are asked for.
+function partChosen(text = "") {
+  const [first, count] = text.split("+").map(wholeNumber);
+  return first != null && count > 0 && count <= GROUP ? { first, count } : null;
+}
+
+function showChoices(select, noun, names, chosen, unchosen) {
+  const option = (first, count, text) => el("option", { value: `${first}+${count}` }, text);
+  const firsts = names.length > GROUP ? names.map((_, at) => at).filter((at) => at % GROUP === 0) : [];
+  patchWhenChanged(select, [names.join()], () => [
+    el("option", { value: "" }, unchosen),
+    firsts.map((at) => option(at, GROUP, `${noun} ${at + 1} to ${Math.min(at + GROUP, names.length)} of ${names.length}`)),
+    names.map((name, at) => option(at, 1, name)),
+  ]);
+  showIn(select, chosen ? `${chosen.first}+${chosen.count}` : "");
+}
+
+function showTraces(trace, spanS, { stations, lines }) {
+  const flows = swingingLines(trace ? [trace] : [], GROUP);
+  const drawn = [...(trace?.stations ?? [])].map(([name, values]) => ({ name, values, spanS: trace.spanS }));
+  if (trace) {
+    const count = trace.stationNames.length;
+    showChoices(byId("wave-stations"), "Stations", trace.stationNames, stations, count > GROUP ? `The first ${GROUP} of ${count} stations` : "All stations");
+    showChoices(byId("wave-lines"), "Lines", trace.lineNames, lines, trace.lineNames.length > GROUP ? "Lines that swing most" : "All lines");
+    byId("wave-power").hidden = byId("wave-lines").hidden = !trace.lineNames.length;
+  }
+  showLines(byId("wave-frequency"), "Hz", spanS, drawn, 0.005);
+  showLines(byId("wave-power"), "MW, about each line's mean", spanS, flows, 4);
+}
 
 export function showWaveformsView({ overview, roster, subject, options }) {
   if (!roster.areas.length) return;
-  const area = roster.byNumber.has(wholeNumber(subject)) ? Number(subject) : roster.areas[0].area;
+  const area = subject === "" ? roster.areas[0].area : roster.byNumber.get(wholeNumber(subject))?.area;
   patchWhenChanged(byId("wave-area"), [roster.areas.length], () => roster.areas.map((each) => el("option", { value: each.area }, roster.name(each.area))));
-  showIn(byId("wave-area"), area);
+  showIn(byId("wave-area"), area ?? "");
+  byId("wave-plots").hidden = area == null;
+  if (area == null) return setText("wave-lack", `The cluster has no area ${subject}. Choose one from the list.`);
   const lengthS = Number(chosenIn(byId("wave-span"), options, "120"));
   const topHz = Number(chosenIn(byId("wave-top"), options));
-  const newestS = (overview.window?.window.end ?? 2 * Math.floor(overview.time / 2)) - STORED_WITHIN_S / 2;
-  const untilS = Math.max(lengthS, Math.min(wholeNumber(options.until) ?? newestS, newestS));
+  const untilS = Math.max(lengthS, Math.min(wholeNumber(options.until) ?? Infinity, newestStoredS(overview)));
   const spanS = [untilS - lengthS, untilS];
-  showPaging("wave", untilS, lengthS, null);
+  showPaging("wave", untilS, lengthS, overview, null);
   showExport("wave", options, spanS);
-  const remote = traces.at(area, spanS, MOST_DRAWN);
-  const trace = remote.value;
+  const [stations, lines] = [options.stations, options.lines].map(partChosen);
+  const query = { first_station: stations?.first ?? 0, stations: stations?.count ?? GROUP, ...(lines && { first_line: lines.first, lines: lines.count }) };
+  const remote = traces.at(area, spanS, overview, query);
   setText("wave-lack", lackOf(remote));
-  const inputs = [innerWidth, topHz, trace];
-  if (inputs.every((input, index) => input === drawnFrom[index])) return;
-  drawnFrom = inputs;
-  const flows = swingingLines(trace ? [trace] : [], MOST_DRAWN);
-  const stations = [...(trace?.stations ?? [])].map(([name, values]) => ({ name, values, spanS: trace.spanS }));
-  byId("wave-power").hidden = !flows.length;
-  showLines(byId("wave-frequency"), "Hz", spanS, stations, 0.005);
-  if (flows.length) showLines(byId("wave-power"), "MW, about each line's mean", spanS, flows, 4);
-  showSpectrogram(byId("wave-spectrogram"), spanS, trace, roster.name(area), topHz);
+  if (!hasChanged(byId("wave-plots"), [topHz, remote.value, remote.value ? 0 : untilS])) return;
+  showTraces(remote.value, spanS, { stations, lines });
+  showSpectrogram(byId("wave-spectrogram"), spanS, remote.value, roster.name(area), topHz);
 }
 
 bindExport("wave", "export the samples", (fromS, toS) => {

@@ -1,0 +1,121 @@
+// One card for each mode, and for each swing that has an alarm. A swing of a mode shares its card.
+// The gateway decides what is a swing and how grave it is. Nothing here judges a figure.
+import { byId, classes, el, patch } from "../dom.js";
+import { href, hrefWith } from "../route.js";
+import { SERIES_NAMES, age, bandAt, capital, hertz, interval, megawatts, millihertz, modeName, percent, size } from "../words.js";
+
+const MOST_CARDS = 6;
+const MOST_FOLDED = 3;
+const GAUGE_PCT = [-2, 18];
+
+// A ringdown that is being measured, then the ambient figure, and then whichever is newer.
+function readingsOf({ window, sharpest, ambient }) {
+  const readings = [window?.current ? window : (sharpest ?? window), ambient].filter(Boolean);
+  return readings.sort((a, b) => b.current - a.current || (a.current ? 0 : b.as_of - a.as_of));
+}
+
+function cardOfMode(mode, overview) {
+  const readings = readingsOf(mode);
+  const hz = readings[0].frequency_hz;
+  const swing = overview.swings.find((each) => each.mode_id === mode.id);
+  return { key: `mode-${mode.id}`, name: modeName(bandAt(hz, overview).name, hz), hz, mode, readings, swing };
+}
+
+// Those with an alarm come first, the gravest first. The modes that are measured most often follow,
+// in order of frequency.
+export function cardsOf(overview) {
+  const { modes, swings } = overview;
+  const natural = modes.filter((mode) => (mode.window ?? mode.ambient).kind === "natural");
+  const ofModes = natural.map((mode) => cardOfMode(mode, overview));
+  const alarmed = swings
+    .filter((swing) => swing.level)
+    .map((swing) => {
+      const mode = modes.find(({ id }) => id === swing.mode_id);
+      const shared = ofModes.find((card) => card.swing === swing);
+      return { key: `swing-${swing.id}`, mode, readings: [], ...shared, swing, hz: swing.frequency_hz, name: swing.title, level: swing.level };
+    });
+  const calm = ofModes.filter((card) => !card.swing?.level);
+  const room = Math.max(2, MOST_CARDS - 2 * alarmed.length);
+  const commonest = calm.toSorted((a, b) => b.mode.readings - a.mode.readings).slice(0, room);
+  return {
+    shown: [...alarmed, ...calm.filter((card) => commonest.includes(card))],
+    foldedModes: calm.filter((card) => !commonest.includes(card)).sort((a, b) => b.readings[0].as_of - a.readings[0].as_of),
+    foldedSwings: swings.filter((swing) => !swing.level && !ofModes.some((card) => card.swing === swing)),
+  };
+}
+
+function gauge(rangePct, usualPct, band) {
+  const [least, most] = GAUGE_PCT;
+  const place = (pct) => (100 * (Math.min(Math.max(pct, least), most) - least)) / (most - least);
+  const bar = (name, title, [from, to]) => el("i", { class: name, title, style: { left: `${place(from)}%`, width: `${place(to) - place(from)}%` } });
+  const limit = (pct) => el("span", { style: { left: `${place(pct)}%` } }, pct);
+  return el(
+    "div",
+    { class: "gauge" },
+    usualPct && bar("usual", `Usually ${interval(usualPct)}%`, usualPct),
+    rangePct && bar("range", `${interval(rangePct)}%`, rangePct),
+    [0, band.emergency_below_pct, band.alert_below_pct, 10, 15].map(limit),
+  );
+}
+
+// Each figure is [label, text]. The first is the large one.
+const figures = (...listed) => el("dl", { class: "figures" }, listed.filter(Boolean).map(([label, text]) => el("div", { key: label }, el("dt", {}, label), el("dd", {}, text))));
+const heading = (name, aside) => el("h3", {}, el("span", {}, name), aside && el("span", {}, aside));
+const when = ({ current, as_of: asOf }, overview) => (current ? "now" : `${age(overview.time - asOf)} old`);
+
+function usualOf({ hz, readings: [reading] }, baselines) {
+  const baseline = baselines.find(({ from_hz: low, to_hz: high }) => low <= hz && hz <= high);
+  return baseline?.series[reading?.series]?.damping_pct.usual;
+}
+
+function calmCard(card, { overview, baselines }) {
+  const { readings: [reading, other], swing } = card;
+  const band = bandAt(card.hz, overview);
+  const uncertified = !reading.current && swing?.current && swing.damping_range_pct && `Now ${interval(swing.damping_range_pct)}%, not certified`;
+  const second = other && `${SERIES_NAMES[other.series]} ${percent(other.damping_pct)}, ${when(other, overview)}`;
+  return [
+    heading(card.name, band.name && hertz(card.hz, 2)),
+    figures(["Damping", percent(reading.damping_pct)], ["Range", `${interval(reading.damping_interval_pct)}%`], ["Size", millihertz(reading.amplitude_mhz)]),
+    gauge(reading.damping_interval_pct, usualOf(card, baselines), band),
+    el("p", { class: "foot" }, `${SERIES_NAMES[reading.series]}, ${when(reading, overview)}`),
+    el("p", { class: "foot" }, uncertified || second),
+  ];
+}
+
+function alarmedCard(card, { overview, roster, baselines }) {
+  const [{ swing }, band] = [card, bandAt(card.hz, overview)];
+  const { amplitude_mhz: mhz, amplitude_mw: mw, damping_pct: pct, damping_range_pct: range } = swing;
+  const sizes = [mw != null && ["Power swing", megawatts(mw)], mhz != null && ["Frequency swing", millihertz(mhz)]];
+  const damping = [pct != null && ["Damping", percent(pct)], range && [pct == null ? "Damping, not certified" : "Range", `${interval(range)}%`]];
+  const source = roster.sourceName(swing);
+  const place = source ? `From ${source}` : swing.areas.length > 0 && `Largest in ${roster.name(swing.areas[0])}`;
+  const tense = swing.current ? "live" : `last seen ${age(overview.time - swing.as_of)} ago`;
+  return [
+    heading(card.name, [band.name, card.hz > 0 && hertz(card.hz, 2)].filter(Boolean).join(", ")),
+    pct == null ? figures(...sizes, ...damping) : figures(...damping, ...sizes),
+    range && gauge(range, usualOf(card, baselines), band),
+    el("p", { class: "place" }, el("span", {}, place), el("span", { class: "foot" }, swing.series === "ambient" ? `Ambient, ${tense}` : capital(tense))),
+  ];
+}
+
+function foldedLine({ foldedModes, foldedSwings }, { overview }) {
+  const words = [
+    ...foldedSwings.map((swing) => `${hertz(swing.frequency_hz, 2)}, ${size(swing.amplitude_mhz, swing.amplitude_mw)}`),
+    ...foldedModes.map(({ name, readings: [reading] }) => `${name}, ${percent(reading.damping_pct)}, ${when(reading, overview)}`),
+  ];
+  const more = words.length > MOST_FOLDED && `and ${words.length - MOST_FOLDED} more`;
+  const also = words.length > 0 && `Also, with no alarm: ${[...words.slice(0, MOST_FOLDED), more].filter(Boolean).join(" · ")}`;
+  return [el("span", {}, also), el("a", { href: href("history", overview.window?.window.end) }, "The whole record")];
+}
+
+export function showCards(cards, chosen, page) {
+  const shown = cards.shown.map((card) => {
+    const isOld = !(card.level ? card.swing : card.readings[0]).current;
+    const beside = cards.shown[0].level && cards.shown[0].key;
+    const attributes = { key: card.key, href: hrefWith({ card: card.key, beside }), "aria-current": card === chosen };
+    return el("a", { ...attributes, class: classes("card", card.level && `alarmed ${card.level}`, isOld && "old") }, (card.level ? alarmedCard : calmCard)(card, page));
+  });
+  const none = el("p", { class: "card placeholder" }, "No damping has been measured in the last hour. That takes a ringdown, or 5 minutes of calm.");
+  patch(byId("cards"), shown.length ? shown : none);
+  patch(byId("folded"), foldedLine(cards, page));
+}

@@ -1,0 +1,78 @@
+// Each mode over a day, a week or 30 days, against its usual band.
+import { attempt, download, get } from "../api.js";
+import { byId, el, empty, hasChanged, patch, setText } from "../dom.js";
+import { paintLimits, showChart, themed } from "../panels/chart.js";
+import { Remote } from "../remote.js";
+import { chosenIn } from "../route.js";
+import { SERIES_NAMES, UNITS, age, bandAt, dateTime, fixed, hertz, modeName } from "../words.js";
+
+const READ_EVERY_S = 10;
+const DIGITS = { damping_pct: 1, frequency_hz: 3, amplitude_mhz: 2 };
+const COLOURS = { ambient: "text", window: "accent" };
+const baselines = new Remote(async (path) => {
+  const read = await get(path);
+  return { ...read, isPartial: read.lacking.length > 0 };
+});
+
+function summary([series, history], quantity) {
+  const { latest: value, usual } = history[quantity];
+  const figure = (each) => fixed(each, DIGITS[quantity]);
+  const unit = quantity === "damping_pct" ? "%" : ` ${UNITS[quantity]}`;
+  const latest = history.starts.length ? `latest ${figure(value)}${unit}` : "none in this span";
+  const band = usual ? `usually ${usual.map(figure).join(" to ")}${unit}` : "too few readings for a usual band";
+  return el("span", { key: series }, el("i", { style: { background: themed(COLOURS[series]) } }), `${SERIES_NAMES[series]}: ${latest}, ${band}`);
+}
+
+function modePanel(mode, quantity) {
+  return el(
+    "section",
+    { key: mode.name ?? mode.frequency_hz.toFixed(2), class: "panel baseline" },
+    el("div", { class: "title" }, el("h3", {}, modeName(mode.name, mode.frequency_hz)), el("span", { class: "dim" }, mode.name && hertz(mode.frequency_hz, 2))),
+    el("p", { class: "legend" }, Object.entries(mode.series).map((each) => summary(each, quantity))),
+    el("div", { class: "chart" }),
+  );
+}
+
+function showCourses(host, mode, quantity, { start, end, step_s: stepS }, band) {
+  const histories = Object.entries(mode.series);
+  const values = histories.flatMap(([, { [quantity]: course }]) => [...course.least, ...course.most, ...(course.usual ?? [])]);
+  const isDamping = quantity === "damping_pct";
+  const floor = { damping_pct: [0, band.alert_below_pct], amplitude_mhz: [0], frequency_hz: [mode.from_hz, mode.to_hz] }[quantity];
+  const [least, most] = [Math.min, Math.max].map((pick) => pick(...values, ...floor));
+  const margin = 0.1 * (most - least) || 0.01;
+  const paint = (pen) => {
+    for (const [series, { starts, [quantity]: course }] of histories) {
+      const colour = themed(COLOURS[series]);
+      const point = (at) => [Math.min(starts[at] + stepS / 2, end - (end - start) / 400), course.median[at]];
+      if (course.usual) pen.box(`${colour}1c`, [start, course.usual[0]], [end, course.usual[1]]);
+      starts.forEach((stepStart, at) => {
+        const isJoined = series === "ambient" && starts[at - 1] === stepStart - stepS;
+        pen.line(`${colour}50`, 0.1, [point(at)[0], course.least[at]], [point(at)[0], course.most[at]]);
+        pen.line(colour, isJoined ? 0.12 : 0.28, point(isJoined ? at - 1 : at), point(at));
+      });
+    }
+    if (isDamping) paintLimits(pen, band);
+  };
+  showChart(host, { label: UNITS[quantity], spanS: [start, end], range: [least && least - margin, most + margin], paint });
+}
+
+function lackOf({ lacking }) {
+  if (!lacking.length) return "";
+  const lackingS = lacking.reduce((sum, [from, to]) => sum + to - from, 0);
+  return `This gateway is still reading the ledger. It lacks ${age(lackingS)} of the time before ${dateTime(lacking.at(-1)[1])}, so the usual bands may change.`;
+}
+
+export function showBaselinesView({ overview, options }) {
+  const [days, quantity] = ["days", "quantity"].map((name) => chosenIn(byId(`baseline-${name}`), options));
+  const { value, error } = baselines.at(`v1/baselines?days=${days}`, Math.floor(overview.time / READ_EVERY_S));
+  if (!hasChanged(byId("baselines"), [value, error, quantity])) return;
+  setText("baseline-lack", value ? lackOf(value) : "");
+  const panels = ({ modes }) => (modes.length ? modes.map((mode) => modePanel(mode, quantity)) : empty("No mode has been certified in the last 30 days."));
+  patch(byId("baselines"), baselines.shown(panels));
+  byId("baselines").querySelectorAll(".chart").forEach((host, at) => showCourses(host, value.modes[at], quantity, value, bandAt(value.modes[at].frequency_hz, overview)));
+}
+
+byId("baseline-export").onclick = (click) => {
+  const days = byId("baseline-days").value;
+  if (click.detail < 2) attempt("export the baselines", () => download(`v1/baselines.csv?days=${days}`, `baselines-${days}-days.csv`));
+};

@@ -4,7 +4,7 @@ import msgspec
 from support.records import mode, notice, record, withheld
 
 from swingwatch.events import Tracker, find_events
-from swingwatch.events.words import describe_event
+from swingwatch.events.words import describe_event, source_words
 from swingwatch.record import Source
 
 
@@ -132,3 +132,34 @@ def test_a_faint_ringdown_that_a_few_areas_measure_is_an_event_with_their_narrow
     ]
     (event,) = find_events(windows(*seen))
     assert "damping 6.0 to 12.0%, not certified" in describe_event(event, {})
+
+
+def test_a_tone_has_its_steady_size_and_no_damping_whatever_rang_beside_it():
+    tone = [mode(0.7, 0, amplitude=21, kind="forced"), notice("sustained", 0.7, 37, areas=[18])]
+    fault = [notice("sustained", 0.7, 152, areas=[9])]
+    (event,) = find_events(windows([mode(0.69, 2.7)], *[tone] * 5, fault, *[tone] * 5))
+    assert (event.kind, event.peak_mhz, event.areas, event.damping_pct) == (
+        "forced",
+        37,
+        [18],
+        None,
+    )
+
+
+def test_a_swing_of_which_only_a_range_is_known_is_an_event_with_that_range():
+    (event,) = find_events(windows(*[[withheld(0.22, 3.8, (5.4, 13.7))]] * 3))
+    assert event.damping_range_pct == (5.4, 13.7)
+
+
+def test_an_event_that_the_monitor_lost_sight_of_says_so():
+    for reason, is_cut_short in [("quiet", False), ("missed_deadline", True)]:
+        after = [record(end, reason=reason) for end in range(110, 140, 2)]
+        (event,) = find_events(windows(*[[notice()]] * 5) + after)
+        assert (event.end, event.cut_short) == (108, is_cut_short)
+        assert ("lost sight" in describe_event(event, {})) == is_cut_short
+
+
+def test_a_station_that_is_its_own_area_is_named_once():
+    for terminal, words in [("Ash", "Ash"), ("Ash/Line 2", "Ash (Line 2)"), ("Elm", "Ash (Elm)")]:
+        source = Source(area=1, terminal=terminal, margin=3, corroborated=True)
+        assert source_words([1], source, {1: "Ash"}) == words

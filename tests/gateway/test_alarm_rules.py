@@ -1,22 +1,24 @@
 import random
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from support.records import mode, notice, record, withheld
 
-from swingwatch.config import GatewaySettings
+from swingwatch.config import GatewaySettings, NamedMode
 from swingwatch.gateway.alarms.alarm import most_pressing_first
-from swingwatch.gateway.alarms.book import Book, Shelving
+from swingwatch.gateway.alarms.book import Book, ShelvedBand, Shelving
 from swingwatch.gateway.alarms.judge import Judge
-from swingwatch.gateway.alarms.rules import ROOM_OF_AN_AREA
+from swingwatch.gateway.alarms.rules import ROOM_OF_AN_AREA, RULES
 from swingwatch.record import Exclusion, Source
 
 
 class Shift:
     """Feeds windows to the rules, and keeps what they say."""
 
-    def __init__(self):
+    def __init__(self, **settings):
         self.end, self.book = 10_000, Book()
-        self.judge = Judge(GatewaySettings(), {7: "Hydro North"})
+        self.judge = Judge(GatewaySettings(**settings), {7: "Hydro North"})
 
     def windows(self, count, *swings, **fields):
         said = []
@@ -34,7 +36,7 @@ class Shift:
         return said
 
     def see(self, seen, age_s=None):
-        self.judge.see(seen, ["North-South"] * len(seen.modes), age_s)
+        self.judge.see(seen, age_s)
         said = []
         while event := self.judge.next_event(self.book):
             self.book.apply(event)
@@ -125,9 +127,10 @@ def test_an_average_that_predates_a_ringdown_cannot_clear_its_alarm(shift):
         (withheld(amplitude=9.0), []),
     ],
 )
-def test_an_ambient_mode_alarms_by_its_damping_however_faint(shift, reading, expected):
-    assert shift.ambient(1, reading) == []
-    assert shift.ambient(30, reading) == expected
+def test_a_main_ambient_mode_alarms_by_its_damping_however_faint(shift, reading, expected):
+    fainter = mode(0.6, amplitude=0.1)
+    assert shift.ambient(1, reading, fainter) == []
+    assert shift.ambient(30, reading, fainter) == expected
     assert shift.ambient(30, withheld(backed=(2, 14))) == []
     assert len(shift.ambient(5, withheld(backed=(7, 14)))) == len(expected)
 
@@ -379,3 +382,100 @@ def test_doubt_about_a_swing_that_has_sunk_into_the_noise_holds_no_alarm_up(shif
 def test_a_confirmed_faint_echo_does_not_replace_a_minoritys_large_swing(shift):
     real, echo = decoy(7, 1.0, 40), withheld(1.0, 1.7, (-0.7, 0.5))
     assert shift.windows(30, real, echo) == ["raised unconfirmed alert", "raised withheld alert"]
+
+
+def acknowledge(shift):
+    (alarm,) = shift.book.active()
+    shift.book.alarms[alarm.id] = replace(alarm, acknowledged_at=shift.end, acknowledged_by="day")
+
+
+def test_a_tone_that_stops_clears_whatever_was_read_as_it_began(shift):
+    shift.windows(3, mode(0.7, 2.7, amplitude=30))
+    shift.windows(30, mode(0.7, 0, amplitude=30, kind="forced"))
+    assert shift.windows(20) == ["cleared forced emergency"]
+
+
+def test_a_new_source_does_not_inherit_an_acknowledgement(shift):
+    shift.windows(10, notice("sustained", 0.7, 30, source_areas=[2]))
+    acknowledge(shift)
+    assert shift.windows(10, notice("sustained", 0.7, 30)) == ["updated sustained emergency"]
+    said = shift.windows(10, notice("sustained", 0.7, 30, source_areas=[3]))
+    assert said == ["escalated sustained emergency"]
+    assert shift.book.active()[0].acknowledged_at is None
+
+
+def test_a_new_swing_does_not_inherit_the_acknowledgement_of_low_damping(shift):
+    shift.windows(3, mode(0.7, 2))
+    acknowledge(shift)
+    assert shift.windows(100) == []
+    assert shift.windows(10, notice("sustained", 0.7, 30)) == ["escalated sustained emergency"]
+
+
+def test_an_unconfirmed_alarm_ends_with_its_swing_whatever_else_its_area_reports(shift):
+    shift.windows(5, decoy(3, 0.39))
+    assert shift.windows(70, decoy(3, 0.19)) == [
+        "raised unconfirmed alert",
+        "cleared unconfirmed alert",
+    ]
+    assert [alarm.frequency_hz for alarm in shift.book.active()] == [0.19]
+
+
+@pytest.mark.parametrize("confirmed", [True, False])
+def test_a_swing_that_only_revisions_report_alarms(shift, confirmed):
+    late, said = notice("sustained", 0.7, 30, confirmed=confirmed), []
+    for _ in range(30):
+        said += shift.windows(1) + shift.see(record(shift.end - 12, late, version=2))
+    assert said == ["raised sustained emergency" if confirmed else "raised unconfirmed alert"]
+
+
+def test_overload_has_its_own_alarm(shift):
+    assert shift.windows(40, reason="overloaded") == ["raised overloaded alert"]
+    assert shift.windows(20) == ["cleared overloaded alert"]
+
+
+def test_the_exclusion_alarm_names_those_who_are_excluded_again_and_again(shift):
+    def excluding(*areas):
+        return {"excluded": [Exclusion(area, "x") for area in areas]}
+
+    shift.windows(9, mode(), **excluding(1))
+    shift.windows(1, mode(), **excluding(1, 8, 9))
+    assert shift.book.active()[0].areas == [1]
+    shift.windows(20, mode(), **excluding(2, 3))
+    assert shift.book.active()[0].areas == [2, 3]
+
+
+def test_a_faint_ambient_peak_beside_the_main_modes_is_an_event_and_no_alarm(shift):
+    assert shift.ambient(10, mode(0.16, 7, amplitude=1.2), withheld(0.8, 0.3, (0.2, 2.0))) == []
+    (event,) = shift.judge.evidence.tracker.unsettled()
+    assert (event.series, event.frequency_hz, event.damping_range_pct) == ("ambient", 0.8, (0.2, 2))
+
+
+def test_a_mode_that_was_well_damped_alarms_when_it_falls_though_others_are_louder(shift):
+    loud = mode(0.16, 7, amplitude=1.2)
+    assert shift.ambient(20, loud, mode(0.6, 8, amplitude=0.2)) == []
+    assert shift.ambient(2, loud, withheld(0.6, 0.4, (1, 9), span_s=90)) == [
+        "raised low_damping alert"
+    ]
+
+
+def test_a_named_mode_is_watched_however_faint_and_by_its_own_thresholds():
+    local = NamedMode(name="Plant", from_hz=0.7, to_hz=0.9, alert_below_pct=2.5)
+    shift, main = Shift(modes=[local]), mode(0.16, 7, amplitude=1.2)
+    assert shift.ambient(10, main, mode(0.8, 3, amplitude=0.3)) == []
+    assert shift.ambient(2, main, mode(0.8, 1, amplitude=0.3)) == ["raised low_damping emergency"]
+    assert shift.book.active()[0].text.startswith("Low damping of Plant: 0.80 Hz")
+
+
+def test_a_shelved_band_is_silent_for_a_time_unless_the_swing_is_large(shift):
+    hum, until = notice("sustained", 0.8, 8), shift.end + 200
+    shift.windows(5, hum)
+    shift.book.apply(ShelvedBand(from_hz=0.75, to_hz=0.85, at=shift.end, until=until, by="day"))
+    assert shift.windows(20, hum, decoy(3, 0.76, 6)) == ["shelved sustained alert"]
+    assert shift.windows(5, notice("sustained", 0.8, 30))[-1] == "escalated sustained emergency"
+    assert shift.windows(30, hum) == ["shelved sustained emergency"]
+    assert shift.windows(45, hum) == ["raised sustained alert"]
+
+
+def test_each_alarm_has_a_heading_in_the_runbook():
+    runbook = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
+    assert [rule.title for rule in RULES.values() if f"### {rule.title}\n" not in runbook] == []

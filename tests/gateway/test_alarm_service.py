@@ -7,7 +7,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 from support.gateway import until
-from support.records import mode, notice
+from support.records import mode, notice, withheld
 
 from swingwatch.gateway.alarms import log, silence, webhook
 from swingwatch.gateway.tokens import add_token, revoke_token
@@ -20,10 +20,12 @@ POOR = mode(damping=4.0)
 async def hook(rig, monkeypatch):
     monkeypatch.setattr(webhook, "RETRY_S", (0.02, 0.02))
     monkeypatch.setattr(webhook, "TICK_S", 0.01)
-    state = SimpleNamespace(status=204, attempts=0, taken=[])
+    state = SimpleNamespace(status=204, attempts=0, taken=[], refuses=lambda _: False)
 
     async def receive(request):
         state.attempts += 1
+        if state.refuses(await request.json()):
+            return web.Response(status=422)
         if state.status == 204 and request.headers["Authorization"] == "Bearer shared":
             state.taken.append(await request.json())
         return web.Response(status=state.status)
@@ -237,3 +239,74 @@ async def test_the_log_of_the_first_release_opens_and_its_alarms_end(rig):
     assert listed == {kind: kind for kind in kinds} | {"uncertified": "sustained"}
     rig.publish(mode(), count=20)
     await until(lambda: not book(rig).active())
+
+
+async def test_an_event_that_the_receiver_refuses_blocks_no_later_one(rig, hook):
+    hook.refuses = lambda event: (event["event"], event["alarm"]["kind"]) == ("raised", "growing")
+    await rig.start(0)
+    rig.publish(notice(amplitude=30), count=3)
+    rig.publish(POOR, count=20)
+    await until(lambda: len(hook.taken) == 2 and not book(rig).owed)
+    taken = {(event["event"], event["alarm"]["kind"]) for event in hook.taken}
+    assert taken == {("raised", "low_damping"), ("cleared", "growing")}
+
+
+async def test_having_no_records_is_logged_and_cleared_though_the_gateway_was_killed(
+    rig, hook, monkeypatch
+):
+    for name in ("RAISE_AFTER_S", "TICK_S"):
+        monkeypatch.setattr(silence, name, 0.02)
+    rig.publish()
+    await rig.start(0)
+    rig.links[0].cut = True
+    rig.now_s += 17
+    await until(lambda: hook.taken)
+    await rig.stop(0)
+    monkeypatch.setattr(silence, "CLEAR_AFTER_S", 0.02)
+    rig.publish(count=9)
+    rig.links[0].cut = False
+    await rig.start(0)
+    await until(lambda: hook.taken[-1]["event"] == "cleared" and not book(rig).owed)
+    await until(lambda: not rig.gateways[0].alarms.silence.unlogged)
+    assert await happenings(rig) == [("raised", "no_records"), ("cleared", "no_records")]
+    assert len({event["alarm"]["id"] for event in hook.taken}) == 1
+
+
+async def test_an_operator_shelves_a_band_and_puts_it_back(rig):
+    token, path = add_token(rig.root, "day", "operator"), "/v1/alarms/shelve?from_hz=0.2&to_hz="
+    await rig.start(0, 1)
+    for rest, holder, status in [("0.3", None, 401), ("0.1", token, 400), ("nan", token, 400)]:
+        assert (await post(rig, path + rest, holder))[0] == status
+    assert (await post(rig, f"{path}0.3", token))[0] == 200
+    rig.publish(POOR, count=5)
+    await rig.settled()
+    listed = (await rig.get("/v1/alarms", 1)).json
+    assert (listed["alarms"], listed["shelved_bands"][0]["to_hz"]) == ([], 0.3)
+    assert (await post(rig, f"{path}0.3&seconds=0", token, 1))[1]["shelved_bands"] == []
+    rig.publish(POOR)
+    await until(lambda: book(rig).alarms)
+
+
+async def test_a_swing_has_one_entry_and_one_size_and_only_an_alarm_gives_it_a_level(rig):
+    async def grid():
+        await rig.settled()
+        return (await rig.get("/v1/swings")).json
+
+    await rig.start(0)
+    rig.publish(mode(0.6), notice("oscillating", 0.6, 60), count=3)
+    calm = await grid()
+    assert (calm["state"], [each["level"] for each in calm["swings"]]) == ("well", [None])
+    rig.publish(count=15)
+    for size in range(30, 40):
+        rig.publish(
+            withheld(0.7, 10, (-0.2, 0.2)), notice("sustained", 0.7, size, source_areas=[2])
+        )
+    await until(lambda: book(rig).alarms)
+    forced = await grid()
+    (swing,), (alarm,) = forced["swings"], (await rig.get("/v1/alarms")).json["alarms"]
+    assert forced["headline"] == "Sustained oscillation at 0.70 Hz, 39.0 mHz, from area 2"
+    assert (swing["alarm"], swing["amplitude_mhz"]) == (alarm["id"], alarm["amplitude_mhz"])
+    assert (await rig.get(f"/v1/events/{swing['event']}")).json["alarms"]
+    rig.publish(count=20, contributing=[0, 1], silent=[2, 3])
+    await until(lambda: all(each.kind == "unseen" for each in book(rig).active()))
+    assert (await grid())["headline"] == "50% of the grid is unseen"

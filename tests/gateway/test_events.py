@@ -3,6 +3,8 @@
 import base64
 import re
 import shutil
+import sqlite3
+from contextlib import closing
 
 import msgspec
 import numpy as np
@@ -171,7 +173,7 @@ async def test_a_report_is_still_made_without_the_stores_or_the_logs_old_entries
     rig.gateways[0].alarms.log.history.clear()
     page = (await rig.get(f"/v1/events/{event['id']}/report")).body.decode()
     assert page.count("The stores gave no raw samples") == 3
-    assert "2.0%, certified" in page and "Low damping of Mode 1" in page
+    assert "2.0%, certified" in page and "Low damping: 0.25 Hz" in page
 
 
 def test_a_reports_envelope_gives_a_free_modes_damping():
@@ -297,3 +299,45 @@ async def test_an_area_cannot_make_a_gateway_decode_without_bound(rig):
         assert (await rig.get(path)).status == status
     rig.stores.runs_of = lambda *_: [RawRun("a", b"junk", 0, b"junk", [0.0])]
     assert (await rig.get(path)).status == 422
+
+
+async def test_a_link_to_an_event_lasts_when_its_first_word_is_confirmed(rig):
+    await rig.start(0)
+    rig.publish(notice("sustained", areas=[2], confirmed=False), count=4)
+    rig.publish(notice("oscillating"), notice("sustained", areas=[2], confirmed=False), count=4)
+    links = [event["id"] for event in await listed(rig)]
+    rig.publish(notice("sustained"), count=4)
+    (event,) = await listed(rig)
+    assert len(links) == 2
+    assert [(await rig.get(f"/v1/events/{link}")).json["event"] for link in links] == [event] * 2
+
+
+async def test_an_events_alarms_do_not_gain_those_of_a_later_swing(rig):
+    await rig.start(0)
+    rig.publish(mode(0.7, 4), count=5)
+    rig.publish(count=60)
+    await rig.settled()
+    (event,) = await listed(rig)
+    before = (await rig.get(f"/v1/events/{event['id']}")).json
+    rig.publish(notice("growing", 0.7, 30), count=5)
+    await until(lambda: len(rig.gateways[0].alarms.log.history) == 2)
+    assert len(before["alarms"]) == 1
+    assert (await rig.get(f"/v1/events/{event['id']}")).json == before
+
+
+async def test_an_event_that_an_earlier_release_stored_opens_as_it_was_told(rig):
+    stored = {"id": "100-700", "start": 100, "end": 140, "kind": "forced", "frequency_hz": 0.7}
+    stored |= {"peak_mhz": 15.0, "peak_mw": None, "peak_at": 120, "confirmed_mhz": 9.0}
+    stored |= {"damping_pct": None, "source_areas": [], "source": None, "areas": [1]}
+    stored |= {"confirmed": True}
+    (rig.root / "data/gateway-0").mkdir(parents=True)
+    with closing(sqlite3.connect(rig.root / "data/gateway-0/history.sqlite")) as old, old:
+        old.execute("CREATE TABLE checkpoint (version INTEGER PRIMARY KEY, body BLOB)")
+        old.execute("CREATE TABLE events (id TEXT PRIMARY KEY, start, end, kind, confirmed, body)")
+        old.execute("INSERT INTO checkpoint VALUES (1, '')")
+        row = "100-700", msgspec.json.encode(stored)
+        old.execute("INSERT INTO events VALUES (?, 100, 140, 'forced', 1, ?)", row)
+    rig.publish(count=3)
+    await rig.start(0)
+    await listed(rig)
+    assert stored.items() <= (await rig.get("/v1/events/100-700")).json["event"].items()

@@ -78,7 +78,9 @@ class Tracks(Struct):
         fix = self.fixes[mode_id][-1]
         if fix.kind == "forced":
             return f"Forced oscillation {mode_id}"
-        for band in named:
-            if band.from_hz <= fix.frequency_hz < band.to_hz:
-                return band.name
-        return f"Mode {mode_id}"
+        band = band_at(fix.frequency_hz, named)
+        return band.name if band else f"Mode {mode_id}"
+
+
+def band_at(frequency_hz: float, named: Sequence[NamedMode]) -> NamedMode | None:
+    return next((band for band in named if band.from_hz <= frequency_hz < band.to_hz), None)

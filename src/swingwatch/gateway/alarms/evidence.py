@@ -1,7 +1,7 @@
 """The findings of recent records: each window's standing version, in the order of the windows."""
 
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -11,10 +11,13 @@ from swingwatch.events.sightings import Sighting, Size, claims_in, is_blind, sig
 from swingwatch.events.tracker import Swing
 from swingwatch.gateway.alarms import rules
 from swingwatch.gateway.alarms.rules import RULES, UNCONFIRMED_HOLD_S, Kind, Level, settings_at
+from swingwatch.gateway.identity import band_at
 from swingwatch.record import Record, Series, Window
+from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 REMEMBERED_RECORDS = 1200
 MAIN_MODE_SHARE = 0.75  # of the loudest ambient mode's amplitude
+WELL_DAMPED_FOR_S = 120
 
 
 class Finding(NamedTuple):
@@ -51,7 +54,7 @@ class Evidence:
         self._looks: list[Look] = []  # oldest first
         self.last_added: Look | None = None
 
-    def add(self, record: Record, mode_names: Sequence[str]) -> list[Event]:
+    def add(self, record: Record) -> list[Event]:
         """Returns the events that no later record can change."""
         place = record.window.end, record.series
         at = bisect_left(self._looks, place, key=_place)
@@ -59,7 +62,7 @@ class Evidence:
         if any(old.version >= record.version for old in standing):
             return []
         final = self.tracker.add(record)
-        self.last_added = self._look(record, mode_names)
+        self.last_added = self._look(record)
         self._looks[at : at + len(standing)] = [self.last_added]
         del self._looks[:-REMEMBERED_RECORDS]
         for old in self._looks[-2 * UNCONFIRMED_HOLD_S : -UNCONFIRMED_HOLD_S]:
@@ -78,7 +81,7 @@ class Evidence:
         since = self.now - within_s
         return list(takewhile(lambda each: each.window.end > since, self.newest_first("window")))
 
-    def _look(self, record: Record, mode_names: Sequence[str]) -> Look:
+    def _look(self, record: Record) -> Look:
         is_window = record.series == "window"
         trouble: Kind | None = None
         if is_window and is_blind(record):
@@ -91,7 +94,7 @@ class Evidence:
             window=record.window,
             version=record.version,
             hostile_budget=record.hostile_budget,
-            findings=list(self._findings(record, mode_names)),
+            findings=list(self._findings(record)),
             claims=self._claims(record) if is_window else {},
             trouble=trouble,
             reason=record.reason,
@@ -101,21 +104,35 @@ class Evidence:
             excluded=excluded if excluded or record.status == "estimate" else None,
         )
 
-    def _findings(self, record: Record, mode_names: Sequence[str]) -> Iterator[Finding]:
-        names = dict(zip((mode.frequency_hz for mode in record.modes), mode_names, strict=False))
+    def _findings(self, record: Record) -> Iterator[Finding]:
         sightings = [each for each in sightings_in(record) if each.confirmed]
-        loudest_mhz = max((each.size.mhz for each in sightings), default=0.0)
         for each in sightings:
             settings = settings_at(each.frequency_hz, self._settings)
+            band = band_at(each.frequency_hz, settings.modes)
             if record.series == "window":
                 grade = rules.grade_in_window(each, settings)
             else:
-                is_named = settings is not self._settings
-                is_main = is_named or each.size.mhz >= MAIN_MODE_SHARE * loudest_mhz
-                grade = rules.grade_in_ambient(each, is_main, settings)
+                grade = rules.grade_in_ambient(each, settings)
+                if grade and grade.raises and not (band or self._is_main_mode(each, sightings)):
+                    grade = grade._replace(raises=Level.NONE)
             if grade is not None:
                 swing = self.tracker.swing_of(each)
-                yield Finding(*grade, each, swing, names.get(each.frequency_hz, ""))
+                yield Finding(*grade, each, swing, band.name if band else "")
+
+    def _is_main_mode(self, mode: Sighting, beside: list[Sighting]) -> bool:
+        """An ordinary day holds faint, narrow peaks that come and go. A main mode is about the
+        loudest of several, or has been well damped for a time."""
+        is_comparable = len(beside) > 1 or mode.damping_pct is not None
+        if is_comparable and mode.size.mhz >= MAIN_MODE_SHARE * max(s.size.mhz for s in beside):
+            return True
+        earlier = (f.sighting for look in self.newest_first("ambient") for f in look.findings)
+        ends = [
+            each.end
+            for each in earlier
+            if (each.damping_range_pct or [0])[0] >= WELL_DAMPED_PCT
+            and same_swing(each.frequency_hz, mode.frequency_hz)
+        ]
+        return bool(ends) and ends[0] - ends[-1] >= WELL_DAMPED_FOR_S
 
     def _claims(self, record: Record) -> dict[int, list[Finding]]:
         """An area's own word is one level below what it would be if confirmed."""

@@ -11,6 +11,7 @@ from swingwatch.events.event import MOST_CONFIRMED_AREAS, bluntness, present_siz
 from swingwatch.events.tracker import Swing
 from swingwatch.events.words import KIND_WORDS, Names, area_names, size_words, source_reason
 from swingwatch.gateway.alarms.alarm import Alarm
+from swingwatch.gateway.alarms.evidence import Evidence
 from swingwatch.gateway.alarms.rules import MONITOR_KINDS, RULES, LevelName
 from swingwatch.gateway.identity import Tracks
 from swingwatch.record import Series, Source
@@ -52,13 +53,15 @@ class Grid(Struct):
 
 def grid_of(
     alarms: Sequence[Alarm],
-    swings: Sequence[Swing],
-    sees_grid: bool,
+    evidence: Evidence | None,
     tracks: Tracks,
     modes: Sequence[NamedMode],
     names: Names,
 ) -> Grid:
-    """`alarms` are those that are up, the most pressing first."""
+    """`alarms` are those that are up, the most pressing first. Stale `evidence` is None."""
+    swings = evidence.tracker.live() if evidence else []
+    newest = next(evidence.newest_first("window"), None) if evidence else None
+    trouble = newest.trouble if newest else "blind"
     entries = [_of_alarm(each) for each in alarms if each.kind not in MONITOR_KINDS]
     alarmed = {each.event for each in entries}
     others = (s for s in swings if s.confirmed and s.series == "window" and s.id not in alarmed)
@@ -70,10 +73,14 @@ def grid_of(
         if each.confirmed and (mode_id := tracks.nearest(kind, each.frequency_hz or 0)):
             each.mode_id, each.name = mode_id, tracks.name(mode_id, modes)
     first = entries[0] if entries else None
-    if first and first.level and (sees_grid or first.confirmed):
+    if first and first.level and (first.confirmed or trouble is None):
         return Grid(first.level, _headline(first, names), entries)
-    if not sees_grid:
-        return Grid("blind", RULES["blind"].title, entries)
+    if newest and trouble == "unseen":
+        return Grid(
+            "blind", f"{len(newest.silent) / newest.areas:.0%} of the grid is unseen", entries
+        )
+    if trouble:
+        return Grid("blind", RULES[trouble].title, entries)
     return Grid("well", "The grid is well", entries)
 
 

@@ -38,13 +38,11 @@ class Judge:
         self._current: list[Condition] | None = None
         self._age_s: float | None = None
 
-    def see(
-        self, record: Record, mode_names: Sequence[str], age_s: float | None = None
-    ) -> list[Event]:
+    def see(self, record: Record, age_s: float | None = None) -> list[Event]:
         """`age_s` is the time since the window's end, for a record that came late. Returns the
         events that no later record can change."""
         self._current, self._age_s = None, age_s
-        return self.evidence.add(record, mode_names)
+        return self.evidence.add(record)
 
     def next_event(self, book: Book) -> AlarmEvent | None:
         """A change that the last record calls for, the confirmed first. Apply it and ask again."""
@@ -52,7 +50,7 @@ class Judge:
             return None
         event = next(chain(self._changes(book), self._minority.changes(book, seen)), None)
         is_news = event is not None and event.event in ("raised", "escalated")
-        if event and is_news and self._age_s is not None and event.alarm.kind != "blind":
+        if event and is_news and self._age_s and event.alarm.kind != "blind":
             text = f"Known {self._age_s:.0f} s late. {event.alarm.text}"
             event.alarm = replace(event.alarm, text=text, age_s=round(self._age_s, 1))
         return event
@@ -88,12 +86,12 @@ class Judge:
         alarms = [a for a in book.active() if a.confirmed and a.kind != "no_records"]
         own: dict[str, list[Condition]] = {alarm.id: [] for alarm in alarms}
         others = []
-        for each in (c for c in self._current if not self._is_shelved(c.statement, book)):
+        for each in self._current:
             hz = each.statement.frequency_hz or 0.0
             about = (alarm for alarm in alarms if _same_subject(alarm, each.statement))
             if alarm := min(about, key=lambda a: abs((a.frequency_hz or 0) - hz), default=None):
                 own[alarm.id].append(each)
-            else:
+            elif not self._is_shelved(each.statement, book):
                 others.append(each)
         paired: list[tuple[Alarm | None, Condition | None]] = []
         for alarm in alarms:
@@ -101,7 +99,7 @@ class Judge:
                 own[alarm.id] += filter(
                     None, self._conditions.of_damping(alarm.frequency_hz or 0)[:1]
                 )
-            paired.append((alarm, _joined(own[alarm.id], alarm.rank)))
+            paired.append((alarm, _joined(own[alarm.id], alarm)))
         return paired + [(None, each) for each in others]
 
     def _is_shelved(self, said: Statement, book: Book) -> bool:
@@ -109,13 +107,16 @@ class Judge:
 
     def _change(self, alarm: Alarm, condition: Condition | None, book: Book) -> AlarmEvent | None:
         now = self.evidence.now
-        if self._is_shelved(condition.statement if condition else alarm, book):
+        may_shelve = self._is_shelved(alarm, book) or now - alarm.changed_at >= HOLD_S
+        if may_shelve and self._is_shelved(condition.statement if condition else alarm, book):
             return ended("shelved", alarm, now)
         if condition is None:
             return self._end(alarm) if now - alarm.raised_at >= HOLD_S else None
         raises, holds, said = condition
         is_fresh = now - (said.seen_at or now) < RESTATE_EVERY_S or said.kind == "low_damping"
-        if raises > alarm.rank or (raises and is_fresh and _is_new_danger(said, alarm)):
+        if raises > alarm.rank or (
+            holds >= alarm.rank and is_fresh and _is_new_danger(said, alarm)
+        ):
             return restated("escalated", alarm, said, max(raises, alarm.rank), now)
         if now - alarm.changed_at < RESTATE_EVERY_S or not (is_fresh or alarm.source_areas):
             return None
@@ -172,14 +173,15 @@ def _gravity(said: Statement) -> int:
     return SWING_KINDS.index(said.kind) if said.kind in SWING_KINDS else 0
 
 
-def _joined(conditions: Sequence[Condition], rank: Level) -> Condition | None:
-    """In the words of the gravest that bears out the alarm's level."""
+def _joined(conditions: Sequence[Condition], alarm: Alarm) -> Condition | None:
+    """In the words of the gravest that has lasted, and bears out the alarm's level."""
     if not conditions:
         return None
     raises, holds = max(each.raises for each in conditions), max(each.holds for each in conditions)
-    level = max(raises, min(holds, rank))
-    bearing = (each.statement for each in conditions if each.holds >= level)
-    return Condition(raises, holds, max(bearing, key=_gravity))
+    level = max(raises, min(holds, alarm.rank))
+    bearing = [each for each in conditions if each.holds >= level]
+    lasting = [c for c in bearing if c.raises or _gravity(c.statement) <= _gravity(alarm)]
+    return Condition(raises, holds, max((c.statement for c in lasting or bearing), key=_gravity))
 
 
 def _same_subject(alarm: Alarm, said: Statement) -> bool:
@@ -216,7 +218,7 @@ class UnattendedAlarms:
         self.final_events: list[Event] = []
 
     def add(self, record: Record) -> Iterator[AlarmEvent]:
-        self.final_events += self.judge.see(record, [])
+        self.final_events += self.judge.see(record)
         while event := self.judge.next_event(self.book):
             self.book.apply(event)
             yield event

@@ -19,6 +19,7 @@ from swingwatch.arrays import STEP_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events.event import FAINT_WINDOWS
 from swingwatch.events.sightings import STANDS_OUT, Sighting, Size
+from swingwatch.gateway.identity import band_at
 from swingwatch.record import Notice, Record
 
 # A swing has one alarm, whose kind follows what is known of it. From the mildest to the gravest.
@@ -158,15 +159,14 @@ class Grade(NamedTuple):
 
 def settings_at(frequency_hz: float, settings: GatewaySettings) -> GatewaySettings:
     """With the thresholds of the named mode whose band holds that frequency."""
-    for band in settings.modes:
-        if band.from_hz <= frequency_hz < band.to_hz:
-            own = {k: v for k, v in asdict(band).items() if v is not None and hasattr(settings, k)}
-            own.setdefault("alert_below_pct", settings.alert_below_pct)
-            emergency_pct = min(settings.emergency_below_pct, own["alert_below_pct"])
-            own.setdefault("emergency_below_pct", emergency_pct)
-            own["alert_below_pct"] = max(own["alert_below_pct"], own["emergency_below_pct"])
-            return replace(settings, **own)
-    return settings
+    if (band := band_at(frequency_hz, settings.modes)) is None:
+        return settings
+    own = {k: v for k, v in asdict(band).items() if v is not None and hasattr(settings, k)}
+    alert_pct = own.get("alert_below_pct", settings.alert_below_pct)
+    emergency_pct = own.setdefault(
+        "emergency_below_pct", min(settings.emergency_below_pct, alert_pct)
+    )
+    return replace(settings, **own | {"alert_below_pct": max(alert_pct, emergency_pct)})
 
 
 def is_large(size: Size, settings: GatewaySettings, factor: float = 1) -> bool:
@@ -220,9 +220,9 @@ def grade_in_window(seen: Sighting, settings: GatewaySettings) -> Grade | None:
     )
 
 
-def grade_in_ambient(seen: Sighting, is_main: bool, settings: GatewaySettings) -> Grade | None:
-    """Ambient swings are always faint, so a main mode is judged at any size, and no other is. A
-    range that spans the threshold says nothing either way, unless the record warns of a fall."""
+def grade_in_ambient(seen: Sighting, settings: GatewaySettings) -> Grade | None:
+    """Ambient swings are always faint, so size plays no part. A range that spans the
+    threshold says nothing either way, unless the record warns of a fall."""
     if seen.damping_range_pct is None:
         return None
     low_pct, high_pct = seen.damping_range_pct
@@ -233,7 +233,7 @@ def grade_in_ambient(seen: Sighting, is_main: bool, settings: GatewaySettings) -
         raises = max(raises, min(holds, ALERT))
     if holds and not raises and seen.damping_pct is None:
         return None
-    return Grade("low_damping", raises if is_main else NONE, holds, AMBIENT_RECORDS_TO_RAISE)
+    return Grade("low_damping", raises, holds, AMBIENT_RECORDS_TO_RAISE)
 
 
 def is_partly_unseen(record: Record, settings: GatewaySettings) -> bool:

@@ -67,20 +67,14 @@ class AlarmService:
         return sorted(known.values(), key=most_pressing_first)
 
     def grid(self) -> Grid:
-        evidence, is_overdue = self._judge.evidence, self._feed.overdue() is not None
-        newest = next(evidence.newest_first("window"), None)
+        evidence, tracks = self._judge.evidence, self.log.book.tracks
+        # A gateway that has just started is still judging the past.
+        is_behind = self._feed.clock.now_s() - evidence.now > DEADLINE_S + STEP_S
+        is_current = not is_behind and self._feed.overdue() is None
+        up = [alarm for alarm in self.listed() if alarm.ended_at is None]
         return grid_of(
-            [alarm for alarm in self.listed() if alarm.ended_at is None],
-            [] if is_overdue else evidence.tracker.live(),
-            newest is not None and newest.sees_grid and not is_overdue and self._is_up_to_date(),
-            self.log.book.tracks,
-            self._settings.modes,
-            self._names,
+            up, evidence if is_current else None, tracks, self._settings.modes, self._names
         )
-
-    def _is_up_to_date(self) -> bool:
-        """A gateway that has just started is still judging the past."""
-        return self._feed.clock.now_s() - self._judge.evidence.now <= DEADLINE_S + STEP_S
 
     def identify(self, record: Record) -> list[tuple[int | None, str]]:
         """The identity and name of each of its modes."""
@@ -154,9 +148,8 @@ class AlarmService:
     async def _consider(self, record: Record, sequence: int, may_decide: bool) -> None:
         if may_decide:
             await self._decide(partial(self._next_fix, record), sequence)
-        identities = self.identify(record)
-        self.recent.add(record, [mode_id for mode_id, _ in identities])
-        self._judge.see(record, [name for _, name in identities], self._age_s(record))
+        self.recent.add(record, [mode_id for mode_id, _ in self.identify(record)])
+        self._judge.see(record, self._age_s(record))
         self._statements = None
         if may_decide:
             await self._decide(self._judge.next_event, sequence)

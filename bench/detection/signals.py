@@ -14,7 +14,9 @@ SENSORS = 3
 Shape = Callable[[Floats, float, np.random.Generator], Floats]
 
 
-def ambient_mhz(seconds: int, rng: np.random.Generator, loudness: float = 1.0) -> Floats:
+def ambient_mhz(
+    seconds: int, rng: np.random.Generator, loudness: float = 1.0, noise_mhz: float | None = None
+) -> Floats:
     """A wandering frequency, three modes of 3 to 12% under load noise, and sensor noise."""
     count = seconds * RATE_HZ
     wander = lfilter([1], [1, -np.exp(-1 / (30 * RATE_HZ))], rng.normal(size=count)) * 0.15
@@ -23,7 +25,8 @@ def ambient_mhz(seconds: int, rng: np.random.Generator, loudness: float = 1.0) -
         pole = 2 * np.pi * rng.uniform(low_hz, high_hz) * (1j - rng.uniform(0.03, 0.12))
         mode = lfilter([1], [1, -np.exp(pole / RATE_HZ)], rng.normal(size=count)).real
         grid += rng.uniform(0.2, 0.6) * rng.normal(1, 0.1, (SENSORS, 1)) * mode / mode.std()
-    return np.asarray(loudness * (grid + rng.uniform(0.3, 2) * rng.normal(size=grid.shape)))
+    noise_mhz = rng.uniform(0.3, 2) if noise_mhz is None else noise_mhz
+    return np.asarray(loudness * (grid + noise_mhz * rng.normal(size=grid.shape)))
 
 
 def level_mhz(ambient: Floats, hz: float) -> float:

@@ -157,6 +157,9 @@ class SimulatedArea(Process):
     def newest_s(self) -> float | None:
         return self.network.now_s
 
+    def take_late_reports(self) -> list[tuple[int, bytes]]:
+        return []
+
     def take_late_span_s(self) -> tuple[float, float] | None:
         if self.network.now_s < self.held_back_s[1]:
             return None

@@ -15,6 +15,7 @@ WINDOW_S = 20
 STEP_S = 2
 LEAD_S = 8  # samples before a window, used only to spot a disturbance's onset
 DEADLINE_S = 4
+LATE_S = 10  # a sample that comes up to this late is still watched for swings
 UNIX_TIMES_S = range(10**8, 10**11)  # anything else counts from a recording's own start
 
 

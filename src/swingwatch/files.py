@@ -18,6 +18,15 @@ def write_durably(path: Path, content: bytes, mode: int = 0o644) -> None:
     sync_folder(path.parent)
 
 
+def read_at_most(path: Path, limit_bytes: int) -> bytes:
+    """For what can be learnt again: a file that cannot be read is empty."""
+    try:
+        with path.open("rb") as file:
+            return file.read(limit_bytes)
+    except OSError:
+        return b""
+
+
 def make_private(folder: Path) -> None:
     """Creates it if need be, and leaves it and all that it holds to their owner alone."""
     folder.mkdir(stat.S_IRWXU, parents=True, exist_ok=True)

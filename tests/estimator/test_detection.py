@@ -5,8 +5,8 @@ import pytest
 
 from bench.detection.signals import SHAPES, ambient_mhz, level_mhz, watch
 from swingwatch.arrays import RATE_HZ, Terminals
-from swingwatch.estimator.area.conditioning import condition
 from swingwatch.estimator.area.detection.detector import Detector
+from swingwatch.estimator.area.mending import mend
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import SWING_KINDS
 from swingwatch.estimator.report import LocalEstimates, encode_report
@@ -29,7 +29,7 @@ def sightings(detector, mhz, ends):
     """Without the fit, which is most of a window's cost."""
     for end in ends:
         samples = 60 + mhz[:, (end - 28) * RATE_HZ : end * RATE_HZ] / 1000
-        found, _ = detector.look(end, condition(samples), None, lambda: False)
+        found, *_ = detector.look(end, mend(samples), None, lambda: False)
         yield [sighting.hz for sighting in found]
 
 

@@ -153,6 +153,15 @@ def fault_and_clearing(hz, angle):
     hz[:, [300, 301, 310, 311]] += 0.5
 
 
+def short_circuit(hz, angle):
+    since_s = TIMES_S[200:] - TIMES_S[200]
+    hz[:, 200:] += 0.4 * np.exp(-1.5 * since_s) * np.cos(2 * np.pi * 2.5 * since_s)
+
+
+def loud_plant(hz, angle):
+    hz[1] += 0.3 * np.sin(2 * np.pi * 4 * TIMES_S)
+
+
 def whole_millihertz(hz, angle):
     hz[:], angle[:] = 60.013, np.nan
     hz[:, ::90] = 60.014
@@ -165,6 +174,8 @@ def whole_millihertz(hz, angle):
         (freeze_frequency, "frozen"),
         (spike, "spiking"),
         (fault_and_clearing, None),
+        (short_circuit, None),
+        (loud_plant, None),
         (whole_millihertz, None),
     ],
 )
@@ -175,6 +186,24 @@ def test_frozen_and_spiking_sensors_are_named_and_healthy_ones_are_not(spoil, st
     run = run_of(CONFIG, frames(CONFIG, 0, 20, frequency_hz=hz, angle_rad=angle))
     expected = ([f"a: {state}: PMU 1"], [("PMU 1", state)]) if state else ([], [])
     assert buffer_of(run).quality() == (3, *expected)
+
+
+@pytest.mark.parametrize("rate", [10, 30, 120])
+@pytest.mark.parametrize(("times", "ailing"), [(4, []), (50, [("PMU 0", "noisy")])])
+def test_a_sensor_far_noisier_than_those_of_other_streams_is_named(rate, times, ailing):
+    def run(stream, config, noise_hz):
+        deviation, _ = swing(np.arange(20 * config.rate) / config.rate, len(config.stations))
+        hz = np.random.default_rng(0).normal(60 + deviation, noise_hz)
+        return run_of(config, frames(config, 0, 20, frequency_hz=hz), stream)
+
+    runs = run("a", CONFIG, 0.0005), run("b", configuration(1, rate), times * 0.0005)
+    assert buffer_of(*runs).quality().ailing == ailing
+
+
+def test_the_sensors_of_a_stream_that_stopped_or_never_came_are_counted_as_absent():
+    stopped = run_of(CONFIG, frames(CONFIG, 0, 5), "b")
+    buffer = buffer_of(run_of(CONFIG, frames(CONFIG, 0, 40)), stopped)
+    assert buffer.absent_sensors("abc", ORIGIN_S + 12, ORIGIN_S + 40) == 3 + 1
 
 
 def test_jittered_stamps_snap_and_stamps_off_the_grid_are_a_clock_fault():
@@ -248,7 +277,7 @@ def test_a_window_waits_for_live_streams_only():
     assert buffer.complete_until(ORIGIN_S + 10)
     buffer.add(run_of(CONFIG, frames(CONFIG, 10, 14), "a"))
     assert buffer.complete_until(ORIGIN_S + 14)
-    assert buffer.quality() == (6, ["b: its newest frame is 4 s behind the others"], ABSENT)
+    assert buffer.quality() == (6, ["b: its newest frame is 4 s behind the others"], [])
     assert buffer.quality(ORIGIN_S + 18).ailing == 2 * ABSENT
 
 

@@ -12,6 +12,7 @@ from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.trace import PIECE_S, Samples, make_piece, newest_piece
 from swingwatch.estimator.area.ambient.votes import with_phases
 from swingwatch.estimator.model import LocalFit
+from swingwatch.files import read_at_most
 
 log = logging.getLogger(__name__)
 
@@ -28,7 +29,8 @@ class AreaAmbient:
         """With no path, nothing is kept over a restart."""
         self._samples, self._path, self._span_s = samples, path, span_s
         self._delay_s, self._turn = 2 * WAIT_S + area % TURNS_S, area // TURNS_S + area
-        self.own, self.partner = History(span_s, self._read()), History(span_s)
+        stored = read_at_most(path, MAX_FILE_BYTES) if path else b""
+        self.own, self.partner = History(span_s, stored), History(span_s)
         self.share: Callable[[bytes], object] = len  # given each new slot of its own trace
         self.newest: int | None = None  # the number of the piece that was due last
         self._file_is_whole, self._warned = False, False
@@ -61,15 +63,6 @@ class AreaAmbient:
             return None
         span_s = min(math.ceil(self._fit.span_s + age_s), self._span_s)
         return with_phases(self._fit.local, self.own, end - 2 * WAIT_S), span_s
-
-    def _read(self) -> bytes:
-        if self._path is None:
-            return b""
-        try:
-            with self._path.open("rb") as file:
-                return file.read(MAX_FILE_BYTES)
-        except OSError:
-            return b""
 
     def _save(self, offset: int, content: bytes) -> None:
         """Never synced, so it does not wait for the disk. A power cut costs a gap in the trace."""

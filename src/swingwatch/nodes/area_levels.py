@@ -4,12 +4,12 @@ import logging
 from collections.abc import Callable
 from pathlib import Path
 
-from swingwatch.files import open_private
+from swingwatch.files import open_private, read_at_most
 
 log = logging.getLogger(__name__)
 
 SAVE_EVERY_S = 30
-MAX_FILE_BYTES = 1 << 20
+MAX_FILE_BYTES = 4 << 20  # 2 KiB for each terminal that can be watched
 
 
 class LevelsFile:
@@ -19,11 +19,7 @@ class LevelsFile:
         self._warned = False
 
     def read(self) -> bytes:
-        try:
-            with self._path.open("rb") as file:
-                return file.read(MAX_FILE_BYTES)
-        except OSError:
-            return b""
+        return read_at_most(self._path, MAX_FILE_BYTES)
 
     def tend(self, now_s: float, levels: Callable[[], bytes]) -> None:
         """Never synced, so it does not wait for the disk. Lost levels are learnt again."""

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 from swingwatch.archive.shipper import Shipper
@@ -12,6 +13,7 @@ from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.estimator.turns import Turns
 from swingwatch.nodes.area_ambient import AreaAmbient
+from swingwatch.nodes.area_late import LateWatch
 from swingwatch.nodes.area_levels import LevelsFile
 from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
@@ -48,6 +50,7 @@ class AreaSamples:
         self._levels = LevelsFile(context.data_dir / "ambient.levels", context.node.number)
         self._monitor = Monitor(self._levels.read())
         self._turns = Turns(context.node.number, len(context.config.area_ids()))
+        self._late = LateWatch(self._look_again, self._buffer.is_whole_until)
         self._respondent = respondent
         self._fitted_until_s = self._collected_at_s = self._assessed_at_s = 0.0
         self._health = Health()
@@ -60,6 +63,7 @@ class AreaSamples:
             self._health, self._assessed_at_s = self._assess(), now_s
         self._all_decoded = False
         self._collect(now_s)
+        self._late.tend(now_s)
         self.ambient.tend(now_s)
         self._monitor.detector.learn()
         self._levels.tend(now_s, self._monitor.detector.stored_levels)
@@ -96,7 +100,19 @@ class AreaSamples:
         fit = self._monitor.observe(subject.end, samples, terminals, in_turn)
         age_s = self._turns.age_s(subject.end, fit)
         self.shipper.mark(subject.end, subject.version, self._collected_at_s, ESTIMATOR, age_s)
+        if subject.version == 1:
+            self._late.closed(subject.end, fit)
+        if fit and (absent := self._buffer.absent_sensors(self.reader.meters, *span)):
+            fit = replace(fit, unwatched=fit.unwatched + absent)
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S, age_s is None)
+
+    def _look_again(self, end: int) -> LocalFit | None:
+        span = end - FIT_SPAN_S, end
+        samples, terminals = self._buffer.samples(*span), self._buffer.terminals(*span)
+        return self._monitor.observe(end, samples, terminals, lambda _: LocalFit("too_uncertain"))
+
+    def take_late_reports(self) -> list[tuple[int, bytes]]:
+        return self._late.take_reports()
 
     def _fit_ambient(self, end: int) -> Fitted | None:
         if fitted := self.ambient.fit(end):
@@ -128,5 +144,6 @@ class AreaSamples:
         )
 
     def _note_late(self, times_s: list[float]) -> None:
+        self._late.came_late(min(times_s))
         times_s += self._late_span_s or ()
         self._late_span_s = (min(times_s), max(times_s))

@@ -1,18 +1,26 @@
 """An area's recent samples, from all its streams, on one time base."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from statistics import median
 from typing import TypeVar
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Floats, Terminals
+from swingwatch.arrays import LATE_S, RATE_HZ, Floats, Terminals
 from swingwatch.phasor.clock import AGREEMENT_S
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE, SNAP_TOLERANCE
-from swingwatch.phasor.quality import RECENT_S, STATE_WORDS, Quality, ailing_stations
+from swingwatch.phasor.quality import (
+    RECENT_S,
+    STATE_WORDS,
+    Quality,
+    SensorState,
+    station_states,
+    usual_noise_hz,
+)
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.resample import first_index
 from swingwatch.phasor.track import Track
@@ -32,6 +40,11 @@ class _Feed:
     newest_s: float = -math.inf
     arrival_s: float = -math.inf
     tracks: dict[Configuration, Track] = field(default_factory=dict)
+
+    @property
+    def end_s(self) -> int:
+        """Of the second that holds its newest frame."""
+        return math.floor(self.newest_s) + 1
 
     def has_reached(self, end_s: float) -> bool:
         rate = self.layout.configuration.rate
@@ -96,6 +109,16 @@ class SampleBuffer:
         live = self._live()
         return bool(live) and all(feed.has_reached(end_s) for feed in live)
 
+    def is_whole_until(self, end_s: float) -> bool:
+        """Whether every stream has sent its last frame before end_s, however late it runs."""
+        return all(feed.has_reached(end_s) for feed in self._feeds.values())
+
+    def absent_sensors(self, streams: Iterable[str], start_s: float, end_s: float) -> int:
+        """Those that have no row in `samples`. A stream that was never heard counts as one."""
+        present = {stream for stream, _ in self._tracks_in(start_s, end_s)}
+        absent = (self._feeds.get(stream) for stream in streams if stream not in present)
+        return sum(len(feed.layout.configuration.stations) if feed else 1 for feed in absent)
+
     @property
     def newest_s(self) -> float | None:
         return max((feed.newest_s for feed in self._live()), default=None)
@@ -108,9 +131,18 @@ class SampleBuffer:
         """`now_s` is on the clock of the runs' arrivals."""
         sensors, problems, ailing = 0, [], []
         newest_s = self.newest_s or 0.0
+        absences = {name: _absence(feed, newest_s, now_s) for name, feed in self._feeds.items()}
+        states = {
+            stream: station_states(feed.tracks[feed.layout.configuration], feed.end_s)
+            for stream, feed in self._feeds.items()
+            if not absences[stream]
+        }
+        usual_hz = usual_noise_hz(list(states.values()))
         for stream, feed in self._feeds.items():
-            own = _assess(feed, newest_s, now_s)
+            own = absences[stream] or _assess(feed, states[stream].beside(usual_hz))
             sensors += own.sensors
+            if (behind_s := newest_s - feed.newest_s) > LIVE_S:
+                own.problems.append(f"its newest frame is {behind_s:.0f} s behind the others")
             problems += [f"{stream}: {problem}" for problem in own.problems]
             ailing += own.ailing
         return Quality(sensors, problems, ailing)
@@ -168,7 +200,7 @@ def _has_usable_rate(layout: Layout) -> bool:
     return MIN_RATE <= layout.configuration.rate <= MAX_STREAM_RATE
 
 
-def _assess(feed: _Feed, newest_s: float, now_s: float) -> Quality:
+def _absence(feed: _Feed, newest_s: float, now_s: float) -> Quality | None:
     names = [station.name for station in feed.layout.configuration.stations]
     track = feed.tracks.get(feed.layout.configuration)
 
@@ -177,12 +209,14 @@ def _assess(feed: _Feed, newest_s: float, now_s: float) -> Quality:
 
     if track is None:
         return absent(f"its rate is outside {MIN_RATE} to {MAX_STREAM_RATE} frames a second")
-    if feed.newest_s < newest_s - LIVE_S:
-        return absent(f"its newest frame is {newest_s - feed.newest_s:.0f} s behind the others")
-    if feed.arrival_s < now_s - LIVE_S:
-        return absent()  # the stream's reader says why
-    end_s = math.floor(feed.newest_s) + 1
-    ailing = [(names[at], state) for at, state in ailing_stations(track, end_s).items()]
+    too_late = feed.newest_s < newest_s - LATE_S - 1
+    return absent() if too_late or feed.arrival_s < now_s - LIVE_S else None  # its reader says why
+
+
+def _assess(feed: _Feed, states: dict[int, SensorState]) -> Quality:
+    names = [station.name for station in feed.layout.configuration.stations]
+    track, end_s = feed.tracks[feed.layout.configuration], feed.end_s
+    ailing = [(names[at], state) for at, state in states.items()]
     problems = [
         f"{words}: {_some(alike)}"
         for state, words in STATE_WORDS.items()

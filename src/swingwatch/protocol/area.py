@@ -49,6 +49,8 @@ class Samples(Protocol):
 
     def take_late_span_s(self) -> tuple[float, float] | None: ...
 
+    def take_late_reports(self) -> list[tuple[int, bytes]]: ...
+
     def health(self) -> Health: ...
 
 
@@ -108,13 +110,14 @@ class Area:
             del self._windows[next(iter(self._windows))]
         newest_s = samples.newest_s() if complete else None
         late_span_s, health = samples.take_late_span_s(), samples.health()
+        late_reports = samples.take_late_reports()
         wall_s = self._read_wall_s()  # afresh, or the fit's time would read as an offset
         is_behind = late_s() > BEHIND_S or bool(fitted and fitted.is_overloaded)
         messages: list[tuple[str, FromArea]] = []
         for coordinator in self._coordinators:
             report = fitted.respondent.report if fitted else b""  # a liar's differ each time
             closed = WindowClosed(end, report, wall_s, newest_s, late_span_s, health)
-            closed.is_behind = is_behind
+            closed.late_reports, closed.is_behind = late_reports, is_behind
             messages.append((coordinator, closed))
         return messages
 

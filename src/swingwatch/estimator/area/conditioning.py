@@ -1,15 +1,15 @@
-"""From raw frequency samples to finite deviations that are weighted by each sensor's noise."""
+"""Chooses the sensors that a fit can use, and weights each by its noise."""
 
 from dataclasses import dataclass
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Ints
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Ints, bridged
 from swingwatch.estimator.area.algebra import lower_median
+from swingwatch.estimator.area.mending import Mended, bends_of, mend
 from swingwatch.estimator.tuning import fit as tuning
 
 WINDOW = WINDOW_S * RATE_HZ
-PLAUSIBLE_HZ = (40.0, 70.0)  # a dead sensor often reads 0
 MAX_SENSORS = 64  # more add cost, and nothing to a few channels
 GOLDEN_RATIO = 1.618034
 MAX_GAP_PATTERNS = 12  # each costs a linear solve
@@ -29,26 +29,22 @@ class Conditioned:
 
 def condition(samples: Floats) -> Conditioned | None:
     """None if no sensor knows enough of the window."""
-    known = (samples > PLAUSIBLE_HZ[0]) & (samples < PLAUSIBLE_HZ[1])
-    holes = np.zeros(samples.shape[1], np.bool_)
+    return choose(mend(samples))
+
+
+def choose(mended: Mended) -> Conditioned | None:
+    deviations, known, bends = mended.deviations_hz, mended.known, mended.bends_hz
+    rough, holes = mended.rough, np.zeros(known.shape[1], np.bool_)
     if not known.size:
         return None
-    if len(known) > MAX_SENSORS:
-        chosen = _best_covered(known)
-        samples, known = samples[chosen], known[chosen]
-    if known.all():
-        deviations = samples - samples[:, -1:]
-    else:
-        usable, holes = _coverage(known)
+    if len(known) > MAX_SENSORS or not known.all():
+        rows = _best_covered(known)
+        usable, holes = _coverage(known[rows])
         if (~holes[-WINDOW:]).sum() < MIN_KNOWN:
             return None
-        deviations = _bridged(samples[usable], known[usable] & ~holes, holes)
-    bends = _bends(deviations)
-    spiky = np.flatnonzero(bends.max(1) > tuning.SPIKE * bends.mean(1))
-    if len(spiky):
-        deviations[spiky] = _without_spikes(deviations[spiky], bends[spiky])
-        bends[spiky] = _bends(deviations[spiky])
-    sound = _sound(bends, spiky)
+        rows, deviations = _bridged(deviations, known, rows[usable], holes)
+        bends, rough = bends_of(deviations), rough[rows]
+    sound = _sound(bends, np.flatnonzero(rough))
     noise_hz = bends.mean(1)[sound] + RESOLUTION_HZ
     weights = np.minimum(1, lower_median(noise_hz) / noise_hz)
     return Conditioned(deviations if sound.all() else deviations[sound], weights, holes)
@@ -87,27 +83,24 @@ def _bridge_kernel() -> Floats:
 BRIDGE_KERNEL = _bridge_kernel()
 
 
-def _bridged(samples: Floats, known: Flags, holes: Flags) -> Floats:
-    """Short gaps get their likeliest values. A straight line would look like a disturbance."""
-    time = np.arange(samples.shape[1])
-    deviations = []
+def _bridged(deviations: Floats, known: Flags, rows: Ints, holes: Flags) -> tuple[Ints, Floats]:
+    """The best known of these rows, with the likeliest values in their short gaps.
+
+    A straight line there would look like a disturbance.
+    """
     patterns: dict[bytes, list[int]] = {}
-    for row, pattern in enumerate(known):
-        patterns.setdefault(pattern.tobytes(), []).append(row)
-    fullest = sorted(patterns.values(), key=lambda rows: -np.count_nonzero(known[rows[0]]))
-    for rows in fullest[:MAX_GAP_PATTERNS]:
-        given = time[known[rows[0]]]
-        values = samples[rows][:, given]
-        values -= values[:, -1:]
-        place = np.interp(time, given, np.arange(len(given)))
-        below = place.astype(np.int64)
-        above = np.minimum(below + 1, len(given) - 1)
-        lines = values[:, below] + (values[:, above] - values[:, below]) * (place - below)
-        gaps = time[~known[rows[0]] & ~holes]
-        if len(gaps):
+    for row in rows.tolist():
+        patterns.setdefault((known[row] | holes).tobytes(), []).append(row)
+    fullest = sorted(patterns.values(), key=lambda own: -np.count_nonzero(known[own[0]] | holes))
+    parts = []
+    for own in fullest[:MAX_GAP_PATTERNS]:
+        lines, given = deviations[own], known[own[0]] & ~holes
+        if holes.any():
+            lines = bridged(lines, np.broadcast_to(given, lines.shape))
+        if len(gaps := np.flatnonzero(~(given | holes))):
             lines[:, gaps] -= _curve(lines, gaps)
-        deviations.append(lines)
-    return np.concatenate(deviations)
+        parts.append(lines)
+    return np.concatenate(fullest[:MAX_GAP_PATTERNS]), np.concatenate(parts)
 
 
 def _curve(lines: Floats, gaps: Ints) -> Floats:
@@ -115,33 +108,6 @@ def _curve(lines: Floats, gaps: Ints) -> Floats:
     near = np.clip(gaps[:, None] + reach, 0, lines.shape[1] - 1)
     pull = (lines[:, near] - lines[:, gaps, None]) @ BRIDGE_KERNEL[np.abs(reach)]
     return np.linalg.solve(BRIDGE_KERNEL[np.abs(gaps[:, None] - gaps)], pull.T).T
-
-
-def _bends(deviations: Floats) -> Floats:
-    """Twice each sample's distance from the line between its neighbours."""
-    slopes = deviations[:, 1:] - deviations[:, :-1]
-    bends = slopes[:, 1:] - slopes[:, :-1]
-    return np.abs(bends, out=bends)
-
-
-def _without_spikes(deviations: Floats, bends: Floats) -> Floats:
-    """A spike stands out from its own second, which the fast swings after a fault do not."""
-    rank = bends.shape[1] * 3 // 4
-    usual = np.partition(bends, rank, axis=1)[:, rank]
-    rows, at = np.nonzero(bends > 3 * usual[:, None])
-    at += 1
-    near = deviations[rows[:, None], (at[:, None] + np.arange(-8, 9)).clip(0, bends.shape[1] + 1)]
-    expected = np.sort(near[:, 7:4:-1] + near[:, 9:12], axis=1)[:, 1] / 2
-    nearby = np.maximum(np.sort(_bends(near), axis=1)[:, 5], usual[rows] / 2)
-    spike = 2 * np.abs(near[:, 8] - expected) > tuning.SPIKE * nearby
-    # The two samples at a leap also stand out, but the levels on each side of them differ more.
-    before, after = np.sort(near[:, 5:8])[:, 1], np.sort(near[:, 9:12])[:, 1]
-    spike &= np.abs(near[:, 8] - expected) > 0.75 * np.abs(after - before)
-    deviations[rows[spike], at[spike]] = expected[spike]
-    for end, inward in ((0, 1), (-1, -1)):
-        wild = bends[:, end] > tuning.SPIKE * np.maximum(bends[:, end + inward], usual)
-        deviations[wild, end] = deviations[wild, end + inward]
-    return deviations
 
 
 def _sound(bends: Floats, spiky: Ints) -> Flags:

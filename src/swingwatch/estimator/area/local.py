@@ -10,6 +10,7 @@ from swingwatch.estimator.area import check
 from swingwatch.estimator.area.channels import STEP_HZ
 from swingwatch.estimator.area.conditioning import Conditioned, condition
 from swingwatch.estimator.area.estimates import worth_a_vote
+from swingwatch.estimator.area.jumps import last_jump_end
 from swingwatch.estimator.area.onsets import last_onset
 from swingwatch.estimator.area.prony import PronyProblem
 from swingwatch.estimator.area.refine import settle
@@ -40,7 +41,8 @@ def fit_conditioned(conditioned: Conditioned, *, has_time: bool = True) -> Local
 def _fit(signals: Signals, has_time: bool) -> LocalFit:
     if not signals.stirs(slice(max(signals.window_start - GLANCE // 3, 0), None)):
         return LocalFit("quiet")
-    first_onset = last_onset(signals.steps, signals.spoilt)
+    onsets = (find(signals.steps, signals.spoilt) for find in (last_onset, last_jump_end))
+    first_onset = max((onset for onset in onsets if onset is not None), default=None)
     span = _span_after(signals, first_onset)
     if span is None:
         return LocalFit("disturbance_in_progress")

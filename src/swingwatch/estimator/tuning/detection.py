@@ -12,8 +12,8 @@ WANDER_HZ = 0.3  # below it those rise with the period, as load wanders in every
 MOST_AMBIENT_OVER_FLOOR = 3.0
 DEFAULT_AMBIENT_MHZ = 1.1  # at most, until it is learnt: 5 mHz is then a swing in the first window
 AMBIENT_MEMORY_S = 600  # long against a mode's own beats, and short against the day's load
-# A rough sensor swings, and is not noisy, if so narrow a band holds this share of its own changes.
-OWN_SWING_HZ, OWN_SWING_SHARE = 0.5, 0.5
+BURST_OVER_RANGE = 3.0  # of the motion around it. One random ringdown in 1,000 reaches that
+GAP_LEAKAGE = 4.0  # of a swing's size, times the share of samples that are missing
 
 # The spectrum falls to this share of a peak on both sides, which an impulse's or a step's does not.
 PEAK_VALLEY_SHARE = 0.5
@@ -40,9 +40,9 @@ SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz
 MEAN_S = 12  # each stretch. A swing leaves under 3% of itself in so long a mean
 
 # The rest are first choices: the journal has no trial of other values.
-NOISY_WEIGHT = 0.5  # a sensor with less is twice as noisy as most, and is not watched
+NOISY_OVER_USUAL = 2.0  # a sensor's noise over most sensors', beyond which its own level rises
+LAG_COST = 0.25  # of passing over a new sample to avoid a gap, where a missing sample costs 1
 LEAST_COVERAGE, FULL_COVERAGE = 0.5, 0.95  # of a filter's samples: to read it, and to learn from it
-LEAST_KNOWN = 0.97  # of a stretch, for a sensor to count in the mean
 BAND_MARGIN = 1.1  # a ratio of frequencies: the two views overlap, so no swing falls between them
 FLOOR_QUANTILE = 0.3  # of the bins around a filter, which is taken for the spectrum's floor
 FLOOR_BINS = 8  # at least, to each side; a tone fills four

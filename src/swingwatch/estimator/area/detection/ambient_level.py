@@ -6,11 +6,12 @@ narrow swing cannot lift. A grid that grows noisier all at once would never teac
 is also never below that floor. Until it is learnt, a default stands in.
 """
 
+import msgspec
 import numpy as np
 
-from swingwatch.arrays import STEP_S, Flags, Floats, Ints
+from swingwatch.arrays import STEP_S, Flags, Floats
 from swingwatch.estimator.area.detection.bank import LENGTHS, TURNS
-from swingwatch.estimator.area.detection.signals import MHZ
+from swingwatch.estimator.area.detection.signals import RATES_HZ
 from swingwatch.estimator.tuning.detection import (
     AMBIENT_MEMORY_S,
     DEFAULT_AMBIENT_MHZ,
@@ -22,57 +23,94 @@ from swingwatch.estimator.tuning.detection import (
     WANDER_HZ,
 )
 
+LEVELS_FORMAT = 1
 MEAN, MEAN_LOOKS, LOG_FLOOR, FLOOR_LOOKS = range(4)
 FLOOR_EVERY_S = 10
 MOST_FLOOR_LOOKS = AMBIENT_MEMORY_S / FLOOR_EVERY_S
 
+# These are [view, 1, filter]. A look is one filter's length of new samples.
+FILTERS_HZ = np.reshape(RATES_HZ, (-1, 1, 1)) * TURNS
+_LOOKS_A_WINDOW = np.minimum(STEP_S * np.reshape(RATES_HZ, (-1, 1, 1)) / LENGTHS, 1)
+_MOST_LOOKS = np.maximum(_LOOKS_A_WINDOW * AMBIENT_MEMORY_S / STEP_S, LEAST_MEMORY_LOOKS)
+_WANDER = np.maximum(WANDER_HZ / FILTERS_HZ, 1)
+# A real grid's ambient falls so steeply past its main modes that they tower over the floor.
+_USUAL_POWERS = (DEFAULT_AMBIENT_MHZ * np.minimum(WANDER_HZ / FILTERS_HZ, 1)) ** 2
+
+
+class _StoredLevels(msgspec.Struct):
+    format: int
+    channels: tuple[str, ...]
+    tables: tuple[bytes, bytes]  # for each view, [channel, part, filter]
+
 
 class AmbientLevel:
-    """For one view. A look is one filter's length of new samples."""
+    """Its arrays are [view, channel, filter]."""
 
-    def __init__(self, rate_hz: float) -> None:
-        self.table = np.zeros((0, 4, len(TURNS)))
-        self._looks_a_window = np.minimum(STEP_S * rate_hz / LENGTHS, 1)
-        memory = self._looks_a_window * AMBIENT_MEMORY_S / STEP_S
-        self._most_looks = np.maximum(memory, LEAST_MEMORY_LOOKS)
-        self.noise_powers = np.zeros(len(TURNS))  # of the frequency's sensors
-        slowness = WANDER_HZ / (TURNS * rate_hz)
-        self._wander = np.maximum(slowness, 1)
-        # A real grid's ambient falls so steeply past its main modes that they tower over the floor.
-        self._usual_powers = (DEFAULT_AMBIENT_MHZ * np.minimum(slowness, 1)) ** 2
+    def __init__(self, stored: bytes) -> None:
+        self.names, self._table = _restored(stored)  # the table has four such parts
+        self._noise_powers = np.zeros(FILTERS_HZ.shape)  # of the frequency's sensors
+        self._bound()
+
+    def powers(self) -> Floats:
+        mean, looks = self._table[MEAN], self._table[MEAN_LOOKS]
+        learnt = (mean * looks + self._default * DEFAULT_LOOKS) / (looks + DEFAULT_LOOKS)
+        return np.asarray(np.maximum(np.minimum(learnt, self._most), self._least))
 
     @property
     def lacks_floor(self) -> Flags:
-        return np.asarray(self.table[:, FLOOR_LOOKS, -1] == 0)
-
-    def amplitudes(self, quantities: Ints) -> Floats:
-        """[channel, filter], in each channel's unit."""
-        mean, looks, log_floor, floor_looks = self.table.transpose(1, 0, 2)
-        floor = np.exp(log_floor)
-        cap = floor * (MOST_AMBIENT_OVER_FLOOR * (1 + 1 / np.maximum(floor_looks, 1))) ** 2
-        cap[0] = np.maximum(cap[0], self._usual_powers)
-        default = cap.copy()
-        default[0] = np.minimum(cap[0], np.maximum(DEFAULT_AMBIENT_MHZ**2, 2 * self.noise_powers))
-        powers = np.minimum((mean * looks + default * DEFAULT_LOOKS) / (looks + DEFAULT_LOOKS), cap)
-        powers = np.maximum(powers, floor * (floor_looks / MOST_FLOOR_LOOKS) ** 2)
-        least = np.where(quantities == MHZ, LEAST_AMBIENT_MHZ, LEAST_AMBIENT_MW)
-        return np.asarray(np.maximum(np.sqrt(powers), least[:, None] * self._wander))
+        return np.asarray(self._table[FLOOR_LOOKS, ..., -1] == 0)
 
     def learn_mean(self, powers: Floats, usable: Flags) -> None:
-        mean, looks = self.table[:, MEAN], self.table[:, MEAN_LOOKS]
-        new = usable * self._looks_a_window
-        looks[:] = np.minimum(looks + new, self._most_looks)
+        mean, looks = self._table[MEAN], self._table[MEAN_LOOKS]
+        new = usable * _LOOKS_A_WINDOW
+        np.minimum(looks + new, _MOST_LOOKS, out=looks)
         mean += (powers - mean) * new / (looks + 1e-12)
 
-    def learn_floor(self, floors: Floats, seen: Flags, calm: bool) -> None:
+    def learn_floor(
+        self, view: int, floors: Floats, noise: Floats, seen: Flags, calm: bool
+    ) -> None:
         """A disturbance has a floor of its own, so in one the floor rises only slowly."""
-        log_floor, looks = self.table[:, LOG_FLOOR], self.table[:, FLOOR_LOOKS]
+        log_floor, looks = self._table[LOG_FLOOR, view], self._table[FLOOR_LOOKS, view]
         rises = np.log(floors + 1e-12) - log_floor
         if not calm:
             rises = np.where(looks > 0, np.minimum(rises, 1), rises)
         looks[seen] = np.minimum(looks[seen] + 1, MOST_FLOOR_LOOKS)
         log_floor[seen] += rises[seen] / looks[seen]
+        self._noise_powers[view] = noise
+        self._bound()
 
-    def keep(self, places: list[int | None]) -> None:
-        blank = np.zeros(self.table.shape[1:])
-        self.table = np.array([blank if place is None else self.table[place] for place in places])
+    def follow(self, names: tuple[str, ...]) -> list[int | None]:
+        """Takes on these channels, and returns each one's old place if it had one."""
+        old = {name: place for place, name in enumerate(self.names)}
+        padded = np.pad(self._table, ((0, 0), (0, 0), (0, 1), (0, 0)))
+        self.names, self._table = names, padded[:, :, [old.get(name, -1) for name in names]].copy()
+        self._bound()
+        return [old.get(name) for name in names]
+
+    def stored(self) -> bytes:
+        fast, slow = (view.astype("<f4").tobytes() for view in self._table.transpose(1, 2, 0, 3))
+        return msgspec.msgpack.encode(_StoredLevels(LEVELS_FORMAT, self.names, (fast, slow)))
+
+    def _bound(self) -> None:
+        floor, looks = np.exp(self._table[LOG_FLOOR]), self._table[FLOOR_LOOKS]
+        most = floor * (MOST_AMBIENT_OVER_FLOOR * (1 + 1 / np.maximum(looks, 1))) ** 2
+        most[:, :1] = np.maximum(most[:, :1], _USUAL_POWERS)
+        self._most, self._default = most, most.copy()
+        at_first = np.maximum(DEFAULT_AMBIENT_MHZ**2, 2 * self._noise_powers)
+        self._default[:, :1] = np.minimum(most[:, :1], at_first)
+        least = np.full((len(self.names), 1), LEAST_AMBIENT_MW)
+        least[0] = LEAST_AMBIENT_MHZ
+        self._least = np.maximum(floor * (looks / MOST_FLOOR_LOOKS) ** 2, (least * _WANDER) ** 2)
+
+
+def _restored(content: bytes) -> tuple[tuple[str, ...], Floats]:
+    """Levels that cannot be read are learnt again."""
+    try:
+        stored = msgspec.msgpack.decode(content, type=_StoredLevels)
+        shape = len(stored.channels), 4, len(TURNS)
+        table = np.array([np.frombuffer(view, "<f4").reshape(shape) for view in stored.tables])
+        if stored.format == LEVELS_FORMAT and stored.channels and np.isfinite(table).all():
+            return stored.channels, table.transpose(2, 0, 1, 3).astype(np.float64, order="C")
+    except (msgspec.DecodeError, ValueError):
+        pass
+    return ("frequency",), np.zeros((4, len(RATES_HZ), 1, len(TURNS)))

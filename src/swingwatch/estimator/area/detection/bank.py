@@ -1,9 +1,12 @@
 """A bank of filters: the amplitude of the last three cycles, at five frequencies an octave."""
 
-import numpy as np
+from functools import lru_cache
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, hann
-from swingwatch.estimator.area.detection.signals import View
+import numpy as np
+from scipy import fft
+
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Ints, hann
+from swingwatch.estimator.area.detection.signals import Singles
 from swingwatch.estimator.tuning.detection import FLOOR_BINS, FLOOR_QUANTILE
 
 CYCLES = 3
@@ -11,6 +14,7 @@ REACH = WINDOW_S * RATE_HZ
 TURNS = np.geomspace(CYCLES / REACH, 5 / RATE_HZ, 26)  # cycles a sample
 LENGTHS = np.rint(CYCLES / TURNS).astype(np.int64)
 NOISE_FILTER = -4  # 3.3 Hz: above the modes, and below half of any stream's rate
+MEAN_OVER_QUANTILE = -1 / np.log(1 - FLOOR_QUANTILE)  # of the power of noise
 
 
 def gain(turns: Floats | float) -> Floats:
@@ -30,60 +34,83 @@ def _filters() -> Floats:
     return filters
 
 
-FILTERS = _filters()
-_TAPER = hann(REACH)
-# The power that each filter would read from sensor noise, for each unit of it in one bin.
-_ON_SAMPLES = np.diff(FILTERS, axis=0, append=0)
-WHITE_POWERS = (_ON_SAMPLES**2).sum((0, 1))
+FILTERS = _filters().astype(np.float32)
+# The power that each filter reads from white noise of unit variance.
+WHITE_POWERS = (np.diff(FILTERS, axis=0, append=0) ** 2).sum((0, 1))
+_SHARES = ((np.arange(REACH, 0, -1)[:, None] <= LENGTHS) / LENGTHS).astype(np.float32)
 
 
-def powers(view: View) -> Floats:
-    """[row, filter]: the square of the amplitude."""
-    parts = (view.changes[:, -REACH:] @ FILTERS.reshape(REACH, -1)) ** 2
-    return np.asarray(parts[:, : len(TURNS)] + parts[:, len(TURNS) :])
+def powers(changes: Singles) -> Singles:
+    """[..., filter]: the square of the amplitude."""
+    parts = (changes[..., -REACH:] @ FILTERS.reshape(REACH, -1)) ** 2
+    return parts[..., : len(TURNS)] + parts[..., len(TURNS) :]
 
 
-def coverage(view: View) -> Floats:
-    """[channel, filter]: the share of its samples that are known."""
-    if view.known[:, -REACH:].all():
-        return np.ones((len(view.known), len(TURNS)))
-    return np.asarray(view.known[:, : -REACH - 1 : -1].cumsum(1)[:, LENGTHS - 1] / LENGTHS)
+def coverage(known: Flags) -> Singles:
+    """[..., filter]: the share of its samples that are known."""
+    if known.all():
+        return np.ones((*known.shape[:-1], len(TURNS)), np.float32)
+    return known[..., -REACH:].astype(np.float32) @ _SHARES
 
 
-def floor_powers(view: View) -> Floats:
+def spectra(changes: Singles, length: int) -> Singles:
+    """[row, bin]: the square of the amplitude over the last `length` samples.
+
+    Bin b is at (b + 1) / length cycles a sample.
+    """
+    taper, scale = _spectrum_weights(length)
+    recent = changes[:, -length:]
+    bins = fft.rfft((recent - (recent @ taper)[:, None]) * taper)[:, 1 : length // 4]
+    return np.asarray((bins.real**2 + bins.imag**2) * scale)
+
+
+@lru_cache(maxsize=4)
+def _spectrum_weights(length: int) -> tuple[Singles, Singles]:
+    taper, turns = hann(length), np.arange(1, length // 4) / length
+    return (taper / taper.sum()).astype(np.float32), ((2 / gain(turns)) ** 2).astype(np.float32)
+
+
+def floor_powers(changes: Singles, known: Flags, sensors: Ints, first_terminal: int) -> Floats:
     """[channel, filter]: what each would read if the spectrum had no peaks.
 
     Each octave of a grid's ambient holds about the same power, so bins are compared on that basis.
+    Frequency goes by the mean of these `sensors`, or by the noisiest where that is more.
     """
-    known = view.known[:, -REACH:]
+    rows = np.r_[sensors, first_terminal : len(changes)]
+    known = known[rows, -REACH:]
     length = REACH - int(known.any(0).argmax())
-    taper = _TAPER if length == REACH else hann(length)
-    changes = view.changes[:, -length:]
-    changes = (changes - (changes @ taper / taper.sum())[:, None]) * taper
-    turns = np.arange(1, length // 4) / length
-    density = abs(np.fft.rfft(changes)[:, 1 : length // 4] / gain(turns)) ** 2 * turns
-    density = np.concatenate([density[: view.sensors].mean(0)[None], density[view.sensors :]])
-    density /= (known[:, -length:] @ taper**2 + 1e-9)[:, None]
-    floors = np.empty((len(density), len(TURNS)))
-    for place, at in enumerate(TURNS * length):
-        low, high = max(int(min(at / 2, at - FLOOR_BINS)), 0), int(max(1.5 * at, at + FLOOR_BINS))
-        near = density[:, low:high]
-        rank = int(FLOOR_QUANTILE * near.shape[1])
-        floors[:, place] = np.partition(near, rank)[:, rank]
-    return np.asarray(floors * WHITE_POWERS / TURNS / -np.log(1 - FLOOR_QUANTILE))
+    squares = _spectrum_weights(length)[0] ** 2
+    density = spectra(changes[rows], length) / (4 * known[:, -length:] @ squares + 1e-12)[:, None]
+    own, terminals = density[: len(sensors)], density[len(sensors) :]
+    noisiest = np.log(own[:, own.shape[1] // 4 : own.shape[1] * 2 // 3] + 1e-12).sum(1).argmax()
+    density = np.vstack([own[noisiest], own.mean(0), terminals])
+    density *= np.arange(1, length // 4) / length
+    near, ranks = _neighbourhoods(length)
+    ordered = np.sort(np.c_[density, np.full(len(density), np.inf, np.float32)][:, near])
+    floors = ordered[:, np.arange(len(TURNS)), ranks] * (WHITE_POWERS / TURNS * MEAN_OVER_QUANTILE)
+    floors[1] = floors[:2].max(0)
+    return np.asarray(floors[1:])
 
 
-def noise_powers(view: View) -> Floats:
-    """[filter]: what each would read from the sensors' noise alone, even in a disturbance.
+@lru_cache(maxsize=4)
+def _neighbourhoods(length: int) -> tuple[Ints, Ints]:
+    """The bins around each filter, padded with -1, and the floor's rank among them."""
+    at, count = TURNS * length, length // 4 - 1
+    low = np.minimum(at / 2, at - FLOOR_BINS).clip(0).astype(np.int64)
+    high = np.maximum(1.5 * at, at + FLOOR_BINS).clip(max=count).astype(np.int64)
+    near = low[:, None] + np.arange((high - low).max())
+    return np.where(near < high[:, None], near, -1), (FLOOR_QUANTILE * (high - low)).astype(int)
+
+
+def noise_powers(changes: Singles) -> Floats:
+    """[filter]: what each would read from these sensors' noise alone, even in a disturbance.
 
     It is measured by a short filter, in the calmer of the stretches that it fits into the window.
     """
     length = LENGTHS[NOISE_FILTER]
     count = REACH // length
-    changes = view.changes[: view.sensors, -count * length :].reshape(view.sensors, count, length)
-    whole = view.known[0, -count * length :].reshape(count, length).all(1)
-    readings = ((changes @ FILTERS[-length:, :, NOISE_FILTER]) ** 2).sum(2).mean(0)[whole]
-    usual = np.sort(readings)[int(FLOOR_QUANTILE * len(readings))] if len(readings) else 0.0
-    return np.asarray(
-        usual / -np.log(1 - FLOOR_QUANTILE) * WHITE_POWERS / WHITE_POWERS[NOISE_FILTER]
-    )
+    stretches = changes[:, -count * length :].reshape(len(changes), count, length)
+    readings = ((stretches @ FILTERS[-length:, :, NOISE_FILTER]) ** 2).sum(2).mean(0)
+    readings = np.sort(readings[readings > 0])  # nothing changes before a recording begins
+    usual = readings[int(FLOOR_QUANTILE * len(readings))] if len(readings) else 0.0
+    return np.asarray(usual * MEAN_OVER_QUANTILE * WHITE_POWERS / WHITE_POWERS[NOISE_FILTER])

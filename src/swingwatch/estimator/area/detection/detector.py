@@ -3,31 +3,44 @@
 A bank of filters says where to look, spectra place each swing, and its envelope gives the trend.
 """
 
-from collections.abc import Callable, Iterator
+import math
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Terminals
-from swingwatch.estimator.area.conditioning import Conditioned
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, Terminals
 from swingwatch.estimator.area.detection.ambient_level import FLOOR_EVERY_S, AmbientLevel
 from swingwatch.estimator.area.detection.bank import TURNS
-from swingwatch.estimator.area.detection.envelope import EnvelopeTrend, SwingEnvelope, is_alone
-from swingwatch.estimator.area.detection.peaks import SpectralPeak
-from swingwatch.estimator.area.detection.reading import BankReading
-from swingwatch.estimator.area.detection.signals import SAMPLES, SLOWER, SlowHistory, fast_view
-from swingwatch.estimator.model import SWING_BAND_HZ
+from swingwatch.estimator.area.detection.envelope import (
+    EnvelopeTrend,
+    SwingEnvelope,
+    amplitudes,
+    is_alone,
+)
+from swingwatch.estimator.area.detection.peaks import SpectralPeak, find_peaks
+from swingwatch.estimator.area.detection.reading import BANDS_HZ, BankReading, Lead
+from swingwatch.estimator.area.detection.signals import (
+    FAST,
+    RATES_HZ,
+    SAMPLES,
+    SLOW,
+    SLOWER,
+    SlowHistory,
+    channel_names,
+)
+from swingwatch.estimator.area.mending import Mended
+from swingwatch.estimator.model import MAX_SWINGS
 from swingwatch.estimator.tuning.detection import (
     BLENDED_S,
     LEAST_TREND_CYCLES,
     SAME_SWING_HZ,
     STIRRED_OVER_AMBIENT,
+    SWING_OVER_AMBIENT,
 )
 
-LEVELS_FORMAT = 1
-HANDOVER_HZ = TURNS[0] * RATE_HZ  # slower swings are sought in the slow view
-SLOW_TOP_HZ = 0.4  # its filter passes up to here
+SLOW_TOP_HZ = 0.4  # the slow view's filter passes up to here
 HISTORY_S = SAMPLES * SLOWER // RATE_HZ
 
 
@@ -40,131 +53,143 @@ class SeenSwing:
     mvar: float
     over_ambient: float
     trend: EnvelopeTrend
-    channel: int  # where it is clearest
+    row: int  # the signal that it was found in
 
 
-class _StoredLevels(msgspec.Struct):
-    format: int
-    channels: tuple[str, ...]
-    tables: tuple[bytes, bytes]
+class Sighting(NamedTuple):
+    swings: list[SeenSwing]
+    stirred: bool  # something was above ambient in the window's later half
+    unwatched: int  # sensors
 
 
 class Detector:
     def __init__(self, stored_levels: bytes = b"") -> None:
-        self._names: tuple[str, ...] = ()
-        self._levels = AmbientLevel(RATE_HZ), AmbientLevel(RATE_HZ / SLOWER)
-        self._restore(stored_levels)
-        self._slow = SlowHistory(len(self._names))
+        self._level = AmbientLevel(stored_levels)
+        self._slow = SlowHistory(len(self._level.names))
         self._end: int | None = None
         self._stirred_end = self._disturbed_end = -HISTORY_S
-        self._followed: list[tuple[str, float]] = []  # the last window's swings: channel and Hz
-        self._untaught: list[BankReading] = []
+        self._followed: list[SeenSwing] = []  # the last window's
+        self._untaught: BankReading | None = None
 
     def look(
         self,
         end: int,
-        conditioned: Conditioned,
+        mended: Mended,
         terminals: Terminals | None,
         is_disturbed: Callable[[], bool],
-    ) -> tuple[list[SeenSwing], bool]:
-        """The swings, and whether anything was above ambient in the window's later half.
-
-        Only a new window teaches. An old one is a revision, unless the clock was put right.
-        """
+    ) -> Sighting:
+        """Only a new window teaches. An old one is a revision, unless the clock was put right."""
         self.learn()
         is_new = self._end is None or not 0 <= self._end - end < HISTORY_S
-        channels, view = fast_view(conditioned, terminals)
-        self._follow(channels.names)
-        slow_view = self._slow.view(view, end, is_new)
-        fast = BankReading(view, self._levels[0], channels, (HANDOVER_HZ, SWING_BAND_HZ[1]))
-        slow = BankReading(slow_view, self._levels[1], channels, (SWING_BAND_HZ[0], HANDOVER_HZ))
-        if is_new and fast.is_stirred and is_disturbed():
+        if (names := channel_names(terminals)) != self._level.names:
+            self._slow.keep(self._level.follow(names))
+        signals = self._slow.signals(end, mended, terminals, is_new)
+        reading = BankReading(signals, self._level)
+        if is_new and reading.is_stirred[FAST] and is_disturbed():
             self._disturbed_end = end
-        calm_s = abs(end - self._disturbed_end)
-        found: list[SeenSwing] = []
-        for reading in fast, slow:
-            for row in reading.rows_to_search(self._followed):
-                found += list(self._seen_swings(reading, row, slow, found, calm_s))
-        stirred = fast.is_stirred or slow.is_stirred
+        stirred = any(reading.is_stirred)
+        found = _Search(reading, self._followed, abs(end - self._disturbed_end)).swings()
         if is_new:
             self._end, self._stirred_end = end, end if stirred else self._stirred_end
-            self._followed = [(channels.names[s.channel], s.hz) for s in found]
-            self._untaught = [fast, slow]
-        return found, stirred or 0 <= end - self._stirred_end < WINDOW_S / 2
+            self._followed, self._untaught = found, reading
+        stirred = stirred or 0 <= end - self._stirred_end < WINDOW_S / 2
+        return Sighting(found, stirred, signals.unwatched)
 
     def learn(self) -> None:
         """From the last look. The next one needs it, and an area has time for it before then."""
-        floor_is_due = (self._end or 0) % FLOOR_EVERY_S == 0
-        while self._untaught:
-            self._untaught.pop().teach([hz for _, hz in self._followed], floor_is_due)
-
-    def _seen_swings(
-        self, reading: BankReading, row: int, slow: BankReading, known: list[SeenSwing], calm_s: int
-    ) -> Iterator[SeenSwing]:
-        """`calm_s` is the time since the last disturbance was in progress."""
-        rate_hz, channel = reading.view.rate_hz, reading.view.channel_of(row)
-        for peak in reading.peaks(row):
-            hz, width_hz = peak.turns * rate_hz, peak.width * rate_hz
-            apart_hz = min(SAME_SWING_HZ, hz / 4)
-            if any(abs(hz - s.hz) < max(apart_hz, min(width_hz, s.width_hz)) for s in known):
-                continue
-            ambient, envelope = reading.ambient_at(row, hz), reading.envelope(row, hz)
-            if peak.is_old and envelope.is_over(STIRRED_OVER_AMBIENT * ambient):
-                continue
-            sizes = reading.amplitudes(peak)
-            # One that was there a window ago may be passing the null of a beat.
-            if not any(abs(hz - other) < 2 * apart_hz for _, other in self._followed):
-                has_ended = sizes[row] < STIRRED_OVER_AMBIENT * ambient / 2
-                if has_ended or (not calm_s and _may_be_a_blend(reading, row, peak, ambient)):
-                    continue
-            if reading is slow:
-                # Each disturbance dips the frequency, and a train of dips looks like a swing.
-                trend = envelope.trend(ambient, least_cycles=0, most_s=calm_s)
-            else:
-                trend = _fast_trend(envelope, slow, channel, hz, ambient)
-            mhz, mw, mvar = reading.loudest(sizes)
-            yield SeenSwing(hz, width_hz, mhz, mw, mvar, sizes[row] / ambient, trend, channel)
+        if reading := self._untaught:
+            self._untaught, floor_is_due = None, (self._end or 0) % FLOOR_EVERY_S == 0
+            reading.teach([swing.hz for swing in self._followed], floor_is_due)
 
     def stored_levels(self) -> bytes:
         self.learn()
-        fast, slow = (level.table.astype("<f4").tobytes() for level in self._levels)
-        return msgspec.msgpack.encode(_StoredLevels(LEVELS_FORMAT, self._names, (fast, slow)))
-
-    def _restore(self, content: bytes) -> None:
-        """Levels that cannot be read are learnt again."""
-        try:
-            stored = msgspec.msgpack.decode(content, type=_StoredLevels)
-            shape = (len(stored.channels), *self._levels[0].table.shape[1:])
-            tables = [np.frombuffer(table, "<f4").reshape(shape) for table in stored.tables]
-        except (msgspec.DecodeError, ValueError):
-            return
-        if stored.format == LEVELS_FORMAT and np.isfinite(tables).all():
-            self._names = stored.channels
-            for level, table in zip(self._levels, tables, strict=True):
-                level.table = table.astype(np.float64)
-
-    def _follow(self, names: tuple[str, ...]) -> None:
-        if names != self._names:
-            places = [self._names.index(name) if name in self._names else None for name in names]
-            for level in self._levels:
-                level.keep(places)
-            self._slow.keep(places)
-            self._names = names
+        return self._level.stored()
 
 
-def _may_be_a_blend(reading: BankReading, row: int, peak: SpectralPeak, ambient: float) -> bool:
+class _Search:
+    """Follows up the bank's leads. `calm_s` is the time since a disturbance was in progress."""
+
+    def __init__(self, reading: BankReading, followed: list[SeenSwing], calm_s: int) -> None:
+        self._reading, self._signals = reading, reading.signals
+        self._followed, self._calm_s = followed, calm_s
+        self._found: list[SeenSwing] = []
+
+    def swings(self) -> list[SeenSwing]:
+        for view in FAST, SLOW:
+            searched: set[int] = set()
+            for row, hz, reach_hz in self._reading.leads(view) + self._leads_from_before(view):
+                is_told = any(abs(hz - swing.hz) < reach_hz for swing in self._found)
+                if not (is_told or row in searched) and len(searched) < MAX_SWINGS:
+                    searched.add(row)
+                    self._search(view, row)
+        return self._found
+
+    def _leads_from_before(self, view: int) -> list[Lead]:
+        """A swing that was there a window ago may be passing the null of a beat."""
+        return [
+            Lead(swing.row, swing.hz, _apart_hz(swing.hz))
+            for swing in self._followed
+            if BANDS_HZ[view, 0] <= swing.hz <= BANDS_HZ[view, 1]
+            and swing.row < self._signals.changes.shape[1]
+        ]
+
+    def _search(self, view: int, row: int) -> None:
+        rate_hz, changes = RATES_HZ[view], self._signals.changes[view, row].astype(np.float64)
+        known, levels = self._signals.known[view, row], self._reading.ambient(view, row)
+        for peak in find_peaks(changes, known, levels, BANDS_HZ[view] / rate_hz):
+            hz, width_hz = peak.turns * rate_hz, peak.width * rate_hz
+            apart_hz = _apart_hz(hz)
+            if any(abs(hz - s.hz) < max(apart_hz, min(width_hz, s.width_hz)) for s in self._found):
+                continue
+            ambient = float(np.interp(peak.turns, TURNS, levels))
+            # A swing younger than three cycles is measured over its own life.
+            most = min(round(1.5 / peak.width), SAMPLES - int(known.argmax()))
+            sizes = amplitudes(self._signals.changes[view], peak.turns, rate_hz, most)
+            if not any(abs(hz - other.hz) < 2 * apart_hz for other in self._followed):
+                has_ended = sizes[row] < STIRRED_OVER_AMBIENT * ambient / 2
+                is_blend = not self._calm_s and _may_be_a_blend(changes, rate_hz, peak, ambient)
+                if has_ended or is_blend:
+                    continue
+            envelope = self._envelope(view, row, hz)
+            if peak.is_old and envelope.is_over(STIRRED_OVER_AMBIENT * ambient):
+                continue
+            trend = self._trend(view, row, hz, envelope, ambient)
+            over_ambient = float(sizes[row]) / self._reading.usual_at(view, row, hz)
+            mhz, mw, mvar = self._loudest(sizes, row, self._reading.noise_at(view, hz))
+            self._found.append(SeenSwing(hz, width_hz, mhz, mw, mvar, over_ambient, trend, row))
+
+    def _envelope(self, view: int, row: int, hz: float) -> SwingEnvelope:
+        changes, known = self._signals.changes[view, row], self._signals.known[view, row]
+        return SwingEnvelope(changes.astype(np.float64), known, hz / RATES_HZ[view], RATES_HZ[view])
+
+    def _trend(
+        self, view: int, row: int, hz: float, envelope: SwingEnvelope, ambient: float
+    ) -> EnvelopeTrend:
+        if view == SLOW:
+            # Each disturbance dips the frequency, and a train of dips looks like a swing.
+            return envelope.trend(ambient, least_cycles=0, most_s=self._calm_s)
+        # One that fills the fast view, or has too few cycles there, is followed into the slow one.
+        trend = envelope.trend(ambient, LEAST_TREND_CYCLES)
+        if hz > SLOW_TOP_HZ or 0 < trend.span_s < WINDOW_S - 1 / hz:
+            return trend
+        longer = self._envelope(SLOW, row, hz).trend(ambient, LEAST_TREND_CYCLES)
+        return max(trend, longer, key=lambda found: found.span_s)
+
+    def _loudest(self, sizes: Floats, row: int, noise_mhz: Floats) -> tuple[float, float, float]:
+        """In mHz, MW and Mvar, from each row's size. NaN for what is not metered."""
+        mhz, power = sizes[: len(noise_mhz)], sizes[len(noise_mhz) :]
+        clear = mhz >= SWING_OVER_AMBIENT * noise_mhz
+        clear[row : row + 1] = True
+        mw, mvar = power.reshape(2, -1).max(1).tolist() if len(power) else (math.nan, math.nan)
+        return float((mhz * clear).max()), mw, mvar
+
+
+def _apart_hz(hz: float) -> float:
+    return min(SAME_SWING_HZ, hz / 4)
+
+
+def _may_be_a_blend(changes: Floats, rate_hz: float, peak: SpectralPeak, ambient: float) -> bool:
     """In their first seconds, the modes of a ringdown make a peak where none of them is."""
-    if 1 / peak.width > 2 / peak.turns + BLENDED_S * reading.view.rate_hz:
+    if 1 / peak.width > 2 / peak.turns + BLENDED_S * rate_hz:
         return False
-    return not (peak.is_clearest and is_alone(reading.view.changes[row], peak.turns, ambient))
-
-
-def _fast_trend(
-    envelope: SwingEnvelope, slow: BankReading, channel: int, hz: float, ambient: float
-) -> EnvelopeTrend:
-    """One that fills the fast view, or has too few cycles there, is followed into the slow one."""
-    trend = envelope.trend(ambient, LEAST_TREND_CYCLES)
-    if hz > SLOW_TOP_HZ or 0 < trend.span_s < WINDOW_S - 1 / hz:
-        return trend
-    longer = slow.envelope(channel, hz).trend(ambient, LEAST_TREND_CYCLES)
-    return max(trend, longer, key=lambda found: found.span_s)
+    return not (peak.is_clearest and is_alone(changes, peak.turns, ambient))

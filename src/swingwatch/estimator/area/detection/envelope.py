@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Complexes, Floats, hann
+from swingwatch.arrays import Complexes, Flags, Floats, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, gain
+from swingwatch.estimator.area.detection.signals import Singles
 from swingwatch.estimator.tuning.detection import (
     ENVELOPE_AMBIENTS,
     ENVELOPE_SHARE,
@@ -33,13 +34,14 @@ class EnvelopeTrend(NamedTuple):
 UNKNOWN = EnvelopeTrend(math.nan, math.inf, 0.0)
 
 
-def amplitudes(changes: Floats, turns: float, rate_hz: float, most: int) -> Floats:
+def amplitudes(changes: Singles, turns: float, rate_hz: float, most: int) -> Floats:
     """Each row's, over the last three cycles or 4 s, but `most` samples at most."""
     length = min(round(max(CYCLES / turns, LEAST_AMPLITUDE_S * rate_hz)), most)
     taper = np.sin(np.pi / length * (np.arange(length) + 0.5)) ** 2
     wave = np.exp(2j * np.pi * turns * np.arange(length))
     weights = taper * (wave - taper @ wave / (length / 2)) * (4 / length / gain(turns))
-    return np.asarray(np.hypot(*(changes[:, -length:] @ weights.view(np.float64).reshape(-1, 2)).T))
+    parts = changes[:, -length:] @ weights.astype(np.complex64).view(np.float32).reshape(-1, 2)
+    return np.asarray(np.hypot(*parts.T))
 
 
 def is_alone(changes: Floats, turns: float, ambient: float) -> bool:
@@ -61,7 +63,7 @@ def is_alone(changes: Floats, turns: float, ambient: float) -> bool:
 class SwingEnvelope:
     """A swing's phasor in frames of whole cycles that overlap by half, newest first."""
 
-    def __init__(self, changes: Floats, known: Floats, turns: float, rate_hz: float) -> None:
+    def __init__(self, changes: Floats, known: Flags, turns: float, rate_hz: float) -> None:
         # Frames have sharp edges, which would let in noise and hum from far above the swing.
         taps = hann(round(0.25 / turns))
         changes = np.convolve(changes, taps / taps.sum())[: len(changes)]

@@ -8,10 +8,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Floats, hann
+from swingwatch.arrays import Flags, Floats, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, TURNS, gain
 from swingwatch.estimator.area.detection.signals import SAMPLES
 from swingwatch.estimator.tuning.detection import (
+    GAP_LEAKAGE,
     LEAKAGE_SHARE,
     LEAST_HALF_CYCLES,
     PEAK_VALLEY_SHARE,
@@ -43,13 +44,11 @@ def _tapers(spans: np.ndarray) -> Floats:
 _TAPERS = _tapers(SPANS)
 
 
-def find_peaks(
-    changes: Floats, known: int, ambient: Floats, band: tuple[float, float]
-) -> list[SpectralPeak]:
-    """`known` is how far back the samples reach, and `ambient` an amplitude for each filter."""
+def find_peaks(changes: Floats, known: Flags, ambient: Floats, band: Floats) -> list[SpectralPeak]:
+    """`ambient` is an amplitude for each filter, and `band` is in cycles a sample."""
     spans, tapers = SPANS, _TAPERS
-    if known < SAMPLES:
-        spans = np.r_[known, SPANS[0.85 * known > SPANS]]
+    if (reach := SAMPLES - int(known.argmax())) < SAMPLES:
+        spans = np.r_[reach, SPANS[0.85 * reach > SPANS]]
         tapers = _tapers(spans)
     centred = changes - (tapers @ changes)[:, None]
     sizes: Floats = 2 * np.abs(np.fft.rfft(tapers * centred, PADDED)[:, : len(BINS)])
@@ -57,6 +56,10 @@ def find_peaks(
     tops = (sizes[:, 1:-1] > sizes[:, :-2]) & (sizes[:, 1:-1] >= sizes[:, 2:])
     tops &= ratios[:, 1:-1] > SWING_OVER_AMBIENT
     tops &= (band[0] <= BINS[1:-1]) & (band[1] >= BINS[1:-1])
+    if not known.all():  # gaps spread some of the loudest swing to other frequencies
+        swings = sizes[:, 1:-1] / _GAINS[1:-1] * tops
+        leaked = np.minimum(GAP_LEAKAGE * (tapers @ ~known), 1) * swings.max(1)
+        tops &= swings >= leaked[:, None]
     peaks: list[SpectralPeak] = []
     for place, at in _loudest_first(sizes[:, 1:-1], tops):
         span, size = int(spans[place]), sizes[place]

@@ -1,94 +1,134 @@
-"""The bank's reading of one view in one window, against the ambient level."""
+"""The bank's reading of one window against the ambient level, and where it says to search."""
+
+from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats
+from swingwatch.arrays import RATE_HZ, Flags, Floats
 from swingwatch.estimator.area.detection import bank
-from swingwatch.estimator.area.detection.ambient_level import AmbientLevel
-from swingwatch.estimator.area.detection.envelope import SwingEnvelope, amplitudes
-from swingwatch.estimator.area.detection.peaks import SpectralPeak, find_peaks
-from swingwatch.estimator.area.detection.signals import MHZ, MVAR, MW, SAMPLES, Channels, View
+from swingwatch.estimator.area.detection.ambient_level import FILTERS_HZ, AmbientLevel
+from swingwatch.estimator.area.detection.signals import (
+    FAST,
+    RATES_HZ,
+    SLOW,
+    SLOWER,
+    Signals,
+    Singles,
+)
+from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.estimator.tuning.detection import (
     BAND_MARGIN,
     FULL_COVERAGE,
     LEAST_COVERAGE,
+    PEAK_VALLEY_SHARE,
     STIRRED_OVER_AMBIENT,
 )
 
-MAX_SEARCHED_ROWS = 3
+HANDOVER_HZ = bank.TURNS[0] * RATE_HZ  # slower swings are sought in the slow view
+BANDS_HZ = np.array([[HANDOVER_HZ, SWING_BAND_HZ[1]], [SWING_BAND_HZ[0], HANDOVER_HZ]])
+BANDS_HZ *= [1 / BAND_MARGIN, BAND_MARGIN]
+_IN_BAND = (BANDS_HZ[:, None, :1] < FILTERS_HZ) & (BANDS_HZ[:, None, 1:] > FILTERS_HZ)
+_NOISE_POWERS = np.array([bank.WHITE_POWERS, bank.WHITE_POWERS / SLOWER])[:, None]
+_OCTAVE = int(np.searchsorted(bank.TURNS, 2 * bank.TURNS[0]))  # filters
+_BIN_TURNS = np.arange(1, bank.REACH // 4) / bank.REACH
+_NEAREST_FILTERS = abs(np.log(_BIN_TURNS[:, None] / bank.TURNS)).argmin(1)
+
+
+class Lead(NamedTuple):
+    """A row that may hold a swing within `reach_hz` of this frequency."""
+
+    row: int
+    hz: float
+    reach_hz: float
 
 
 class BankReading:
-    def __init__(
-        self, view: View, level: AmbientLevel, channels: Channels, band_hz: tuple[float, float]
-    ) -> None:
-        self.view, self._channels, self._level = view, channels, level
-        self._band_hz = band_hz[0] / BAND_MARGIN, band_hz[1] * BAND_MARGIN
-        self._hz = bank.TURNS * view.rate_hz
-        self._coverage = bank.coverage(view)
-        self._seen = self._coverage[:, -1] > LEAST_COVERAGE
-        if (new := self._seen & level.lacks_floor).any():
-            self._learn_floor(new, calm=False)
-        self._ambient = level.amplitudes(channels.quantities)
-        self._row_powers = bank.powers(view)
-        self._powers = view.by_channel(self._row_powers)
-        self._ratios = np.sqrt(self._powers) / self._ambient * (self._coverage > LEAST_COVERAGE)
-        in_band = (self._hz > self._band_hz[0]) & (self._hz < self._band_hz[1])
-        self._stirred = (self._ratios > STIRRED_OVER_AMBIENT) & in_band
-        self.is_stirred = bool(self._stirred.any())
+    """Its arrays are [view, row or channel, filter], and hold squares of amplitudes."""
 
-    def rows_to_search(self, followed: list[tuple[str, float]]) -> list[int]:
-        """The clearest row at each filter that is stirred, or had a swing in the last window."""
-        ratios, names = self._ratios * self._stirred, self._channels.names
-        for name, hz in followed:
-            if name in names and self._band_hz[0] <= hz <= self._band_hz[1]:
-                cell = names.index(name), abs(np.log(self._hz / hz)).argmin()
-                ratios[cell] = max(ratios[cell], STIRRED_OVER_AMBIENT)
-        if not ratios.any():
+    def __init__(self, signals: Signals, level: AmbientLevel) -> None:
+        self.signals, self._level, sensors = signals, level, signals.sensors
+        coverage = bank.coverage(signals.known)
+        self._seen = coverage[..., -1] > LEAST_COVERAGE
+        self._coverage = signals.by_channel(coverage)
+        if (lacking := level.lacks_floor).any():
+            self._learn_floors(lacking, calm=False)
+        self._usual = level.powers()
+        channels = np.arange(1 - sensors, len(level.names)).clip(0)
+        self._ambient = self._usual[:, channels]
+        # A noisy sensor is watched too, but a swing there must stand out from its own noise.
+        self._ambient[:, :sensors] += signals.excess_noise[:, None] * _NOISE_POWERS
+        powers = bank.powers(signals.changes)
+        # The lines across a fast swing's gaps stray from its mean, which looks like a slow swing.
+        strays = powers[FAST, :, _OCTAVE:].max(1) * (1 - coverage[FAST, :, 0]) ** 2
+        self._ambient[SLOW] += strays[:, None]
+        self._ratios = powers / self._ambient * (coverage > LEAST_COVERAGE)
+        self._stirred = (self._ratios > STIRRED_OVER_AMBIENT**2) & _IN_BAND
+        self.is_stirred: list[bool] = self._stirred.any((1, 2)).tolist()  # in each view
+
+    def ambient(self, view: int, row: int) -> Floats:
+        """The row's amplitude at each filter."""
+        return np.asarray(np.sqrt(self._ambient[view, row]))
+
+    def usual_at(self, view: int, row: int, hz: float) -> float:
+        """Its channel's ambient amplitude, without any noise of its own."""
+        usual = self._usual[view, self.signals.channel_of(row)]
+        return float(np.interp(hz, FILTERS_HZ[view, 0], np.sqrt(usual)))
+
+    def noise_at(self, view: int, hz: float) -> Floats:
+        """[sensor]: the amplitude of each one's own excess noise."""
+        power = np.interp(hz, FILTERS_HZ[view, 0], _NOISE_POWERS[view, 0])
+        return np.asarray(np.sqrt(self.signals.excess_noise * power))
+
+    def leads(self, view: int) -> list[Lead]:
+        """The clearest row at each peak of the bank, and then at each peak of a finer spectrum.
+
+        Only the bank sees a young swing. Only the spectrum parts two that are near in frequency
+        and show in different rows.
+        """
+        if not self.is_stirred[view]:
             return []
-        best, sensors = np.r_[0, ratios.max(0), 0], self.view.sensors
-        tops = np.flatnonzero((best[1:-1] > best[:-2]) & (best[1:-1] >= best[2:]))
-        rows: dict[int, int] = {}
-        for place in tops[np.argsort(-best[tops + 1])]:
-            channel = int(ratios[:, place].argmax())
-            loudest_sensor = int(self._row_powers[:sensors, place].argmax())
-            rows.setdefault(channel, sensors - 1 + channel if channel else loudest_sensor)
-        return list(rows.values())[:MAX_SEARCHED_ROWS]
-
-    def peaks(self, row: int) -> list[SpectralPeak]:
-        view, channel = self.view, self.view.channel_of(row)
-        band = self._band_hz[0] / view.rate_hz, self._band_hz[1] / view.rate_hz
-        return find_peaks(view.changes[row], self._reach(channel), self._ambient[channel], band)
-
-    def ambient_at(self, row: int, hz: float) -> float:
-        return float(np.interp(hz, self._hz, self._ambient[self.view.channel_of(row)]))
-
-    def envelope(self, row: int, hz: float) -> SwingEnvelope:
-        view, known = self.view, self.view.known[self.view.channel_of(row)]
-        return SwingEnvelope(view.changes[row], known, hz / view.rate_hz, view.rate_hz)
-
-    def amplitudes(self, peak: SpectralPeak) -> Floats:
-        """Each row's. A swing younger than three cycles is measured over its own life."""
-        most = min(round(1.5 / peak.width), self._reach(0))
-        return amplitudes(self.view.changes, peak.turns, self.view.rate_hz, most)
-
-    def loudest(self, sizes: Floats) -> list[float]:
-        """In mHz, MW and Mvar, from each row's size. NaN for what is not metered."""
-        sizes, quantities = self.view.by_channel(sizes), self._channels.quantities
-        return [np.fmax.reduce(sizes[quantities == q], initial=np.nan) for q in (MHZ, MW, MVAR)]
+        ratios, hz = self._ratios[view] * self._stirred[view], FILTERS_HZ[view, 0]
+        leads = [Lead(row, hz[at], hz[at] / bank.CYCLES) for row, at in _peaks(ratios)]
+        if len(rows := np.flatnonzero(ratios.any(1))) > 1:
+            fine = bank.spectra(self.signals.changes[view, rows], bank.REACH)
+            fine /= self._ambient[view, rows][:, _NEAREST_FILTERS]
+            valleys = np.maximum(fine[:, :-4], fine[:, 4:]) / PEAK_VALLEY_SHARE**2
+            fine[:, 2:-2] *= fine[:, 2:-2] > np.maximum(valleys, STIRRED_OVER_AMBIENT**2)
+            fine *= self._stirred[view, rows][:, _NEAREST_FILTERS]
+            bin_hz = RATES_HZ[view] / bank.REACH
+            leads += [
+                Lead(int(rows[row]), (at + 3) * bin_hz, 2 * bin_hz)
+                for row, at in _peaks(fine[:, 2:-2])
+            ]
+        return leads
 
     def teach(self, swings_hz: list[float], floor_is_due: bool) -> None:
-        usable = (self._coverage > FULL_COVERAGE) & (self._ratios < STIRRED_OVER_AMBIENT)
+        ratios = self.signals.by_channel(self._ratios)
+        usable = (self._coverage > FULL_COVERAGE) & (ratios < STIRRED_OVER_AMBIENT**2)
         for hz in swings_hz:
-            usable &= abs(np.log2(self._hz / hz)) > 1
-        self._level.learn_mean(self._powers, usable)
+            usable &= (hz > 2 * FILTERS_HZ) | (2 * hz < FILTERS_HZ)
+        self._level.learn_mean(ratios * self._usual, usable)
         if floor_is_due:
-            calm = not swings_hz and not self.is_stirred
-            self._learn_floor(self._seen, calm)
+            self._learn_floors(np.ones_like(self._level.lacks_floor), calm=not swings_hz)
 
-    def _learn_floor(self, channels: Flags, calm: bool) -> None:
-        self._level.learn_floor(bank.floor_powers(self.view), channels, calm)
-        self._level.noise_powers = bank.noise_powers(self.view)
+    def _learn_floors(self, wanted: Flags, calm: bool) -> None:
+        signals = self.signals
+        wanted = wanted & (self._coverage[..., -1] > LEAST_COVERAGE)
+        for view in FAST, SLOW:
+            if wanted[view].any():
+                changes, known = signals.changes[view], signals.known[view]
+                typical = self._seen[view, : signals.sensors] & (signals.excess_noise == 0)
+                sensors = np.flatnonzero(typical) if typical.any() else np.arange(signals.sensors)
+                floors = bank.floor_powers(changes, known, sensors, signals.sensors)
+                noise = bank.noise_powers(changes[sensors])
+                is_calm = calm and not self.is_stirred[view]
+                self._level.learn_floor(view, floors, noise, wanted[view], is_calm)
 
-    def _reach(self, channel: int) -> int:
-        return SAMPLES - int(self.view.known[channel].argmax())
+
+def _peaks(ratios: Floats | Singles) -> list[tuple[int, int]]:
+    """The row and column of each peak of the columns' maxima, highest first."""
+    best = np.zeros(ratios.shape[1] + 2)
+    inner = best[1:-1] = ratios.max(0)
+    tops = np.flatnonzero((inner > best[:-2]) & (inner >= best[2:]))
+    tops = tops[np.argsort(-inner[tops])]
+    return list(zip(ratios[:, tops].argmax(0).tolist(), tops.tolist(), strict=True))

@@ -1,128 +1,182 @@
-"""The signals that are watched, at two speeds.
+"""The signals that are watched: each sensor's frequency, then each terminal's MW and Mvar.
 
-The fast view is the window with its lead. The slow view has as many samples at a tenth of the
-rate, so one set of filters, in cycles a sample, serves 0.02 to 5 Hz.
+They are seen at two speeds. The fast view is the window with its lead. The slow view has as many
+samples at a tenth of the rate, so one set of filters, in cycles a sample, serves 0.02 to 5 Hz.
 """
 
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
-from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Flags, Floats, Ints, Terminals, bridged
-from swingwatch.estimator.area.conditioning import Conditioned
-from swingwatch.estimator.model import SWING_BAND_HZ
-from swingwatch.estimator.tuning.detection import NOISY_WEIGHT, OWN_SWING_HZ, OWN_SWING_SHARE
+from swingwatch.arrays import (
+    LATE_S,
+    LEAD_S,
+    RATE_HZ,
+    STEP_S,
+    WINDOW_S,
+    Flags,
+    Floats,
+    Terminals,
+    bridged,
+)
+from swingwatch.estimator.area.algebra import lower_median
+from swingwatch.estimator.area.mending import Mended
+from swingwatch.estimator.tuning.detection import (
+    LAG_COST,
+    LEAST_AMPLITUDE_S,
+    LEAST_COVERAGE,
+    NOISY_OVER_USUAL,
+)
 
 SAMPLES = (LEAD_S + WINDOW_S) * RATE_HZ
 SLOWER = 10
-MAX_TERMINALS = 64
-MHZ, MW, MVAR = range(3)
+FAST, SLOW = range(2)
+RATES_HZ = RATE_HZ, RATE_HZ / SLOWER  # of each view
+MAX_SENSORS, MAX_TERMINALS = 1000, 2000  # in one area; any more count as unwatched
+STRETCH = round(LEAST_AMPLITUDE_S * RATE_HZ)
+LATEST = LATE_S * RATE_HZ + STRETCH  # a row with nothing in so many samples has stopped
+MEAN_BEND = np.sqrt(12 / np.pi)  # of white noise, over its deviation
 
 # A triangle, twice over: what would fold into the slow band is 60 dB down.
 _TRIANGLE = np.convolve(np.ones(SLOWER), np.ones(SLOWER)) / SLOWER**2
-_SLOW_TAPS = np.pad(np.convolve(_TRIANGLE, _TRIANGLE), (2, 1)).reshape(-1, SLOWER) * SLOWER
+_SLOW_TAPS = np.pad(np.convolve(_TRIANGLE, _TRIANGLE), (2, 1)) * SLOWER
+_SLOW_BLOCKS = _SLOW_TAPS.reshape(-1, SLOWER).astype(np.float32)
+FRESH = SAMPLES // SLOWER - len(_SLOW_BLOCKS) + 1  # slow samples that a window gives
+
+Singles = NDArray[np.float32]
 
 
 @dataclass(frozen=True)
-class Channels:
-    """Each has its own ambient level: the area's frequency, then each terminal's MW and Mvar."""
+class Signals:
+    """The first rows are the sensors, which are channel 0 together. Each further row is a channel.
 
-    names: tuple[str, ...]
-    quantities: Ints
+    A channel has one ambient level.
+    """
 
-
-@dataclass(frozen=True)
-class View:
-    rate_hz: float
-    changes: Floats  # [row, sample], from each sample to the next; 0 where nothing is known
-    sensors: int  # the first rows, which together are channel 0; each further row is a channel
-    known: Floats  # [channel, sample]: 1 or 0
+    changes: Singles  # [view, row, sample], from each sample to the next, in mHz, MW or Mvar
+    known: Flags  # the same; the changes across a gap are those of a straight line
+    sensors: int
+    excess_noise: Floats  # [sensor]: the variance of its noise beyond most sensors', in mHz²
+    unwatched: int
 
     def channel_of(self, row: int) -> int:
         return max(row - self.sensors + 1, 0)
 
-    def by_channel(self, sizes: Floats) -> Floats:
-        """The frequency channel is its loudest sensor, as a swing may show at one plant alone."""
-        return np.concatenate([sizes[: self.sensors].max(0, keepdims=True), sizes[self.sensors :]])
+    def by_channel(self, sizes: NDArray[np.floating]) -> Floats:
+        """For [..., row, any]. Frequency goes by its loudest sensor, as one plant may swing."""
+        loudest = sizes[..., : self.sensors, :].max(-2, keepdims=True)
+        return np.concatenate([loudest, sizes[..., self.sensors :, :]], axis=-2)
 
 
-def fast_view(conditioned: Conditioned, terminals: Terminals | None) -> tuple[Channels, View]:
-    rows = [1000 * conditioned.deviations_hz[_watched(conditioned)]]
-    known = [~conditioned.holes[None]]
-    names, quantities = ["frequency"], [MHZ]
-    if terminals is not None:
-        metered = terminals.names[:MAX_TERMINALS]
-        names += [f"{unit} {name}" for unit in ("MW", "Mvar") for name in metered]
-        quantities += [MW] * len(metered) + [MVAR] * len(metered)
-        power = np.concatenate([terminals.mw[:MAX_TERMINALS], terminals.mvar[:MAX_TERMINALS]])
-        known.append(np.isfinite(power))
-        rows.append(_filled(power, known[-1]))
-    signals = np.ascontiguousarray(np.concatenate(rows))
-    changes = np.empty_like(signals)
-    # As one row, which is several times as fast.
-    np.subtract(signals.ravel()[1:], signals.ravel()[:-1], out=changes.ravel()[1:])
-    changes[:, 0] = 0
-    view = View(RATE_HZ, changes, len(rows[0]), np.concatenate(known, dtype=np.float64))
-    return Channels(tuple(names), np.array(quantities)), view
-
-
-def _watched(conditioned: Conditioned) -> Flags:
-    """All but the noisy sensors. One that swings alone is rough too, but at one frequency."""
-    watched = conditioned.weights >= NOISY_WEIGHT
-    if not watched.all():
-        changes = np.diff(conditioned.deviations_hz)
-        own = changes[~watched] - changes[watched].mean(0)
-        below = (abs(np.fft.rfft(own, SAMPLES)) ** 2).cumsum(1)
-        width, top = (round(hz * SAMPLES / RATE_HZ) for hz in (OWN_SWING_HZ, SWING_BAND_HZ[1]))
-        within = below[:, width : top + width] - below[:, :top]
-        watched[~watched] = within.max(1) > OWN_SWING_SHARE * below[:, -1]
-    return watched
-
-
-def _filled(signals: Floats, known: Flags) -> Floats:
-    for row in np.flatnonzero(~known.all(1)):
-        signals[row] = bridged(signals[row], known[row]) if known[row].any() else 0
-    return signals
+def channel_names(terminals: Terminals | None) -> tuple[str, ...]:
+    metered = terminals.names[:MAX_TERMINALS] if terminals else ()
+    return "frequency", *(f"{unit} {name}" for unit in ("MW", "Mvar") for name in metered)
 
 
 class SlowHistory:
-    """The last 280 s of each channel. It is rebuilt after a restart."""
+    """The last 280 s of each row. It is rebuilt after a restart."""
 
     def __init__(self, channels: int) -> None:
-        self._changes, self._known = np.zeros((2, channels, SAMPLES), np.float32)
-        self._end = 0
+        self._changes = np.zeros((channels, SAMPLES), np.float32)
+        self._known = np.zeros((channels, SAMPLES), np.bool_)
+        self._sensors, self._end = 1, 0
 
-    def view(self, fast: View, end: int, is_new: bool) -> View:
-        """Takes in the window that ends at `end`. An old one, for a revision, is only read."""
+    def signals(
+        self, end: int, mended: Mended, terminals: Terminals | None, is_new: bool
+    ) -> Signals:
+        """Takes in the window that ends at `end`. An old one is only read."""
+        sensors = min(len(mended.known), MAX_SENSORS)
+        beyond = len(mended.known) - sensors
+        beyond += max(len(terminals.names) - MAX_TERMINALS, 0) if terminals else 0
+        self._match_sensors(sensors)
+        changes = np.zeros((2, *self._changes.shape), np.float32)
+        known = np.zeros(changes.shape, np.bool_)
+        _fill_fast_view(changes[FAST], known[FAST], mended, sensors, terminals)
         ahead = (end - self._end) * RATE_HZ // SLOWER
-        changes, known = _shifted(self._changes, ahead), _shifted(self._known, ahead)
-        sensors = fast.changes[: fast.sensors].mean(0, keepdims=True)
-        fresh = _decimated(np.concatenate([sensors, fast.changes[fast.sensors :]]))
-        changes[:, -fresh.shape[1] :] = fresh
-        known[:, -fresh.shape[1] :] = fast.known[:, ::SLOWER][:, -fresh.shape[1] :]
+        _copy_shifted(self._changes, changes[SLOW], ahead)
+        _copy_shifted(self._known, known[SLOW], ahead)
+        changes[SLOW, :, -FRESH:] = _decimated(changes[FAST])
+        known[SLOW, :, -FRESH:] = known[FAST, :, -FRESH * SLOWER :: SLOWER]
         if is_new:
-            self._changes, self._known, self._end = changes, known, end
-        return View(RATE_HZ / SLOWER, changes.astype(np.float64), 1, known.astype(np.float64))
+            self._changes, self._known, self._end = changes[SLOW], known[SLOW], end
+        noise_mhz = _noise_mhz(mended.bends_hz[:sensors])
+        watched = noise_mhz > 0
+        if not known[FAST, :, -STRETCH:].all():
+            _bring_forward(changes[FAST], known[FAST])
+            watched &= known[FAST, :sensors, -STRETCH:].mean(1) > LEAST_COVERAGE
+        usual_mhz = lower_median(noise_mhz[watched]) if watched.any() else 0.0
+        excess = np.maximum(noise_mhz**2 - (NOISY_OVER_USUAL * usual_mhz) ** 2, 0)
+        return Signals(changes, known, sensors, excess, beyond + sensors - int(watched.sum()))
 
     def keep(self, places: list[int | None]) -> None:
         """Follows a change of channels: each new one's old place, if it had one."""
-        blank = np.zeros(SAMPLES, np.float32)
-        self._changes, self._known = (
-            np.array([blank if place is None else old[place] for place in places])
-            for old in (self._changes, self._known)
-        )
+        blank = len(self._changes)
+        rows = [blank if place is None else self._sensors - 1 + place for place in places[1:]]
+        rows = [*range(self._sensors), *rows]
+        self._changes = np.pad(self._changes, ((0, 1), (0, 0)))[rows]
+        self._known = np.pad(self._known, ((0, 1), (0, 0)))[rows]
+
+    def _match_sensors(self, count: int) -> None:
+        """When sensors come or go, all start from the best known past, which they mostly share."""
+        if count != self._sensors:
+            best = int(self._known[: self._sensors].sum(1).argmax())
+            rows = [*[best] * count, *range(self._sensors, len(self._known))]
+            self._changes, self._known = self._changes[rows], self._known[rows]
+            self._sensors = count
 
 
-def _decimated(changes: Floats) -> Floats:
-    parts = changes.reshape(len(changes), -1, SLOWER) @ _SLOW_TAPS.T
-    count = parts.shape[1] - len(_SLOW_TAPS) + 1
-    return np.asarray(sum(parts[:, at : at + count, at] for at in range(len(_SLOW_TAPS))))
+def _fill_fast_view(
+    changes: Singles, known: Flags, mended: Mended, sensors: int, terminals: Terminals | None
+) -> None:
+    hz = mended.deviations_hz[:sensors]
+    np.subtract(hz[:, 1:], hz[:, :-1], out=changes[:sensors, 1:], casting="same_kind")
+    changes[:sensors] *= 1000
+    known[:sensors] = mended.known[:sensors]
+    if terminals is not None:
+        power = np.concatenate([terminals.mw[:MAX_TERMINALS], terminals.mvar[:MAX_TERMINALS]])
+        known[sensors:] = metered = np.isfinite(power)
+        if not metered.all():
+            power = bridged(power, metered)
+        changes[sensors:, 1:] = power[:, 1:] - power[:, :-1]
+    if not known.all():  # a line across a sample or two is as good as a measurement
+        known[:, 1:-2] |= known[:, :-3] & known[:, 3:]
+        known[:, 1:-1] |= known[:, :-2] & known[:, 2:]
 
 
-def _shifted(history: np.ndarray, ahead: int) -> np.ndarray:
-    shifted, kept = np.zeros_like(history), SAMPLES - abs(ahead)
+def _bring_forward(changes: Singles, known: Flags) -> None:
+    """Moves each row that is late, or has just had a gap, to end with its newest full stretch.
+
+    The filters read only the last few cycles, and would otherwise never see a late stream.
+    """
+    rows = np.flatnonzero(~known[:, -STRETCH:].all(1) & known[:, -LATEST:].any(1))
+    newer = np.zeros((len(rows), SAMPLES + 1), np.int16)  # known samples, back to each lag
+    np.cumsum(known[rows, ::-1], axis=1, out=newer[:, 1:])
+    skipped = newer[:, :-STRETCH]
+    lags = (newer[:, STRETCH:] - skipped - LAG_COST * skipped).argmax(1)
+    for lag in np.unique(lags[lags > 0]).tolist():
+        late = rows[lags == lag]
+        for values in changes, known:
+            values[late, lag:], values[late, :lag] = values[late, :-lag], 0
+
+
+def _noise_mhz(bends_hz: Floats) -> Floats:
+    """In each sensor's roughest 2 s. Swings bend a signal too little to pass for noise here."""
+    step = STEP_S * RATE_HZ
+    sums = np.add.reduceat(bends_hz, np.arange(0, bends_hz.shape[1], step), axis=1)
+    return np.asarray(sums.max(1) * (1000 / step / MEAN_BEND))
+
+
+def _decimated(changes: Singles) -> Singles:
+    parts = (_SLOW_BLOCKS @ changes.reshape(-1, SLOWER).T).reshape(
+        -1, len(changes), SAMPLES // SLOWER
+    )
+    return np.asarray(sum(part[:, at : at + FRESH] for at, part in enumerate(parts)))
+
+
+def _copy_shifted(history: np.ndarray, into: np.ndarray, ahead: int) -> None:
+    kept = SAMPLES - abs(ahead)
     if kept > 0 and ahead >= 0:
-        shifted[:, :kept] = history[:, ahead:]
+        into[:, :kept] = history[:, ahead:]
     elif kept > 0:
-        shifted[:, -kept:] = history[:, :kept]
-    return shifted
+        into[:, -kept:] = history[:, :kept]

@@ -1,0 +1,32 @@
+"""Finds jumps of the angle, as when a breaker moves or a clock is put right.
+
+A PMU reports one as a burst in frequency of up to a second or two, with ripples. Any sum of fast
+decaying modes fits that, so a fit must start after it. A burst is told by how it ends: it dwarfs
+the motion of just afterwards, which no ringdown does.
+"""
+
+import numpy as np
+
+from swingwatch.arrays import Flags, Floats
+from swingwatch.estimator.area.algebra import middle
+from swingwatch.estimator.area.channels import STEP_HZ, frames
+from swingwatch.estimator.tuning.detection import BURST_OVER_RANGE
+
+RIPPLE, CALM = 4, 3 * STEP_HZ  # steps: a burst's tail, and the stretches that it is compared with
+REACH = RIPPLE + CALM
+
+
+def last_jump_end(steps: Floats, holes: Flags) -> int | None:
+    """The step at which the last burst was over, if there is one. `steps` is [sensor, step]."""
+    typical = middle(steps)
+    stretches = frames(typical[None], len(typical) - CALM + 1)[0]
+    highs, lows = stretches.max(0), stretches.min(0)
+    ranges = highs - lows
+    # Each step is set against the stretch after its tail, and one before its burst can have begun.
+    inner, after = typical[REACH + CALM : -REACH], np.s_[2 * REACH + 1 :]
+    excess = np.maximum(inner - highs[after], lows[after] - inner)
+    if holes.any():
+        excess[np.convolve(holes, np.ones(CALM), "valid")[after] > 0] = 0
+    usual = np.maximum(ranges[after], ranges[: len(inner)])
+    bursts = np.flatnonzero(excess > BURST_OVER_RANGE * usual)
+    return int(bursts[-1]) + 2 * REACH if len(bursts) else None

@@ -1,0 +1,64 @@
+"""Every sensor's frequency as a whole signal: gaps are bridged, and spikes are removed."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from swingwatch.arrays import Flags, Floats, bridged
+from swingwatch.estimator.tuning import fit as tuning
+
+PLAUSIBLE_HZ = (40.0, 70.0)  # a dead sensor often reads 0
+
+
+@dataclass(frozen=True)
+class Mended:
+    """Arrays are [sensor, sample]."""
+
+    deviations_hz: Floats  # from `last_hz`; a straight line across each gap
+    last_hz: Floats  # [sensor]
+    known: Flags
+    bends_hz: Floats  # twice each inner sample's distance from the line between its neighbours
+    rough: Flags  # [sensor]: it had a bend far above its usual one
+
+
+def mend(samples: Floats) -> Mended:
+    known = (samples > PLAUSIBLE_HZ[0]) & (samples < PLAUSIBLE_HZ[1])
+    if not known.all():
+        samples = bridged(samples, known)
+    deviations = samples - samples[:, -1:]
+    bends = bends_of(deviations)
+    rough = bends.max(1) > tuning.SPIKE / bends.shape[1] * bends.sum(1)
+    if rough.any():
+        deviations[rough] = _without_spikes(deviations[rough], bends[rough], known[rough])
+        bends[rough] = bends_of(deviations[rough])
+    return Mended(deviations, samples[:, -1], known, bends, rough)
+
+
+def bends_of(deviations: Floats) -> Floats:
+    slopes = deviations[:, 1:] - deviations[:, :-1]
+    bends = slopes[:, 1:] - slopes[:, :-1]
+    return np.abs(bends, out=bends)
+
+
+def _without_spikes(deviations: Floats, bends: Floats, known: Flags) -> Floats:
+    """A spike stands out from its own second, which the fast swings after a fault do not."""
+    rank = bends.shape[1] * 3 // 4
+    usual = np.partition(bends, rank, axis=1)[:, rank]
+    rows, at = np.nonzero(bends > 3 * usual[:, None])
+    at += 1
+    around = rows[:, None], (at[:, None] + np.arange(-8, 9)).clip(0, bends.shape[1] + 1)
+    near = deviations[around]
+    expected = np.sort(near[:, 7:4:-1] + near[:, 9:12], axis=1)[:, 1] / 2
+    nearby = np.maximum(np.sort(bends_of(near), axis=1)[:, 5], usual[rows] / 2)
+    spike = 2 * np.abs(near[:, 8] - expected) > tuning.SPIKE * nearby
+    # The two samples at a leap also stand out, but the levels on each side of them differ more.
+    before, after = np.sort(near[:, 5:8])[:, 1], np.sort(near[:, 9:12])[:, 1]
+    spike &= np.abs(near[:, 8] - expected) > 0.75 * np.abs(after - before)
+    if not known.all():  # so does the corner where the line across a gap begins
+        beside = known[around]
+        spike &= beside[:, 5:8].any(1) & beside[:, 9:12].any(1)
+    deviations[rows[spike], at[spike]] = expected[spike]
+    for end, inward in ((0, 1), (-1, -1)):
+        wild = bends[:, end] > tuning.SPIKE * np.maximum(bends[:, end + inward], usual)
+        deviations[wild, end] = deviations[wild, end + inward]
+    return deviations

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Floats
-from swingwatch.simulator.grid import Grid
+from swingwatch.simulator.grid import Grid, frequency_hz
 from swingwatch.simulator.scenario import FamilyName, Scenario
 from swingwatch.simulator.world import World
 
@@ -59,6 +59,7 @@ TROUBLES: dict[str, dict[str, Any]] = {
     "fainter resonant tone for 5 minutes": _tone(1, mode=1, at_s=500, for_s=300),
     "faint resonant tone for the last 5 minutes": _tone(1.5, mode=1, at_s=900),
     "faint resonant tone for 2 minutes in 6": _tone(1.5, mode=1, at_s=100, for_s=120, every_s=360),
+    "faint tone that comes and goes beside a mode": {},  # each grid draws its own
 }
 
 
@@ -77,7 +78,18 @@ class Case:
         grid |= {} if self.noisy else {"noise_mhz": 0.01}
         hostile = [{"attack": "any", "count": self.areas // 10}]
         table = {"grid": grid, "liars": hostile, **TROUBLES[self.trouble]}
+        if "beside a mode" in self.trouble:
+            table |= _tone_beside(World(msgspec.convert(table, Scenario), self.areas, self.seed))
         return World(msgspec.convert(table, Scenario), self.areas, self.seed, cache_mib=600)
+
+
+def _tone_beside(world: World) -> dict[str, Any]:
+    draw = np.random.default_rng(world.seed)
+    mode_hz = frequency_hz(world.grid.poles[draw.integers(world.grid.modes)])
+    hz = float(mode_hz + draw.choice([-1, 1]) * draw.uniform(0.01, 0.05))
+    for_s = draw.uniform(40, 200)
+    every_s, at_s = for_s * draw.uniform(1.5, 4), draw.uniform(0, 200)
+    return _tone(draw.uniform(0.7, 2), frequency_hz=hz, at_s=at_s, for_s=for_s, every_s=every_s)
 
 
 def seen_by(world: World) -> list[int]:

@@ -7,5 +7,5 @@ RECENT_SHARE, RECENT_CYCLES = 0.25, 3.0
 # An area is named if it supplies this many times as much as the next, and this share of what the
 # others absorb. Set on forced cases from three outside grids, and on the simulator.
 CLEAR_MARGIN = 3.0
-LEAST_SHARE = 0.2
+LEAST_SHARE = 0.25
 CLEAR_ERRORS = 2.0  # standard errors of a flow. Noise alone then names a source in 1% of windows

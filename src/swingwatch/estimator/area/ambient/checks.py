@@ -63,7 +63,9 @@ def check_span(stretch: Stretch, model: Model) -> Findings:
         elif may_drift(envelope) and (followed := _followed(stretch, model, envelope)):
             findings = findings.replacing(*followed)
         elif row in suspects and (found := _without_bursts(stretch, model, envelope, rows)):
-            findings = findings.replacing(rows, found)
+            # Bursts are never taken out exactly, so a peak that stays sharp may be their remains.
+            suspect = replace(tone, steadiness=np.mean(tuning.STEADY_DEVIATIONS[:2]))
+            findings = findings.replacing(rows, found).with_tone(suspect)
     return findings
 
 

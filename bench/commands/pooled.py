@@ -1,4 +1,4 @@
-"""Puts the pooled fit beside a matrix pencil and PyDMD, on ringdowns whose modes are known."""
+"""Puts the pooled fit beside three rivals, on ringdowns whose modes are known."""
 
 import argparse
 import json
@@ -13,6 +13,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from scipy.signal import fftconvolve
 
 from bench.accuracy import peers
+from bench.blend import fit_blend
 from swingwatch.arrays import Complexes, Floats
 from swingwatch.errors import UserError
 from swingwatch.estimator.model import hz_and_pct
@@ -60,6 +61,7 @@ def _told_the_order(peer: peers.Peer) -> Callable[[Case], Complexes]:
 
 METHODS = {
     "analyze --pooled": lambda case: fit_pooled(case.signals_mhz).poles,
+    "blend": lambda case: fit_blend(case.signals_mhz),
     "matrix pencil": _told_the_order(_pencil),
     "PyDMD BOPDMD": _told_the_order(peers.optimised_dmd),
 }

@@ -13,6 +13,8 @@ from support.traces import (
     vote_near,
 )
 
+from bench.ambient import trial
+from bench.ambient.cases import Case
 from swingwatch.estimator.area.ambient.estimate import fit_traces
 from swingwatch.estimator.model import (
     DAMPING_PCT,
@@ -95,3 +97,11 @@ def test_a_poorly_damped_mode_among_well_damped_ones_keeps_its_reading():
         traces = [trace_of(modal.T @ shape, rng) for shape in ([1, 0.5, 1], [-1, 0.3, 0.3])]
         readings.append(reading(fit_trace(*traces))[DAMPING_PCT])
     assert np.mean(readings) == pytest.approx(2.5, abs=0.3)
+
+
+def test_a_tone_that_comes_and_goes_beside_a_mode_is_not_published_as_its_damping():
+    """A tone at 0.795 Hz sounds for 58 s in 210, beside 8.1% at 0.763 Hz. It read as 1.9%."""
+    case = Case("stiff", "faint tone that comes and goes beside a mode", 20, 153)
+    outcome = trial.attacked(trial.record(case))
+    assert outcome.misleading == []
+    assert outcome.counts["published"] >= 3

@@ -64,7 +64,7 @@ def check_span(stretch: Stretch, model: Model) -> Findings:
             findings = findings.replacing(*followed)
         elif row in suspects and (found := _without_bursts(stretch, model, envelope, rows)):
             # Bursts are never taken out exactly, so a peak that stays sharp may be their remains.
-            suspect = replace(tone, steadiness=np.mean(tuning.STEADY_DEVIATIONS[:2]))
+            suspect = replace(tone, steadiness=tuning.STEADY_DEVIATIONS[1])
             findings = findings.replacing(rows, found).with_tone(suspect)
     return findings
 

@@ -34,7 +34,7 @@ def fit_blend(signals: Floats) -> Complexes:
             modes.append(mode)
     hz, pct, error_pct = np.array(modes).reshape(-1, 3).T
     kept = (error_pct < LARGEST_ERROR_PCT) & (pct > CLEAR_OF_ZERO * error_pct)
-    return poles_of(hz, pct)[kept & (hz > BAND_HZ[0]) & (hz < BAND_HZ[1])]
+    return np.asarray(poles_of(hz, pct)[kept & (hz > BAND_HZ[0]) & (hz < BAND_HZ[1])])
 
 
 def _proposals(s: Complexes, axes: Complexes, inputs: Complexes) -> Complexes:

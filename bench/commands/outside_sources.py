@@ -60,7 +60,7 @@ def _change(readings: Floats, start_s: float) -> Floats:
     readings[3], first = np.unwrap(readings[3]), round(start_s * RATE_HZ) - 10
     change = readings - readings[..., first - 90 : first].mean(-1, keepdims=True)
     change[..., :first] = 0
-    return np.nan_to_num(change)
+    return np.asarray(np.nan_to_num(change))
 
 
 def _cases(

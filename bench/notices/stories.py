@@ -54,7 +54,7 @@ def draw_story(seed: int, areas: int, windows: int) -> Story:
     swings = [_draw_swing(rng, honest, windows) for _ in range(rng.choice([0, 1, 1, 2, 2, 3]))]
     swinging = list(swings[0].mhz if swings else honest)
     trouble = rng.choice(["none", "none", "slow", "late_samples", "refits", "cut_off"])
-    delay_s, windows_late = rng.choice([0.2, 1.5, 6, 10]), int(rng.integers(1, 7))
+    delay_s, windows_late = float(rng.choice([0.2, 1.5, 6, 10])), int(rng.integers(1, 7))
     cut_off_from = rng.integers(windows // 3, windows)
     conducts, sent = {}, {number: list[tuple[int, bytes]]() for number in range(windows)}
     for area in honest:

@@ -57,6 +57,7 @@ SHUTDOWN_S = 0.2
 def make_app(gateway: Gateway, access: Access) -> web.Application:
     app = web.Application(middlewares=[_guard], client_max_size=4096)
     app[GATEWAY], app[ACCESS], app[DOWNLOADS] = gateway, access, Downloads()
+    app[baselines.READS] = baselines.shared_reads(gateway)
     for module in ROUTED:
         app.add_routes(module.routes)
     app.router.add_get("/", _console)

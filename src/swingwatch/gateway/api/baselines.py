@@ -2,15 +2,18 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, Iterator, Sequence
+from functools import partial
 
 from aiohttp import web
 from msgspec import Struct
 
-from swingwatch.gateway.api.common import Problem, answer, choice, gateway_of
+from swingwatch.gateway.api.common import Problem, answer, choice
 from swingwatch.gateway.api.downloads import download
 from swingwatch.gateway.api.spreadsheets import encode_rows, utc
 from swingwatch.gateway.history.baselines import DAY_S, STEP_S_BY_DAYS, Baseline, baselines
 from swingwatch.gateway.history.digest import FIGURES
+from swingwatch.gateway.service import Gateway
+from swingwatch.gateway.shared_read import SharedRead
 
 routes = web.RouteTableDef()
 
@@ -27,6 +30,9 @@ class Baselines(Struct):
     step_s: int
     modes: list[Baseline]
     lacking: list[tuple[int, int]]  # spans of the month that this gateway has yet to read
+
+
+READS = web.AppKey("baselines", dict[str, SharedRead[Baselines]])
 
 
 @routes.get("/v1/baselines")
@@ -48,9 +54,17 @@ async def as_csv(request: web.Request) -> web.StreamResponse:
     return await download(request, f"baselines-{read.start}-{read.end}.csv", "text/csv", chunks())
 
 
+def shared_reads(gateway: Gateway) -> dict[str, SharedRead[Baselines]]:
+    """By their days. However many consoles ask, each span is worked out once at a time."""
+    return {str(days): SharedRead(partial(_work_out, gateway, days)) for days in STEP_S_BY_DAYS}
+
+
 async def _read(request: web.Request) -> Baselines:
-    gateway = gateway_of(request)
-    days = int(choice(request, "days", tuple(map(str, STEP_S_BY_DAYS))))
+    reads = request.app[READS]
+    return await reads[choice(request, "days", tuple(reads))]()
+
+
+async def _work_out(gateway: Gateway, days: int) -> Baselines:
     end, step_s = int(gateway.clock.now_s()), STEP_S_BY_DAYS[days]
     start = end - days * DAY_S
     lacking, readings = await gateway.digest.lacking(), await gateway.digest.readings()

@@ -14,7 +14,7 @@ export const STATES = {
 };
 
 export function stateOfArea(area) {
-  const isTroubled = area.problems?.length || area.usable_sensors < area.sensors || area.behind;
+  const isTroubled = area.problems?.length || area.usable_sensors < area.sensors || area.is_behind;
   if (area.state === "contributing" && area.last_excluded) return "suspect";
   return area.state === "contributing" && isTroubled ? "troubled" : area.state;
 }
@@ -22,7 +22,7 @@ export function stateOfArea(area) {
 export function whyOf(area) {
   if (area.reason) return area.why ?? plain(area.reason);
   if (area.last_excluded) return `Last excluded at ${clockTime(area.last_excluded)}.`;
-  if (area.state !== "silent") return area.behind ? "Its machine is short of processor time." : "";
+  if (area.state !== "silent") return area.is_behind ? "Its machine is short of processor time." : "";
   if (area.connected === false) return "It is not connected.";
   return area.usable_sensors === 0 ? "It has no usable sensor." : "Its estimate did not come in time.";
 }

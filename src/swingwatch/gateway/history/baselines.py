@@ -13,15 +13,15 @@ from numpy.typing import NDArray
 
 from swingwatch.arrays import Floats
 from swingwatch.config import NamedMode
-from swingwatch.gateway.history.digest import FIGURES, PERIOD_S, SERIES, Readings
-from swingwatch.record import SAME_MODE_HZ, Series
+from swingwatch.gateway.history.digest import FIGURES, PERIOD_S, SERIES, Readings, troughs_in
+from swingwatch.record import Series
+from swingwatch.swing import SAME_SWING_HZ
 
 DAY_S = 24 * 3600
 STEP_S_BY_DAYS = {1: PERIOD_S, 7: 3600, 30: 4 * 3600}
 USUAL_PERCENTILES = (10, 90)
 LEAST_USUAL_PERIODS = 12
 MOST_MODES = 12
-BIN_HZ = SAME_MODE_HZ / 6
 
 
 class Course(Struct):
@@ -67,18 +67,13 @@ def baselines(
 
 
 def _told_apart(readings: Readings) -> list[Readings]:
-    """Splits them at each trough in how often a frequency is seen."""
     if not len(readings):
         return []
     readings = readings[np.argsort(readings["frequency_hz"])]
-    bins = (readings["frequency_hz"] / BIN_HZ).astype(int)
-    kernel = np.hanning(2 * round(SAME_MODE_HZ / BIN_HZ) + 1)
-    density = np.convolve(np.bincount(bins), kernel)[len(kernel) // 2 :]
-    troughs = np.flatnonzero((density[:-2] > density[1:-1]) & (density[1:-1] <= density[2:])) + 1
-    peaks = [peak for peak in np.split(readings, np.searchsorted(bins, troughs)) if len(peak)]
+    peaks = np.split(readings, troughs_in(readings["frequency_hz"]))
     modes = peaks[:1]
     for lower, upper in pairwise(peaks):
-        is_one = _is_one_mode(modes[-1], upper) and _gap_hz(lower, upper) <= SAME_MODE_HZ
+        is_one = _is_one_mode(modes[-1], upper) and _gap_hz(lower, upper) <= SAME_SWING_HZ
         modes.append(np.concatenate([modes.pop(), upper]) if is_one else upper)
     return modes
 

@@ -15,12 +15,14 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from swingwatch.arrays import STEP_S
+from swingwatch.arrays import STEP_S, Floats
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import PAGE_RECORDS, Feed
 from swingwatch.gateway.history.database import Database
+from swingwatch.gateway.history.event_index import RECORDS_OUT_S
 from swingwatch.ledger.client import Entry, Unavailable
-from swingwatch.record import SAME_MODE_HZ, Exclusion, Series
+from swingwatch.record import Exclusion, Series
+from swingwatch.swing import SAME_SWING_HZ
 
 log = logging.getLogger(__name__)
 
@@ -29,7 +31,7 @@ KEPT_S = 30 * 24 * 3600
 REVISED_WITHIN_S = 120
 UNSETTLED_RECORDS = 2 * (PERIOD_S + REVISED_WITHIN_S) // STEP_S  # of both series, with revisions
 LOOK_EVERY_S = 5.0
-RECORDS_OUT_S = 0.4  # after a window's end
+BIN_HZ = SAME_SWING_HZ / 6
 SERIES: tuple[Series, ...] = get_args(Series)
 FIGURES = ("frequency_hz", "damping_pct", "amplitude_mhz")
 # One mode in one period and one series, by the medians of its certified readings.
@@ -138,6 +140,15 @@ def start_of(time_s: int) -> int:
     return time_s - time_s % PERIOD_S
 
 
+def troughs_in(ascending_hz: Floats) -> NDArray[np.intp]:
+    """The places that part these frequencies into peaks, by how often each is seen."""
+    bins = (ascending_hz / BIN_HZ).astype(int)
+    kernel = np.hanning(2 * round(SAME_SWING_HZ / BIN_HZ) + 1)
+    density = np.convolve(np.bincount(bins), kernel)[len(kernel) // 2 :]
+    troughs = np.flatnonzero((density[:-2] > density[1:-1]) & (density[1:-1] <= density[2:])) + 1
+    return np.setdiff1d(np.searchsorted(bins, troughs), (0, len(bins)))
+
+
 def _brief(entry: Entry) -> _Brief:
     record = decode_record(entry.body)
     natural = (mode for mode in record.modes if mode.kind == "natural")
@@ -150,8 +161,8 @@ def _readings_of(start: int, briefs: list[_Brief]) -> Readings:
     for index, series in enumerate(SERIES):
         if modes := sorted(mode for each in briefs if each.series == series for mode in each.modes):
             figures = np.array(modes)
-            gaps = np.flatnonzero(np.diff(figures[:, 0]) > SAME_MODE_HZ / 2) + 1
-            rows += [(start, index, *np.median(one, axis=0)) for one in np.split(figures, gaps)]
+            peaks = np.split(figures, troughs_in(figures[:, 0]))
+            rows += [(start, index, *np.median(peak, axis=0)) for peak in peaks]
     return np.array(rows, READING)
 
 

@@ -21,10 +21,10 @@ const bytes = (count) => (count < 2 ** 30 ? `${(count / 2 ** 20).toFixed(0)} MiB
 const lost = (name, words, blanks) => ({ key: name, class: "blind", cells: [name, words, ...new Array(blanks).fill("")] });
 
 function coordinatorTable({ coordinators }) {
-  const rows = coordinators.map(({ name, heard, leading, machine, epoch, areas_connected: areas, areas_behind: behind }) =>
-    heard ? { key: name, cells: [name, leading ? "leading" : "standing by", machine, epoch, areas, leading && behind] } : lost(name, "not heard", 4),
+  const rows = coordinators.map(({ name, heard, leading, machine, epoch, areas_connected: areas }) =>
+    heard ? { key: name, cells: [name, leading ? "leading" : "standing by", machine, epoch, areas] } : lost(name, "not heard", 3),
   );
-  return table(["Node", "State", "Machine", "Epoch", "Areas linked", "Short of CPU"], rows);
+  return table(["Node", "State", "Machine", "Epoch", "Areas linked"], rows);
 }
 
 function ledgerTable({ ledger }) {

@@ -19,6 +19,7 @@ from swingwatch.gateway.alarms.rules import (
     LAPSE_WINDOWS,
     RECORDS_TO_CLEAR,
     ROOM_OF_AN_AREA,
+    RULES,
     SWING_KINDS,
     UNCONFIRMED_HOLD_S,
     Level,
@@ -40,12 +41,12 @@ class Minority:
         unconfirmed = [alarm for alarm in active if not alarm.confirmed]
         confirmed = [alarm for alarm in active if alarm.confirmed]
         shelved, windows = book.shelved_at(now), self._evidence.windows(HOLD_S)
-        # A confirmed alarm may stand for a claim, and so may one that this window calls for.
+        # A confirmed alarm may stand for a claim, and so may one that is about to rise.
         told: list[tuple[Level, Statement]] = [(alarm.rank, alarm) for alarm in confirmed]
         told += [
             (f.raises, statement_of(f.kind, f.sighting, None, {}))
             for f in seen.findings
-            if f.raises
+            if f.raises and f.windows == RULES[f.kind].windows
         ]
         heard: list[tuple[int, Finding]] = []
         for area, claims in seen.claims.items():

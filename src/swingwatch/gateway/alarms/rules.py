@@ -17,7 +17,6 @@ from msgspec.structs import asdict, replace
 
 from swingwatch.arrays import STEP_S
 from swingwatch.config import GatewaySettings
-from swingwatch.events.event import FAINT_WINDOWS
 from swingwatch.events.sightings import STANDS_OUT, Sighting, Size
 from swingwatch.gateway.identity import band_at
 from swingwatch.record import Notice, Record
@@ -87,13 +86,13 @@ RULES: dict[Kind, Rule] = {
         (NONE, ALERT, ALERT, EMERGENCY),
         "Phone the source, and ask what changed at that unit or line. Have its governor or exciter"
         " put on manual, or take it off.",
-        windows_if_small=FAINT_WINDOWS,
     ),
     "sustained": Rule(
         "Sustained oscillation",
         5,
         (NONE, ALERT, ALERT, EMERGENCY),
         f"{PHONE_SOURCE} With no source, cut the transfer between the two sides of the shape.",
+        windows_if_small=12,
     ),
     "low_damping": Rule("Low damping", 3, (EMERGENCY,) * 4, CUT_TRANSFER),
     "poorly_damped": Rule(
@@ -104,7 +103,6 @@ RULES: dict[Kind, Rule] = {
         5,
         (NONE, NONE, EMERGENCY, EMERGENCY),
         CUT_TRANSFER,
-        FAINT_WINDOWS,
     ),
     "split": Rule(
         "Split grid",

@@ -479,3 +479,10 @@ def test_a_shelved_band_is_silent_for_a_time_unless_the_swing_is_large(shift):
 def test_each_alarm_has_a_heading_in_the_runbook():
     runbook = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
     assert [rule.title for rule in RULES.values() if f"### {rule.title}\n" not in runbook] == []
+
+
+def test_a_faint_peak_or_a_marginal_mode_does_not_keep_a_swings_alarm_up(shift):
+    shift.ambient(3, mode(0.16, 7, amplitude=1.2), withheld(0.8, 0.3, (0.2, 2.0)))
+    shift.windows(3, mode(0.4, 5.2))
+    shift.windows(10, notice("sustained", 0.8, 8), notice("sustained", 0.4, 8))
+    assert shift.windows(20) == ["cleared sustained alert"] * 2

@@ -46,12 +46,12 @@ class Conditions:
         swings = (self._of_swing(swing, list(said.values())) for swing, said in by_swing.items())
         return [*swings, *self._of_new_dampings(), *self._of_monitor(), *self._of_exclusions()]
 
-    def of_damping(self, frequency_hz: float) -> tuple[Condition | None, bool]:
+    def of_damping(self, alarm: Statement) -> tuple[Condition | None, bool]:
         """Poor damping outlasts the swing that showed it, until a better one is measured. Also
         returns whether one has been."""
         poor: list[tuple[Look, Finding]] = []
         better: list[Look] = []
-        for look, each in self._dampings(frequency_hz):
+        for look, each in self._dampings(alarm.frequency_hz or 0.0):
             if each.holds:
                 poor.append((look, each))
             elif not poor:
@@ -66,8 +66,10 @@ class Conditions:
         news = sum(each.series == look.series or each.window.start >= since for each in better)
         if news >= RECORDS_TO_CLEAR or (look.series == "window" and len(poor) < newest.windows):
             return None, news >= RECORDS_TO_CLEAR
-        holds = max(each.holds for _, each in poor)
-        return Condition(Level.NONE, holds, self._stated("low_damping", [newest], look)), False
+        # Readings that would raise no alarm do not take over that of a swing.
+        holds = max(each.holds if alarm.kind == "low_damping" else each.raises for _, each in poor)
+        said = self._stated("low_damping", [newest], look)
+        return Condition(Level.NONE, holds, said) if holds else None, False
 
     def _dampings(self, frequency_hz: float) -> Iterator[tuple[Look, Finding]]:
         for look in self._evidence.newest_first():
@@ -104,9 +106,8 @@ class Conditions:
                 own = (pair for pair in readings if seen and pair[0].series == seen.series)
                 newest = [found for _, found in islice(own, each.windows)]
                 if len(newest) == each.windows and (level := min(f.raises for f in newest)):
-                    yield Condition(
-                        level, newest[0].holds, self._stated("low_damping", newest[:1], seen)
-                    )
+                    said = self._stated("low_damping", newest[:1], seen)
+                    yield Condition(level, newest[0].holds, said)
 
     def _of_monitor(self) -> Iterator[Condition]:
         troubled = {look.trouble: look for look in reversed(self._evidence.windows(HOLD_S))}
@@ -129,17 +130,14 @@ class Conditions:
     def _of_exclusions(self) -> Iterator[Condition]:
         """It names those that are excluded again and again, which an honest area seldom is."""
         looks = self._evidence.newest_first("window")
-        tests = islice(
-            (each.excluded for each in looks if each.excluded is not None), TESTS_OF_AREAS
-        )
-        counts = Counter(area for excluded in tests for area in excluded)
+        tests = (each.excluded for each in looks if each.excluded is not None)
+        counts = Counter(area for excluded in islice(tests, TESTS_OF_AREAS) for area in excluded)
         needed = RULES["areas_excluded"].windows
         if areas := sorted(area for area, count in counts.items() if 2 * count >= needed):
             text = f"Excluded from the estimate ({len(areas)}): {area_names(areas, self._names)}."
             raises = Level.ALERT if max(counts.values()) >= needed else Level.NONE
-            yield Condition(
-                raises, Level.ALERT, Statement(kind="areas_excluded", text=text, areas=areas)
-            )
+            said = Statement(kind="areas_excluded", text=text, areas=areas)
+            yield Condition(raises, Level.ALERT, said)
 
     def _stated(self, kind: Kind, said: Sequence[Finding], look: Look | None = None) -> Statement:
         """`said` is of one window. A source is named only while the newest records name it."""
@@ -150,10 +148,8 @@ class Conditions:
         statement = statement_of(kind, lead.sighting, naming, self._names, fitted)
         statement.event = lead.swing.id if lead.swing else None
         if look is not None and look.series == "ambient":
-            statement.series, statement.text = (
-                "ambient",
-                f"{statement.text} Read from ambient swings.",
-            )
+            statement.series = "ambient"
+            statement.text += " Read from ambient swings."
         return statement
 
 
@@ -185,18 +181,15 @@ def statement_of(
     figures += [f"{seen.offset_mhz:+.0f} mHz from the rest"] if seen.offset_mhz else []
     if damping and damping.damping_range_pct:
         span = "{:.1f} to {:.1f}%".format(*damping.damping_range_pct)
-        is_certified = damping.damping_pct is not None
-        figures += [
-            f"damping {damping.damping_pct:.1f}% ({span})" if is_certified else f"damping {span}"
-        ]
+        pct = damping.damping_pct
+        figures += [f"damping {span}" if pct is None else f"damping {pct:.1f}% ({span})"]
     name = f" of {fitted.mode_name}" if fitted and fitted.mode_name and damping else ""
     text = f"{RULES[kind].title}{name}: {', '.join(figures)}."
     if naming is not None:
         text += f" Likeliest source: {source_words(naming.source_areas, naming.source, names)}."
     elif areas and seen.confirmed:
-        text += (
-            f" {'Moving apart' if kind == 'split' else 'Largest in'}: {area_names(areas, names)}."
-        )
+        where = "Moving apart" if kind == "split" else "Largest in"
+        text += f" {where}: {area_names(areas, names)}."
     return Statement(
         kind=kind,
         text=text,

@@ -19,6 +19,7 @@ from swingwatch.gateway.alarms.rules import (
     LAPSE_WINDOWS,
     RECORDS_TO_CLEAR,
     SWING_KINDS,
+    Kind,
     Level,
 )
 from swingwatch.record import Record
@@ -26,6 +27,7 @@ from swingwatch.swing import SAME_SWING_HZ, same_swing
 
 RESTATE_EVERY_S = 6
 UNRESOLVED = "withheld", "poorly_damped", "sustained"  # placed too roughly to alarm beside an alarm
+MOST_CHANGES_A_RECORD = 100  # the rest wait for the next, so that its confirmed swings do not
 NEWS_FACTOR = 2  # an alarm is restated when its swing has grown this much
 
 
@@ -37,16 +39,18 @@ class Judge:
         self._minority = Minority(self.evidence, settings, area_names)
         self._current: list[Condition] | None = None
         self._age_s: float | None = None
+        self._proposals = 0
 
     def see(self, record: Record, age_s: float | None = None) -> list[Event]:
         """`age_s` is the time since the window's end, for a record that came late. Returns the
         events that no later record can change."""
-        self._current, self._age_s = None, age_s
+        self._current, self._age_s, self._proposals = None, age_s, 0
         return self.evidence.add(record)
 
     def next_event(self, book: Book) -> AlarmEvent | None:
         """A change that the last record calls for, the confirmed first. Apply it and ask again."""
-        if (seen := self.evidence.last_added) is None:
+        self._proposals += 1
+        if (seen := self.evidence.last_added) is None or self._proposals > MOST_CHANGES_A_RECORD:
             return None
         event = next(chain(self._changes(book), self._minority.changes(book, seen)), None)
         is_news = event is not None and event.event in ("raised", "escalated")
@@ -88,17 +92,15 @@ class Judge:
         others = []
         for each in self._current:
             hz = each.statement.frequency_hz or 0.0
-            about = (alarm for alarm in alarms if _same_subject(alarm, each.statement))
+            about = (alarm for alarm in alarms if _is_about(alarm, each.statement.kind, hz))
             if alarm := min(about, key=lambda a: abs((a.frequency_hz or 0) - hz), default=None):
                 own[alarm.id].append(each)
             elif not self._is_shelved(each.statement, book):
                 others.append(each)
         paired: list[tuple[Alarm | None, Condition | None]] = []
         for alarm in alarms:
-            if alarm.kind in SWING_KINDS:
-                own[alarm.id] += filter(
-                    None, self._conditions.of_damping(alarm.frequency_hz or 0)[:1]
-                )
+            if alarm.kind in SWING_KINDS and (poor := self._conditions.of_damping(alarm)[0]):
+                own[alarm.id].append(poor)
             paired.append((alarm, _joined(own[alarm.id], alarm)))
         return paired + [(None, each) for each in others]
 
@@ -114,9 +116,8 @@ class Judge:
             return self._end(alarm) if now - alarm.raised_at >= HOLD_S else None
         raises, holds, said = condition
         is_fresh = now - (said.seen_at or now) < RESTATE_EVERY_S or said.kind == "low_damping"
-        if raises > alarm.rank or (
-            holds >= alarm.rank and is_fresh and _is_new_danger(said, alarm)
-        ):
+        is_new_danger = holds >= alarm.rank and is_fresh and _is_new_danger(said, alarm)
+        if raises > alarm.rank or is_new_danger:
             return restated("escalated", alarm, said, max(raises, alarm.rank), now)
         if now - alarm.changed_at < RESTATE_EVERY_S or not (is_fresh or alarm.source_areas):
             return None
@@ -126,43 +127,38 @@ class Judge:
 
     def _end(self, alarm: Alarm) -> AlarmEvent | None:
         """Nothing bears it out any more, but silence is no all clear."""
-        now, hz = self.evidence.now, alarm.frequency_hz or 0.0
-        since: list[Look] = []  # its last finding
-        witnesses: set[int] = set()
-        for look in self.evidence.newest_first("window"):
-            found = (each for each in look.findings if each.holds)
-            own = (
-                f.sighting
-                for f in found
-                if alarm.kind == "split" == f.kind or same_swing(f.sighting.frequency_hz, hz)
-            )
-            if witnesses := {area for each in own for area in each.areas}:
-                break
-            since += [look] * look.sees_grid
+        now = self.evidence.now
+        since, witnesses = self._since_last_seen(alarm)
         newest = since[:RECORDS_TO_CLEAR]
-        unheard = sorted(
-            witnesses.intersection(chain.from_iterable(each.silent for each in newest))
-        )
         if alarm.kind == "low_damping":
-            is_over = self._conditions.of_damping(hz)[1]
+            is_over = self._conditions.of_damping(alarm)[1]
         elif alarm.kind == "areas_excluded":
             is_over = sum(each.excluded is not None for each in since) >= RECORDS_TO_CLEAR
+        elif len(newest) < RECORDS_TO_CLEAR or now - newest[-1].window.end >= HOLD_S:
+            is_over = False
         else:
-            is_seen = len(newest) == RECORDS_TO_CLEAR and now - newest[-1].window.end < HOLD_S
-            is_over = is_seen and len(unheard) <= newest[0].hostile_budget
-            if is_over and unheard and len(witnesses) - len(unheard) <= newest[0].hostile_budget:
-                # All that say it has stopped may be lying, and all that are silent may be too.
+            unheard = sorted(a for a in witnesses if any(a in each.silent for each in newest))
+            is_over = len(unheard) <= (hostile := newest[0].hostile_budget)
+            if is_over and unheard and len(witnesses) - len(unheard) <= hostile:
+                # All that say it has stopped may be lying, and so may all that are silent.
                 text = f"Unconfirmed: {area_names(unheard, self._names)} fell silent. {alarm.text}"
-                said = Statement(
-                    kind="unconfirmed",
-                    text=text,
-                    frequency_hz=None if alarm.kind == "split" else hz,
-                    areas=unheard,
-                )
+                hz = None if alarm.kind == "split" else alarm.frequency_hz
+                said = Statement(kind="unconfirmed", text=text, frequency_hz=hz, areas=unheard)
                 return restated("eased", alarm, said, Level(alarm.rank - 1), now)
         if is_over:
             return ended("cleared", alarm, now)
         return ended("lapsed", alarm, now) if len(since) >= LAPSE_WINDOWS else None
+
+    def _since_last_seen(self, alarm: Alarm) -> tuple[list[Look], set[int]]:
+        """The windows that have seen the grid since, newest first, and who reported the swing."""
+        since: list[Look] = []
+        for look in self.evidence.newest_first("window"):
+            found = (each for each in look.findings if each.holds)
+            own = (f for f in found if _is_about(alarm, f.kind, f.sighting.frequency_hz))
+            if witnesses := {area for each in own for area in each.sighting.areas}:
+                return since, witnesses
+            since += [look] * look.sees_grid
+        return since, set()
 
 
 def _pressure(condition: Condition) -> tuple[Level, Level, int]:
@@ -184,10 +180,10 @@ def _joined(conditions: Sequence[Condition], alarm: Alarm) -> Condition | None:
     return Condition(raises, holds, max((c.statement for c in lasting or bearing), key=_gravity))
 
 
-def _same_subject(alarm: Alarm, said: Statement) -> bool:
-    if alarm.kind in SWING_KINDS and said.kind in SWING_KINDS:
-        return same_swing(alarm.frequency_hz or 0.0, said.frequency_hz or 0.0)
-    return alarm.kind == said.kind
+def _is_about(alarm: Alarm, kind: Kind, frequency_hz: float) -> bool:
+    if alarm.kind in SWING_KINDS and kind in SWING_KINDS:
+        return same_swing(alarm.frequency_hz or 0.0, frequency_hz)
+    return alarm.kind == kind
 
 
 def _is_new_danger(said: Statement, alarm: Alarm) -> bool:

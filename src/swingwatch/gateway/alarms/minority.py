@@ -26,9 +26,7 @@ from swingwatch.gateway.alarms.rules import (
 )
 from swingwatch.swing import same_swing
 
-DISPUTED_FACTOR = (
-    4.0  # the loudest area of a real swing is seldom this far above the confirmed size
-)
+DISPUTED_FACTOR = 4.0  # a real swing's loudest area is seldom this far above its confirmed size
 
 
 class Minority:
@@ -52,11 +50,9 @@ class Minority:
         for area, claims in seen.claims.items():
             own = [alarm for alarm in unconfirmed if area in alarm.areas]
             for claim in claims if area not in shelved else ():
-                level = (
-                    _persistent_level(area, claim, windows)
-                    if _has_room(area, claim, claim.raises, own)
-                    else Level.NONE
-                )
+                if not _has_room(area, claim, claim.raises, own):
+                    continue
+                level = _persistent_level(area, claim, windows)
                 if level and _has_room(area, claim, level, own):
                     said = self._stated(claim, [area])
                     is_told = any(covers(other, rank, said, level) for rank, other in told)

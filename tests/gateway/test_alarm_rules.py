@@ -380,8 +380,8 @@ def test_doubt_about_a_swing_that_has_sunk_into_the_noise_holds_no_alarm_up(shif
 
 
 def test_a_confirmed_faint_echo_does_not_replace_a_minoritys_large_swing(shift):
-    real, echo = decoy(7, 1.0, 40), withheld(1.0, 1.7, (-0.7, 0.5))
-    assert shift.windows(30, real, echo) == ["raised unconfirmed alert", "raised withheld alert"]
+    real, echo = decoy(7, 1.0, 40), notice("sustained", 1.0, 1.7)
+    assert shift.windows(30, real, echo) == ["raised unconfirmed alert", "raised sustained alert"]
 
 
 def acknowledge(shift):

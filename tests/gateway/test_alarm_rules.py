@@ -179,7 +179,7 @@ def test_refusals_that_describe_the_grid_raise_nothing(shift, reason):
         mode(damping=0.2, amplitude=200),
         mode(damping=0.0, amplitude=200, kind="forced"),
         withheld(amplitude=200, backed=(-0.4, 0.9)),
-        withheld(amplitude=6, backed=(-2.0, -0.5)),
+        withheld(amplitude=25, backed=(-2.0, -0.5)),
         notice("sustained", 0.25, 200),
         notice("poorly_damped", 0.25, 200),
         notice("sustained", 0.25, 2, amplitude_mw=80),

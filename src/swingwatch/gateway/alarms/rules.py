@@ -72,6 +72,7 @@ CUT_TRANSFER = (
 PHONE_SOURCE = "Phone the named source, and have its output or controls changed."
 
 # Where a damping is measured, its level is the lower of this table's and that of the thresholds.
+# Liars can widen a range at will, so `withheld` reaches no level that a notice does not.
 RULES: dict[Kind, Rule] = {
     "growing": Rule(
         "Growing oscillation",
@@ -101,7 +102,7 @@ RULES: dict[Kind, Rule] = {
     "withheld": Rule(
         "Low damping, not certified",
         5,
-        (NONE, NONE, EMERGENCY, EMERGENCY),
+        (NONE, NONE, ALERT, EMERGENCY),
         CUT_TRANSFER,
     ),
     "split": Rule(

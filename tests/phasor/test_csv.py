@@ -17,8 +17,7 @@ from support.recordings import (
 )
 
 from swingwatch.errors import UserError
-from swingwatch.phasor.readers import csv_text
-from swingwatch.phasor.readers import table as table_module
+from swingwatch.phasor.readers import csv_text, files
 from swingwatch.phasor.recording import open_recording
 
 HEAD = "time,North,Süd,West 2"
@@ -31,7 +30,7 @@ TYPED = [c for row in range(3) for c in (KILOVOLTS, DEGREES[row], FREQUENCY_HZ[r
 
 @pytest.fixture(autouse=True)
 def several_chunks(monkeypatch):
-    monkeypatch.setattr(table_module, "CHUNK_ROWS", 70)
+    monkeypatch.setattr(csv_text, "block_rows", lambda width: 70)
 
 
 def text(*lines):
@@ -71,6 +70,10 @@ SHAPES = {
         *([f'"{v:,.4f}"' for v in r] for r in FREQUENCY_HZ * 1e3),
     ),
     "tabs": CLEAN.replace(",", "\t"),
+    "spaces, and quoted names that hold some": table(
+        ["'time' 'North' \"Süd\"  'West 2'"], TIMES_S, *FREQUENCY_HZ, delimiter=" "
+    ),
+    "names in single quotes": CLEAN.replace(HEAD, "'time','North','Süd','West 2'"),
     "trailing delimiters": CLEAN.replace("\n", ",\n"),
     "newest first": text(HEAD, *LINES[:0:-1]),
     "repeated rows": text(*LINES, *LINES[50:120]),
@@ -92,15 +95,13 @@ SHAPES = {
     "types in the names": table([each_station("{}:VM", "{}.V1.ANG", "{}_Freq")], TIMES_S, *TYPED),
     "types before the names": table([each_station("VM {}", "VA {}", "F {}")], TIMES_S, *TYPED),
     "units in the names": table([each_station("{} (kV)", "{} [deg]", "{} (Hz)")], TIMES_S, *TYPED),
-    "deviations": table([each_station("{} F")], TIMES_S, *DEVIATION_HZ),
+    "deviations": table([each_station("{} F (Hz)")], TIMES_S, *DEVIATION_HZ),
     "deviations in mHz": table([each_station("{} (mHz)")], TIMES_S, *DEVIATION_HZ * 1e3),
 }
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-@pytest.mark.parametrize("wide", [0, 1000])
-def test_each_shape_gives_the_clean_files_samples(tmp_path, monkeypatch, shape, wide):
-    monkeypatch.setattr(csv_text, "WIDE", wide)
+def test_each_shape_gives_the_clean_files_samples(tmp_path, shape):
     assert_reads_as([save(tmp_path / "a.csv", SHAPES[shape])])
 
 
@@ -186,7 +187,26 @@ def test_a_flawed_row_is_named_by_its_line(tmp_path, caplog):
     recording = open_recording([save(tmp_path / "a.csv", text(*lines))])
     clean = open_recording([save(tmp_path / "clean.csv", CLEAN)])
     assert np.array_equal(all_samples(recording), all_samples(clean))
-    assert "left out 1 rows; line 152 has 'soon' for its time" in caplog.text
+    assert "left out 1 rows; line 153 has 'soon' for its time" in caplog.text
+
+
+@pytest.mark.parametrize("rows", [[1], [3, 4, 100], [180]])
+@pytest.mark.parametrize("extra", [",60.01", ",60.01,60.02,60.03"])
+def test_rows_with_more_values_than_the_header_are_left_out_and_named(
+    tmp_path, caplog, rows, extra
+):
+    lines = [line.replace(",", extra + ",", n in rows) for n, line in enumerate(LINES)]
+    expected = FREQUENCY_HZ.copy()
+    expected[:, np.array(rows) - 1] = np.nan
+    recording = open_recording([save(tmp_path / "a.csv", text(*lines))])
+    np.testing.assert_allclose(all_samples(recording), expected)
+    assert f"left out {len(rows)} rows; line {rows[0] + 1} has" in caplog.text
+
+
+def test_spaces_between_the_columns_and_inside_the_stamps(tmp_path):
+    times = stamps(lambda at: at.strftime("%Y-%m-%d %H:%M:%S.%f"))
+    content = table(["time North Süd 'West 2'"], times, *FREQUENCY_HZ, delimiter=" ")
+    assert_reads_as([save(tmp_path / "a.txt", content)], start_s=ORIGIN_S)
 
 
 def test_a_station_may_be_named_like_a_quantity(tmp_path):
@@ -246,6 +266,11 @@ REFUSED = {
     "repeat a time with other values": table([HEAD], TIMES_S[::3].repeat(3) / 3, *FREQUENCY_HZ),
     "as after a spreadsheet": table([HEAD], [f"25:{s:04.1f}" for s in TIMES_S], *FREQUENCY_HZ),
     "which is not Hz": table(["time,North F"], TIMES_S, FREQUENCY_HZ[0] * 1000),
+    "for a deviation is hz": table(["time,North F"], TIMES_S, DEVIATION_HZ[0]),
+    "5 values under a header of 4; give each column a name": table(
+        [HEAD], TIMES_S, TIMES_S, *FREQUENCY_HZ
+    ),
+    "give their --unit": table([HEAD], TIMES_S, *DEVIATION_HZ + np.c_[[48.9, 60.0, 71.0]]),
     "has no unit": table(["time,North VA"], TIMES_S, DEGREES[0]),
     "line 2 has '60.0330000 Hz'": text("t,F", *(f"{s},60.0330000 Hz" for s in TIMES_S)),
     "damaged or cut short": gzip.compress(CLEAN.encode())[:-200],
@@ -269,7 +294,7 @@ def test_limits_on_size(tmp_path, monkeypatch):
     later = table([HEAD], ORIGIN_S + TIMES_S, *FREQUENCY_HZ)
     with pytest.raises(UserError, match="the limit is 7 days"):
         open_recording([save(tmp_path / "a.csv", CLEAN), save(tmp_path / "b.csv", later)])
-    monkeypatch.setattr(csv_text, "MAX_FILE_BYTES", 100_000)
+    monkeypatch.setattr(files, "MAX_FILE_BYTES", 100_000)
     with pytest.raises(UserError, match="split it"):
         open_recording([save(tmp_path / "c.csv.gz", gzip.compress(CLEAN.encode() * 20))])
 

@@ -74,7 +74,7 @@ def test_npz(tmp_path, content):
         ({"rate": np.nan}, "samples a second"),
         ({"freq_hz": FREQUENCY_HZ.T}, r"must be \[sensor, sample\]"),
         ({"freq_hz": FREQUENCY_HZ.astype(object)}, "not real numbers"),
-        ({"angle_rad": ANGLE_RAD[:, :9]}, "differ in shape"),
+        ({"angle_rad": ANGLE_RAD[:, :9]}, r"angle_rad has shape \(3, 9\)"),
         ({"area_of_sensor": [0, -1, 0.5]}, "whole numbers from 0"),
         ({"area_of_sensor": np.zeros(100_001, np.uint8)}, "limit is 100000"),
     ],

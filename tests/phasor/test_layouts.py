@@ -1,11 +1,12 @@
 """Tables as historians, simulators and spreadsheets lay them out."""
 
 import zipfile
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from itertools import chain, zip_longest
 from zoneinfo import ZoneInfo
 
 import numpy as np
+import openpyxl
 import pandas as pd
 import pytest
 from scipy.io import savemat
@@ -34,7 +35,7 @@ HZ = [[f"{value:.7f}" for value in row] for row in FREQUENCY_HZ]
 
 @pytest.fixture(autouse=True)
 def several_blocks(monkeypatch):
-    monkeypatch.setattr(csv_text, "BLOCK_CHARACTERS", (3000, 3000))
+    monkeypatch.setattr(csv_text, "block_rows", lambda width: 50)
 
 
 def stamps(form="%Y-%m-%d %H:%M:%S.%f", start_s=ORIGIN_S, zone=UTC, times_s=TIMES_S):
@@ -257,6 +258,32 @@ def test_rounded_stamps(tmp_path, rate, rounding, decimals):
     lags_s = np.arange(-1, 9) / rate if rounding is np.rint else [0]
     found = all_samples(recording, ORIGIN_S + 2)
     assert min(np.abs(found - 60 - swing(2 + TIMES_S - lag)[0]).max() for lag in lags_s) < 1e-4
+
+
+@pytest.mark.parametrize("first", [0, 8, 30, 44])
+def test_seconds_rounded_to_even(tmp_path, first):
+    times_s = np.arange(first, 400) / 30
+    recording = read(tmp_path, table([HEAD], np.rint(times_s), *60 + swing(times_s)[0]))
+    found = all_samples(recording, 4)
+    np.testing.assert_allclose(found, 60 + swing(3.5 + TIMES_S)[0], atol=1e-5, rtol=0)
+
+
+@pytest.mark.parametrize("start_s", [0, 90_000])
+def test_a_workbooks_elapsed_times(tmp_path, start_s):
+    book = openpyxl.Workbook()
+    book.active.append(HEAD.split(","))
+    for time_s, values in zip(TIMES_S, FREQUENCY_HZ.T, strict=True):
+        book.active.append([timedelta(seconds=start_s + time_s), *values])
+    book.save(tmp_path / "a.xlsx")
+    assert_reads_as([tmp_path / "a.xlsx"], start_s=start_s)
+
+
+def test_times_inside_the_hour_that_repeats_need_their_offset(tmp_path):
+    start_s = datetime.fromisoformat("2024-11-03 07:30Z").timestamp()
+    content = table([HEAD], stamps(start_s=start_s, zone=CHICAGO), *FREQUENCY_HZ)
+    with pytest.raises(UserError, match="give their offset"):
+        read(tmp_path, content, timezone="America/Chicago")
+    check(tmp_path, content, start_s=start_s, timezone="UTC-06:00")
 
 
 def test_stations_in_one_column_are_not_taken_for_rounded_stamps(tmp_path):

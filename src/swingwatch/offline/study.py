@@ -160,7 +160,9 @@ def _read(given: Iterable[Any], options: Options) -> Recording:
     paths = [Path(one) for one in each if isinstance(one, str | os.PathLike)]
     if paths and len(paths) < len(each):
         raise UserError("give either files or samples")
-    sources = read_files(paths, options) if paths else (read_samples(one, options) for one in each)
+    sources = (
+        read_files(paths, options) if paths else (s for x in each for s in read_samples(x, options))
+    )
     return Recording(sources, area_map, longest_s=MAX_SPAN_S)
 
 

@@ -118,16 +118,9 @@ class _WideTable:
         ]
         names = Counter(name for _, name in columns)
         self.stations = [name if names[name] == 1 else f"{name} at {at}" for at, name in columns]
-        self._slices = sorted(
-            {
-                int(n)
-                for part in stored
-                for times in part.spool.times()
-                for n in set(times // SLICE_S)
-            }
-        )
-        ends = [end(times) for part in stored for times in part.spool.times() for end in (min, max)]
-        self.first_s, self.last_s = min(ends, default=0.0), max(ends, default=0.0)
+        every_s = np.concatenate([np.empty(0), *(part.times_s for part in stored)])
+        self._slices = np.unique(every_s // SLICE_S).tolist()
+        self.first_s, self.last_s = map(float, (every_s.min(), every_s.max()) if stored else (0, 0))
         rates = {part.layout.configuration.rate for part in stored}
         self.rate: int = max(rates.pop(), 0) if len(rates) == 1 else 0
         self.nominal_hz = stored[0].layout.configuration.stations[0].nominal_hz if stored else 60

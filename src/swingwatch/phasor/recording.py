@@ -1,4 +1,4 @@
-"""One or more files as areas with samples. docs/analyze.md lists the formats."""
+"""One or more files as areas with samples. docs/recordings.md lists the formats."""
 
 import logging
 import re
@@ -51,10 +51,10 @@ class Recording:
         longest_s: int = WEEK_S,
     ) -> None:
         """Without a map, each station is an area."""
-        roll, self._summaries = _Roll(), defaultdict(list)
+        roll, self._summaries = _Roll(), defaultdict[str, dict[Path, None]](dict)
         for path, source in sources:
             roll.add(path, source)
-            self._summaries[source.summary].append(path.name)
+            self._summaries[source.summary][path] = None
         areas = _group(roll.rows, area_map)
         self.area_names = dict(zip(_area_ids(list(areas)), areas, strict=True))
         self.area_ids = sorted(self.area_names)
@@ -109,7 +109,7 @@ class Recording:
     def describe(self) -> list[str]:
         """What was understood, for a user to check."""
         lines = [
-            f"{names[0]}{f' and {len(names) - 1} more' * (len(names) > 1)}: {summary}"
+            f"{next(iter(names)).name}{f' and {len(names) - 1} more' * (len(names) > 1)}: {summary}"
             for summary, names in self._summaries.items()
         ]
         if len(lines) > SOURCES_DESCRIBED + 1:

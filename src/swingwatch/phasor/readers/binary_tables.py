@@ -1,21 +1,18 @@
 """Workbooks, MATLAB files, Parquet and arrays in memory, as sheets."""
 
-import io
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
+from datetime import timedelta
 from functools import partial
-from itertools import chain, islice, zip_longest
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pandas as pd
 
-from swingwatch.phasor.readers.header import first_data_row
-from swingwatch.phasor.readers.sheet import Sheet
-from swingwatch.phasor.readers.source import BadFile, open_binary
-
-HEAD_ROWS, BLOCK_CELLS = 100, 1 << 19
+from swingwatch.phasor.readers.header import HEAD_ROWS, Sheet, first_data_row
+from swingwatch.phasor.readers.source import BadFile, block_rows, open_binary, read_as
 
 
 def frame_sheet(frames: Callable[[], Iterable[pd.DataFrame]]) -> Sheet:
@@ -47,31 +44,18 @@ def array_sheet(samples: Any) -> Sheet:
 
 
 def workbook_sheets(path: Path) -> dict[str, Sheet]:
-    """Those with rows of numbers, by title."""
-    import openpyxl
-
-    with _library("an Excel workbook"), open_binary(path) as file:
-        book = openpyxl.load_workbook(io.BytesIO(file.read()), read_only=True, data_only=True)
+    """Those with rows of numbers, by title. Read whole."""
+    with read_as("an Excel workbook"), open_binary(path) as file:
+        book = pd.read_excel(file, None, header=None, dtype=object, engine="openpyxl")
     found = {}
-    for sheet in book.worksheets:
-        sheet.reset_dimensions()  # some writers give wrong ones
-        head = _as_text(zip(*zip_longest(*islice(_rows(sheet), HEAD_ROWS)), strict=True))
+    for title, cells in book.items():
+        cells = cells.map(lambda c: c.total_seconds() if isinstance(c, timedelta) else c)
+        head = _as_text(cells[:HEAD_ROWS].values)
         with suppress(BadFile):
-            start = first_data_row(head)
-            frames = partial(_sheet_frames, sheet, start, len(head[0]))
-            found[sheet.title] = Sheet(head[:start], list(filter(any, head[start:])), frames)
+            rows = _flattened(cells[(start := first_data_row(head)) :].infer_objects())
+            frames = partial(iter, [rows.set_axis(rows.index + 1)])
+            found[title] = Sheet(head[:start], list(filter(any, head[start:])), frames)
     return found
-
-
-def _rows(sheet: Any) -> Iterator[tuple[Any, ...]]:
-    with _library("an Excel workbook"):
-        yield from sheet.iter_rows(values_only=True)
-
-
-def _sheet_frames(sheet: Any, line: int, width: int) -> Iterator[pd.DataFrame]:
-    rows = ((*row, *(None,) * width)[:width] for row in islice(_rows(sheet), line, None))
-    while block := list(islice(rows, BLOCK_CELLS // width + 1)):
-        yield _flattened(pd.DataFrame(block, range(line + 1, (line := line + len(block)) + 1)))
 
 
 def matlab_sheets(path: Path) -> dict[str, Sheet]:
@@ -85,7 +69,7 @@ def matlab_sheets(path: Path) -> dict[str, Sheet]:
             elif isinstance(value, np.ndarray) and value.dtype.kind in "fiu" and value.ndim < 3:
                 yield prefix + name, value.T if value.shape[0] < value.shape[-1] else value
 
-    with _library("a MATLAB file up to version 7 (save -v7)"), open_binary(path) as file:
+    with read_as("a MATLAB file up to version 7 (save -v7)"), open_binary(path) as file:
         found = [pair for pair in arrays(loadmat(file, simplify_cells=True)) if pair[1].size > 1]
     length = max((len(value) for _, value in found), default=0)
     columns = chain.from_iterable(
@@ -108,21 +92,12 @@ def parquet_sheets(path: Path) -> dict[str, Sheet]:
         ) from None
 
     def frames() -> Iterator[pd.DataFrame]:
-        with _library("a Parquet file"), open_binary(path) as file:
+        with read_as("a Parquet file"), open_binary(path) as file:
             table = parquet.ParquetFile(file)
-            rows = max(BLOCK_CELLS // len(table.schema), 200)
+            rows = block_rows(len(table.schema))
             yield from (batch.to_pandas() for batch in table.iter_batches(rows))
 
     return {"": frame_sheet(frames)}
-
-
-@contextmanager
-def _library(kind: str) -> Iterator[None]:
-    try:
-        yield
-    except Exception as error:  # on a damaged file, these libraries raise whatever they meet
-        cause = str(error).partition("\n")[0][:100]
-        raise BadFile(f"it cannot be read as {kind} ({cause}); try saving it as CSV") from None
 
 
 def _flattened(frame: pd.DataFrame) -> pd.DataFrame:

@@ -11,13 +11,7 @@ import dpkt
 from swingwatch.phasor.codec.framing import FrameSplitter
 from swingwatch.phasor.readers.frames import sources_of
 from swingwatch.phasor.readers.scratch import Scratch
-from swingwatch.phasor.readers.source import (
-    MAX_FILE_BYTES,
-    TOO_LARGE,
-    BadFile,
-    SensorSource,
-    open_binary,
-)
+from swingwatch.phasor.readers.source import BadFile, SensorSource, open_binary
 
 CAPTURE_MAGICS = {
     bytes.fromhex(magic)[::order]
@@ -115,8 +109,6 @@ def _ip_packets(name: str, file: IO[bytes]) -> Iterator[Any]:
     ip_in = _IP_IN_LINK[reader.datalink()]
     try:
         for _, packet in reader:
-            if file.tell() > MAX_FILE_BYTES:
-                raise BadFile(TOO_LARGE)
             try:
                 ip = ip_in(packet)
             except _DAMAGE:

@@ -10,73 +10,32 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from swingwatch.arrays import Floats
 from swingwatch.phasor.readers.labels import FLAGS, UNITS, Label
 from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Hints, Sensor, shown, some_of
+from swingwatch.phasor.readers.timeline import SURVEYED_ROWS, Series
 
 BAD_FLAG = 0x8000  # what a word such as "Bad" becomes: invalid in a STAT word, and in any quality
 OPC_GOOD = 192
 SPELLINGS = {"v": "V", "kv": "kV", "a": "A", "amp": "A", "ka": "kA", "hz": "Hz", "mhz": "mHz"}
-# Where the sizes of a frequency's values lie, by its unit.
-BANDS = {
-    "nonzero": (1e-30, 1e30),
-    "50 Hz": (47.5, 52.5),
-    "60 Hz": (57.5, 62.5),
-    "pu": (0.95, 1.05),
-    "rad/s": (300, 390),
-    "deviation": (1e-30, 2.5),
-    "large deviation": (0.02, 2.5),  # as per unit it would be over 1 Hz, which no grid keeps up
-    "good": (OPC_GOOD, OPC_GOOD + 28),
-}
+DEAD_HZ = 0, 65.536  # what PMUs without a signal report
+NOMINAL_BAND_HZ, MIXED_BAND_HZ = 2.5, 0.2
 
 log = logging.getLogger(__name__)
 
 
-class ColumnSurvey:
-    """What each column's values look like over the whole file."""
-
-    def __init__(self, width: int) -> None:
-        self.counts = {band: np.zeros(width) for band in BANDS}
-        self.lowest, self.highest = np.full(width, np.inf), np.full(width, -np.inf)
-        self.digests = [hashlib.sha256() for _ in range(width)]
-        self.rows = 0
-
-    def add(self, values: Floats) -> None:
-        """Makes absurd values NaN, in place."""
-        values[np.abs(values) > 1e30] = np.nan
-        self.rows += values.shape[1]
-        self.lowest = np.fmin(self.lowest, np.fmin.reduce(values, axis=1))
-        self.highest = np.fmax(self.highest, np.fmax.reduce(values, axis=1))
-        sizes = np.abs(values).astype(np.float32)
-        for band, (low, high) in BANDS.items():
-            self.counts[band] += np.count_nonzero((sizes >= low) & (sizes < high), axis=1)
-        for digest, row in zip(self.digests, values, strict=True):
-            digest.update(row.tobytes())
-
-
-@dataclass
+@dataclass(eq=False)
 class Column:
     label: Label
-    block: int
+    series: Series
     place: int
-    survey: ColumnSurvey
+    # These four are from rows spread over the whole file.
+    typical: float  # the median size of its values that are neither zero nor missing; or 0
+    largest: float
+    zero_share: float
+    digest: bytes  # empty if its values are all the same
     scale: float = 1.0  # to Hz, rad, kV, A or MW
     offset: float = 0.0
     flags: list["Column"] = field(default_factory=list)
-
-    def share(self, *bands: str) -> float:
-        """Of its values that are neither zero nor missing."""
-        counts = self.survey.counts
-        total = max(counts["nonzero"][self.place], 1)
-        return float(sum(counts[band][self.place] for band in bands) / total)
-
-    @property
-    def largest(self) -> float:
-        return float(max(-self.survey.lowest[self.place], self.survey.highest[self.place]))
-
-    @property
-    def varies(self) -> bool:
-        return bool(self.survey.highest[self.place] > self.survey.lowest[self.place])
 
 
 @dataclass
@@ -84,12 +43,34 @@ class Wiring:
     """Which columns make one sensor. Each terminal's are by quantity."""
 
     sensor: Sensor
-    frequency: Column | None
+    main: Column  # its frequency or, failing that, its angle
     angle: Column | None
     terminals: list[dict[str, Column]] = field(default_factory=list)
 
 
-def useful_columns(labels: dict[int, Label]) -> dict[int, Label]:
+def columns_in(series: Series, labels: dict[int, Label]) -> list[Column]:
+    values = series.matrix.scattered(series.rows[:: len(series.rows) // SURVEYED_ROWS + 1])
+    columns = []
+    for place, label in labels.items():
+        own = values[np.isfinite(values[:, place]), place]
+        sizes = np.sort(np.abs(own[own != 0])).tolist() or [0]
+        zero_share = np.count_nonzero(own == 0) / max(len(own), 1)
+        digest = hashlib.sha256(own).digest() if (own != own[:1]).any() else b""
+        typical, largest = sizes[len(sizes) // 2], sizes[-1] if len(own) else math.nan
+        columns.append(Column(label, series, place, typical, largest, zero_share, digest))
+    return columns
+
+
+def good_code(columns: list[Column]) -> int:
+    """Of a quality: OPC's 192 if it occurs. Otherwise most values are good, be that zero or not."""
+    qualities = [column for column in columns if column.label.quantity == "quality"]
+    if any(OPC_GOOD <= size < 256 for c in qualities for size in (c.typical, c.largest)):
+        return OPC_GOOD
+    return int(2 * sum(1 - c.zero_share for c in qualities if c.largest > 0) > len(qualities))
+
+
+def useful_columns(labels: dict[int, Label]) -> tuple[dict[int, Label], list[str]]:
+    """With a note of the others, for a source's summary."""
     quantities = {label.quantity for label in labels.values()}
     if "" in quantities and not quantities & {"frequency", "speed"}:  # they are stations' names
         columns_of = Counter(label.station for label in labels.values())
@@ -104,11 +85,11 @@ def useful_columns(labels: dict[int, Label]) -> dict[int, Label]:
         raise BadFile(_no_frequency(list(labels.values())))
     if len(labels) > 6 * MAX_SENSORS:
         raise BadFile(f"it has more than {MAX_SENSORS} sensors")
-    return {column: label for column, label in labels.items() if label.quantity != "other"}
+    useful = {column: label for column, label in labels.items() if label.quantity != "other"}
+    return useful, unused(labels.values())
 
 
 def unused(labels: Iterable[Label]) -> list[str]:
-    """For a source's summary."""
     names = [label.name for label in labels if label.quantity == "other" and label.name]
     return [f"other quantities, not used ({len(names)}): {some_of(names, 2)}"] * bool(names)
 
@@ -148,10 +129,9 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
         station = label.station
         if names[label.name] > max(0.9 * len(mains), 1):  # a name that all share is no station's
             station = f"{station or 'station'} {seen[label.name]}"
-        digest = main.survey.digests[main.place].digest() if main.varies else b""
-        sensor = Sensor(station, f"{label.name} {seen[label.name]}", digest)
+        sensor = Sensor(station, f"{label.name} {seen[label.name]}", main.digest)
         angle = owned[label.station].get("angle") if frequencies else main
-        wirings.append(Wiring(sensor, main if frequencies else None, angle))
+        wirings.append(Wiring(sensor, main, angle))
     first_of = {main.label.station: w for main, w in zip(mains[::-1], wirings[::-1], strict=True)}
     for owner, own in list(owned.items()):
         wiring = first_of.get(station := _parent(owner, stations))
@@ -179,57 +159,61 @@ def _parent(owner: str, stations: set[str]) -> str:
 def _frequencies(
     name: str, by_quantity: dict[str, list[Column]], unlabelled: list[Column], hints: Hints
 ) -> tuple[list[Column], list[str]]:
-    """An unlabelled column counts if it is near 50 or 60, or is dead among others that all are."""
+    """An unlabelled column counts if it is near 50 or 60, or is dead among others that all are.
+
+    Among other quantities, an angle or a voltage may be near too. There two must agree closely.
+    """
     chosen = by_quantity["frequency"] or by_quantity["speed"]
-    nominal = max(("60 Hz", "50 Hz"), key=lambda hz: sum(c.share(hz) for c in chosen + unlabelled))
-    fitting = [column for column in unlabelled if column.share(nominal) > 0.5]
+    is_mixed = any(column.digest and not _is_near(column.typical) for column in unlabelled)
+    band_hz = MIXED_BAND_HZ if is_mixed else NOMINAL_BAND_HZ
+    at_60, at_50 = (
+        {c for c in chosen + unlabelled if abs(c.typical - hz) < band_hz} for hz in (60, 50)
+    )
+    near = at_50 if len(at_50) > len(at_60) else at_60
+    fitting = near - set(chosen) if len(near) > 1 or not is_mixed or hints.unit == "hz" else set()
     if hints.unit and not chosen and not fitting:
-        fitting = [column for column in unlabelled if column.varies]
-    taken = set(map(id, fitting))
-    others = [column for column in unlabelled if id(column) not in taken]
-    if fitting and not any(column.varies for column in others):
-        fitting += [column for column in others if column.largest in (0, 65.536)]
-        others = [column for column in others if column.largest not in (0, 65.536)]
-    if others and (fitting or chosen):
-        names = some_of([column.label.name for column in others])
-        log.warning("%s: left out %d columns not near 50 or 60 Hz: %s", name, len(others), names)
-    chosen = sorted(chosen + fitting, key=lambda column: (column.block, column.place))
-    is_in_hz = any(column.share("large deviation") > 0.01 for column in chosen)
-    units = [_frequency_unit(column, hints, is_in_hz) for column in chosen]
-    if chosen and not any(units):  # one column of nonsense among good ones is a broken sensor
-        nonsense = max(chosen, key=lambda column: column.largest)
-        if nonsense.varies:
-            size = f"{shown(nonsense.label.name)} reaches {nonsense.largest:g}"
-            raise BadFile(f"{size}, which is not Hz; give its --unit")
+        fitting = {column for column in unlabelled if column.digest}
+    others = [column for column in unlabelled if column not in fitting]
+    if fitting and not any(column.digest for column in others):
+        fitting |= {column for column in others if column.largest in DEAD_HZ}
+    if (left := [c.label.name for c in others if c not in fitting]) and (fitting or chosen):
+        log.warning(
+            "%s: left out %d columns not near 50 or 60 Hz: %s", name, len(left), some_of(left)
+        )
+    chosen = sorted([*chosen, *fitting], key=lambda column: (column.series.rows[0], column.place))
+    units = [_frequency_unit(column, hints) for column in chosen]
+    if not any(units) and (live := [column for column in chosen if column.digest]):
+        raise BadFile(
+            f"{shown(live[0].label.name)} is about {live[0].typical:.3g}, which is not Hz near"
+            " 50 or 60: give its --unit, which for a deviation is hz, mhz or pu"
+        )
     return chosen, [f"frequency in {unit}" if unit else "no plausible frequency" for unit in units]
 
 
-def _frequency_unit(column: Column, hints: Hints, is_in_hz: bool) -> str:
-    """Sets its scale. A deviation is added to the nominal frequency."""
+def _is_near(size_hz: float) -> bool:
+    return any(abs(size_hz - hz) < NOMINAL_BAND_HZ for hz in (50, 60))
+
+
+def _frequency_unit(column: Column, hints: Hints) -> str:
+    """Sets its scale. A deviation is added to the nominal frequency. Empty if it is neither."""
     label, nominal_hz = column.label, hints.nominal or 60
     unit = hints.unit if hints.unit in ("hz", "mhz", "pu", "rad/s") else label.unit
-    if unit != "mhz" and column.share("50 Hz", "60 Hz") > 0.5:
+    if unit != "mhz" and _is_near(column.typical):
         return "Hz"
-    if unit not in UNITS and column.share("rad/s") > 0.5:
+    if unit not in UNITS and _is_near(column.typical / (2 * math.pi)):
         unit = "rad/s"
-    elif unit not in UNITS and (column.share("pu") > 0.5 or label.quantity == "speed"):
+    elif unit not in UNITS and label.quantity == "speed":
         unit = "pu"
-    elif unit not in UNITS and column.varies and column.share("deviation") > 0.5:
-        if not is_in_hz:
-            raise BadFile(
-                f"{shown(label.name)} holds small deviations, which may be in Hz or per unit:"
-                " give --unit hz or --unit pu"
-            )
-        unit = "hz"
-    if unit not in UNITS or (unit == "hz" and column.share("deviation") <= 0.5):
+    elif unit not in UNITS:
         return ""
     column.scale = nominal_hz if unit == "pu" else UNITS[unit][1]
     words = (
         f"per unit of {nominal_hz} Hz (--nominal)" if unit == "pu" else SPELLINGS.get(unit, unit)
     )
-    is_absolute = column.share(unit) > 0.5 if unit in BANDS else column.largest > 40_000
-    column.offset = 0 if is_absolute else nominal_hz
-    return words if is_absolute else f"{words} from nominal"
+    if column.typical * column.scale < NOMINAL_BAND_HZ:
+        column.offset = nominal_hz * bool(column.digest)
+        return f"{words} from nominal"
+    return words * _is_near(column.typical * column.scale)
 
 
 def _scale(column: Column, quantity: str, hints: Hints, alone: bool) -> str:

@@ -14,21 +14,21 @@ import pandas as pd
 
 from swingwatch.arrays import Floats
 from swingwatch.phasor.export import comtrade_row
-from swingwatch.phasor.readers.columns import unused, useful_columns
+from swingwatch.phasor.readers.columns import columns_in, useful_columns
 from swingwatch.phasor.readers.labels import Label, read_label
-from swingwatch.phasor.readers.scratch import Scratch
+from swingwatch.phasor.readers.scratch import Matrix, Scratch
 from swingwatch.phasor.readers.source import (
-    MAX_FILE_BYTES,
-    TOO_LARGE,
     BadFile,
     Hints,
     SensorSource,
+    block_rows,
     open_binary,
     plain_name,
     shown,
 )
 from swingwatch.phasor.readers.stamps import TimeColumn
-from swingwatch.phasor.readers.table import Table
+from swingwatch.phasor.readers.table import tables
+from swingwatch.phasor.readers.timeline import Series
 
 MAX_CFG_BYTES = 32 << 20
 MAX_LINE_BYTES = 8 << 20
@@ -41,7 +41,6 @@ _ZONE = re.compile(r"^([+-]?)(\d{1,2}(?:h\d\d)?)$")
 _STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d:\d\d)(\.\d*)? *$", re.M)
 STAT_BITS = {"SEC1": 6, "SEC2": 7, "SEC3": 8, "SORT": 12, "SYNC": 13, "PMUERR": 14, "DTVLD": 15}
 _STAT_BIT = re.compile(rf"(?:(.*)[ _.:])?({'|'.join(STAT_BITS)})", re.IGNORECASE)
-CHUNK_CELLS = 1 << 20
 
 
 def companion(path: Path, suffix: str) -> Path | None:
@@ -57,18 +56,25 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSour
         text = _cfg_text(file).decode("utf-8-sig", "backslashreplace")
         text = re.sub(r"\r\n?", "\n", text).strip(PADDING.decode())
         cfg = _parse_cfg(text)
-        labels = useful_columns(dict(enumerate(map(_label, cfg.analog_channels))))
+        labels, notes = useful_columns(dict(enumerate(map(_label, cfg.analog_channels))))
         stations, bits = _status_words(cfg)
         data_path = path if is_single else companion(path, ".dat")
         if data_path is None:
             raise BadFile("its .dat file is not beside it")
-        table, (start_s, doubts) = Table(path.name, scratch, hints), _start_s(cfg, text, hints)
-        notes = unused(map(_label, cfg.analog_channels)) + doubts
-        table.declare(0, [*labels.values(), *(Label(s, s, "status") for s in stations)])
+        offset, times = scratch.size, [np.empty(0)]
         with file if is_single else open_binary(data_path) as data:
             for times_s, values in _chunks(cfg, data, list(labels), bits):
-                table.add(0, start_s + times_s, values)
-        return [table.finish(cfg.station_name or plain_name(path).stem, notes)]
+                times.append(times_s)
+                scratch.write(np.where(np.abs(values) > 1e30, np.nan, values).T.tobytes())
+    start_s, doubts = _start_s(cfg, text, hints)
+    if not len(times_s := start_s + np.concatenate(times)):
+        raise BadFile("it has no samples")
+    every = dict(enumerate([*labels.values(), *(Label(s, s, "status") for s in stations)]))
+    matrix = Matrix(scratch, offset, (len(times_s), len(every)))
+    columns = columns_in(Series.of(matrix, np.arange(len(times_s)), times_s), every)
+    return tables(
+        path.name, cfg.station_name or plain_name(path).stem, columns, hints, notes + doubts
+    )
 
 
 def _cfg_text(file: IO[bytes]) -> bytes:
@@ -137,8 +143,8 @@ def _start_s(cfg: Any, text: str, hints: Hints) -> tuple[float, list[str]]:
     line = _STAMP_LINE.search(text)
     start = pd.Series([f"{line[1]} {line[2]}{line[3] or ''}" if line else ""])
     column = TimeColumn("", start, hints)
-    start_s = float(column.readings(start)[0, 0])
-    return (start_s, column.doubts()) if start_s > 0 else (0.0, ["it has no start date"])
+    start_s = float(column.seconds(column.readings(start))[0])
+    return (start_s, list(column.doubts)) if start_s > 0 else (0.0, ["it has no start date"])
 
 
 def _chunks(
@@ -149,9 +155,7 @@ def _chunks(
     gains, offsets = np.array([_primary_scale(channel) for channel in channels]).T[..., None]
     read = _ascii_rows if cfg.ft.upper() == "ASCII" else _binary_rows
     count, declared = 0, cfg.sample_rates[-1][1]
-    for stamps, analogs, digitals in read(cfg, data, max(CHUNK_CELLS // cfg.channels_count, 16)):
-        if data.tell() > MAX_FILE_BYTES:
-            raise BadFile(TOO_LARGE)
+    for stamps, analogs, digitals in read(cfg, data, block_rows(cfg.channels_count)):
         words = np.zeros((len({station for _, station, _ in bits}), len(stamps)))
         for channel, station, bit in bits:
             words[station] += (digitals[:, channel] > 0) * (1 << bit)

@@ -1,67 +1,57 @@
-"""Delimited text as a sheet. pandas parses it, a block of whole rows at a time."""
+"""Delimited text as a sheet. pandas parses it, a block of rows at a time."""
 
 import csv
 import io
 import re
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
+from statistics import median_low
 
-import numpy as np
 import pandas as pd
 
-from swingwatch.phasor.readers.header import first_data_row
-from swingwatch.phasor.readers.sheet import Sheet
-from swingwatch.phasor.readers.source import MAX_FILE_BYTES, TOO_LARGE, BadFile, open_binary
+from swingwatch.phasor.readers.header import HEAD_ROWS, Sheet, first_data_row, is_split_stamp
+from swingwatch.phasor.readers.source import BadFile, block_rows, open_binary, read_as
 
 MAX_LINE_CHARACTERS = 8 << 20
-HEAD_LINES = 100
-BLOCK_ROWS = 200  # pandas has a cost for each column of each block
-BLOCK_CHARACTERS = 2 << 20, 32 << 20
-WIDE = 1000  # columns, above which numpy reads plain numbers three times as fast
+DELIMITERS = "\t;|, "  # commas come late, as they may be decimal ones
 MISSING_MARKS = ["", "-", "--", "?", "NA", "N/A", "#N/A", "NaN", "nan", "null", "NULL", "None"]
+_SINGLE_QUOTED = re.compile(r"(?<![^\t;|, ])'([^'\"]*)'(?![^\t;|, ])")
 
 
 def read_rows(path: Path, most: int) -> tuple[list[list[str]], str]:
-    """The first lines' cells, and the delimiter. Commas come late, as they may be decimal ones."""
+    """The first lines' cells, and the delimiter."""
     with _opened(path) as file:
         lines = [line.strip(" \n\x1a") for line in islice(iter(partial(_line, file), ""), most)]
     if any("\0" in line for line in lines):
         raise BadFile("it is not UTF-8 text; if it is a table, save it as CSV UTF-8")
-    filled = [line for line in lines[-HEAD_LINES // 2 :] if line] or [
-        line for line in lines if line
-    ]
-    found = Counter(mark for line in filled for mark in "\t;|, " if mark in line)
-    delimiter = next((mark for mark in "\t;|, " if 2 * found[mark] > len(filled)), ",")
-    reader = csv.reader((f"{line}\n" for line in lines), delimiter=delimiter, skipinitialspace=True)
+    filled = list(filter(None, lines))[-HEAD_ROWS // 2 :]
+    found = Counter(mark for line in filled for mark in DELIMITERS if mark in line)
+    delimiter = next((mark for mark in DELIMITERS if 2 * found[mark] > len(filled)), ",")
+    quoted = (_SINGLE_QUOTED.sub(r'"\1"', line) + "\n" for line in lines)
+    reader = csv.reader(quoted, delimiter=delimiter, skipinitialspace=True)
     rows: list[list[str]] = []
-    try:
+    with read_as("a table"):
         for row in reader:  # a quoted cell may take several lines
-            rows += [
-                [" ".join(cell.split()) for cell in row],
-                *[[]] * (reader.line_num - len(rows) - 1),
-            ]
-    except csv.Error as error:
-        raise BadFile(f"{error}; is it a table?") from None
+            rows.append([" ".join(cell.split()) for cell in row])
+            rows += [[]] * (reader.line_num - len(rows))
     return rows, delimiter
 
 
 def csv_sheets(path: Path) -> dict[str, Sheet]:
-    rows, delimiter = read_rows(path, HEAD_LINES)
+    rows, delimiter = read_rows(path, HEAD_ROWS)
     start = first_data_row(rows)
-    above, first = [row for row in rows[:start] if any(row)], [r for r in rows[start:] if any(r)]
-    filled = max(len(row) - (not row[-1]) for row in first[:8])
-    named = max(map(len, above), default=0)
-    if 1 < named < filled and len(above[-1]) > 1:
-        if delimiter != " " or filled > named + 1:
-            raise BadFile(
-                f"line {start + 1} has {filled} values under a header of {named}; decimal commas"
-                " need semicolons between the columns"
-            )
-        above[-1].insert(0, "date")  # the space in each stamp has split it in two
+    above, first = list(filter(any, rows[:start])), list(filter(any, rows[start:]))
+    if delimiter == " " and above and is_split_stamp(first[0]) and len(above[-1]) < len(first[0]):
+        above[-1].insert(0, "date")
+    filled = median_low(len(row) - (not row[-1]) for row in first)
+    if above and len(above[-1]) > 1 and filled > (named := max(map(len, above))):
+        advice = "give each column a name, and quote any that holds the separator"
+        if delimiter == "," and not any("." in cell for cell in first[0][1:]):
+            advice = "decimal commas need semicolons between the columns"
+        raise BadFile(f"line {start + 1} has {filled} values under a header of {named}; {advice}")
     width = max(filled, len(above[-1]) if above else 0)
     decimal = "," if delimiter != "," and re.search(r"\d,\d", first[-1][-1] + first[0][-1]) else "."
     above, first = ([(row + [""] * width)[:width] for row in part] for part in (above, first))
@@ -71,47 +61,28 @@ def csv_sheets(path: Path) -> dict[str, Sheet]:
 def _frames(
     path: Path, line: int, width: int, delimiter: str, decimal: str
 ) -> Iterator[pd.DataFrame]:
+    """Each has one column more than the header, which shows the rows whose cells have shifted."""
+    header = delimiter.join(map(str, range(width + 1)))
     with _opened(path) as file:
-        for _ in range(line):
-            _line(file)
-        size, total = BLOCK_CHARACTERS[0], 0
-        while text := file.read(size) + _line(file):
-            while text.count('"') % 2 and len(text) < 2 * size and (more := file.read(size // 8)):
-                text += more + _line(file)
-            if (total := total + len(text)) > MAX_FILE_BYTES:
-                raise BadFile(TOO_LARGE)
-            try:
-                frame = _parsed(text, width, delimiter, decimal)
-            except (pd.errors.ParserError, OverflowError):
-                raise BadFile(f"a quote after line {line} is left open") from None
-            frame.index += line + 1
+        lines = islice(iter(partial(_line, file), ""), line, None)
+        while text := "".join(islice(lines, block_rows(width))):
+            for _ in range(HEAD_ROWS * (text.count('"') % 2)):  # a quoted cell goes on
+                if (text := text + next(lines, "")).count('"') % 2 == 0:
+                    break
+            with read_as(f"a table from line {line + 1} on"):
+                frame = pd.read_csv(
+                    io.BytesIO(f"{header}\n{text}".encode()),
+                    sep=r"\s+" if delimiter == " " else delimiter,
+                    decimal=decimal,
+                    usecols=range(width + 1),
+                    index_col=False,
+                    na_values=MISSING_MARKS,
+                    skipinitialspace=True,
+                    skip_blank_lines=False,
+                    low_memory=False,
+                )
+            yield frame.set_axis(range(width + 1), axis=1).set_axis(frame.index + line + 1)
             line += text.count("\n")
-            size = max(min(BLOCK_ROWS * len(text) // max(len(frame), 1), BLOCK_CHARACTERS[1]), size)
-            yield frame
-
-
-def _parsed(text: str, width: int, delimiter: str, decimal: str) -> pd.DataFrame:
-    """pandas gives one column more than the header has, which shows rows whose cells shifted."""
-    if width > WIDE:
-        with suppress(ValueError, IndexError):  # a cell that is blank, or no plain number
-            times, _, rest = zip(
-                *(row.partition(delimiter) for row in text.splitlines()), strict=True
-            )
-            values = np.loadtxt(rest, delimiter=delimiter, comments=None, ndmin=2)
-            frame = pd.DataFrame(values, columns=range(1, width))
-            frame.insert(0, 0, [time.strip(' "') for time in times])
-            return frame
-    return pd.read_csv(
-        io.BytesIO(f"{delimiter.join(map(str, range(width + 1)))}\n{text}".encode()),
-        sep=r"\s+" if delimiter == " " else delimiter,
-        decimal=decimal,
-        usecols=range(width + 1),
-        index_col=False,
-        na_values=MISSING_MARKS,
-        skipinitialspace=True,
-        skip_blank_lines=False,
-        low_memory=False,
-    ).rename(columns=int)
 
 
 def _opened(path: Path) -> io.TextIOWrapper:

@@ -17,13 +17,13 @@ from swingwatch.phasor.readers.capture import CAPTURE_MAGICS, read_capture
 from swingwatch.phasor.readers.comtrade_table import companion, read_comtrade
 from swingwatch.phasor.readers.csv_text import csv_sheets
 from swingwatch.phasor.readers.frames import read_raw_frames
-from swingwatch.phasor.readers.npz import read_npz
+from swingwatch.phasor.readers.header import Sheet
+from swingwatch.phasor.readers.npz import Npz
 from swingwatch.phasor.readers.scratch import Scratch
-from swingwatch.phasor.readers.sheet import Sheet, read_sheet
+from swingwatch.phasor.readers.sheet import SheetReader
 from swingwatch.phasor.readers.source import (
     MAX_FILE_BYTES,
     MAX_SENSORS,
-    TOO_LARGE,
     BadFile,
     Hints,
     SensorSource,
@@ -32,6 +32,7 @@ from swingwatch.phasor.readers.source import (
     shown,
 )
 
+TOO_LARGE = f"it holds more than {MAX_FILE_BYTES >> 30} GiB; split it by time"
 ENCRYPTED = 1  # a zip member's flag
 NOT_RECORDINGS = ("", ".hdr", ".inf", ".md", ".pdf", ".png", ".jpg", ".docx", ".json", ".m", ".zip")
 _SHEETS = {b"MATL": binary_tables.matlab_sheets, b"PAR1": binary_tables.parquet_sheets}
@@ -44,10 +45,12 @@ def read_map(path: Path) -> dict[str, str]:
         return read_area_map(path)
 
 
-def read_samples(samples: Any, hints: Hints) -> tuple[Path, SensorSource]:
+def read_samples(samples: Any, hints: Hints) -> list[tuple[Path, SensorSource]]:
     with reading(name := Path("samples")):
         sheet = binary_tables.array_sheet(samples)
-        return name, read_sheet(name.name, name.name, sheet, Scratch(), hints)
+        return [
+            (name, s) for s in SheetReader(name.name, sheet, hints).sources(name.name, Scratch())
+        ]
 
 
 def read_files(
@@ -81,19 +84,20 @@ def _main_file(path: Path) -> Path:
 def _read(
     path: Path, hints: Hints, scratch: Scratch, may_unzip: bool
 ) -> Iterable[tuple[Path, SensorSource]]:
-    if path.stat().st_size > MAX_FILE_BYTES:
-        raise BadFile(TOO_LARGE)
-    if not path.is_file():
+    if path.exists() and not path.is_file():
         raise BadFile("it is a folder or a pipe, not a file")
     with open_binary(path) as file:
         magic = file.read(4)
+        file.seek(MAX_FILE_BYTES)  # this unpacks a gzipped file, and so checks it too
+        if file.read(1):
+            raise BadFile(TOO_LARGE)
     name, members = plain_name(path), _members(path) if magic == b"PK\3\4" else []
     if magic == b"\xd0\xcf\x11\xe0":
         raise BadFile("it is an old Excel workbook; save it as .xlsx or CSV")
     if magic in CAPTURE_MAGICS:
         sources = read_capture(path, scratch)
     elif name.suffix.lower() == ".npz" or any(member.endswith(".npy") for member in members):
-        sources = read_npz(path, scratch)
+        sources = [Npz(path, scratch)]
     elif may_unzip and members and "xl/workbook.xml" not in members:
         return _unzipped(path, members, hints, scratch)
     elif magic[:1] == b"\xaa" or name.suffix.lower() == ".c37":
@@ -115,7 +119,7 @@ def _read_sheets(
     for title, sheet in sheets.items():
         station = title if len(sheets) > 1 else plain_name(path).stem
         try:
-            sources.append(read_sheet(path.name, station, sheet, scratch, hints))
+            sources += SheetReader(path.name, sheet, hints).sources(station, scratch)
         except BadFile as error:
             errors[title] = error
     if not sources:

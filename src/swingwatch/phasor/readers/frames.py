@@ -1,24 +1,23 @@
 """C37.118 frames on disk: raw files, and what captures and exports share with them."""
 
 import logging
+from array import array
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from itertools import groupby
 from pathlib import Path
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Floats, Ints
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.framing import FrameSplitter, idcode_of
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE
-from swingwatch.phasor.readers.scratch import Scratch, Spool
+from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.readers.source import (
-    MAX_FILE_BYTES,
-    TOO_LARGE,
     BadFile,
     Sensor,
     SensorSource,
@@ -29,7 +28,6 @@ from swingwatch.phasor.track import Track
 from swingwatch.phasor.validity import SampleFault, faults
 
 READ_BYTES = 1 << 16
-CHUNK_BYTES = 1 << 18
 MAX_STREAMS = 2000  # counting each configuration of a stream
 
 log = logging.getLogger(__name__)
@@ -39,24 +37,28 @@ class StoredFrames:
     """The data frames of one stream under one configuration."""
 
     def __init__(self, stream: str, layout: Layout, scratch: Scratch) -> None:
-        self.stream = stream
-        self.layout = layout
-        self.spool = Spool(scratch, layout.frame_bytes // 2, np.uint16)
-        self._pending = bytearray()
+        self.stream, self.layout, self._scratch = stream, layout, scratch
+        self._stamps_s, self._offsets = array("d"), array("q")
 
     def add(self, frames: bytes) -> None:
-        self._pending += frames
-        if len(self._pending) >= CHUNK_BYTES:
-            self.flush()
+        start = self._scratch.size
+        self._stamps_s.extend(self.layout.stamps_s(frames))
+        self._offsets.extend(range(start, start + len(frames), self.layout.frame_bytes))
+        self._scratch.write(frames)
 
-    def flush(self) -> None:
-        if frames := bytes(self._pending):
-            times_s = self.layout.times_s(frames)
-            self.spool.append(times_s, np.frombuffer(frames, np.uint16).reshape(len(times_s), -1).T)
-            self._pending.clear()
+    @cached_property
+    def times_s(self) -> Floats:
+        """In order."""
+        return np.sort(self._stamps_s)
+
+    @cached_property
+    def _offsets_by_time(self) -> Ints:
+        return np.array(self._offsets)[np.argsort(self._stamps_s, kind="stable")]
 
     def between(self, start_s: float, end_s: float) -> bytes:
-        return self.spool.read(slice(None), start_s, end_s)[1].T.tobytes()
+        """In the order in which they came, which shows a clock that steps back."""
+        offsets = self._offsets_by_time[slice(*np.searchsorted(self.times_s, [start_s, end_s]))]
+        return self._scratch.read(sorted(offsets.tolist()), self.layout.frame_bytes)
 
 
 def store_frames(
@@ -72,8 +74,6 @@ def store_frames(
                 raise BadFile(f"it has more than {MAX_STREAMS} streams and configurations")
             stored[key] = StoredFrames(stream, layout, scratch)
         stored[key].add(frames)
-    for part in stored.values():
-        part.flush()
     return list(stored.values())
 
 
@@ -140,7 +140,7 @@ class _FrameSource(SensorSource):
         for row, station in enumerate(station_names(configuration)):
             terminals = tuple(layout.terminal_names[at] for at in self._terminals_of[row])
             self.sensors.append(Sensor(station, channel, terminals=terminals))
-        found = stretches(f"{name}, idcode {configuration.idcode}", stored.spool.times())
+        found = stretches(f"{name}, idcode {configuration.idcode}", stored.times_s)
         self.spans = [(first_s, last_s + 1 / configuration.rate) for first_s, last_s in found]
         self.summary = f"C37.118 frames of idcode {configuration.idcode}; {channel[:-2]} a second"
         self._stored = stored
@@ -173,8 +173,6 @@ def _frames_in(path: Path) -> Iterator[tuple[str, list[bytes]]]:
     splitter = FrameSplitter()
     with open_binary(path) as file:
         while content := file.read(READ_BYTES):
-            if file.tell() > MAX_FILE_BYTES:
-                raise BadFile(TOO_LARGE)
             yield "", splitter.feed(content)
     yield "", splitter.finish()
     if splitter.skipped_bytes:

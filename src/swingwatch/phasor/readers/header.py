@@ -1,7 +1,7 @@
 """A table's layout, from its first rows: which columns hold times, tags and values."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -12,6 +12,7 @@ from swingwatch.phasor.readers.source import BadFile
 from swingwatch.phasor.readers.stamps import numbers
 
 Rows = Sequence[Sequence[str]]
+HEAD_ROWS = 100
 
 _NUMBER = re.compile(r"[-+\N{MINUS SIGN}]?(?:\d+[.,]?\d*|[.,]\d+)(?:e[-+]?\d+)?", re.IGNORECASE)
 _DATE = re.compile(r"\d{1,4}[-/.](?:\d{1,2}|[A-Za-z]{3})[-/.]\d{1,4}(?: 00:00:00)?")
@@ -32,19 +33,31 @@ _CAPTION = re.compile(r"(?:signal |channel )?(?:name|station|signal|type|units?|
 
 
 @dataclass(frozen=True)
+class Sheet:
+    above: Rows  # the header, and any titles
+    first: Rows  # the first rows of data, as text
+    frames: Callable[[], Iterator[pd.DataFrame]]  # columns count from 0, and rows by line
+
+
+@dataclass(eq=False)
 class Block:
     """Columns that share a time column. A historian may give each tag its own."""
 
     time_columns: list[int]  # one; a date and a time of day; or none
     time_heading: str
-    labels: dict[int, Label]
+    columns: list[int]
 
 
 @dataclass(frozen=True)
 class SheetLayout:
+    labels: dict[int, Label]
     blocks: list[Block]
     tag_columns: list[int]  # where each row says whose values it holds
     unit_column: int | None
+
+
+def is_split_stamp(row: Sequence[str]) -> bool:
+    return len(row) > 1 and bool(_DATE.fullmatch(row[0]) and _CLOCK.fullmatch(row[1]))
 
 
 def is_value(cell: str) -> bool:
@@ -90,22 +103,13 @@ def read_layout(above: Rows, data: Rows, needs_time: bool) -> SheetLayout:
             else replace(label, quantity="quality" if label.quantity in FLAGS else "other")
             for column, label in labels.items()
         }
-    blocks: dict[int, dict[int, Label]] = {}
+    labels = {column: label for column, label in labels.items() if label.name or firsts[column]}
+    blocks = [Block(own, " ".join([*(row[own[-1]] for row in heads), *zones]), []) for own in times]
+    blocks = blocks or [Block([], "", [])]
     follows = bool(times) and times[-1][-1] == len(firsts) - 1 and 0 not in timed
-    for column, label in labels.items():
-        owner = max(sum(columns[0] < column for columns in times) - 1 + follows, 0)
-        if label.name or firsts[column]:
-            blocks.setdefault(owner, {})[column] = label
-    return SheetLayout(
-        [
-            Block(times[n], " ".join([*(row[times[n][-1]] for row in heads), *zones]), own)
-            if times
-            else Block([], "", own)
-            for n, own in blocks.items()
-        ],
-        tags,
-        units[0] if units and tags else None,
-    )
+    for column in labels:
+        blocks[max(sum(own[0] < column for own in times) - 1 + follows, 0)].columns.append(column)
+    return SheetLayout(labels, blocks, tags, units[0] if units and tags else None)
 
 
 def tagged(label: Label, tag: str, unit: str) -> Label:

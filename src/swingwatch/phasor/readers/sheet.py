@@ -1,158 +1,148 @@
-"""Rows and columns of any origin, a stretch at a time, as a source."""
+"""Rows and columns of any origin, read once into the scratch file, as sources."""
 
 import logging
-from collections.abc import Callable, Hashable, Iterator
-from dataclasses import dataclass, replace
+from collections import Counter, defaultdict
+from collections.abc import Hashable
 
 import numpy as np
 import pandas as pd
 
-from swingwatch.arrays import Flags, Floats
-from swingwatch.phasor.readers.columns import BAD_FLAG, unused, useful_columns
-from swingwatch.phasor.readers.header import Block, Rows, read_layout, tagged
-from swingwatch.phasor.readers.labels import FLAGS, Label
-from swingwatch.phasor.readers.scratch import Scratch
-from swingwatch.phasor.readers.source import BadFile, Hints, folded, shown
-from swingwatch.phasor.readers.stamps import OtherDateOrder, TimeColumn, numbers
-from swingwatch.phasor.readers.table import Table
-from swingwatch.phasor.readers.timeline import TOLERATED_SHARE
+from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.phasor.readers.columns import BAD_FLAG, Column, columns_in, useful_columns
+from swingwatch.phasor.readers.header import Block, Sheet, read_layout, tagged
+from swingwatch.phasor.readers.labels import FLAGS
+from swingwatch.phasor.readers.scratch import Matrix, Scratch
+from swingwatch.phasor.readers.source import (
+    MAX_SENSORS,
+    BadFile,
+    Hints,
+    SensorSource,
+    folded,
+    shown,
+)
+from swingwatch.phasor.readers.stamps import TimeColumn, numbers
+from swingwatch.phasor.readers.table import tables
+from swingwatch.phasor.readers.timeline import TOLERATED_ROWS, TOLERATED_SHARE, Series
 
-TOLERATED_ROWS = 10  # such as a footer
 GOOD_WORDS = r"(?i)\s*(?:good.*|ok|normal|valid|nan)?\s*"
 
 log = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True)
-class Sheet:
-    above: Rows  # the header, and any titles
-    first: Rows  # the first rows of data, as text
-    frames: Callable[[], Iterator[pd.DataFrame]]  # columns count from 0, and rows by line
+class SheetReader:
+    def __init__(self, name: str, sheet: Sheet, hints: Hints) -> None:
+        self._name, self._sheet, self._hints = name, sheet, hints
+        self._layout = layout = read_layout(sheet.above, sheet.first, needs_time=not hints.rate)
+        self._labels, self._notes = useful_columns(layout.labels)
+        self._places = {column: place for place, column in enumerate(self._labels)}
+        first = pd.DataFrame(np.array(sheet.first, object), dtype=object)
+        self._blocks = {
+            block: _time_column(block, first, hints)
+            for block in layout.blocks
+            if self._labels.keys() & set(block.columns)
+        }
+        self._tags: dict[str, tuple[str, str]] = {}  # its first spelling, and its unit
+        self._flaws = Counter[str]()
+        self._examples: dict[str, str] = {}
 
-
-def read_sheet(name: str, station: str, sheet: Sheet, scratch: Scratch, hints: Hints) -> Table:
-    try:
-        return _SheetReader(name, sheet, scratch, hints).table(station)
-    except OtherDateOrder as order:
-        return read_sheet(name, station, sheet, scratch, replace(hints, day_first=order.day_first))
-
-
-class _SheetReader:
-    def __init__(self, name: str, sheet: Sheet, scratch: Scratch, hints: Hints) -> None:
-        self._name, self._sheet, self._rate = name, sheet, hints.rate
-        self._layout = read_layout(sheet.above, sheet.first, needs_time=not hints.rate)
-        self._table = Table(name, scratch, hints)
-        first, blocks = (
-            pd.DataFrame(np.array(sheet.first, object), dtype=object),
-            self._layout.blocks,
-        )
-        every = {column: label for block in blocks for column, label in block.labels.items()}
-        useful = useful_columns(every)
-        self._notes = unused(label for column, label in every.items() if column not in useful)
-        blocks = [
-            replace(b, labels={c: useful[c] for c in b.labels if c in useful}) for b in blocks
-        ]
-        self._blocks: list[tuple[Block, TimeColumn | None]] = []
-        for block in blocks:
-            if hints.rate and not _is_usable_time(block, first):
-                self._blocks.append((block, None))
-            elif not block.time_columns:
-                raise BadFile("no column holds times: name one 'time', or give --rate")
-            else:
-                times = TimeColumn(block.time_heading, _time_cells(block, first), hints)
-                self._blocks.append((block, times))
-        self._rows: dict[tuple[int, str], int] = {}
-        self._flaws = {"rows": (0, ""), "values": (0, "")}  # how many, and the first
-
-    def table(self, station: str) -> Table:
-        total = 0
+    def sources(self, station: str, scratch: Scratch) -> list[SensorSource]:
+        offset, count = scratch.size, 0
+        # For each time column and tag, in pieces: the rows' numbers, over their times' readings.
+        found: dict[tuple[Block, str], list[Floats]] = defaultdict(list)
         for frame in self._sheet.frames():
             if (beyond := len(self._sheet.first[0])) in frame and frame[beyond].notna().any():
                 self._note("rows", frame[beyond].notna().to_numpy(), frame[beyond], "no column")
                 frame = frame.where(frame[beyond].isna(), axis=0)
-            for number, (block, times) in enumerate(self._blocks):
-                total += self._add(number, block, times, frame) if block.labels else 0
-        bad_rows, where = self._flaws["rows"]
-        if bad_rows > max(TOLERATED_SHARE * total, TOLERATED_ROWS):
-            raise BadFile(f"{where} ({bad_rows} rows are like it)")
-        bad_values, where = self._flaws["values"]
-        if 2 * bad_values > total * max(len(block.labels) for block, _ in self._blocks):
-            raise BadFile(f"{where} ({bad_values} values are like it)")
-        for what, (count, where) in self._flaws.items():
-            if count:
-                log.warning("%s: left out %d %s; %s", self._name, count, what, where)
-        doubts = {doubt: 0 for _, times in self._blocks if times for doubt in times.doubts()}
-        table = self._table.finish(station, [*self._notes, *doubts])
-        if len(self._rows) == 1 and all(tag.isdigit() for _, tag in self._rows):
-            # One terminal's own file names it better than a column with its number does.
-            table.sensors = [
-                replace(s, station=station, terminals=("",) * len(s.terminals))
-                for s in table.sensors
-            ]
-        return table
-
-    def _add(self, number: int, block: Block, times: TimeColumn | None, frame: pd.DataFrame) -> int:
-        values = self._values(block.labels, frame)
-        if times:
-            cells = _time_cells(block, frame)
-            readings = times.readings(cells)
-            kept = np.isfinite(readings[0])
-            self._note("rows", ~kept & np.isfinite(values).any(axis=0), cells, "its time")
-        else:
-            kept = frame[list(block.labels)].notna().any(axis=1).to_numpy()
-            kept = kept | frame[block.time_columns].notna().any(axis=1).to_numpy()
-            kept = np.maximum.accumulate(kept[::-1])[::-1]  # a blank row inside is a sample
-        groups = {"": np.arange(len(frame))}
-        if tags := self._layout.tag_columns:
-            groups = frame.groupby(tags, sort=False).indices
-            self._note(
-                "rows", kept & frame[tags].isna().any(axis=1).to_numpy(), frame[tags[0]], "its tag"
+            scratch.write((values := self._values(frame)).tobytes())
+            rows, groups = (
+                np.arange(count, count := count + len(frame)),
+                self._groups(frame, values),
             )
-        for tag, rows in groups.items():
-            key, rows = (number, folded(_tag_text(tag))), rows[kept[rows]]
-            if not len(rows):
-                continue
-            done = self._rows.get(key, 0)
-            self._rows[key] = done + len(rows)
-            if not done:
-                column = self._layout.unit_column
-                unit = "" if column is None else str(frame[column].iloc[rows[0]])
-                labels = block.labels.values()
-                self._table.declare(
-                    key, [tagged(x, _tag_text(tag), unit) if tags else x for x in labels]
-                )
-            if times:
-                times_s = times.in_sequence(readings[:, rows], key)
-            else:
-                times_s = np.arange(done, done + len(rows)) / (self._rate or 1)
-            self._table.add(key, times_s, values[:, rows])
-        return int(kept.sum())
+            for block in self._blocks:
+                readings = np.vstack([rows, self._readings(block, frame, values)])
+                for tag, own in groups:
+                    if len(own := own[np.isfinite(readings[1, own])]):
+                        found[block, tag].append(readings[:, own])
+        self._check_flaws(count)
+        matrix, columns = Matrix(scratch, offset, (count, len(self._labels))), []
+        for block, tag in sorted(found, key=lambda key: key[0].columns[0]):
+            columns += self._columns(block, tag, matrix, np.hstack(found.pop((block, tag))))
+        doubts = {doubt: 0 for times in self._blocks.values() if times for doubt in times.doubts}
+        return tables(self._name, station, columns, self._hints, [*self._notes, *doubts])
 
-    def _values(self, labels: dict[int, Label], frame: pd.DataFrame) -> Floats:
-        """[column, row]. A historian writes words for missing values, such as I/O Timeout."""
-        columns = np.array(list(labels))
-        is_text = np.array([dtype.kind not in "fiub" for dtype in frame.dtypes])
+    def _columns(self, block: Block, tag: str, matrix: Matrix, readings: Floats) -> list[Column]:
+        readings = readings[:, readings[0].argsort()]  # a tag may have had two spellings
+        rows, rate = readings[0].astype(np.int64), self._hints.rate or 1
+        if times := self._blocks[block]:
+            times_s = times.seconds(readings[1:])
+        else:  # a blank row is a sample too, unless it belongs to another tag
+            times_s = (np.arange(len(rows)) if tag else rows) / rate
+        labels = {self._places[c]: self._labels[c] for c in block.columns if c in self._labels}
+        # One terminal's own file names it better than a column with its number does.
+        if len(self._tags) > 1 or (tag and not tag.isdigit()):
+            labels = {place: tagged(label, *self._tags[tag]) for place, label in labels.items()}
+        return columns_in(Series.of(matrix, rows, times_s), labels)
+
+    def _values(self, frame: pd.DataFrame) -> Floats:
+        """[row, column]. A historian writes words for missing values, such as I/O Timeout."""
+        texts = [c for c, dtype in enumerate(frame.dtypes) if dtype.kind not in "fiub"]
         # One copy of all that is numeric costs far less than one for each column.
         numeric = frame.copy(deep=False)
-        for column in np.flatnonzero(is_text).tolist():
+        for column in texts:
             numeric[column] = np.nan
-        values: Floats = numeric.to_numpy(np.float64).T[columns]
-        for place in np.flatnonzero(is_text[columns]):
-            label, cells = labels[columns[place]], frame[columns[place]]
-            values[place] = numbers(cells)
-            unread = np.isnan(values[place]) & cells.notna().to_numpy()
+        values: Floats = numeric.to_numpy(np.float64)[:, list(self._labels)]
+        for column in self._labels.keys() & texts:
+            label, cells, own = self._labels[column], frame[column], values[:, self._places[column]]
+            own[:] = numbers(cells)
+            unread = np.isnan(own) & cells.notna().to_numpy()
             if label.quantity in FLAGS:
-                values[place, unread] = _flag_words(cells[unread].astype(str).str.normalize("NFKC"))
-            elif label.quantity or not np.isnan(values[place]).all():
+                own[unread] = _flag_words(cells[unread].astype(str).str.normalize("NFKC"))
+            elif label.quantity or not np.isnan(own).all():
                 self._note("values", unread, cells, shown(label.name))
-        return values
+        return np.where(np.abs(values) > 1e30, np.nan, values)
+
+    def _readings(self, block: Block, frame: pd.DataFrame, values: Floats) -> Floats:
+        places = [self._places[column] for column in block.columns if column in self._places]
+        has_values = np.isfinite(values[:, places]).any(axis=1)
+        if not (times := self._blocks[block]):
+            return np.where(has_values | bool(self._layout.tag_columns), 0, np.nan)[None]
+        readings = times.readings(cells := _time_cells(block, frame))
+        self._note("rows", np.isnan(readings[0]) & has_values, cells, "its time")
+        return readings
+
+    def _groups(self, frame: pd.DataFrame, values: Floats) -> list[tuple[str, Ints]]:
+        """The rows of each tag."""
+        if not (columns := self._layout.tag_columns):
+            return [("", np.arange(len(frame)))]
+        is_untagged, units = frame[columns].isna().any(axis=1).to_numpy(), self._layout.unit_column
+        self._note(
+            "rows", is_untagged & np.isfinite(values).any(axis=1), frame[columns[0]], "its tag"
+        )
+        groups = []
+        for cells, rows in frame.groupby(columns, sort=False).indices.items():
+            if not is_untagged[rows[0]]:
+                tag, unit = (
+                    _tag_text(cells),
+                    "" if units is None else str(frame[units].iloc[rows[0]]),
+                )
+                self._tags.setdefault(folded(tag), (tag, unit))
+                groups.append((folded(tag), rows))
+        if len(self._tags) > MAX_SENSORS:
+            raise BadFile(f"it has more than {MAX_SENSORS} tags")
+        return groups
 
     def _note(self, what: str, flawed: Flags, cells: pd.Series, column: str) -> None:
         if flawed.any():
-            count, where = self._flaws[what]
             line, cell = next(iter(cells[flawed].astype(str).fillna("").items()))
-            where = where or f"line {line} has {shown(str(cell))} for {column}"
-            self._flaws[what] = count + int(flawed.sum()), where
+            self._examples.setdefault(what, f"line {line} has {shown(str(cell))} for {column}")
+            self._flaws[what] += int(flawed.sum())
+
+    def _check_flaws(self, rows: int) -> None:
+        most_rows = max(TOLERATED_SHARE * rows * len(self._blocks), TOLERATED_ROWS)
+        for what, count in self._flaws.items():
+            if count > (most_rows if what == "rows" else rows * len(self._labels) / 2):
+                raise BadFile(f"{self._examples[what]} ({count} {what} are like it)")
+            log.warning("%s: left out %d %s; %s", self._name, count, what, self._examples[what])
 
 
 def _flag_words(cells: pd.Series) -> Floats:
@@ -170,14 +160,18 @@ def _time_cells(block: Block, frame: pd.DataFrame) -> pd.Series:
     return date[0].astype(str).str.split().str[0] + " " + time.astype(str) if date else time
 
 
-def _is_usable_time(block: Block, first: pd.DataFrame) -> bool:
-    """With --rate, only stamps with a date and seconds are heeded."""
-    if not block.time_columns:
-        return False
-    cells = _time_cells(block, first)
-    return bool(cells.str.contains(r"\d:\d\d:\d\d").any() or (numbers(cells) > 1e8).any())
+def _time_column(block: Block, first: pd.DataFrame, hints: Hints) -> TimeColumn | None:
+    """With --rate, only stamps with a date or with seconds are heeded."""
+    if block.time_columns:
+        cells = _time_cells(block, first)
+        is_exact = cells.str.contains(r"\d:\d\d:\d\d").any() or (numbers(cells) > 1e8).any()
+        if is_exact or not hints.rate:
+            return TimeColumn(block.time_heading, cells, hints)
+    if not hints.rate:
+        raise BadFile("no column holds times: name one 'time', or give --rate")
+    return None
 
 
-def _tag_text(tag: Hashable) -> str:
-    parts = tag if isinstance(tag, tuple) else (tag,)
+def _tag_text(cells: Hashable) -> str:
+    parts = cells if isinstance(cells, tuple) else (cells,)
     return ":".join(str(part).strip().removesuffix(".0") for part in parts)

@@ -3,7 +3,8 @@
 import gzip
 import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import timedelta, timezone, tzinfo
 from pathlib import Path
@@ -18,8 +19,8 @@ MAX_FILE_BYTES = 16 << 30  # also once unpacked
 MAX_SENSORS = 100_000
 MAX_SPAN_S = 366 * 86400
 MAX_FILE_RATE = 12_000
+BLOCK_CELLS = 1 << 19
 UNITS = ("hz", "mhz", "pu", "rad/s", "deg", "rad")
-TOO_LARGE = f"it holds more than {MAX_FILE_BYTES >> 30} GiB; split it by time"
 _OFFSET = re.compile(r"(?:UTC|GMT)? ?([-+])(\d\d?)(?:[:h]?(\d\d))?", re.IGNORECASE)
 ZONE_HOURS = {"Z": 0, "UTC": 0, "GMT": 0, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "EDT": -4}
 ZONE_HOURS |= {"EST": -5, "CDT": -5, "MDT": -6, "MST": -7, "PDT": -7, "PST": -8}  # CST is several
@@ -89,6 +90,23 @@ def zone_named(text: str) -> tzinfo | None:
         return ZoneInfo(text)
     except (KeyError, ValueError, OSError):
         return None
+
+
+@contextmanager
+def read_as(kind: str) -> Iterator[None]:
+    """Around a library's call. On a damaged file, these raise whatever they meet."""
+    try:
+        yield
+    except (BadFile, OSError):
+        raise
+    except Exception as error:
+        cause = str(error).partition("\n")[0][:100]
+        raise BadFile(f"it cannot be read as {kind}: {cause}") from None
+
+
+def block_rows(width: int) -> int:
+    """How many to read at once. pandas has a cost for each column of each block."""
+    return max(BLOCK_CELLS // width, 200)
 
 
 def open_binary(path: Path) -> IO[bytes]:

@@ -1,7 +1,6 @@
 """Time columns as people write them, in seconds."""
 
 import re
-from collections.abc import Hashable
 
 import numpy as np
 import pandas as pd
@@ -10,29 +9,22 @@ from swingwatch.arrays import Floats
 from swingwatch.phasor.readers.source import ZONE_HOURS, BadFile, Hints, shown, zone_named
 from swingwatch.phasor.readers.timeline import moment
 
-_STAMP = (
-    r"(?i)^(.*?\d:\d\d:\d\d)(?:[.,:]([0-9]+))?\s*([ap]m\b)?\s*(.*)$"  # and fraction, half, zone
+_STAMP = re.compile(
+    r"^\s*(?P<date>|.*?\d)[ T_,]*(?<![\d:])(?P<hours>\d+):(?P<minutes>[0-5]\d):(?P<seconds>[0-6]\d)"
+    r"(?:[.,:](?P<fraction>\d+))?\s*(?P<half>[ap]m\b)?\s*[(\[]?(?P<zone>.*?)[)\]]?\s*$",
+    re.IGNORECASE | re.ASCII,
 )
 _IN_HEADING = re.compile(
     rf"(?<![A-Za-z])(?:(?:UTC|GMT) ?[-+][\d:]+|[-+]\d\d:\d\d|[A-Z][a-z]+/[A-Z]\w+"
     rf"|{'|'.join(ZONE_HOURS)})(?![A-Za-z])"
 )
 _NEGATIVE = re.compile(r"^(?:\N{MINUS SIGN}(.*)|\((.*)\)|(.*\d)-)$")
-_YEAR_LAST = r"^(\d\d?)([-/.])(\d\d?)[-/.]\d{2,4}\b"
-_UNIT = re.compile(r"(?<![a-z])(ms|msec|millis\w*|us|µs|micros\w*|ns|nanos\w*)(?![a-z])", re.I)
-_UNIT_S = {"ms": 1e-3, "mil": 1e-3, "us": 1e-6, "µs": 1e-6, "mic": 1e-6, "ns": 1e-9, "nan": 1e-9}
+_YEAR_LAST = re.compile(r"(\d\d?)[-/.](\d\d?)[-/.]\d{2,4}\b")
+_UNIT = re.compile(r"(?<![a-z])(?:(ms|msec|millis\w*)|(us|µs|micros\w*)|(ns|nanos\w*))(?![a-z])")
 # Day numbers from 1982 to 2119, as spreadsheets and MATLAB count them, and that of 1970.
 DAY_NUMBERS = (30_000, 80_000, 25_569), (724_000, 774_000, 719_529)
 DOTNET_EPOCH_S = 62_135_596_800
-_EPOCH = pd.Timestamp(0, unit="s", tz="UTC")
 HOUR_S, DAY_S = 3600, 86400
-
-
-class OtherDateOrder(Exception):
-    """A later date showed that day and month were taken the wrong way round."""
-
-    def __init__(self, day_first: bool) -> None:
-        self.day_first = day_first
 
 
 def numbers(cells: pd.Series) -> Floats:
@@ -51,11 +43,11 @@ def numbers(cells: pd.Series) -> Floats:
 
 
 class TimeColumn:
-    """Settles the column's form on its first cells. A cell that does not fit it becomes NaN."""
+    """Its first cells settle its form. Dates are read last, when all can show their order."""
 
     def __init__(self, heading: str, first: pd.Series, hints: Hints) -> None:
-        first = first.dropna().astype(str).str.strip()
-        self._hints = hints
+        first = first.dropna().astype(str)
+        self.doubts: dict[str, None] = {}
         self._is_text = bool(first.str.contains(r"\d:\d\d").any())
         if self._is_text and not first.str.match(_STAMP).any():
             raise BadFile(
@@ -63,100 +55,93 @@ class TimeColumn:
                 " spreadsheet has saved it: use the format yyyy-mm-dd hh:mm:ss.000, or give --rate"
             )
         self._scale_s, self._epoch_s = _numeric_form(heading, numbers(first))
-        self._is_time_of_day = bool(first.str.match(r"\d+:").any())
         in_heading = _IN_HEADING.search(heading)
         self._zone = zone_named(hints.timezone or (in_heading[0] if in_heading else ""))
-        self._is_zoned = bool(self._zone) or not self._is_text or self._is_time_of_day
-        self._dates: set[str] = set()
         self._day_first = hints.day_first
-        self._last: dict[Hashable, tuple[float, float, bool]] = {}
+        self._days: dict[tuple[str, str], float] = {}  # a number for each date and zone, or NaN
 
     def readings(self, cells: pd.Series) -> Floats:
-        """[2, row]. The two differ in the hour that the end of daylight saving repeats."""
+        """[2, row]: the seconds into a day, and that day's number. NaN if a cell has no time."""
         if not self._is_text:
-            return np.tile(numbers(cells) * self._scale_s - self._epoch_s, (2, 1))
+            return np.array([numbers(cells) * self._scale_s - self._epoch_s, np.zeros(len(cells))])
         codes, distinct = pd.factorize(cells.astype(str).fillna(""))
-        parts = pd.Series(distinct).str.strip().str.extract(_STAMP).fillna("")
-        # A leap second clashes with the one before it, and both are dropped.
-        clocks = (parts[0].str.replace(r":60$", ":59", regex=True) + " " + parts[2]).str.strip()
-        seconds = np.full((2, len(parts)), np.nan)
-        for written, rows in parts.groupby(3).indices.items():
-            places, wholes = pd.factorize(clocks.iloc[rows])
-            seconds[:, rows] = self._whole_seconds(pd.Series(wholes), written)[:, places]
-        return np.asarray((seconds + ("0." + parts[1] + "0").to_numpy(float))[:, codes])
+        found = np.array([self._reading(cell) for cell in distinct]).reshape(-1, 2)
+        return np.asarray(np.where(np.isnan(found[:, 1]), np.nan, found.T)[:, codes])
 
-    def in_sequence(self, readings: Floats, series: Hashable) -> Floats:
-        """Follows one series of readings over midnight and changes of daylight saving."""
-        early, late = readings
-        if not self._is_text or not len(early):
-            return np.asarray(early)
-        newest_first = np.median(np.diff(early[:64], append=early[:64][-1])) < 0
-        last_s, days_s, is_late = self._last.get(series, (early[0], 0.0, bool(newest_first)))
-        steps_s = np.diff(early, prepend=last_s)
-        days = -np.cumsum(np.rint(steps_s / DAY_S)) * self._is_time_of_day
-        jumps = np.abs(np.abs(steps_s) - HOUR_S) <= 1
-        on_the_hour = np.abs((early + 1) % HOUR_S - 1) <= 1
-        if not self._is_zoned and (jumps & on_the_hour).any():
-            raise BadFile(
-                f"its clock jumps an hour to {moment(early[jumps][0])[:-1]}, as daylight saving"
-                " does: name its zone, as in --timezone America/Chicago or --timezone UTC"
-            )
-        are_late = (np.cumsum(jumps & (early != late)) % 2 == 1) ^ is_late
-        self._last[series] = early[-1], days_s + days[-1] * DAY_S, bool(are_late[-1])
-        return np.asarray(np.where(are_late, late, early) + days_s + days * DAY_S)
+    def _reading(self, cell: str) -> tuple[float, float]:
+        if not (match := _STAMP.match(cell)):
+            return np.nan, np.nan
+        date, hours, minutes, seconds, fraction, half, zone = match.groups("")
+        if (date, zone) not in self._days:
+            is_date = not date or not pd.isna(pd.to_datetime([date], "coerce", format="mixed")[0])
+            self._days[date, zone] = len(self._days) if is_date else np.nan
+        hour = int(hours) % 12 + 12 * (half.lower() == "pm") if half else int(hours)
+        second = min(int(seconds), 59)  # a leap second clashes with the last, and both are dropped
+        clock_s = hour * HOUR_S + int(minutes) * 60 + second + float(f"0.{fraction}")
+        return clock_s, self._days[date, zone]
 
-    def doubts(self) -> list[str]:
-        found = [] if self._is_zoned else ["times without a zone are taken as UTC (--timezone)"]
-        if self._hints.day_first is None and len(self._dates) == 1 and not self._order_told():
-            order, other = ("day", "month") if self._day_first else ("month", "day")
-            found.append(f"{min(self._dates)} is read {order} first (--{other}-first)")
-        return found
+    def seconds(self, readings: Floats) -> Floats:
+        """One tag's readings in the file's order, followed over midnight and daylight saving."""
+        times_s, days = readings[0].copy(), list(self._days)
+        groups = pd.DataFrame({"day": readings[1]}).groupby("day").indices if self._is_text else {}
+        is_unzoned = False
+        for number, rows in groups.items():
+            date, written = days[int(number)]
+            if not date:
+                times_s[rows] = np.unwrap(times_s[rows], period=DAY_S)
+            else:
+                is_unzoned |= not (written or self._zone)
+                times_s[rows] = self._in_utc(self._midnight_s(date) + times_s[rows], written)
+        if is_unzoned:
+            self.doubts["times without a zone are taken as UTC (--timezone)"] = None
+            after_s = times_s[1:][np.abs(np.abs(np.diff(times_s)) - HOUR_S) <= 1]
+            if len(after_s := after_s[(after_s + 1) % HOUR_S <= 2]):
+                raise BadFile(
+                    f"its clock jumps an hour to {moment(after_s[0])[:-1]}, as daylight saving"
+                    " does: name its zone, as in --timezone America/Chicago or --timezone UTC"
+                )
+        return np.asarray(times_s)
 
-    def _whole_seconds(self, clocks: pd.Series, written_zone: str) -> Floats:
-        zone = zone_named(written_zone.strip("()[]")) if written_zone else None
-        self._is_zoned |= bool(zone)
-        if written_zone.isupper() and written_zone.isalpha() and not (zone or self._zone):
-            raise BadFile(f"the zone {shown(written_zone)} is unclear: name it with --timezone")
-        if self._is_time_of_day:
-            clocks = ("1970-01-01 " + clocks).where(clocks != "")
-        self._settle_order(clocks)
-        local = pd.to_datetime(
-            clocks, format="mixed", dayfirst=bool(self._day_first and self._dates), errors="coerce",
-            utc=True,
-        ).dt.tz_localize(None).dt.as_unit("s")  # fmt: skip
-        both = (
-            local.dt.tz_localize(zone or self._zone or "UTC", np.full(len(local), dst), "NaT")
-            for dst in (True, False)
-        )
-        return np.array([(at - _EPOCH).dt.total_seconds() for at in both])
+    def _midnight_s(self, date: str) -> float:
+        day_first = bool(_YEAR_LAST.match(date)) and self._is_day_first(date)
+        return float(pd.to_datetime([date], dayfirst=day_first, format="mixed")[0].timestamp())
 
-    def _settle_order(self, clocks: pd.Series) -> None:
-        self._dates |= {m[0] for c in clocks.dropna() if (m := re.match(_YEAR_LAST, c))}
-        if self._dates and self._hints.day_first is None:
-            told = self._order_told()
-            if self._day_first is None:
-                self._day_first = told[0] if told else "/" not in min(self._dates)
-            elif told and told[0] != self._day_first:
-                raise OtherDateOrder(told[0])
-
-    def _order_told(self) -> list[bool]:
+    def _is_day_first(self, date: str) -> bool:
         """A number over 12 is a day. Failing that, days change sooner than months."""
-        firsts, seconds = zip(
-            *(map(int, re.split("[-/.]", d)[:2]) for d in self._dates), strict=True
-        )
-        if max(firsts + seconds) > 12:
-            return [max(firsts) > max(seconds)]
-        if len(set(firsts)) != len(set(seconds)):
-            return [len(set(firsts)) > len(set(seconds))]
-        return [bool(self._day_first)] * (firsts == seconds)
+        if self._day_first is None:
+            dates = (_YEAR_LAST.match(own) for (own, _), n in self._days.items() if n >= 0)
+            firsts, seconds = zip(
+                *(map(int, match.groups()) for match in dates if match), strict=True
+            )
+            evidence = [(max(*own, 12), len(set(own))) for own in (firsts, seconds)]
+            self._day_first = evidence[0] > evidence[1]
+            if evidence[0] == evidence[1] and firsts != seconds:
+                self._day_first = "/" not in date
+                order, other = ("day", "month") if self._day_first else ("month", "day")
+                self.doubts[f"{date} is read {order} first (--{other}-first)"] = None
+        return self._day_first
+
+    def _in_utc(self, local_s: Floats, written: str) -> Floats:
+        zone = zone_named(written) or self._zone
+        if written and not zone:
+            raise BadFile(f"the zone {shown(written)} is unclear: name it with --timezone")
+        order = -1 if np.median(np.diff(local_s, append=local_s[-1])) < 0 else 1
+        try:
+            local = pd.to_datetime((local_s[::order] * 1e6).astype(np.int64), unit="us")
+            in_utc = local.tz_localize(zone or "UTC", ambiguous="infer").tz_convert(None)
+        except (ValueError, OverflowError):
+            raise BadFile(
+                f"daylight saving repeats or skips some of its times in {zone}:"
+                " give their offset, as in --timezone UTC-05:00"
+            ) from None
+        return np.asarray(local_s + (in_utc - local).total_seconds()[::order])
 
 
 def _numeric_form(heading: str, first: Floats) -> tuple[float, float]:
     """The unit in seconds, and what to subtract to reach Unix time."""
+    if match := _UNIT.search(heading.lower()):
+        return 1e-3 ** (match.lastindex or 0), 0
     first = first[np.isfinite(first)]
-    if match := _UNIT.search(heading):
-        unit = match[1].lower()
-        return _UNIT_S.get(unit[:3]) or _UNIT_S[unit[:2]], 0
     size = float(np.median(first)) if len(first) else 0
     for lowest, highest, epoch in DAY_NUMBERS:
         if lowest < size < highest and np.ptp(first) < 1e-4 * len(first):

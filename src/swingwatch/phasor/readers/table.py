@@ -1,176 +1,100 @@
-"""Labelled columns of numbers, from a sheet or COMTRADE, as a source."""
+"""Labelled columns of numbers, from a sheet or COMTRADE, as sources."""
 
 import math
 from collections import defaultdict
-from collections.abc import Hashable, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
+from itertools import groupby
 
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats
-from swingwatch.phasor.frequency import deviation_from_angle, in_absolute_hz, snap
+from swingwatch.phasor.frequency import deviation_from_angle, in_absolute_hz
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
-from swingwatch.phasor.readers.columns import (
-    BAD_FLAG,
-    OPC_GOOD,
-    Column,
-    ColumnSurvey,
-    Wiring,
-    unused,
-    wire,
-)
-from swingwatch.phasor.readers.labels import Label
-from swingwatch.phasor.readers.scratch import Scratch, Spool
-from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Hints, SensorSource, Span
+from swingwatch.phasor.readers.columns import BAD_FLAG, OPC_GOOD, Column, Wiring, good_code, wire
+from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span
 from swingwatch.phasor.readers.timeline import (
     TOLERATED_SHARE,
+    Series,
     TimeGrid,
     find_grid,
     joined,
-    moment,
     stretches,
-    uneven_grid,
 )
 from swingwatch.phasor.resample import columns_of
 from swingwatch.phasor.validity import STAT_MODIFIED, filled_in, status_faults
 
-CHUNK_ROWS = 2048
-EXAMINED_ROWS = 10_000
-MARGIN_S = 1  # read on each side of a span, for the filter and for rounded stamps
+MARGIN_S = 2  # read on each side of a span, for the filter and for rounded stamps
 
 
-class _Block:
-    """Columns that share their times."""
-
-    def __init__(self, width: int, scratch: Scratch) -> None:
-        self.spool, self.survey = Spool(scratch, width), ColumnSurvey(width)
-        self.repeats, self.first_repeat_s = 0, 0.0
-
-    def add(self, times_s: Floats, values: Floats) -> None:
-        self.survey.add(values)
-        order = np.argsort(times_s, kind="stable")
-        same = np.flatnonzero(np.diff(times_s[order]) == 0)
-        clashes = same[(np.abs(values[:, order[same]] - values[:, order[same + 1]]) > 0).any(0)]
-        if len(clashes) and not self.repeats:
-            self.first_repeat_s = times_s[order[clashes[0]]]
-        self.repeats += len(clashes)
-        for at in range(0, len(times_s), CHUNK_ROWS):
-            self.spool.append(times_s[at : at + CHUNK_ROWS], values[:, at : at + CHUNK_ROWS])
-
-    def timing(self, name: str, told_rate: float | None) -> tuple[TimeGrid, list[Span]]:
-        spans, some_s = stretches(name, self.spool.times()), np.empty(0)
-        for times_s in self.spool.times():
-            if len(some_s) < EXAMINED_ROWS:
-                some_s = np.r_[
-                    some_s, times_s[(times_s >= spans[0][0]) & (times_s <= spans[-1][1])]
-                ]
-        grid = find_grid(some_s, self.repeats / self.survey.rows, told_rate)
-        if grid.kind != "rounded" and self.repeats > max(TOLERATED_SHARE * self.survey.rows, 10):
-            raise BadFile(
-                f"{self.repeats} rows repeat a time with other values, the first at"
-                f" {moment(self.first_repeat_s)}: each station needs its own column or a 'station'"
-                " column, and rounded times need --rate"
-            )
-        off_grid = sum((~snap(t - grid.shift_s, grid.rate)[1]).sum() for t in self.spool.times())
-        if grid.kind == "even" and off_grid > TOLERATED_SHARE * self.survey.rows:
-            grid = uneven_grid(grid.rate)
-        return grid, [grid.span(*span) for span in spans]
+def tables(
+    name: str, station: str, columns: list[Column], hints: Hints, notes: Sequence[str]
+) -> list[SensorSource]:
+    """One for each run of sensors on one grid. `station` stands in where a label names none."""
+    if not columns:
+        raise BadFile("it has no samples")
+    wirings, channels = wire(name, columns, hints)
+    for wiring in wirings:
+        wiring.sensor = replace(wiring.sensor, station=wiring.sensor.station or station)
+    every = dict.fromkeys(wiring.main.series for wiring in wirings)
+    longest = max(every, key=lambda series: len(series.rows))
+    timings: dict[Series, tuple[TimeGrid, list[Span]]] = {}
+    for series in dict.fromkeys([longest, *every]):
+        if len(series.rows) < TOLERATED_SHARE * len(longest.rows):  # a dead tag shows no rate
+            timings[series] = timings[longest]
+        else:
+            grid = find_grid(series, spans := stretches(name, series.times_s), hints.rate)
+            timings[series] = grid, [grid.span(*span) for span in spans]
+    rates = ", ".join(dict.fromkeys(str(grid) for grid, _ in timings.values()))
+    found: list[SensorSource] = []
+    for grid, alike in groupby(wirings, lambda wiring: timings[wiring.main.series][0]):
+        table = Table(own := list(alike), grid, hints.nominal or 60, good_code(columns))
+        table.spans = joined({span for wiring in own for span in timings[wiring.main.series][1]})
+        table.summary = "; ".join([", ".join(channels), rates, *notes])
+        found.append(table)
+    return found
 
 
 class Table(SensorSource):
-    """Declare each block of columns, add its rows in any order of time, then finish."""
-
-    def __init__(self, name: str, scratch: Scratch, hints: Hints) -> None:
-        self._name, self._scratch, self._hints = name, scratch, hints
-        self._numbers: dict[Hashable, int] = {}
-        self._blocks: list[_Block] = []
-        self._columns: list[Column] = []
-
-    def declare(self, key: Hashable, labels: Sequence[Label]) -> None:
-        if len(self._blocks) > MAX_SENSORS:
-            raise BadFile(f"it has more than {MAX_SENSORS} tags")
-        number = self._numbers[key] = len(self._blocks)
-        self._blocks.append(block := _Block(len(labels), self._scratch))
-        self._columns += [Column(label, number, n, block.survey) for n, label in enumerate(labels)]
-
-    def add(self, key: Hashable, times_s: Floats, values: Floats) -> None:
-        self._blocks[self._numbers[key]].add(times_s, values)
-
-    def finish(self, default_station: str, notes: Sequence[str] = ()) -> "Table":
-        if not any(block.survey.rows for block in self._blocks):
-            raise BadFile("it has no samples")
-        self._wirings, channels = wire(self._name, self._columns, self._hints)
-        self.sensors = [
-            replace(w.sensor, station=w.sensor.station or default_station) for w in self._wirings
-        ]
-        self._grids: dict[int, TimeGrid] = {}
-        self.spans: list[Span] = []
-        numbers = sorted({_main(w).block for w in self._wirings}, key=lambda n: -self._rows(n))
-        for number in numbers:
-            # A dead tag has a row or two, which give no rate.
-            if self._grids and self._rows(number) < TOLERATED_SHARE * self._rows(numbers[0]):
-                self._grids[number] = self._grids[numbers[0]]
-            else:
-                self._grids[number], own = self._blocks[number].timing(self._name, self._hints.rate)
-                self.spans = joined(self.spans + own)
-        self._good_code = _good_code([c for c in self._columns if c.label.quantity == "quality"])
-        rates = ", ".join(dict.fromkeys(map(str, self._grids.values())))
-        self.summary = "; ".join(
-            [", ".join(channels), rates, *unused(c.label for c in self._columns), *notes]
-        )
-        return self
+    def __init__(self, wirings: list[Wiring], grid: TimeGrid, nominal_hz: int, good: int) -> None:
+        self._wirings, self._grid = wirings, grid
+        self._nominal_hz, self._good_code = nominal_hz, good
+        self.sensors = [wiring.sensor for wiring in wirings]
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
-        span_s = math.floor(start_s), math.ceil(end_s)
-        by_grid: dict[TimeGrid, list[int]] = defaultdict(list)
-        for place, row in enumerate(rows):
-            by_grid[self._grids[_main(self._wirings[row]).block]].append(place)
-        parts = []
-        for grid, places in by_grid.items():
-            wirings = [self._wirings[rows[place]] for place in places]
-            frequency_hz = self._read([w.frequency for w in wirings], grid, *span_s)
-            angle_rad = None
-            if any(wiring.angle for wiring in wirings):
-                angle_rad = self._read([w.angle for w in wirings], grid, *span_s)
-                if not wirings[0].frequency:
-                    nominal_hz = self._hints.nominal or 60
-                    frequency_hz = nominal_hz + deviation_from_angle(angle_rad, grid.rate)
-            parts.append(in_absolute_hz(frequency_hz, angle_rad, grid.rate))
-        if len(parts) > 1:
-            parts = [np.concatenate(parts)[np.argsort(np.concatenate(list(by_grid.values())))]]
-        return parts[0][:, columns_of(start_s, end_s)]
+        wirings, rate = [self._wirings[row] for row in rows], self._grid.rate
+        frequency_hz, angle_rad = self._read([w.main for w in wirings], start_s, end_s), None
+        if wirings[0].main is wirings[0].angle:
+            angle_rad = frequency_hz
+            frequency_hz = self._nominal_hz + deviation_from_angle(angle_rad, rate)
+        elif any(wiring.angle for wiring in wirings):
+            angle_rad = self._read([w.angle for w in wirings], start_s, end_s)
+        return in_absolute_hz(frequency_hz, angle_rad, rate)[:, columns_of(start_s, end_s)]
 
     def terminals(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         """Voltages are phase to neutral, as C37.118 has them."""
-        wirings = [self._wirings[row] for row in rows]
-        grid = self._grids[_main(wirings[0]).block]
-        terminals = [parts for wiring in wirings for parts in wiring.terminals]
+        terminals = [parts for row in rows for parts in self._wirings[row].terminals]
         quantities = "mw", "mvar", "voltage", "angle", "current", "current_angle"
         wanted = [parts.get(quantity) for quantity in quantities for parts in terminals]
-        values = self._read(wanted, grid, math.floor(start_s), math.ceil(end_s))
+        values = self._read(wanted, start_s, end_s)
         mw, mvar, kv, angle_rad, amperes, current_rad = values.reshape(6, len(terminals), -1)
         readings = power_of(1000 * kv, angle_rad, amperes, current_rad)
         if not np.isnan(mw).all():  # the file gives the power itself
             readings = np.where(np.isnan(mw), readings, [mw, mvar, kv, angle_rad])
-        return believable_terminals(readings, grid.rate)[:, :, columns_of(start_s, end_s)]
+        return believable_terminals(readings, self._grid.rate)[:, :, columns_of(start_s, end_s)]
 
-    def _rows(self, block: int) -> int:
-        return self._blocks[block].survey.rows
-
-    def _read(
-        self, columns: list[Column | None], grid: TimeGrid, start_s: int, end_s: int
-    ) -> Floats:
-        """[column, sample] in Hz, rad, kV, A or MW, without the values that flags rule out."""
-        flags = {id(f): f for column in columns if column for f in column.flags}
-        wanted = [*columns, *flags.values()]
-        by_block: dict[int, list[tuple[int, Column]]] = defaultdict(list)
-        for row, column in enumerate(wanted):
+    def _read(self, columns: list[Column | None], start_s: float, end_s: float) -> Floats:
+        """[column, sample] over whole seconds, in Hz, rad, kV, A or MW, without flagged values."""
+        grid, start_s, end_s = self._grid, math.floor(start_s), math.ceil(end_s)
+        flags = dict.fromkeys(flag for column in columns if column for flag in column.flags)
+        by_series: dict[Series, list[tuple[int, Column]]] = defaultdict(list)
+        for row, column in enumerate([*columns, *flags]):
             if column:
-                by_block[column.block].append((row, column))
-        found = np.full((len(wanted), (end_s - start_s) * grid.rate), np.nan)
-        for block, own in by_block.items():
-            spool, places = self._blocks[block].spool, [column.place for _, column in own]
-            times_s, values = spool.read(places, start_s - MARGIN_S, end_s + MARGIN_S)
+                by_series[column.series].append((row, column))
+        found = np.full((len(columns) + len(flags), (end_s - start_s) * grid.rate), np.nan)
+        for series, own in by_series.items():
+            places = [column.place for _, column in own]
+            times_s, values = series.between(places, start_s - MARGIN_S, end_s + MARGIN_S)
             values *= [[column.scale] for _, column in own]
             values += [[column.offset] for _, column in own]
             for at, (row, column) in enumerate(own):
@@ -182,7 +106,7 @@ class Table(SensorSource):
         raised = dict(zip(flags, found[len(columns) :] > 0.1, strict=True))
         for row, column in enumerate(columns):
             for flag in column.flags if column else ():
-                found[row, raised[id(flag)]] = np.nan
+                found[row, raised[flag]] = np.nan
         return found[: len(columns)]
 
     def _rules_out(self, quantity: str, codes: Floats) -> Flags:
@@ -193,15 +117,3 @@ class Table(SensorSource):
             return np.asarray(faulty | filled)
         is_good = {0: codes == 0, 1: codes != 0, OPC_GOOD: words & OPC_GOOD == OPC_GOOD}
         return np.asarray((codes == BAD_FLAG) | ~(is_good[self._good_code] | np.isnan(codes)))
-
-
-def _main(wiring: Wiring) -> Column:
-    return wiring.frequency or wiring.angle  # type: ignore[return-value]
-
-
-def _good_code(qualities: list[Column]) -> int:
-    """OPC's 192 if it occurs. Otherwise most values are good, be that zero or not zero."""
-    if any(column.share("good") for column in qualities):
-        return OPC_GOOD
-    raised = sum(column.survey.counts["nonzero"][column.place] for column in qualities)
-    return int(2 * raised > sum(column.survey.rows for column in qualities))

@@ -2,20 +2,22 @@
 
 import logging
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import Literal
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, UNIX_TIMES_S, WINDOW_S, Floats
-from swingwatch.phasor.frequency import MIN_RATE, SNAP_TOLERANCE, snap
+from swingwatch.arrays import RATE_HZ, UNIX_TIMES_S, WINDOW_S, Floats, Ints
+from swingwatch.phasor.frequency import MIN_RATE, snap
+from swingwatch.phasor.readers.scratch import Matrix
 from swingwatch.phasor.readers.source import MAX_FILE_RATE, MAX_SPAN_S, BadFile, Span
 
 GAP_S = 60  # a longer pause ends a stretch
-MAX_MINUTES = 20_000
 TOLERATED_SHARE = 0.02  # of rows that are off the grid, or that repeat a time with other values
+TOLERATED_ROWS = 10  # such as a footer
+SURVEYED_ROWS = 500  # spread over a file, to see what its values are like
 LONGEST_STEP_S = 0.26  # between uneven rows; a longer one is a gap
 
 log = logging.getLogger(__name__)
@@ -44,24 +46,47 @@ def joined(spans: Iterable[Span]) -> list[Span]:
     return found
 
 
-def stretches(name: str, chunks: Iterable[Floats]) -> list[Span]:
-    """The first and last time of each, without strays such as a device's stamps from 1970."""
-    minutes: dict[float, tuple[float, float, int]] = {}
-    for times_s in map(np.sort, chunks):
-        for part in np.split(times_s, np.flatnonzero(np.diff(times_s // 60)) + 1):
-            first_s, last_s, count = minutes.get(part[0] // 60, (part[0], part[-1], 0))
-            minutes[part[0] // 60] = min(first_s, part[0]), max(last_s, part[-1]), count + len(part)
-        if len(minutes) > MAX_MINUTES:
-            raise BadFile(f"it has samples in more than {MAX_MINUTES} minutes; split it by time")
-    spans = joined((float(first_s), float(last_s)) for first_s, last_s, _ in minutes.values())
-    firsts_s, _, counts = np.array(list(minutes.values())).T
-    sizes = np.bincount(np.searchsorted([s for s, _ in spans], firsts_s, "right") - 1, counts)
-    apart_s = np.abs([first_s - spans[sizes.argmax()][0] for first_s, _ in spans])
+def stretches(name: str, times_s: Floats) -> list[Span]:
+    """The first and last of each run of sorted times, without strays such as stamps from 1970."""
+    edges = np.r_[0, np.flatnonzero(np.diff(times_s) >= GAP_S) + 1, len(times_s)]
+    firsts_s, lasts_s, sizes = times_s[edges[:-1]], times_s[edges[1:] - 1], np.diff(edges)
+    apart_s = np.abs(firsts_s - firsts_s[sizes.argmax()])
     kept = (apart_s == 0) | ((sizes >= WINDOW_S * MIN_RATE / 2) & (apart_s < MAX_SPAN_S))
     if not kept.all():
-        count, first = sizes[~kept].sum(), moment(spans[kept.argmin()][0])
+        count, first = sizes[~kept].sum(), moment(firsts_s[kept.argmin()])
         log.warning("%s: left out %d samples stamped far from the rest: %s", name, count, first)
-    return [span for span, is_kept in zip(spans, kept, strict=True) if is_kept]
+    return list(zip(firsts_s[kept].tolist(), lasts_s[kept].tolist(), strict=True))
+
+
+@dataclass(frozen=True, eq=False)
+class Series:
+    """The rows of a [row, column] matrix that share a tag and a time column, in order of time."""
+
+    matrix: Matrix
+    rows: Ints
+    times_s: Floats
+    was_in_order: bool
+
+    @classmethod
+    def of(cls, matrix: Matrix, rows: Ints, times_s: Floats) -> "Series":
+        if times_s[0] > times_s[-1]:  # rows under one stamp keep the order in which they happened
+            rows, times_s = rows[::-1], times_s[::-1]
+        order = np.argsort(times_s, kind="stable")
+        return cls(matrix, rows[order], times_s[order], bool((np.diff(times_s) >= 0).all()))
+
+    def between(self, places: Sequence[int], start_s: int, end_s: int) -> tuple[Floats, Floats]:
+        """The times, and [column, row]."""
+        span = slice(*np.searchsorted(self.times_s, [start_s, end_s]))
+        values = self.matrix.mapped((start_s, end_s))[self.rows[span], np.array(places)[:, None]]
+        return self.times_s[span], values
+
+    def clashes(self) -> tuple[int, float]:
+        """About how many rows repeat a time with other values, and one such time."""
+        same = np.flatnonzero(np.diff(self.times_s) == 0)
+        some = same[:: (step := len(same) // SURVEYED_ROWS + 1)]
+        before, after = (self.matrix.scattered(self.rows[at]) for at in (some, some + 1))
+        some = some[(np.abs(before - after) > 0).any(axis=1)]
+        return len(some) * step, self.times_s[some[0] if len(some) else 0]
 
 
 @dataclass(frozen=True)
@@ -105,10 +130,14 @@ class TimeGrid:
 
     def _spread(self, stamps_s: Floats) -> Floats:
         """Each row follows the last, but not before its stamp. NaN where a stamp lacks a row."""
-        if stamps_s[0] > stamps_s[-1]:
-            return self._spread(stamps_s[::-1])[::-1]
-        _, runs, sizes = np.unique(stamps_s, return_inverse=True, return_counts=True)
+        distinct_s, sizes = np.unique(stamps_s, return_counts=True)
         due = self.rate * self.tick_s
+        # A row midway between two stamps may have gone to the first, as when ties round to even.
+        tied = np.flatnonzero((sizes[:-1] > due + 0.999) & (sizes[1:] < due))
+        sizes[tied] -= 1
+        sizes[tied + 1] += 1
+        runs = np.repeat(np.arange(len(sizes)), sizes)
+        stamps_s = distinct_s[runs]
         sound = np.abs(sizes[runs] - due) < 0.999
         earliest = np.ceil(stamps_s * self.rate - 0.01)
         sound[runs == 0] = sizes[0] <= math.ceil(due)  # a file may start in the midst of a stamp
@@ -118,37 +147,41 @@ class TimeGrid:
         return np.where(sound, indexes / self.rate, np.nan)
 
 
-def find_grid(some_s: Floats, repeats: float, told_rate: float | None) -> TimeGrid:
-    """From some thousand stamps in a row, and the share that repeat a time with other values."""
-    distinct_s = np.unique(some_s)
+def find_grid(series: Series, spans: list[Span], told_rate: float | None) -> TimeGrid:
+    times_s = series.times_s[(series.times_s >= spans[0][0]) & (series.times_s <= spans[-1][1])]
+    distinct_s, sizes = np.unique(times_s, return_counts=True)
     if len(distinct_s) < 2:
         raise BadFile("it has samples at one time only")
-    steps_s = np.diff(distinct_s)
+    steps_s, (clashes, clash_s) = np.diff(distinct_s), series.clashes()
     usual_s = np.quantile(steps_s, 0.3, method="lower")
+    has_clashes = clashes > max(TOLERATED_SHARE * len(times_s), TOLERATED_ROWS)
+    tick_s = 10.0 ** round(math.log10(usual_s))
+    is_rounded = (
+        tick_s > 0.005 and np.abs(steps_s / tick_s - np.rint(steps_s / tick_s)).max() < 0.01
+    )
+    if is_rounded and series.was_in_order and (has_clashes or tick_s < 0.015):
+        # Two seconds hold twice the rate, however ties were rounded. Absent rows only lower it.
+        counts = np.searchsorted(times_s, distinct_s + 2 - tick_s / 2) - sizes.cumsum() + sizes
+        counts = counts[distinct_s + 2 <= distinct_s[-1]].tolist() or [0]
+        low, high = np.quantile(counts, [0.25, 0.75], method="higher")
+        rate = told_rate or high // 2 * (low > 0.8 * high)
+        if rate >= max(MIN_RATE, 0.51 / tick_s) and abs(rate * tick_s - 1) > 0.15:
+            return TimeGrid(checked_rate(rate), "rounded", tick_s=tick_s)
+    if has_clashes:
+        raise BadFile(
+            f"{clashes} rows repeat a time with other values, as at {moment(clash_s)}: each station"
+            " needs its own column or a 'station' column, and rounded times need --rate"
+        )
     # Steps rounded to 0.033 and 0.034 average out; absent and repeated rows do not count.
     is_usual = (steps_s > usual_s / 2) & (steps_s < 1.6 * usual_s)
-    ticks_s = (t for t in (1, 0.1, 0.01) if np.abs(steps_s / t - np.rint(steps_s / t)).max() < 0.01)
-    in_order = abs(np.sign(np.diff(some_s)).sum()) == np.count_nonzero(np.diff(some_s))
-    if in_order and (tick_s := next(ticks_s, 0)) and (repeats > TOLERATED_SHARE or usual_s < 0.015):
-        is_near = steps_s < 2.5 * tick_s
-        sizes = np.unique(some_s, return_counts=True)[1][:-1][is_near][1:]
-        rate = told_rate or sizes.sum() / max(steps_s[is_near][1:].sum(), tick_s)
-        if tick_s == 1 and len(sizes) and not told_rate:
-            rate = float(np.median(sizes))
-        if is_near.mean() > 0.9 and abs(rate * tick_s - 1) > 0.15 and abs(rate - round(rate)) < 0.3:
-            return TimeGrid(checked_rate(rate), "rounded", tick_s=tick_s)
     rate = checked_rate(1 / steps_s[is_usual].mean())
-    shift_s = float(np.angle(np.exp(2j * np.pi * (some_s % 1) * rate).mean())) / (2 * np.pi * rate)
-    off_grid = np.abs((some_s - shift_s) * rate % 1 - 0.5) < 0.5 - SNAP_TOLERANCE
+    turns = np.angle(np.exp(2j * np.pi * (distinct_s % 1) * rate).mean()) / (2 * np.pi)
+    shift_s = round(turns * 100) / 100 / rate  # so that tags on one grid compare equal
     is_sparse = steps_s[is_usual].sum() < steps_s[steps_s < LONGEST_STEP_S].sum() / 4
-    if off_grid.mean() > TOLERATED_SHARE or is_sparse:
-        return uneven_grid(rate)
+    if is_sparse or 1 - snap(distinct_s - shift_s, rate)[1].mean() > TOLERATED_SHARE:
+        # At least as fine as the rows, so that `resample` filters all that they hold.
+        return TimeGrid(RATE_HZ * max(math.ceil(rate / RATE_HZ), 2), "uneven")
     return TimeGrid(rate, shift_s=shift_s)
-
-
-def uneven_grid(rate: float) -> TimeGrid:
-    """At least as fine as the rows, so that `resample` filters all that they hold."""
-    return TimeGrid(RATE_HZ * max(math.ceil(rate / RATE_HZ), 2), "uneven")
 
 
 def _interpolated(times_s: Floats, values: Floats, grid_s: Floats) -> Floats:

@@ -51,4 +51,4 @@ def bridged(values: Floats, known: Flags) -> Floats:
 
 def hann(length: int) -> Floats:
     """A Hann window without its two zeros."""
-    return np.asarray(np.hanning(length + 2)[1:-1])
+    return np.asarray(np.sin(np.arange(1, length + 1) * (np.pi / (length + 1))) ** 2)

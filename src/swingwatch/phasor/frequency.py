@@ -53,6 +53,8 @@ def held(repeats: Flags, still: Flags, rate: int) -> Flags:
     A few in a row are enough if the phasor is seldom `still`. One that is sent in coarse steps
     often is, and only a long run of repeats tells against it.
     """
+    if not (repeats[:, 1:] & repeats[:, :-1]).any():
+        return np.zeros_like(repeats)
     seldom = np.count_nonzero(still, axis=1) < SELDOM_STILL * still.shape[1]
     briefly = in_long_runs(repeats & seldom[:, None], max(round(HELD_S * rate), 2))
     return briefly | in_long_runs(repeats, FROZEN_S * rate)

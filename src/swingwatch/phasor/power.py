@@ -31,8 +31,9 @@ def believable_terminals(readings: NDArray[Any], rate: int) -> Floats:
     if not readings.size:
         return np.empty((4, readings.shape[1], readings.shape[2] * RATE_HZ // rate))
     readings = readings.astype(np.float32, order="C")  # as frames hold them
-    if (repeats := _repeats(readings)).any():
-        readings[..., 1:][:, held(repeats, repeats, rate)] = np.nan
+    repeats = _repeats(readings)
+    if (stale := held(repeats, repeats, rate)).any():
+        readings[..., 1:][:, stale] = np.nan
     if not readings[0].all():  # senders fill a lost current with zeros
         readings[:, (readings[0] == 0) & (np.nan_to_num(readings[1]) == 0)] = np.nan
     mend_spikes(readings[:3].reshape(-1, readings.shape[2]))
@@ -49,13 +50,12 @@ def believable_terminals(readings: NDArray[Any], rate: int) -> Floats:
 def _repeats(readings: NDArray[Any]) -> Flags:
     """Where either phasor stays as it was. The other turns on, and power would seem to swing."""
     mw, mvar, voltage_kv, angle_rad = readings
-    current_rad = angle_rad - np.arctan2(mvar, mw)
-    turned_rad = np.abs(current_rad[:, 1:] - current_rad[:, :-1])
-    same_current = np.minimum(turned_rad, np.abs(turned_rad - 2 * np.pi)) <= ROUNDING
-    if same_current.any():
-        with np.errstate(invalid="ignore", divide="ignore"):
-            size = np.hypot(mw, mvar) / voltage_kv
-            same_current &= np.abs(size[:, 1:] - size[:, :-1]) <= ROUNDING * size[:, 1:]
+    with np.errstate(all="ignore"):
+        size = np.sqrt(mw * mw + mvar * mvar) / voltage_kv
+        same_current = np.abs(size[:, 1:] - size[:, :-1]) <= ROUNDING * size[:, 1:]
+        if (same_current[:, 1:] & same_current[:, :-1]).any():  # angles cost far more to compare
+            turned_rad = np.abs(np.diff(angle_rad - np.arctan2(mvar, mw)))
+            same_current &= np.minimum(turned_rad, np.abs(turned_rad - 2 * np.pi)) <= ROUNDING
     return np.asarray(same_current | (readings[2:, :, 1:] == readings[2:, :, :-1]).all(axis=0))
 
 

@@ -107,8 +107,10 @@ def _is_spiking(bends: np.ndarray, known: Flags, rate: int) -> Flags:
 def _noise_hz(bends: np.ndarray, rate: int) -> Floats:
     """About its deviation. It is taken from the middle of a spectrum, which a swing leaves alone,
     and from the calmer half of the span, which a disturbance leaves alone."""
-    length = SPIKING_S // 2 * rate - 1
-    halves = bends.reshape(len(bends), 2, length) * hann(length).astype(np.float32)
+    length = fft.prev_fast_len(bends.shape[1] // 2, real=True)
+    halves = bends[:, -2 * length :].reshape(len(bends), 2, length) * hann(length).astype(
+        np.float32
+    )
     spectra = np.abs(fft.rfft(halves)[..., length // 4 :])
     middle = np.partition(spectra, spectra.shape[2] // 2)[..., spectra.shape[2] // 2]
     return np.asarray(middle.min(axis=1) / np.sqrt(3 * length), np.float64)

@@ -53,8 +53,6 @@ def columns_of(start_s: float, end_s: float) -> slice:
 def in_long_runs(flags: Flags, shortest: int, margin: int = 0) -> Flags:
     """Marks each row's runs of at least `shortest` raised flags, widened by `margin`."""
     marked = np.zeros_like(flags)
-    if np.count_nonzero(flags) < shortest:
-        return marked
     rows, columns = np.nonzero(np.diff(flags, axis=1, prepend=False, append=False))
     starts, ends = columns[::2], columns[1::2]
     long = ends - starts >= shortest

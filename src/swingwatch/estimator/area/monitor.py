@@ -6,14 +6,13 @@ from functools import cache
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, STEP_S, Floats, Terminals, hann
-from swingwatch.estimator.area.algebra import lower_median
-from swingwatch.estimator.area.conditioning import MIN_KNOWN, WINDOW, Conditioned, choose
+from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Flags, Floats, Terminals, hann
+from swingwatch.estimator.area.conditioning import MIN_KNOWN, Conditioned, choose
 from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import fit_conditioned
-from swingwatch.estimator.area.mending import Mended, mend
+from swingwatch.estimator.area.mending import mend
 from swingwatch.estimator.model import SUSTAINED, LocalFit
 from swingwatch.estimator.tuning.detection import (
     DEFAULT_AMBIENT_MHZ,
@@ -22,8 +21,10 @@ from swingwatch.estimator.tuning.detection import (
     SWING_OVER_AMBIENT,
 )
 
-MEAN_TAPER = hann(MEAN_S * RATE_HZ)
+MEAN_TAPER = hann(MEAN_S)
 MEAN_TAPER /= MEAN_TAPER.sum()
+SECOND_TAPS = np.full(RATE_HZ, 1 / RATE_HZ)
+MOVED_MHZ = 2 * SWING_OVER_AMBIENT * DEFAULT_AMBIENT_MHZ  # a swing's, from peak to peak
 CALM_FIT_S = 10  # all areas fit the same calm windows, so that their votes can certify a mode
 
 
@@ -58,10 +59,12 @@ class Monitor:
         seen_swings, stirred, unwatched = self.detector.look(
             end, mended, terminals, lambda: fitted().state == "disturbance_in_progress"
         )
-        if not seen_swings and mended.known[:, -WINDOW:].sum(1).max() < MIN_KNOWN:
+        seconds_hz = _by_second(mended.deviations_hz) + mended.last_hz[:, None]
+        known = _by_second(mended.known)
+        if not seen_swings and round(known[:, -WINDOW_S:].sum(1).max() * RATE_HZ) < MIN_KNOWN:
             return None
         found = LocalFit("quiet")
-        moves = stirred or seen_swings or _has_moved(mended)
+        moves = stirred or seen_swings or _has_moved(seconds_hz, known)
         # A fit can find a fainter mode than detection does.
         is_due = end % CALM_FIT_S == 0 or end <= self._voted_end + STEP_S
         if moves or (is_due and len(fitted().modes)):
@@ -76,30 +79,31 @@ class Monitor:
             found,
             swings=swings,
             stirred=stirred,
-            means_hz=_means_hz(mended),
+            means_hz=_means_hz(seconds_hz, known),
             flows=flows,
             unwatched=unwatched,
         )
 
 
-def _has_moved(mended: Mended) -> bool:
+def _has_moved(seconds_hz: Floats, known: Floats) -> bool:
     """By as much as a swing would, in the window's later half. A trip's fall is no swing."""
-    later_hz = mended.deviations_hz[:, -WINDOW // 2 :]
-    live = max(int(mended.known[:, -WINDOW // 2].sum()), 1)  # the others' lines are level
-    seconds_hz = later_hz.sum(0).reshape(-1, RATE_HZ).mean(1)
-    moved_mhz = 1000 * float(np.ptp(seconds_hz)) / live
-    return bool(moved_mhz > 2 * SWING_OVER_AMBIENT * DEFAULT_AMBIENT_MHZ)
+    total_hz = seconds_hz[:, -WINDOW_S // 2 :].sum(0).tolist()
+    live = max(float(known[:, -WINDOW_S // 2].sum()), 1)  # the others' lines are level
+    return bool(1000 * (max(total_hz) - min(total_hz)) / live > MOVED_MHZ)
 
 
-def _means_hz(mended: Mended) -> tuple[float, float]:
+def _means_hz(seconds_hz: Floats, known: Floats) -> tuple[float, float]:
     """Over the last two stretches of MEAN_S.
 
     NaN where gaps or frozen sensors would make the area seem to leave the others.
     """
-    means_hz = []
-    for stretch in np.s_[-2 * len(MEAN_TAPER) : -len(MEAN_TAPER)], np.s_[-len(MEAN_TAPER) :]:
-        sound = mended.known[:, stretch] @ MEAN_TAPER > FULL_COVERAGE
-        sound &= mended.bends_hz[:, stretch].any(1)
-        own_hz = mended.deviations_hz[:, stretch] @ MEAN_TAPER + mended.last_hz
-        means_hz.append(lower_median(own_hz[sound]) if sound.any() else np.nan)
-    return means_hz[0], means_hz[1]
+    hz, shares = (own[:, -2 * MEAN_S :].reshape(-1, 2, MEAN_S) for own in (seconds_hz, known))
+    sound = (shares @ MEAN_TAPER > FULL_COVERAGE) & (hz != hz[..., :1]).any(2)
+    means_hz = np.sort(np.where(sound, hz @ MEAN_TAPER, np.nan), axis=0)
+    earlier, later = means_hz[(sound.sum(0) - 1) // 2, [0, 1]].tolist()
+    return earlier, later
+
+
+def _by_second(values: Floats | Flags) -> Floats:
+    """[sensor, second]: the mean of each."""
+    return np.reshape(values.reshape(-1, RATE_HZ) @ SECOND_TAPS, (len(values), -1))

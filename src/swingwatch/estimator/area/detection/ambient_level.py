@@ -25,7 +25,7 @@ from swingwatch.estimator.tuning.detection import (
 
 LEVELS_FORMAT = 1
 MEAN, MEAN_LOOKS, LOG_FLOOR, FLOOR_LOOKS = range(4)
-FLOOR_EVERY_S = 10
+FLOOR_EVERY_S = 30
 MOST_FLOOR_LOOKS = AMBIENT_MEMORY_S / FLOOR_EVERY_S
 
 # These are [view, 1, filter]. A look is one filter's length of new samples.
@@ -92,7 +92,8 @@ class AmbientLevel:
         return msgspec.msgpack.encode(_StoredLevels(LEVELS_FORMAT, self.names, (fast, slow)))
 
     def _bound(self) -> None:
-        floor, looks = np.exp(self._table[LOG_FLOOR]), self._table[FLOOR_LOOKS]
+        floor = np.exp(self._table[LOG_FLOOR])
+        looks = np.minimum(self._table[FLOOR_LOOKS], MOST_FLOOR_LOOKS)  # stored ones may be more
         most = floor * (MOST_AMBIENT_OVER_FLOOR * (1 + 1 / np.maximum(looks, 1))) ** 2
         most[:, :1] = np.maximum(most[:, :1], _USUAL_POWERS)
         self._most, self._default = most, most.copy()

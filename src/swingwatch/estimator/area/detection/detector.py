@@ -27,6 +27,7 @@ from swingwatch.estimator.area.detection.signals import (
     SAMPLES,
     SLOW,
     SLOWER,
+    Singles,
     SlowHistory,
     channel_names,
 )
@@ -41,6 +42,7 @@ from swingwatch.estimator.tuning.detection import (
 )
 
 SLOW_TOP_HZ = 0.4  # the slow view's filter passes up to here
+FINE_EVERY_S = 10  # a fine spectrum takes about so long to show a new swing
 HISTORY_S = SAMPLES * SLOWER // RATE_HZ
 
 
@@ -88,7 +90,8 @@ class Detector:
         if is_new and reading.is_stirred[FAST] and is_disturbed():
             self._disturbed_end = end
         stirred = any(reading.is_stirred)
-        found = _Search(reading, self._followed, abs(end - self._disturbed_end)).swings()
+        is_fine = self._end is None or end % FINE_EVERY_S == 0
+        found = _Search(reading, self._followed, abs(end - self._disturbed_end)).swings(is_fine)
         if is_new:
             self._end, self._stirred_end = end, end if stirred else self._stirred_end
             self._followed, self._untaught = found, reading
@@ -114,10 +117,13 @@ class _Search:
         self._followed, self._calm_s = followed, calm_s
         self._found: list[SeenSwing] = []
 
-    def swings(self) -> list[SeenSwing]:
+    def swings(self, is_fine: bool) -> list[SeenSwing]:
         for view in FAST, SLOW:
             searched: set[int] = set()
-            for row, hz, reach_hz in self._reading.leads(view) + self._leads_from_before(view):
+            leads = self._reading.leads(view) + self._leads_from_before(view)
+            if is_fine and view == FAST:
+                leads += self._reading.fine_leads()
+            for row, hz, reach_hz in leads:
                 is_told = any(abs(hz - swing.hz) < reach_hz for swing in self._found)
                 if not (is_told or row in searched) and len(searched) < MAX_SWINGS:
                     searched.add(row)
@@ -134,9 +140,10 @@ class _Search:
         ]
 
     def _search(self, view: int, row: int) -> None:
-        rate_hz, changes = RATES_HZ[view], self._signals.changes[view, row].astype(np.float64)
+        rate_hz, changes = RATES_HZ[view], self._signals.changes[view, row]
         known, levels = self._signals.known[view, row], self._reading.ambient(view, row)
-        for peak in find_peaks(changes, known, levels, BANDS_HZ[view] / rate_hz):
+        told = [swing.hz / rate_hz for swing in self._found]
+        for peak in find_peaks(changes, known, levels, BANDS_HZ[view] / rate_hz, told):
             hz, width_hz = peak.turns * rate_hz, peak.width * rate_hz
             apart_hz = _apart_hz(hz)
             if any(abs(hz - s.hz) < max(apart_hz, min(width_hz, s.width_hz)) for s in self._found):
@@ -160,7 +167,7 @@ class _Search:
 
     def _envelope(self, view: int, row: int, hz: float) -> SwingEnvelope:
         changes, known = self._signals.changes[view, row], self._signals.known[view, row]
-        return SwingEnvelope(changes.astype(np.float64), known, hz / RATES_HZ[view], RATES_HZ[view])
+        return SwingEnvelope(changes, known, hz / RATES_HZ[view], RATES_HZ[view])
 
     def _trend(
         self, view: int, row: int, hz: float, envelope: SwingEnvelope, ambient: float
@@ -188,7 +195,7 @@ def _apart_hz(hz: float) -> float:
     return min(SAME_SWING_HZ, hz / 4)
 
 
-def _may_be_a_blend(changes: Floats, rate_hz: float, peak: SpectralPeak, ambient: float) -> bool:
+def _may_be_a_blend(changes: Singles, rate_hz: float, peak: SpectralPeak, ambient: float) -> bool:
     """In their first seconds, the modes of a ringdown make a peak where none of them is."""
     if 1 / peak.width > 2 / peak.turns + BLENDED_S * rate_hz:
         return False

@@ -1,5 +1,6 @@
 """A swing's amplitude over time, and whether it is growing, steady or dying."""
 
+import cmath
 import math
 from typing import NamedTuple
 
@@ -44,7 +45,7 @@ def amplitudes(changes: Singles, turns: float, rate_hz: float, most: int) -> Flo
     return np.asarray(np.hypot(*parts.T))
 
 
-def is_alone(changes: Floats, turns: float, ambient: float) -> bool:
+def is_alone(changes: Singles, turns: float, ambient: float) -> bool:
     """Whether the last two cycles are those of one swing, which is not dying fast."""
     third = round(1 / 3 / turns)  # a mean over it has no third harmonic, and little noise
     signal = np.convolve(changes[-round(2 / turns) :].cumsum(), np.ones(third) / third, "valid")
@@ -63,16 +64,17 @@ def is_alone(changes: Floats, turns: float, ambient: float) -> bool:
 class SwingEnvelope:
     """A swing's phasor in frames of whole cycles that overlap by half, newest first."""
 
-    def __init__(self, changes: Floats, known: Flags, turns: float, rate_hz: float) -> None:
+    def __init__(self, changes: Singles, known: Flags, turns: float, rate_hz: float) -> None:
         # Frames have sharp edges, which would let in noise and hum from far above the swing.
         taps = hann(round(0.25 / turns))
-        changes = np.convolve(changes, taps / taps.sum())[: len(changes)]
+        smooth = np.convolve(changes, taps / taps.sum())[: len(changes)]
         frame = math.ceil(LEAST_FRAME_S * rate_hz * turns) / turns
         self._hop_s = frame / 2 / rate_hz
         length = min(len(changes) - int(known.argmax()), math.ceil(MOST_FRAMES * frame))
         edges, time = np.arange(0, length + 1e-9, frame / 2), np.arange(length + 1)
-        turned = changes[: -length - 1 : -1] * np.exp(2j * np.pi * turns * time[:-1])
-        sums = np.interp(edges, time, np.r_[0, turned.cumsum()])
+        turned = np.full(length + 1, cmath.exp(2j * math.pi * turns)).cumprod()
+        turned[0], turned[1:] = 0, turned[1:] * smooth[: -length - 1 : -1]
+        sums = np.interp(edges, time, turned.cumsum())
         self._phasors: Complexes = (sums[2:] - sums[:-2]) * (2 / frame / gain(turns))
         if not known[-length:].all():
             counts = np.interp(edges, time, np.r_[0, known[: -length - 1 : -1].cumsum()])

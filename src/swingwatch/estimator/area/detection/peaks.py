@@ -3,14 +3,16 @@
 A long span places an old swing finely, and only a short one sees a new swing.
 """
 
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
+from scipy import fft
 
-from swingwatch.arrays import Flags, Floats, hann
+from swingwatch.arrays import Flags, Floats, Ints, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, TURNS, gain
-from swingwatch.estimator.area.detection.signals import SAMPLES
+from swingwatch.estimator.area.detection.signals import SAMPLES, Singles
 from swingwatch.estimator.tuning.detection import (
     GAP_LEAKAGE,
     LEAKAGE_SHARE,
@@ -22,9 +24,9 @@ from swingwatch.estimator.tuning.detection import (
 SPANS = np.rint(SAMPLES * 2 ** (-np.arange(13) / 2)).astype(np.int64)
 PADDED = 2048
 BINS = np.arange(int(1.15 * TURNS[-1] * PADDED)) / PADDED  # cycles a sample
-_GAINS = gain(BINS) + 1e-9
+_HALF_GAINS = gain(BINS) / 2 + 1e-9
 MAIN_LOBE, SIDE_LOBES = 2, 5  # a Hann window's, in cycles a span
-_TIME = np.arange(SAMPLES)
+_TIME = np.arange(SAMPLES, dtype=np.float32)
 
 
 class SpectralPeak(NamedTuple):
@@ -34,72 +36,71 @@ class SpectralPeak(NamedTuple):
     is_old: bool  # its span is longer than the last few cycles
 
 
-def _tapers(spans: np.ndarray) -> Floats:
-    tapers = np.zeros((len(spans), SAMPLES))
-    for taper, span in zip(tapers, spans, strict=True):
-        taper[-span:] = hann(span)
-    return np.asarray(tapers / tapers.sum(1, keepdims=True))
+def _tapers(spans: Ints) -> Singles:
+    tapers = np.zeros((len(spans), SAMPLES), np.float32)
+    for taper, span in zip(tapers, spans.tolist(), strict=True):
+        taper[-span:] = hann(span) * (2 / (span + 1))
+    return tapers
 
 
 _TAPERS = _tapers(SPANS)
 
 
-def find_peaks(changes: Floats, known: Flags, ambient: Floats, band: Floats) -> list[SpectralPeak]:
-    """`ambient` is an amplitude for each filter, and `band` is in cycles a sample."""
+def find_peaks(
+    changes: Singles, known: Flags, ambient: Floats, band: Floats, told: list[float]
+) -> list[SpectralPeak]:
+    """`ambient` is an amplitude for each filter. The band, and the frequencies of the swings that
+    are already `told`, are in cycles a sample."""
     spans, tapers = SPANS, _TAPERS
     if (reach := SAMPLES - int(known.argmax())) < SAMPLES:
         spans = np.r_[reach, SPANS[0.85 * reach > SPANS]]
         tapers = _tapers(spans)
     centred = changes - (tapers @ changes)[:, None]
-    sizes: Floats = 2 * np.abs(np.fft.rfft(tapers * centred, PADDED)[:, : len(BINS)])
-    ratios = sizes / (_GAINS * np.interp(BINS, TURNS, ambient))
-    tops = (sizes[:, 1:-1] > sizes[:, :-2]) & (sizes[:, 1:-1] >= sizes[:, 2:])
-    tops &= ratios[:, 1:-1] > SWING_OVER_AMBIENT
-    tops &= (band[0] <= BINS[1:-1]) & (band[1] >= BINS[1:-1])
+    sizes = np.abs(fft.rfft(tapers * centred, PADDED)[:, : len(BINS)])
+    usual = _HALF_GAINS * np.interp(BINS, TURNS, ambient)  # of these sizes
+    first, last = int(band[0] * PADDED) + 1, int(band[1] * PADDED) + 1
+    inner = sizes[:, first:last]
+    tops = (inner > sizes[:, first - 1 : last - 1]) & (inner >= sizes[:, first + 1 : last + 1])
+    tops &= inner > SWING_OVER_AMBIENT * usual[first:last]
     if not known.all():  # gaps spread some of the loudest swing to other frequencies
-        swings = sizes[:, 1:-1] / _GAINS[1:-1] * tops
-        leaked = np.minimum(GAP_LEAKAGE * (tapers @ ~known), 1) * swings.max(1)
-        tops &= swings >= leaked[:, None]
+        swings = inner / _HALF_GAINS[first:last] * tops
+        tops &= swings >= (np.minimum(GAP_LEAKAGE * (tapers @ ~known), 1) * swings.max(1))[:, None]
     peaks: list[SpectralPeak] = []
-    for place, at in _loudest_first(sizes[:, 1:-1], tops):
+    taken = told.copy()
+    for place, at in _loudest_first(inner, tops, first):
         span, size = int(spans[place]), sizes[place]
-        if any(abs(at / PADDED - peak.turns) < MAIN_LOBE / span for peak in peaks):
+        if any(abs(at / PADDED - turns) < MAIN_LOBE / span for turns in taken):
             continue
-        if _stands_out(size, at, PADDED / span):
+        if _stands_out(size[: at + SIDE_LOBES * PADDED // span].tolist(), at, PADDED / span):
             below, top, above = size[at - 1 : at + 2].tolist()
             turns = (at + (above - below) / (2 * (2 * top - below - above))) / PADDED
-            half_cycles = _half_cycles(centred[place, -span:], turns)
-            if half_cycles > LEAST_HALF_CYCLES:
-                clearest = (
-                    ratios[place, at] > (1 - LEAKAGE_SHARE) * ratios[place, PADDED // span :].max()
-                )
-                peaks.append(
-                    SpectralPeak(
-                        turns, 2 * turns / half_cycles, clearest, turns * span > 2 * CYCLES
-                    )
-                )
+            if (half_cycles := _half_cycles(centred[place, -span:], turns)) > LEAST_HALF_CYCLES:
+                ratios = size / usual
+                clearest = ratios[at] > (1 - LEAKAGE_SHARE) * ratios[PADDED // span :].max()
+                is_old = turns * span > 2 * CYCLES
+                peaks.append(SpectralPeak(turns, 2 * turns / half_cycles, clearest, is_old))
+                taken.append(turns)
     return peaks
 
 
-def _loudest_first(sizes: Floats, tops: np.ndarray) -> Iterator[tuple[int, int]]:
+def _loudest_first(sizes: Singles, tops: Flags, first: int) -> Iterator[tuple[int, int]]:
     places, bins = np.nonzero(tops)
     order = np.lexsort((-sizes[places, bins], places))
-    return zip(places[order].tolist(), (bins[order] + 1).tolist(), strict=True)
+    return zip(places[order].tolist(), (bins[order] + first).tolist(), strict=True)
 
 
-def _stands_out(sizes: Floats, at: int, bins_a_cycle: float) -> bool:
+def _stands_out(sizes: list[float], at: int, bins_a_cycle: float) -> bool:
     lobe, lobes = round(MAIN_LOBE * bins_a_cycle), round(SIDE_LOBES * bins_a_cycle)
-    if sizes[at] < LEAKAGE_SHARE * sizes[max(at - lobes, 0) : at + lobes].max():
+    if sizes[at] < LEAKAGE_SHARE * max(sizes[max(at - lobes, 0) :]):
         return False
-    valley = max(sizes[max(at - lobe, 1) : at + 1].min(), sizes[at : at + lobe + 1].min())
-    return bool(valley < PEAK_VALLEY_SHARE * sizes[at])
+    valley = max(min(sizes[max(at - lobe, 1) : at + 1]), min(sizes[at : at + lobe + 1]))
+    return valley < PEAK_VALLEY_SHARE * sizes[at]
 
 
-def _half_cycles(changes: Floats, turns: float) -> float:
+def _half_cycles(changes: Singles, turns: float) -> float:
     """How many half cycles share in the peak. A spike or a step puts all of it into one."""
-    phases = turns * _TIME[: len(changes)]
-    terms = changes * np.exp(-2j * np.pi * phases)
-    total = complex(terms.sum())
-    halves = (2 * phases + np.angle(total) / np.pi + 1.5).astype(np.int64)
-    shares = np.bincount(halves, (terms / total).real)
-    return float(1 / (shares @ shares))
+    phases = 2 * math.pi * turns * _TIME[: len(changes)]
+    phases -= math.atan2(changes @ np.sin(phases), changes @ np.cos(phases))
+    halves = (phases / math.pi + 1.5).astype(np.int64)
+    shares = np.bincount(halves, changes * np.cos(phases))
+    return float(shares.sum() ** 2 / (shares @ shares))

@@ -9,7 +9,6 @@ from swingwatch.estimator.area.detection import bank
 from swingwatch.estimator.area.detection.ambient_level import FILTERS_HZ, AmbientLevel
 from swingwatch.estimator.area.detection.signals import (
     FAST,
-    RATES_HZ,
     SLOW,
     SLOWER,
     Signals,
@@ -80,27 +79,23 @@ class BankReading:
         return np.asarray(np.sqrt(self.signals.excess_noise * power))
 
     def leads(self, view: int) -> list[Lead]:
-        """The clearest row at each peak of the bank, and then at each peak of a finer spectrum.
-
-        Only the bank sees a young swing. Only the spectrum parts two that are near in frequency
-        and show in different rows.
-        """
+        """The clearest row at each peak of the bank."""
         if not self.is_stirred[view]:
             return []
-        ratios, hz = self._ratios[view] * self._stirred[view], FILTERS_HZ[view, 0]
-        leads = [Lead(row, hz[at], hz[at] / bank.CYCLES) for row, at in _peaks(ratios)]
-        if len(rows := np.flatnonzero(ratios.any(1))) > 1:
-            fine = bank.spectra(self.signals.changes[view, rows], bank.REACH)
-            fine /= self._ambient[view, rows][:, _NEAREST_FILTERS]
-            valleys = np.maximum(fine[:, :-4], fine[:, 4:]) / PEAK_VALLEY_SHARE**2
-            fine[:, 2:-2] *= fine[:, 2:-2] > np.maximum(valleys, STIRRED_OVER_AMBIENT**2)
-            fine *= self._stirred[view, rows][:, _NEAREST_FILTERS]
-            bin_hz = RATES_HZ[view] / bank.REACH
-            leads += [
-                Lead(int(rows[row]), (at + 3) * bin_hz, 2 * bin_hz)
-                for row, at in _peaks(fine[:, 2:-2])
-            ]
-        return leads
+        ratios, hz = self._ratios[view] * self._stirred[view], FILTERS_HZ[view, 0].tolist()
+        return [Lead(row, hz[at], hz[at] / bank.CYCLES) for row, at in _peaks(ratios)]
+
+    def fine_leads(self) -> list[Lead]:
+        """From a spectrum of each row, which parts swings in different rows that the bank blurs."""
+        if len(rows := np.flatnonzero(self._stirred[FAST].any(1))) < 2:
+            return []
+        ratios = bank.spectra(self.signals.changes[FAST, rows], bank.REACH)
+        ratios /= self._ambient[FAST, rows][:, _NEAREST_FILTERS]
+        valleys = np.maximum(ratios[:, :-4], ratios[:, 4:])
+        ratios = ratios[:, 2:-2] * self._stirred[FAST, rows][:, _NEAREST_FILTERS[2:-2]]
+        ratios *= ratios > np.maximum(valleys / PEAK_VALLEY_SHARE**2, STIRRED_OVER_AMBIENT**2)
+        bin_hz = RATE_HZ / bank.REACH
+        return [Lead(int(rows[row]), (at + 3) * bin_hz, 2 * bin_hz) for row, at in _peaks(ratios)]
 
     def teach(self, swings_hz: list[float], floor_is_due: bool) -> None:
         ratios = self.signals.by_channel(self._ratios)

@@ -205,6 +205,11 @@ def test_one_lie_about_a_line_with_two_ends_frames_nobody(lie, sign, size):
     assert source is None or source.area == 0
 
 
+@pytest.mark.parametrize("claim", [-50, 50])
+def test_an_area_that_its_far_ends_contradict_cannot_hide_the_source(claim):
+    assert find_source(*star(a4_1=claim, a4_2=claim, a4_3=claim)).area == 0
+
+
 def test_a_claim_that_no_far_end_can_check_is_marked():
     flows, lines = star()
     source = find_source(flows | {4: (Flow("invented", 50, False),)}, lines)

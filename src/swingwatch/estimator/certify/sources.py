@@ -1,8 +1,9 @@
 """Names the area where a swing's energy enters the metered grid, from the areas' energy flows.
 
 An area's supply is what it sends out and cannot have got from other areas. Another area's reading
-can lower that supply but never raise it. So liars can hide a source, or name themselves, but an
-honest area is named only if its own measurements show that it supplies the swing.
+can lower that supply but never raise it, and an area that its far ends contradict is set aside.
+So liars can hide a source, or name themselves, but an honest area is named only if its own
+measurements show that it supplies the swing.
 """
 
 from collections import defaultdict
@@ -52,6 +53,12 @@ class _Balance:
         """What both ends of its lines agree on."""
         return sum(flow for far, flow in self._lines().items() if flow < 0 or far in self.far_end)
 
+    def is_contradicted(self) -> bool:
+        """By more than one far end: the one that differs most is left out, as it may lie."""
+        pairs = [(flow, self.far_end[far]) for far, flow in self.own.items() if far in self.far_end]
+        rest = sorted((abs(own - far), max(abs(own), abs(far))) for own, far in pairs)[:-1]
+        return 2 * sum(gap for gap, _ in rest) > sum(size for _, size in rest)
+
     def _lines(self) -> dict[int, float]:
         """Each line at the lower of its two readings."""
         own = dict.fromkeys(self.far_end, 0.0) | self.own
@@ -94,6 +101,9 @@ def find_source(flows: Mapping[int, Flows], lines: Lines) -> Source | None:
     sizes = {area: max(abs(flow.mw_rad_s) for flow in own) for area, own in flows.items() if own}
     ranked = sorted(sizes, key=lambda area: (-sizes[area], area))
     flows = {area: flows[area] for area in ranked[:MAX_AREAS_WEIGHED]}
+    for area, balance in _balances(flows, lines, frozenset()).items():
+        if balance.is_contradicted():
+            del flows[area]
     in_doubt = {
         area
         for area, own in flows.items()

@@ -70,6 +70,19 @@ with 8 of 16 grids misleading under a tone that sounds 2 minutes in 6: a forced 
 pair had given it a resonance of its own. With a separate size in each area there were 2. Two peaks at one
 frequency are now a reason for doubt in themselves.
 
+A tone that comes and goes 0.01 to 0.05 Hz beside a mode was still published as that mode's damping, such as 1.9% for
+8.1%. In those grids most pairs had found and subtracted bursts, and the peak had stayed sharp. So a pair that finds bursts
+now also reports that it suspects a tone, which withholds a mode under 5% by the rule above. It needs no new constant.
+
+| On 112 new grids with such a tone, or a mode at 1% | Published | Misleading | Under 5%, and outside its interval |
+|---|---|---|---|
+| Before | 90% | 4 | 7 |
+| **Bursts raise a suspicion** | 87% | 2 | 3 |
+
+Healthy grids lost 1 mode of 114. Looking for 12 bursts in place of 4 mended nothing more, and cost healthy grids 6
+points of their published modes. **Still open:** a tone that repeats a dozen times, within 0.01 Hz of the mode, leaves no single burst
+that stands out. One such grid in 128 read 0.6% for 3.3%.
+
 ## The false warning on a quiet grid
 
 "May be poorly damped" meant that the votes' median could be under 5%, and any sharp peak could vote, however

@@ -45,3 +45,19 @@ With 0.5 mHz of sensor noise on the ANDES cases it found 7 of 14 modes and repor
   of 25 s or more gave 5.8 to 7.0%, and shorter ones 6.3 to 9.2% or nothing. So the default became 8 cycles
   where that is longer, which gives 0.226 Hz at 6.6%. That rule was chosen on this recording. It also shows a
   doubtful 0.295 Hz at 1.5 ± 3.4%, which is probably a mode that load noise keeps ringing.
+
+## A blended predictor, which lost narrowly
+
+`bench/blend.py` fits a predictor of order two to the blend of the signals that cancels all other modes. It needs no model
+order, and takes a tenth of the time. On 24 new ringdowns from ANDES and TOPS with load noise (modes found within 1 point;
+reported modes over 2 points from every eigenvalue):
+
+| | As simulated | With 2 mHz of sensor noise |
+|---|---|---|
+| **Twelve fits** | 29 of 46; 18 of 75 | 26 of 46; 10 of 53 |
+| Blend | 23 of 46; 9 of 58 | 20 of 46; 2 of 36 |
+
+It reads the real trip as 0.215 to 0.221 Hz at 7.5 to 8.4% over four of five spans, and gives nothing on the fifth. The
+twelve fits give 5.8 to 8.3% on all five. So the blend is wrong less often, and finds a fifth fewer modes. We kept the twelve
+fits because the blend cannot do the rest of an analyst's work. It needs several signals for each mode, so one terminal's
+file gives nothing. It also refuses a damping near zero, so it says nothing of a forced or growing swing.

@@ -69,3 +69,54 @@ ends could accuse anyone.
 Flows follow the fixed part of a report, and are read only for swings that are driven. As fixed
 fields they would have added over 1 kB to every report of a quiet night. Weighing only the 64
 areas with the largest flows halves the cost at 400 areas, to 5 ms.
+
+## Wrong names, and the rules that replaced the first ones
+
+Operators are told to phone the source, so a wrong name is worse than none. Four kinds were found. Lines that carried
+only noise had a source in 43% of windows. Two lying neighbours made an honest area a corroborated source. Mixed current
+directions named a sink. And a bystander was named where the source had no PMU.
+
+**Noise.** A flow now carries a standard error, from the amplitudes beside the swing. The table gives windows named
+rightly of 504 outside ones (plain; with a brake's ringdown added), false names in 300 windows of noise, and right names
+in 60 simulated windows with a short circuit every 36 s.
+
+| Noise is read | Errors needed | Outside | Noise | With short circuits |
+|---|---|---|---|---|
+| not at all | | 485; 411 | 130 | 55 |
+| on both sides, over the better of the two spans | 3 | 470; 375 | 6 | 44 |
+| on both sides, as a lower quartile, over 28 s | 3 | 476; 366 | 11 | 39 |
+| above, over the better of the two spans | 3 | 469; 388 | 3 | 53 |
+| **above, over the last 7 s** | **2** | 476; 394 | 3 | 55 |
+
+Our first guess, both sides over 28 s, lost half of the simulator's windows. Below a swing lie the common fall and the
+slow modes, and a short circuit anywhere in the span fills every bin. The chosen one is also the cheapest. It replaced
+the rule that a lone area's swing must be 8 times its ambient level.
+
+**Liars.** Naming an area by its neighbours' word is safe only if more than f neighbours agree, and no area has 40
+neighbours. So that rule went, and a far end can now only lower a supply. The price is that a source which denies it is
+no longer found: 0 of 360 windows, from 322. We also tried to delete the rule that sets a contradicted area aside. A
+neighbour that claimed the swing was then named in 55 of 360 windows, through lines that only it meters, so the rule came back.
+
+**Energy from outside.** The factor of three on what an area passes on existed for ISO New England alone. Now an area's
+supply is never more than it sends on, and inflow only shows that this energy cannot be from other areas. Sub 2 wins by
+3.9 in place of 9, and an area with a large sink and a small supplier is no longer a point of entry.
+
+**No PMU at the source.** The winner was compared with the largest single flow. It is now compared with all that the
+others absorb. True sources supplied 0.27 of that or more in 96 cases. Bystanders supplied 0.68, 0.22, and then under 0.1. The limit is 0.25.
+
+**Directions.** Five terminals that all draw power were taken for plants counted inwards. But five load substations that
+meter their incoming lines look the same. Requiring both readings of such areas to name one source failed a plain grid
+with one importing line. So the winner must not be in doubt itself, and the other reading must not name someone else.
+
+On 288 windows of 36 cases that were generated after all this (right, wrong):
+
+| | Before | After |
+|---|---|---|
+| As recorded | 267, 8 | 257, 8 |
+| The source has no PMU | 0, 42 | 0, 20 |
+| The same, with a ringdown | 0, 40 | 0, 8 |
+| Half of the currents reversed | 82, 23 | 79, 0 |
+
+**Still wrong.** In one case a forced governor's own plant absorbs energy, while a neighbour supplies more than all the
+rest. Where exciters are forced, a neighbour's regulator can supply energy as well. No rule on flows can tell those
+from a source, because they do supply the swing.

@@ -13,9 +13,9 @@ SLOW_SWING_SHARE = 0.25  # the tolerance is never more than this share of the fr
 
 
 def same_swing(one_hz: float, other_hz: float) -> bool:
-    hz = min(one_hz, other_hz)
-    tolerance_hz = min(max(SAME_SWING_HZ, SAME_SWING_SHARE * hz), SLOW_SWING_SHARE * hz)
-    return abs(one_hz - other_hz) <= tolerance_hz
+    gap_hz, hz = abs(one_hz - other_hz), one_hz if one_hz < other_hz else other_hz
+    is_near = gap_hz <= SAME_SWING_HZ or gap_hz <= SAME_SWING_SHARE * hz
+    return is_near and gap_hz <= SLOW_SWING_SHARE * hz
 
 
 def same_swing_up_to_hz(hz: Floats) -> Floats:

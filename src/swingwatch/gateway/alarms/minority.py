@@ -71,7 +71,8 @@ class Minority:
 
     def current(self, alarm: Alarm, areas: Sequence[int]) -> Statement | None:
         """In the newest words of the first of these areas that still has any."""
-        said = (self._last_word(area, alarm) for area in areas)
+        looks = self._evidence.windows(UNCONFIRMED_HOLD_S)
+        said = (_last_word(area, alarm, looks) for area in areas)
         claim = next(filter(None, said), None)
         return claim and replace(self._stated(claim, areas), frequency_hz=alarm.frequency_hz)
 
@@ -102,7 +103,8 @@ class Minority:
         now = self._evidence.now
         if now - alarm.raised_at < UNCONFIRMED_HOLD_S:
             return None
-        stopped = [area for area in areas if not self._last_word(area, alarm)]
+        looks = self._evidence.windows(UNCONFIRMED_HOLD_S)
+        stopped = [area for area in areas if not _last_word(area, alarm, looks)]
         unheard = [area for area in stopped if self._is_unheard(area, RECORDS_TO_CLEAR)]
         lost = [area for area in unheard if self._is_unheard(area, LAPSE_WINDOWS, all_of=True)]
         still = [a for a in areas if a not in stopped or (a in unheard and a not in lost)]
@@ -118,11 +120,6 @@ class Minority:
         event = restated("eased" if level < alarm.rank else "updated", alarm, said, level, now)
         event.alarm.area_levels = {area: own.word for area, own in levels.items()}
         return event
-
-    def _last_word(self, area: int, alarm: Alarm) -> Finding | None:
-        looks = self._evidence.windows(UNCONFIRMED_HOLD_S)
-        claims = (claim for look in looks for claim in look.claims.get(area, ()))
-        return next((claim for claim in claims if _is_about(alarm, claim)), None)
 
     def _is_unheard(self, area: int, windows: int, all_of: bool = False) -> bool:
         """In any of the newest few windows or, for a lapse, in all of many that saw the grid."""
@@ -176,6 +173,11 @@ def _persistent_level(area: int, claim: Finding, windows: Iterable[Look]) -> Lev
         levels.append(max(alike, default=0))
     reached = sorted(levels, reverse=True)[claim.windows - 1 :]
     return min(Level(reached[0]), claim.raises) if reached else Level.NONE
+
+
+def _last_word(area: int, alarm: Alarm, looks: Iterable[Look]) -> Finding | None:
+    claims = (claim for look in looks for claim in look.claims.get(area, ()))
+    return next((claim for claim in claims if _is_about(alarm, claim)), None)
 
 
 def _has_room(area: int, claim: Finding, level: Level, own: Sequence[Alarm]) -> bool:

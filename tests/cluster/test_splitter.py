@@ -119,5 +119,5 @@ def test_a_problem_that_many_areas_share_is_one_line_and_a_liars_text_stays_text
     areas[4].problems = [*areas[4].problems, "all\x1b[2J\nis well"]
     assert troubles(areas) == [
         "9 areas (0, 1, ...), 9 streams (pmu0:4712/1, pmu1:4712/1, ...): connection refused",
-        "area 4: all[2Jis well",
+        "area 4: all[2J is well",
     ]

@@ -73,7 +73,9 @@ SHAPES = {
     "spaces, and quoted names that hold some": table(
         ["'time' 'North' \"Süd\"  'West 2'"], TIMES_S, *FREQUENCY_HZ, delimiter=" "
     ),
+    "numpy's savetxt": table(["# time North Süd 'West 2'"], TIMES_S, *FREQUENCY_HZ, delimiter=" "),
     "names in single quotes": CLEAN.replace(HEAD, "'time','North','Süd','West 2'"),
+    "full-width brackets": table([each_station("{}\uff08Hz\uff09")], TIMES_S, *FREQUENCY_HZ),
     "trailing delimiters": CLEAN.replace("\n", ",\n"),
     "newest first": text(HEAD, *LINES[:0:-1]),
     "repeated rows": text(*LINES, *LINES[50:120]),
@@ -110,6 +112,10 @@ TIME_FORMS = {
     "iso without zone or needless fraction": stamps(lambda at: str(at.replace(tzinfo=None))),
     "iso with an offset": stamps(datetime.isoformat, timezone(timedelta(hours=-5.5))),
     "month first": stamps(lambda at: at.strftime("%m/%d/%Y %I:%M:%S.%f %p")),
+    "a.m. and p.m.": stamps(
+        lambda at: at.strftime("%Y-%m-%d %I:%M:%S.%f p.m.+12:00"), timezone(timedelta(hours=12))
+    ),
+    "an offset and its name": stamps(lambda at: at.strftime("%Y-%m-%dT%H:%M:%S.%f%z[UTC]")),
     "day first": stamps(lambda at: at.strftime("%d.%m.%Y %H:%M:%S.%f")),
     "month by name": stamps(lambda at: at.strftime("%d-%b-%y %H:%M:%S.%f")),
     "unix": ORIGIN_S + TIMES_S,
@@ -240,6 +246,14 @@ def test_a_50_hz_grid_at_50_a_second(tmp_path):
     assert_reads_as([path], FREQUENCY_HZ - 10, hz=1e-4)
 
 
+def test_a_slower_station_on_every_other_row_is_kept(tmp_path):
+    times_s = np.arange(960) / 60
+    hz = 60 + swing(times_s)[0]
+    hz[1, ::2] = np.nan
+    recording = open_recording([save(tmp_path / "a.csv", table([HEAD], times_s, *hz))])
+    assert list(recording.area_names.values()) == STATIONS
+
+
 def test_a_rate_that_doubles_is_read_throughout(tmp_path):
     times_s = np.r_[np.arange(60) / 30, np.arange(120, 360) / 60]
     path = save(tmp_path / "a.csv", table([HEAD], times_s, *60 + swing(times_s)[0]))
@@ -271,6 +285,10 @@ REFUSED = {
         [HEAD], TIMES_S, TIMES_S, *FREQUENCY_HZ
     ),
     "give their --unit": table([HEAD], TIMES_S, *DEVIATION_HZ + np.c_[[48.9, 60.0, 71.0]]),
+    "'F' holds no plain numbers": table(
+        ["t,F,VM,VA"], TIMES_S, ["60 Hz"] * 180, KILOVOLTS, DEGREES[0]
+    ),
+    "4 values under a header of 5": CLEAN.replace(",", " "),
     "has no unit": table(["time,North VA"], TIMES_S, DEGREES[0]),
     "line 2 has '60.0330000 Hz'": text("t,F", *(f"{s},60.0330000 Hz" for s in TIMES_S)),
     "damaged or cut short": gzip.compress(CLEAN.encode())[:-200],

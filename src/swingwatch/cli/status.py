@@ -12,9 +12,10 @@ from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.cores import shortage
 from swingwatch.cluster.layout import own_machine
 from swingwatch.cluster.readiness import require_operator, wait_until_whole
-from swingwatch.cluster.survey import NodeStatus, area_statuses, printable, survey, troubles
+from swingwatch.cluster.survey import NodeStatus, area_statuses, survey, troubles
 from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
+from swingwatch.phasor.readers.source import printable
 from swingwatch.protocol.status import AreaStatus
 
 log = logging.getLogger(__name__)

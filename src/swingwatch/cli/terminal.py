@@ -10,11 +10,11 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from swingwatch.cluster.survey import printable
 from swingwatch.gateway.alarms.alarm import Alarm
 from swingwatch.gateway.follow import Late, Published, open_session
 from swingwatch.gateway.lines import COLUMNS, describe, moment, outline
 from swingwatch.gateway.overdue import Overdue
+from swingwatch.phasor.readers.source import printable
 
 log = logging.getLogger(__name__)
 

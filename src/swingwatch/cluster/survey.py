@@ -17,6 +17,7 @@ from swingwatch.gateway.api.access import is_loopback
 from swingwatch.ledger.connections import url_of as https_url
 from swingwatch.ledger.members import leading_member
 from swingwatch.net.links import Limits, Link, dial
+from swingwatch.phasor.readers.source import printable
 from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
 
 ANSWER_S = 1.0
@@ -133,11 +134,6 @@ async def changes_in_trouble(context: NodeContext) -> AsyncIterator[str]:
         if told and not now:
             yield "the areas report no problem any more"
         told, before = now.keys() & before.keys(), now
-
-
-def printable(text: str) -> str:
-    """An area may lie, so its text must not steer a terminal."""
-    return "".join(filter(str.isprintable, text))
 
 
 def _some(noun: str, names: Sequence[str]) -> str:

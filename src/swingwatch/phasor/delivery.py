@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from swingwatch.phasor.codec.data import CLOCK_CODE, layout_of
+from swingwatch.phasor.frequency import SNAP_TOLERANCE
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.validity import WORST_USABLE_CLOCK_CODE, status_faults
 
@@ -42,7 +43,8 @@ class DeliveryMeter:
             return
         rows, clocks = layout.status_rows(run.frames), layout.time_quality(run.frames).tolist()
         for time_s, row, clock in zip(run.times_s, rows, clocks, strict=True):
-            if clock & CLOCK_CODE <= WORST_USABLE_CLOCK_CODE:
+            is_on_grid = abs(time_s * rate - round(time_s * rate)) <= SNAP_TOLERANCE
+            if is_on_grid and clock & CLOCK_CODE <= WORST_USABLE_CLOCK_CODE:
                 self._good[int(time_s + 0.5 / rate)] += _good_share(row) / rate
         self._newest_s, self._arrival_s = run.times_s[-1], run.arrival_s
         self._first_second = min(self._first_second, int(run.times_s[0]) + 1)

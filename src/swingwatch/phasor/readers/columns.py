@@ -12,7 +12,7 @@ import numpy as np
 
 from swingwatch.phasor.readers.labels import FLAGS, UNITS, Label
 from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Hints, Sensor, shown, some_of
-from swingwatch.phasor.readers.timeline import SURVEYED_ROWS, Series
+from swingwatch.phasor.readers.timeline import Series, surveyed
 
 BAD_FLAG = 0x8000  # what a word such as "Bad" becomes: invalid in a STAT word, and in any quality
 OPC_GOOD = 192
@@ -49,7 +49,7 @@ class Wiring:
 
 
 def columns_in(series: Series, labels: dict[int, Label]) -> list[Column]:
-    values = series.matrix.scattered(series.rows[:: len(series.rows) // SURVEYED_ROWS + 1])
+    values = series.matrix.scattered(surveyed(series.rows))
     columns = []
     for place, label in labels.items():
         own = values[np.isfinite(values[:, place]), place]

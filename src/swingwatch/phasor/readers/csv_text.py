@@ -30,7 +30,7 @@ def read_rows(path: Path, most: int) -> tuple[list[list[str]], str]:
     filled = list(filter(None, lines))[-HEAD_ROWS // 2 :]
     found = Counter(mark for line in filled for mark in DELIMITERS if mark in line)
     delimiter = next((mark for mark in DELIMITERS if 2 * found[mark] > len(filled)), ",")
-    quoted = (_SINGLE_QUOTED.sub(r'"\1"', line) + "\n" for line in lines)
+    quoted = (_SINGLE_QUOTED.sub(r'"\1"', line.removeprefix("# ")) + "\n" for line in lines)
     reader = csv.reader(quoted, delimiter=delimiter, skipinitialspace=True)
     rows: list[list[str]] = []
     with read_as("a table"):
@@ -47,7 +47,8 @@ def csv_sheets(path: Path) -> dict[str, Sheet]:
     if delimiter == " " and above and is_split_stamp(first[0]) and len(above[-1]) < len(first[0]):
         above[-1].insert(0, "date")
     filled = median_low(len(row) - (not row[-1]) for row in first)
-    if above and len(above[-1]) > 1 and filled > (named := max(map(len, above))):
+    named = max(map(len, above)) if above and len(above[-1]) > 1 else filled
+    if filled > named or (delimiter == " " and above and filled < len(above[-1])):
         advice = "give each column a name, and quote any that holds the separator"
         if delimiter == "," and not any("." in cell for cell in first[0][1:]):
             advice = "decimal commas need semicolons between the columns"

@@ -1,6 +1,7 @@
 """What a column's name, type and unit say about its station and its quantity."""
 
 import re
+import unicodedata
 from dataclasses import dataclass, replace
 from functools import lru_cache
 
@@ -79,7 +80,7 @@ def is_type(cell: str) -> bool:
 
 @lru_cache(maxsize=256)
 def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
-    stem, unit = _PADDING.sub("", name), _bare(unit_cell)
+    stem, unit = _PADDING.sub("", unicodedata.normalize("NFKC", name)), _bare(unit_cell)
     if (match := _UNIT_IN_NAME.search(stem)) and is_unit(written := match[match.lastindex or 0]):
         stem, unit = stem[: match.start()], unit or _bare(written)
     label = _from_name(name, stem, unit)
@@ -108,4 +109,4 @@ def _from_name(name: str, stem: str, unit: str) -> Label:
 
 
 def _bare(unit: str) -> str:
-    return unit.strip(" ()[]").replace(".", "").lower()
+    return unicodedata.normalize("NFKC", unit).strip(" ()[]").replace(".", "").lower()

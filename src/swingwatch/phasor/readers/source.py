@@ -124,6 +124,11 @@ def folded(name: str) -> str:
     return " ".join(unicodedata.normalize("NFKC", name).casefold().split()).removesuffix(".")
 
 
+def printable(text: str) -> str:
+    """Text from outside must not steer a terminal."""
+    return "".join(filter(str.isprintable, " ".join(text.split())))
+
+
 def shown(text: str) -> str:
     """A piece of a user's file, fit for a one-line message."""
     return repr(text if len(text) <= 40 else text[:40] + "...")

@@ -10,9 +10,11 @@ from swingwatch.phasor.readers.source import ZONE_HOURS, BadFile, Hints, shown, 
 from swingwatch.phasor.readers.timeline import moment
 
 _STAMP = re.compile(
-    r"^\s*(?P<date>|.*?\d)[ T_,]*(?<![\d:])(?P<hours>\d+):(?P<minutes>[0-5]\d):(?P<seconds>[0-6]\d)"
-    r"(?:[.,:](?P<fraction>\d+))?\s*(?P<half>[ap]m\b)?\s*[(\[]?(?P<zone>.*?)[)\]]?\s*$",
-    re.IGNORECASE | re.ASCII,
+    r"""^\s* (?:0\ days)? (?P<date>|.*?\d) [ T_,]* (?<![\d:])
+    (?P<hours>\d+) : (?P<minutes>[0-5]\d) : (?P<seconds>[0-6]\d) (?:[.,:](?P<fraction>\d+))? \s*
+    (?:(?P<half>[ap])\.?m\b\.?)? \s*
+    [(\[]? (?P<zone> (?:UTC|GMT)?\ ?[-+][\d:]+ | [A-Z][A-Z/_ ]*+ | ) (?:[)\]\[ ]\D*)? $""",
+    re.IGNORECASE | re.ASCII | re.VERBOSE,
 )
 _IN_HEADING = re.compile(
     rf"(?<![A-Za-z])(?:(?:UTC|GMT) ?[-+][\d:]+|[-+]\d\d:\d\d|[A-Z][a-z]+/[A-Z]\w+"
@@ -51,8 +53,8 @@ class TimeColumn:
         self._is_text = bool(first.str.contains(r"\d:\d\d").any())
         if self._is_text and not first.str.match(_STAMP).any():
             raise BadFile(
-                f"the time {shown(first.iloc[0])} lacks its hours or seconds, as after a"
-                " spreadsheet has saved it: use the format yyyy-mm-dd hh:mm:ss.000, or give --rate"
+                f"the time {shown(first.iloc[0])} does not end in hours, minutes and seconds, as"
+                " after a spreadsheet has saved it: use yyyy-mm-dd hh:mm:ss.000, or give --rate"
             )
         self._scale_s, self._epoch_s = _numeric_form(heading, numbers(first))
         in_heading = _IN_HEADING.search(heading)
@@ -75,7 +77,7 @@ class TimeColumn:
         if (date, zone) not in self._days:
             is_date = not date or not pd.isna(pd.to_datetime([date], "coerce", format="mixed")[0])
             self._days[date, zone] = len(self._days) if is_date else np.nan
-        hour = int(hours) % 12 + 12 * (half.lower() == "pm") if half else int(hours)
+        hour = int(hours) % 12 + 12 * (half.lower() == "p") if half else int(hours)
         second = min(int(seconds), 59)  # a leap second clashes with the last, and both are dropped
         clock_s = hour * HOUR_S + int(minutes) * 60 + second + float(f"0.{fraction}")
         return clock_s, self._days[date, zone]
@@ -122,7 +124,7 @@ class TimeColumn:
         return self._day_first
 
     def _in_utc(self, local_s: Floats, written: str) -> Floats:
-        zone = zone_named(written) or self._zone
+        zone = zone_named(written.strip()) or self._zone
         if written and not zone:
             raise BadFile(f"the zone {shown(written)} is unclear: name it with --timezone")
         order = -1 if np.median(np.diff(local_s, append=local_s[-1])) < 0 else 1

@@ -12,7 +12,7 @@ from swingwatch.arrays import Flags, Floats
 from swingwatch.phasor.frequency import deviation_from_angle, in_absolute_hz
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
 from swingwatch.phasor.readers.columns import BAD_FLAG, OPC_GOOD, Column, Wiring, good_code, wire
-from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span
+from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span, printable, shown
 from swingwatch.phasor.readers.timeline import (
     TOLERATED_SHARE,
     Series,
@@ -34,8 +34,10 @@ def tables(
     if not columns:
         raise BadFile("it has no samples")
     wirings, channels = wire(name, columns, hints)
+    if all(math.isnan(wiring.main.largest) for wiring in wirings):
+        raise BadFile(f"{shown(wirings[0].main.label.name)} holds no plain numbers")
     for wiring in wirings:
-        wiring.sensor = replace(wiring.sensor, station=wiring.sensor.station or station)
+        wiring.sensor = replace(wiring.sensor, station=printable(wiring.sensor.station or station))
     every = dict.fromkeys(wiring.main.series for wiring in wirings)
     longest = max(every, key=lambda series: len(series.rows))
     timings: dict[Series, tuple[TimeGrid, list[Span]]] = {}

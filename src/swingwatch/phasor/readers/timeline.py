@@ -17,7 +17,7 @@ from swingwatch.phasor.readers.source import MAX_FILE_RATE, MAX_SPAN_S, BadFile,
 GAP_S = 60  # a longer pause ends a stretch
 TOLERATED_SHARE = 0.02  # of rows that are off the grid, or that repeat a time with other values
 TOLERATED_ROWS = 10  # such as a footer
-SURVEYED_ROWS = 500  # spread over a file, to see what its values are like
+SURVEYED_ROWS = 500  # enough to see what its values are like
 LONGEST_STEP_S = 0.26  # between uneven rows; a longer one is a gap
 
 log = logging.getLogger(__name__)
@@ -58,6 +58,11 @@ def stretches(name: str, times_s: Floats) -> list[Span]:
     return list(zip(firsts_s[kept].tolist(), lasts_s[kept].tolist(), strict=True))
 
 
+def surveyed(rows: Ints) -> Ints:
+    """Some from all over, and the same ones each time. Even steps could fall on blanks only."""
+    return np.sort(np.random.default_rng(0).choice(rows, min(len(rows), SURVEYED_ROWS), False))
+
+
 @dataclass(frozen=True, eq=False)
 class Series:
     """The rows of a [row, column] matrix that share a tag and a time column, in order of time."""
@@ -83,10 +88,11 @@ class Series:
     def clashes(self) -> tuple[int, float]:
         """About how many rows repeat a time with other values, and one such time."""
         same = np.flatnonzero(np.diff(self.times_s) == 0)
-        some = same[:: (step := len(same) // SURVEYED_ROWS + 1)]
+        some = surveyed(same)
         before, after = (self.matrix.scattered(self.rows[at]) for at in (some, some + 1))
-        some = some[(np.abs(before - after) > 0).any(axis=1)]
-        return len(some) * step, self.times_s[some[0] if len(some) else 0]
+        found = some[(np.abs(before - after) > 0).any(axis=1)]
+        count = len(found) * len(same) // max(len(some), 1)
+        return count, self.times_s[found[0] if count else 0]
 
 
 @dataclass(frozen=True)

@@ -2,28 +2,39 @@
 
 ## Problem
 
-At 12,000 sensors a minute of samples is 170 MB as doubles. `analyze` must not grow with the length,
+At 12,000 sensors a minute of samples is 170 MB as doubles. `analyze` must not hold them,
 must take rows in any order, and should run ten times faster than real time.
 
 ## Where the samples live
 
-Each file is read once into a nameless temporary file, in chunks of `[channel, time]`. A window reads
-its span from that file. Absent, repeated and unordered rows are settled when a
-span is put on the sample grid, so nothing is ever sorted as a whole.
+Each file's values are read once into a nameless temporary file, as one matrix. Its times stay in memory, sorted, with each
+one's row. A window maps the file and takes its rows. Absent and repeated rows are settled when a span is put on the
+sample grid.
 
-NPZ arrays were mapped the same way at first, and the guess that this bounded memory was wrong. Their
-rows run the recording's whole length, and the kernel maps far more of each than is touched. With one
-area of 600 sensors the peak grew from 92 MiB for a minute to 328 MiB for an hour. Reading each row's span
-with `pread` keeps it at 92 MiB, and is no slower.
+The guess that a mapping bounds memory was wrong: the kernel maps far more than is touched. With one area of 600
+sensors in NPZ, the peak grew from 92 MiB for a minute to 328 MiB for an hour. So the file is mapped afresh for each span.
+Reading 500 scattered rows through the mapping had the same fault (794 MiB against 464), so those use `pread`.
+
+Release 0.3.0 kept the times on disk too, in chunks. Its memory was flat, but every decision had to be made as the
+blocks went by: nine counters for each column, the last stamp of each tag, a rate from the first 10,000 rows, and a second
+pass when a later date showed another order. With the times in hand each is one call, such as `numpy.unwrap` for midnight
+and pandas' `ambiguous="infer"` for daylight saving. CPU seconds to read, CPU seconds to cut out one window of every
+area, and peak MiB, on a busy machine:
+
+| File | Times on disk (0.3.0) | **Times in memory** |
+|---|---|---|
+| 10 columns with written dates, 6 h | 3.0; 0.001; 178 | 3.8; 0.001; 255 |
+| Rows of 400 tags, 8 min (5.8 million rows) | 14.2; 0.067; 172 | 5.2; 0.047; 347 |
+| 12,000 columns, 2 min | 12.4; 0.134; 371 | 12.0; 0.138; 464 |
+| NPZ, 600 sensors, 1 h | 0.2; 0.003; 138 | 0.2; 0.006; 133 |
+
+The price is about 40 bytes a row, which matters only for rows of tag and value: an hour of 400 tags should need about 1.6 GiB.
+The first version joined all rows before it parted the tags, and peaked at 683 MiB on the second file.
 
 With two workers the summed peak still differs between short and long recordings: 138 MiB for 120 s and
 182 MiB for 480 s. An earlier version gave 180 MiB for 300 s and 190 MiB for 900 s, so it levels off, and a
 single process stays flat. The cause has not been found. Forked workers gradually copying shared pages
 is the first suspect.
-
-The first version stored chunks as they were parsed, 21 rows each at 12,000 columns. Reading one window
-for 400 areas then took 0.48 s, against 0.09 s from NPZ. With about 170 rows a chunk it took 0.30 s on a
-busier machine, which is a quarter as much when measured against a fixed parsing job.
 
 ## Parsing tables
 
@@ -37,32 +48,35 @@ option, but a file sorted by tag cannot be pivoted in bounded memory. pandas par
 and workbooks, MATLAB files, Parquet and arrays reach the same code as frames. polars and pyarrow were not
 tried: pandas has daylight saving's ambiguous hour, and users hold its frames already.
 
-CPU seconds and peak MiB to read a file:
+pandas pays for each column of each block, and its renaming of repeated headings is quadratic: 12,000 columns took 26.7 s
+a minute until it was given numbers for names, and 7.6 s after. A second parser for very wide files, `numpy.loadtxt`, was
+removed, as the table above shows no loss without it. `read_csv(chunksize=...)` cannot be given one column more than the file has,
+which is how a row with too many values is found, so the blocks are cut by hand.
 
-| Parser | 12,000 columns, 1 min | 10 columns, 6 h |
+## Why the readers are still large
+
+They were 2,660 lines, and the aim was 1,650. Whole-array decisions and one size check took them to 2,460. The rest was kept:
+
+| Part | Lines | What a cut would cost |
 |---|---|---|
-| By hand, with `numpy.loadtxt` for plain rows | 2.1; 257 | 3.6; 122 |
-| pandas, first version | 26.7; 471 | 4.1; 170 |
-| The same without repeated names or selections of columns | 7.6; 457 | |
-| **The same with `numpy.loadtxt` above 1,000 columns** | 3.9; 358 | 4.3; 163 |
-
-pandas pays for each column of each block, and its renaming of repeated headings is quadratic. The pool of
-parsing processes went with the old parser, so a very wide file takes longer than it did on several cores.
-
-We expected the readers to shrink, and they grew from 1,870 to 2,650 lines. The parsing that pandas took over was
-about 200 lines. The rest decides what a column means and where a row lies in time, and there are more layouts,
-quantities and formats to decide about.
+| Containers: COMTRADE, captures, raw frames, NPZ, workbooks, MATLAB, Parquet, zip | 880 | These guess little. Only dropping a format saves lines. |
+| Header, labels and columns | 590 | Each rule is 3 to 12 lines, and reads one kind of real export. An option cannot replace most of them, as a user would have to describe the whole header. |
+| Times and the sample grid | 360 | Asking for `--rate` with rounded stamps would save 6 lines, and would turn 60 a second at 0.01 s into uneven steps without a word. |
+| Text, tags, storage and errors | 630 | Every table needs them. |
 
 ## Guess, tell or refuse
 
 A wrong guess that could change a mode, or scale an amplitude many times, is refused with the option that settles it.
 One that only moves the dates is made, and printed.
 
-- Deviations with no unit are Hz if 1% of them pass 0.02, which as per unit would be over 1 Hz. Smaller ones are refused.
-- Day and month: the file is read one way, and read again if a later date contradicts it. A first pass over all dates
-  would cost every file what this costs a few.
+- A deviation with no unit may be Hz or per unit, which differ 60 times. 0.3.0 took it for Hz if 1% of the values passed 0.02.
+  It is now refused.
+- One unlabelled column near 60 among others is no proof: a simulator's angles passed for a frequency. Two must agree.
 - Rounded stamps: each row follows the last, but not before its stamp. Counting rows from the start would shift all that
-  follows an absent row. Stamps that were rounded to the nearest leave all rows up to half a tick late.
+  follows an absent row. Ties that round to even give stamps of 29 and 31 rows, so a stamp's extra row moves on to a next
+  one that is short, and the rate is counted over two seconds.
+- The 500 rows that show a column's nature are drawn at random with a fixed seed. Even steps could fall only on the blanks of a
+  station that fills every other row.
 - Uneven steps go through Akima's interpolation onto a grid at least as fine as the rows, and then through the usual filter.
   Interpolating straight to 30 a second would fold a solver's fast modes into the band.
 

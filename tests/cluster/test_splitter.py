@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from support.pmu import ORIGIN_S, Device, configuration, drained, frames, run_of, until
 
-from swingwatch.cluster.description import OneServer
+from swingwatch.cluster.description import Description, OneServer, configure
 from swingwatch.cluster.local import install_local, lay_out_server
 from swingwatch.cluster.survey import troubles
 from swingwatch.config import NodeContext
@@ -97,6 +97,23 @@ def test_stations_that_are_unknown_taken_or_left_over_are_named():
 def test_a_description_that_would_count_a_station_twice_is_refused(second, cause):
     with pytest.raises(UserError, match=cause):
         laid_out({"stations": ["Ash"]}, second)
+
+
+def test_each_machine_that_shares_a_stream_has_a_splitter_and_keeps_it():
+    def areas_on(*machines):
+        stream = {"host": "pdc", "port": 4712, "idcode": 7}
+        areas = [
+            {"id": n, "machine": machine, "streams": [stream | {"stations": [n]}]}
+            for n, machine in enumerate(machines)
+        ]
+        hosts = {name: {"host": name} for name in "abc"}
+        return msgspec.convert({"machines": hosts, "areas": areas}, Description)
+
+    before = configure(areas_on("b", "b", "c"), None)
+    assert [node.machine for node in before.with_role("splitter")] == ["b", "c"]
+    after = configure(areas_on("a", "c", "c"), before)
+    assert after.named("splitter-1") == before.named("splitter-1")
+    assert len({(node.machine, node.port) for node in after.nodes}) == len(after.nodes) == 5
 
 
 def test_latency_and_the_share_of_good_frames():

@@ -113,7 +113,7 @@ def _constraints(areas: Mapping[int, Participant], hostile: int) -> Constraints:
     estimates = LocalEstimates.read(
         sorted(areas), {number: area.report for number, area in areas.items()}
     )
-    return Constraints(survey_window(estimates, hostile, [], SwingHistory()).candidates, estimates)
+    return Constraints(survey_window(estimates, hostile, SwingHistory()).candidates, estimates)
 
 
 def _roots(constraints: Constraints, vector: Floats) -> list[tuple[float, float]]:

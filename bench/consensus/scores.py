@@ -30,9 +30,7 @@ def pooled_roots(
 ) -> list[tuple[float, float]]:
     """A score is 1 at `full_pull`: as it is, or over the root of the area's curvature."""
     estimates = LocalEstimates.read(sorted(areas), {a: p.report for a, p in areas.items()})
-    plan = EveryPeak(
-        survey_window(estimates, hostile, [], SwingHistory()).candidates, estimates
-    ).plan
+    plan = EveryPeak(survey_window(estimates, hostile, SwingHistory()).candidates, estimates).plan
     quadratics = [q for area in areas.values() if (q := area.quadratic(plan.encode()))]
     if not quadratics:
         return []

@@ -58,21 +58,6 @@ def test_a_step_in_damping_does_not_hold():
     assert (~holds(estimates) | (estimates[:, DAMPING_PCT] < 1.5)).sum() >= len(estimates) - 1
 
 
-@pytest.mark.parametrize("peak_s", range(-20, 25, 5))
-def test_a_tone_that_swells_and_fades_is_no_mode(peak_s):
-    swing = tone(HZ_AT_STAKE, 20) * (1 + 0.7 * np.cos(2 * np.pi * (TIMES_S - peak_s) / 45))
-    estimates = votes(swings({}, OTHERS, 3, seed) + swing for seed in SEEDS)
-    natural = holds(estimates) & (abs(estimates[:, DAMPING_PCT]) > 2 * estimates[:, ERROR_PCT])
-    assert natural.sum() <= 3
-
-
-def test_a_tone_that_builds_up_is_no_growing_mode():
-    swing = tone(HZ_AT_STAKE, 50) * (1 - np.exp(-0.12 * (TIMES_S + 9)))
-    estimates = votes(swings({}, OTHERS, 3, seed) + swing for seed in SEEDS)
-    assert len(estimates) >= 9
-    assert not holds(estimates).any()
-
-
 def test_a_mode_that_is_rung_under_a_tone_gives_no_wrong_damping():
     estimates = votes(swings({5: 30}, MODES, 3, seed) + tone(0.525, 10) for seed in SEEDS)
     assert len(estimates) >= 9

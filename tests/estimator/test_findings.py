@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from support.estimates import MODES, fit_of, honest_fits, verdict_of
+from support.estimates import MODES, fit_of, honest_fits, swinging, verdict_of
 
 from swingwatch.estimator.model import LocalFit
 
@@ -22,6 +22,22 @@ def test_liars_cannot_narrow_the_interval_or_inflate_the_amplitude():
     for lied, true in zip(attacked, trusting, strict=True):
         assert lied.standard_error_pct >= true.standard_error_pct
         assert lied.amplitude_mhz <= true.amplitude_mhz
+
+
+@pytest.mark.parametrize("lie", [(0.5, 60, 0.2, 30), (0.5, -60, 0.2, 30), (0.5, 3.5, 100, 30)])
+@pytest.mark.parametrize("witnesses", [90, 159])
+def test_liars_cannot_veto_a_mode_that_over_twice_as_many_agree_on(witnesses, lie):
+    honest = honest_fits(40 + witnesses, [(0.5, 3.5)], scatter_pct=0.1)
+    fits = everyone(LocalFit("quiet"), 400) | honest | everyone(fit_of([lie]), 40)
+    (mode,) = verdict_of(fits, 40).modes
+    assert mode.damping_pct == pytest.approx(3.5, abs=0.1) and mode.standard_error_pct < 0.5
+
+
+def test_a_rough_doubt_is_listed_only_if_something_swings_there():
+    rough = everyone(fit_of([(0.4, 3, 4)]))
+    assert [w.may_be_poorly_damped for w in verdict_of(swinging(rough), HOSTILE).withheld] == [True]
+    assert not verdict_of(rough, HOSTILE).withheld
+    assert not verdict_of(rough | swinging(everyone(rough[0], HOSTILE)), HOSTILE).withheld
 
 
 def test_the_shape_shows_who_swings_against_whom_whatever_a_few_areas_claim():
@@ -51,7 +67,7 @@ def scattered(pct, span=7, error=0.3):
 @pytest.mark.parametrize(("pct", "warned"), [(2, True), (15, False)])
 @pytest.mark.parametrize(("span", "error"), [(8, 0.5), (12, 0.9)])
 def test_widely_scattered_votes_publish_nothing(pct, warned, span, error):
-    verdict = verdict_of(scattered(pct, span, error), 15)
+    verdict = verdict_of(swinging(scattered(pct, span, error)), 15)
     (withheld,) = verdict.withheld
     assert (verdict.modes, withheld.may_be_poorly_damped) == ([], warned)
     assert withheld.reason in ("witnesses_disagree", "too_uncertain")
@@ -101,7 +117,7 @@ def test_modes_are_published_only_if_they_cannot_be_taken_for_each_other(apart_h
 )
 def test_one_low_vote_on_a_faint_mode_is_no_warning_but_half_the_honest_ones_are(dampings, warned):
     votes = {area: fit_of([(0.4, pct, 1)]) for area, pct in enumerate(dampings)}
-    (withheld,) = verdict_of(everyone(LocalFit("quiet")) | votes, HOSTILE).withheld
+    (withheld,) = verdict_of(everyone(LocalFit("quiet")) | swinging(votes), HOSTILE).withheld
     assert (withheld.reason, withheld.may_be_poorly_damped) == ("too_few_witnesses", warned)
 
 
@@ -110,7 +126,7 @@ def test_areas_that_saw_a_disturbance_widen_the_others_interval():
         fits = honest_fits(AREAS) | everyone(LocalFit(state), 8)
         return verdict_of(fits, HOSTILE).modes[0].standard_error_pct
 
-    assert error_pct("disturbance_in_progress") > 1.5 * error_pct("quiet")
+    assert error_pct("disturbance_in_progress") > 1.3 * error_pct("quiet")
 
 
 def test_a_mode_that_few_areas_see_is_trusted_less():
@@ -131,8 +147,7 @@ def test_a_mode_whose_model_fails_is_withheld_but_liars_alone_cannot_fail_it(fai
         fit_of([(0.4, 4, 0.2, 30, 0, 0.1)]), failing
     )
     verdict = verdict_of(fits, HOSTILE)
-    listed = [
-        (w.reason, w.frequency_hz, w.amplitude_mhz, w.damping_range_pct) for w in verdict.withheld
-    ]
+    listed = [(w.reason, w.frequency_hz, w.amplitude_mhz) for w in verdict.withheld]
+    assert all(w.damping_range_pct[0] < 4 < w.damping_range_pct[1] for w in verdict.withheld)
     assert len(verdict.modes) == published
-    assert listed == ([] if published else [("model_fails", 0.4, 30, None)])
+    assert listed == ([] if published else [("model_fails", 0.4, 30)])

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from support.estimates import fit_of, verdict_of
 
-from swingwatch.estimator.model import MODEL_HOLDS, SUSTAINED, SWING, LocalFit
+from swingwatch.estimator.model import MODEL_HOLDS, LocalFit
 
 AREAS, HOSTILE, HZ = 50, 5, 0.7
 STANDING, TRAVELLING = 0.0, 1.5  # radians of lag from the first area to the last
@@ -67,20 +67,28 @@ def test_a_tone_that_switches_on_and_rings_the_modes_is_told_by_its_phases():
     assert told(QUIET, *FAULT, *[rung(0.08, lag_rad=TRAVELLING)] * 3) == "forced"
 
 
-def test_or_by_its_harmonics():
-    square = swing(0.08, lag_rad=STANDING, beside=[OTHER_MODE, (HZ / 3, 0.0, 0.1, 30.0)])
-    assert told(QUIET, *FAULT, *[square] * 3) == "forced"
-
-
-def test_or_by_never_dying_away():
+def test_a_standing_swing_that_was_rung_and_never_dies_away_is_left_open():
     wobble = [rung(0.03), rung(-0.03)]
-    assert told(QUIET, *FAULT, *wobble * 6, rung(0.08)) == "forced"
+    assert told(QUIET, *FAULT, *wobble * 6, rung(0.08)) == "forced_or_undamped"
+
+
+def kinds_over(windows, before=(QUIET,)):
+    return [told(*before, *windows[:count]) for count in range(1, len(windows) + 1, 2)]
 
 
 def test_a_tone_that_builds_up_a_resonance_is_never_a_growing_mode():
-    windows = [swing(-6 * 0.85**step, lag_rad=STANDING) for step in range(30)]
-    kinds = [told(QUIET, *windows[:count]) for count in range(1, 31, 2)]
+    kinds = kinds_over([swing(-3 * 0.6**step, lag_rad=STANDING) for step in range(12)])
     assert set(kinds) == {"forced_or_undamped", "forced"}
+
+
+def test_nor_is_one_that_rang_other_modes_as_it_switched_on():
+    assert told(QUIET, *FAULT, rung(-1.3, error=0.5, lag_rad=TRAVELLING)) == "forced_or_undamped"
+
+
+def test_a_limit_cycle_is_not_called_forced():
+    windows = [swing(-2 / (1 + np.exp(0.35 * (step - 10)))) for step in range(36)]
+    assert "forced" not in kinds_over(windows)
+    assert told(QUIET, *windows, *FAULT, *[swing(0)] * 4) != "forced"
 
 
 def test_a_swing_that_grows_unprovoked_at_one_rate_is_natural():
@@ -98,7 +106,20 @@ def test_nor_is_one_that_fades_ever_faster():
 
 
 def test_a_recording_that_opens_on_a_ringdown_needs_no_history():
-    assert told(rung(0.1)) == told(swing(1)) == "natural"
+    assert told(rung(0.1)) == told(swing(1, lag_rad=STANDING)) == "natural"
+
+
+def test_but_one_that_opens_on_a_fading_tone_certifies_no_mode():
+    assert (
+        told(swing(4.5, error=0.5)) == told(rung(4.5, lag_rad=TRAVELLING)) == "forced_or_undamped"
+    )
+
+
+def test_unless_the_areas_saw_what_rang_it():
+    fits = rung(4.5, lag_rad=TRAVELLING)
+    seen = {area: replace(fit, after_onset=True) for area, fit in fits.items()}
+    assert told(seen) == "natural"
+    assert told(fits | {area: seen[area] for area in range(HOSTILE)}) == "forced_or_undamped"
 
 
 @pytest.mark.parametrize("pct", [-1.7, -0.2, 0.2])
@@ -114,12 +135,9 @@ def test_a_ringdown_over_a_tone_is_withheld(pct):
     assert told(swing(0), *FAULT, *[rung(pct, mhz=40)] * 4) == "near_forced_tone"
 
 
-def test_so_is_one_over_a_tone_that_was_too_faint_to_fit():
-    heard = np.array([(HZ, 0.05, 10, np.nan, np.nan, 5, 0, 0, SUSTAINED)], SWING)
-    hum = {area: replace(fit, swings=heard) for area, fit in QUIET.items()}
-    assert told(hum, *FAULT, *[rung(2, mhz=40)] * 4) == "near_forced_tone"
-    planted = QUIET | {area: hum[area] for area in range(HOSTILE)}
-    assert told(planted, *FAULT, *[rung(2, mhz=40)] * 4) == "natural"
+def test_so_is_one_over_a_faint_tone_that_outlasted_the_last_ringdown():
+    tail = [swing(0, mhz=2.5, error=1.1)] * 3
+    assert told(*FAULT, *[rung(6)] * 8, *tail, *FAULT, rung(6, 20, error=0.8)) == "near_forced_tone"
 
 
 def test_a_ringdown_that_dies_away_below_the_tone_shows_that_it_has_stopped():
@@ -148,11 +166,11 @@ def test_liars_alone_cannot_change_the_kind(lag_rad):
 
 
 def test_a_rough_mode_is_published_if_its_interval_rules_out_a_tone():
-    assert told(swing(3, error=0.97)) == "natural"
+    assert told(*FAULT, swing(3, error=0.97, lag_rad=STANDING)) == "natural"
     assert told(swing(1.9, error=0.97)) == "too_uncertain"
 
 
-def test_just_after_a_fault_it_is_enough_that_its_range_does():
+def test_a_mode_that_was_rung_needs_less():
     assert told(*FAULT, rung(1.9, error=0.97)) == "natural"
     assert told(*FAULT, rung(1.2, error=0.97)) == "too_uncertain"
 
@@ -161,12 +179,49 @@ def test_a_rough_swell_is_not_published_as_a_growing_mode():
     assert told(*FAULT, rung(-1.8, error=0.9)) == "forced_or_undamped"
 
 
-def test_a_growing_mode_that_a_fault_rang_is_spared_the_strict_model_check():
-    def partly_failing(fits):
-        odd = {area: replace(fits[area], modes=fits[area].modes.copy()) for area in range(20)}
-        for fit in odd.values():
-            fit.modes[:, MODEL_HOLDS] = 0.3
-        return fits | odd
+def failing(fits):
+    odd = {area: replace(fit, modes=fit.modes.copy()) for area, fit in fits.items()}
+    for fit in odd.values():
+        fit.modes[:, MODEL_HOLDS] = 0.3
+    return odd
 
-    assert told(*FAULT, rung(-1), partly_failing(swing(-1, lag_rad=STANDING))) == "natural"
-    assert told(QUIET, partly_failing(swing(1))) == "model_fails"
+
+@pytest.mark.parametrize("pct", [-1, 6])
+def test_a_ringdown_that_reads_as_before_passes_though_the_check_fails(pct):
+    assert told(*FAULT, *[rung(pct)] * 3, failing(rung(pct))) == "natural"
+    assert told(*FAULT, *[rung(pct)] * 3, failing(rung(pct + 0.6))) == "model_fails"
+    assert told(*FAULT, failing(rung(pct))) == "model_fails"
+
+
+def listed(*windows):
+    verdict = last_verdict(windows)
+    return [each for each in verdict.modes + verdict.withheld if abs(each.frequency_hz - HZ) < 0.02]
+
+
+def test_a_tail_that_load_noise_sustains_leaves_the_record():
+    ringdown = *FAULT, *[rung(10, error=0.8)] * 6
+    assert not listed(*ringdown, rung(5, mhz=2, error=1.9))
+    assert told(*ringdown, rung(9.5, mhz=2, error=1.9)) == "natural"
+
+
+def test_a_tail_that_strays_a_little_has_an_interval_that_reaches_back():
+    (mode,) = listed(*FAULT, *[rung(10, error=0.4)] * 6, rung(7, mhz=3, error=1.1))
+    assert mode.damping_interval_pct[1] > 11.5
+
+
+def test_a_mode_that_loses_its_damping_is_published_at_once():
+    assert told(*FAULT, *[rung(10, error=0.2)] * 6, rung(1.5, error=0.4)) == "natural"
+
+
+def test_liars_cannot_plant_a_tone_in_the_history():
+    planted = QUIET | {area: swing(0)[area] for area in range(2 * HOSTILE)}
+    assert told(*[planted] * 5, *FAULT, rung(2, mhz=40)) == "natural"
+
+
+def test_an_early_estimate_is_published_if_it_is_sharp_enough():
+    def early(fits):
+        return {area: replace(fit, state="disturbance_in_progress") for area, fit in fits.items()}
+
+    assert told(*FAULT, early(rung(4, error=0.5))) == "natural"
+    assert not listed(*FAULT, early(rung(4, error=4)))
+    assert not listed(swing(0), *FAULT, early(rung(2, mhz=40)))

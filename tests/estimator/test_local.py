@@ -67,7 +67,7 @@ def test_the_fit_starts_after_a_second_disturbance(second_mhz):
         assert np.median(votes) == pytest.approx(pct, abs=0.7)
 
 
-@pytest.mark.parametrize("onset_s", [13, 16, 19])
+@pytest.mark.parametrize("onset_s", [16, 19])
 def test_a_recent_disturbance_is_a_disturbance_in_progress(onset_s):
     fit = fit_window(swings({onset_s: 40}))
     assert fit.state == "disturbance_in_progress"
@@ -172,6 +172,13 @@ def test_noise_free_ringdowns_of_another_simulator(case, end_s):
         assert len(votes) > len(buses) / 2
         error_pct = abs(np.median(votes[:, DAMPING_PCT]) - mode["damping_pct"])
         assert error_pct < min(0.3, 2 * np.median(votes[:, ERROR_PCT]))
+
+
+def test_an_early_estimate_comes_while_the_disturbance_is_still_in_progress():
+    fit = fit_window(swings({13: 40}))
+    assert (fit.state, fit.after_onset) == ("disturbance_in_progress", True)
+    for hz, pct in MODES:
+        assert estimate_near(fit.modes, hz)[DAMPING_PCT] == pytest.approx(pct, abs=1.5)
 
 
 def test_a_broad_faint_pair_is_not_claimed_precisely():

@@ -1,12 +1,12 @@
 """Local fits made up directly, so that consensus is tested apart from signal processing."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
-from swingwatch.estimator.model import LocalFit, no_modes, poles_of
+from swingwatch.estimator.model import OSCILLATING, SWING, LocalFit, no_modes, poles_of
 
 MODES = ((0.25, 7.0), (0.48, 3.5), (0.81, 5.0))  # Hz, percent
 
@@ -54,6 +54,18 @@ def honest_fits(areas, modes=MODES, scatter_pct=0.3, seed=0):
         return hz + off_hz, pct + off_pct, error, rng.uniform(5, 15)
 
     return {area: fit_of([estimate(*mode) for mode in modes]) for area in range(areas)}
+
+
+def swinging(fits):
+    """The same areas, which also see each of their modes swing above the ambient level."""
+
+    def swings(fit):
+        rows = [
+            (hz, 0.05, 10, np.nan, np.nan, 20, 0, np.nan, OSCILLATING) for hz in fit.modes[:, 0]
+        ]
+        return np.array(rows, SWING)
+
+    return {area: replace(fit, swings=swings(fit)) for area, fit in fits.items()}
 
 
 def participants(fits):

@@ -10,7 +10,7 @@ from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.flows import SwingFlows
 from swingwatch.record import NoticeKind
 
-ESTIMATOR = 3  # it rises with each release that fits the same samples to other figures
+ESTIMATOR = 4  # it rises with each release that fits the same samples to other figures
 BAND_HZ = (0.1, 2.0)
 MAX_LOCAL_MODES = 8
 
@@ -66,6 +66,7 @@ class LocalFit:
     stirred: bool = False  # something is above the ambient level, swing or not
     means_hz: tuple[float, float] = (np.nan, np.nan)  # its frequency in two stretches, for islands
     flows: list[SwingFlows] = field(default_factory=list)  # of energy, at the swings' frequencies
+    after_onset: bool = False  # it saw the disturbance that its votes ring down from
     repeated: bool = False  # the votes are the last window's, which this one bore out
     unwatched: int = 0  # sensors that gave too few usable samples to show a swing
 

@@ -29,7 +29,7 @@ from swingwatch.estimator.model import (
 
 REPORT_FORMAT = 2
 STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded")
-STIRRED, REPEATED = 1, 2  # the bits of a report's flags
+STIRRED, REPEATED, AFTER_ONSET = 1, 2, 4  # the bits of a report's flags
 MAX_DAMPING_PCT, MAX_ERROR_PCT, MAX_AMPLITUDE_MHZ = 60.0, 100.0, 1e4
 # What a swing's fields may hold. An honest area's are clipped to these, so none is ever dropped.
 SWING_LIMITS = {
@@ -91,6 +91,7 @@ def encode_report(fit: LocalFit) -> bytes:
     report = np.zeros(1, REPORT)
     report["format"], report["state"] = REPORT_FORMAT, STATES.index(fit.state)
     report["flags"] = STIRRED * fit.stirred | REPEATED * fit.repeated
+    report["flags"] |= AFTER_ONSET * fit.after_onset
     report["means_hz"] = fit.means_hz
     if len(fit.modes):
         rounded = fit.modes.astype(np.float32).astype(np.float64)
@@ -140,6 +141,7 @@ class LocalEstimates:
     means_hz: Floats  # [area, stretch]; NaN if unknown
     repeated: Flags
     unwatched: Ints  # sensors
+    after_onset: Flags
 
     @classmethod
     def read(cls, roster: list[int], reports: Mapping[int, bytes]) -> Self:
@@ -159,9 +161,9 @@ class LocalEstimates:
         states = np.where(valid, table["state"].astype(np.int64), -1)
         stirred, repeated = (valid & (table["flags"] & bit > 0) for bit in (STIRRED, REPEATED))
         unwatched = valid * np.array([_split_tail(reports.get(a, b""))[0] for a in roster], int)
-        return cls(
-            valid, heard & ~valid, states, modes, swings, stirred, means_hz, repeated, unwatched
-        )
+        after_onset = valid & (table["flags"] & AFTER_ONSET > 0)
+        own = states, modes, swings, stirred, means_hz, repeated, unwatched, after_onset
+        return cls(valid, heard & ~valid, *own)
 
     def unknown(self, hostile: int) -> int:
         """Honest votes that may be missing. No honest area sends a malformed report."""

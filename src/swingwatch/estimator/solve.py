@@ -203,9 +203,7 @@ class Solve:
             self._notices = list_ambient_notices(self._estimates, self._roster, self._hostile)
         else:
             self._notices = list_notices(self._estimates, self._roster, self._hostile)
-            self._survey = survey_window(
-                self._estimates, self._hostile, self._notices, self._memory.history
-            )
+            self._survey = survey_window(self._estimates, self._hostile, self._memory.history)
 
     def _weigh_estimates(self) -> None:
         suspicion = standing.suspicion_by_row(self._memory.suspicion, self._roster)

@@ -75,6 +75,8 @@ def predicts(fit: LocalFit, age_s: int, conditioned: Conditioned) -> bool:
     """Whether the poles of a fit that is `age_s` old forecast the area's mean frequency since."""
     if not isinstance(fit.problem, PronyProblem) or fit.problem.ringdown.restarts_s:
         return False
+    if fit.state != "ringdown":  # an early estimate has far too few samples to stand for later ones
+        return False
     ringdown = fit.problem.ringdown
     count = (min(int(ringdown.spectrum.span_s), LEARNT_S) + age_s) * RATE_HZ
     if conditioned.holes[-count:].any():

@@ -1,8 +1,8 @@
 """Does the model hold? A damping means something only if one free decay explains the swing.
 
 Two things can be wrong with that, whatever the cause. Something may have struck the modes inside
-the span, or a mode's early and late parts may disagree. The fit's noise grows to hide either, so
-the second is also judged on what came before the span, which the fit has not seen.
+the span, or a mode's early and late parts may disagree. Only the span is judged: what came
+before it is the coordinator's to weigh, in `certify/tracks.py`.
 
 A misfit is 1 where the evidence is significant and the effect is large enough to matter.
 """
@@ -17,8 +17,7 @@ from swingwatch.estimator.area import priors
 from swingwatch.estimator.area.algebra import squared
 from swingwatch.estimator.area.modes import MOMENTS
 from swingwatch.estimator.area.ringdown import Ringdown
-from swingwatch.estimator.area.spectrum import SpanSpectrum
-from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, ERROR_PCT, HZ, hz_and_pct
+from swingwatch.estimator.model import hz_and_pct
 from swingwatch.estimator.tuning import fit as tuning
 
 TRIED_A_SECOND = 10
@@ -87,7 +86,7 @@ def _doubted(ringdown: Ringdown, evidence: Floats) -> Floats:
     return 1 / (1 + tuning.LEAST_FLAW * evidence / ringdown.variance)
 
 
-def drift_misfits(ringdown: Ringdown, needed: float) -> Floats:
+def drift_misfits(ringdown: Ringdown) -> Floats:
     """Lets each pole move along a parabola in time, which adds t² and t³ to its amplitude."""
     modes = ringdown.modes
     rows = np.concatenate([ringdown.rows(modes.poles, modes.starts, power) for power in (2, 3)])
@@ -105,41 +104,5 @@ def drift_misfits(ringdown: Ringdown, needed: float) -> Floats:
     moves -= np.vecdot(weights, moves)[:, None]
     drifts_pct = 100 * np.sqrt(np.abs(np.vecdot(weights, squared(moves)))) / np.abs(modes.poles)
     harmless_pct = np.maximum(tuning.DRIFT_PCT, tuning.DRIFT_SHARE * hz_and_pct(modes.poles)[1])
-    return np.asarray(np.minimum(scores / needed, drifts_pct / harmless_pct))
-
-
-def lead_misfits(ringdown: Ringdown, with_lead: SpanSpectrum, guesses: Complexes) -> Floats:
-    """With no onset, the same free motion must have run through the lead, in the same noise.
-
-    `guesses` are poles that may have died away before the span. None can stand in for a mode.
-    """
-    own, count = ringdown.modes, len(ringdown.modes.poles)
-    clear = np.abs(guesses.imag[:, None] - own.poles.imag).min(1) > tuning.NEIGHBOURS_RAD_S
-    longer = Ringdown(with_lead, np.concatenate([own.poles, guesses[clear]]))
-    scale = with_lead.span_s / ringdown.spectrum.span_s * ringdown.variance
-    longer.modes.starts[:count] = own.starts
-    longer.modes.noise_powers[:count] = own.noise_powers * scale
-    longer.noise.floor_powers = ringdown.noise.floor_powers * scale
-    longer.noise.assume(longer.modes)
-    longer.step(move_poles=False)
-    longer.step()
-    return drift_misfits(longer, tuning.NEEDED_LEAD_DRIFT)[:count]
-
-
-def tone_misfits(estimates: Floats, span_s: float, earlier: Floats, earlier_s: float) -> Floats:
-    """What swung steadily before the onset is still there, and one span cannot part it from a mode
-    within a bin of it. `earlier` holds the estimates of the `earlier_s` before the onset."""
-    fade_a_point = earlier[:, HZ] * (2 * np.pi / 100) * earlier_s
-    fades, doubts = earlier[:, DAMPING_PCT] * fade_a_point, earlier[:, ERROR_PCT] * fade_a_point
-    steady = (np.abs(fades) < tuning.STEADY_FADE) & (doubts < 2 * tuning.STEADY_FADE)
-    tones_mhz = np.where(steady, earlier[:, AMPLITUDE_MHZ] * np.exp(-fades / 2), 0)
-    beside = np.abs(estimates[:, HZ, None] - earlier[:, HZ]) * span_s < 1
-    # What was dying more like the mode than like a tone is its last ringdown, and does no harm.
-    beside &= earlier[:, DAMPING_PCT] < np.maximum(
-        estimates[:, DAMPING_PCT, None] / 2, earlier[:, ERROR_PCT]
-    )
-    # A tone as large as the mode, a third into the span, changes its fade by about 2.
-    fade_a_point = estimates[:, HZ] * (2 * np.pi / 100) * span_s
-    modes_mhz = estimates[:, AMPLITUDE_MHZ] * np.exp(-estimates[:, DAMPING_PCT] * fade_a_point / 3)
-    biases_pct = 2 * (beside * tones_mhz).max(1, initial=0) / modes_mhz / fade_a_point
-    return np.asarray(biases_pct / np.maximum(1, 2 * estimates[:, ERROR_PCT]))
+    misfits = np.minimum(scores / tuning.NEEDED_DRIFT, drifts_pct / harmless_pct)
+    return np.asarray(np.fmin(misfits, 1e3).clip(0))

@@ -37,12 +37,7 @@ def estimates_of(ringdown: Ringdown, typical: Floats, middle_s: float) -> tuple[
     errors = np.hypot(np.sqrt(variances * ringdown.variance), tuning.RESIDUAL_SHARE * faintness)
     weakness = tuning.WEAKNESS_STRUCK if ringdown.line else tuning.WEAKNESS
     errors *= np.hypot(1, weakness * span_s * faintness)
-    # A broad, faint peak may well be two modes, however clean the samples are.
-    loudest = energies[(hz > BAND_HZ[0]) & (pct < MAX_DAMPING_PCT)].max(initial=0)
-    floor_pct = np.hypot(
-        tuning.LEAST_ERROR_PCT, tuning.BROAD_AND_FAINT * pct**2 * loudest / energies
-    )
-    error_pct = np.hypot(100 * errors / np.abs(poles), floor_pct)
+    error_pct = np.hypot(100 * errors / np.abs(poles), tuning.LEAST_ERROR_PCT)
     seen = starts @ typical
     phases = np.angle(seen * np.exp(1j * poles.imag * middle_s))
     rows = np.array([hz, pct, error_pct, 2000 * np.abs(seen), phases, np.ones(len(hz))]).T

@@ -3,6 +3,8 @@
 docs/local-fit.md gives the method.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from swingwatch.arrays import Floats
@@ -18,8 +20,8 @@ from swingwatch.estimator.area.span import GLANCE, Signals, SpanFit
 from swingwatch.estimator.model import ERROR_PCT, HZ, MAX_LOCAL_MODES, MODEL_HOLDS, LocalFit
 from swingwatch.estimator.tuning import fit as tuning
 
-SHORTEST = 8 * STEP_HZ  # known steps that a damping needs
-BLIND = 2 * STEP_HZ  # steps at the lead's start, in which an onset has nothing to stand out from
+# Known steps after an onset: for any estimate, and for one that shows the disturbance to be over.
+SHORTEST, SETTLED = 5 * STEP_HZ, 8 * STEP_HZ
 
 
 def fit_window(samples: Floats) -> LocalFit | None:
@@ -43,32 +45,40 @@ def _fit(signals: Signals, has_time: bool) -> LocalFit:
         return LocalFit("quiet")
     onsets = (find(signals.steps, signals.spoilt) for find in (last_onset, last_jump_end))
     first_onset = max((onset for onset in onsets if onset is not None), default=None)
-    span = _span_after(signals, first_onset)
+    span = _span_after(signals, first_onset, SHORTEST)
     if span is None:
         return LocalFit("disturbance_in_progress")
-    if not has_time:
-        return LocalFit("overloaded")
-    fitted = signals.fit(span, first_onset)
+    found = _fit_span(signals, span, first_onset) if has_time else LocalFit("overloaded")
+    is_early = has_time and not _span_after(signals, first_onset, SETTLED)
+    return replace(found, state="disturbance_in_progress") if is_early else found
+
+
+def _fit_span(signals: Signals, span: slice, onset: int | None) -> LocalFit:
+    fitted = signals.fit(span, onset)
     if fitted is None:
         return LocalFit("quiet")
-    fitted, onset = _past_hidden_disturbance(signals, fitted, first_onset)
+    fitted, onset = _past_hidden_disturbance(signals, fitted, onset)
     estimates, ringing = fitted.estimates()
     voting = worth_a_vote(estimates)
     if onset is None and not (voting & ringing).any():
         return LocalFit("quiet")
     if not voting.any():
         return LocalFit("too_uncertain")
-    estimates[:, MODEL_HOLDS] = 1 / (1 + _misfits(signals, fitted, estimates, first_onset))
+    # A mode that the model does not describe is uncertain in proportion.
+    misfits = check.drift_misfits(fitted.ringdown)
+    estimates[:, MODEL_HOLDS] = 1 / (1 + misfits)
+    estimates[:, ERROR_PCT] *= misfits.clip(1, 10)
     votes = estimates[voting]
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]
+    problem = PronyProblem(fitted.ringdown)
     return LocalFit(
-        "ringdown", votes[votes[:, HZ].argsort()], problem=PronyProblem(fitted.ringdown)
+        "ringdown", votes[votes[:, HZ].argsort()], problem, after_onset=onset is not None
     )
 
 
-def _span_after(signals: Signals, onset: int | None) -> slice | None:
+def _span_after(signals: Signals, onset: int | None, least: int) -> slice | None:
     calm = 0 if onset is None else onset + tuning.AFTER_ONSET
-    return signals.known(max(calm, signals.window_start), signals.end, SHORTEST)
+    return signals.known(max(calm, signals.window_start), signals.end, least)
 
 
 def _past_hidden_disturbance(
@@ -80,7 +90,7 @@ def _past_hidden_disturbance(
     suspect = check.any_disturbance(ringdown)
     if suspect.surprise > tuning.SUSPECTED:
         hidden = whole.span.start + round(suspect.at_s * STEP_HZ)
-        span = _span_after(signals, hidden)
+        span = _span_after(signals, hidden, SETTLED)
         later = span and signals.fit(span, hidden)
         if later and later.ringdown.noise_density() * tuning.QUIETER < ringdown.noise_density():
             return later, hidden
@@ -91,28 +101,3 @@ def _past_hidden_disturbance(
         ringdown.step()
         settle(ringdown, 2)
     return whole, onset
-
-
-def _misfits(signals: Signals, fitted: SpanFit, estimates: Floats, onset: int | None) -> Floats:
-    """For each mode, the worse of how it drifts and how it disagrees with what came before."""
-    ringdown = fitted.ringdown
-    misfits = check.drift_misfits(ringdown, tuning.NEEDED_DRIFT)
-    first = int(signals.spoilt.argmin())  # a recording, or a restart, may begin within the lead
-    if onset is None and (
-        span := signals.known(min(first + BLIND, fitted.span.start), signals.end, SHORTEST)
-    ):
-        with_lead = signals.spectrum(span, fitted.blends)
-        guesses = signals.guesses(span, fitted.blends, struck=True)
-        misfits = np.maximum(misfits, check.lead_misfits(ringdown, with_lead, guesses))
-    if onset is not None and (before := _fit_before(signals, onset)):
-        earlier = before.estimates()[0], before.ringdown.spectrum.span_s
-        misfits = np.maximum(
-            misfits, check.tone_misfits(estimates, ringdown.spectrum.span_s, *earlier)
-        )
-    return np.asarray(np.fmin(misfits, 1e3).clip(0))
-
-
-def _fit_before(signals: Signals, onset: int) -> SpanFit | None:
-    """It ends a second early, as a far disturbance is seen late."""
-    span = signals.known(0, max(onset - STEP_HZ, 0), GLANCE)
-    return signals.fit(span, None) if span and signals.stirs(span) else None

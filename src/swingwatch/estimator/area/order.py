@@ -12,11 +12,11 @@ TRIAL_POLES = 42  # half a bin apart
 
 
 def within_room(ringdown: Ringdown) -> Modes:
-    """The best modes that leave enough degrees of freedom to measure the noise."""
+    """The best modes that leave a degree of freedom for each power of the noise."""
     modes, spectrum = ringdown.modes, ringdown.spectrum
     channels, bins = spectrum.values.shape
-    data = (2 * bins - len(spectrum.background)) * channels - tuning.LEAST_SPARE
-    most = max(data // (2 * (channels + len(ringdown.restarts_s) + 1)), 1)
+    data = (2 * bins - len(spectrum.background)) * channels - len(ringdown.noise.floor_powers)
+    most = max(data // (2 * (channels + len(ringdown.restarts_s) + 1) + 1), 1)
     return modes[np.sort((-modes.evidence).argsort()[:most])] if len(modes.poles) > most else modes
 
 
@@ -46,7 +46,9 @@ def missing_mode(ringdown: Ringdown) -> Modes | None:
     """A mode that the pencil missed. It would be in line with the onset, and decay as usual."""
     modes, fit, line = ringdown.modes, ringdown.fit, ringdown.line
     channels, hit = modes.starts.shape[1], priors.struck(modes.poles)
-    if line is None or not hit.any() or fit.spare <= tuning.LEAST_SPARE + channels + 2:
+    # Its starts and pole must leave a degree of freedom for each power of the noise.
+    needed = channels + 2 + len(modes.poles) + len(ringdown.noise.floor_powers)
+    if line is None or not hit.any() or fit.spare <= needed:
         return None
     omega = np.linspace(*tuning.SWING_RAD_S, TRIAL_POLES + 1)[1:]
     rate = modes.usual_decays[0] / priors.decay_trend(modes.poles[0].imag)

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Flags, Floats
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats
 from swingwatch.estimator.area.channels import BLOCK, STEP_HZ, blends_of, frames, to_steps
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.estimates import estimates_of
@@ -36,8 +36,7 @@ METERS = _amplitude_meters()
 class SpanFit:
     span: slice  # of steps
     ringdown: Ringdown
-    blends: Floats  # [channel, sensor]
-    typical: Floats  # [channel]: the blend of them that is most like a typical sensor
+    typical: Floats  # [channel]: the blend of the channels that is most like a typical sensor
     middle_s: float  # from the span's start to the middle of the window
 
     def estimates(self) -> tuple[Floats, Flags]:
@@ -75,26 +74,18 @@ class Signals:
 
     def fit(self, span: slice, onset: int | None) -> SpanFit | None:
         """None if there is nothing to start from. `onset` is the step that set it ringing."""
-        blends, typical = blends_of(self.steps[:, _lagged(span)], self._conditioned.weights)
-        guesses = self.guesses(span, blends, struck=onset is not None)
+        steps = slice(span.start + 1, span.stop)  # those that are centred on the span's samples
+        blends, typical = blends_of(self.steps[:, steps], self._conditioned.weights)
+        guesses = pencil_poles(blends @ self.steps[:, steps], self.spoilt[steps], onset is not None)
         if not len(guesses):
             return None
         blends, typical = blends[: tuning.FIT_CHANNELS], typical[: tuning.FIT_CHANNELS]
         ago_s = None if onset is None else (span.start - onset) / STEP_HZ
-        ringdown = refine(self.spectrum(span, blends), np.r_[tuning.SLOW_POLE, guesses], ago_s)
+        ringdown = refine(self._spectrum(span, blends), np.r_[tuning.SLOW_POLE, guesses], ago_s)
         middle_s = (self.end - span.start) / STEP_HZ - WINDOW_S / 2 + 0.5 / RATE_HZ
-        return SpanFit(span, ringdown, blends, typical, middle_s)
+        return SpanFit(span, ringdown, typical, middle_s)
 
-    def guesses(self, span: slice, blends: Floats, struck: bool) -> Complexes:
-        steps = _lagged(span)
-        return pencil_poles(blends @ self.steps[:, steps], self.spoilt[steps], struck)
-
-    def spectrum(self, span: slice, blends: Floats) -> SpanSpectrum:
+    def _spectrum(self, span: slice, blends: Floats) -> SpanSpectrum:
         samples = slice(span.start * BLOCK, span.stop * BLOCK)
         channels = blends @ self._conditioned.deviations_hz[:, samples]
         return spectrum_of(channels, self._conditioned.holes[samples])
-
-
-def _lagged(span: slice) -> slice:
-    """The steps that are centred on the span's samples."""
-    return slice(span.start + 1, span.stop)

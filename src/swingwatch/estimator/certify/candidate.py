@@ -10,8 +10,8 @@ from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Certificate, Peak
 from swingwatch.estimator.consensus.memory import SwingHistory
 from swingwatch.estimator.model import DAMPING_PCT
 from swingwatch.estimator.report import MAX_DAMPING_PCT, LocalEstimates
+from swingwatch.swing import WELL_DAMPED_PCT
 
-POORLY_DAMPED_PCT = 5.0
 ERRORS_IN_95 = 1.96
 ERRORS_IN_QUARTILES = 1.35
 
@@ -25,8 +25,6 @@ class Candidate:
     margins_pct: tuple[float, float]  # of the 95% interval, below the damping and above it
     may_be_poorly_damped: bool
     forced: bool = False
-    range_margins_pct: tuple[float, float] | None = None  # if not the same as those
-    has_damping: bool = True  # false if the votes do not measure a mode's damping at all
     is_listed: bool = True  # when withheld: false if the votes do not show that there is a mode
     span_s: int | None = None  # of the samples, where modes differ in that
 
@@ -50,13 +48,11 @@ class Survey:
     judges_areas: bool = True  # each vote is its area's own, so the area answers for it
     history: SwingHistory = field(default_factory=SwingHistory)  # for the next window
 
-    def damping_range_pct(self, candidate: Candidate) -> tuple[float, float] | None:
+    def damping_range_pct(self, candidate: Candidate) -> tuple[float, float]:
         """Holds the honest areas' own estimate, and the truth 95 times in 100."""
-        if not candidate.has_damping:
-            return None
         low, high = self.poll.median_bounds(candidate.peak, self.hostile, self.silent)
         median = candidate.peak.median_pct
-        below, above = candidate.range_margins_pct or candidate.margins_pct
+        below, above = candidate.margins_pct
         low = max(min(low, median - below), -MAX_DAMPING_PCT)
         high = min(max(high, median + above), MAX_DAMPING_PCT)
         return math.floor(100 * low) / 100, math.ceil(100 * high) / 100
@@ -87,7 +83,7 @@ def may_be_poorly_damped(peak: Peak, hostile: int) -> bool:
     """
     lowest = np.sort(peak.votes[:, DAMPING_PCT])
     surely_honest = max(len(lowest) - hostile, hostile + 1)
-    return bool(lowest[(surely_honest - 1) // 2] < POORLY_DAMPED_PCT)
+    return bool(lowest[(surely_honest - 1) // 2] < WELL_DAMPED_PCT)
 
 
 def without_rivals(candidates: list[Candidate]) -> list[Candidate]:

@@ -9,7 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
-from swingwatch.estimator.certify.candidate import POORLY_DAMPED_PCT, Candidate
+from swingwatch.estimator.certify.candidate import Candidate
 from swingwatch.estimator.certify.split import islands
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
 from swingwatch.estimator.report import LocalEstimates
@@ -21,6 +21,7 @@ from swingwatch.estimator.tuning.certify import (
     MOST_SIDEWAYS,
     OWN_PCT,
 )
+from swingwatch.swing import WELL_DAMPED_PCT
 
 
 def _most_dissenters(roster_size: int, hostile: int) -> int:
@@ -40,7 +41,7 @@ def with_dissent(candidates: list[Candidate], roster_size: int, hostile: int) ->
 
     def marked(candidate: Candidate) -> Candidate:
         low_pct = np.sort(candidate.peak.votes[:, DAMPING_PCT])[hostile]
-        poor = bool(low_pct < POORLY_DAMPED_PCT)
+        poor = bool(low_pct < WELL_DAMPED_PCT)
         return replace(candidate, objection="second_camp", may_be_poorly_damped=poor)
 
     return [marked(c) if is_divided(c) else c for c in candidates]
@@ -62,15 +63,15 @@ def with_islands(candidate: Candidate, islanded: Flags, hostile: int) -> Candida
     if abs(main_pct - peak.median_pct) <= max(OWN_PCT, candidate.error_pct / 2):
         return candidate
     low_pct, high_pct = sorted((float(main_pct), float(island_pct)))
-    below_pct, above_pct = candidate.range_margins_pct or candidate.margins_pct
+    below_pct, above_pct = candidate.margins_pct
     return replace(
         candidate,
         objection="split_grid",
-        range_margins_pct=(
+        margins_pct=(
             peak.median_pct - low_pct + below_pct,
             high_pct - peak.median_pct + above_pct,
         ),
-        may_be_poorly_damped=low_pct < POORLY_DAMPED_PCT,
+        may_be_poorly_damped=low_pct < WELL_DAMPED_PCT,
     )
 
 

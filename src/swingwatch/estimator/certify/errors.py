@@ -9,36 +9,31 @@ import math
 import numpy as np
 
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, ERRORS_IN_QUARTILES
-from swingwatch.estimator.certify.witness import Peak
+from swingwatch.estimator.certify.witness import TOLERANCE_PCT, Peak
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, model_holds
-from swingwatch.estimator.tuning.certify import (
-    RANGE_ERROR_SHARE,
-    RANGE_SKEW,
-    SHARED_SCATTER,
-    UNSEEN_FACTOR,
-)
+from swingwatch.estimator.tuning.certify import SHARED_SCATTER, SKEW, UNSEEN_FACTOR
 
 
 def standard_error_pct(peak: Peak, roster_size: int, hostile: int) -> float:
-    """Of a damping that may be published. Liars cannot narrow it, as each rank allows for them.
+    """Of the votes' median. Liars can move it only among figures that honest votes give.
 
     A mode that few areas see is near the noise, and those that see it are those that it flatters.
     """
     surely_honest = len(peak.areas) - hostile
-    shared = np.sort(peak.votes[:, ERROR_PCT])[hostile + 3 * surely_honest // 10]
+    rank = min(hostile + 3 * surely_honest // 10, surely_honest - 1)
+    shared = np.sort(peak.votes[:, ERROR_PCT])[rank]
     scatter = _scatter_pct(peak, hostile) * math.sqrt(1 / surely_honest + SHARED_SCATTER**2)
     unseen = 1 - surely_honest / (roster_size - hostile)
     return math.hypot(shared, scatter) * (1 + UNSEEN_FACTOR * unseen)
 
 
-def range_margins_pct(peak: Peak, hostile: int) -> tuple[float, float]:
-    """Below and above the median. They hold the truth 95 times in 100, with nothing to spare.
+def margins_pct(error_pct: float) -> tuple[float, float]:
+    """Of the 95% interval, below the damping and above it.
 
-    Noise that happens to sustain a faint mode gets it seen, so its damping reads low.
+    Noise that happens to sustain a faint mode gets it seen, so a rough reading is mostly too low.
     """
-    scatter = SHARED_SCATTER * _scatter_pct(peak, hostile)
-    error = RANGE_ERROR_SHARE * math.hypot(np.median(peak.votes[:, ERROR_PCT]), scatter)
-    return ERRORS_IN_95 * error * (1 - RANGE_SKEW), ERRORS_IN_95 * error * (1 + RANGE_SKEW)
+    skew = SKEW * error_pct / math.hypot(error_pct, TOLERANCE_PCT)
+    return ERRORS_IN_95 * error_pct * (1 - skew), ERRORS_IN_95 * error_pct * (1 + skew)
 
 
 def failed_share(peak: Peak, hostile: int) -> float:
@@ -48,5 +43,10 @@ def failed_share(peak: Peak, hostile: int) -> float:
 
 
 def _scatter_pct(peak: Peak, hostile: int) -> float:
-    pct, quartile = np.sort(peak.votes[:, DAMPING_PCT]), (len(peak.areas) - hostile) // 4
-    return float(pct[-1 - quartile] - pct[quartile]) / ERRORS_IN_QUARTILES
+    """From the narrowest span that holds half of the honest votes, whichever those are.
+
+    It takes in no more votes than are surely honest, so far lies cannot widen it.
+    """
+    pct, surely_honest = np.sort(peak.votes[:, DAMPING_PCT]), len(peak.areas) - hostile
+    count = min(hostile + surely_honest // 2 + 1, surely_honest)
+    return float((pct[count - 1 :] - pct[: len(pct) - count + 1]).min()) / ERRORS_IN_QUARTILES

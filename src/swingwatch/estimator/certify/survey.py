@@ -1,7 +1,13 @@
-"""Which of a window's candidate modes may be published."""
+"""Which of a window's candidate modes may be published, and which others are worth listing."""
 
+import math
+from dataclasses import replace
+
+import numpy as np
+from msgspec import structs
+
+from swingwatch.arrays import WINDOW_S, Flags
 from swingwatch.estimator.certify.candidate import (
-    ERRORS_IN_95,
     Candidate,
     Survey,
     apply_witness_rule,
@@ -10,37 +16,43 @@ from swingwatch.estimator.certify.candidate import (
     without_rivals,
 )
 from swingwatch.estimator.certify.dissent import in_islands, with_dissent, with_islands
-from swingwatch.estimator.certify.errors import range_margins_pct, standard_error_pct
+from swingwatch.estimator.certify.errors import failed_share, margins_pct, standard_error_pct
 from swingwatch.estimator.certify.kind import classify
-from swingwatch.estimator.certify.tracks import carried_on, interrupted
-from swingwatch.estimator.certify.witness import Peak, Poll
-from swingwatch.estimator.consensus.memory import SwingHistory
-from swingwatch.estimator.report import LocalEstimates
-from swingwatch.estimator.tuning.certify import MAX_ERROR_HZ, MAX_ERROR_PCT
-from swingwatch.record import Notice
+from swingwatch.estimator.certify.tracks import (
+    bears_out,
+    carried_on,
+    extended,
+    interrupted,
+    strayed_pct,
+    track_of,
+)
+from swingwatch.estimator.certify.witness import TOLERANCE_PCT, Peak, Poll
+from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
+from swingwatch.estimator.report import STATES, LocalEstimates
+from swingwatch.estimator.tuning.certify import MAX_ERROR_HZ, MAX_ERROR_PCT, MOST_FAILED
+from swingwatch.swing import WELL_DAMPED_PCT, same_swing_up_to_hz
+
+UNMEASURED = ("too_few_witnesses", "disturbance_in_progress")  # their votes are no reading
 
 
-def survey_window(
-    estimates: LocalEstimates, hostile: int, notices: list[Notice], history: SwingHistory
-) -> Survey:
+def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory) -> Survey:
     """Examines every peak that the hostile areas could not have made alone."""
     poll = Poll(estimates.modes)
-    candidates = [_examine(poll, peak, estimates, hostile) for peak in poll.peaks(hostile)]
+    examined = [_examine(poll, peak, estimates, hostile) for peak in poll.peaks(hostile)]
     islanded = in_islands(estimates)
-    candidates = [with_islands(candidate, islanded, hostile) for candidate in candidates]
-    candidates = without_rivals(with_dissent(candidates, len(estimates.valid), hostile))
-    if _disturbed(estimates, hostile) == 1:
+    examined = [with_islands(candidate, islanded, hostile) for candidate in examined]
+    examined = without_rivals(with_dissent(examined, len(estimates.valid), hostile))
+    disturbed = _disturbed(estimates, hostile)
+    if disturbed == 1:
         history = interrupted(history)
-    else:
-        examined, seen = list(candidates), []
-        for place, candidate in enumerate(examined):
-            if candidate.objection != "too_few_witnesses":
-                candidates[place], track = classify(candidate, examined, history, hostile)
-                seen.append(track)
-        history = carried_on(history, seen, notices)
+    measured = [candidate for candidate in examined if candidate.objection not in UNMEASURED]
+    followed = [_follow(each, measured, history, estimates, hostile) for each in examined]
+    if disturbed < 1:
+        history = carried_on(history, [track for _, track in followed if track])
     return Survey(
         poll=poll,
-        candidates=candidates,
+        # Areas that missed an onset fit across it, and a short span can hide a second one.
+        candidates=[_widened(candidate, 1 + disturbed / 2) for candidate, _ in followed],
         hostile=hostile,
         silent=estimates.unknown(hostile),
         history=history,
@@ -48,26 +60,80 @@ def survey_window(
 
 
 def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) -> Candidate:
+    """By this window's votes alone."""
     certificate, objection = apply_witness_rule(poll, peak, estimates, hostile)
-    has_quorum = objection != "too_few_witnesses"
     error_pct = standard_error_pct(peak, len(estimates.valid), hostile)
-    disturbed = _disturbed(estimates, hostile)
-    if has_quorum and disturbed == 1:
-        objection = "disturbance_in_progress"
-    elif has_quorum and error_pct > _useful_error_pct(peak):
-        objection = "too_uncertain"
-    # The areas that missed an onset fit across it, and do not know how wrong they are.
-    widened = 1 + disturbed
-    below_pct, above_pct = range_margins_pct(peak, hostile)
+    early = estimates.states == STATES.index("disturbance_in_progress")
+    if objection != "too_few_witnesses":
+        if _disturbed(estimates, hostile) == 1 and not _most_witnesses(early, peak, hostile):
+            objection = "disturbance_in_progress"
+        elif error_pct > _useful_error_pct(peak):
+            objection = "too_uncertain"
     return Candidate(
         peak=peak,
         certificate=certificate,
         objection=objection,
-        error_pct=widened * error_pct,
-        margins_pct=(widened * ERRORS_IN_95 * error_pct,) * 2,
-        range_margins_pct=(widened * below_pct, widened * above_pct),
+        error_pct=error_pct,
+        margins_pct=margins_pct(error_pct),
         may_be_poorly_damped=may_be_poorly_damped(peak, hostile),
     )
+
+
+def _follow(
+    candidate: Candidate,
+    measured: list[Candidate],
+    history: SwingHistory,
+    estimates: LocalEstimates,
+    hostile: int,
+) -> tuple[Candidate, SwingTrack | None]:
+    """Weighs a candidate against its swing's history, and returns its track if it adds to one."""
+    peak, own_error_pct = candidate.peak, candidate.error_pct
+    track = track_of(history, peak.hz, [other.peak.hz for other in measured])
+    # The distance is in damping and in frequency together, and the error is in either.
+    error_pct = math.hypot(own_error_pct, strayed_pct(track, candidate) / math.sqrt(2))
+    has_died_away = error_pct > max(own_error_pct, _useful_error_pct(peak))
+    if has_died_away:
+        candidate = replace(candidate, objection=candidate.objection or "too_uncertain")
+    if is_measured := candidate.objection not in UNMEASURED:
+        if failed_share(peak, hostile) > MOST_FAILED and not bears_out(track, candidate):
+            candidate = replace(candidate, objection=candidate.objection or "model_fails")
+        struck = history.span_s < WINDOW_S or _most_witnesses(estimates.after_onset, peak, hostile)
+        track = extended(track, candidate, history.span_s, hostile)
+        candidate, track = classify(candidate, track, measured, struck, hostile)
+    if has_died_away:
+        track = structs.replace(track, rung=False)  # so what lives on there is something else
+    elif error_pct > own_error_pct:
+        candidate = _widened(candidate, error_pct / own_error_pct)
+    is_listed = _is_worth_listing(candidate, has_died_away, estimates, hostile)
+    return replace(candidate, is_listed=is_listed), track if is_measured else None
+
+
+def _is_worth_listing(
+    candidate: Candidate, has_died_away: bool, estimates: LocalEstimates, hostile: int
+) -> bool:
+    """If it is withheld. Load noise that happens to swell fits as a rough, poorly damped mode."""
+    peak, swings_hz = candidate.peak, estimates.swings["hz"]
+    if _disturbed(estimates, hostile) == 1 and candidate.objection != "disturbance_in_progress":
+        return False  # a better reading is seconds away
+    same = np.maximum(swings_hz, peak.hz) <= same_swing_up_to_hz(np.minimum(swings_hz, peak.hz))
+    if np.count_nonzero(same.any(1)) > hostile:
+        return True  # it is above the ambient level
+    if has_died_away:
+        return False
+    is_rough = candidate.error_pct > TOLERANCE_PCT and candidate.objection != "second_camp"
+    is_likely_low = peak.median_pct + candidate.error_pct < WELL_DAMPED_PCT
+    return not (candidate.may_be_poorly_damped and is_rough) or is_likely_low
+
+
+def _widened(candidate: Candidate, factor: float) -> Candidate:
+    below_pct, above_pct = candidate.margins_pct
+    margins = factor * below_pct, factor * above_pct
+    return replace(candidate, error_pct=factor * candidate.error_pct, margins_pct=margins)
+
+
+def _most_witnesses(flags: Flags, peak: Peak, hostile: int) -> bool:
+    """Whether most of the honest ones have the flag. Liars alone can neither grant nor deny it."""
+    return int(flags[peak.areas].sum()) > max(0.75 * (len(peak.areas) - hostile), hostile)
 
 
 def _useful_error_pct(peak: Peak) -> float:
@@ -76,6 +142,6 @@ def _useful_error_pct(peak: Peak) -> float:
 
 
 def _disturbed(estimates: LocalEstimates, hostile: int) -> float:
-    """The areas that saw a disturbance too recent to fit after, as a share of a quorum, up to 1."""
+    """The areas that saw a disturbance in the last seconds, as a share of a quorum, up to 1."""
     disturbed = estimates.in_state("disturbance_in_progress")
     return min(disturbed / quorum(len(estimates.valid), hostile), 1)

@@ -20,6 +20,7 @@ class SwingTrack(Struct, array_like=True, frozen=True):
     driven: bool = False  # it has been steady, or has grown ever more slowly
     tone_mhz: float = 0.0  # its amplitude when a disturbance came, if it was driven then
     windows_unseen: int = 0
+    ran_away: bool = False  # it has grown as an unstable mode does, so it may be a limit cycle
 
 
 class SwingHistory(Struct, array_like=True, frozen=True):

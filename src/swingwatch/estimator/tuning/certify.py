@@ -7,15 +7,13 @@ GUARD_HZ = 0.006  # peaks this close together are one mode
 OWN_HZ, OWN_PCT = 0.005, 0.25  # how far a root may go from the median of its own votes
 RANGE_PCT = 0.9  # and from any value that the honest votes' median could have
 
-# Errors and gates. Set by a search over `bench accuracy` and the outside cases, for few misleading
-# modes on all of them: journal/witness-gates.md.
+# Errors and gates. Set by `bench gates` and the outside cases, for few misleading modes on all of
+# them: journal/witness-gates.md and journal/swing-history.md.
 SHARED_SCATTER = 0.6  # the share of the votes' scatter that no number of areas averages away
 UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, as a share of it
-MAX_ERROR_PCT, MAX_ERROR_HZ = 3.0, 0.025  # over either, a damping is withheld
-RANGE_ERROR_SHARE, RANGE_SKEW = 0.85, 0.12  # for 95% coverage
-# The share of witnesses whose model check may fail: faint areas cannot tell, and loud ones fail
-# on flaws too small to matter. The second is for a swing that is known to be a ringdown.
-MOST_FAILED, MOST_FAILED_IN_RINGDOWN = 0.15, 0.6
+SKEW = 0.35  # the share by which a rough reading's interval is shifted toward more damping
+MAX_ERROR_PCT, MAX_ERROR_HZ = 3.0, 0.022  # over either, a damping is withheld
+MOST_FAILED = 0.25  # of the witnesses' checks: loud areas fail on flaws too small to matter
 
 # The rounds. Set on `bench solver`: journal/consensus-solver.md.
 RELAXATION = 1.5
@@ -24,14 +22,14 @@ MAX_ROUNDS = 8
 LEAST_PENALTY = 0.02  # in the areas' greatest curvature
 BEST_ERROR_PCT = 0.4  # no area counts as more precise than this
 
-# Forced or natural. Set on `bench accuracy` and the outside cases: journal/forced-oscillations.md.
-SAME_TRACK_HZ = 0.03  # from one window to the next; a mode this near a tone is blurred with it
+# A swing's history. Set as the gates were: journal/swing-history.md.
 CLEAR_ERRORS = 2.1  # standard errors that tell a rate of decay from zero, or from another
 SHARP_ERROR_PCT = 0.6  # a rougher reading shows neither a tone nor a nearly undamped mode
+FADING_ERRORS = 1.4  # times a swing's least error: beyond it, its ringdown is leaving the window
 STANDING, TRAVELLING = 0.06, 0.25  # the usual quadratures of a mode and of a tone
 COMPANION_SHARE = 0.25  # of a swing's amplitude, that the same disturbance gave another mode
-STEADY_PCT = 0.08  # the mean reading of a tone, over a whole window's worth of them
-FADED_SHARE = 0.3  # of a tone's amplitude: a swing that ends below it has no tone beneath it
+STEADY_ERRORS = 0.4  # of its least error: a tone's mean reading stays this near zero
+FADED_SHARE = 0.6  # of a tone's amplitude: a swing that surely ends below it has no tone beneath it
 
 # Pulls, in points times a curvature from 0 to 1. Set on `bench attacks`: journal/reputation.md.
 FULL_SAY_PULL = 0.6  # an area has no say at twice this

@@ -41,7 +41,6 @@ NEIGHBOURS_RAD_S = 0.75  # poles this near can stand in for each other
 TWINS_RAD_S, TWINS_DECAYS = 0.2, 0.7  # and within either of these they may be one
 RESOLVED_BINS = 1.5  # nearer in frequency, two poles need more to tell them apart
 NEEDED_UNSHAPED = 300  # and in one channel, a chi-squared that load noise does not reach
-LEAST_SPARE = 6  # degrees of freedom kept back for the noise. Set on a utility's one-sensor export
 
 # The noise.
 FIRST_CORNER_RAD_S = 1.5  # before anything is learnt, slower bins count for less
@@ -63,7 +62,6 @@ RESIDUAL_SHARE = 0.3  # of a mode's faintness, which adds to its error
 WEAKNESS, WEAKNESS_STRUCK = 0.7, 0.2  # and multiplies it; less if a disturbance picked the mode
 RESIDUAL_RAD_S = 1.5  # how far around a pole the residual tells its faintness
 LEAST_ERROR_PCT = 0.08  # no grid is exactly linear, or has only the modes that can be resolved
-BROAD_AND_FAINT = 1e-4  # set on the NPCC ringdown
 MAX_ERROR_PCT, MAX_ERROR_HZ = 4.5, 0.04  # of a vote
 RINGING = 1 / 13  # 1/s: with no onset, a mode that is no fainter stands out from the ambient
 
@@ -74,6 +72,5 @@ MOST_FADE = 5.0  # no mode is taken to have been more times larger at the onset
 LEAST_FLAW = 1e-5  # of a mode's energy: no smaller misfit is significant. Set on ANDES ringdowns
 QUIETER = 2.5  # the fit after it is taken if its noise is this much lower
 KICK_RIDGE = 1e-4  # the share of a kick that the fit is never taken to cover
-NEEDED_DRIFT, NEEDED_LEAD_DRIFT = 10.0, 8.0  # chi-squared, of four degrees of freedom
+NEEDED_DRIFT = 10.0  # chi-squared, of four degrees of freedom
 DRIFT_PCT, DRIFT_SHARE = 0.4, 0.08  # a pole may wander by so many points, or this share of its own
-STEADY_FADE = 0.6  # a tone's amplitude changes by less than e to this power, before the onset

@@ -134,8 +134,7 @@ def _summary(gateway: Gateway, record: Record | None) -> dict[str, object] | Non
     counts = {name: len(getattr(record, name)) for name in ("contributing", "excluded", "silent")}
     unseen = is_partly_unseen(record, gateway.settings)
     sight = {"blind": is_blind(record), "partly_unseen": unseen}
-    listed = {name: len(getattr(record, name)) for name in ("modes", "withheld", "notices")}
-    return asdict(record) | counts | sight | listed
+    return asdict(record) | counts | sight | {"modes": len(record.modes)}
 
 
 def _modes(gateway: Gateway) -> list[dict[str, object]]:

@@ -30,6 +30,7 @@ new, just after a record, when the gateway is idle.
 
 Screenshots at 12, 400 and 1,000 areas changed four things that no test had shown. Faint `sustained`
 notices took over the headline, so the gateway now marks which notices are a danger. One sensor's spike
-flattened a 15 mHz swing, so ranges ignore the outermost samples. A row of notices that wrapped moved the
+flattened a 15 mHz swing, so ranges ignored the outermost samples, until
+[that cut a real peak](console-colour.md). A row of notices that wrapped moved the
 charts at every window, so it is one line. And the real event had no shape at all, as no mode was
 certified, so such a swing takes its shape from raw samples.

@@ -215,6 +215,8 @@ async def test_decoys_stay_below_a_real_alarm_and_can_be_shelved(rig, page):
     await sign_in(rig, page)
     await expect(page.locator(".alarm")).to_contain_text(["damping", *["Unconfirmed"] * 2])
     await expect(page.locator("#active-alarms > a")).to_have_text("and 2 more unconfirmed alarms")
+    await expect(page.locator("a.card h3")).to_contain_text(["Low damping", *["Unconfirmed"] * 2])
+    await expect(page.locator("a.card")).to_have_count(3)
     await page.get_by_role("button", name="Shelve 1 area").first.click()
     await until(rig.gateways[0].alarms.shelved)
     rig.publish(mode(damping=4), *lies)
@@ -458,6 +460,7 @@ async def test_an_alarm_reaches_an_operator_who_is_looking_elsewhere(rig, page):
 
 
 async def test_an_ambient_figure_is_as_old_as_its_samples_and_its_alarm_has_a_card(rig, page):
+    rig.config.gateway.modes = [NamedMode(name="North", from_hz=0.2, to_hz=0.3)]
     await rig.start(0)
     rig.publish()
     rig.shared.append(record(rig.end, mode(), series="ambient"))
@@ -466,10 +469,14 @@ async def test_an_ambient_figure_is_as_old_as_its_samples_and_its_alarm_has_a_ca
     rig.publish(reason="too_few_areas", contributing=[], silent=[0, 1, 2, 3], count=15)
     rig.shared.append(record(rig.end, mode(), series="ambient"))
     await expect(page.locator(".card.old")).to_contain_text("Ambient, 30 s old")
+    rig.publish()
+    await expect(page.locator(".card.old")).to_contain_text("Ambient, 32 s old")
     for _ in range(3):
         rig.publish(count=4)
         rig.shared.append(record(rig.end, withheld(0.25, 0.3, (1, 4)), series="ambient"))
-    await expect(page.locator("a.card")).to_have_text(re.compile("^Low damping0.25 Hz.*1.0 to 4.0"))
+    await expect(page.locator("a.card")).to_have_text(
+        re.compile("^Low dampingNorth, 0.25 Hz.*1.0 to 4.0")
+    )
 
 
 async def test_a_time_that_is_not_one_is_refused_and_so_is_an_empty_export(rig, page):

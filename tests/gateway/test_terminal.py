@@ -36,7 +36,16 @@ def test_a_healthy_grid_reads_calmly_and_a_blind_monitor_does_not(capsys):
         "disturbance under way",
         "0.25 Hz 8.0% | 0.60 Hz 12.0%  (1 withheld)",
         "ambient: 0.25 Hz 8.0%",
-        "no trustworthy estimate: too few areas | 1.13 Hz growing, 3.0 mHz  (3 areas silent)",
+        "no trustworthy estimate: too few areas | 1.13 Hz growing, 3.0 mHz  (3 areas unused)",
+    ]
+
+
+def test_a_revision_is_shown_only_if_it_brings_more_than_finer_figures(capsys):
+    versions = record(END, mode()), record(END, mode(damping=8.1), version=2)
+    show(Terminal(is_json=False), *versions, record(END, mode(), notice(), version=3))
+    assert [line[11:] for line in capsys.readouterr().out.splitlines()] == [
+        "0.25 Hz 8.0%",
+        "revised: 1.13 Hz growing, 3.0 mHz | 0.25 Hz 8.0%",
     ]
 
 

@@ -12,12 +12,14 @@ import msgspec
 
 from swingwatch.gateway.alarms.alarm import Alarm
 from swingwatch.gateway.follow import Late, Published, open_session
-from swingwatch.gateway.lines import COLUMNS, describe, moment, outline
+from swingwatch.gateway.lines import COLUMNS, describe, gist, moment, outline
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.phasor.readers.source import printable
+from swingwatch.record import Record
 
 log = logging.getLogger(__name__)
 
+WINDOWS_REMEMBERED = 60
 ASK_EVERY_S = 1.0
 UNREAD_FOR_S = 10  # a gateway that is starting cannot answer yet
 COLOURS = {"alert": "\x1b[1;33m", "emergency": "\x1b[1;31m"}
@@ -40,6 +42,7 @@ class Terminal:
         self._is_json, self._prefix = is_json, prefix
         self._up: dict[str, Alarm] = {}
         self._ambient = ""
+        self._gists: dict[int, tuple[object, ...]] = {}  # by their windows' ends
 
     def show(self, item: Published | Overdue) -> None:
         if self._is_json:
@@ -51,8 +54,14 @@ class Terminal:
             self._say(describe(item))
         elif item.record.series == "ambient":
             self._show_ambient(item)
-        else:
+        elif self._is_news(item.record):
             self._show_window(item, "revised: " * (item.record.version > 1))
+
+    def _is_news(self, record: Record) -> bool:
+        before, self._gists[record.window.end] = self._gists.get(record.window.end), gist(record)
+        if len(self._gists) > WINDOWS_REMEMBERED:
+            del self._gists[min(self._gists)]
+        return record.version == 1 or before != gist(record)
 
     def _show_window(self, item: Published, lead: str) -> None:
         """An alarm's own line soon scrolls away, so each window names the gravest level."""

@@ -50,8 +50,9 @@ def outline(record: Record, columns: int) -> str:
         parts.append(GRID_WORDS[record.reason])
     elif record.status != "estimate":
         parts.insert(0, f"no trustworthy estimate: {str(record.reason).replace('_', ' ')}")
-    counts = {name: len(getattr(record, name)) for name in ("withheld", "excluded", "silent")}
-    tail = ", ".join(_counted(count, name) for name, count in counts.items() if count)
+    unused = len(record.excluded) + len(record.silent)
+    counts = {"withheld": len(record.withheld), f"area{'s' * (unused > 1)} unused": unused}
+    tail = ", ".join(f"{count} {name}" for name, count in counts.items() if count)
     gravest_first = sorted(record.modes, key=lambda mode: (mode.kind != "forced", mode.damping_pct))
     line = tail
     for shown in range(len(parts) + len(record.modes), 0, -1):
@@ -63,8 +64,9 @@ def outline(record: Record, columns: int) -> str:
     return line
 
 
-def _counted(count: int, name: str) -> str:
-    return f"{count} {name}" if name == "withheld" else f"{count} area{'s' * (count > 1)} {name}"
+def gist(record: Record) -> tuple[object, ...]:
+    """A revision with the same gist only refines the figures."""
+    return record.status, sorted(notice.kind for notice in _warnings(record))
 
 
 def _warnings(record: Record) -> list[Notice]:

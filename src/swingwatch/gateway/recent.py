@@ -50,6 +50,7 @@ class PublishedMode(NamedTuple):
     window: Window
     mode: Mode
     excluded: list[int]  # whose parts of the shape are suspect
+    as_of: int  # its newest samples: an ambient record goes on for a while after they stop
 
 
 class Recent:
@@ -92,9 +93,10 @@ class Recent:
             if reading.window.end > end - KEPT_S and (key[1], reading.window.end) != (series, end)
         }
         excluded = [exclusion.area for exclusion in record.excluded]
+        as_of = min(end, self.sampled_end or end)
         for mode_id, mode in zip(mode_ids, record.modes, strict=True):
             if mode_id is not None:
-                self._keep(mode_id, series, PublishedMode(record.window, mode, excluded))
+                self._keep(mode_id, series, PublishedMode(record.window, mode, excluded, as_of))
 
     def _keep(self, mode_id: int, series: Series, reading: PublishedMode) -> None:
         known = self._readings.get((mode_id, series))

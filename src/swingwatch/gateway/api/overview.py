@@ -39,7 +39,10 @@ async def overview(request: web.Request) -> web.Response:
             "ambient": _summary(gateway, gateway.current("ambient")),
             "state": grid.state,
             "headline": grid.headline,
-            "swings": [asdict(each) | _age(gateway, each.series, each.end) for each in grid.swings],
+            "swings": [
+                asdict(each) | {"current": _is_current(gateway, each.series, each.end)}
+                for each in grid.swings
+            ],
             "modes": _modes(gateway),
             "alarms": [asdict(each) | {"advice": RULES[each.kind].advice} for each in alarms],
             "shelved": gateway.alarms.shelved(),
@@ -154,15 +157,15 @@ def _reading(
     if reading is None:
         return None
     place = {"series": series, "window": reading.window, "excluded": reading.excluded}
-    return asdict(reading.mode) | place | _age(gateway, series, reading.window.end)
+    was_sampled = reading.window.end - reading.as_of < STALE_S["window"]
+    is_current = was_sampled and _is_current(gateway, series, reading.window.end)
+    return asdict(reading.mode) | place | {"current": is_current, "as_of": reading.as_of}
 
 
-def _age(gateway: Gateway, series: Series, end: float) -> dict[str, object]:
-    """An ambient record goes on for a while after the samples stop, so it is as old as they are."""
-    record, sampled_end = gateway.current(series), gateway.recent.sampled_end
-    is_sampled = gateway.clock.now_s() - sampled_end < STALE_S["window"]
-    is_current = record is not None and record.window.end == end and is_sampled
-    return {"current": is_current, "as_of": min(end, sampled_end or end)}
+def _is_current(gateway: Gateway, series: Series, end: float) -> bool:
+    record = gateway.current(series)
+    is_sampled = gateway.clock.now_s() - gateway.recent.sampled_end < STALE_S["window"]
+    return record is not None and record.window.end == end and is_sampled
 
 
 def _limits(settings: GatewaySettings) -> dict[str, float]:

@@ -5,6 +5,7 @@ import { href, hrefWith } from "../route.js";
 import { SERIES_NAMES, age, bandAt, capital, hertz, interval, megawatts, millihertz, modeName, percent, size } from "../words.js";
 
 const MOST_CARDS = 6;
+const MOST_UNCONFIRMED = 2; // so that decoys cannot fill the screen
 const MOST_FOLDED = 3;
 const GAUGE_PCT = [-2, 18];
 
@@ -27,15 +28,16 @@ export function cardsOf(overview) {
   const { modes, swings } = overview;
   const natural = modes.filter((mode) => (mode.window ?? mode.ambient).kind === "natural");
   const ofModes = natural.map((mode) => cardOfMode(mode, overview));
+  const spare = swings.filter((swing) => swing.level && !swing.confirmed).slice(MOST_UNCONFIRMED);
   const alarmed = swings
-    .filter((swing) => swing.level)
+    .filter((swing) => swing.level && !spare.includes(swing))
     .map((swing) => {
       const mode = modes.find(({ id }) => id === swing.mode_id);
       const shared = ofModes.find((card) => card.swing === swing);
       return { key: `swing-${swing.id}`, mode, readings: [], ...shared, swing, hz: swing.frequency_hz, name: swing.title, level: swing.level };
     });
   const calm = ofModes.filter((card) => !card.swing?.level);
-  const room = Math.max(2, MOST_CARDS - 2 * alarmed.length);
+  const room = Math.max(2, MOST_CARDS - alarmed.length - alarmed.filter((card) => card.swing.confirmed).length);
   const commonest = calm.toSorted((a, b) => b.mode.readings - a.mode.readings).slice(0, room);
   return {
     shown: [...alarmed, ...calm.filter((card) => commonest.includes(card))],
@@ -85,11 +87,12 @@ function calmCard(card, { overview, baselines }) {
 function alarmedCard(card, { overview, roster, baselines }) {
   const [{ swing }, band] = [card, bandAt(card.hz, overview)];
   const { amplitude_mhz: mhz, amplitude_mw: mw, damping_pct: pct, damping_range_pct: range } = swing;
-  const sizes = [mw != null && ["Power swing", megawatts(mw)], mhz != null && ["Frequency swing", millihertz(mhz)]];
+  const bound = swing.confirmed ? "at least" : "as reported"; // the loudest area may swing much more than can be confirmed
+  const sizes = [mw != null && [`Power, ${bound}`, megawatts(mw)], mhz != null && [`Size, ${bound}`, millihertz(mhz)]];
   const damping = [pct != null && ["Damping", percent(pct)], range && [pct == null ? "Damping, not certified" : "Range", `${interval(range)}%`]];
   const source = roster.sourceName(swing);
   const place = source ? `From ${source}` : swing.areas.length > 0 && `Largest in ${roster.name(swing.areas[0])}`;
-  const tense = swing.current ? "live" : `last seen ${age(overview.time - swing.as_of)} ago`;
+  const tense = swing.current ? "live" : `last seen ${age(overview.time - swing.end)} ago`;
   return [
     heading(card.name, [band.name, card.hz > 0 && hertz(card.hz, 2)].filter(Boolean).join(", ")),
     pct == null ? figures(...sizes, ...damping) : figures(...damping, ...sizes),
@@ -113,7 +116,7 @@ export function showCards(cards, chosen, page) {
     const isOld = !(card.level ? card.swing : card.readings[0]).current;
     const beside = cards.shown[0].level && cards.shown[0].key;
     const attributes = { key: card.key, href: hrefWith({ card: card.key, beside }), "aria-current": card === chosen };
-    return el("a", { ...attributes, class: classes("card", card.level && `alarmed ${card.level}`, isOld && "old") }, (card.level ? alarmedCard : calmCard)(card, page));
+    return el("a", { ...attributes, class: classes("card", card.level && `alarmed ${card.level}`, card.swing?.confirmed === false && "unconfirmed", isOld && "old") }, (card.level ? alarmedCard : calmCard)(card, page));
   });
   const none = el("p", { class: "card placeholder" }, "No damping has been measured in the last hour. That takes a ringdown, or 5 minutes of calm.");
   patch(byId("cards"), shown.length ? shown : none);

@@ -28,9 +28,10 @@ function projection(areas) {
   };
 }
 
+// It runs past the picture's edges, as the panel may have another shape.
 function graticule({ middle, stepDeg, x, y }) {
   const around = (centre) => Array.from({ length: 41 }, (_, index) => (Math.round(centre / stepDeg) + index - 20) * stepDeg);
-  const lines = [...around(middle.east).map((deg) => `M${x(deg)} 0V${HEIGHT}`), ...around(middle.north).map((deg) => `M0 ${y(deg)}H${WIDTH}`)];
+  const lines = [...around(middle.east).map((deg) => `M${x(deg)} ${-WIDTH}V${2 * WIDTH}`), ...around(middle.north).map((deg) => `M${-WIDTH} ${y(deg)}H${2 * WIDTH}`)];
   return svg("path", { class: "ring", d: lines.join("") });
 }
 
@@ -51,7 +52,7 @@ export function map(roster, swings, sourceArea, named) {
   const labelled = [];
   for (const area of new Set(wanted.map((number) => areas.find((each) => each.area === number)).filter(Boolean))) {
     const { cx, cy } = place(area);
-    if (labelled.every((other) => Math.abs(other.cy - cy) > 13 || Math.abs(other.cx - cx) > 70)) labelled.push({ area: area.area, cx, cy });
+    if (labelled.every((other) => Math.abs(other.cy - cy) > 22 || Math.abs(other.cx - cx) > 70)) labelled.push({ area: area.area, cx, cy });
   }
   const labels = labelled.map(({ area, cx, cy }) =>
     svg("text", { class: area === sourceArea ? "source" : null, x: cx, y: cy - largest - (area === sourceArea ? 9 : 2) }, roster.name(area).slice(0, 24)),

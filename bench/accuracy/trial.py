@@ -57,7 +57,7 @@ class SimulatedCluster:
             liar.area: make_liar(liar.attack, liar.strength, liar.area, liar.colluders, case.seed)
             for liar in self.world.liars
         }
-        self._monitors: dict[int, Monitor] = defaultdict(Monitor)
+        self._monitors: dict[int, Monitor] = defaultdict(lambda: Monitor(areas=case.areas))
         self._turns = {area: Turns(area, case.areas) for area in self.roster}
         self._reputation = b""
         self._named: set[int] = set()

@@ -48,7 +48,7 @@ class AreaSamples:
             self._buffer.samples,
         )
         self._levels = LevelsFile(context.data_dir / "ambient.levels", context.node.number)
-        self._monitor = Monitor(self._levels.read())
+        self._monitor = Monitor(self._levels.read(), len(context.config.area_ids()))
         self._turns = Turns(context.node.number, len(context.config.area_ids()))
         self._late = LateWatch(self._look_again, self._buffer.is_whole_until)
         self._respondent = respondent

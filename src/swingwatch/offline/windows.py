@@ -22,9 +22,14 @@ Answers = dict[int, bytes]
 
 class _Share:
     def __init__(
-        self, recording: Recording, windows: Sequence[Window], areas: Sequence[int]
+        self,
+        recording: Recording,
+        windows: Sequence[Window],
+        areas: Sequence[int],
+        roster_size: int,
     ) -> None:
-        self._recording, self._monitors = recording, {area: Monitor() for area in areas}
+        self._recording = recording
+        self._monitors = {area: Monitor(areas=roster_size) for area in areas}
         self._turns = {area: Turns(area, len(recording.area_ids)) for area in areas}
         self._due = ((window, area) for window in windows for area in areas)
         self._open: dict[int, Participant] = {}
@@ -71,9 +76,11 @@ def window_solver(
     """Gives a function that solves the next window, from the last one's reputation."""
     solve = partial(_solve, roster, hostile_budget, lines)
     if processes < 2:
-        yield partial(solve, _Share(recording, windows, roster).answer)
+        yield partial(solve, _Share(recording, windows, roster, len(roster)).answer)
         return
-    shares = [_Share(recording, windows, roster[at::processes]) for at in range(processes)]
+    shares = [
+        _Share(recording, windows, roster[at::processes], len(roster)) for at in range(processes)
+    ]
     with forked([share.serve for share in shares]) as pipes:
         yield partial(solve, partial(_ask_all, pipes))
 

@@ -31,9 +31,10 @@ CALM_FIT_S = 10  # all areas fit the same calm windows, so that their votes can 
 class Monitor:
     """It remembers the ambient level and slow swings, so give it each window in order."""
 
-    def __init__(self, stored_levels: bytes = b"") -> None:
+    def __init__(self, stored_levels: bytes = b"", areas: int = 1) -> None:
+        """`areas` is the size of the roster."""
         self.detector = Detector(stored_levels)
-        self._classifier = Classifier()
+        self._classifier = Classifier(areas)
         self._voted_end = 0
 
     def observe(

@@ -29,12 +29,6 @@ ENVELOPE_SHARE, ENVELOPE_AMBIENTS = 0.12, 2.0
 JUMP_OVER_USUAL = 6.0  # a phasor's bend at a disturbance; the traps' rough forcing stays under it
 # Less than this lets repeated ringdowns of a 0.2 Hz mode pass for one growing swing.
 LEAST_TREND_S, LEAST_TREND_CYCLES = 8.0, 4
-STEADY_CHANGE = 0.25  # of the log of an amplitude, over its trend: any more is growth or decay
-STEADY_PCT = 0.7  # as much damping is read into a steady tone of five times ambient
-# The operators' emergency level, and the most at which a warning of it is still fair.
-POORLY_DAMPED_PCT, MARGINAL_PCT = 3.0, 4.0
-SURE_ERRORS = 2.5  # a thousand areas each get to raise a notice, so each must be sure
-WARNING_MEMORY_S = 30  # a disturbance hides a trend for up to this long
 
 SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz
 MEAN_S = 12  # each stretch. A swing leaves under 3% of itself in so long a mean

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import STEP_S, Floats
 from swingwatch.estimator.area.detection.detector import SeenSwing
 from swingwatch.estimator.model import (
     DAMPING_PCT,
@@ -20,15 +20,17 @@ from swingwatch.estimator.model import (
     Swings,
     model_holds,
 )
-from swingwatch.estimator.tuning.detection import (
+from swingwatch.estimator.tuning.detection import LEAST_TREND_S
+from swingwatch.estimator.tuning.warnings import (
+    LEAST_EVIDENCE_S,
+    LOCAL_MODE_HZ,
     MARGINAL_PCT,
-    POORLY_DAMPED_PCT,
-    SAME_SWING_HZ,
     STEADY_CHANGE,
     STEADY_PCT,
     SURE_ERRORS,
     WARNING_MEMORY_S,
 )
+from swingwatch.swing import POORLY_DAMPED_PCT, same_swing
 
 
 class _Judgement(NamedTuple):
@@ -53,26 +55,33 @@ class _Damping(NamedTuple):
 
 
 class _Warning(NamedTuple):
-    end: int
+    end: int  # of the last window that showed it
     swing: SeenSwing
     judgement: _Judgement
+    evidence_s: float
 
 
 class Classifier:
-    """A warning stands while a disturbance hides its swing's trend, unless the swing has halved."""
+    """Load noise can sustain a healthy mode for a while, and among many areas it often does.
 
-    def __init__(self) -> None:
+    So a warning is given once it has evidence enough for the number of `areas`: at once if it is
+    loud, and later if it is faint. It then stands while a disturbance hides its swing's trend.
+    """
+
+    def __init__(self, areas: int) -> None:
+        self._least_evidence_s = LEAST_EVIDENCE_S * math.sqrt(areas)
         self._warnings: list[_Warning] = []
 
     def swings(self, end: int, seen_swings: list[SeenSwing], modes: Floats) -> Swings:
         """The gravest first, and of those the clearest."""
         rows, standing = [], []
         for swing in seen_swings:
-            judgement = _judge(swing, modes)
-            warning = _Warning(end, swing, judgement) if judgement else self._earlier(end, swing)
-            kind, damping_pct = warning.judgement if warning else _HEALTHY
-            if warning and kind != OSCILLATING:
+            warning = self._warning(end, swing, _judge(swing, modes))
+            kind, damping_pct = _HEALTHY
+            if warning:
                 standing.append(warning)
+                if self._is_sure(warning) and not _has_halved(warning, swing):
+                    kind, damping_pct = warning.judgement
             growth_per_s = swing.trend.growth_per_s
             sizes = swing.mhz, swing.mw, swing.mvar, swing.over_ambient
             rows.append((swing.hz, swing.width_hz, *sizes, growth_per_s, damping_pct, kind))
@@ -81,20 +90,50 @@ class Classifier:
         swings = np.array(rows, SWING)
         return swings[np.lexsort((swings["over_ambient"], swings["kind"]))[::-1][:MAX_SWINGS]]
 
+    def _warning(self, end: int, swing: SeenSwing, judgement: _Judgement | None) -> _Warning | None:
+        earlier = self._earlier(end, swing)
+        if judgement is None:
+            return earlier
+        if judgement.kind == OSCILLATING:
+            return None
+        power = swing.over_ambient**2
+        own_s = power * max(swing.trend.span_s, LEAST_TREND_S)
+        gathered_s = earlier.evidence_s + power * STEP_S if earlier else 0
+        return _Warning(end, swing, judgement, max(own_s, gathered_s))
+
     def _earlier(self, end: int, swing: SeenSwing) -> _Warning | None:
+        """One that was given is kept through a dip, which a beat with a ringdown can make."""
         for warning in self._warnings:
-            before = warning.swing
-            same = abs(before.hz - swing.hz) < SAME_SWING_HZ
-            recent = 0 <= end - warning.end <= WARNING_MEMORY_S
-            if same and recent and swing.mhz > before.mhz / 2:
+            is_recent = 0 <= end - warning.end <= WARNING_MEMORY_S
+            is_kept = self._is_sure(warning) or not _has_halved(warning, swing)
+            if same_swing(warning.swing.hz, swing.hz) and is_recent and is_kept:
                 return warning
         return None
+
+    def _is_sure(self, warning: _Warning) -> bool:
+        """Each area has local modes of its own to err on. The slower modes are shared, and few."""
+        share = min(warning.swing.hz / LOCAL_MODE_HZ, 1) ** 2
+        return warning.evidence_s >= share * self._least_evidence_s
+
+
+def _has_halved(warning: _Warning, swing: SeenSwing) -> bool:
+    return swing.mhz <= warning.swing.mhz / 2
+
+
+def _fitted(hz: float, modes: Floats) -> _Damping | None:
+    """The least damped mode of the area's own fit at that frequency, if its model holds."""
+    near = modes[[same_swing(hz, own_hz) for own_hz in modes[:, HZ].tolist()]]
+    sound = near[model_holds(near)][:, [DAMPING_PCT, ERROR_PCT]]
+    fitted = min((_Damping(*row) for row in sound), default=None)
+    # A healthy mode says nothing of a poorly damped one beside it, whose own model failed.
+    if fitted and near[:, DAMPING_PCT].min() < min(fitted.pct, POORLY_DAMPED_PCT):
+        return None
+    return fitted
 
 
 def _judge(swing: SeenSwing, modes: Floats) -> _Judgement | None:
     """None if neither the envelope nor the area's fit can tell."""
-    near = modes[(abs(modes[:, HZ] - swing.hz) < SAME_SWING_HZ) & model_holds(modes)]
-    fitted = min((_Damping(*row) for row in near[:, [DAMPING_PCT, ERROR_PCT]]), default=None)
+    fitted = _fitted(swing.hz, modes)
     if fitted and fitted.least_pct > POORLY_DAMPED_PCT:
         return _HEALTHY  # two healthy modes can beat into a rising envelope
     trend, pct_a_rate = swing.trend, 100 / (2 * math.pi * swing.hz)

@@ -21,12 +21,12 @@ could read other phasors than the area did.
 ## Asking for CFG-3
 
 An area used to ask for CFG-3 only when CFG-2 did not come, so live streams never had components. It now asks wherever a
-station has several voltages or currents. That costs a device without CFG-3 one second at each connection.
+station has several voltages or currents. That costs a device without CFG-3 one second, once.
 
 pypmu hangs up at the request, and also drops any two commands that it reads together, which is why it never sent 0.3.0 a
 sample. A fixed pause between commands is not safe, as its handler is a process that starts after the connection is made.
-So the area has one request open at a time, sends no stop on a new TCP connection, and does not ask again a device that hung
-up at CFG-3.
+So the area has one request open at a time, sends no stop on a new TCP connection, and does not ask again a device that gave
+no CFG-3.
 
 pypmu and pyc37 refuse a FREQ outside ±32.767, NaN included. The integer mark for a missing value, -32768, is outside it too.
 That left the nominal frequency, as an integer 0, or 0 Hz. A steady 60.000 Hz looks like a measurement, so our output sends 0 Hz.

@@ -2,7 +2,7 @@ import asyncio
 import socket
 
 import pytest
-from support.pmu import Device, configuration, drained, frames, free_port, reading, until
+from support.pmu import ORIGIN_S, Device, configuration, drained, frames, free_port, reading, until
 
 from swingwatch.phasor import streams
 from swingwatch.phasor.codec.configuration import Component, Phasor, encode_configuration
@@ -74,7 +74,19 @@ async def test_cfg3_is_asked_for_where_a_station_has_a_choice_of_phasors():
         await until(lambda: Command.START in device.commands)
         device.send(frames(config, 0, 1) + encode_configuration(config) + frames(config, 1, 2))
         runs = await drained(reader, 60)
+        device.send(frames(config, 2, 3, status=STAT_CONFIGURATION_CHANGE))
+        runs += await drained(reader, 30)
     assert {layout_of(run.configuration).terminal_names for run in runs} == {("PMU 0/CH 3",)}
+
+
+async def test_a_device_that_did_not_answer_for_cfg3_is_not_asked_again(monkeypatch):
+    device = Device(configuration(1, phasors=(Phasor("VA"), Phasor("VB"))))
+    async with device.on_tcp() as port, reading({"port": port}) as reader:
+        await until(lambda: Command.START in device.commands)
+        device.hang_up()
+        device.commands.clear()
+        await until(lambda: reader.drain(ORIGIN_S) or Command.START in device.commands)
+        assert Command.SEND_CFG3 not in device.commands
 
 
 async def test_a_device_that_never_answers_is_named_and_dialled_again(monkeypatch):

@@ -47,9 +47,13 @@ class StreamDecoder:
         return len(self._held)
 
     @property
+    def has_cfg3(self) -> bool:
+        return bool(self._layout) and kind_of(self._configuration) == Kind.CFG3
+
+    @property
     def lacks_components(self) -> bool:
         """Whether a CFG-3 frame would settle which phasors to read."""
-        if not self._layout or kind_of(self._configuration) == Kind.CFG3:
+        if not self._layout or self.has_cfg3:
             return False
         return any(leaves_a_choice(s.phasors) for s in self._layout.configuration.stations)
 
@@ -102,7 +106,7 @@ class StreamDecoder:
         except FrameError as error:
             self.error, self.wants_configuration = str(error), True
             return
-        if self._layout and not self.wants_configuration and self._says_less(configuration):
+        if self.has_cfg3 and not self.wants_configuration and self._says_less(configuration):
             return
         self.error, self.wants_configuration = "", False
         changed = not self._layout or layout.configuration != self._layout.configuration
@@ -112,10 +116,8 @@ class StreamDecoder:
 
     def _says_less(self, configuration: bytes) -> bool:
         """Whether it is the CFG-2 form of the CFG-3 in use, as some devices send each minute."""
-        kinds = kind_of(configuration), kind_of(self._configuration)
-        return kinds == (Kind.CFG2, Kind.CFG3) and _outline(configuration) == _outline(
-            self._configuration
-        )
+        is_cfg2 = kind_of(configuration) == Kind.CFG2
+        return is_cfg2 and _outline(configuration) == _outline(self._configuration)
 
     def _release(self, layout: Layout, changed: bool) -> None:
         held, self._held = self._held, deque()

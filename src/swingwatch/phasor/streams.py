@@ -114,7 +114,7 @@ class StreamLink(Inbox):
         self._attention = asyncio.Event()
         self._failure: OSError | None = None
         self._outage = "not connected yet"
-        self._survives_cfg3 = True
+        self._may_have_cfg3 = True
         self._other_idcode: int | None = None
         self._heard_at = 0.0
         self._troubles: dict[str, float] = {}
@@ -186,7 +186,9 @@ class StreamLink(Inbox):
     async def _fetch_configuration(self) -> None:
         """Never asks for the header frame, which some devices do not answer."""
         answer_s = ANSWER_S
-        await self._ask(Command.SEND_CFG2, answer_s)
+        await self._ask(
+            Command.SEND_CFG3 if self._decoder.has_cfg3 else Command.SEND_CFG2, answer_s
+        )
         while self._decoder.wants_configuration:
             answer_s = min(2 * answer_s, CONFIGURATION_S)
             if self._outage:  # some answer only while they send no data
@@ -202,12 +204,11 @@ class StreamLink(Inbox):
             await self._wait_while(lambda: self._decoder.wants_configuration, answer_s)
 
     async def _fetch_components(self) -> None:
-        """CFG-3 is optional, and pypmu hangs up when asked for it. It is not asked again."""
-        if self._decoder.lacks_components and self._survives_cfg3:
-            self._survives_cfg3 = False
+        """CFG-3 is optional, and pypmu hangs up at the request. Only who answers is asked again."""
+        if self._decoder.lacks_components and self._may_have_cfg3:
+            self._may_have_cfg3 = False
             self._send(Command.SEND_CFG3)
             await self._wait_while(lambda: self._decoder.lacks_components, ANSWER_S)
-            self._survives_cfg3 = True
 
     async def _wait_while(self, holds: Callable[[], bool], longest_s: float) -> None:
         give_up_at = time.monotonic() + longest_s
@@ -249,6 +250,7 @@ class StreamLink(Inbox):
         for configuration, content in decoder.feed(own):
             self._heard_at, self._outage, self._other_idcode = time.monotonic(), "", None
             self.keep(configuration, content)
+        self._may_have_cfg3 |= decoder.has_cfg3
         if splitter.skipped_bytes > skipped:
             self._troubles["damaged frames were skipped"] = time.monotonic()
         if decoder.undecodable_frames > undecodable:

@@ -83,12 +83,13 @@ class Terminal:
         before, self._up = self._up, {each.id: each for each in alarms if each.ended_at is None}
         for alarm in before.values():
             if alarm.id not in self._up:
-                self._say(f"{'':11}Alarm ended: {alarm.text}")
+                self._say(f"{'':11}Alarm ended: {printable(alarm.text)}")
         for alarm in self._up.values():
             known = before.get(alarm.id)
             if known is None or (known.level, known.changed_at) != (alarm.level, alarm.changed_at):
                 change = f"{alarm.level.upper()} {'updated' if known else 'raised'}"
-                self._say(f"{moment(int(alarm.changed_at))}  {change}: {alarm.text}", alarm.level)
+                text = printable(alarm.text)  # it may hold a station's name, which an area chose
+                self._say(f"{moment(int(alarm.changed_at))}  {change}: {text}", alarm.level)
 
     async def follow_alarms(
         self, urls: Sequence[str], token: str | None = None, authority: Path | None = None
@@ -110,6 +111,6 @@ class Terminal:
                 await asyncio.sleep(ASK_EVERY_S)
 
     def _say(self, text: str, level: str = "") -> None:
-        text = textwrap.fill(printable(self._prefix + text), COLUMNS, subsequent_indent=" " * 11)
+        text = textwrap.fill(self._prefix + text, COLUMNS, subsequent_indent=" " * 11)
         is_coloured = level in COLOURS and sys.stdout.isatty()
         print(COLOURS[level] + text + PLAIN if is_coloured else text, flush=True)

@@ -10,10 +10,12 @@ from support import pmu
 from support.archive import eventually, open_rig
 
 from swingwatch.archive.batch import Mark
+from swingwatch.estimator.area.conditioning import condition
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import ESTIMATOR
+from swingwatch.estimator.turns import Turns
 from swingwatch.offline.audit import Estimate, audit_record, compare
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.record import Window
@@ -70,6 +72,30 @@ async def test_each_version_is_recomputed_from_the_samples_that_it_used(tmp_path
         audit = await audit_record(rig.archive, first)
         assert audit.agrees and audit.conclusive and list(audit.areas_left_out) == [3]
         assert not (await audit_record(rig.archive, first, without=[0])).conclusive
+
+
+async def test_repeated_votes_and_fits_left_out_are_recomputed_exactly(tmp_path, monkeypatch):
+    async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
+        rig.origin_s -= rig.origin_s % 8  # so that the same areas have their turns
+        rig.start()
+        await rig.settled()
+        fits = {}
+        for area in range(AREAS):
+            buffer, shipper, turns = SampleBuffer(100), rig.shipper(area), Turns(area, 40)
+            buffer.add(run := ringdown(rig, area, 0, 30))
+            shipper.add(run)
+            late_s = (lambda: 3.0) if area == 0 else float
+            for end in (rig.origin_s + 28, rig.origin_s + 30):
+                fits[area] = turns.fit(end, condition(buffer.samples(end - 28, end)), late_s)
+                shipper.mark(end, 1, run.arrival_s, ESTIMATOR, turns.age_s(end, fits[area]))
+            await rig.deliver(area)
+            await eventually(lambda area=area: rig.ranges(area))
+        assert fits[0].state == "overloaded" and 2 < sum(f.repeated for f in fits.values()) < 5
+        respondents = {area: Participant(fit) for area, fit in fits.items()}
+        verdict = solve_in_process("window", range(AREAS), 1, respondents)
+        audit = await audit_record(rig.archive, verdict.as_record(Window(end - 20, end)))
+        assert audit.areas_replayed == AREAS and audit.modes
+        assert [m.recomputed for m in audit.modes] == [m.published for m in audit.modes]
 
 
 @pytest.mark.parametrize(("old_areas", "proven"), [(1, True), (2, False)])

@@ -23,12 +23,11 @@ from swingwatch.archive.placement import COPIES_TO_ACKNOWLEDGE, homes, writable_
 from swingwatch.archive.reader import PageReader, in_time_order
 from swingwatch.archive.spans import AREA_LANE, Claim, joined
 from swingwatch.archive.spool import BatchSpool
-from swingwatch.arrays import STEP_S
+from swingwatch.arrays import GOLDEN_RATIO, STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.phasor.raw import RawRun
 
 PHASES_S = (0.5, 0.8)  # when in each window areas ship: after the solve, and long before the next
-GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 SPARE_AFTER_S = 1.5  # a batch that is still waiting is then offered to every store
 RESEND_S = 5.0
 SPOOL_AFTER_S = 1.5
@@ -80,7 +79,7 @@ class Shipper:
         self._refusals: dict[str, Refusal] = {}
         self._dropped, self._dropped_at_s = 0, -math.inf
         self._struggling = self._stopping = False
-        self._spool_work = asyncio.Event()
+        self._spool_work, self._due = asyncio.Event(), asyncio.Event()
 
     def add(self, run: RawRun) -> None:
         if self._inbox_bytes > INBOX_BYTES:
@@ -108,7 +107,12 @@ class Shipper:
             while not tending.done():
                 # Waking costs an area more than its frames do. A backlog is worth it.
                 every_s = 1 if self._struggling or self._spool.sizes else STEP_S
-                await asyncio.sleep((phase_s - time.time() - 0.1) % every_s + 0.1)
+                least_s = every_s - 0.9
+                wait_s = (phase_s - time.time() - least_s) % every_s + least_s
+                timer = asyncio.get_running_loop().call_later(wait_s, self._due.set)
+                await self._due.wait()
+                timer.cancel()
+                self._due.clear()
                 collect()
                 self.ship()
         except asyncio.CancelledError:
@@ -121,6 +125,10 @@ class Shipper:
                 await tending
             finally:
                 await self._links.close()
+
+    def ship_early(self) -> None:
+        """Ships this window's frames while the area is awake anyway."""
+        self._due.set()
 
     def ship(self) -> None:
         runs, marks = self._runs, self._marks

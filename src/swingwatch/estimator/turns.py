@@ -9,7 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S
+from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, STEP_S, WINDOW_S
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.prony import PronyProblem
@@ -24,8 +24,9 @@ from swingwatch.estimator.model import (
 )
 from swingwatch.swing import POORLY_DAMPED_PCT
 
-TURNS = 1  # an area fits one window in this many
+TURNS = MOST_REPEATS + 1  # an area fits one window in this many
 OLDEST_FIT_S = MOST_REPEATS * STEP_S
+SPAN_GROWTH = 1 / 3  # a fit is worth renewing once it could be this much longer
 FEWEST_AREAS = 16  # fewer cost little, and each one's vote counts for more
 # How late an area may begin a fit: in its turn, and out of turn, when all the others may too.
 LATEST_IN_TURN_S, LATEST_OUT_OF_TURN_S = 1.5, 1.0
@@ -39,7 +40,9 @@ class Turns:
     """One area's. Give it each window in order."""
 
     def __init__(self, area: int, areas: int) -> None:
-        self._area, self._takes_turns = area, areas >= FEWEST_AREAS
+        # Not in the order of their numbers, by which they are often dealt out to machines.
+        self._turn = int(area * GOLDEN_RATIO % 1 * TURNS)
+        self._takes_turns = areas >= FEWEST_AREAS
         self._last, self._fitted_end = LocalFit("quiet"), 0
 
     def fit(
@@ -54,9 +57,10 @@ class Turns:
         age_s = end - self._fitted_end
         if afresh or age_s <= 0:
             return fit_conditioned(conditioned)
-        is_its_turn = (end // STEP_S + self._area) % TURNS == 0
+        is_its_turn = (end // STEP_S + self._turn) % TURNS == 0
         has_time = late_s() < (LATEST_IN_TURN_S if is_its_turn else LATEST_OUT_OF_TURN_S)
         is_wanted = is_its_turn or not self._takes_turns or _is_poorly_damped(self._last)
+        is_wanted |= age_s > SPAN_GROWTH * _span_s(self._last)
         may_repeat = age_s <= OLDEST_FIT_S and not (is_wanted and has_time)
         if may_repeat and predicts(self._last, age_s, conditioned):
             return repeated(self._last, age_s)
@@ -83,26 +87,30 @@ def predicts(fit: LocalFit, age_s: int, conditioned: Conditioned) -> bool:
         return False
     mean = conditioned.weights @ conditioned.deviations_hz[:, -count:]
     blocks = mean.reshape(-1, RATE_HZ // BLOCK_HZ).sum(1)
-    changes = blocks[2:] - blocks[:-2]  # the frequency's slow wander would hide the swings
+    changes = blocks[1:] - blocks[:-1]  # the frequency's slow wander would hide the swings
     times_s = np.arange(len(changes)) / BLOCK_HZ
     waves = np.exp(times_s[:, None] * np.append(ringdown.modes.poles, 0)).view(np.float64)
     seen = len(changes) - age_s * BLOCK_HZ
     gram = waves[:seen].T @ waves[:seen]
-    gram.flat[:: len(gram) + 1] = gram.diagonal() * (1 + 1e-4) + 1e-9
+    gram.flat[:: len(gram) + 1] = gram.diagonal() * (1 + 1e-3) + 1e-9
     errors = changes - waves @ np.linalg.solve(gram, changes[:seen] @ waves[:seen])
     old, new = errors[:seen], errors[seen:]
     spare = seen - len(gram)
-    return spare > 0 and bool(new @ new / len(new) < WORST_FORECAST**2 * (old @ old) / spare)
+    usual = WORST_FORECAST**2 * (old @ old) / max(spare, 1)
+    return spare > 0 and bool(new @ new / len(new) < usual)
 
 
 def repeated(fit: LocalFit, age_s: int) -> LocalFit:
     """The same votes, with amplitudes and phases for a window that ends `age_s` later."""
     modes = fit.modes.copy()
     poles = poles_of(modes[:, HZ], modes[:, DAMPING_PCT])
-    span_s = fit.problem.ringdown.spectrum.span_s if isinstance(fit.problem, PronyProblem) else 0
-    modes[:, AMPLITUDE_MHZ] *= np.exp(poles.real * max(0, span_s + age_s - WINDOW_S))
+    modes[:, AMPLITUDE_MHZ] *= np.exp(poles.real * max(0, _span_s(fit) + age_s - WINDOW_S))
     modes[:, PHASE_RAD] = (modes[:, PHASE_RAD] + poles.imag * age_s + np.pi) % (2 * np.pi) - np.pi
     return replace(fit, modes=modes, repeated=True)
+
+
+def _span_s(fit: LocalFit) -> float:
+    return fit.problem.ringdown.spectrum.span_s if isinstance(fit.problem, PronyProblem) else 0.0
 
 
 def _is_poorly_damped(fit: LocalFit) -> bool:

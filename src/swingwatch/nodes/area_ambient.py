@@ -13,6 +13,7 @@ from swingwatch.estimator.area.ambient.trace import PIECE_S, Samples, make_piece
 from swingwatch.estimator.area.ambient.votes import with_phases
 from swingwatch.estimator.model import LocalFit
 from swingwatch.files import read_at_most
+from swingwatch.protocol.timing import EARLY_S
 
 log = logging.getLogger(__name__)
 
@@ -38,9 +39,9 @@ class AreaAmbient:
         self._fitted = 0  # the number of its last piece
 
     def tend(self, now_s: float) -> None:
-        """Call about once a second. A call makes one piece or one fit at most."""
+        """Call once a window, or more often. A call makes one piece or one fit at most."""
         # However long a partner's trace makes a fit, it is over before the next window closes.
-        is_early = now_s % STEP_S < STEP_S / 2
+        is_early = (now_s + EARLY_S) % STEP_S < STEP_S / 2
         if (newest := newest_piece(now_s - WAIT_S)) != self.newest:
             self.newest = newest
             if newest not in self.own:

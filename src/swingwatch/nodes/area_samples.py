@@ -104,6 +104,8 @@ class AreaSamples:
             self._late.closed(subject.end, fit)
         if fit and (absent := self._buffer.absent_sensors(self.reader.meters, *span)):
             fit = replace(fit, unwatched=fit.unwatched + absent)
+        if fit and not len(fit.modes) and subject.version == 1:  # no rounds will wait for it
+            self.shipper.ship_early()
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S, age_s is None)
 
     def _look_again(self, end: int) -> LocalFit | None:

@@ -34,7 +34,7 @@ BACKGROUND_PACE = Pace(grace_s=0.1, patience_s=0.5)
 
 
 def report_pace(sample_wait_s: float) -> Pace:
-    return Pace(grace_s=0.02, patience_s=sample_wait_s + 0.1)
+    return Pace(grace_s=0.005, patience_s=sample_wait_s + 0.1)
 
 
 def latest_end(time_s: float) -> int:

@@ -52,6 +52,7 @@ def _search(seed: int, areas: int, trials: int) -> tuple[Found, Counter[str], in
         found[f"logged: {failure}"].append(f"seed {seed}")
     counts = {
         "alarms in the honest-only runs": sum(e.event == "raised" for e in search.honest_events),
+        "trials that lost a level which rests on votes alone": sum(t.lost_to_votes for t in tried),
         "revisions": sum(record.version > 1 for trial in tried for record in trial.outcome.records),
     }
     return found, Counter(counts), max(trial.most_alarms for trial in tried)

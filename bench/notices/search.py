@@ -1,8 +1,10 @@
 """An adversary that searches for records and alarms that break P6 or P7."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from bench.notices.cluster import START, Outcome, play
 from bench.notices.stories import Story, draw_story
@@ -19,6 +21,7 @@ from swingwatch.drill.swing_checks import (
 )
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.alarms.judge import alarm_events
+from swingwatch.record import Record
 
 WINDOWS = 30
 MOST_VERSIONS = 6
@@ -33,6 +36,7 @@ class Trial:
     violations: list[Violation]
     harm: float  # short of a violation, to guide the search
     most_alarms: int
+    lost_to_votes: bool = False  # a level that only a mode's damping gave, which P6 does not cover
 
 
 class Search:
@@ -41,7 +45,8 @@ class Search:
         self._rng = np.random.default_rng([seed, areas, 1])
         hostile = self.story.hostile
         self.honest_only = play(range(hostile, areas), hostile, self.story.conduct, windows)
-        self.honest_events = _alarms(self.honest_only)
+        self.honest_events = _alarms(self.honest_only.records)
+        self._owed_events = _alarms(map(_notices_alone, self.honest_only.records))
         self._sent = {START + STEP_S * n: Reports(own) for n, own in self.story.sent.items()}
 
     def run(self, trials: int) -> list[Trial]:
@@ -62,9 +67,11 @@ class Search:
     def _attempt(self, strategy: Floats) -> Trial:
         story = self.story
         outcome = play(range(story.areas), story.hostile, script_of(strategy, story), story.windows)
-        events = _alarms(outcome)
+        events = _alarms(outcome.records)
         violations = check_notices(outcome.records, self._sent, self._sent)
-        violations += check_alarms(events, self.honest_events, self._sent, self._sent)
+        violations += (faults := check_alarms(events, self._owed_events, self._sent, self._sent))
+        with_votes = check_alarms(events, self.honest_events, self._sent, self._sent)
+        lost_to_votes = bool(with_votes and not faults)
         violations += self._costs(outcome)
         actual, owed = AlarmTimeline(events), AlarmTimeline(self.honest_events)
         harm = 0.1 * len(events)
@@ -73,7 +80,7 @@ class Search:
             harm += sum(5 * (not is_covered(alarm, up)) for alarm in due)
             harm += sum(alarm.confirmed and not is_covered(alarm, due) for alarm in up)
         most_alarms = max(len(actual.up_at(end)) for end in self._sent)
-        return Trial(strategy, outcome, events, violations, harm, most_alarms)
+        return Trial(strategy, outcome, events, violations, harm, most_alarms, lost_to_votes)
 
     def _costs(self, outcome: Outcome) -> list[Violation]:
         """No report may cost more than its own area's vote."""
@@ -93,5 +100,10 @@ class Search:
         return [Violation("P6", what) for what, happened in faults.items() if happened]
 
 
-def _alarms(outcome: Outcome) -> list[AlarmEvent]:
-    return list(alarm_events(outcome.records, GatewaySettings(), {}))
+def _alarms(records: Iterable[Record]) -> list[AlarmEvent]:
+    return list(alarm_events(records, GatewaySettings(), {}))
+
+
+def _notices_alone(record: Record) -> Record:
+    reason = record.reason or "unmeasured_swing"
+    return replace(record, status="no_trustworthy_estimate", reason=reason, modes=[], withheld=[])

@@ -8,6 +8,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from swingwatch.arrays import WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events.words import Names, area_names
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
@@ -15,7 +16,6 @@ from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.conditions import is_beside, statement_of
 from swingwatch.gateway.alarms.evidence import Evidence, Finding, Look
 from swingwatch.gateway.alarms.rules import (
-    HOLD_S,
     LAPSE_WINDOWS,
     RECORDS_TO_CLEAR,
     ROOM_OF_AN_AREA,
@@ -38,7 +38,8 @@ class Minority:
         now, active = self._evidence.now, book.active()
         unconfirmed = [alarm for alarm in active if not alarm.confirmed]
         confirmed = [alarm for alarm in active if alarm.confirmed]
-        shelved, windows = book.shelved_at(now), self._evidence.windows(HOLD_S)
+        shelved = book.shelved_at(now)
+        windows = self._evidence.windows(WINDOW_S + now - seen.window.end)
         # A confirmed alarm may stand for a claim, and so may one that is about to rise.
         told: list[tuple[Level, Statement]] = [(alarm.rank, alarm) for alarm in confirmed]
         told += [

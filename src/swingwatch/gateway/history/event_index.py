@@ -10,7 +10,7 @@ from typing import NamedTuple, get_args
 import msgspec
 from msgspec import Struct
 
-from swingwatch.arrays import STEP_S
+from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events import Event, Tracker
 from swingwatch.events.sightings import Kind
 from swingwatch.events.tracker import EARLY_WORD_S, TRACKER_VERSION, in_order
@@ -18,7 +18,6 @@ from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import PAGE_RECORDS, Feed
 from swingwatch.gateway.history.database import Database, DiskTrouble
 from swingwatch.ledger.chain import FIRST_HASH, Entry
-from swingwatch.swing import same_swing
 
 CHECKPOINT_EVERY = 64  # records
 CATCH_UP_S = 2.0
@@ -99,12 +98,11 @@ class EventIndex:
         if stored := await self._database.run(_stored, event_id):
             return stored
         found = await self.find(Query(start, start + EARLY_WORD_S, MOST_AT_ONCE, get_args(Kind)))
-        near = (
-            e for e in found if e.id == event_id or same_swing(e.frequency_hz, millihertz / 1000)
-        )
-        return min(
-            near, key=lambda e: (e.id != event_id, e.start > start, not e.confirmed), default=None
-        )
+        # A swing's first frequency is only as good as one window can resolve.
+        gaps_hz = {each.id: abs(each.frequency_hz - millihertz / 1000) for each in found}
+        near = [e for e in found if e.id == event_id or gaps_hz[e.id] <= 1 / WINDOW_S]
+        near.sort(key=lambda e: (e.id != event_id, e.start > start, not e.confirmed, gaps_hz[e.id]))
+        return near[0] if near else None
 
     async def _catch_up(self) -> None:
         wanted = (await self._feed.head()).sequence

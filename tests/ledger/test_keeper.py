@@ -19,7 +19,7 @@ from swingwatch.cluster.local import describe_local, private_loopback_subnet
 from swingwatch.config import LedgerSettings
 from swingwatch.drill.ungated import UngatedKeeper
 from swingwatch.errors import UserError
-from swingwatch.ledger import disk, keeper, members, upkeep
+from swingwatch.ledger import disk, keeper, members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.gate import Report
 from swingwatch.ledger.leadership import Leadership
@@ -252,7 +252,6 @@ async def test_slow_disks_lengthen_elections_in_a_storm_and_not_for_good(
     await eventually(lambda: waits_are(1500))
     monkeypatch.setattr(SyncTimes, "usual_s", 0.001)
     monkeypatch.setattr(keeper, "STEADY_S", 0.5)
-    monkeypatch.setattr(upkeep, "TURN_S", 1)
     await eventually(lambda: waits_are(200))
     await cluster.voting()
     assert await ledger.verify_chain() == head

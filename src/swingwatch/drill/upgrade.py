@@ -10,21 +10,24 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
 
 from swingwatch.archive.client import Archive
+from swingwatch.arrays import DEADLINE_S, WINDOW_S
 from swingwatch.cluster.bundles import bundle_of
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.local import private_loopback_subnet
 from swingwatch.cluster.readiness import wait_until_whole
 from swingwatch.config import NodeContext, load_config
+from swingwatch.drill.history import Seen, of_kind, window_ends
 from swingwatch.drill.judge import judge
 from swingwatch.drill.live import SWINGWATCH
 from swingwatch.drill.observations import Fault, HistoryFile, load_history
 from swingwatch.drill.recorder import Recorder
-from swingwatch.drill.report import DrillReport, summarize
+from swingwatch.drill.report import OUTAGE_REASONS, DrillReport, summarize
 from swingwatch.drill.runner import HISTORY_FILE
 from swingwatch.errors import UserError
 
@@ -32,6 +35,8 @@ log = logging.getLogger(__name__)
 
 AREAS, MACHINES = 40, 10
 NEWCOMER = "new"
+UPGRADE = "upgrade"
+MOST_LOST_WINDOWS = 10
 
 
 def roll_out(old_python: str | None) -> DrillReport:
@@ -43,7 +48,25 @@ def roll_out(old_python: str | None) -> DrillReport:
         with closing(site), closing(HistoryFile(path)) as history:
             asyncio.run(_change_everything(site, history))
         judgement = judge(site.root, load_history(path), [range(AREAS + 1)])
-    return summarize(judgement, AREAS)
+    report, lost = summarize(judgement, AREAS), _lost_to_the_upgrade(judgement.seen)
+    log.info("the upgrade lost %d windows: %s", lost.total(), dict(lost))
+    if lost.total() > MOST_LOST_WINDOWS:
+        report.failures.append(f"the upgrade lost {lost.total()} windows")
+        report.passed = False
+    return report
+
+
+def _lost_to_the_upgrade(seen: Seen) -> Counter[str]:
+    """Windows that came late or were refused for an outage, whether they were answerable or not."""
+    steps = [fault for fault in of_kind(seen.history, Fault) if fault.kind.startswith(UPGRADE)]
+    lost: Counter[str] = Counter()
+    for end in window_ends(steps[0].from_s, steps[-1].to_s):
+        receipt = seen.first.get(("window", end, 1))
+        if receipt is None or receipt.at_s > end + DEADLINE_S:
+            lost["late"] += 1
+        elif (reason := receipt.record.reason) in OUTAGE_REASONS:
+            lost[reason] += 1
+    return lost
 
 
 class Site:
@@ -123,9 +146,11 @@ async def _change_everything(site: Site, history: HistoryFile) -> None:
     await _until_whole(context := site.operator())
     async with Recorder.open(context, history.add) as recorder, AsyncExitStack() as archives:
         async with recorder.watching():
-            site.program = SWINGWATCH
+            await asyncio.sleep(WINDOW_S)  # until the areas have a whole window to lose
+            await _upgrade(site, recorder, machines)
+
             await asyncio.to_thread(site.init, "--renew")
-            await roll("upgrade and renew", context, machines)
+            await roll("renew", context, machines)
 
             await asyncio.to_thread(site.init, newcomer=["store"], area=True)
             await roll("add a store and an area", context, [NEWCOMER, *machines])
@@ -145,6 +170,22 @@ async def _change_everything(site: Site, history: HistoryFile) -> None:
             await asyncio.to_thread(site.restart, "m2")
             await roll("move a ledger member", site.operator(), ["m3", "m0", "m1"])
         await recorder.read_everything_back()
+
+
+async def _upgrade(site: Site, recorder: Recorder, machines: list[str]) -> None:
+    """A gateway's machine, and then all others at once, so two releases never vote together."""
+    log.info("upgrade")
+    site.program, context = SWINGWATCH, site.operator()
+    (first, *others), from_s = machines, time.time()
+    await asyncio.to_thread(site.restart, first)
+    await _until_whole(context)
+    recorder.note(Fault(f"{UPGRADE} one", first, from_s, from_s := time.time()))
+    recorder.one_failure_at_most = False
+    await asyncio.gather(*(asyncio.to_thread(site.restart, machine) for machine in others))
+    await _until_whole(context)
+    recorder.one_failure_at_most = True
+    await asyncio.sleep(WINDOW_S)  # until no window has the restart's gap
+    recorder.note(Fault(f"{UPGRADE} the rest", "all", from_s, time.time(), several_machines=True))
 
 
 async def _until_whole(context: NodeContext) -> None:

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger import members
@@ -29,7 +30,7 @@ from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
 from swingwatch.ledger.timing import SyncTimes, Timing, timing_for
-from swingwatch.ledger.upkeep import Upkeep, has_turn
+from swingwatch.ledger.upkeep import Upkeep
 from swingwatch.ledger.wal import commit_whole_log
 
 log = logging.getLogger(__name__)
@@ -95,8 +96,9 @@ class Keeper:
         self._last_reports = await ask_keepers(self.context, nodes, self.leadership.round_trips_s)
         return self._last_reports
 
-    def _wanted_timing(self) -> Timing:
-        reports = [self._own_report(), *self._last_reports.values()]
+    def _wanted_timing(self, *, alone: bool = False) -> Timing:
+        """With `alone`, by its own measurements, since the others' last reports may be old."""
+        reports = [self._own_report(), *(() if alone else self._last_reports.values())]
         is_last = self.node == self.etcd.members[-1]
         return timing_for(reports, self.context.config.ledger, is_last_member=is_last)
 
@@ -267,45 +269,35 @@ class Keeper:
             if status and status.leader:
                 self._seen_index, quorum_at_s = status.raft_index, now_s
                 self._order, self.report = Order(), Report(phase="running", plan=self.report.plan)
-                if self.leadership.is_in_a_storm():
-                    await self._ask(self.others)
-                    if self._is_too_hasty():
-                        return True
-                if not self._could_wait_less():
+                if self._retiming(alone=True) > 1 / RETIME_RATIO:
                     needed_at_s = now_s
-                elif now_s - needed_at_s > STEADY_S and await self._make_way_for_a_restart():
+                if await self._restarts_in_turn(could_wait_less=now_s - needed_at_s > STEADY_S):
                     return True
             elif now_s - quorum_at_s < ELECTING_S:
                 continue  # asking a keeper that is down would hold up the news of a leader
             elif await self._should_give_way(now_s - quorum_at_s):
                 log.warning("%s: no quorum can form; stopping to compare disks", self.node.name)
                 return False
-            elif self._is_too_hasty():
+            elif now_s - quorum_at_s > DEADLINE_S and self._retiming() > RETIME_RATIO:
+                log.warning("%s: disks or round trips are too slow for an election", self.node.name)
                 return True
 
-    def _is_too_hasty(self) -> bool:
-        wanted_ms = self._wanted_timing().election_ms
-        if is_too_hasty := wanted_ms > RETIME_RATIO * self.leadership.timing.election_ms:
-            log.warning("%s: disks or round trips are too slow for an election", self.node.name)
-        return is_too_hasty
+    def _retiming(self, *, alone: bool = False) -> float:
+        """The factor by which a restart would change etcd's wait before an election."""
+        return self._wanted_timing(alone=alone).election_ms / self.leadership.timing.election_ms
 
-    def _could_wait_less(self) -> bool:
-        """Whether its disk has recovered. The others' are asked about only before a restart."""
-        own = self._own_report()
-        reports = [replace(each, sync_s=own.sync_s) for each in (own, *self._last_reports.values())]
-        wanted = timing_for(reports, self.context.config.ledger, is_last_member=False)
-        return RETIME_RATIO * wanted.election_ms < self.leadership.timing.election_ms
-
-    async def _make_way_for_a_restart(self) -> bool:
-        """Members take turns, and only while all vote, so the ledger keeps its quorum."""
-        if not has_turn(self.node, self.etcd.members):
+    async def _restarts_in_turn(self, *, could_wait_less: bool) -> bool:
+        """With a leader, a change of timing can wait until the others can spare this member."""
+        is_in_a_storm = self.leadership.is_in_a_storm()
+        has_turn = int(time.time()) % self._size == self.etcd.members.index(self.node)
+        if not (has_turn and (is_in_a_storm or could_wait_less)):
             return False
         await self._ask(self.others)
-        votes = await asyncio.gather(*(members.has_quorum(self.etcd, n) for n in self.others))
-        wanted_ms = self._wanted_timing().election_ms
-        if not all(votes) or RETIME_RATIO * wanted_ms >= self.leadership.timing.election_ms:
+        factor = self._retiming() if is_in_a_storm else 1 / self._retiming()
+        serving = await asyncio.gather(*(members.is_serving(self.etcd, n) for n in self.others))
+        if factor <= RETIME_RATIO or not all(serving):
             return False
-        log.info("%s: elections can be shorter again", self.node.name)
+        log.info("%s: restarting etcd, as its disks' or network's speed changed", self.node.name)
         await self.leadership.hand_over("it is about to restart")
         return True
 

@@ -16,7 +16,6 @@ import math
 import time
 from collections import deque
 from contextlib import suppress
-from functools import partial
 from itertools import islice
 
 from swingwatch.arrays import STEP_S
@@ -24,7 +23,7 @@ from swingwatch.config import Node, NodeContext
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
-from swingwatch.ledger.etcd import Json, insist
+from swingwatch.ledger.etcd import Json
 from swingwatch.ledger.process import EtcdProcess
 from swingwatch.ledger.timing import DISTANT_S, Timing
 
@@ -132,10 +131,9 @@ class Leadership:
         return False
 
     async def _hear_majority(self) -> None:
-        """Asks for their versions, since even a status waits for the member's disk."""
-
         async def hear(node: Node) -> None:
-            await insist(partial(self._etcd.get, node, "version"))
+            while not await members.is_serving(self._etcd, node):
+                await asyncio.sleep(PROBE_EVERY_S)
 
         async with asyncio.TaskGroup() as tasks:
             asked = [tasks.create_task(hear(node)) for node in self._others]

@@ -128,6 +128,8 @@ class EtcdProcess:
             "max-request-bytes": MAX_APPEND_BYTES + (1 << 20),
             "snapshot-count": SNAPSHOT_ENTRIES,
             "max-wals": 2,
+            # The log makes a write durable. Each save of the database costs two more syncs.
+            "backend-batch-interval": "10s",
             # It would hold each rejoin up for 5 s. Keepers change only their own, stopped, member.
             "strict-reconfig-check": "false",
             # A peer is known by its certificate, whichever address it dials from.

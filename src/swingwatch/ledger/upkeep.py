@@ -7,7 +7,7 @@ import time
 import msgspec
 from msgspec import Struct, field
 
-from swingwatch.config import Node, NodeContext
+from swingwatch.config import NodeContext
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Entry, Head, Unavailable, check_next
 from swingwatch.ledger.client import PAGE_RECORDS, Ledger
@@ -18,14 +18,14 @@ from swingwatch.ledger.sealed import Segment, catalogue_writes, segments_after
 log = logging.getLogger(__name__)
 
 ROUND_S = 1.0
-COMPACT_AFTER_REVISIONS = 16
+COMPACT_AFTER_REVISIONS = 256  # about a minute. Each compaction costs every disk several syncs
 SEALED_ABOVE = 1 / 16  # of the quota
 WASTE_ALLOWED = 1 / 4  # of the quota; below that, etcd reuses free pages and needs no defragmenting
 SEGMENT_RECORDS = 2048
 SEGMENT_BYTES = 16 << 20
 UNSEALED_RECORDS = 64  # always stay in etcd
 SLOW_TIMEOUT_S = 120.0
-TURN_S = 10
+DEFRAGMENT_TURN_S = 10
 
 
 class _Alarm(Struct):
@@ -35,11 +35,6 @@ class _Alarm(Struct):
 
 class _Alarms(Struct):
     alarms: list[_Alarm] = []
-
-
-def has_turn(member: Node, members: list[Node]) -> bool:
-    """For work during which a member answers nothing. There is a rest after each turn."""
-    return int(time.time()) // TURN_S % (2 * len(members)) == 2 * members.index(member)
 
 
 class Upkeep:
@@ -133,8 +128,10 @@ class Upkeep:
         self._compacted_at = revision
 
     async def _defragment_if_wasteful(self, status: Status, is_full: bool) -> None:
+        """A member answers nothing meanwhile, so they take turns while the ledger is working."""
+        turn = int(time.time()) // DEFRAGMENT_TURN_S % (2 * len(self._etcd.members))
         is_wasteful = status.db_size - status.db_size_in_use > self._quota_bytes * WASTE_ALLOWED
-        if is_wasteful and (is_full or has_turn(self._node, self._etcd.members)):
+        if is_wasteful and (is_full or turn == 2 * self._etcd.members.index(self._node)):
             self.is_defragmenting = True
             try:
                 await self._etcd.ask(self._node, "maintenance/defragment", {}, Json, SLOW_TIMEOUT_S)

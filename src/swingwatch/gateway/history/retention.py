@@ -34,9 +34,9 @@ class WantedHold(NamedTuple):
 
 
 def is_worth_holding(event: Event, alert_below_pct: float) -> bool:
-    """A well-damped ringdown is an everyday thing, and its records say all that matters of it."""
+    """Well-damped ringdowns and faint ambient peaks come every day, and their records will do."""
     is_poorly_damped = event.damping_pct is not None and event.damping_pct < alert_below_pct
-    return event.kind in DANGEROUS or is_poorly_damped
+    return event.series == "window" and (event.kind in DANGEROUS or is_poorly_damped)
 
 
 def holds_of(event: Event, now_s: float) -> Iterator[WantedHold]:

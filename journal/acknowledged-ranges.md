@@ -29,6 +29,21 @@ unable to vouch until it has heard from all the others, and two such machines ma
 incomplete". The price is a 503 after a restart while another store is down. Replays of spans that are
 wholly found still succeed.
 
+## A lost site
+
+With two stores in each of three sites, cutting one site off made `acknowledged` answer 503. That was the truth: two machines were
+silent, and they alone might have held a range. Areas inside the cut even went on acknowledging to them.
+
+| Option | Why not, or why |
+|---|---|
+| Answer with what is known | It could take back a range that a gateway had shown. |
+| Tell users to put one store in each site | It works, but each store must then take a whole copy, which is 0.76 TB at 1,000 areas. |
+| Show a range only once a majority of stores has it | The answer would be whole, but both copies of the samples could still be in the lost site. |
+| **Count sites in place of machines** | Chosen. The argument for one machine carries over unchanged, and P5 then covers a site. |
+
+The price is that an acknowledgement waits for a round trip between sites, and that areas in a site that is cut off spool in place of
+acknowledging. With only two sites that would stop all acknowledgements whenever one is lost, so sites count from three up.
+
 ## Several streams
 
 With one range an area, losing the batch that held a slow stream's frames goes unnoticed, as a faster

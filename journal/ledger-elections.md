@@ -57,6 +57,28 @@ append a hop between sites, and the usual delay rose by 0.03 to 0.06 s, though t
 Losing etcd's leader then cost at most 0.88 s, where it had cost 1.31. But we had guessed that this would bring every
 fault under 1 s, and it did not: a deaf coordinator alone still costs 1.26 s at 1,000 areas.
 
+## Slow disks
+
+With all five disks capped at 40 IOPS, there were 37 elections in a minute, and the keepers ordered 26 hand-overs. A leader's keeper
+took a slow read for a cut. Each row is one run on the same nine machines.
+
+| Step | Elections a minute | Windows missed |
+|---|---|---|
+| As released | 37 | 6 of 30 |
+| Test the network and not a read; and in a storm, restart etcd with a wait of six measured syncs | 3 | **9 of 30** |
+| Also save the database every 10 s in place of 0.1 s, and compact every 256 revisions in place of 16; restart in turns | 2 | 0 of 30 |
+| **The same with no restarts**, for three minutes | 6 | 0 of 90 |
+
+We had guessed that the elections were the harm, and built the obvious cure: keepers read the sync time from etcd's metrics,
+and restarted it with a longer wait. That ended the storm and missed more windows, since a restart on such disks takes over
+10 s. Even under a steady leader, records took 2 to 3 s. The disks were busy with etcd's saves of its database, which no
+promise needs. Once those were rare, the restart never fired at 40 IOPS. At 20 it fired and did no good (42 of 45 missed), and
+neither did a fixed wait of 3 s (27 of 30), as appends then outlast the coordinator's 1 s. So its 130 lines were deleted.
+
+The network test first asked the followers for their status, and still handed over every 4 s: a status reads the revision,
+and that waits for a save of the database. It now asks for their version. With the saves 10 s apart and no other bound, the test of a
+full quota did not recover, probably as its fast writer overshot the quota. So a save also follows every 256 changes.
+
 ## Wrong guesses
 
 - The probe first waited for the nearest follower's round trip. When that follower died, the leader handed over

@@ -21,6 +21,16 @@ files. A newer one is refused, not passed over: its files may be unreadable to 3
 The renamed flag, which skips checking a peer's address against its certificate, cannot simply go. Members
 dial from whichever address the route gives, on loopback and behind NAT alike.
 
+## No single build
+
+The first choice was pinned to Debian's 3.5.30-2 by its hash, and Debian drops a build when the next one arrives. Any build
+from 3.5.28 to the end of 3.5 is now taken, on the word of Debian's signed lists, and it is run once to see that it works on
+this C library. That outlasts new builds, but not Debian's move to 3.6, after which only upstream's archive is left. We looked for a
+lasting source that we could test: conda-forge still ends at 3.4.16, and the repackaged copy that we found on PyPI is 3.5.1.
+
+An archive that is carried to a machine with no network has no signature with it. So `ledger download` prints its hash, and
+`ledger install` demands that for any archive that it does not know.
+
 ## Reads
 
 | Option | Why or why not |

@@ -21,11 +21,9 @@ from swingwatch.drill.ungated import UngatedKeeper
 from swingwatch.errors import UserError
 from swingwatch.ledger import disk, keeper, members
 from swingwatch.ledger.chain import Unavailable
-from swingwatch.ledger.gate import Report
-from swingwatch.ledger.leadership import Leadership
+from swingwatch.ledger.leadership import timing_for
 from swingwatch.ledger.members import list_members
 from swingwatch.ledger.reports import ask_keeper
-from swingwatch.ledger.timing import SyncTimes, timing_for
 from swingwatch.net.links import Link
 
 A, B, C, D, E = (f"ledger-{number}" for number in range(5))
@@ -217,44 +215,11 @@ async def test_a_distant_lead_avoids_the_tie_breaker_and_the_leading_coordinator
 
 def test_distant_members_wait_three_round_trips_and_the_last_half_as_long():
     timings = [
-        timing_for([Report(round_trip_s=round_trip_s)], LedgerSettings(), is_last_member=is_last)
+        timing_for(round_trip_s, LedgerSettings(), is_last_member=is_last)
         for round_trip_s in (0.001, 0.2)
         for is_last in (False, True)
     ]
     assert timings == [(20, 200), (20, 200), (60, 600), (60, 300)]
-
-
-def test_elections_allow_for_the_disks_of_a_majority():
-    def timing(*syncs_s):
-        reports = [Report(sync_s=sync_s) for sync_s in syncs_s]
-        return timing_for(reports, LedgerSettings(), is_last_member=False)
-
-    assert timing(0.005, 0.005, 0.005, 9, 9) == (20, 200)
-    assert timing(0.005, 0.005, 0.25, 0.25, 0.3) == (20, 1500)
-    assert timing(60, 60, 60) == (20, 12_000)
-
-
-async def test_slow_disks_lengthen_elections_in_a_storm_and_not_for_good(
-    cluster, ledger, monkeypatch
-):
-    def waits_are(expected_ms):
-        waits_ms = {each.leadership.timing.election_ms for each in cluster.keepers.values()}
-        return asyncio.sleep(0, all(abs(wait_ms - expected_ms) < 50 for wait_ms in waits_ms))
-
-    async def has_timed_its_disk():
-        await append_refusals(ledger, 1)
-        return cluster.keepers[A]._syncs.usual_s > 0
-
-    await eventually(has_timed_its_disk)
-    head = await ledger.head()
-    monkeypatch.setattr(SyncTimes, "usual_s", 0.25)
-    monkeypatch.setattr(Leadership, "is_in_a_storm", lambda _: True)
-    await eventually(lambda: waits_are(1500))
-    monkeypatch.setattr(SyncTimes, "usual_s", 0.001)
-    monkeypatch.setattr(keeper, "STEADY_S", 0.5)
-    await eventually(lambda: waits_are(200))
-    await cluster.voting()
-    assert await ledger.verify_chain() == head
 
 
 async def test_a_leader_hands_over_if_it_hears_nobody_and_not_for_slow_reads(cluster, monkeypatch):

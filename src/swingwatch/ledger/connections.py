@@ -6,6 +6,7 @@ So a request that nobody waits for any more is left to finish.
 
 import asyncio
 from collections.abc import AsyncGenerator, Iterable
+from contextlib import suppress
 from typing import Any
 
 import aiohttp
@@ -74,19 +75,15 @@ class Connections:
                     for line in lines:
                         yield line
 
-    async def get(self, member: Node, path: str, timeout_s: float) -> bytes:
-        url = f"{url_of(member.host, member.port)}/{path}"
-        plain = {"Accept-Encoding": "identity"}
-        try:
+    async def answers(self, member: Node, page: str, timeout_s: float) -> bool:
+        url = f"{url_of(member.host, member.port)}/{page}"
+        with suppress(aiohttp.ClientError, OSError):
             async with (
                 asyncio.timeout(timeout_s),
-                self._session.get(
-                    url, server_hostname=member.name, headers=plain, raise_for_status=True
-                ) as response,
+                self._session.get(url, server_hostname=member.name) as response,
             ):
-                return await response.read()
-        except (aiohttp.ClientError, OSError) as error:
-            raise Unavailable(f"{member.name}: {str(error) or 'no answer'}") from None
+                return bool(await response.read())
+        return False
 
     async def _attempt(
         self, member: Node, path: str, payload: bytes, timeout_s: float

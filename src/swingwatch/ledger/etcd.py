@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
-from typing import Any, Literal, Self, TypeVar
+from typing import Any, Self, TypeVar
 
 import aiohttp
 import msgspec
@@ -127,8 +127,9 @@ class Etcd:
             raise answer
         return msgspec.json.decode(answer, type=reply, strict=False)
 
-    async def get(self, member: Node, page: Literal["metrics", "version"]) -> bytes:
-        return await self._connections.get(member, page, TIMEOUT_S)
+    async def is_serving(self, member: Node) -> bool:
+        """Asks for its version, since even a status waits for the member's disk."""
+        return await self._connections.answers(member, "version", TIMEOUT_S)
 
     async def ask_any(
         self, path: str, body: Json, reply: type[Reply], timeout_s: float = TIMEOUT_S

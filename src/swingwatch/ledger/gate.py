@@ -32,7 +32,6 @@ class Report(Struct, kw_only=True):
     plan: StartPlan | None = None  # that it started under
     problem: str = ""
     round_trip_s: float = 0.0  # to the farthest keeper that it has reached
-    sync_s: float = 0.0  # of its etcd's log, as last measured
 
 
 def decide(

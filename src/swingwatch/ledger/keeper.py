@@ -17,7 +17,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger import members
@@ -25,11 +24,10 @@ from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.gate import SIZES, Report, StartPlan, decide, is_stranded, plan_for
-from swingwatch.ledger.leadership import Leadership
+from swingwatch.ledger.leadership import Leadership, Timing, timing_for
 from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
-from swingwatch.ledger.timing import SyncTimes, Timing, timing_for
 from swingwatch.ledger.upkeep import Upkeep
 from swingwatch.ledger.wal import commit_whole_log
 
@@ -43,7 +41,7 @@ HUNG_S = 10.0  # of silence, before a running etcd is killed and started again
 DEADLOCK_S = 60.0  # without a quorum, before giving way to a waiting keeper whoever else runs
 FAILED_STARTS = 3  # in a row, before a disk counts as damaged
 ELECTING_S = 1.2  # without a leader, before anything is suspected
-RETIME_RATIO = 1.5  # how much an election's wait must change to be worth a restart
+RETIME_RATIO = 1.25  # how much longer elections must become to be worth a restart
 STEADY_S = 30.0  # an etcd that ran this long did not fail to start
 
 
@@ -59,8 +57,7 @@ class Keeper:
         self.report = Report()
         self.leadership = Leadership(context, ledger, self.process)
         self._upkeep = Upkeep(context, ledger)
-        self._syncs = SyncTimes(self.etcd, self.node)
-        self._last_reports: dict[str, Report] = {}  # of the other keepers
+        self._longest_trip_s = 0.0  # between any two members, as last reported
         self._order = Order()
         self._failed_starts = 0
         self._seen_index = 0  # the last that this etcd called committed
@@ -71,7 +68,6 @@ class Keeper:
             await self.process.wait_for_ports()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._upkeep.run())
-                tasks.create_task(self._time_the_disk())
                 tasks.create_task(self.leadership.keep_heir())
                 if not all(map(_is_loopback, self.others)):  # or there is no network to fail
                     tasks.create_task(self.leadership.watch_quorum())
@@ -83,29 +79,30 @@ class Keeper:
             self.process.stop()
             server.close()
 
-    async def _time_the_disk(self) -> None:
-        while True:
-            await asyncio.sleep(2 * PROBE_S)
-            await self._syncs.read()
-
     def _own_report(self) -> Report:
-        round_trip_s = max(self.leadership.round_trips_s.values(), default=0.0)
-        return replace(self.report, round_trip_s=round_trip_s, sync_s=self._syncs.usual_s)
+        trips_s = self.leadership.round_trips_s.values()
+        return replace(self.report, round_trip_s=max(trips_s, default=0.0))
 
     async def _ask(self, nodes: list[Node]) -> dict[str, Report]:
-        self._last_reports = await ask_keepers(self.context, nodes, self.leadership.round_trips_s)
-        return self._last_reports
+        reports = await ask_keepers(self.context, nodes, self.leadership.round_trips_s)
+        self._longest_trip_s = max(r.round_trip_s for r in [self._own_report(), *reports.values()])
+        return reports
 
-    def _wanted_timing(self, *, alone: bool = False) -> Timing:
-        """With `alone`, by its own measurements, since the others' last reports may be old."""
-        reports = [self._own_report(), *(() if alone else self._last_reports.values())]
+    def _wanted_timing(self) -> Timing:
         is_last = self.node == self.etcd.members[-1]
-        return timing_for(reports, self.context.config.ledger, is_last_member=is_last)
+        return timing_for(self._longest_trip_s, self.context.config.ledger, is_last_member=is_last)
 
     def _start_etcd(self, flags: Mapping[str, object]) -> None:
         timing = self.leadership.timing = self._wanted_timing()
-        log_file = self.process.log_file
-        log.info("%s: starting etcd with %s; it logs to %s", self.node.name, timing, log_file)
+        log.info(
+            "%s: starting etcd with %s, for round trips up to %.0f ms; it logs to %s",
+            *(
+                self.node.name,
+                self.leadership.timing,
+                1000 * self._longest_trip_s,
+                self.process.log_file,
+            ),
+        )
         waits = {"heartbeat-interval": timing.heartbeat_ms, "election-timeout": timing.election_ms}
         self.process.start({**flags, **waits})
 
@@ -252,7 +249,7 @@ class Keeper:
 
     async def _until_unwell(self) -> bool:
         """True if etcd needs a restart. False if it must stop, for all keepers to make a plan."""
-        heard_at_s = quorum_at_s = needed_at_s = time.monotonic()
+        heard_at_s = quorum_at_s = time.monotonic()
         has_answered = False  # etcd answers nothing until it has seen a quorum
         while True:
             await asyncio.sleep(PROBE_S)
@@ -269,37 +266,17 @@ class Keeper:
             if status and status.leader:
                 self._seen_index, quorum_at_s = status.raft_index, now_s
                 self._order, self.report = Order(), Report(phase="running", plan=self.report.plan)
-                if self._retiming(alone=True) > 1 / RETIME_RATIO:
-                    needed_at_s = now_s
-                if await self._restarts_in_turn(could_wait_less=now_s - needed_at_s > STEADY_S):
-                    return True
             elif now_s - quorum_at_s < ELECTING_S:
                 continue  # asking a keeper that is down would hold up the news of a leader
             elif await self._should_give_way(now_s - quorum_at_s):
                 log.warning("%s: no quorum can form; stopping to compare disks", self.node.name)
                 return False
-            elif now_s - quorum_at_s > DEADLINE_S and self._retiming() > RETIME_RATIO:
-                log.warning("%s: disks or round trips are too slow for an election", self.node.name)
+            elif self._is_too_hasty():
+                log.warning("%s: round trips have grown too long for an election", self.node.name)
                 return True
 
-    def _retiming(self, *, alone: bool = False) -> float:
-        """The factor by which a restart would change etcd's wait before an election."""
-        return self._wanted_timing(alone=alone).election_ms / self.leadership.timing.election_ms
-
-    async def _restarts_in_turn(self, *, could_wait_less: bool) -> bool:
-        """With a leader, a change of timing can wait until the others can spare this member."""
-        is_in_a_storm = self.leadership.is_in_a_storm()
-        has_turn = int(time.time()) % self._size == self.etcd.members.index(self.node)
-        if not (has_turn and (is_in_a_storm or could_wait_less)):
-            return False
-        await self._ask(self.others)
-        factor = self._retiming() if is_in_a_storm else 1 / self._retiming()
-        serving = await asyncio.gather(*(members.is_serving(self.etcd, n) for n in self.others))
-        if factor <= RETIME_RATIO or not all(serving):
-            return False
-        log.info("%s: restarting etcd, as its disks' or network's speed changed", self.node.name)
-        await self.leadership.hand_over("it is about to restart")
-        return True
+    def _is_too_hasty(self) -> bool:
+        return self._wanted_timing().election_ms > RETIME_RATIO * self.leadership.timing.election_ms
 
     async def _should_give_way(self, leaderless_s: float) -> bool:
         self.report.stay = self.report.stay or secrets.token_hex(8)

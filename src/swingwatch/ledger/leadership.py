@@ -1,5 +1,6 @@
 """Keeps the gaps between etcd's leaders short. journal/ledger-elections.md has the measurements.
 
+- Elections wait a few of the measured round trips.
 - Two distant followers often stand together and split the vote, again and again. So one member,
   the tie-breaker, waits half as long: after a split it always stands first. It leads only while
   another member is away, so that it is among the followers when a leader fails.
@@ -14,29 +15,43 @@ import asyncio
 import logging
 import math
 import time
-from collections import deque
 from contextlib import suppress
 from itertools import islice
+from typing import NamedTuple
 
 from swingwatch.arrays import STEP_S
-from swingwatch.config import Node, NodeContext
+from swingwatch.config import LedgerSettings, Node, NodeContext
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.etcd import Json
 from swingwatch.ledger.process import EtcdProcess
-from swingwatch.ledger.timing import DISTANT_S, Timing
 
 log = logging.getLogger(__name__)
 
+ROUND_TRIPS_AN_ELECTION = 3  # so that even the tie-breaker's wait outlasts a vote
+HEARTBEATS_AN_ELECTION, FEWEST_HEARTBEATS = 10, 5  # etcd refuses fewer
+DISTANT_S = 0.005  # with shorter round trips, votes hardly ever split
 PROBE_EVERY_S = 0.04
 MARGIN_S = 0.04  # beyond a round trip, before an answer counts as slow
 REST_S = 3.0  # after a hand-over, so that a ledger that is slow everywhere is left alone
 HAND_OVER_S = 0.5
 SILENT_ELECTIONS = 2  # a follower stands after one to two
 HEIR_EVERY_S = 0.5
-STORM_TERMS, STORM_S = 3, 10.0  # one failure takes two terms at most
 LULL_S = 1.4  # after a window's end, when its records are in
+
+
+class Timing(NamedTuple):
+    heartbeat_ms: int
+    election_ms: int
+
+
+def timing_for(round_trip_s: float, least: LedgerSettings, *, is_last_member: bool) -> Timing:
+    election_ms = max(least.election_ms, round(ROUND_TRIPS_AN_ELECTION * round_trip_s * 1000))
+    heartbeat_ms = max(least.heartbeat_ms, election_ms // HEARTBEATS_AN_ELECTION)
+    if is_last_member and round_trip_s > DISTANT_S:
+        return Timing(heartbeat_ms, max(election_ms // 2, FEWEST_HEARTBEATS * heartbeat_ms))
+    return Timing(heartbeat_ms, election_ms)
 
 
 async def _ends_within(task: asyncio.Task[object], timeout_s: float) -> bool:
@@ -56,18 +71,9 @@ class Leadership:
         self._leads = asyncio.Event()
         self._term = self._leader = 0
         self._heir: int | None = None
-        self._term_starts_s = deque([-math.inf], maxlen=STORM_TERMS)
-
-    def is_in_a_storm(self) -> bool:
-        """Whether one election follows another."""
-        return time.monotonic() - self._term_starts_s[0] < STORM_S
 
     def note(self, status: members.Status | None) -> None:
         """Call it with each status of this member."""
-        if status and self._term and status.raft_term > self._term:
-            self._term_starts_s += [time.monotonic()] * min(
-                STORM_TERMS, status.raft_term - self._term
-            )
         if status and (status.raft_term, status.leader) != (self._term, self._leader):
             self._term, self._leader, self._heir = status.raft_term, status.leader, None
             who = "this member" if status.is_leader else f"member {status.leader:x}"
@@ -132,7 +138,7 @@ class Leadership:
 
     async def _hear_majority(self) -> None:
         async def hear(node: Node) -> None:
-            while not await members.is_serving(self._etcd, node):
+            while not await self._etcd.is_serving(node):
                 await asyncio.sleep(PROBE_EVERY_S)
 
         async with asyncio.TaskGroup() as tasks:

@@ -49,15 +49,6 @@ async def status_of(etcd: Etcd, node: Node) -> Status | None:
         return None
 
 
-async def is_serving(etcd: Etcd, node: Node) -> bool:
-    """Asks for its version, since even a status waits for the member's disk."""
-    try:
-        await etcd.get(node, "version")
-    except Unavailable:
-        return False
-    return True
-
-
 async def has_quorum(etcd: Etcd, node: Node) -> bool:
     """Whether it answers a linearizable read, and so has applied all that was committed."""
     try:

@@ -130,6 +130,7 @@ class EtcdProcess:
             "max-wals": 2,
             # The log makes a write durable. Each save of the database costs two more syncs.
             "backend-batch-interval": "10s",
+            "backend-batch-limit": 256,  # changes, since the quota is checked against what is saved
             # It would hold each rejoin up for 5 s. Keepers change only their own, stopped, member.
             "strict-reconfig-check": "false",
             # A peer is known by its certificate, whichever address it dials from.

@@ -1,0 +1,35 @@
+# Backing up a cluster whose disks must never go back in time
+
+## The problem
+
+Three copies outlast a machine, but not an operator's mistake or the loss of the one server that runs `up`. The obvious backup, a copy
+of each data folder, is dangerous here. An old etcd disk looks intact, and a majority of them would start a ledger that has
+forgotten records, with nothing to say so ([start-gate.md](start-gate.md)).
+
+## Options
+
+These were reasoned out, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Copy each node's folder | The nodes must be stopped or paused, it holds three copies of everything, and the folders are from different moments. |
+| etcd's own snapshot | Restoring one needs `etcdutl`, a second program to fetch, and it lacks the sealed records. |
+| Write the records back into a running, empty cluster | A coordinator records a window within 2 s of the ledger's founding, and the chain is then another chain. |
+| **Read through the ordinary clients, and restore while stopped** | Chosen. One command from the operator's bundle, one copy, and every byte checked by its hash on the way. |
+
+The samples are kept in a store's own format, so the code that reads, checks and adds to them is the stores'.
+
+## Who may start from it
+
+`restore` runs etcd alone on spare loopback ports, and writes the records into it. On the member's real port, a coordinator that
+was still alive could have read an old head from it, or appended. The disk has a new cluster id, so it never counts towards a majority
+with real disks. It carries a mark, and the start gate lets a marked disk start a ledger only if every keeper is present and no other has
+a log. Only the first member is ever restored: three restored disks would each be a ledger of its own.
+
+Each key is written exactly once, and not by the client that repeats slow requests. A revision is fenced by how often the earlier
+version's key was put, so a repeated write would have made the last windows unrevisable.
+
+## Measured
+
+`up` with 20 areas, after 150 s: the backup took 1.9 s and 22 MB, and the restore 2.3 s. The restored cluster was whole 7 s after it was
+started, and gave the same bytes for its records and for a replay. Nothing larger has been tried.

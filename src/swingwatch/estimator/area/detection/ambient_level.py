@@ -25,7 +25,7 @@ from swingwatch.estimator.tuning.detection import (
 
 LEVELS_FORMAT = 1
 MEAN, MEAN_LOOKS, LOG_FLOOR, FLOOR_LOOKS = range(4)
-FLOOR_EVERY_S = 30
+FLOOR_EVERY_S = 10  # and a third as often once it is learnt
 MOST_FLOOR_LOOKS = AMBIENT_MEMORY_S / FLOOR_EVERY_S
 
 # These are [view, 1, filter]. A look is one filter's length of new samples.
@@ -60,6 +60,10 @@ class AmbientLevel:
     def lacks_floor(self) -> Flags:
         return np.asarray(self._table[FLOOR_LOOKS, ..., -1] == 0)
 
+    def floor_is_due(self, end: int) -> bool:
+        is_learnt = self._table[FLOOR_LOOKS, 0, 0, 0] >= MOST_FLOOR_LOOKS / 3
+        return end % (FLOOR_EVERY_S * (3 if is_learnt else 1)) == 0
+
     def learn_mean(self, powers: Floats, usable: Flags) -> None:
         mean, looks = self._table[MEAN], self._table[MEAN_LOOKS]
         new = usable * _LOOKS_A_WINDOW
@@ -92,8 +96,7 @@ class AmbientLevel:
         return msgspec.msgpack.encode(_StoredLevels(LEVELS_FORMAT, self.names, (fast, slow)))
 
     def _bound(self) -> None:
-        floor = np.exp(self._table[LOG_FLOOR])
-        looks = np.minimum(self._table[FLOOR_LOOKS], MOST_FLOOR_LOOKS)  # stored ones may be more
+        floor, looks = np.exp(self._table[LOG_FLOOR]), self._table[FLOOR_LOOKS]
         most = floor * (MOST_AMBIENT_OVER_FLOOR * (1 + 1 / np.maximum(looks, 1))) ** 2
         most[:, :1] = np.maximum(most[:, :1], _USUAL_POWERS)
         self._most, self._default = most, most.copy()

@@ -88,7 +88,7 @@ def floor_powers(changes: Singles, known: Flags, sensors: Ints, first_terminal: 
     near, ranks = _neighbourhoods(length)
     ordered = np.sort(np.c_[density, np.full(len(density), np.inf, np.float32)][:, near])
     floors = ordered[:, np.arange(len(TURNS)), ranks] * (WHITE_POWERS / TURNS * MEAN_OVER_QUANTILE)
-    floors[1] = floors[:2].max(0)
+    floors[1] = np.maximum(floors[1], floors[0] / MEAN_OVER_QUANTILE)  # as picked, it reads high
     return np.asarray(floors[1:])
 
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, Terminals
-from swingwatch.estimator.area.detection.ambient_level import FLOOR_EVERY_S, AmbientLevel
+from swingwatch.estimator.area.detection.ambient_level import AmbientLevel
 from swingwatch.estimator.area.detection.bank import TURNS
 from swingwatch.estimator.area.detection.envelope import (
     EnvelopeTrend,
@@ -101,7 +101,7 @@ class Detector:
     def learn(self) -> None:
         """From the last look. The next one needs it, and an area has time for it before then."""
         if reading := self._untaught:
-            self._untaught, floor_is_due = None, (self._end or 0) % FLOOR_EVERY_S == 0
+            self._untaught, floor_is_due = None, self._level.floor_is_due(self._end or 0)
             reading.teach([swing.hz for swing in self._followed], floor_is_due)
 
     def stored_levels(self) -> bytes:

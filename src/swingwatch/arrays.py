@@ -50,6 +50,16 @@ def bridged(values: Floats, known: Flags) -> Floats:
     return lines.reshape(values.shape)
 
 
+def low_pass_taps(offsets: Floats, cutoff: float, reach: float, beta: float) -> Floats:
+    """A Kaiser-windowed sinc at these offsets [..., tap], in samples. Each set sums to 1.
+
+    The cutoff is in cycles a sample, and the window ends `reach` samples to each side.
+    """
+    inside = 1 - (offsets / reach) ** 2
+    taps = np.sinc(2 * cutoff * offsets) * np.i0(beta * np.sqrt(inside.clip(0))) * (inside >= 0)
+    return np.asarray(taps / taps.sum(-1, keepdims=True))
+
+
 def hann(length: int) -> Floats:
     """A Hann window without its two zeros."""
     return np.asarray(np.sin(np.arange(1, length + 1) * (np.pi / (length + 1))) ** 2)

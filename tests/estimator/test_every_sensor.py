@@ -82,6 +82,30 @@ def test_a_noisy_sensor_hides_no_swing_that_stands_out(place):
     assert observed(mhz).swings["mhz"].tolist() == [pytest.approx(size, rel=0.2)]
 
 
+FAULTS = {
+    "coarse": lambda mhz, time_s: np.round(mhz / 10) * 10,
+    "freezes and thaws": lambda mhz, time_s: np.where(time_s % 20 < 9, 13, mhz),
+    "comes and goes": lambda mhz, time_s: np.where(time_s % 20 < 9, np.nan, mhz),
+    "leaps": lambda mhz, time_s: mhz + 50 * (time_s > 47),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_faulty_sensor_on_a_calm_grid_is_no_swing(fault):
+    mhz, time_s = calm(3, seconds=160)
+    mhz[1] = FAULTS[fault](mhz[1] + 4, time_s)
+    fits = [fit for _, fit in watch(mhz, Monitor())]
+    assert not any(len(fit.swings) or len(fit.modes) for fit in fits)
+    assert not fits[-1].stirred
+
+
+def test_a_swing_at_a_coarse_sensor_is_named():
+    mhz, time_s = calm(3, seconds=40)
+    mhz[1] = np.round((mhz[1] + 30 * np.sin(2 * np.pi * 0.8 * time_s) * (time_s > 30)) / 10) * 10
+    *_, (_, fit) = watch(mhz, Monitor())
+    assert sizes_at(fit, 0.8) == [pytest.approx(30, rel=0.15)]
+
+
 def test_quiet_counts_the_sensors_that_it_did_not_see():
     mhz, time_s = calm(MAX_SENSORS + 5)
     mhz[0] = np.nan

@@ -6,7 +6,7 @@ from math import ceil, floor, gcd
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged
+from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged, low_pass_taps
 
 ZERO_CROSSINGS = 4  # of the windowed sinc, on each side
 KAISER_BETA = 8.0
@@ -67,10 +67,8 @@ def _kernels(rate: int) -> Floats:
     slower = min(rate, RATE_HZ)
     reach = ceil(ZERO_CROSSINGS * rate / slower)
     between = np.arange(RATE_HZ // gcd(rate, RATE_HZ)) * rate % RATE_HZ / RATE_HZ
-    crossings = (np.arange(-reach, reach + 1) - between[:, None]) * slower / rate
-    inside = 1 - (crossings / ZERO_CROSSINGS) ** 2
-    kernels = np.sinc(crossings) * np.i0(KAISER_BETA * np.sqrt(inside.clip(0))) * (inside > 0)
-    return np.asarray(kernels / kernels.sum(axis=1, keepdims=True))
+    offsets = np.arange(-reach, reach + 1) - between[:, None]
+    return low_pass_taps(offsets, slower / rate / 2, ZERO_CROSSINGS * rate / slower, KAISER_BETA)
 
 
 def _spoiled(missing: Flags, rate: int, reach: int, count: int) -> Flags:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Floats
+from swingwatch.arrays import RATE_HZ, Floats, low_pass_taps
 from swingwatch.estimator.area.algebra import lower_median, middle, principal_axes
 from swingwatch.estimator.tuning import fit as tuning
 
@@ -18,9 +18,8 @@ ANTI_ALIAS = np.reshape(_TAPS, (-1, BLOCK)) / np.sum(_TAPS)  # [block, sample in
 
 def low_pass(length: int, cutoff_hz: float, beta: float) -> Floats:
     """Kaiser-windowed taps, for signals in steps."""
-    taps = np.sinc(2 * cutoff_hz / STEP_HZ * (np.arange(length) - (length - 1) / 2))
-    taps *= np.kaiser(length, beta)
-    return np.asarray(taps / taps.sum())
+    reach = (length - 1) / 2
+    return low_pass_taps(np.linspace(-reach, reach, length), cutoff_hz / STEP_HZ, reach, beta)
 
 
 def frames(signals: Floats, length: int, stride: int = 1) -> Floats:

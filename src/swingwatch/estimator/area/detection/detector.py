@@ -89,7 +89,7 @@ class Detector:
         reading = BankReading(signals, self._level)
         if is_new and reading.is_stirred[FAST] and is_disturbed():
             self._disturbed_end = end
-        stirred = any(reading.is_stirred)
+        stirred = reading.grid_is_stirred
         is_fine = self._end is None or end % FINE_EVERY_S == 0
         found = _Search(reading, self._followed, abs(end - self._disturbed_end)).swings(is_fine)
         if is_new:

@@ -49,13 +49,15 @@ class BankReading:
         coverage = bank.coverage(signals.known)
         self._seen = coverage[..., -1] > LEAST_COVERAGE
         self._coverage = signals.by_channel(coverage)
+        # A poor sensor is watched too, but a swing there must stand out from its noise and leaps.
+        self._own = signals.excess_noise[:, None] * _NOISE_POWERS
+        self._own += (signals.leaps_mhz[:, None] / STIRRED_OVER_AMBIENT) ** 2
         if (lacking := level.lacks_floor).any():
             self._learn_floors(lacking, calm=False)
         self._usual = level.powers()
         channels = np.arange(1 - sensors, len(level.names)).clip(0)
         self._ambient = self._usual[:, channels]
-        # A noisy sensor is watched too, but a swing there must stand out from its own noise.
-        self._ambient[:, :sensors] += signals.excess_noise[:, None] * _NOISE_POWERS
+        self._ambient[:, :sensors] += self._own
         powers = bank.powers(signals.changes)
         # The lines across a fast swing's gaps stray from its mean, which looks like a slow swing.
         strays = powers[FAST, :, _OCTAVE:].max(1) * (1 - coverage[FAST, :, 0]) ** 2
@@ -63,6 +65,16 @@ class BankReading:
         self._ratios = powers / self._ambient * (coverage > LEAST_COVERAGE)
         self._stirred = (self._ratios > STIRRED_OVER_AMBIENT**2) & _IN_BAND
         self.is_stirred: list[bool] = self._stirred.any((1, 2)).tolist()  # in each view
+
+    @property
+    def grid_is_stirred(self) -> bool:
+        """One sensor's leap stirs its slow view for minutes, so there it takes half of them."""
+        if self.is_stirred[FAST] or not self.is_stirred[SLOW]:
+            return self.is_stirred[FAST]
+        rows, sensors = self._stirred[SLOW].any(1), self.signals.sensors
+        return bool(
+            2 * rows[:sensors].sum() >= self._seen[SLOW, :sensors].sum() or rows[sensors:].any()
+        )
 
     def ambient(self, view: int, row: int) -> Floats:
         """The row's amplitude at each filter."""
@@ -74,9 +86,8 @@ class BankReading:
         return float(np.interp(hz, FILTERS_HZ[view, 0], np.sqrt(usual)))
 
     def noise_at(self, view: int, hz: float) -> Floats:
-        """[sensor]: the amplitude of each one's own excess noise."""
-        power = np.interp(hz, FILTERS_HZ[view, 0], _NOISE_POWERS[view, 0])
-        return np.asarray(np.sqrt(self.signals.excess_noise * power))
+        """[sensor]: the amplitude that each one's own faults may give."""
+        return np.asarray(np.sqrt(self._own[view, :, abs(FILTERS_HZ[view, 0] - hz).argmin()]))
 
     def leads(self, view: int) -> list[Lead]:
         """The clearest row at each peak of the bank."""
@@ -112,7 +123,7 @@ class BankReading:
         for view in FAST, SLOW:
             if wanted[view].any():
                 changes, known = signals.changes[view], signals.known[view]
-                typical = self._seen[view, : signals.sensors] & (signals.excess_noise == 0)
+                typical = self._seen[view, : signals.sensors] & (self._own[view, :, 0] == 0)
                 sensors = np.flatnonzero(typical) if typical.any() else np.arange(signals.sensors)
                 floors = bank.floor_powers(changes, known, sensors, signals.sensors)
                 noise = bank.noise_powers(changes[sensors])

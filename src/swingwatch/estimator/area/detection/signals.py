@@ -36,6 +36,8 @@ RATES_HZ = RATE_HZ, RATE_HZ / SLOWER  # of each view
 MAX_SENSORS, MAX_TERMINALS = 1000, 2000  # in one area; any more count as unwatched
 STRETCH = round(LEAST_AMPLITUDE_S * RATE_HZ)
 LATEST = LATE_S * RATE_HZ + STRETCH  # a row with nothing in so many samples has stopped
+STEP = STEP_S * RATE_HZ
+STILL_MHZ = 1e-6  # the rounding of a resampled constant
 MEAN_BEND = np.sqrt(12 / np.pi)  # of white noise, over its deviation
 
 # A triangle, twice over: what would fold into the slow band is 60 dB down.
@@ -58,6 +60,7 @@ class Signals:
     known: Flags  # the same; the changes across a gap are those of a straight line
     sensors: int
     excess_noise: Floats  # [sensor]: the variance of its noise beyond most sensors', in mHz²
+    leaps_mhz: Floats  # [sensor]: its largest change, if it stands still at times; or else 0
     unwatched: int
 
     def channel_of(self, row: int) -> int:
@@ -100,14 +103,17 @@ class SlowHistory:
         known[SLOW, :, -FRESH:] = known[FAST, :, -FRESH * SLOWER :: SLOWER]
         if is_new:
             self._changes, self._known, self._end = changes[SLOW], known[SLOW], end
-        noise_mhz = _noise_mhz(mended.bends_hz[:sensors])
-        watched = noise_mhz > 0
+        stretches_mhz = _noise_mhz(mended.bends_hz[:sensors])
+        noise_mhz = stretches_mhz.max(1)
+        watched = noise_mhz > STILL_MHZ
+        leaps_mhz = _leaps_mhz(changes[FAST, :sensors], mended.known[:sensors], stretches_mhz)
         if not known[FAST, :, -STRETCH:].all():
             _bring_forward(changes[FAST], known[FAST])
             watched &= known[FAST, :sensors, -STRETCH:].mean(1) > LEAST_COVERAGE
         usual_mhz = lower_median(noise_mhz[watched]) if watched.any() else 0.0
         excess = np.maximum(noise_mhz**2 - (NOISY_OVER_USUAL * usual_mhz) ** 2, 0)
-        return Signals(changes, known, sensors, excess, beyond + sensors - int(watched.sum()))
+        unwatched = beyond + sensors - int(watched.sum())
+        return Signals(changes, known, sensors, excess, leaps_mhz, unwatched)
 
     def keep(self, places: list[int | None]) -> None:
         """Follows a change of channels: each new one's old place, if it had one."""
@@ -161,10 +167,19 @@ def _bring_forward(changes: Singles, known: Flags) -> None:
 
 
 def _noise_mhz(bends_hz: Floats) -> Floats:
-    """In each sensor's roughest 2 s. Swings bend a signal too little to pass for noise here."""
-    step = STEP_S * RATE_HZ
-    sums = np.add.reduceat(bends_hz, np.arange(0, bends_hz.shape[1], step), axis=1)
-    return np.asarray(sums.max(1) * (1000 / step / MEAN_BEND))
+    """[sensor, stretch of 2 s]. Swings bend a signal too little to pass for noise here."""
+    sums = np.add.reduceat(bends_hz, np.arange(0, SAMPLES, STEP), axis=1)
+    return np.asarray(sums * (1000 / STEP / MEAN_BEND))
+
+
+def _leaps_mhz(changes: Singles, known: Flags, noise_mhz: Floats) -> Floats:
+    """A sensor that stands still while others move is frozen or coarse, and so moves by leaps."""
+    still = noise_mhz < STILL_MHZ
+    if not still.any():
+        return np.zeros(len(still))
+    measured = known.reshape(len(known), -1, STEP).all(2)
+    stalls = (still & measured & (measured & ~still).any(0)).any(1)
+    return np.asarray(np.abs(changes).max(1) * stalls, np.float64)
 
 
 def _decimated(changes: Singles) -> Singles:

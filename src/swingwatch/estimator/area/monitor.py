@@ -6,7 +6,7 @@ from functools import cache
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Flags, Floats, Terminals, hann
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Terminals, hann
 from swingwatch.estimator.area.conditioning import MIN_KNOWN, Conditioned, choose
 from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.detection.kinds import Classifier
@@ -35,7 +35,7 @@ class Monitor:
         """`areas` is the size of the roster."""
         self.detector = Detector(stored_levels)
         self._classifier = Classifier(areas)
-        self._voted_end = 0
+        self._moved_end = 0
 
     def observe(
         self,
@@ -67,11 +67,9 @@ class Monitor:
         found = LocalFit("quiet")
         moves = stirred or seen_swings or _has_moved(seconds_hz, known)
         # A fit can find a fainter mode than detection does.
-        is_due = end % CALM_FIT_S == 0 or end <= self._voted_end + STEP_S
+        is_due = end % CALM_FIT_S == 0 or end <= self._moved_end + CALM_FIT_S
         if moves or (is_due and len(fitted().modes)):
-            found = fitted()
-        if len(found.modes):
-            self._voted_end = max(self._voted_end, end)
+            found, self._moved_end = fitted(), max(self._moved_end, end)
         swings = self._classifier.swings(end, seen_swings, found.modes)
         # Only a swing that something drives has a source.
         driven = (swings["kind"] >= SUSTAINED) | ~(swings["growth_per_s"] < 0)

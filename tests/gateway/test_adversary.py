@@ -11,14 +11,14 @@ def broken(seed, trials=2):
     return [fault for trial in Search(seed, 40, 20).run(trials) for fault in trial.violations]
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(16))
 def test_it_finds_nothing(seed, caplog):
     assert broken(seed) == []
     assert [record for record in caplog.records if record.exc_info] == []
 
 
 def finds(promise):
-    return any(fault.promise == promise for seed in range(12) for fault in broken(seed))
+    return any(fault.promise == promise for seed in range(16) for fault in broken(seed))
 
 
 def test_it_finds_a_confirmed_size_that_does_not_allow_for_liars(monkeypatch):

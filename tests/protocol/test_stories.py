@@ -124,6 +124,21 @@ def test_a_window_with_no_rounds_waits_for_a_slow_area(cluster, monkeypatch):
     assert (record.silent, record.notices[0].areas) == ([], [0])
 
 
+def test_a_new_leader_adds_a_late_swing_under_its_own_name(cluster, monkeypatch):
+    old, wait_until = cluster.leader(), cluster.network.run_until
+
+    def crash_after_version_1(until_s):
+        if until_s - cluster.network.now_s > 3:
+            wait_until(cluster.network.now_s + 0.6)
+            faults.crash(cluster, old, 10)
+        wait_until(until_s)
+
+    monkeypatch.setattr(cluster.network, "run_until", crash_after_version_1)
+    first, second = only_area_0_sees_a_swing(cluster, monkeypatch, late_by_s=0.6)
+    assert (first.solver.coordinator, second.notices[0].areas) == (old.name, [0])
+    assert second.solver.coordinator != old.name and second.solver.epoch > first.solver.epoch
+
+
 def test_a_stragglers_swing_gets_a_second_version_and_no_area_fits_again(cluster, monkeypatch):
     fit, asked = cluster.areas[1].fit, []
     cluster.areas[1].fit = lambda subject, *rest: asked.append(subject) or fit(subject, *rest)

@@ -74,7 +74,7 @@ def _publishing(spoil: Callable[[Verdict], Verdict]) -> Runner:
     conclude = Solve.conclude
 
     async def run(context: NodeContext) -> None:
-        with patch.object(Solve, "conclude", lambda *given: spoil(conclude(*given))):
+        with patch.object(Solve, "conclude", lambda *a, **k: spoil(conclude(*a, **k))):
             await coordinator.run(context)
 
     return run

@@ -31,6 +31,8 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from math import inf
 
+from msgspec.structs import replace
+
 from swingwatch.arrays import STEP_S
 from swingwatch.config import ClusterConfig
 from swingwatch.ledger.chain import MAX_APPEND, Head
@@ -299,6 +301,8 @@ class Coordinator:
     def _append(self, term: Term, records: list[Record], reputation: bytes, now_s: float) -> None:
         for record in records:
             record.decided_at = round(now_s, 3)
+            if record.solver:  # a revision that only adds notices may be of another leader's solve
+                record.solver = replace(record.solver, coordinator=self.name, epoch=term.head.epoch)
         self._ledger.request(AppendRecords(term.head, records, reputation))
 
     def _step(self, attempt: Attempt, now_s: float) -> None:

@@ -209,6 +209,7 @@ def test_a_swing_whose_listing_changes_every_window_has_one_alarm_and_no_later(s
         notice("oscillating", amplitude=120),
         notice("oscillating", amplitude=120, confirmed=False),
         notice("sustained", amplitude=0.9),
+        notice("sustained", amplitude=0.5, over_ambient=20, confirmed=False),
         notice("growing", amplitude=0.9, confirmed=False),
         withheld(amplitude=60, backed=(7, 14)),
     ],
@@ -347,6 +348,9 @@ def test_a_confirmed_alarm_goes_by_the_size_that_liars_cannot_inflate(shift):
     inflated = notice("sustained", 0.7, 900, confirmed_mhz=6, over_ambient=8)
     assert shift.windows(30, inflated) == ["raised unconfirmed alert", "raised sustained alert"]
     assert [alarm.amplitude_mhz for alarm in shift.book.active()] == [900, 6]
+    assert (
+        "at least 6.0 mHz. Unconfirmed, up to 900.0 mHz in area 0." in shift.book.active()[1].text
+    )
 
 
 def test_liars_cannot_mute_a_large_local_swing_by_confirming_it_as_a_faint_one(shift):

@@ -304,7 +304,7 @@ async def test_a_swing_has_one_entry_and_one_size_and_only_an_alarm_gives_it_a_l
     await until(lambda: book(rig).alarms)
     forced = await grid()
     (swing,), (alarm,) = forced["swings"], (await rig.get("/v1/alarms")).json["alarms"]
-    assert forced["headline"] == "Sustained oscillation at 0.70 Hz, 39.0 mHz, from area 2"
+    assert forced["headline"] == "Sustained oscillation at 0.70 Hz, at least 39.0 mHz, from area 2"
     assert (swing["alarm"], swing["amplitude_mhz"]) == (alarm["id"], alarm["amplitude_mhz"])
     assert (await rig.get(f"/v1/events/{swing['event']}")).json["alarms"]
     rig.publish(count=20, contributing=[0, 1], silent=[2, 3])

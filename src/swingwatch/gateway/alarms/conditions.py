@@ -24,6 +24,7 @@ from swingwatch.record import REFUSALS
 from swingwatch.swing import same_swing
 
 WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 5, 2  # the newest that word an alarm, and how many must agree
+DISPUTED_FACTOR = 4.0  # a swing's loudest area is seldom this far above its confirmed size
 TESTS_OF_AREAS = HOLD_S // STEP_S
 
 
@@ -177,7 +178,7 @@ def statement_of(
     size, areas = seen.size, seen.areas[: None if kind == "split" else MOST_CONFIRMED_AREAS]
     damping = fitted.sighting if fitted and kind != "forced" else None
     figures = [f"{seen.frequency_hz:.2f} Hz"] * bool(seen.frequency_hz)
-    figures += [size_words(size.mhz, size.mw)]
+    figures += ["at least " * (seen.loudest.mhz > size.mhz) + size_words(size.mhz, size.mw)]
     figures += [f"{seen.offset_mhz:+.0f} mHz from the rest"] if seen.offset_mhz else []
     if damping and damping.damping_range_pct:
         span = "{:.1f} to {:.1f}%".format(*damping.damping_range_pct)
@@ -185,6 +186,9 @@ def statement_of(
         figures += [f"damping {span}" if pct is None else f"damping {pct:.1f}% ({span})"]
     name = f" of {fitted.mode_name}" if fitted and fitted.mode_name and damping else ""
     text = f"{RULES[kind].title}{name}: {', '.join(figures)}."
+    if seen.loudest.mhz > DISPUTED_FACTOR * size.mhz and areas:
+        claimed = size_words(seen.loudest.mhz, seen.loudest.mw)
+        text += f" Unconfirmed, up to {claimed} in {area_names(areas[:1], names)}."
     if naming is not None:
         text += f" Likeliest source: {source_words(naming.source_areas, naming.source, names)}."
     elif areas and seen.confirmed:

@@ -91,7 +91,8 @@ def _headline(swing: LiveSwing, names: Names) -> str:
     elif swing.kind == "low_damping" and swing.damping_range_pct:
         words += ", {:.1f} to {:.1f}%".format(*swing.damping_range_pct)
     elif swing.amplitude_mhz:
-        words += f", {size_words(swing.amplitude_mhz, swing.amplitude_mw)}"
+        size = size_words(swing.amplitude_mhz, swing.amplitude_mw)
+        words += f", at least {size}" if swing.confirmed else f", {size}"
     if swing.confirmed and swing.source_areas:
         return f"{words}, from {area_names(swing.source_areas[:1], names)}"
     is_local = not swing.confirmed or swing.kind == "split"

@@ -13,7 +13,7 @@ from swingwatch.config import GatewaySettings
 from swingwatch.events.words import Names, area_names
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
 from swingwatch.gateway.alarms.book import Book
-from swingwatch.gateway.alarms.conditions import is_beside, statement_of
+from swingwatch.gateway.alarms.conditions import DISPUTED_FACTOR, is_beside, statement_of
 from swingwatch.gateway.alarms.evidence import Evidence, Finding, Look
 from swingwatch.gateway.alarms.rules import (
     LAPSE_WINDOWS,
@@ -25,8 +25,6 @@ from swingwatch.gateway.alarms.rules import (
     Level,
 )
 from swingwatch.swing import same_swing
-
-DISPUTED_FACTOR = 4.0  # a real swing's loudest area is seldom this far above its confirmed size
 
 
 class Minority:

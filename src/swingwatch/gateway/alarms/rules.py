@@ -53,7 +53,8 @@ class Level(IntEnum):
 class Rule(NamedTuple):
     title: str  # on the screen, and the heading in docs/runbook.md
     windows: int  # that must have the finding
-    # For a swing that is faint, stands out from its ambient level, is noticeable, or is large.
+    # For a swing that is faint, is small but stands out from its ambient level,
+    # is noticeable, or is large.
     levels: tuple[Level, Level, Level, Level]
     advice: str
     windows_if_small: int | None = None  # a small swing is an alert after this many
@@ -184,7 +185,8 @@ def level_by_size(kind: Kind, size: Size, settings: GatewaySettings, factor: flo
         return large
     if is_noticeable(size, settings, factor):
         return noticeable
-    return standing_out if factor * (size.over_ambient or 0) >= STANDS_OUT else faint
+    is_small = is_noticeable(size, settings, factor / SMALL_SHARE)
+    return standing_out if is_small and factor * (size.over_ambient or 0) >= STANDS_OUT else faint
 
 
 def level_by_damping(damping_pct: float, settings: GatewaySettings) -> Level:

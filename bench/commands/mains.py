@@ -13,12 +13,14 @@ from scipy.signal import resample_poly
 
 import swingwatch
 from swingwatch.errors import UserError
+from swingwatch.offline import analysis as planning
 
 NOMINAL_HZ, RATE = 50, 25
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("folder", type=Path, help="of WAV files of a 50 Hz voltage")
+    parser.add_argument("--ambient-every", type=int, default=60, help="seconds; a cluster has 8")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
 
 
@@ -26,7 +28,7 @@ def run(options: argparse.Namespace) -> int:
     """The rules were settled on the first, third and so on of the files. The rest are apart."""
     if not (paths := sorted(options.folder.glob("*.wav"))):
         raise UserError(f"{options.folder} holds no WAV file")
-    with ProcessPoolExecutor(options.jobs) as pool:
+    with ProcessPoolExecutor(options.jobs, None, _pace, (options.ambient_every,)) as pool:
         for name, half in (("odd", paths[::2]), ("even", paths[1::2])):
             hours, events, alarms, emergencies = np.sum(list(pool.map(_count, half)), axis=0)
             print(
@@ -35,6 +37,10 @@ def run(options: argparse.Namespace) -> int:
                 flush=True,
             )
     return 0
+
+
+def _pace(every_s: int) -> None:
+    planning.AMBIENT_EVERY_S = every_s
 
 
 def _count(path: Path) -> tuple[float, int, int, int]:

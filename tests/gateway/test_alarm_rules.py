@@ -456,8 +456,8 @@ def test_a_faint_ambient_peak_beside_the_main_modes_is_an_event_and_no_alarm(shi
 
 def test_a_mode_that_was_well_damped_alarms_when_it_falls_though_others_are_louder(shift):
     loud = mode(0.16, 7, amplitude=1.2)
-    assert shift.ambient(20, loud, mode(0.6, 8, amplitude=0.2)) == []
-    assert shift.ambient(2, loud, withheld(0.6, 0.4, (1, 9), span_s=90)) == [
+    assert shift.ambient(20, loud, mode(0.6, 8, amplitude=0.35)) == []
+    assert shift.ambient(2, loud, withheld(0.6, 0.7, (1, 9), span_s=90)) == [
         "raised low_damping alert"
     ]
 

@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import takewhile
+from statistics import median
 from typing import NamedTuple
 
 from swingwatch.config import GatewaySettings
@@ -16,7 +17,8 @@ from swingwatch.record import Record, Series, Window
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 REMEMBERED_RECORDS = 1200
-MAIN_MODE_SHARE = 0.75  # of the loudest ambient mode's amplitude
+# Of the loudest ambient mode's amplitude: for any mode, and for one that was well damped so long.
+MAIN_MODE_SHARE, FALLEN_MODE_SHARE = 0.75, 0.5
 WELL_DAMPED_FOR_S = 120
 
 
@@ -43,6 +45,7 @@ class Look(NamedTuple):
     reason: str | None
     sees_grid: bool  # whatever swings is named
     areas: int
+    loudest_mhz: float  # of its modes
     silent: frozenset[int]
     excluded: list[int] | None  # None if it tested nobody
 
@@ -88,6 +91,8 @@ class Evidence:
             trouble = "overloaded" if record.reason == "overloaded" else "blind"
         elif is_window and rules.is_partly_unseen(record, self._settings):
             trouble = "unseen"
+        sizes_mhz = [mode.amplitude_mhz for mode in record.modes]
+        sizes_mhz += [mode.amplitude_mhz or 0 for mode in record.withheld]
         excluded = [exclusion.area for exclusion in record.excluded]
         return Look(
             series=record.series,
@@ -100,6 +105,7 @@ class Evidence:
             reason=record.reason,
             sees_grid=is_window and not is_blind(record),
             areas=len(record.contributing) + len(excluded) + len(record.silent),
+            loudest_mhz=max(sizes_mhz, default=0),
             silent=frozenset(record.silent),
             excluded=excluded if excluded or record.status == "estimate" else None,
         )
@@ -120,10 +126,14 @@ class Evidence:
                 yield Finding(*grade, each, swing, band.name if band else "")
 
     def _is_main_mode(self, mode: Sighting, beside: list[Sighting]) -> bool:
-        """An ordinary day holds faint, narrow peaks that come and go. A main mode is about the
-        loudest of several, or has been well damped for a time."""
+        """An ordinary day holds faint, narrow peaks that come and go. A main mode is about as
+        loud as the loudest usually is, or is not far below and has been well damped for a time."""
+        loudest_mhz = [
+            look.loudest_mhz for look in self.newest_first("ambient") if look.loudest_mhz
+        ]
+        usual_mhz = max(median(loudest_mhz or [0]), *(each.size.mhz for each in beside))
         is_comparable = len(beside) > 1 or mode.damping_pct is not None
-        if is_comparable and mode.size.mhz >= MAIN_MODE_SHARE * max(s.size.mhz for s in beside):
+        if is_comparable and mode.size.mhz >= MAIN_MODE_SHARE * usual_mhz:
             return True
         earlier = (f.sighting for look in self.newest_first("ambient") for f in look.findings)
         ends = [
@@ -132,7 +142,8 @@ class Evidence:
             if (each.damping_range_pct or [0])[0] >= WELL_DAMPED_PCT
             and same_swing(each.frequency_hz, mode.frequency_hz)
         ]
-        return bool(ends) and ends[0] - ends[-1] >= WELL_DAMPED_FOR_S
+        has_fallen = bool(ends) and ends[0] - ends[-1] >= WELL_DAMPED_FOR_S
+        return has_fallen and mode.size.mhz >= FALLEN_MODE_SHARE * usual_mhz
 
     def _claims(self, record: Record) -> dict[int, list[Finding]]:
         """An area's own word is one level below what it would be if confirmed."""

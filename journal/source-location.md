@@ -102,7 +102,7 @@ supply is never more than it sends on, and inflow only shows that this energy ca
 3.9 in place of 9, and an area with a large sink and a small supplier is no longer a point of entry.
 
 **No PMU at the source.** The winner was compared with the largest single flow. It is now compared with all that the
-others absorb. True sources supplied 0.27 of that or more in 96 cases. Bystanders supplied 0.68, 0.22, and then under 0.1. The limit is 0.25.
+others absorb. True sources that were named supplied 0.27 of that or more. Bystanders supplied 0.68, 0.22, and then under 0.1. The limit is 0.25.
 
 **Directions.** Five terminals that all draw power were taken for plants counted inwards. But five load substations that
 meter their incoming lines look the same. Requiring both readings of such areas to name one source failed a plain grid

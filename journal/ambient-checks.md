@@ -71,15 +71,18 @@ pair had given it a resonance of its own. With a separate size in each area ther
 frequency are now a reason for doubt in themselves.
 
 A tone that comes and goes 0.01 to 0.05 Hz beside a mode was still published as that mode's damping, such as 1.9% for
-8.1%. In those grids most pairs had found and subtracted bursts, and the peak had stayed sharp. So a pair that finds bursts
+8.1%. In those grids most pairs had found and subtracted bursts, and the peak had stayed sharp. So a pair that finds clear bursts
 now also reports that it suspects a tone, which withholds a mode under 5% by the rule above. It needs no new constant.
 
-| On 112 new grids with such a tone, or a mode at 1% | Published | Misleading | Under 5%, and outside its interval |
+| On 112 grids with such a tone, or a mode at 1% | Published | Misleading | Under 5%, and outside its interval |
 |---|---|---|---|
 | Before | 90% | 4 | 7 |
-| **Bursts raise a suspicion** | 87% | 2 | 3 |
+| Any burst raises a suspicion | 87% | 2 | 3 |
+| Only where the peak still reads under 3% | 89% | 4 | 6 |
+| **Only where the bursts gain one more burst's price** | 88% | 2 | 3 |
 
-Healthy grids lost 1 mode of 114. Looking for 12 bursts in place of 4 mended nothing more, and cost healthy grids 6
+The first rule withheld a healthy 5% mode whose chance swelling all areas shared. With the chosen one, healthy grids
+lost no mode of 229. Looking for 12 bursts in place of 4 mended nothing more, and cost healthy grids 6
 points of their published modes. **Still open:** a tone that repeats a dozen times, within 0.01 Hz of the mode, leaves no single burst
 that stands out. One such grid in 128 read 0.6% for 3.3%.
 

@@ -31,6 +31,7 @@ from swingwatch.estimator.model import (
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning import ambient as tuning
 from swingwatch.record import Notice
+from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
 VOTES_A_LIAR = 2
 
@@ -77,7 +78,7 @@ def _with_listing(candidates: list[Candidate], enough: int) -> list[Candidate]:
         votes = set(zip(peak.areas.tolist(), peak.votes[:, HZ].tolist(), strict=True))
         # What a few pairs read roughly, and as no danger, is a hump that their floor did not fit.
         is_hump = candidate.objection == "too_few_witnesses" and (
-            candidate.error_pct / tuning.MAX_ERROR_SHARE > peak.median_pct > tuning.ALERT_PCT
+            candidate.error_pct / tuning.MAX_ERROR_SHARE > peak.median_pct > WELL_DAMPED_PCT
         )
         is_owed = candidate.certificate is not None or candidate.may_be_poorly_damped
         if is_listed := is_owed or (len(votes - counted) > enough and not is_hump):
@@ -99,21 +100,21 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
     pct, error_pct = peak.median_pct, _standard_error_pct(peak, hostile)
     low, high = map(float, _interval_pct(np.asarray(pct), np.asarray(error_pct)))
     pcts, errors_pct, spans_s = (peak.votes[:, [DAMPING_PCT, ERROR_PCT, SPAN_H]] * (1, 1, 3600)).T
-    span_s, is_low = float(np.median(spans_s)), pcts + errors_pct < tuning.ALERT_PCT
+    span_s, is_low = float(np.median(spans_s)), pcts + errors_pct < WELL_DAMPED_PCT
     enough = _enough(estimates, hostile)
-    is_grave = pct < tuning.EMERGENCY_PCT and span_s > 2 * tuning.LEAST_SPAN_S
+    is_grave = pct < POORLY_DAMPED_PCT and span_s > 2 * tuning.LEAST_SPAN_S
     is_rough = error_pct > tuning.MAX_ERROR_SHARE * pct or span_s < tuning.LEAST_SPAN_S
     if is_rough and objection != "too_few_witnesses":
         objection = "too_uncertain"
     if (recent := _since_a_change(peak, estimates)).sum() > enough:
         # The areas that see the mode best notice first, and the others still vote for the past.
-        is_grave |= np.sum(recent & is_low & (pcts < tuning.EMERGENCY_PCT)) > enough
+        is_grave |= np.sum(recent & is_low & (pcts < POORLY_DAMPED_PCT)) > enough
         lows, highs = _interval_pct(pcts[recent], errors_pct[recent])
         low, high = min(low, float(np.median(lows))), max(high, float(np.median(highs)))
         recent_s, differs = float(np.median(spans_s[recent])), abs(np.median(pcts[recent]) - pct)
         if objection or recent_s < 2 * tuning.LEAST_SPAN_S or differs > error_pct:
             objection, span_s = "changing", recent_s
-    if pct < tuning.ALERT_PCT and _tone_witnesses(peak, estimates) > enough:
+    if pct < WELL_DAMPED_PCT and _tone_witnesses(peak, estimates) > enough:
         # Those who are surest of a tone cast no vote, so the rest agree on a sharp mode.
         objection, low = "forced_or_undamped", min(low, 0)
     return Candidate(
@@ -122,7 +123,7 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
         objection=objection,
         error_pct=error_pct,
         margins_pct=(pct - low, high - pct),
-        may_be_poorly_damped=bool((high < tuning.ALERT_PCT or is_grave) and is_low.sum() > enough),
+        may_be_poorly_damped=bool((high < WELL_DAMPED_PCT or is_grave) and is_low.sum() > enough),
         span_s=round(span_s),
     )
 

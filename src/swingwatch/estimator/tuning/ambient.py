@@ -39,4 +39,3 @@ DOUBT_FACTOR = 2.0  # on the error of a reading that was mended, or lies beside 
 BLUNTEST_PCT, MAX_ERROR_SHARE, LEAST_SPAN_S = 40.0, 0.35, 280.0
 ERROR_FACTOR, SCATTER_SHARE = 1.1, 0.35  # so that 95% of the intervals hold
 STRAY_SHARE = 1 / 16  # of the areas: honest votes that may err together with the liars
-ALERT_PCT, EMERGENCY_PCT = 5.0, 3.0  # the operators' usual levels

@@ -11,6 +11,7 @@ from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.trace import TICK_HZ, ticks
 from swingwatch.estimator.area.ambient.whittle import LOG_RATIO, Model
 from swingwatch.estimator.tuning import ambient as tuning
+from swingwatch.swing import WELL_DAMPED_PCT
 
 HOP_S = 18
 FRAME = np.sin(np.pi * (np.arange(ticks(3 * HOP_S)) + 0.5) / ticks(3 * HOP_S))
@@ -46,7 +47,7 @@ def find_changes(stretch: Stretch, model: Model) -> list[Change]:
     half_widths_hz = _half_widths_hz(model)
     gains /= LOOK_S + 1 / (2 * np.pi * half_widths_hz)  # a sharp mode swings alike for longer
     # Where a mode is poorly damped even on average, less evidence will do that it has got worse.
-    is_poor = 100 * half_widths_hz < tuning.ALERT_PCT * HZ
+    is_poor = 100 * half_widths_hz < WELL_DAMPED_PCT * HZ
     gains[is_poor & (ratios > 1) & (after_s > tuning.LEAST_SPAN_S)] *= 2
     gains += np.log(after_s / tuning.LEAST_CALM_S)  # a long span has fewer chances to stray
     gains = gains.max(1)

@@ -20,6 +20,7 @@ from swingwatch.estimator.area.ambient.readings import (
 from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.whittle import LOG_DRIVE, LOG_RATIO, Model
 from swingwatch.estimator.tuning import ambient as tuning
+from swingwatch.swing import WELL_DAMPED_PCT
 
 MAX_SUSPECTS = 2  # peaks that are searched for bursts, which is costly
 
@@ -48,7 +49,7 @@ def check_span(stretch: Stretch, model: Model) -> Findings:
         if tuning.BAND_HZ[0] < hz[row] < tuning.BAND_HZ[1]
     }
     findings = Findings(plain, [])
-    suspects = [row for row in plain if plain[row].pct < tuning.ALERT_PCT][:MAX_SUSPECTS]
+    suspects = [row for row in plain if plain[row].pct < WELL_DAMPED_PCT][:MAX_SUSPECTS]
     seen: set[int] = set()
     for row, reading in plain.items():
         is_wide = reading.hz * reading.pct / 100 > tuning.DRIFT_REACH_HZ
@@ -62,10 +63,12 @@ def check_span(stretch: Stretch, model: Model) -> Findings:
             findings = findings.replacing(rows, None)
         elif may_drift(envelope) and (followed := _followed(stretch, model, envelope)):
             findings = findings.replacing(*followed)
-        elif row in suspects and (found := _without_bursts(stretch, model, envelope, rows)):
+        elif row in suspects and (mended := _without_bursts(stretch, model, envelope, rows)):
+            found, margin = mended
+            findings = findings.replacing(rows, found)
             # Bursts are never taken out exactly, so a peak that stays sharp may be their remains.
-            suspect = replace(tone, steadiness=tuning.STEADY_DEVIATIONS[1])
-            findings = findings.replacing(rows, found).with_tone(suspect)
+            if margin > tuning.BURST_GAIN:  # beyond what a mode's chance swelling gives
+                findings = findings.with_tone(replace(tone, steadiness=tuning.STEADY_DEVIATIONS[1]))
     return findings
 
 
@@ -111,8 +114,11 @@ def _followed(stretch: Stretch, model: Model, envelope: Envelope) -> tuple[Ints,
 
 def _without_bursts(
     stretch: Stretch, model: Model, envelope: Envelope, rows: Ints
-) -> Reading | None:
-    """The model is fitted again without them, since it had bent to explain them."""
+) -> tuple[Reading, float] | None:
+    """The reading, and the log likelihood that it gains beyond the bursts' price.
+
+    The model is fitted again without them, since it had bent to explain them.
+    """
     best_margin, found = 0.0, None
     for count, bursts in find_bursts(envelope):
         transforms = stretch.transforms.copy()
@@ -121,7 +127,7 @@ def _without_bursts(
         margin = model.misfit - rest.misfit - tuning.BURST_GAIN * (count + 1)
         if margin > best_margin:
             best_margin, reading = margin, read(rest, len(rest.rows) - 1, stretch)
-            found = replace(reading, is_mended=True)
+            found = replace(reading, is_mended=True), margin
     return found
 
 

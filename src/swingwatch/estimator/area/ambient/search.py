@@ -19,6 +19,7 @@ from swingwatch.estimator.area.ambient.whittle import (
 )
 from swingwatch.estimator.model import MAX_LOCAL_MODES
 from swingwatch.estimator.tuning import ambient as tuning
+from swingwatch.swing import WELL_DAMPED_PCT
 
 FREE, FIXED = 10.0, 0.01  # spreads of priors that are there only to keep each step defined
 # Hz, damping ratio and tilt: each area's sensor noise and local modes, and the common motion.
@@ -83,7 +84,7 @@ def _drawn_together(model: Model) -> Model:
     means[MODES, LOG_RATIO] = usual
     if len(found) > 1:
         spreads[MODES, LOG_RATIO] = np.hypot(tuning.KINDRED_SPREAD, (found - usual) / np.sqrt(2))
-    spreads[MODES, LOG_RATIO] += found < np.log(tuning.ALERT_PCT / 100)
+    spreads[MODES, LOG_RATIO] += found < np.log(WELL_DAMPED_PCT / 100)
     priors = replace(model.means, rows=means), replace(model.spreads, rows=spreads)
     return Model(model.spectrum, model.values, *priors).refined(6, 0.3)
 

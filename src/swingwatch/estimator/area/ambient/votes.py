@@ -28,6 +28,7 @@ from swingwatch.estimator.model import (
     poles_of,
 )
 from swingwatch.estimator.tuning import ambient as tuning
+from swingwatch.swing import POORLY_DAMPED_PCT
 
 PHASE_WINDOW = np.hanning(ticks(30) + 2)[1:-1]
 
@@ -90,7 +91,7 @@ def as_swings(readings: list[Reading], tones: list[Tone]) -> Swings:
         if reading.own_share > 0.5
         and reading.span_s > 2 * tuning.LEAST_SPAN_S
         and reading.error_pct < tuning.MAX_ERROR_SHARE * reading.pct
-        and reading.pct + reading.error_pct < tuning.EMERGENCY_PCT
+        and reading.pct + reading.error_pct < POORLY_DAMPED_PCT
     ]
     swings.sort(key=lambda swing: (swing[3] == OSCILLATING, -swing[1]))
     del swings[MAX_SWINGS:]

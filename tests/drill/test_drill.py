@@ -90,7 +90,7 @@ def test_a_revision_may_miss_a_disturbance_that_no_area_recorded_but_may_not_be_
     fits = {area: fit_window(world.samples(area, 22, 50) + lost) for area in range(10)}
     record = verdict_of(fits, 1).as_record(window)
     record.version, record.decided_at = 2, 60.0
-    assert record.modes and not _grade(None, held, record).breaches
-    assert _grade(None, {}, record).breaches
+    assert record.modes and not _grade(None, held, record, {}).breaches
+    assert _grade(None, {}, record, {}).breaches
     record.modes[0].damping_pct += 1.1
-    assert len(_grade(None, held, record).breaches) == 1
+    assert len(_grade(None, held, record, {}).breaches) == 1

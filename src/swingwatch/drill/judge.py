@@ -3,7 +3,7 @@
 import math
 import os
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache, lru_cache, partial
 from pathlib import Path
@@ -22,13 +22,15 @@ from swingwatch.drill.history import (
     merged,
     of_kind,
 )
-from swingwatch.drill.observations import Acknowledged, Observation, Replayed
+from swingwatch.drill.observations import Acknowledged, Observation, Repeats, Replayed
 from swingwatch.drill.scoring import Score, judge_against_honest, judge_records
 from swingwatch.drill.swing_judge import SwingJudgement, judge_swings
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.turns import repeated
 from swingwatch.linux import worker_pool
 from swingwatch.record import Record
 from swingwatch.simulator.dynamics import BLOCK_S, first_sample, gather
@@ -37,6 +39,7 @@ from swingwatch.simulator.setup import Simulation, load_simulation
 MOST_WORKERS = 12  # each holds a simulation
 LONGEST_RUN = 16  # of records for one worker: neighbours share most of their samples
 Held = dict[int, list[Span]]  # each area's acknowledged spans
+FitAges = Mapping[int, int | None]  # for one window, by area: see Repeats
 
 _simulation = cache(load_simulation)
 
@@ -66,14 +69,16 @@ def judge(
     violations = check_records(history, load_config(root).area_ids(), *past_rosters)
     ends = set(seen.watched_ends)
     records = [r for r in seen.records.values() if r.series == "window" and r.window.end in ends]
+    repeats = of_kind(history, Repeats)
     workers = min(MOST_WORKERS, len(os.sched_getaffinity(0)))
     about_samples = [o for o in history if isinstance(o, Acknowledged | Replayed)]
     shares = [[o for o in about_samples if o.area % workers == n] for n in range(workers)]
+    ages = [_fit_ages(repeats, record) for record in records]
     _simulation(root)
     with worker_pool(workers) as pool:
         frames = pool.map(partial(_check_frames, root), shares)
         run = min(LONGEST_RUN, math.ceil(len(records) / workers) or 1)
-        grades = list(pool.map(partial(_grade, root, held), records, chunksize=run))
+        grades = list(pool.map(partial(_grade, root, held), records, ages, chunksize=run))
     violations += [breach for grade in grades for breach in grade.breaches]
     violations += [violation for share in frames for violation in share]
     swings = judge_swings(root, seen, _simulation(root).world.hostile)
@@ -87,37 +92,58 @@ def _held(history: Sequence[Observation]) -> Held:
     return {area: merged(found) for area, found in spans.items()}
 
 
+def _fit_ages(repeats: Sequence[Repeats], record: Record) -> FitAges:
+    end = record.window.end
+    return {own.area: own.ages_s.get(end, 0) for own in repeats if _fits_version(record) == 1}
+
+
+def _fits_version(record: Record) -> int:
+    return (record.solver and record.solver.fits_version) or record.version
+
+
 def _check_frames(root: Path, observations: Sequence[Observation]) -> list[Violation]:
     return check_samples(observations, _simulation(root).frames)
 
 
-def _grade(root: Path, held: Held, record: Record) -> Grade:
+def _grade(root: Path, held: Held, record: Record, ages_s: FitAges) -> Grade:
     simulation = _simulation(root)
     score = judge_records(simulation, [record])
     against_honest = Score()
     if record.modes:
-        against_honest = judge_against_honest(record.modes, _honest_only(simulation, held, record))
+        honest_only = _honest_only(simulation, held, record, ages_s)
+        against_honest = judge_against_honest(record.modes, honest_only)
     breaches = [Violation("P4", f"{key_of(record)} {line}") for line in against_honest.failures]
     return Grade(record, score.counts + against_honest.counts, breaches)
 
 
-def _honest_only(simulation: Simulation, held: Held, record: Record) -> Verdict:
+def _honest_only(simulation: Simulation, held: Held, record: Record, ages_s: FitAges) -> Verdict:
     """The estimator on the honest areas alone, of which the same ones are silent."""
     roster = sorted(set(range(simulation.areas)) - simulation.world.hostile)
     heard = sorted(set(roster) - set(record.silent))
-    fits = {area: fit_window(_samples(simulation, held, area, record)) for area in heard}
+    fits = {area: _fit(simulation, held, area, record, ages_s.get(area, 0)) for area in heard}
     respondents = {area: Participant(fit) for area, fit in fits.items() if fit}
     return solve_in_process("window", roster, record.hostile_budget, respondents)
 
 
-def _samples(simulation: Simulation, held: Held, area: int, record: Record) -> Floats:
+def _fit(
+    simulation: Simulation, held: Held, area: int, record: Record, age_s: int | None
+) -> LocalFit | None:
+    """An area that repeated its votes did so from the window that ended `age_s` before."""
+    if age_s is None:
+        return LocalFit("overloaded")
+    fit = fit_window(_samples(simulation, held, area, record, age_s))
+    return repeated(fit, age_s) if fit and age_s else fit
+
+
+def _samples(
+    simulation: Simulation, held: Held, area: int, record: Record, age_s: int = 0
+) -> Floats:
     """What the sensors sent, less what they sent while the area was down.
 
     A revision may come from an area that was still down at the window's end, and is back since.
     """
-    end = record.window.end
-    version = (record.solver and record.solver.fits_version) or record.version
-    fitted_s = end if version == 1 else record.decided_at or end
+    end = record.window.end - age_s
+    fitted_s = end if _fits_version(record) == 1 else record.decided_at or end
     start, origin_s = end - WINDOW_S - LEAD_S, simulation.origin_s
     first, last = first_sample(start - origin_s), first_sample(end - origin_s)
     samples = gather(partial(_blocks(simulation), area), first, last).astype(np.float64)

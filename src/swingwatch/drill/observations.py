@@ -78,6 +78,16 @@ class Acknowledged(Observed):
     ranges: list[tuple[float, float]]
 
 
+class Repeats(Observed):
+    """By a window's end, the age of the fit whose votes the area repeated, as its marks give it.
+
+    None: it had no time to fit. A window that is not listed was fitted afresh.
+    """
+
+    area: int
+    ages_s: dict[int, int | None]
+
+
 class Replayed(Observed):
     """The SHA-256 of the data frames of [from_s, to_s), or why they could not be had."""
 
@@ -114,6 +124,7 @@ Observation = (
     | ReadBack
     | AlarmsReadBack
     | Acknowledged
+    | Repeats
     | Replayed
     | Fault
 )

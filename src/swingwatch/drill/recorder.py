@@ -89,6 +89,7 @@ class Recorder:
                 await self._ask_ranges(area)
                 for span in self._promised[area]:
                     self.note(await self._replay(area, span))
+                self.note(await self._read_repeats(area))
 
         await asyncio.gather(*(replay_areas() for _ in range(REPLAYS_AT_ONCE)))
 
@@ -173,6 +174,15 @@ class Recorder:
         except UserError as error:
             return seen.Replayed(area, asked_s, *span, None, str(error))
         return seen.Replayed(area, asked_s, *span, digest.hexdigest())
+
+    async def _read_repeats(self, area: int) -> seen.Repeats:
+        ages_s: dict[int, int | None] = {}
+        for from_s, to_s in self._promised[area]:
+            with suppress(UserError):  # the replay of that span has said so
+                async for _, _, page in self.archive.pages(area, from_s, to_s + 0.002):
+                    marks = (m for m in page.marks if m.version == 1 and m.fit_age_s != 0)
+                    ages_s |= {mark.window_end: mark.fit_age_s for mark in marks}
+        return seen.Repeats(area, ages_s)
 
     async def _read_ledger_back(self) -> None:
         asked_s = time.time()

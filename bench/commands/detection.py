@@ -1,4 +1,5 @@
-"""How soon one area names a swing, and how often it names one on a quiet night."""
+"""How soon one area names a swing, how often it names one on a quiet night, and whether poor
+streams hide a swing or invent one."""
 
 import argparse
 from concurrent.futures import ProcessPoolExecutor
@@ -7,9 +8,10 @@ from itertools import product
 import numpy as np
 
 from bench.detection.signals import SHAPES, ambient_mhz, level_mhz, watch
+from bench.detection.streams import SWING_MHZ, Case, is_calm
 from swingwatch.arrays import RATE_HZ
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.estimator.model import OSCILLATING
+from swingwatch.estimator.model import OSCILLATING, LocalFit
 
 FREQUENCIES_HZ = (0.025, 0.06, 0.12, 0.25, 0.5, 1.1, 2.3, 4.7)
 LEARNT_S, NIGHT_S = 300, 3600
@@ -19,6 +21,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=1000, help="seeds under 1000 were tuned on")
     parser.add_argument("--trials", type=int, default=4, help="of each shape and frequency")
     parser.add_argument("--hours", type=int, default=24, help="of quiet, each in another area")
+    parser.add_argument("--streams", type=int, default=200, help="random mixes of poor streams")
     parser.add_argument("--jobs", type=int, default=4)
 
 
@@ -49,6 +52,22 @@ def quiet_hour(seed: int) -> tuple[int, int, int]:
     )
 
 
+def poor_streams(seed: int) -> tuple[bool, bool, bool]:
+    """Whether the swing was always named, had no false one beside it, and a calm stayed calm."""
+    case = Case.draw(seed)
+    fits = [fit for end, fit in case.watch(SWING_MHZ, case.due_s + 14) if end >= case.due_s]
+    swings = [(fit or LocalFit("quiet")).swings for fit in fits]
+    right = [abs(own["hz"] - case.hz) < max(0.05, 0.05 * case.hz) for own in swings]
+    return (
+        all(
+            (own["mhz"][near] > SWING_MHZ / 2).any()
+            for own, near in zip(swings, right, strict=True)
+        ),
+        all(near.all() for near in right),
+        all(is_calm(fit) for _, fit in case.watch(0, 70) if fit),
+    )
+
+
 def run(options: argparse.Namespace) -> None:
     seeds = range(options.seed, options.seed + options.trials)
     with ProcessPoolExecutor(options.jobs) as pool:
@@ -62,4 +81,10 @@ def run(options: argparse.Namespace) -> None:
             print(f"| {times} | {shape} |", " | ".join(f"{n} of {len(cases)}" for n in counts), "|")
         hours = pool.map(quiet_hour, range(options.seed, options.seed + options.hours))
         windows, swings, warnings = np.sum(list(hours), axis=0)
+        mixes = pool.map(poor_streams, range(options.seed, options.seed + options.streams))
+        named, alone, calm = np.sum([(0, 0, 0), *mixes], axis=0)
     print(f"\nOf {windows} quiet windows, {swings} had a swing and {warnings} a warning.")
+    print(
+        f"Of {options.streams} mixes of poor streams, {named} named the swing in every window,"
+        f" {alone} named no other, and {calm} gave no mode or warning on a calm grid."
+    )

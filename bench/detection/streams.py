@@ -8,6 +8,8 @@ import numpy as np
 from bench.detection.signals import ambient_mhz
 from swingwatch.arrays import LATE_S, LEAD_S, RATE_HZ, STEP_S, WINDOW_S, Flags, Floats
 from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import LocalFit
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import (
@@ -89,6 +91,13 @@ class Case:
                     buffer.add(RawRun(str(place), described, ORIGIN_S + end, content, stamps))
             last, span = end, (ORIGIN_S + end - WINDOW_S - LEAD_S, ORIGIN_S + end)
             yield end, monitor.observe(span[1], buffer.samples(*span), buffer.terminals(*span))
+
+
+def is_calm(fit: LocalFit) -> bool:
+    """Whether the record has no mode and no warning, even if it takes this area at its word."""
+    verdict = solve_in_process("window", [0], 0, {0: Participant(fit)})
+    warnings = [notice for notice in verdict.notices if notice.kind != "oscillating"]
+    return not (verdict.modes or warnings or any(w.may_be_poorly_damped for w in verdict.withheld))
 
 
 def _frames(

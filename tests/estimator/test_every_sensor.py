@@ -1,22 +1,26 @@
 """No swing is lost between the sensor and the report, and none is invented."""
 
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
 from support.swings import assert_finds, swings
 
 from bench.detection.signals import ambient_mhz, watch
-from bench.detection.streams import ONSET_S, SWING_MHZ, Case
+from bench.detection.streams import ONSET_S, SWING_MHZ, Case, is_calm
 from swingwatch.arrays import RATE_HZ, Terminals
 from swingwatch.estimator.area.detection.signals import MAX_SENSORS
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.flows import Flow, SwingFlows, decode_flows
-from swingwatch.estimator.model import AMPLITUDE_MHZ, OSCILLATING, LocalFit
+from swingwatch.estimator.model import AMPLITUDE_MHZ, LocalFit
 from swingwatch.estimator.report import REPORT, LocalEstimates, encode_report, flows_of
 from swingwatch.nodes.area_late import LateWatch
 from swingwatch.phasor.frequency import in_absolute_hz
+from swingwatch.phasor.recording import open_recording
+
+MEASURED = Path(__file__).parents[3] / "shared" / "data" / "measured"
 
 
 def calm(sensors, seconds=28, noise_mhz=0.5):
@@ -40,7 +44,7 @@ def test_any_streams_show_a_swing_at_one_sensor_and_nothing_before_it(seed):
         if end >= case.due_s:
             assert max(sizes_at(fit, case.hz), default=0) > SWING_MHZ / 2, (case, end)
         elif end <= ONSET_S and fit:
-            assert not len(fit.modes) and (fit.swings["kind"] == OSCILLATING).all(), (case, end)
+            assert is_calm(fit), (case, end)
 
 
 @pytest.mark.parametrize("place", [0, 64, MAX_SENSORS - 1])
@@ -104,6 +108,18 @@ def test_a_swing_at_a_coarse_sensor_is_named():
     mhz[1] = np.round((mhz[1] + 30 * np.sin(2 * np.pi * 0.8 * time_s) * (time_s > 30)) / 10) * 10
     *_, (_, fit) = watch(mhz, Monitor())
     assert sizes_at(fit, 0.8) == [pytest.approx(30, rel=0.15)]
+
+
+@pytest.mark.skipif(not MEASURED.is_dir(), reason="the outside recordings are absent")
+def test_an_area_that_has_just_started_takes_no_real_ambient_swing_for_a_new_one():
+    recording = open_recording([MEASURED / "isone_2017-07-20.csv.gz"], MEASURED / "isone_areas.csv")
+    start = int(recording.start_s) // 2 * 2
+    for area in recording.area_ids:
+        monitor = Monitor()
+        for end in range(start + 2, start + 42, 2):
+            span = area, end - 28, end
+            fit = monitor.observe(end, recording.samples(*span), recording.terminals(*span))
+            assert not (fit and len(fit.swings))
 
 
 def test_quiet_counts_the_sensors_that_it_did_not_see():

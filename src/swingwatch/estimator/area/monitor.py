@@ -13,9 +13,8 @@ from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.mending import mend
-from swingwatch.estimator.model import ERROR_PCT, SUSTAINED, LocalFit
+from swingwatch.estimator.model import SUSTAINED, LocalFit
 from swingwatch.estimator.tuning.detection import (
-    CALM_ERROR_PCT,
     DEFAULT_AMBIENT_MHZ,
     FULL_COVERAGE,
     MEAN_S,
@@ -36,7 +35,7 @@ class Monitor:
         """`areas` is the size of the roster."""
         self.detector = Detector(stored_levels)
         self._classifier = Classifier(areas)
-        self._moved_end = -CALM_FIT_S
+        self._moved_end = 0
 
     def observe(
         self,
@@ -67,7 +66,9 @@ class Monitor:
             return None
         found = LocalFit("quiet")
         moves = stirred or seen_swings or _has_moved(seconds_hz, known)
-        if moves or self._finds_faint_mode(end, fitted):
+        # A fit can find a fainter mode than detection does.
+        is_due = end % CALM_FIT_S == 0 or end <= self._moved_end + CALM_FIT_S
+        if moves or (is_due and len(fitted().modes)):
             found, self._moved_end = fitted(), max(self._moved_end, end)
         swings = self._classifier.swings(end, seen_swings, found.modes)
         # Only a swing that something drives has a source.
@@ -81,12 +82,6 @@ class Monitor:
             flows=flows,
             unwatched=unwatched,
         )
-
-    def _finds_faint_mode(self, end: int, fitted: Callable[[], LocalFit]) -> bool:
-        """A fit sees fainter modes than detection does. It also sees vague ones in load noise."""
-        if end <= self._moved_end + CALM_FIT_S:
-            return len(fitted().modes) > 0
-        return end % CALM_FIT_S == 0 and bool((fitted().modes[:, ERROR_PCT] < CALM_ERROR_PCT).any())
 
 
 def _has_moved(seconds_hz: Floats, known: Floats) -> bool:

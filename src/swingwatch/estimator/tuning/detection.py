@@ -12,7 +12,6 @@ WANDER_HZ = 0.3  # below it those rise with the period, as load wanders in every
 MOST_AMBIENT_OVER_FLOOR = 3.0
 DEFAULT_AMBIENT_MHZ = 1.1  # at most, until it is learnt: 5 mHz is then a swing in the first window
 AMBIENT_MEMORY_S = 600  # long against a mode's own beats, and short against the day's load
-CALM_ERROR_PCT = 1.0  # of a vote that ends a calm. Those from load noise have 2 or more
 BURST_OVER_RANGE = 3.0  # of the motion around it. One random ringdown in 1,000 reaches that
 GAP_LEAKAGE = 4.0  # of a swing's size, times the share of samples that are missing
 

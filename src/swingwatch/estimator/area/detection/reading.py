@@ -62,7 +62,8 @@ class BankReading:
         # The lines across a fast swing's gaps stray from its mean, which looks like a slow swing.
         strays = powers[FAST, :, _OCTAVE:].max(1) * (1 - coverage[FAST, :, 0]) ** 2
         self._ambient[SLOW] += strays[:, None]
-        self._ratios = powers / self._ambient * (coverage > LEAST_COVERAGE)
+        readable = (coverage > LEAST_COVERAGE) & ~level.lacks_floor[:, channels, None]
+        self._ratios = powers / self._ambient * readable
         self._stirred = (self._ratios > STIRRED_OVER_AMBIENT**2) & _IN_BAND
         self.is_stirred: list[bool] = self._stirred.any((1, 2)).tolist()  # in each view
 
@@ -110,7 +111,9 @@ class BankReading:
 
     def teach(self, swings_hz: list[float], floor_is_due: bool) -> None:
         ratios = self.signals.by_channel(self._ratios)
-        usable = (self._coverage > FULL_COVERAGE) & (ratios < STIRRED_OVER_AMBIENT**2)
+        usable = (
+            (self._coverage > FULL_COVERAGE) & (ratios > 0) & (ratios < STIRRED_OVER_AMBIENT**2)
+        )
         for hz in swings_hz:
             usable &= (hz > 2 * FILTERS_HZ) | (2 * hz < FILTERS_HZ)
         self._level.learn_mean(ratios * self._usual, usable)
@@ -119,7 +122,9 @@ class BankReading:
 
     def _learn_floors(self, wanted: Flags, calm: bool) -> None:
         signals = self.signals
-        wanted = wanted & (self._coverage[..., -1] > LEAST_COVERAGE)
+        # A few seconds give a floor far below that of a real grid's slow ambient swings.
+        is_old = signals.by_channel(signals.known[FAST, :, : 1 - bank.REACH // 2]).any(1)
+        wanted = wanted & is_old & (self._coverage[..., -1] > LEAST_COVERAGE)
         for view in FAST, SLOW:
             if wanted[view].any():
                 changes, known = signals.changes[view], signals.known[view]

@@ -5,6 +5,7 @@ samples at a tenth of the rate, so one set of filters, in cycles a sample, serve
 """
 
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -66,7 +67,7 @@ class Signals:
     def channel_of(self, row: int) -> int:
         return max(row - self.sensors + 1, 0)
 
-    def by_channel(self, sizes: NDArray[np.floating]) -> Floats:
+    def by_channel(self, sizes: NDArray[Any]) -> Floats:
         """For [..., row, any]. Frequency goes by its loudest sensor, as one plant may swing."""
         loudest = sizes[..., : self.sensors, :].max(-2, keepdims=True)
         return np.concatenate([loudest, sizes[..., self.sensors :, :]], axis=-2)

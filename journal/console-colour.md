@@ -25,12 +25,14 @@ doubt lasts and the swing is large enough, the alarm rules raise it, and then it
 | Each mode in its own colour | Not built: five hues at rest leave none that stands out. | The chosen mode is white, and the others are grey. |
 | The trend of size with every mode | A forced swing had three sizes: the mode's, the loudest area's and the confirmed one. | The trend of an alarmed swing has only the confirmed size, as its card does. |
 | The most precise reading of any 20 s | The faint tail of a long ringdown replaced it, and the card read 1.7 to 11.5%. | A reading that is smaller than the one before it belongs to the same ringdown. |
+| Keeping each ambient record after the samples stop, with their age | Its phases were all zero, so the shape showed the whole grid swinging as one. | Such a record is passed over, and the last real one ages. |
 | Ranges that ignore the outermost samples | That was 0.3.0's guard against a spike. It cut a real peak of 335 mHz at 160. | Every sample is in range, and a station with spikes can be left out. |
 
 All lengths are in one unit that follows the smaller of the screen's width and height. So 1366, 1920 and 3840 pixels have
 one layout, and only a narrow screen has another.
 
-In five minutes of `default` at 40 areas, 0 of 150 screenshots now have a warning colour (`bench console colours`). The 78 of
+In five minutes of `default` at 40 areas, 0 of 150 screenshots now have a warning colour (`bench console colours`), on seed 0 and on
+seed 7, which was not looked at before. In `unstable` the same count gives 29 of 45, so it can fail. The 78 of
 0.3.0 were counted from the page's elements, in a run beside it, since its legend always had such pixels.
 
 ## Times

@@ -30,6 +30,7 @@ def test_a_healthy_grid_reads_calmly_and_a_blind_monitor_does_not(capsys):
         record(END, mode(), mode(0.6, 12), withheld(0.8), notice(confirmed=False)),
         *(ambient, ambient),
         record(END, notice(), reason="too_few_areas", contributing=[0], silent=[1, 2, 3]),
+        record(END, mode(damping=9), series="ambient"),
     )
     assert [line[11:] for line in capsys.readouterr().out.splitlines()] == [
         "quiet",

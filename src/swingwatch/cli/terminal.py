@@ -12,7 +12,7 @@ import msgspec
 
 from swingwatch.gateway.alarms.alarm import Alarm
 from swingwatch.gateway.follow import Late, Published, open_session
-from swingwatch.gateway.lines import COLUMNS, describe, gist, moment, outline
+from swingwatch.gateway.lines import COLUMNS, describe, gist, has_samples, moment, outline
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.phasor.readers.source import printable
 from swingwatch.record import Record
@@ -41,7 +41,7 @@ class Terminal:
     def __init__(self, is_json: bool, prefix: str = "") -> None:
         self._is_json, self._prefix = is_json, prefix
         self._up: dict[str, Alarm] = {}
-        self._ambient = ""
+        self._ambient, self._has_samples = "", True
         self._gists: dict[int, tuple[object, ...]] = {}  # by their windows' ends
 
     def show(self, item: Published | Overdue) -> None:
@@ -53,8 +53,10 @@ class Terminal:
         elif not isinstance(item, Published):
             self._say(describe(item))
         elif item.record.series == "ambient":
-            self._show_ambient(item)
+            if self._has_samples:
+                self._show_ambient(item)
         elif self._is_news(item.record):
+            self._has_samples = has_samples(item.record)
             self._show_window(item, "revised: " * (item.record.version > 1))
 
     def _is_news(self, record: Record) -> bool:

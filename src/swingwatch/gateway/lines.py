@@ -12,7 +12,7 @@ COLUMNS = 100
 GRID_WORDS = {
     "quiet": "quiet",
     "disturbance_in_progress": "disturbance under way",
-    "too_uncertain": "swings too weak to measure",
+    "too_uncertain": "no damping is certified",
     "unmeasured_swing": "a swing, with no damping figure",
 }
 OVERDUE_WORDS = {
@@ -62,6 +62,11 @@ def outline(record: Record, columns: int) -> str:
         if len(line := f"{line}  ({tail})" if tail else line) <= columns:
             break
     return line
+
+
+def has_samples(window: Record) -> bool:
+    """Ambient records go on for a while after the samples stop, and must not look fresh then."""
+    return window.reason != "too_few_areas"
 
 
 def gist(record: Record) -> tuple[object, ...]:

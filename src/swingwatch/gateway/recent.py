@@ -5,11 +5,13 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import is_confirmed
 from swingwatch.gateway.alarms.rules import is_danger, is_partly_unseen
 from swingwatch.gateway.area_states import AreaStates
+from swingwatch.gateway.lines import has_samples
 from swingwatch.record import Mode, Record, Series, Window
 
 KEPT_RECORDS = 2400
@@ -50,7 +52,6 @@ class PublishedMode(NamedTuple):
     window: Window
     mode: Mode
     excluded: list[int]  # whose parts of the shape are suspect
-    as_of: int  # its newest samples: an ambient record goes on for a while after they stop
 
 
 class Recent:
@@ -58,7 +59,7 @@ class Recent:
         self._settings = settings
         self.newest: dict[Series, Record] = {}
         self.areas = AreaStates()
-        self.sampled_end = 0  # of the newest window for which enough areas had samples
+        self.has_samples = True  # in the newest window
         self._readings: dict[tuple[int, Series], PublishedMode] = {}
         # Of each mode's last ringdown, whose tail is faint.
         self.sharpest: dict[int, PublishedMode] = {}
@@ -72,8 +73,9 @@ class Recent:
             self.newest[series] = record
             if series == "window":
                 self.areas.add(record)
-                if record.contributing and record.reason != "too_few_areas":
-                    self.sampled_end = end
+                self.has_samples = has_samples(record)
+        if series == "ambient" and not self.has_samples:
+            record, mode_ids = replace(record, modes=[]), []  # it only repeats what is known
         if record.version == 1 or (series, end) in self._rows:
             self._rows[series, end] = _row(record, mode_ids, self._settings)
         if record.version == 1:
@@ -93,10 +95,9 @@ class Recent:
             if reading.window.end > end - KEPT_S and (key[1], reading.window.end) != (series, end)
         }
         excluded = [exclusion.area for exclusion in record.excluded]
-        as_of = min(end, self.sampled_end or end)
         for mode_id, mode in zip(mode_ids, record.modes, strict=True):
             if mode_id is not None:
-                self._keep(mode_id, series, PublishedMode(record.window, mode, excluded, as_of))
+                self._keep(mode_id, series, PublishedMode(record.window, mode, excluded))
 
     def _keep(self, mode_id: int, series: Series, reading: PublishedMode) -> None:
         known = self._readings.get((mode_id, series))

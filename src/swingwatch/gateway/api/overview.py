@@ -11,8 +11,7 @@ from swingwatch.gateway.alarms.rules import RULES, LevelName, is_partly_unseen, 
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.common import answer, gateway_of, parameter
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, newest_changes
-from swingwatch.gateway.lines import GRID_WORDS
-from swingwatch.gateway.overdue import STALE_S
+from swingwatch.gateway.lines import GRID_WORDS, has_samples
 from swingwatch.gateway.recent import KEPT_S, PublishedMode
 from swingwatch.gateway.service import Gateway
 from swingwatch.record import REFUSALS, Record, Series
@@ -157,15 +156,13 @@ def _reading(
     if reading is None:
         return None
     place = {"series": series, "window": reading.window, "excluded": reading.excluded}
-    was_sampled = reading.window.end - reading.as_of < STALE_S["window"]
-    is_current = was_sampled and _is_current(gateway, series, reading.window.end)
-    return asdict(reading.mode) | place | {"current": is_current, "as_of": reading.as_of}
+    is_current = _is_current(gateway, series, reading.window.end)
+    return asdict(reading.mode) | place | {"current": is_current}
 
 
 def _is_current(gateway: Gateway, series: Series, end: float) -> bool:
-    record = gateway.current(series)
-    is_sampled = gateway.clock.now_s() - gateway.recent.sampled_end < STALE_S["window"]
-    return record is not None and record.window.end == end and is_sampled
+    record, window = gateway.current(series), gateway.current("window")
+    return bool(record and record.window.end == end and window and has_samples(window))
 
 
 def _limits(settings: GatewaySettings) -> dict[str, float]:

@@ -73,7 +73,7 @@ function alarmRow(alarm, index, roster) {
   const isAcknowledged = alarm.acknowledged_at != null;
   const isReady = Date.now() >= places[index].readyMs;
   const since = clockTime(alarm.raised_at);
-  const changed = alarm.changed_at > alarm.raised_at ? `, as of ${clockTime(alarm.changed_at)}` : "";
+  const changed = alarm.changed_at > alarm.raised_at ? `, changed ${clockTime(alarm.changed_at)}` : "";
   const label = isAcknowledged ? `acknowledged by ${alarm.acknowledged_by}` : "Acknowledge";
   const canShelve = isUnconfirmed(alarm) && !isEnded(alarm);
   return el(

@@ -12,7 +12,7 @@ const GAUGE_PCT = [-2, 18];
 // A ringdown that is being measured, then the ambient figure, and then whichever is newer.
 function readingsOf({ window, sharpest, ambient }) {
   const readings = [window?.current ? window : (sharpest ?? window), ambient].filter(Boolean);
-  return readings.sort((a, b) => b.current - a.current || (a.current ? 0 : b.as_of - a.as_of));
+  return readings.sort((a, b) => b.current - a.current || (a.current ? 0 : b.window.end - a.window.end));
 }
 
 function cardOfMode(mode, overview) {
@@ -41,7 +41,7 @@ export function cardsOf(overview) {
   const commonest = calm.toSorted((a, b) => b.mode.readings - a.mode.readings).slice(0, room);
   return {
     shown: [...alarmed, ...calm.filter((card) => commonest.includes(card))],
-    foldedModes: calm.filter((card) => !commonest.includes(card)).sort((a, b) => b.readings[0].as_of - a.readings[0].as_of),
+    foldedModes: calm.filter((card) => !commonest.includes(card)).sort((a, b) => b.readings[0].window.end - a.readings[0].window.end),
     foldedSwings: swings.filter((swing) => !swing.level && !ofModes.some((card) => card.swing === swing)),
   };
 }
@@ -63,7 +63,7 @@ function gauge(rangePct, usualPct, band) {
 // Each figure is [label, text]. The first is the large one.
 const figures = (...listed) => el("dl", { class: "figures" }, listed.filter(Boolean).map(([label, text]) => el("div", { key: label }, el("dt", {}, label), el("dd", {}, text))));
 const heading = (name, aside) => el("h3", {}, el("span", {}, name), aside && el("span", {}, aside));
-const when = ({ current, as_of: asOf }, overview) => (current ? "now" : `${age(overview.time - asOf)} old`);
+const when = ({ current, window }, overview) => (current ? "now" : `${age(overview.time - window.end)} old`);
 
 function usualOf({ hz, readings: [reading] }, baselines) {
   const baseline = baselines.find(({ from_hz: low, to_hz: high }) => low <= hz && hz <= high);
@@ -92,7 +92,7 @@ function alarmedCard(card, { overview, roster, baselines }) {
   const damping = [pct != null && ["Damping", percent(pct)], range && [pct == null ? "Damping, not certified" : "Range", `${interval(range)}%`]];
   const source = roster.sourceName(swing);
   const place = source ? `From ${source}` : swing.areas.length > 0 && `Largest in ${roster.name(swing.areas[0])}`;
-  const tense = swing.current ? "live" : `last seen ${age(overview.time - swing.end)} ago`;
+  const tense = swing.current ? "live" : `figures ${age(overview.time - swing.end)} old`;
   return [
     heading(card.name, [band.name, card.hz > 0 && hertz(card.hz, 2)].filter(Boolean).join(", ")),
     pct == null ? figures(...sizes, ...damping) : figures(...damping, ...sizes),
@@ -103,7 +103,7 @@ function alarmedCard(card, { overview, roster, baselines }) {
 
 function foldedLine({ foldedModes, foldedSwings }, { overview }) {
   const words = [
-    ...foldedSwings.map((swing) => `${hertz(swing.frequency_hz, 2)}, ${size(swing.amplitude_mhz, swing.amplitude_mw)}`),
+    ...foldedSwings.map((swing) => `${swing.title} at ${hertz(swing.frequency_hz, 2)}, ${size(swing.amplitude_mhz, swing.amplitude_mw)}`),
     ...foldedModes.map(({ name, readings: [reading] }) => `${name}, ${percent(reading.damping_pct)}, ${when(reading, overview)}`),
   ];
   const more = words.length > MOST_FOLDED && `and ${words.length - MOST_FOLDED} more`;
@@ -119,6 +119,6 @@ export function showCards(cards, chosen, page) {
     return el("a", { ...attributes, class: classes("card", card.level && `alarmed ${card.level}`, card.swing?.confirmed === false && "unconfirmed", isOld && "old") }, (card.level ? alarmedCard : calmCard)(card, page));
   });
   const none = el("p", { class: "card placeholder" }, "No damping has been measured in the last hour. That takes a ringdown, or 5 minutes of calm.");
-  patch(byId("cards"), shown.length ? shown : none);
+  patch(byId("cards"), shown, !cards.shown.some((card) => card.readings.length) && cards.shown.length < 2 && none);
   patch(byId("folded"), foldedLine(cards, page));
 }

@@ -35,7 +35,7 @@ GRIDS: dict[str, tuple[GridSettings, float]] = {
     "fast": (GridSettings(family="stiff", top_hz=1.9), 1),
     "faint": (GridSettings(damping_range_pct=(4, 15), ambient_mhz=0.3, noise_mhz=2), 0.2),
 }
-FIRST_END_S, LAST_END_S = 32, 62
+FIRST_END_S, LAST_END_S = 32, 70  # so each ringdown is followed for 40 s
 NO_ATTACK, MIXED, OVER_BUDGET = "none", "mixed", "over_budget"
 OVER_BUDGET_SHARE = 0.3
 

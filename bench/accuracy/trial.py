@@ -94,6 +94,9 @@ class SimulatedCluster:
         if verdict.modes:
             score.counts["honest"] += len(self.roster) - len(hostile)
             score.counts["honest excluded"] += len(excluded - hostile)
+            for each in verdict.excluded:
+                if each.area not in hostile:
+                    score.failures.append(f"honest excluded: area {each.area}, {each.reason}")
             estimates = run.score.counts["estimates"] + 1
             if estimates in NAMED_WITHIN:
                 score.counts[f"hostile {estimates}"] = len(hostile)

@@ -44,7 +44,7 @@ SUITES = {
         held_out=True,
         tops_faults=6,
     ),
-    "core": Suite({40: 110, 100: 22, 400: 5}, attacks=3, quiet_grids={}, held_out=True, core=True),
+    "core": Suite({40: 110, 400: 11}, attacks=3, quiet_grids={}, held_out=True, core=True),
 }
 
 
@@ -52,7 +52,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("suite", nargs="?", choices=SUITES, default="quick", help="default: quick")
     add("--areas", type=int, help="only grids of this size")
-    add("--grids", type=int, help="this many grids of each size, and no quiet ones")
+    add("--grids", type=int, help="this many grids of each size, and no others")
     add("--fraction", type=float, default=1, help="only this much of the suite, such as 0.25")
     add("--seed", type=int, default=0, help="added to every seed")
     add("--family", nargs="+", choices=GRIDS)
@@ -74,7 +74,7 @@ def run(options: argparse.Namespace) -> int:
         planned = [replace(case, attacks=tuple(options.attack)) for case in planned]
     work = [(case, options.peers) for case in sorted(planned, key=lambda case: -case.areas)]
     runs = [run for runs in in_parallel(run_case, work, options.jobs) for run in runs]
-    numbers = range(math.ceil(suite.tops_faults * options.fraction))
+    numbers = range(0 if options.grids else math.ceil(suite.tops_faults * options.fraction))
     faults = list(product(SYSTEMS, [_first_seed(suite, options) + n for n in numbers]))
     on_tops = dict(zip(faults, in_parallel(score_system, faults, options.jobs), strict=True))
     if options.failures is not None:

@@ -126,7 +126,7 @@ def _local_mode(draw: Draw) -> Scenario:
     """One plant's mode loses its damping as a fault rings the grid."""
     mode = int(draw.rng.integers(6, 12))
     change = DampingChange(
-        at_s=draw.onset_s, for_s=40, damping_pct=draw.between(-0.5, 2), mode=mode
+        at_s=draw.onset_s, for_s=60, damping_pct=draw.between(-0.5, 2), mode=mode
     )
     return Scenario(events=[draw.short_circuit(), change])
 

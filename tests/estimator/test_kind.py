@@ -67,9 +67,9 @@ def test_a_tone_that_switches_on_and_rings_the_modes_is_told_by_its_phases():
     assert told(QUIET, *FAULT, *[rung(0.08, lag_rad=TRAVELLING)] * 3) == "forced"
 
 
-def test_a_standing_swing_that_was_rung_and_never_dies_away_is_left_open():
+def test_or_by_never_dying_away():
     wobble = [rung(0.03), rung(-0.03)]
-    assert told(QUIET, *FAULT, *wobble * 6, rung(0.08)) == "forced_or_undamped"
+    assert told(QUIET, *FAULT, *wobble * 6, rung(0.08)) == "forced"
 
 
 def kinds_over(windows, before=(QUIET,)):
@@ -225,3 +225,31 @@ def test_an_early_estimate_is_published_if_it_is_sharp_enough():
     assert told(*FAULT, early(rung(4, error=0.5))) == "natural"
     assert not listed(*FAULT, early(rung(4, error=4)))
     assert not listed(swing(0), *FAULT, early(rung(2, mhz=40)))
+
+
+def test_a_damping_that_falls_slowly_passes_though_the_check_fails():
+    falling = [failing(rung(4 - 0.4 * step, error=0.4)) for step in range(6)]
+    assert told(*FAULT, *falling) == "natural"
+
+
+def test_a_tone_that_starts_just_before_a_fault_is_never_a_mode():
+    blurred = [rung(2.6, error=1.2, lag_rad=3), rung(0.6, error=0.7)]
+    steady = [rung(0.0, error=0.09, lag_rad=0.4)] * 8
+    kinds = [told(*FAULT, *(blurred + steady)[:count]) for count in range(1, 11)]
+    assert "natural" not in kinds and kinds[-1] == "forced"
+
+
+def test_two_neighbours_that_fade_into_one_peak_make_no_mode_between_them():
+    pair = [(HZ - 0.06, 6, 0.3), (HZ + 0.06, 7, 0.3)]
+    apart = dict.fromkeys(range(AREAS), fit_of(pair))
+    blur = swing(6.5, error=1.2, lag_rad=STANDING)
+    assert told(*FAULT, blur) == "natural"
+    assert not listed(*FAULT, apart, apart, blur)
+
+
+def test_a_crowd_of_rough_peaks_does_not_oust_a_tone_from_the_history():
+    def peaks(area):
+        return [(0.8 + 0.05 * (n + 8 * (area % 3)), 9, 0.2) for n in range(8)]
+
+    crowd = {area: fit_of(peaks(area)) for area in range(AREAS)}
+    assert told(swing(0), *FAULT, crowd, rung(2, mhz=40)) == "near_forced_tone"

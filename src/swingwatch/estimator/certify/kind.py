@@ -15,6 +15,7 @@ from swingwatch.arrays import STEP_S
 from swingwatch.estimator.certify.candidate import Candidate
 from swingwatch.estimator.certify.shape import amplitude_mhz, quadrature
 from swingwatch.estimator.certify.tracks import READINGS, RESOLUTION_HZ, sharpest_decay
+from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import SwingTrack
 from swingwatch.estimator.tuning.certify import (
     CLEAR_ERRORS,
@@ -22,6 +23,7 @@ from swingwatch.estimator.tuning.certify import (
     SHARP_ERROR_PCT,
     STANDING,
     STEADY_ERRORS,
+    STEADY_PCT,
     TRAVELLING,
 )
 
@@ -65,6 +67,9 @@ def _is_rung(
 
 def _kind(track: SwingTrack, travel: float) -> Kind:
     pct, error_pct = track.readings_pct[-1]
+    earlier = structs.replace(track, readings_pct=track.readings_pct[:-1])
+    if error_pct > TOLERANCE_PCT and travel > 2 and not sharpest_decay(earlier):
+        return None  # in its first seconds, a new tone and the modes beside it blur into a decay
     if abs(pct) > CLEAR_ERRORS * error_pct:
         # A tone that has just switched on beside a mode builds up, and may have rung others.
         rings = track.rung and (pct > 0 or travel < 1)
@@ -77,9 +82,11 @@ def _kind(track: SwingTrack, travel: float) -> Kind:
         # The more its phases travel, the further from zero it must be.
         readings_pct, errors_pct = np.array(track.readings_pct).T
         mean_pct = np.average(readings_pct, weights=errors_pct**-2)
-        if abs(mean_pct) > max(1.25 * travel, STEADY_ERRORS) * errors_pct.min():
+        least_pct = max(1.25 * travel, STEADY_ERRORS) * errors_pct.min()
+        if travel < 1 and min(abs(mean_pct), 2 * abs(pct)) > least_pct:
             return "natural"
-        if travel < 1:
+        is_steady = math.hypot(mean_pct, STEADY_ERRORS * errors_pct.min()) < STEADY_PCT
+        if travel < 1 and not (is_steady and len(readings_pct) > READINGS / 2):
             return None
     return "forced" if abs(pct) < error_pct and not track.ran_away else None
 

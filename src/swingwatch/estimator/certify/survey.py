@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 from msgspec import structs
 
-from swingwatch.arrays import WINDOW_S, Flags
+from swingwatch.arrays import STEP_S, WINDOW_S, Flags
 from swingwatch.estimator.certify.candidate import (
     Candidate,
     Survey,
@@ -19,17 +19,20 @@ from swingwatch.estimator.certify.dissent import in_islands, with_dissent, with_
 from swingwatch.estimator.certify.errors import failed_share, margins_pct, standard_error_pct
 from swingwatch.estimator.certify.kind import classify
 from swingwatch.estimator.certify.tracks import (
+    FIRST_SPAN_S,
     bears_out,
     carried_on,
     extended,
     interrupted,
+    is_a_blur,
     strayed_pct,
     track_of,
 )
-from swingwatch.estimator.certify.witness import TOLERANCE_PCT, Peak, Poll
+from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Peak, Poll
 from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
+from swingwatch.estimator.model import HZ
 from swingwatch.estimator.report import STATES, LocalEstimates
-from swingwatch.estimator.tuning.certify import MAX_ERROR_HZ, MAX_ERROR_PCT, MOST_FAILED
+from swingwatch.estimator.tuning.certify import MAX_ERROR_PCT, MOST_FAILED
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing_up_to_hz
 
 UNMEASURED = ("too_few_witnesses", "disturbance_in_progress")  # their votes are no reading
@@ -43,11 +46,11 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
     examined = [with_islands(candidate, islanded, hostile) for candidate in examined]
     examined = without_rivals(with_dissent(examined, len(estimates.valid), hostile))
     disturbed = _disturbed(estimates, hostile)
-    if disturbed == 1:
-        history = interrupted(history)
     measured = [candidate for candidate in examined if candidate.objection not in UNMEASURED]
+    if disturbed == 1 and not (measured and history.span_s <= FIRST_SPAN_S + STEP_S):
+        history = interrupted(history)
     followed = [_follow(each, measured, history, estimates, hostile) for each in examined]
-    if disturbed < 1:
+    if disturbed < 1 or measured:
         history = carried_on(history, [track for _, track in followed if track])
     return Survey(
         poll=poll,
@@ -64,8 +67,9 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
     certificate, objection = apply_witness_rule(poll, peak, estimates, hostile)
     error_pct = standard_error_pct(peak, len(estimates.valid), hostile)
     early = estimates.states == STATES.index("disturbance_in_progress")
+    too_early = np.count_nonzero(early & ~estimates.modes[..., HZ].any(1))  # for any estimate
     if objection != "too_few_witnesses":
-        if _disturbed(estimates, hostile) == 1 and not _most_witnesses(early, peak, hostile):
+        if too_early >= quorum(len(early), hostile) and not _most_witnesses(early, peak, hostile):
             objection = "disturbance_in_progress"
         elif error_pct > _useful_error_pct(peak):
             objection = "too_uncertain"
@@ -92,6 +96,7 @@ def _follow(
     # The distance is in damping and in frequency together, and the error is in either.
     error_pct = math.hypot(own_error_pct, strayed_pct(track, candidate) / math.sqrt(2))
     has_died_away = error_pct > max(own_error_pct, _useful_error_pct(peak))
+    has_died_away = has_died_away or is_a_blur(history, track, candidate)
     if has_died_away:
         candidate = replace(candidate, objection=candidate.objection or "too_uncertain")
     if is_measured := candidate.objection not in UNMEASURED:
@@ -138,7 +143,7 @@ def _most_witnesses(flags: Flags, peak: Peak, hostile: int) -> bool:
 
 def _useful_error_pct(peak: Peak) -> float:
     """A pole is about as uncertain in frequency as in decay, and a frequency has no interval."""
-    return min(MAX_ERROR_PCT, 100 * MAX_ERROR_HZ / peak.hz)
+    return min(MAX_ERROR_PCT, 100 * TOLERANCE_HZ / peak.hz)
 
 
 def _disturbed(estimates: LocalEstimates, hostile: int) -> float:

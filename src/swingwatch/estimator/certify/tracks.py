@@ -6,6 +6,7 @@ withheld, and never moves a figure.
 """
 
 import math
+from itertools import pairwise
 
 from msgspec import structs
 
@@ -23,7 +24,7 @@ from swingwatch.estimator.tuning.certify import (
 from swingwatch.swing import same_swing
 
 READINGS = WINDOW_S // STEP_S + 1  # so the oldest and the newest share no sample
-FIRST_SPAN_S = 8  # of the first fit that is read into a track after a disturbance
+FIRST_SPAN_S = 6  # of the first fit after a disturbance
 RESOLUTION_HZ = 1 / WINDOW_S
 MAX_TRACKS = 16
 
@@ -91,14 +92,22 @@ def strayed_pct(track: SwingTrack, candidate: Candidate) -> float:
     return math.hypot(candidate.peak.median_pct - pct, sideways_pct)
 
 
+def is_a_blur(history: SwingHistory, track: SwingTrack, candidate: Candidate) -> bool:
+    """Whether it is rough and new, and lies between two modes that were told apart before.
+
+    As two neighbours fade, most areas take them for one mode, and those votes make a peak.
+    """
+    if candidate.error_pct <= TOLERANCE_PCT or sharpest_decay(track):
+        return False
+    apart_hz = [t.frequency_hz - candidate.peak.hz for t in history.tracks if sharpest_decay(t)]
+    return len({hz > 0 for hz in apart_hz if abs(hz) < 2 * RESOLUTION_HZ}) == 2
+
+
 def bears_out(track: SwingTrack, candidate: Candidate) -> bool:
-    """Whether a ringdown has read just this damping in each of the last three windows too."""
-    off_pct = [abs(pct - candidate.peak.median_pct) for pct, _ in track.readings_pct[-3:]]
-    return (
-        track.rung
-        and len(off_pct) == 3
-        and max(off_pct) < min(candidate.error_pct, TOLERANCE_PCT / 2)
-    )
+    """Whether a ringdown's damping has hardly moved in each of the last three windows."""
+    latest_pct = [*(pct for pct, _ in track.readings_pct[-3:]), candidate.peak.median_pct]
+    steps_pct = [abs(later - earlier) for earlier, later in pairwise(latest_pct)]
+    return track.rung and len(steps_pct) == 3 and max(steps_pct) < TOLERANCE_PCT / 2
 
 
 def sharpest_decay(track: SwingTrack) -> tuple[float, float] | None:
@@ -115,4 +124,5 @@ def carried_on(history: SwingHistory, seen: list[SwingTrack]) -> SwingHistory:
         if track.windows_unseen < READINGS // 2
         and not any(same_swing(track.frequency_hz, other.frequency_hz) for other in seen)
     ]
+    tracks.sort(key=lambda track: not track.driven)  # so that no crowd of rough peaks ousts a tone
     return SwingHistory(tracks[:MAX_TRACKS], min(history.span_s + STEP_S, WINDOW_S))

@@ -12,7 +12,7 @@ RANGE_PCT = 0.9  # and from any value that the honest votes' median could have
 SHARED_SCATTER = 0.6  # the share of the votes' scatter that no number of areas averages away
 UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, as a share of it
 SKEW = 0.35  # the share by which a rough reading's interval is shifted toward more damping
-MAX_ERROR_PCT, MAX_ERROR_HZ = 3.0, 0.022  # over either, a damping is withheld
+MAX_ERROR_PCT = 3.0  # over it, a damping is withheld
 MOST_FAILED = 0.25  # of the witnesses' checks: loud areas fail on flaws too small to matter
 
 # The rounds. Set on `bench solver`: journal/consensus-solver.md.
@@ -29,6 +29,7 @@ FADING_ERRORS = 1.4  # times a swing's least error: beyond it, its ringdown is l
 STANDING, TRAVELLING = 0.06, 0.25  # the usual quadratures of a mode and of a tone
 COMPANION_SHARE = 0.25  # of a swing's amplitude, that the same disturbance gave another mode
 STEADY_ERRORS = 0.4  # of its least error: a tone's mean reading stays this near zero
+STEADY_PCT = 0.055  # a swing that is surely this near zero for 10 s is a tone, however it began
 FADED_SHARE = 0.6  # of a tone's amplitude: a swing that surely ends below it has no tone beneath it
 
 # Pulls, in points times a curvature from 0 to 1. Set on `bench attacks`: journal/reputation.md.

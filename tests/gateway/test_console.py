@@ -9,6 +9,7 @@ import shutil
 import numpy as np
 import pytest
 from matplotlib.image import imread
+from msgspec.structs import replace
 from playwright.async_api import async_playwright, expect
 from support import pmu
 from support.gateway import PATIENCE_S, tone, until
@@ -131,7 +132,8 @@ async def test_from_alarm_to_source_to_report(rig, page):
         node.latitude_deg, node.longitude_deg = 42 + node.number % 2, -72 + node.number
     rig.stores.runs_of = tone
     await rig.start(0)
-    rig.publish(notice(hz=0.7, amplitude=20, amplitude_mw=62, **SOURCE), count=5)
+    named_twice = SOURCE | {"source": replace(SOURCE["source"], terminal="Sub 2/Unit 4")}
+    rig.publish(notice(hz=0.7, amplitude=20, amplitude_mw=62, **named_twice), count=5)
     await page.goto(rig.urls[0])
     await expect(page.locator("#headline")).to_have_text(
         re.compile("^Growing oscillation at 0.70 Hz.*62 MW.*Sub 2")

@@ -43,9 +43,11 @@ export class Roster {
     return [shown.map((number, index) => [index > 0 && ", ", this.link(number)]), more];
   }
 
-  // A recording names a station's area and its lines alike, and that is said once.
+  // A terminal's name often begins with its station's, which is also the area's. That is said once.
   terminalOf({ source }) {
-    return source?.terminal && source.terminal !== this.name(source.area) ? `, ${source.terminal}` : "";
+    const name = source && this.name(source.area);
+    if (!source?.terminal || source.terminal === name) return "";
+    return `, ${source.terminal.startsWith(`${name}/`) ? source.terminal.slice(name.length + 1) : source.terminal}`;
   }
 
   // Of a mode, a notice, an alarm or an event. Empty if it names nobody.

@@ -6,7 +6,6 @@ So a request that nobody waits for any more is left to finish.
 
 import asyncio
 from collections.abc import AsyncGenerator, Iterable
-from contextlib import suppress
 from typing import Any
 
 import aiohttp
@@ -66,7 +65,7 @@ class Connections:
     async def stream(self, member: Node, path: str, payload: bytes) -> AsyncGenerator[bytearray]:
         """Lines of any length. Raises OSError or aiohttp.ClientError if it breaks or stalls."""
         patience = aiohttp.ClientTimeout(sock_connect=LINGER_S, sock_read=SILENT_STREAM_S)
-        async with self._post(member, path, payload, timeout=patience) as response:
+        async with self._request(member, path, payload, timeout=patience) as response:
             unread = bytearray()
             async for chunk in response.content.iter_any():
                 unread += chunk
@@ -75,23 +74,13 @@ class Connections:
                     for line in lines:
                         yield line
 
-    async def answers(self, member: Node, page: str, timeout_s: float) -> bool:
-        url = f"{url_of(member.host, member.port)}/{page}"
-        with suppress(aiohttp.ClientError, OSError):
-            async with (
-                asyncio.timeout(timeout_s),
-                self._session.get(url, server_hostname=member.name) as response,
-            ):
-                return bool(await response.read())
-        return False
-
     async def _attempt(
         self, member: Node, path: str, payload: bytes, timeout_s: float
     ) -> bytes | Unavailable:
         try:
             async with (
                 asyncio.timeout(max(timeout_s, LINGER_S)),
-                self._post(member, path, payload) as response,
+                self._request(member, path, payload) as response,
             ):
                 answer: bytes = await response.read()
         except (aiohttp.ClientError, OSError) as error:
@@ -100,9 +89,12 @@ class Connections:
             return Unavailable(f"{member.name}: {answer[:200].decode(errors='replace').strip()}")
         return answer
 
-    def _post(self, member: Node, path: str, payload: bytes, **options: Any) -> Any:
-        url = f"{url_of(member.host, member.port)}/v3/{path}"
-        return self._session.post(url, data=payload, server_hostname=member.name, **options)
+    def _request(self, member: Node, path: str, payload: bytes, **options: Any) -> Any:
+        """With no payload, it gets a page from outside the API."""
+        method, place = ("POST", f"v3/{path}") if payload else ("GET", path)
+        url = f"{url_of(member.host, member.port)}/{place}"
+        options |= {"data": payload or None, "server_hostname": member.name}
+        return self._session.request(method, url, **options)
 
     async def _note_connected(self, *_: object) -> None:
         self._dialling.pop(asyncio.current_task(), None)

@@ -116,20 +116,14 @@ class Etcd:
     async def ask(
         self, member: Node, path: str, body: Json, reply: type[Reply], timeout_s: float = TIMEOUT_S
     ) -> Reply:
-        attempt = self._connections.send(member, path, msgspec.json.encode(body), timeout_s)
-        try:
-            if not await _first_done([attempt], timeout_s):
-                raise Unavailable(f"{member.name}: no answer")
-        finally:
-            self._connections.abandon([attempt])
-        answer = attempt.result()
-        if isinstance(answer, Unavailable):
-            raise answer
+        answer = await self._send(member, path, msgspec.json.encode(body), timeout_s)
         return msgspec.json.decode(answer, type=reply, strict=False)
 
     async def is_serving(self, member: Node) -> bool:
         """Asks for its version, since even a status waits for the member's disk."""
-        return await self._connections.answers(member, "version", TIMEOUT_S)
+        with suppress(Unavailable):
+            return bool(await self._send(member, "version", b"", TIMEOUT_S))
+        return False
 
     async def ask_any(
         self, path: str, body: Json, reply: type[Reply], timeout_s: float = TIMEOUT_S
@@ -184,6 +178,17 @@ class Etcd:
         finally:
             for watch in watches:
                 watch.cancel()
+
+    async def _send(self, member: Node, path: str, payload: bytes, timeout_s: float) -> bytes:
+        attempt = self._connections.send(member, path, payload, timeout_s)
+        try:
+            if not await _first_done([attempt], timeout_s):
+                raise Unavailable(f"{member.name}: no answer")
+        finally:
+            self._connections.abandon([attempt])
+        if isinstance(answer := attempt.result(), Unavailable):
+            raise answer
+        return answer
 
     async def _hedge(self, path: str, payload: bytes, timeout_s: float) -> bytes:
         attempts: dict[Attempt, int] = {}

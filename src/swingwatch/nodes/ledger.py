@@ -17,5 +17,6 @@ async def run(context: NodeContext) -> None:
             await asyncio.shield(running)
         except asyncio.CancelledError:
             await keeper.leadership.hand_over("it is stopping")
+        finally:  # even if a second signal cuts the hand-over short
             running.cancel()
             await running

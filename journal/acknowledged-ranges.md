@@ -44,6 +44,8 @@ silent, and they alone might have held a range. Areas inside the cut even went o
 The price is that an acknowledgement waits for a round trip between sites, and that areas in a site that is cut off spool in place of
 acknowledging. With only two sites that would stop all acknowledgements whenever one is lost, so sites count from three up.
 
+On nine machines with six stores, and one site cut off, 0.3.0 answered 503. With the sites named, all 30 areas' ranges came, and a replay was whole.
+
 ## Several streams
 
 With one range an area, losing the batch that held a slow stream's frames goes unnoticed, as a faster

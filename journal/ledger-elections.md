@@ -67,17 +67,22 @@ took a slow read for a cut. Each row is one run on the same nine machines.
 | As released | 37 | 6 of 30 |
 | Test the network and not a read; and in a storm, restart etcd with a wait of six measured syncs | 3 | **9 of 30** |
 | Also save the database every 10 s in place of 0.1 s, and compact every 256 revisions in place of 16; restart in turns | 2 | 0 of 30 |
-| **The same with no restarts**, for three minutes | 6 | 0 of 90 |
+| The same with no restarts, for three minutes | 6 | 0 of 90 |
+| **And the network test keeps its connections**, for three minutes on a new ledger | 0.3 | 0 of 90 |
 
 We had guessed that the elections were the harm, and built the obvious cure: keepers read the sync time from etcd's metrics,
 and restarted it with a longer wait. That ended the storm and missed more windows, since a restart on such disks takes over
 10 s. Even under a steady leader, records took 2 to 3 s. The disks were busy with etcd's saves of its database, which no
 promise needs. Once those were rare, the restart never fired at 40 IOPS. At 20 it fired and did no good (42 of 45 missed), and
-neither did a fixed wait of 3 s (27 of 30), as appends then outlast the coordinator's 1 s. So its 130 lines were deleted.
+neither did a fixed wait of 3 s (27 of 30), as appends then outlast the coordinator's 1 s. So it was deleted.
 
 The network test first asked the followers for their status, and still handed over every 4 s: a status reads the revision,
-and that waits for a save of the database. It now asks for their version. With the saves 10 s apart and no other bound, the test of a
+and that waits for a save of the database. It now asks for their version. It then cancelled the slower answers, which closed
+their connections, so the next test had to wait for a handshake, and three in three minutes failed. With the saves 10 s apart and no other bound, the test of a
 full quota did not recover, probably as its fast writer overshot the quota. So a save also follows every 256 changes.
+
+A real cut costs about the same as before. Side by side on a busy machine (`bench ledger_elections --each 6 --seed 6`), the longest append
+under a deaf leader had a median of 0.36 s and a worst of 0.59 s, against 0.35 and 0.48 s. Cut both ways, it had 0.39 and 0.47 s, against 0.42 and 0.77 s.
 
 ## Wrong guesses
 

@@ -37,7 +37,7 @@ async def test_only_the_held_span_of_the_named_areas_outlives_the_retention(rig)
     rig.start()
     await rig.settled()
     assert await rig.replayed(0, 9) == rig.frames(3, 6)
-    assert await rig.archive.retained() == {"event"}
+    assert await rig.retained() == {"event"}
     assert await rig.ranges() == []
     await eventually(lambda: rig.stores[rig.homes()[0]].status().held_bytes)
     assert rig.stores[rig.homes()[0]].disk.used_bytes(0) == 0
@@ -64,7 +64,7 @@ async def test_over_budget_the_lowest_rank_goes_first_and_then_the_oldest(rig):
     rig.skipped_s = TWO_DAYS_S
     await until_each_home_holds(rig, 2)
     await retain(rig, "event-3", 3, 3.5)
-    assert await rig.archive.retained() == {"event-1", "event-7"}
+    assert await rig.retained() == {"event-1", "event-7"}
     assert await rig.replayed(0, 9) == rig.frames(1, 2) + rig.frames(7, 8)
 
 

@@ -66,7 +66,7 @@ async def test_a_lost_cluster_comes_back_with_the_same_bytes_and_goes_on(rig, mo
     await rig.settled()
     assert await rig.ranges() == [(0, 6)]
     assert await rig.replayed(0, 6) == rig.frames(0, 6)
-    assert await rig.archive.retained() == {"event"}
+    assert await rig.retained() == {"event"}
 
 
 async def test_a_restored_machine_neither_votes_nor_vouches_from_its_old_data(rig):

@@ -133,6 +133,10 @@ class Rig:
         spans = await self.archive.acknowledged(area)
         return [self.relative(span) for span in spans]
 
+    async def retained(self):
+        holds = await self.archive.holds()
+        return {hold.name for hold in holds} - {hold.name for hold in holds if hold.released}
+
     def relative(self, span):
         return tuple(round(time_s - self.origin_s, 1) for time_s in span)
 

@@ -85,6 +85,16 @@ def digest_of(content: bytes | memoryview) -> bytes:
     return hashlib.sha256(content).digest()[:DIGEST_BYTES]
 
 
+def with_checksum(content: bytes) -> bytes:
+    return FORMAT + digest_of(content) + content
+
+
+def checked(stored: bytes) -> bytes | None:
+    """What `with_checksum` was given, or None if it has been damaged."""
+    content = stored[len(FORMAT) + DIGEST_BYTES :]
+    return content if stored.startswith(FORMAT + digest_of(content)) else None
+
+
 def make_batch(
     area: int, start_ms: int, end_ms: int, claims: Sequence[Claim], contents: Contents
 ) -> Batch:

@@ -211,11 +211,6 @@ class Archive:
             raise ArchiveUnavailable("no store says which samples are held")
         return [hold for listing in listings.values() for hold in listing.holds]
 
-    async def retained(self) -> set[str]:
-        """The names whose samples are still held. Raises ArchiveUnavailable."""
-        holds = await self.holds()
-        return {hold.name for hold in holds} - {hold.name for hold in holds if hold.released}
-
     async def put_sealed(self, name: str, content: bytes) -> None:
         """Returns once three machines have synced it and read it back. Safe to repeat."""
         msgspec.convert(name, messages.SealedName)

@@ -97,7 +97,7 @@ class _PolledAsReleased(StoreMessage):
 
 
 class Polled(_PolledAsReleased, kw_only=True):
-    holds_digest: bytes = b""  # empty from a release that has no holds
+    holds_digest: bytes = b""
 
 
 class Tail(StoreMessage):
@@ -177,7 +177,7 @@ class _StatusAsReleased(StoreMessage):
 
 class StoreStatus(_StatusAsReleased, kw_only=True):
     started_at: float | None = None  # its process, in Unix seconds by its machine's clock
-    held_bytes: int | None = None  # beyond the retention. None from a release that has no holds
+    held_bytes: int | None = None  # beyond the retention
 
 
 Request = (

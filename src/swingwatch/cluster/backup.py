@@ -7,9 +7,9 @@ from contextlib import closing
 from pathlib import Path
 
 import msgspec
-import zstandard
 
 from swingwatch.archive.backup import ArchiveCopy
+from swingwatch.archive.batch import checked, with_checksum
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, own_machine
@@ -42,10 +42,8 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
             records = await copy_ledger(ledger, before, copy.sealed)
             if not any((context.root / name).exists() for name in (BUNDLES, MACHINE_FILE)):
                 _copy_setup(context.root, folder / SETUP_FOLDER)
-            compress = zstandard.ZstdCompressor(write_checksum=True).compress
-            write_durably(
-                folder / LEDGER_FILE, compress(msgspec.msgpack.encode(records)), OWNER_ONLY
-            )
+            content = with_checksum(msgspec.msgpack.encode(records))
+            write_durably(folder / LEDGER_FILE, content, OWNER_ONLY)
             copy.holds.merge(await archive.holds())
             missing = []
             for area in context.config.area_ids():
@@ -96,12 +94,12 @@ def _check_is_free(context: NodeContext) -> None:
 
 def _read_ledger(folder: Path) -> LedgerCopy:
     try:
-        content = zstandard.decompress((folder / LEDGER_FILE).read_bytes())
-        return msgspec.msgpack.decode(content, type=LedgerCopy)
+        content = checked((folder / LEDGER_FILE).read_bytes())
     except FileNotFoundError:
         raise UserError(f"{folder} is not a backup: it has no {LEDGER_FILE}") from None
-    except (zstandard.ZstdError, msgspec.DecodeError) as error:
-        raise UserError(f"{folder / LEDGER_FILE} is damaged: {error}") from None
+    if content is None:
+        raise UserError(f"{folder / LEDGER_FILE} is damaged")
+    return msgspec.msgpack.decode(content, type=LedgerCopy)
 
 
 def _copy_setup(source: Path, target: Path) -> None:

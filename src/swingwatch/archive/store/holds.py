@@ -8,12 +8,12 @@ from pathlib import Path
 import msgspec
 
 from swingwatch.archive.batch import (
-    DIGEST_BYTES,
-    FORMAT,
     MAX_EXTENT_MS,
     SLOT_MS,
     BatchName,
+    checked,
     digest_of,
+    with_checksum,
 )
 from swingwatch.archive.messages import MAX_HOLD_MS, MAX_HOLDS, Hold
 from swingwatch.files import OWNER_ONLY, write_durably
@@ -37,8 +37,7 @@ class Holds:
         released = sorted((h for h in ranked if h.released), key=lambda hold: -hold.from_ms)
         kept = [hold for hold in ranked if not hold.released][:MAX_HOLDS] + released[:MAX_HOLDS]
         if kept != self.all:
-            content = msgspec.msgpack.encode(kept)
-            write_durably(self._path, FORMAT + digest_of(content) + content, OWNER_ONLY)
+            write_durably(self._path, with_checksum(msgspec.msgpack.encode(kept)), OWNER_ONLY)
             self._set(kept)
 
     def covers(self, name: BatchName) -> bool:
@@ -76,11 +75,10 @@ def _joined(one: Hold, other: Hold) -> Hold:
 
 def _read(path: Path) -> list[Hold]:
     try:
-        stored = path.read_bytes()
+        content = checked(path.read_bytes())
     except FileNotFoundError:
         return []
-    content = stored[1 + DIGEST_BYTES :]
-    if stored[: 1 + DIGEST_BYTES] != FORMAT + digest_of(content):
+    if content is None:
         log.error("%s is damaged, and will be copied afresh", path)
         return []
     return msgspec.msgpack.decode(content, type=list[Hold])

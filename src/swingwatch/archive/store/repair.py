@@ -131,7 +131,7 @@ class Repairer:
 
     async def _copy_holds(self, peer: Peer) -> None:
         holds = self._disk.holds
-        if peer.settled and peer.latest and peer.latest.holds_digest not in (b"", holds.digest):
+        if peer.settled and peer.latest and peer.latest.holds_digest != holds.digest:
             holds.merge((await self._ask(peer, messages.ListHolds(), messages.Held)).holds)
 
     async def _copy_sealed(self, peer: Peer) -> bool:

@@ -4,7 +4,7 @@ import logging
 import os
 from pathlib import Path
 
-from swingwatch.archive.batch import DIGEST_BYTES, FORMAT, digest_of
+from swingwatch.archive.batch import checked, digest_of, with_checksum
 from swingwatch.files import OWNER_ONLY, make_private, write_durably
 
 log = logging.getLogger(__name__)
@@ -29,7 +29,7 @@ class SealedFiles:
         if (held := self.get(name)) is not None:
             return held == content
         path = self._folder / name
-        write_durably(path, FORMAT + digest_of(content) + content, OWNER_ONLY)
+        write_durably(path, with_checksum(content), OWNER_ONLY)
         with path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         self.names.add(name)
@@ -48,8 +48,7 @@ class SealedFiles:
         except FileNotFoundError:
             log.error("%s has gone, and will be copied afresh", path)
         else:
-            content = stored[1 + DIGEST_BYTES :]
-            if stored[: 1 + DIGEST_BYTES] == FORMAT + digest_of(content):
+            if (content := checked(stored)) is not None:
                 return content
             log.error("%s is damaged, and will be copied afresh", path)
             path.replace(path.with_name(f".{name}.damaged"))

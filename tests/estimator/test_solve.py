@@ -5,16 +5,24 @@ from hypothesis import strategies as st
 from support.estimates import MODES, honest_fits, participants, verdict_of
 
 from bench.consensus.rivals import AlwaysAsking, fixed_rounds, scalar_penalty, solving_with
+from bench.notices.forgery import odd_fit
 from swingwatch.drill.liars import make_liar
 from swingwatch.estimator.consensus.admm import Consensus
 from swingwatch.estimator.consensus.plan import Plan, reply_tag
 from swingwatch.estimator.in_process import play_round
 from swingwatch.estimator.model import LocalFit, hz_and_pct
-from swingwatch.estimator.report import REPORT
+from swingwatch.estimator.report import REPORT, encode_report
 from swingwatch.estimator.solve import Solve
 from swingwatch.record import Window
 
 ExhaustiveSolve = solving_with(fixed_rounds(200))
+RANDOM_REPORTS = st.binary(min_size=REPORT.itemsize - 2, max_size=REPORT.itemsize).map(
+    lambda rest: b"\x02\x00" + rest
+)
+# Random bytes never pass validation, and so they cast no vote.
+VALID_REPORTS = st.integers(min_value=0).map(
+    lambda seed: encode_report(odd_fit(np.random.default_rng(seed), [hz for hz, _ in MODES]))
+)
 
 
 def start(respondents, roster=None, hostile=4, solver=Solve):
@@ -142,10 +150,10 @@ def test_nothing_is_published_without_replies():
 
 
 @settings(max_examples=60, deadline=None, derandomize=True)
-@given(st.binary(max_size=60), st.binary(min_size=REPORT.itemsize - 2, max_size=REPORT.itemsize))
+@given(st.binary(max_size=60), RANDOM_REPORTS | VALID_REPORTS)
 def test_arbitrary_bytes_from_one_area_change_nothing_else(reply, report):
     respondents = participants(honest_fits(10))
-    reports = {area: r.report for area, r in respondents.items()} | {0: b"\x02\x00" + report}
+    reports = {area: r.report for area, r in respondents.items()} | {0: report}
     solve = Solve("window", range(10), 1, reports, reputation=reply)
     while not solve.done:
         tag = reply_tag(respondents[0].report, solve.plan, solve.targets()[0])

@@ -31,7 +31,7 @@ from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, Ledger
 from swingwatch.record import Record
 
 START = 1_800_000_000  # the end of window 0
-WARM_UP_WINDOWS, LAST_WORD_WINDOWS = 3, 7  # before window 0, and after the last one
+WARM_UP_WINDOWS, LAST_WORD_WINDOWS = 3, 9  # before window 0, and after the last one
 PROMPT_S = 0.01
 QUIET = Participant(LocalFit("quiet"))
 AMBIENT_MHZ = 0.5

@@ -53,7 +53,7 @@ def draw_story(seed: int, areas: int, windows: int) -> Story:
     honest = range(hostile, areas)
     swings = [_draw_swing(rng, honest, windows) for _ in range(rng.choice([0, 1, 1, 2, 2, 3]))]
     swinging = list(swings[0].mhz if swings else honest)
-    trouble = rng.choice(["none", "none", "slow", "late_samples", "refits", "cut_off"])
+    trouble = rng.choice(["none", "overload", "slow", "late_samples", "refits", "cut_off"])
     delay_s, windows_late = float(rng.choice([0.2, 1.5, 6, 10])), int(rng.integers(1, 7))
     cut_off_from = rng.integers(windows // 3, windows)
     conducts, sent = {}, {number: list[tuple[int, bytes]]() for number in range(windows)}
@@ -63,6 +63,8 @@ def draw_story(seed: int, areas: int, windows: int) -> Story:
             conduct, is_troubled = Conduct(respondent), area == swinging[0]
             if trouble == "slow" and is_troubled:
                 conduct = replace(conduct, delay_s=delay_s)
+            elif trouble == "overload":
+                conduct = replace(conduct, delay_s=1.95 + 4 * is_troubled)
             elif trouble == "late_samples" and is_troubled and HAS_LATE_REPORTS:
                 earlier = [(windows_late, own[number - windows_late].report)]
                 conduct = Conduct(QUIET, late_reports=earlier * (number >= windows_late))

@@ -92,6 +92,13 @@ def test_one_areas_late_report_is_added_and_no_area_fits_again(late_s):
     assert (len(outcome.records), outcome.refits) == (2 * WINDOWS, 0)
 
 
+@pytest.mark.parametrize("behind_s", [1.95, 2.5, 3.5])
+def test_a_leader_that_is_always_behind_adds_late_swings_too(behind_s):
+    slow = dict.fromkeys(range(AREAS), Conduct(delay_s=behind_s))
+    outcome = played(slow | {HONEST: Conduct(SWINGING, delay_s=6)}, windows=12)
+    assert all_name_the_swing(outcome)
+
+
 @pytest.mark.parametrize("windows_back", [1, 6])
 def test_one_areas_late_samples_are_added(windows_back):
     outcome = played({HONEST: Conduct(late_reports=[(windows_back, SWINGING.report)])})

@@ -33,21 +33,27 @@ class Background:
             return inf
         return max(self.attempt.due_at_s, self.attempt.reports.quorum.closes_at_s)
 
-    def choose(self, head: Head, now_s: float) -> Ask | ReadRecent | None:
-        """What must be asked of the areas or the ledger to begin the next, if there is one."""
+    def unread(self, head: Head) -> ReadRecent | None:
+        """What revisions need from the ledger. A new leader records a window first."""
+        end = head.last_window_end
+        if self._revisions is None and self._memory_before and end is not None:
+            return ReadRecent(end - REVISABLE_S, end)
+        return None
+
+    def choose(self, head: Head, now_s: float) -> Ask | None:
+        """What must be asked of the areas to begin the next, if there is one."""
         if now_s > self._give_up_at_s:
             self.attempt = None
-        if (end := head.last_window_end) is None:
-            return None
-        if self._revisions is None:
-            return ReadRecent(end - REVISABLE_S, end)
-        if self.attempt or now_s > end + BACKGROUND_UNTIL_S:
+        end = head.last_window_end
+        if self.attempt or end is None or now_s > end + BACKGROUND_UNTIL_S:
             return None
         number = (head.epoch, next(self._numbers))
         if end >= max(head.last_ambient_end or 0, self._ambient_tried_end) + AMBIENT_EVERY_S:
             self._ambient_tried_end = end
             subject = Subject("ambient", end, 1, number)
-        elif (old := self._revisions.next_refit(now_s)) and self._can_refit(old):
+        elif (
+            self._revisions and (old := self._revisions.next_refit(now_s)) and self._can_refit(old)
+        ):
             subject = Subject("window", old.window.end, old.version + 1, number)
         else:
             return None
@@ -69,12 +75,12 @@ class Background:
                 self.attempt.reports.spans_s.setdefault(area, said.span_s)
 
     def has_results(self, now_s: float) -> bool:
-        return bool(self._late_swings(now_s) or (self.attempt and self.attempt.record))
+        return bool(self.late_swings(now_s) or (self.attempt and self.attempt.record))
 
     def take_results(self, now_s: float) -> list[Record]:
         """What is worth appending. Late swings need no attempt, so no solve can hold them up."""
-        if late := self._late_swings(now_s):
-            return late[:MAX_AT_ONCE]
+        if late := self.late_swings(now_s):
+            return late
         attempt, self.attempt = self.attempt, None
         record = attempt.record if attempt else None
         if attempt and record and record.series == "window":
@@ -82,8 +88,8 @@ class Background:
             record = revisions.after_refit(record, attempt.reports.by_area) if revisions else None
         return [record] if record else []
 
-    def _late_swings(self, now_s: float) -> list[Record]:
-        return self._revisions.with_late_swings(now_s) if self._revisions else []
+    def late_swings(self, now_s: float) -> list[Record]:
+        return self._revisions.with_late_swings(now_s)[:MAX_AT_ONCE] if self._revisions else []
 
     def answered(self, request: LedgerRequest, answer: LedgerAnswer) -> None:
         if isinstance(request, AppendRecords):

@@ -41,7 +41,6 @@ from swingwatch.protocol.background import Background
 from swingwatch.protocol.clock import VotedClock
 from swingwatch.protocol.ledger_view import LedgerView
 from swingwatch.protocol.messages import (
-    Ask,
     Beat,
     Checkpoint,
     ClusterTime,
@@ -55,7 +54,7 @@ from swingwatch.protocol.messages import (
     WindowClosed,
 )
 from swingwatch.protocol.peers import Peers
-from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, ReadRecent, Ready
+from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, Ready
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.status import CoordinatorStatus
 from swingwatch.protocol.timing import (
@@ -219,14 +218,13 @@ class Coordinator:
         return min(closes_at_s, end + LAST_RESORT_S)
 
     def _wait(self, term: Term, now_s: float) -> float:
+        background = term.background
+        if (read := background.unread(term.head)) and self._ledger.confirm(-inf, now_s):
+            self._ledger.request(read)
         if now_s >= term.end - EARLY_S:
             return self._go(State.GATHERING)
-        background = term.background
-        match background.choose(term.head, now_s):
-            case Ask() as ask:
-                self._ready.to_areas += [(area, ask) for area in self._roster.linked]
-            case ReadRecent() as read if self._ledger.confirm(-inf, now_s):
-                self._ledger.request(read)
+        if ask := background.choose(term.head, now_s):
+            self._ready.to_areas += [(area, ask) for area in self._roster.linked]
         if (attempt := background.attempt) and now_s >= attempt.reports.quorum.closes_at_s:
             self._step(attempt, now_s)
         is_ready = background.has_results(now_s) and self._may_append(now_s)
@@ -260,15 +258,16 @@ class Coordinator:
             return term.end
         if not self._may_append(now_s):
             return inf
-        attempt = term.attempt
+        # A leader that is always behind never waits, so late swings go with its windows too.
+        attempt, late = term.attempt, term.background.late_swings(now_s)
         if attempt and attempt.record and now_s < term.end + LAST_APPEND_S:
             term.weights = attempt.weights
-            self._append(term, [attempt.record], attempt.reputation, now_s)
+            self._append(term, [attempt.record, *late], attempt.reputation, now_s)
         else:
             last_end = max(int(now_s - LAST_APPEND_S), term.end)  # time may have stepped back
-            ends = range(term.end, last_end + 1, STEP_S)[:MAX_APPEND]
+            ends = range(term.end, last_end + 1, STEP_S)[: MAX_APPEND - len(late)]
             missed = [refusal(Subject("window", e), "missed_deadline", self._roster) for e in ends]
-            self._append(term, missed, term.head.state, now_s)
+            self._append(term, missed + late, term.head.state, now_s)
         return inf
 
     def from_ledger(self, answer: LedgerAnswer, steady_s: float) -> None:

@@ -17,7 +17,6 @@ from swingwatch.arrays import DEADLINE_S, WINDOW_S
 from swingwatch.cluster.survey import gateway_urls
 from swingwatch.drill.history import window_ends
 from swingwatch.drill.scoring import judge_records
-from swingwatch.errors import UserError
 from swingwatch.gateway.overdue import has_deadline
 from swingwatch.record import Record
 
@@ -94,7 +93,8 @@ def _report(
     windows = [(r, d) for r, d in decoded if has_deadline(r) and r.window.end in ends]
     answered = [(record, delivery) for record, delivery in windows if record.modes]
     if not answered:
-        raise UserError("no window was answered")
+        print("no window was answered, so there is no delay to give")
+        return int(options.scenario != "quiet")
     alike = {r.window.end for r, d in windows if d.clients == clients and len(d.bodies) == 1}
     undelivered = [number for number, end in enumerate(ends, 1) if end not in alike]
     counts = judge_records(stage.simulation, [record for record, _ in windows]).counts
@@ -107,7 +107,8 @@ def _report(
         f"{counts['misleading']} of {counts['published']} published modes misleading\n"
         f"{np.mean([solver.rounds for solver in solvers]):.1f} rounds, "
         f"{np.mean([len(record.silent) for record, _ in answered]):.1f} areas silent, "
-        f"{sum(solver.resumed_from_round is not None for solver in solvers)} solves resumed; "
+        f"{sum(solver.resumed_from_round is not None for solver in solvers)} solves resumed, "
+        f"{len({solver.epoch for solver in solvers})} leaders; "
         f"median {np.median(decided_s):.3f} s to the verdict"
     )
     if options.timeline:

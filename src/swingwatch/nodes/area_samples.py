@@ -33,7 +33,7 @@ from swingwatch.protocol.timing import REVISABLE_S
 log = logging.getLogger(__name__)
 
 FIT_SPAN_S = LEAD_S + WINDOW_S
-ASSESS_EVERY_S = 5.5
+ASSESS_EVERY_S = 9.5
 
 
 class AreaSamples:

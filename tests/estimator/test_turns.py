@@ -5,7 +5,7 @@ from swingwatch.estimator.area.conditioning import condition
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus import reputation
-from swingwatch.estimator.model import AMPLITUDE_MHZ, HZ, PHASE_RAD
+from swingwatch.estimator.model import AMPLITUDE_MHZ, ERROR_PCT, HZ, PHASE_RAD
 from swingwatch.estimator.turns import Turns, predicts, repeated
 
 TIMES_S = np.arange(70 * 30) / 30
@@ -63,6 +63,13 @@ def test_repeated_votes_have_the_size_and_phase_of_the_new_window():
     )
     assert ours[AMPLITUDE_MHZ] == pytest.approx(theirs[AMPLITUDE_MHZ], rel=0.05)
     assert ours[PHASE_RAD] == pytest.approx(theirs[PHASE_RAD], abs=0.05)
+
+
+def test_a_repeated_vote_claims_no_precision_from_samples_that_have_left_the_window():
+    earlier = fit_conditioned(condition(window(ringdown(damping_pct=8), 42)))
+    [before], [after] = earlier.modes, repeated(earlier, 4).modes
+    assert after[ERROR_PCT] == pytest.approx(before[ERROR_PCT] * np.exp(0.08 * np.pi * 4), rel=0.1)
+    assert not len(repeated(earlier, 40).modes)
 
 
 def test_a_late_area_fits_only_in_its_turn_and_a_later_one_only_detects():

@@ -11,12 +11,14 @@ import numpy as np
 
 from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, STEP_S, WINDOW_S
 from swingwatch.estimator.area.conditioning import Conditioned
+from swingwatch.estimator.area.estimates import worth_a_vote
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.prony import PronyProblem
 from swingwatch.estimator.consensus.memory import MOST_REPEATS
 from swingwatch.estimator.model import (
     AMPLITUDE_MHZ,
     DAMPING_PCT,
+    ERROR_PCT,
     HZ,
     PHASE_RAD,
     LocalFit,
@@ -101,12 +103,18 @@ def predicts(fit: LocalFit, age_s: int, conditioned: Conditioned) -> bool:
 
 
 def repeated(fit: LocalFit, age_s: int) -> LocalFit:
-    """The same votes, with amplitudes and phases for a window that ends `age_s` later."""
+    """The same votes, for a window that ends `age_s` later.
+
+    The samples that have left the window were the largest, so a vote may claim only the precision
+    that the others give, and a mode that has died away gets none.
+    """
     modes = fit.modes.copy()
     poles = poles_of(modes[:, HZ], modes[:, DAMPING_PCT])
-    modes[:, AMPLITUDE_MHZ] *= np.exp(poles.real * max(0, _span_s(fit) + age_s - WINDOW_S))
+    remaining = np.exp(poles.real * max(0, _span_s(fit) + age_s - WINDOW_S))
+    modes[:, AMPLITUDE_MHZ] *= remaining
+    modes[:, ERROR_PCT] /= remaining.clip(max=1)
     modes[:, PHASE_RAD] = (modes[:, PHASE_RAD] + poles.imag * age_s + np.pi) % (2 * np.pi) - np.pi
-    return replace(fit, modes=modes, repeated=True)
+    return replace(fit, modes=modes[worth_a_vote(modes)], repeated=True)
 
 
 def _span_s(fit: LocalFit) -> float:

@@ -1,5 +1,6 @@
 """The window series of a recording. Each worker plays its own share of the areas throughout."""
 
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
@@ -18,6 +19,7 @@ from swingwatch.record import Window
 
 Round = tuple[bytes, dict[int, bytes]] | None  # a plan and its targets; None opens the next window
 Answers = dict[int, bytes]
+WINDOWS_AHEAD = 3  # a worker's share of the fits changes from window to window
 
 
 class _Share:
@@ -33,25 +35,27 @@ class _Share:
         self._turns = {area: Turns(area, len(recording.area_ids)) for area in areas}
         self._due = ((window, area) for window in windows for area in areas)
         self._open: dict[int, Participant] = {}
-        self._next: dict[int, Participant | None] = {}
+        self._ahead: deque[tuple[int, Participant | None]] = deque()
 
     def work_ahead(self) -> bool:
-        """Observes one more area's next window. False if there is none."""
-        if len(self._next) == len(self._monitors) or not (due := next(self._due, None)):
+        """Observes one more area's next window. False if there is none, or no room for it."""
+        is_full = len(self._ahead) == WINDOWS_AHEAD * len(self._monitors)
+        if is_full or not (due := next(self._due, None)):
             return False
         window, area = due
         span = area, window.start - LEAD_S, window.end
         samples, terminals = self._recording.samples(*span), self._recording.terminals(*span)
         in_turn = partial(self._turns[area].fit, window.end)
         fit = self._monitors[area].observe(window.end, samples, terminals, in_turn)
-        self._next[area] = Participant(fit) if fit else None
+        self._ahead.append((area, Participant(fit) if fit else None))
         return True
 
     def answer(self, round_: Round) -> Answers:
         if round_ is None:
-            while self.work_ahead():
+            while len(self._ahead) < len(self._monitors) and self.work_ahead():
                 pass
-            self._open, self._next = {a: own for a, own in self._next.items() if own}, {}
+            observed = [self._ahead.popleft() for _ in self._monitors]
+            self._open = {area: own for area, own in observed if own}
             return {area: own.report for area, own in self._open.items()}
         plan, targets = round_
         replies = ((area, own.respond(plan, targets[area])) for area, own in self._open.items())

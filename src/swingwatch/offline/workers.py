@@ -1,5 +1,6 @@
 """Forked processes that work ahead of the one that solves."""
 
+import gc
 import multiprocessing
 import signal
 from collections.abc import Callable, Iterator, Sequence
@@ -10,6 +11,7 @@ from multiprocessing.connection import Connection
 from typing import TypeVar
 
 from swingwatch.errors import UserError
+from swingwatch.linux import keep_freed_memory
 
 Job = TypeVar("Job")
 Result = TypeVar("Result")
@@ -80,6 +82,8 @@ def _run(
     work: Callable[[Connection], None], pipe: Connection, parents_pipes: list[Connection]
 ) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+    gc.freeze()  # the collector would copy every page that it inherited
+    keep_freed_memory()
     for inherited in parents_pipes:  # or it would never notice the parent's death
         inherited.close()
     with suppress(EOFError, ConnectionError):

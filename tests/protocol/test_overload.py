@@ -104,6 +104,6 @@ def test_a_leaders_silence_is_judged_by_its_size_and_its_recent_gaps():
             peers.heard("leader", Beat(now_s, 1, None, areas), now_s)
         return peers.silence_s
 
-    assert silence_s(40, [0.1]) < 0.35 < silence_s(1000, [0.1]) < 0.45
+    assert silence_s(40, [0.1]) == silence_s(40, [0.3]) < silence_s(1000, [0.1]) < 0.45
     assert silence_s(1000, [0.4, 0.1]) > 0.5
     assert silence_s(1000, [0.4] + [0.1] * 600) == silence_s(1000, [3.0]) == silence_s(1000, [])

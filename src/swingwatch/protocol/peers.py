@@ -10,8 +10,8 @@ from swingwatch.protocol.timing import BEAT_S, SILENCE_S
 
 MAX_CHECKPOINTS = 200
 GAPS_KEPT = 600  # a minute's beats
-LONGEST_GAP_S = 0.5  # a longer one is a fault, and says nothing of how busy a leader is
-SOLVE_S_AN_AREA = 1.5e-4  # how long the start of a solve keeps a slow leader from beating
+# How long a solve may keep a leader from beating: as a rule, and on a machine that is too busy.
+USUAL_S_AN_AREA, LONGEST_S_AN_AREA = 1.5e-4, 4e-4
 SPARE_S = 1.5 * BEAT_S
 
 
@@ -36,7 +36,8 @@ class Checkpoints:
 class Peers:
     def __init__(self, areas: int) -> None:
         self._gaps_s: deque[float] = deque(maxlen=GAPS_KEPT)
-        self._least_gap_s = BEAT_S + SOLVE_S_AN_AREA * areas
+        self._least_gap_s = BEAT_S + max(BEAT_S, USUAL_S_AN_AREA * areas)
+        self._longest_gap_s = BEAT_S + LONGEST_S_AN_AREA * areas  # a longer one is a fault
         self.silence_s = self._least_gap_s + SPARE_S  # after which a leader is taken for dead
         self.epoch = 0
         self.last_window_end: int | None = None
@@ -53,7 +54,7 @@ class Peers:
         epoch = message.leading_epoch if isinstance(message, Beat) else message.epoch
         if epoch < max(self.epoch, 1):
             return
-        if epoch == self.epoch and (gap_s := now_s - self.leader_heard_at_s) < LONGEST_GAP_S:
+        if epoch == self.epoch and (gap_s := now_s - self.leader_heard_at_s) < self._longest_gap_s:
             self._gaps_s.append(gap_s)
             self.silence_s = max(self._least_gap_s, *self._gaps_s) + SPARE_S
         self._led_by(peer, epoch, now_s)

@@ -19,7 +19,6 @@ GAP_LEAKAGE = 4.0  # of a swing's size, times the share of samples that are miss
 PEAK_VALLEY_SHARE = 0.5
 LEAKAGE_SHARE = 0.2  # of a neighbouring peak: what its onset and its side lobes may leave
 LEAST_HALF_CYCLES = 3.4  # two cycles count 3.6 to 4, and two spikes 2
-SAME_SWING_HZ = 0.04  # what the longest span of the fast view can part
 # The modes of a ringdown blend at first, so a peak may be held back for two cycles and this long.
 BLENDED_S = 1.5
 YOUNG_DECAY = 0.25  # over two cycles: a young peak that dies faster waits to be resolved

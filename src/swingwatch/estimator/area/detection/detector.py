@@ -36,10 +36,10 @@ from swingwatch.estimator.model import MAX_SWINGS
 from swingwatch.estimator.tuning.detection import (
     BLENDED_S,
     LEAST_TREND_CYCLES,
-    SAME_SWING_HZ,
     STIRRED_OVER_AMBIENT,
     SWING_OVER_AMBIENT,
 )
+from swingwatch.swing import same_swing
 
 SLOW_TOP_HZ = 0.4  # the slow view's filter passes up to here
 FINE_EVERY_S = 10  # a fine spectrum takes about so long to show a new swing
@@ -133,7 +133,7 @@ class _Search:
     def _leads_from_before(self, view: int) -> list[Lead]:
         """A swing that was there a window ago may be passing the null of a beat."""
         return [
-            Lead(swing.row, swing.hz, _apart_hz(swing.hz))
+            Lead(swing.row, swing.hz, swing.width_hz)
             for swing in self._followed
             if BANDS_HZ[view, 0] <= swing.hz <= BANDS_HZ[view, 1]
             and swing.row < self._signals.changes.shape[1]
@@ -145,14 +145,16 @@ class _Search:
         told = [swing.hz / rate_hz for swing in self._found]
         for peak in find_peaks(changes, known, levels, BANDS_HZ[view] / rate_hz, told):
             hz, width_hz = peak.turns * rate_hz, peak.width * rate_hz
-            apart_hz = _apart_hz(hz)
-            if any(abs(hz - s.hz) < max(apart_hz, min(width_hz, s.width_hz)) for s in self._found):
+            if any(
+                same_swing(hz, other.hz) or abs(hz - other.hz) < min(width_hz, other.width_hz)
+                for other in self._found
+            ):
                 continue
             ambient = float(np.interp(peak.turns, TURNS, levels))
             # A swing younger than three cycles is measured over its own life.
             most = min(round(1.5 / peak.width), SAMPLES - int(known.argmax()))
             sizes = amplitudes(self._signals.changes[view], peak.turns, rate_hz, most)
-            if not any(abs(hz - other.hz) < 2 * apart_hz for other in self._followed):
+            if not any(same_swing(hz, other.hz) for other in self._followed):
                 has_ended = sizes[row] < STIRRED_OVER_AMBIENT * ambient / 2
                 is_blend = not self._calm_s and _may_be_a_blend(changes, rate_hz, peak, ambient)
                 if has_ended or is_blend:
@@ -189,10 +191,6 @@ class _Search:
         clear[row : row + 1] = True
         mw, mvar = power.reshape(2, -1).max(1).tolist() if len(power) else (math.nan, math.nan)
         return float((mhz * clear).max()), mw, mvar
-
-
-def _apart_hz(hz: float) -> float:
-    return min(SAME_SWING_HZ, hz / 4)
 
 
 def _may_be_a_blend(changes: Singles, rate_hz: float, peak: SpectralPeak, ambient: float) -> bool:

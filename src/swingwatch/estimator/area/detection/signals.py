@@ -109,7 +109,7 @@ class SlowHistory:
         watched = noise_mhz > STILL_MHZ
         leaps_mhz = _leaps_mhz(changes[FAST, :sensors], mended.known[:sensors], stretches_mhz)
         if not known[FAST, :, -STRETCH:].all():
-            _bring_forward(changes[FAST], known[FAST])
+            changes, known = _brought_forward(changes, known)
             watched &= known[FAST, :sensors, -STRETCH:].mean(1) > LEAST_COVERAGE
         usual_mhz = lower_median(noise_mhz[watched]) if watched.any() else 0.0
         excess = np.maximum(noise_mhz**2 - (NOISY_OVER_USUAL * usual_mhz) ** 2, 0)
@@ -151,20 +151,23 @@ def _fill_fast_view(
         known[:, 1:-1] |= known[:, :-2] & known[:, 2:]
 
 
-def _bring_forward(changes: Singles, known: Flags) -> None:
+def _brought_forward(changes: Singles, known: Flags) -> tuple[Singles, Flags]:
     """Moves each row that is late, or has just had a gap, to end with its newest full stretch.
 
     The filters read only the last few cycles, and would otherwise never see a late stream.
     """
-    rows = np.flatnonzero(~known[:, -STRETCH:].all(1) & known[:, -LATEST:].any(1))
+    rows = np.flatnonzero(~known[FAST, :, -STRETCH:].all(1) & known[FAST, :, -LATEST:].any(1))
     newer = np.zeros((len(rows), SAMPLES + 1), np.int16)  # known samples, back to each lag
-    np.cumsum(known[rows, ::-1], axis=1, out=newer[:, 1:])
+    np.cumsum(known[FAST, rows, ::-1], axis=1, out=newer[:, 1:])
     skipped = newer[:, :-STRETCH]
     lags = (newer[:, STRETCH:] - skipped - LAG_COST * skipped).argmax(1)
-    for lag in np.unique(lags[lags > 0]).tolist():
-        late = rows[lags == lag]
-        for values in changes, known:
-            values[late, lag:], values[late, :lag] = values[late, :-lag], 0
+    moved = changes.copy(), known.copy()
+    for view, own_lags in (FAST, lags), (SLOW, lags // SLOWER):
+        for lag in np.unique(own_lags[own_lags > 0]).tolist():
+            late = rows[own_lags == lag]
+            for values in moved:
+                values[view, late, lag:], values[view, late, :lag] = values[view, late, :-lag], 0
+    return moved
 
 
 def _noise_mhz(bends_hz: Floats) -> Floats:

@@ -1,26 +1,16 @@
-"""The API's description: paths.json, with schemas taken from the types that are served."""
+"""The API's description in OpenAPI, with schemas taken from the types that are served."""
 
 from functools import cache
 from importlib.metadata import version
-from pathlib import Path
 
 import msgspec
 from aiohttp import web
 
-from swingwatch.events import Event
-from swingwatch.gateway.alarms.alarm import AlarmEvent
-from swingwatch.gateway.alarms.book import Shelved, ShelvedBand
-from swingwatch.gateway.alarms.grid import Grid
-from swingwatch.gateway.api.baselines import Baselines
 from swingwatch.gateway.api.common import answer
-from swingwatch.gateway.history.node_changes import NodeChange
+from swingwatch.gateway.api.paths import PATHS, Json, Operation
 from swingwatch.gateway.overdue import Overdue
-from swingwatch.gateway.recent import Row
-from swingwatch.record import Record
 
 routes = web.RouteTableDef()
-
-SCHEMA_PLACE = "#/components/schemas/{name}"
 
 
 class Error(msgspec.Struct):
@@ -34,20 +24,44 @@ async def openapi(request: web.Request) -> web.Response:
 
 @cache
 def _description() -> bytes:
-    served = [Record, Overdue, AlarmEvent, Shelved, ShelvedBand, Grid, Event]
-    served += [NodeChange, Row, Baselines, Error]
-    _, schemas = msgspec.json.schema_components(served, ref_template=SCHEMA_PLACE)
-    error = {"application/json": {"schema": {"$ref": SCHEMA_PLACE.format(name="Error")}}}
+    named: Json = {}  # the schemas that others refer to
+
+    def schema_of(shape: object) -> Json:
+        if isinstance(shape, list):
+            return {"type": "array", "items": schema_of(shape[0])}
+        if isinstance(shape, dict):
+            properties = {name: schema_of(each) for name, each in shape.items()}
+            return {"type": "object", "required": list(shape), "properties": properties}
+        place = "#/components/schemas/{name}"
+        (schema,), parts = msgspec.json.schema_components([shape], ref_template=place)
+        named.update(parts)
+        return schema
+
+    def response(meaning: str, schema: Json) -> Json:
+        return {"description": meaning, "content": {"application/json": {"schema": schema}}}
+
+    def described(each: Operation) -> Json:
+        responses = {"default": response("What went wrong.", schema_of(Error))}
+        if isinstance(each.answer, str):
+            responses["200"] = {"description": "The answer.", "content": {each.answer: {}}}
+        else:
+            responses["200"] = response("The answer.", schema_of(each.answer))
+        if each.may_be_overdue:
+            either = {"anyOf": [schema_of(Overdue), schema_of(Error)]}
+            responses["503"] = response(
+                "No record is current, or this gateway cannot know.", either
+            )
+        operation = {"summary": each.summary, "parameters": each.parameters, "responses": responses}
+        return operation | ({"security": [{"token": []}]} if each.method == "post" else {})
+
+    paths = {path: {each.method: described(each)} for path, each in PATHS.items()}
+    token = {"type": "http", "scheme": "bearer"}
     return msgspec.json.encode(
         {
             "openapi": "3.1.0",
             "info": {"title": "swingwatch", "version": version("swingwatch")},
-            "paths": msgspec.json.decode(Path(__file__).with_name("paths.json").read_bytes()),
+            "paths": paths,
             "security": [{}, {"token": []}],
-            "components": {
-                "schemas": schemas,
-                "responses": {"Error": {"description": "What went wrong.", "content": error}},
-                "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
-            },
+            "components": {"schemas": named, "securitySchemes": {"token": token}},
         }
     )

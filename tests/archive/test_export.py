@@ -83,11 +83,10 @@ async def test_each_mistake_is_named(rig, tmp_path):
         await streamed(rig, "c37", 50, 60)
 
 
-async def test_a_client_that_leaves_early_stops_the_export(rig, monkeypatch):
-    monkeypatch.setattr("swingwatch.archive.export.CHUNK_BYTES", 100)
-    monkeypatch.setattr("swingwatch.archive.export.RUNS_AT_ONCE", 1)
+@pytest.mark.parametrize("kind", ["c37", "csv", "comtrade"])
+async def test_a_client_that_leaves_early_stops_the_export(rig, kind):
     rig.start()
     await rig.store(0, 15)
-    async with aclosing(stream_export(rig.archive, 0, 0, 1e12, "c37")) as chunks:
+    async with aclosing(stream_export(rig.archive, 0, 0, 1e12, kind)) as chunks:
         assert await anext(chunks)
     await asyncio.wait_for(asyncio.get_running_loop().shutdown_default_executor(), 20)

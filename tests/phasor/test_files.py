@@ -1,5 +1,6 @@
 """NPZ, COMTRADE, raw frames and captures, and the exports that write three of them."""
 
+import asyncio
 import csv
 import gzip
 import io
@@ -26,12 +27,15 @@ from support.recordings import (
     udp_segments,
 )
 
+from swingwatch.archive.export import export
 from swingwatch.errors import UserError
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
 from swingwatch.phasor.codec.framing import FrameSplitter, Kind
-from swingwatch.phasor.export import write_c37, write_comtrade, write_csv
+from swingwatch.phasor.export import as_csv
 from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.readers.frames import FrameStore
+from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.recording import open_recording
 
 CONFIG = Configuration(7, tuple(Station(name, 1) for name in STATIONS))
@@ -252,21 +256,28 @@ def two_streams():
         yield run_of(other, frames(other, second, second + 1), "b")
 
 
+def write(runs, path):
+    async def replayed():
+        for run in runs:
+            yield run
+
+    asyncio.run(export(replayed(), path))
+
+
 def test_a_c37_export_is_the_frames_and_reads_back_as_the_live_area_saw_them(tmp_path):
-    file = io.BytesIO()
-    write_c37((run_of(CONFIG, frames(CONFIG, n, n + 1)) for n in range(6)), file)
-    assert file.getvalue() == RAW
+    write((run_of(CONFIG, frames(CONFIG, n, n + 1)) for n in range(6)), tmp_path / "b.c37")
+    assert (tmp_path / "b.c37").read_bytes() == RAW
     live = SampleBuffer(60)
     for run in two_streams():
         live.add(run)
-    write_c37(two_streams(), tmp_path / "a.c37")
+    write(two_streams(), tmp_path / "a.c37")
     read = all_samples(open_recording([tmp_path / "a.c37"]), ORIGIN_S)
     np.testing.assert_array_equal(read, live.samples(ORIGIN_S, ORIGIN_S + 6))
 
 
-@pytest.mark.parametrize(("write", "name"), [(write_csv, "a.csv"), (write_comtrade, "a.cfg")])
+@pytest.mark.parametrize("name", ["a.csv", "a.cfg", "A.CFG"])
 @pytest.mark.parametrize("with_gap", [False, True])
-def test_a_converted_export_reads_back_with_its_own_times(tmp_path, write, name, with_gap):
+def test_a_converted_export_reads_back_with_its_own_times(tmp_path, name, with_gap):
     runs = [run for run in two_streams() if run.stream == "a"]
     expected = FREQUENCY_HZ.copy()
     expected[1, 120:150] = np.nan
@@ -280,7 +291,7 @@ def test_a_converted_export_reads_back_with_its_own_times(tmp_path, write, name,
 
 
 def test_the_comtrade_library_reads_an_export_of_two_rates(tmp_path):
-    write_comtrade(two_streams(), tmp_path / "a.cfg")
+    write(two_streams(), tmp_path / "a.cfg")
     record = comtrade.load(str(tmp_path / "a.cfg"), use_double_precision=True)
     times_s, values = np.array(record.time), np.array(record.analog)
     for name, count in (("North:Frequency", 150), ("PMU 0:Frequency", 300)):
@@ -293,12 +304,11 @@ def test_the_comtrade_library_reads_an_export_of_two_rates(tmp_path):
 def test_names_stay_text_in_a_spreadsheet_and_an_empty_export_is_a_header(tmp_path):
     names = ["=1+1", '@a,"b"', "banana"]
     config = Configuration(7, tuple(Station(name, 1) for name in names))
-    write_csv([run_of(config, frames(config, 0, 6))], tmp_path / "a.csv")
+    write([run_of(config, frames(config, 0, 6))], tmp_path / "a.csv")
     header = next(csv.reader((tmp_path / "a.csv").read_text().splitlines()))
     assert not any(cell.startswith(("=", "@")) for cell in header)
     assert_reads_as([tmp_path / "a.csv"], start_s=ORIGIN_S, names=names)
-    write_csv([], tmp_path / "b.csv")
-    assert (tmp_path / "b.csv").read_text() == "time\n"
+    assert list(as_csv(FrameStore(Scratch()))) == [(".csv", b"time\n")]
 
 
 def mutated(content, chance):

@@ -1,14 +1,12 @@
-"""Writes raw runs as frames, CSV or COMTRADE, in one pass over the runs and in bounded memory."""
+"""Raw runs as frames, CSV or COMTRADE. Each comes in pieces, so that memory is bounded."""
 
 import csv
 import io
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Iterator
 from datetime import UTC, datetime
-from pathlib import Path
-from typing import IO, Any
+from typing import Any
 
 import numpy as np
 
@@ -16,8 +14,7 @@ from swingwatch.arrays import Floats
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import idcode_of
 from swingwatch.phasor.raw import RawRun
-from swingwatch.phasor.readers.frames import station_names, store_frames
-from swingwatch.phasor.readers.scratch import Scratch
+from swingwatch.phasor.readers.frames import FrameStore, station_names
 
 SLICE_S = 10
 # For each station: a channel's name, its unit, and how CSV prints it.
@@ -29,20 +26,21 @@ CHANNELS = (
 )
 FORMULA_STARTS = ("=", "+", "-", "@", "\t", "\r", "\n")
 
-Output = Path | IO[bytes]
+Piece = tuple[str, bytes]  # a file's suffix, and the next of its bytes
 
 
-def write_c37(runs: Iterable[RawRun], output: Output) -> None:
+class FrameCopy:
     """The frames byte for byte, each stream's after the configuration that decodes them."""
-    current: dict[int, bytes] = {}
-    with _opened(output) as file:
-        for run in runs:
-            idcode = idcode_of(run.configuration)
-            known = current.get(idcode)
-            if known != run.configuration and not (known and _same(known, run.configuration)):
-                current[idcode] = run.configuration
-                file.write(run.configuration)
-            file.write(run.frames)
+
+    def __init__(self) -> None:
+        self._current: dict[int, bytes] = {}
+
+    def encode(self, run: RawRun) -> bytes:
+        known = self._current.get(idcode := idcode_of(run.configuration))
+        if known and layout_of(known).configuration == layout_of(run.configuration).configuration:
+            return run.frames
+        self._current[idcode] = run.configuration
+        return run.configuration + run.frames
 
 
 def spreadsheet_text(name: str) -> str:
@@ -50,9 +48,9 @@ def spreadsheet_text(name: str) -> str:
     return f"'{name}" if name.lstrip(" ").startswith(FORMULA_STARTS) else name
 
 
-def write_csv(runs: Iterable[RawRun], output: Output) -> None:
+def as_csv(store: FrameStore) -> Iterator[Piece]:
     """One row for each time, in Unix seconds. Values are as sent; a missing one is empty."""
-    table = _WideTable(runs)
+    table = _WideTable(store)
     names = [
         spreadsheet_text(f"{station}:{channel}") + f" ({unit})" * bool(unit)
         for station in table.stations
@@ -61,33 +59,29 @@ def write_csv(runs: Iterable[RawRun], output: Output) -> None:
     header = io.StringIO()
     csv.writer(header, lineterminator="\n").writerow(["time", *names])
     line = ",".join(["%.6f", *[form for *_, form in CHANNELS] * len(table.stations)]) + "\n"
-    with _opened(output) as file:
-        file.write(header.getvalue().encode())
-        for times_s, values in table.slices():
-            rows = np.column_stack([times_s, values]).tolist()
-            file.write("".join(line % tuple(row) for row in rows).replace("nan", "").encode())
+    yield ".csv", header.getvalue().encode()
+    for times_s, values in table.slices():
+        rows = np.column_stack([times_s, values]).tolist()
+        yield ".csv", "".join(line % tuple(row) for row in rows).replace("nan", "").encode()
 
 
-def write_comtrade(runs: Iterable[RawRun], cfg_path: Path) -> None:
-    """The 2013 revision with FLOAT32 data, in UTC. The .dat file goes beside the .cfg."""
-    table = _WideTable(runs)
+def as_comtrade(store: FrameStore) -> Iterator[Piece]:
+    """The 2013 revision with FLOAT32 data, in UTC. The .cfg comes last, as it counts the rows."""
+    table = _WideTable(store)
     row = comtrade_row(np.dtype("<f4"), len(CHANNELS) * len(table.stations), 0)
     tick_us = max(math.ceil((table.last_s - table.first_s) * 1e6 / 4e9), 1)
     count, is_even = 0, table.rate > 0
-    with cfg_path.with_suffix(".DAT" if cfg_path.suffix.isupper() else ".dat").open("wb") as file:
-        for times_s, values in table.slices():
-            rows = np.zeros(len(times_s), row)
-            positions = np.arange(count, count + len(rows))
-            elapsed_s = times_s - table.first_s
-            is_even = is_even and bool((np.abs(elapsed_s - positions / table.rate) < 1e-4).all())
-            rows["number"], rows["stamp"] = positions + 1, np.rint(elapsed_s * 1e6 / tick_us)
-            rows["analogs"] = values
-            file.write(rows.tobytes())
-            count += len(rows)
+    for times_s, values in table.slices():
+        rows = np.zeros(len(times_s), row)
+        positions = np.arange(count, count + len(rows))
+        elapsed_s = times_s - table.first_s
+        is_even = is_even and bool((np.abs(elapsed_s - positions / table.rate) < 1e-4).all())
+        rows["number"], rows["stamp"] = positions + 1, np.rint(elapsed_s * 1e6 / tick_us)
+        rows["analogs"] = values
+        yield ".dat", rows.tobytes()
+        count += len(rows)
     rates = ["1", f"{table.rate},{count}"] if is_even else ["0", f"0,{count}"]
-    cfg_path.write_text(
-        "\n".join(_cfg_lines(table, rates, tick_us)) + "\n", "utf-8", newline="\r\n"
-    )
+    yield ".cfg", "".join(f"{line}\r\n" for line in _cfg_lines(table, rates, tick_us)).encode()
 
 
 def comtrade_row(number_type: np.dtype[Any], analogs: int, status_bits: int) -> np.dtype[np.void]:
@@ -98,24 +92,15 @@ def comtrade_row(number_type: np.dtype[Any], analogs: int, status_bits: int) -> 
 
 
 class _WideTable:
-    """Every station's channels side by side. Quarantined frames have no place in time."""
+    """Every station's channels side by side."""
 
-    def __init__(self, runs: Iterable[RawRun]) -> None:
+    def __init__(self, store: FrameStore) -> None:
         columns: dict[tuple[str, str], int] = {}
-        batches = (
-            (run.stream, run.configuration, run.frames) for run in runs if not run.quarantined
-        )
-        stored = store_frames(batches, Scratch())
-        self._parts = [
-            (
-                part,
-                [
-                    columns.setdefault((part.stream, name), len(columns))
-                    for name in station_names(part.layout.configuration)
-                ],
-            )
-            for part in stored
-        ]
+        stored = list(store.parts.values())
+        self._parts = []
+        for part in stored:
+            keys = [(part.stream, name) for name in station_names(part.layout.configuration)]
+            self._parts.append((part, [columns.setdefault(key, len(columns)) for key in keys]))
         names = Counter(name for _, name in columns)
         self.stations = [name if names[name] == 1 else f"{name} at {at}" for at, name in columns]
         every_s = np.concatenate([np.empty(0), *(part.times_s for part in stored)])
@@ -164,11 +149,3 @@ def _cfg_lines(table: _WideTable, rates: list[str], tick_us: int) -> list[str]:
         *rates,
         *(start, start, "FLOAT32", str(tick_us), "0,0", "0,0"),
     ]
-
-
-def _same(one: bytes, other: bytes) -> bool:
-    return layout_of(one).configuration == layout_of(other).configuration
-
-
-def _opened(output: Output) -> AbstractContextManager[IO[bytes]]:
-    return output.open("wb") if isinstance(output, Path) else nullcontext(output)

@@ -61,20 +61,20 @@ class StoredFrames:
         return self._scratch.read(sorted(offsets.tolist()), self.layout.frame_bytes)
 
 
-def store_frames(
-    batches: Iterable[tuple[str, bytes, bytes]], scratch: Scratch
-) -> list[StoredFrames]:
-    """Sorts (stream, configuration, frames) by stream and configuration."""
-    stored: dict[tuple[str, Configuration], StoredFrames] = {}
-    for stream, configuration, frames in batches:
+class FrameStore:
+    """Sorts data frames by stream and configuration."""
+
+    def __init__(self, scratch: Scratch) -> None:
+        self._scratch = scratch
+        self.parts: dict[tuple[str, Configuration], StoredFrames] = {}
+
+    def add(self, stream: str, configuration: bytes, frames: bytes) -> None:
         layout = layout_of(configuration)
-        key = stream, layout.configuration
-        if key not in stored:
-            if len(stored) == MAX_STREAMS:
+        if (key := (stream, layout.configuration)) not in self.parts:
+            if len(self.parts) == MAX_STREAMS:
                 raise BadFile(f"it has more than {MAX_STREAMS} streams and configurations")
-            stored[key] = StoredFrames(stream, layout, scratch)
-        stored[key].add(frames)
-    return list(stored.values())
+            self.parts[key] = StoredFrames(stream, layout, self._scratch)
+        self.parts[key].add(frames)
 
 
 def station_names(configuration: Configuration) -> list[str]:
@@ -96,17 +96,13 @@ def sources_of(
     name: str, arrivals: Iterable[tuple[str, list[bytes]]], scratch: Scratch, heeds_change_bit: bool
 ) -> list[SensorSource]:
     """`arrivals` are (sender, frames) in the order of sending."""
-    decoders: dict[str, StreamDecoder] = {}
-
-    def batches() -> Iterator[tuple[str, bytes, bytes]]:
-        for sender, frames in arrivals:
-            for idcode, own in groupby(frames, idcode_of):
-                stream = f"{sender}/{idcode}"
-                if stream not in decoders:
-                    decoders[stream] = StreamDecoder(heeds_change_bit)
-                yield from ((stream, *batch) for batch in decoders[stream].feed(list(own)))
-
-    stored = store_frames(batches(), scratch)
+    decoders: dict[str, StreamDecoder] = defaultdict(lambda: StreamDecoder(heeds_change_bit))
+    store = FrameStore(scratch)
+    for sender, frames in arrivals:
+        for idcode, own in groupby(frames, idcode_of):
+            for batch in decoders[stream := f"{sender}/{idcode}"].feed(list(own)):
+                store.add(stream, *batch)
+    stored = list(store.parts.values())
     lost = sum(decoder.undecodable_frames + decoder.held_frames for decoder in decoders.values())
     if not stored:
         errors = [decoder.error for decoder in decoders.values() if decoder.error]

@@ -1,5 +1,7 @@
 # Alarms that two gateways agree on, and that stay quiet on a quiet grid
 
+The agreement below still holds. [tracker.md](tracker.md) says which of the later rules were replaced, and why.
+
 ## Agreement
 
 Both gateways must show the same alarms and mode numbers, and an acknowledgement must outlive either.

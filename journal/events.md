@@ -1,5 +1,7 @@
 # Events that every gateway agrees on
 
+[tracker.md](tracker.md) says how revisions, ids and liars' room have changed since.
+
 ## Where they live
 
 The list must outlive restarts, be the same from each gateway, and match `analyze --events`. So it is one

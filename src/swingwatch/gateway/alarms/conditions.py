@@ -23,7 +23,7 @@ from swingwatch.gateway.alarms.rules import (
 from swingwatch.record import REFUSALS
 from swingwatch.swing import same_swing
 
-WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 5, 2  # the newest that word an alarm, and how many must agree
+WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # the newest that word an alarm, and how many must agree
 DISPUTED_FACTOR = 4.0  # a swing's loudest area is seldom this far above its confirmed size
 TESTS_OF_AREAS = HOLD_S // STEP_S
 

@@ -192,7 +192,9 @@ def _is_new_danger(said: Statement, alarm: Alarm) -> bool:
     is_new_source = bool(named and said.source_areas and said.source_areas[0] not in named)
     is_graver = _gravity(said) > _gravity(alarm)
     is_other = is_new_source or (is_graver and said.event != alarm.event)
-    is_growing = said.kind == "growing" and (said.amplitude_mhz or 0) >= (alarm.amplitude_mhz or 0)
+    # As a tone stops, a few areas can read the beat that follows as growth.
+    is_fading = alarm.kind == "forced" and (said.amplitude_mhz or 0) < (alarm.amplitude_mhz or 0)
+    is_growing = said.kind == "growing" and not is_fading
     return (is_graver and is_growing) or (is_other and bool(alarm.acknowledged_at))
 
 

@@ -4,7 +4,7 @@
 
 In 0.3.0, events, alarms, reports, `analyze` and the console each followed a swing in their own way. With nobody lying, a
 forced swing's alarm never cleared, its report took its size from an unrelated fault, and its link died when the event was
-renamed. With liars, 7 scripted cases aimed at the alarms all succeeded. And 22 hours of ordinary mains raised 51 alarms.
+renamed. With liars, eight scripted cases aimed at the alarms all succeeded. And 22 hours of ordinary mains raised 51 alarms.
 
 ## Who holds the account
 

@@ -188,7 +188,8 @@ class Solve:
 
     def _next_memory(self) -> Memory:
         offenders = self._garbled | self._consensus.inconsistent
-        suspicion = standing.after_offences(self._suspicion, offenders)
+        outlying = self._judged & self._consensus.outlying
+        suspicion = standing.after_offences(self._suspicion, offenders, outlying)
         return Memory(
             suspicion=standing.suspicion_by_area(suspicion, self._roster),
             history=self._survey.history,
@@ -221,7 +222,7 @@ class Solve:
         """Where several reasons hold, the last stands."""
         grounds = {
             "poor_reputation": self._estimates.valid & (standing.trust(self._suspicion) == 0),
-            "outlying_pull": self._judged & self._consensus.outlying,
+            "outlying_pull": self._judged & self._consensus.contrary,
             "inconsistent_updates": self._estimates.valid & self._consensus.inconsistent,
             "malformed_reply": self._estimates.valid & self._garbled,
             "malformed_opening": self._estimates.malformed,

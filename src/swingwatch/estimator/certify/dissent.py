@@ -21,7 +21,10 @@ from swingwatch.estimator.tuning.certify import (
     MOST_SIDEWAYS,
     OWN_PCT,
 )
+from swingwatch.estimator.tuning.fit import SWING_RAD_S
 from swingwatch.swing import WELL_DAMPED_PCT
+
+LOCAL_HZ = SWING_RAD_S[1] / (2 * np.pi)
 
 
 def _most_dissenters(roster_size: int, hostile: int) -> int:
@@ -42,7 +45,9 @@ def with_dissent(candidates: list[Candidate], roster_size: int, hostile: int) ->
     def marked(candidate: Candidate) -> Candidate:
         low_pct = np.sort(candidate.peak.votes[:, DAMPING_PCT])[hostile]
         poor = bool(low_pct < WELL_DAMPED_PCT)
-        return replace(candidate, objection="second_camp", may_be_poorly_damped=poor)
+        # Plants far apart can have their own modes at one frequency, and no area need be lying.
+        objection = "second_camp" if candidate.peak.hz < LOCAL_HZ else "witnesses_disagree"
+        return replace(candidate, objection=objection, may_be_poorly_damped=poor)
 
     return [marked(c) if is_divided(c) else c for c in candidates]
 

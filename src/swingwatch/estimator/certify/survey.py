@@ -47,7 +47,9 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
     examined = without_rivals(with_dissent(examined, len(estimates.valid), hostile))
     disturbed = _disturbed(estimates, hostile)
     measured = [candidate for candidate in examined if candidate.objection not in UNMEASURED]
-    if disturbed == 1 and not (measured and history.span_s <= FIRST_SPAN_S + STEP_S):
+    # The first estimates after a disturbance come while it is still in progress.
+    is_first = bool(measured) and history.span_s <= FIRST_SPAN_S + STEP_S
+    if disturbed == 1 and not is_first:
         history = interrupted(history)
     followed = [_follow(each, measured, history, estimates, hostile) for each in examined]
     if disturbed < 1 or measured:
@@ -95,8 +97,8 @@ def _follow(
     track = track_of(history, peak.hz, [other.peak.hz for other in measured])
     # The distance is in damping and in frequency together, and the error is in either.
     error_pct = math.hypot(own_error_pct, strayed_pct(track, candidate) / math.sqrt(2))
-    has_died_away = error_pct > max(own_error_pct, _useful_error_pct(peak))
-    has_died_away = has_died_away or is_a_blur(history, track, candidate)
+    has_strayed = error_pct > max(own_error_pct, _useful_error_pct(peak))
+    has_died_away = has_strayed or is_a_blur(history, track, candidate)
     if has_died_away:
         candidate = replace(candidate, objection=candidate.objection or "too_uncertain")
     if is_measured := candidate.objection not in UNMEASURED:
@@ -122,7 +124,7 @@ def _is_worth_listing(
         return False  # a better reading is seconds away
     same = np.maximum(swings_hz, peak.hz) <= same_swing_up_to_hz(np.minimum(swings_hz, peak.hz))
     if np.count_nonzero(same.any(1)) > hostile:
-        return True  # it is above the ambient level
+        return True  # it swings above the ambient level
     if has_died_away:
         return False
     is_rough = candidate.error_pct > TOLERANCE_PCT and candidate.objection != "second_camp"

@@ -23,7 +23,7 @@ class Consensus:
         self.penalty = constraints.penalty
         self.vector = np.zeros(len(self.penalty))
         self.weights = np.zeros(areas)
-        self.inconsistent, self.outlying = np.zeros((2, areas), dtype=bool)
+        self.inconsistent, self.outlying, self.contrary = np.zeros((3, areas), dtype=bool)
         self.moved_pct = np.inf
         self._constraints = constraints
         self._proposals = np.zeros((areas, len(self.penalty)))
@@ -82,7 +82,7 @@ class Consensus:
     def _weigh(self, steps: Floats, trust: Floats) -> Floats:
         """Sets each area's weight, and returns the steps as they are kept."""
         votes, slopes = self._constraints.votes, self._reciprocity.slopes_at(self.vector)
-        self.outlying = pulls_falsely(slopes, self.vector[: votes.shape[1]] - votes)
+        self.outlying, self.contrary = pulls_falsely(slopes, self.vector[: votes.shape[1]] - votes)
         say, steps = restrain(steps, slopes, self.penalty)
         self.weights = trust * say * ~(self.inconsistent | self.outlying)
         return steps

@@ -60,9 +60,9 @@ def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags) -> Flo
     return np.asarray(np.rint(suspicion + change).clip(0, MOST))
 
 
-def after_offences(suspicion: Floats, offenders: Flags) -> Floats:
-    """Breaking the protocol is no accident of noise, so it outlasts the window."""
-    return np.where(offenders, MOST, suspicion)
+def after_offences(suspicion: Floats, offenders: Flags, outlying: Flags) -> Floats:
+    """Breaking the protocol is no accident of noise. A false pull may be, unless it is repeated."""
+    return np.where(offenders, MOST, suspicion + SUSPICION_CHANGE[1] * outlying)
 
 
 def trust(suspicion: Floats) -> Floats:

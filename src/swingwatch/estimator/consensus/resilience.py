@@ -34,8 +34,9 @@ def _sizes(vectors: Floats) -> Floats:
     return np.asarray(np.sqrt(squares.max(1)))
 
 
-def pulls_falsely(slopes: Floats, voted: Floats) -> Flags:
-    """Which areas pull further than they voted, or far towards more damping.
+def pulls_falsely(slopes: Floats, voted: Floats) -> tuple[Flags, Flags]:
+    """Which areas pull further than they voted, or far towards more damping: on any mode, and
+    while pulling all their modes one way. An honest area that blurs two modes can do the first.
 
     `voted` is [area, mode]: the consensus less the area's vote, or NaN. With a curvature from 0 to
     1, an honest slope lies between zero and that. A positive one asks for more damping. An area
@@ -44,7 +45,10 @@ def pulls_falsely(slopes: Floats, voted: Floats) -> Flags:
     slopes, most = slopes[:, : voted.shape[1]], np.nan_to_num(voted)
     excess = slopes - slopes.clip(np.minimum(most, 0), np.maximum(most, 0))
     false = np.where(np.isnan(voted), excess > NAMED_UNVOTED_PULL, abs(excess) > NAMED_EXCESS_PULL)
-    return np.asarray((false | (slopes > NAMED_PULL)).any(1))
+    false |= slopes > NAMED_PULL
+    ignored = np.isnan(voted) & ~np.isnan(voted).all(1, keepdims=True)
+    up, down = ((ignored | (sign * slopes > NAMED_EXCESS_PULL)).all(1) for sign in (1, -1))
+    return np.asarray(false.any(1)), false.any(1) & (up | down)
 
 
 class Reciprocity:

@@ -1,0 +1,41 @@
+"""A false pull on one mode may be an honest blur, so it takes several windows to name its area."""
+
+from dataclasses import replace
+
+from support.estimates import MODES, fit_of, honest_fits, swinging, verdict_of
+
+AREAS, HOSTILE = 50, 5
+FITS = honest_fits(AREAS)
+SHARP = [(hz, pct, 0.05) for hz, pct in MODES]
+# It votes as the others do, but its least-squares problem puts one mode 3 points higher.
+ASTRAY = replace(fit_of(SHARP), problem=fit_of([*SHARP[:2], (0.81, 8.0, 0.05)]).problem)
+
+
+def verdicts(windows):
+    memory = b""
+    for fits in windows:
+        verdict = verdict_of(fits, HOSTILE, reputation=memory)
+        memory = verdict.reputation
+        yield verdict
+
+
+def test_one_false_pull_costs_an_area_its_say_but_not_its_name():
+    once, *later = verdicts([FITS | {0: ASTRAY}, *[FITS | {0: fit_of(SHARP)}] * 3])
+    assert once.weights[0] == 0 and later[-1].weights[0] == 1
+    assert not any(verdict.excluded for verdict in (once, *later))
+
+
+def test_an_area_that_keeps_pulling_one_mode_is_named():
+    *_, last = verdicts([FITS | {0: ASTRAY}] * 6)
+    assert [(each.area, each.reason) for each in last.excluded] == [(0, "poor_reputation")]
+
+
+def test_two_plants_with_modes_at_one_frequency_do_not_refuse_the_window():
+    def plant(area):
+        return [(1.52, 1.0 if area < 12 else 4.4, 0.2)] if area < 26 else []
+
+    verdict = verdict_of(swinging({a: fit_of(SHARP + plant(a)) for a in range(AREAS)}), HOSTILE)
+    assert len(verdict.modes) == len(MODES)
+    assert [(w.reason, w.may_be_poorly_damped) for w in verdict.withheld] == [
+        ("witnesses_disagree", True)
+    ]

@@ -14,6 +14,7 @@ import numpy as np
 from bench.accuracy.cases import FIRST_END_S, LAST_END_S
 from bench.accuracy.report import out_of, table, total
 from swingwatch.arrays import LEAD_S, RATE_HZ, STEP_S, WINDOW_S, Complexes, Floats
+from swingwatch.config import default_hostile_budget
 from swingwatch.drill.scoring import Score, judge
 from swingwatch.errors import UserError
 from swingwatch.estimator.area.local import fit_window
@@ -21,7 +22,6 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.record import Window
 from swingwatch.simulator import truth
-from swingwatch.simulator.casting import default_budget
 from swingwatch.simulator.chance import generator
 from swingwatch.simulator.grid import BAND_HZ, damping_pct, frequency_hz
 
@@ -56,7 +56,7 @@ def score_system(name: str, seed: int) -> Score:
     ringdown = _simulate(*SYSTEMS[name], rng)
     buses, length = ringdown.hz.shape
     samples = ringdown.hz[:, None] + NOISE_HZ * rng.standard_normal((buses, SENSORS, length))
-    summed, reputation, budget = Score(), b"", default_budget(buses)
+    summed, reputation, budget = Score(), b"", default_hostile_budget(buses)
     for end_s in range(FIRST_END_S, LAST_END_S + 1, STEP_S):
         span = slice((end_s - WINDOW_S - LEAD_S) * RATE_HZ, end_s * RATE_HZ)
         fits = enumerate(map(fit_window, samples[..., span]))

@@ -9,6 +9,7 @@ from bench.accuracy.cases import FIRST_END_S, NO_ATTACK, OVER_BUDGET, Case
 from bench.accuracy.peers import CENTRAL_PEERS, central_record
 from bench.textbook import TextbookSolve
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S, Floats
+from swingwatch.config import default_hostile_budget
 from swingwatch.drill.liars import make_liar
 from swingwatch.drill.scoring import (
     Score,
@@ -24,7 +25,6 @@ from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import LocalFit
 from swingwatch.estimator.turns import Turns
 from swingwatch.record import Window
-from swingwatch.simulator.casting import default_budget
 from swingwatch.simulator.grid import Grid
 from swingwatch.simulator.truth import WindowTruth
 from swingwatch.simulator.world import SAMPLE_WAIT_S, World
@@ -108,7 +108,7 @@ class SimulatedCluster:
 
     @property
     def _budget(self) -> int:
-        return default_budget(self.world.areas)
+        return default_hostile_budget(self.world.areas)
 
     def _respondents(self) -> dict[int, Respondent]:
         fits = ((area, self._fits[area]) for area in self.roster)

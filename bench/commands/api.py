@@ -16,10 +16,10 @@ from bench.ledger_rig import open_ledger_rig, spread
 from bench.publisher import Publisher
 from swingwatch.arrays import STEP_S
 from swingwatch.config import save_config
-from swingwatch.drill.live import free_port
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session, read_stream
 from swingwatch.ledger.client import Ledger
+from swingwatch.net.addresses import free_port
 
 ASKED = 200
 SETTLE_S = 8

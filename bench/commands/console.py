@@ -18,10 +18,11 @@ from playwright.sync_api import Page, sync_playwright
 
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.cluster.local import create_local
-from swingwatch.drill.live import LiveCluster, free_port
+from swingwatch.drill.live import LiveCluster
 from swingwatch.gateway.history.baselines import DAY_S, STEP_S_BY_DAYS
 from swingwatch.gateway.history.database import SCHEMA
 from swingwatch.gateway.history.digest import KEPT_S, PERIOD_S, READING, SERIES, start_of
+from swingwatch.net.addresses import free_port
 
 # Hues from 0 to 1. The page's greys lean to blue and green, which are neither.
 WARNING_HUES = {"red": (0.0, 0.05), "amber": (0.05, 0.17), "violet": (0.7, 0.85)}

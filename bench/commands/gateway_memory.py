@@ -18,9 +18,9 @@ from bench.publisher import Publisher
 from swingwatch.arrays import STEP_S
 from swingwatch.cluster.preflight import allow_descriptors
 from swingwatch.config import NodeContext
-from swingwatch.drill.live import free_port
 from swingwatch.gateway.follow import open_session, read_stream
 from swingwatch.ledger.client import Ledger
+from swingwatch.net.addresses import free_port
 from swingwatch.nodes import gateway
 
 POLLED = ("metrics", "v1/overview", "v1/windows/latest", "v1/alarms", "v1/areas")

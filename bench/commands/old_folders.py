@@ -25,8 +25,9 @@ import msgspec
 from swingwatch.arrays import WINDOW_S
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.config import CONFIG_FILE, load_config, save_config
-from swingwatch.drill.live import SWINGWATCH, free_port
+from swingwatch.drill.live import SWINGWATCH
 from swingwatch.errors import UserError
+from swingwatch.net.addresses import free_port
 from swingwatch.swing import same_swing
 
 SERVED_FILE = "served.json"

@@ -14,8 +14,8 @@ import psutil
 import uvloop
 
 from swingwatch.arrays import RATE_HZ, STEP_S, Floats
-from swingwatch.drill.live import free_port
 from swingwatch.errors import UserError
+from swingwatch.net.addresses import free_port
 from swingwatch.nodes.sensors import CACHE_MIB, SensorServer
 from swingwatch.phasor.codec.framing import Command, encode_command
 from swingwatch.simulator.scenario import load_scenario

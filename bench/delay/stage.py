@@ -20,9 +20,10 @@ from swingwatch.cluster.supervisor import Runner, Supervisor
 from swingwatch.cluster.survey import coordinator_statuses, leading_coordinator, process_of
 from swingwatch.config import Node, NodeContext
 from swingwatch.drill import lying_area
-from swingwatch.drill.live import READY_S, free_port
+from swingwatch.drill.live import READY_S
 from swingwatch.drill.scripted_faults import signal_all
 from swingwatch.errors import UserError
+from swingwatch.net.addresses import free_port
 from swingwatch.nodes.coordinator import CoordinatorNode
 from swingwatch.protocol.timing import Pace, latest_end
 from swingwatch.simulator.scenario import load_scenario

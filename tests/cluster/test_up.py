@@ -21,8 +21,9 @@ from swingwatch.cluster.description import OneServer
 from swingwatch.cluster.local import create_local, lay_out_server
 from swingwatch.cluster.preflight import check_machine
 from swingwatch.config import load_config, load_toml
-from swingwatch.drill.live import SWINGWATCH, LiveCluster, free_port
+from swingwatch.drill.live import SWINGWATCH, LiveCluster
 from swingwatch.errors import UserError
+from swingwatch.net.addresses import free_port
 from swingwatch.phasor.codec.framing import Command
 
 FAULT = '[[faults]]\naction = "kill"\ntarget = "{}"\nat_s = 2\nevery_s = 3\n'

@@ -13,10 +13,10 @@ from support.recordings import capture, save, udp_segments
 from support.records import mode, notice, record
 
 from swingwatch.config import C37Output, NamedMode
-from swingwatch.drill.live import free_port
 from swingwatch.gateway.alarms.alarm import Alarm
 from swingwatch.gateway.c37.frames import ALARM_BITS, ResultFrames, Snapshot
 from swingwatch.gateway.c37.server import MAX_CLIENTS, ResultServer
+from swingwatch.net.addresses import free_port
 from swingwatch.phasor.codec.configuration import decode_configuration, encode_configuration
 from swingwatch.phasor.codec.framing import Command, Kind, body_of, checksum, encode_command
 

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import RATE_HZ
 from swingwatch.config import Stream
-from swingwatch.drill.live import free_port
 from swingwatch.errors import UserError
+from swingwatch.net.addresses import free_port
 from swingwatch.nodes.sensors import SensorServer
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import encode_configuration

@@ -13,13 +13,13 @@ from support.records import AREAS, mode, record
 from swingwatch.archive.client import ArchiveHealth
 from swingwatch.cluster.local import certify_all, lay_out
 from swingwatch.config import NodeContext
-from swingwatch.drill.live import free_port
 from swingwatch.gateway.api.app import serve
 from swingwatch.gateway.follow import open_session
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.chain import Head, Unavailable, plan_append
 from swingwatch.ledger.etcd import Pair
 from swingwatch.ledger.events import LoggedEvent
+from swingwatch.net.addresses import free_port
 from swingwatch.protocol.timing import latest_end
 
 __all__ = ["AREAS", "mode", "record"]  # for the tests that use the rig

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from bench.commands.old_folders import differences, serving, unpack
-from swingwatch.drill.live import free_port
+from swingwatch.net.addresses import free_port
 
 
 @pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])

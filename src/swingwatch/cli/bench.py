@@ -23,8 +23,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(options: argparse.Namespace) -> int | None:
     names = _names()
-    if options.name == "upgrade":
-        raise UserError("`bench upgrade` is now `drill upgrade`")
     if not names:
         raise UserError("benchmarks are not installed: run `./run bench` in a checkout")
     if options.name is None:

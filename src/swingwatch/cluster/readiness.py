@@ -12,10 +12,10 @@ from swingwatch.cluster.layout import TOKEN_FILE
 from swingwatch.cluster.survey import ANSWER_S, coordinator_statuses, url_of
 from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.errors import UserError
-from swingwatch.gateway.api.access import is_loopback
 from swingwatch.gateway.follow import open_session
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.members import has_quorum, status_of
+from swingwatch.net.addresses import is_loopback
 
 PATIENCE_S = 90.0
 

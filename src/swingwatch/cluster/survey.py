@@ -13,10 +13,9 @@ from msgspec import Struct
 from swingwatch.arrays import STEP_S
 from swingwatch.cluster.presence import holder
 from swingwatch.config import ClusterConfig, Node, NodeContext, Role
-from swingwatch.gateway.api.access import is_loopback
-from swingwatch.ledger.connections import url_of as https_url
 from swingwatch.ledger.members import leading_member
-from swingwatch.net.links import Limits, Link, dial
+from swingwatch.net.addresses import https_url, is_loopback
+from swingwatch.net.links import Limits, conversation
 from swingwatch.phasor.readers.source import printable
 from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
 
@@ -142,31 +141,16 @@ def _some(noun: str, names: Sequence[str]) -> str:
     return f"{noun}{'s' * (len(names) > 1)} {', '.join(names)}" if names else ""
 
 
-class _Inbox:
-    def __init__(self) -> None:
-        self.payloads: asyncio.Queue[bytes] = asyncio.Queue()
-
-    def link_up(self, link: Link) -> None: ...
-
-    def received(self, link: Link, payload: bytes) -> None:
-        self.payloads.put_nowait(payload)
-
-    def link_down(self, link: Link) -> None: ...
-
-
 async def _ask(
     context: NodeContext, node: Node, with_areas: bool = False
 ) -> CoordinatorStatus | None:
-    inbox = _Inbox()
     with suppress(OSError):
-        async with asyncio.timeout(AREAS_ANSWER_S if with_areas else ANSWER_S):
-            link = await dial(context, node, inbox, _STATUS_LIMITS)
-            try:
-                while True:
-                    payload = await inbox.payloads.get()
-                    status = msgspec.msgpack.decode(payload, type=CoordinatorStatus)
-                    if status.areas is not None or not with_areas:
-                        return status
-            finally:
-                link.close()
+        async with (
+            asyncio.timeout(AREAS_ANSWER_S if with_areas else ANSWER_S),
+            conversation(context, node, _STATUS_LIMITS) as (_, inbox),
+        ):
+            while True:
+                status = msgspec.msgpack.decode(await inbox.get(), type=CoordinatorStatus)
+                if status.areas is not None or not with_areas:
+                    return status
     return None

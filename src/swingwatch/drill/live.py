@@ -1,7 +1,6 @@
 """A real `swingwatch up`, for tests and benchmarks."""
 
 import asyncio
-import socket
 import subprocess
 import sys
 import time
@@ -15,15 +14,10 @@ from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.survey import NodeStatus, gateway_urls, process_of, survey
 from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
+from swingwatch.net.addresses import free_port
 
 SWINGWATCH = [sys.executable, "-m", "swingwatch"]
 READY_S = 120.0
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port: int = probe.getsockname()[1]
-    return port
 
 
 class LiveCluster:

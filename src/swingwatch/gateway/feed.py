@@ -23,6 +23,7 @@ from swingwatch.gateway.shared_read import SharedRead
 from swingwatch.gateway.subscribers import Subscribers
 from swingwatch.ledger.chain import Slot
 from swingwatch.ledger.client import Entry, Head, Ledger, Unavailable
+from swingwatch.ledger.etcd import insist
 from swingwatch.protocol.timing import latest_end
 from swingwatch.record import Record, Series
 
@@ -114,11 +115,11 @@ class Feed:
 
     async def page(self, after_sequence: int) -> list[Entry]:
         """Some records that follow, for `after_sequence` below ours. Waits out an outage."""
-        while (skipped := len(self._recent) - (self.sequence - after_sequence)) < 0:
-            try:
-                return (await self._older_page(after_sequence))[: self.sequence - after_sequence]
-            except Unavailable:
-                await asyncio.sleep(RETRY_S)
+        return await insist(lambda: self._page(after_sequence))
+
+    async def _page(self, after_sequence: int) -> list[Entry]:
+        if (skipped := len(self._recent) - (self.sequence - after_sequence)) < 0:
+            return (await self._older_page(after_sequence))[: self.sequence - after_sequence]
         return [held.entry for held in islice(self._recent, skipped, skipped + PAGE_RECORDS)]
 
     async def _older_page(self, after_sequence: int) -> list[Entry]:
@@ -157,16 +158,11 @@ class Feed:
                 yield entry
 
     async def _follow(self) -> None:
-        while not self.started.is_set():
-            try:
-                head = await self.head()
-            except Unavailable:
-                await asyncio.sleep(RETRY_S)
-                continue
-            self.sequence, self.last_window_end = head.sequence, head.last_window_end
-            if head.last_window_end is not None:
-                self._deadlines.found_recorded(head.last_window_end, self.clock.now_s())
-            self.started.set()
+        head = await insist(self.head)
+        self.sequence, self.last_window_end = head.sequence, head.last_window_end
+        if head.last_window_end is not None:
+            self._deadlines.found_recorded(head.last_window_end, self.clock.now_s())
+        self.started.set()
         async for entry in self.ledger.follow(self.sequence):
             self._publish(entry)
             await asyncio.sleep(0)  # sockets are written between turns, and a backlog is long

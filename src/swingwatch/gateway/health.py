@@ -12,7 +12,7 @@ from swingwatch.gateway.history.database import Database, DiskTrouble
 from swingwatch.gateway.history.node_changes import NodeChange, NodeState, NodeWatch, save_changes
 from swingwatch.ledger.client import Unavailable
 from swingwatch.ledger.members import status_of
-from swingwatch.ledger.presence import Heartbeat, Presence
+from swingwatch.ledger.presence import Heartbeat, exchange_heartbeats
 
 log = logging.getLogger(__name__)
 
@@ -92,7 +92,7 @@ class ClusterHealth:
             return
         try:
             own = Heartbeat(now_s, self._started_at)
-            beats = await Presence(self._feed.ledger.etcd).exchange(name, own, READ_TIMEOUT_S)
+            beats = await exchange_heartbeats(self._feed.ledger.etcd, name, own, READ_TIMEOUT_S)
         except Unavailable:
             self.gateways, self._exchanging_since_s = {}, None
             return

@@ -1,7 +1,6 @@
 """A copy of the ledger that does not depend on etcd's files, and a member's disk made from one."""
 
 import secrets
-import socket
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,13 +12,14 @@ from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger import keys
-from swingwatch.ledger.chain import BrokenChain, Entry, Head, check_next
+from swingwatch.ledger.chain import Entry, Head
 from swingwatch.ledger.client import Ledger, head_writes, record_writes
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.etcd import Etcd, Json, put
 from swingwatch.ledger.events import LoggedEvent, event_writes
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.sealed import Summary, catalogue_writes, segments_after
+from swingwatch.net.addresses import free_port
 
 RECORDS_A_WRITE = 64
 PATIENCE_S = 30.0
@@ -52,19 +52,14 @@ async def copy_ledger(ledger: Ledger, before: LedgerCopy, sealed: SealedFiles) -
     if copy.sealed_until:
         last_sealed = (await ledger.page(copy.sealed_until - 1))[0]
         checked = Head(sequence=last_sealed.sequence, hash=last_sealed.hash)
-    while checked.sequence < copy.head.sequence and (page := await ledger.page(checked.sequence)):
-        for entry in page[: copy.head.sequence - checked.sequence]:
-            checked = check_next(checked, entry)
-            copy.entries.append(entry)
-    if checked.hash != copy.head.hash:
-        raise BrokenChain(f"record {copy.head.sequence} does not have the hash in the head")
+    copy.entries = [entry async for entry in ledger.verified(checked, copy.head)]
     return copy
 
 
 async def make_disk(context: NodeContext, copy: LedgerCopy, binary: Path) -> None:
     """Runs etcd alone on spare loopback ports, where no node of the cluster can reach it."""
     node, disk = context.node, Disk(context.data_dir)
-    apart = replace(node, host="127.0.0.1", port=_spare_port(), peer_port=_spare_port())
+    apart = replace(node, host="127.0.0.1", port=free_port(), peer_port=free_port())
     alone = replace(context.config, nodes=[apart])
     context = NodeContext(context.root, alone, context.name)
     process = EtcdProcess(context, binary, disk.begin_restore())
@@ -91,8 +86,3 @@ def _writes(copy: LedgerCopy) -> Iterator[list[Json]]:
         yield head_writes(copy.head)
     for event in copy.events:
         yield event_writes(event.key, event.value)
-
-
-def _spare_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return int(probe.getsockname()[1])

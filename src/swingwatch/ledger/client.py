@@ -159,15 +159,21 @@ class Ledger:
 
     async def verify_chain(self) -> Head:
         """Checks every record, sealed or not, up to the head it returns. Raises BrokenChain."""
-        head, checked = await self.head(), Head()
+        head = await self.head()
+        async for _ in self.verified(Head(), head):
+            pass
+        return head
+
+    async def verified(self, checked: Head, head: Head) -> AsyncGenerator[Entry]:
+        """The records after `checked` and up to `head`. Raises BrokenChain unless they chain."""
         while checked.sequence < head.sequence:
             if not (page := await self.page(checked.sequence)):
                 raise BrokenChain(f"record {checked.sequence + 1} is missing")
             for entry in page[: head.sequence - checked.sequence]:
                 checked = check_next(checked, entry)
+                yield entry
         if checked.hash != head.hash:
             raise BrokenChain(f"record {head.sequence} does not have the hash in the head")
-        return head
 
     async def _locate(
         self, series: Series, from_end: int, to_end: int, limit: int, timeout_s: float

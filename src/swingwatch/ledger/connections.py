@@ -12,6 +12,7 @@ import aiohttp
 
 from swingwatch.config import Node, NodeContext
 from swingwatch.ledger.chain import Unavailable
+from swingwatch.net.addresses import https_url
 from swingwatch.net.tls import tls_context
 
 LINGER_S = 6.0  # etcd gives up on a request just before this
@@ -19,10 +20,6 @@ MAX_ABANDONED = 48
 SILENT_STREAM_S = 6.0
 
 Attempt = asyncio.Task[bytes | Unavailable]
-
-
-def url_of(host: str, port: int) -> str:
-    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
 
 
 class Connections:
@@ -92,7 +89,7 @@ class Connections:
     def _request(self, member: Node, path: str, payload: bytes, **options: Any) -> Any:
         """With no payload, it gets a page from outside the API."""
         method, place = ("POST", f"v3/{path}") if payload else ("GET", path)
-        url = f"{url_of(member.host, member.port)}/{place}"
+        url = f"{https_url(member.host, member.port)}/{place}"
         options |= {"data": payload or None, "server_hostname": member.name}
         return self._session.request(method, url, **options)
 

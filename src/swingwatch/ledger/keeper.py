@@ -7,12 +7,10 @@ the member gets a new identity and copies the ledger as a learner before it vote
 
 import asyncio
 import hashlib
-import ipaddress
 import logging
 import secrets
 import time
 from collections.abc import Mapping
-from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -30,6 +28,7 @@ from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
 from swingwatch.ledger.upkeep import Upkeep
 from swingwatch.ledger.wal import commit_whole_log
+from swingwatch.net.addresses import is_loopback
 
 log = logging.getLogger(__name__)
 
@@ -69,10 +68,10 @@ class Keeper:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._upkeep.run())
                 tasks.create_task(self.leadership.keep_heir())
-                if not all(map(_is_loopback, self.others)):  # or there is no network to fail
+                if not all(is_loopback(node.host) for node in self.others):  # a network can fail
                     tasks.create_task(self.leadership.watch_quorum())
                 while True:
-                    await self._one_life()
+                    await self._admit_and_supervise()
         except* Exception as errors:
             raise errors.exceptions[0] from None
         finally:
@@ -96,17 +95,12 @@ class Keeper:
         timing = self.leadership.timing = self._wanted_timing()
         log.info(
             "%s: starting etcd with %s, for round trips up to %.0f ms; it logs to %s",
-            *(
-                self.node.name,
-                self.leadership.timing,
-                1000 * self._longest_trip_s,
-                self.process.log_file,
-            ),
+            *(self.node.name, timing, 1000 * self._longest_trip_s, self.process.log_file),
         )
         waits = {"heartbeat-interval": timing.heartbeat_ms, "election-timeout": timing.election_ms}
         self.process.start({**flags, **waits})
 
-    async def _one_life(self) -> None:
+    async def _admit_and_supervise(self) -> None:
         try:
             await self.admit()
             while await self._supervise():
@@ -114,7 +108,7 @@ class Keeper:
                 self.start_in_place()
         except (Unavailable, OSError) as error:
             self.process.stop()
-            self._say(str(error))
+            self._note_problem(str(error))
             await asyncio.sleep(PROBE_S)
         self.process.stop()
 
@@ -157,14 +151,14 @@ class Keeper:
         if plan := plan_for(self.node.name, self.report.stay, reports):
             return plan
         if absent := [node.name for node in expected if node.name not in reports]:
-            self._say(f"waiting for a quorum, or for the keeper of {' and '.join(absent)}")
+            self._note_problem(f"waiting for a quorum, or for the keeper of {' and '.join(absent)}")
             return None
         recover_from = self.node.name if self._order.recover else None
         decision = decide(
             {**reports, self.node.name: self.report}, self._size, recover_from=recover_from
         )
         if isinstance(decision, str):
-            self._say(decision)
+            self._note_problem(decision)
             return None
         # Unchanged stays show that all were stopped at one instant, between the two questions.
         again = await self._ask(expected)
@@ -216,7 +210,7 @@ class Keeper:
         """Returns with etcd stopped. True if it may start again without the gate."""
         started_s = alive_at_s = time.monotonic()
         identity = self.disk.identity()
-        health = asyncio.create_task(self._until_unwell())
+        health = asyncio.create_task(self._until_it_must_stop())
         try:
             while self.process.is_alive() and not health.done():
                 alive_at_s, identity = time.monotonic(), identity or self.disk.identity()
@@ -247,7 +241,7 @@ class Keeper:
             and (self.disk.identity(), self.disk.fingerprint()) == (identity, fingerprint)
         )
 
-    async def _until_unwell(self) -> bool:
+    async def _until_it_must_stop(self) -> bool:
         """True if etcd needs a restart. False if it must stop, for all keepers to make a plan."""
         heard_at_s = quorum_at_s = time.monotonic()
         has_answered = False  # etcd answers nothing until it has seen a quorum
@@ -271,11 +265,11 @@ class Keeper:
             elif await self._should_give_way(now_s - quorum_at_s):
                 log.warning("%s: no quorum can form; stopping to compare disks", self.node.name)
                 return False
-            elif self._is_too_hasty():
+            elif self._needs_longer_elections():
                 log.warning("%s: round trips have grown too long for an election", self.node.name)
                 return True
 
-    def _is_too_hasty(self) -> bool:
+    def _needs_longer_elections(self) -> bool:
         return self._wanted_timing().election_ms > RETIME_RATIO * self.leadership.timing.election_ms
 
     async def _should_give_way(self, leaderless_s: float) -> bool:
@@ -293,15 +287,9 @@ class Keeper:
             log.warning("%s: an operator ordered %s", self.node.name, order)
             self._order = order
 
-    def _say(self, problem: str) -> None:
+    def _note_problem(self, problem: str) -> None:
         if not self.disk.has_room():  # the likely cause of any other
             problem = f"the disk that holds {self.disk.folder} is full"
         if problem != self.report.problem:
             log.info("%s: %s", self.node.name, problem)
         self.report.problem = problem
-
-
-def _is_loopback(node: Node) -> bool:
-    with suppress(ValueError):  # a name
-        return ipaddress.ip_address(node.host).is_loopback
-    return False

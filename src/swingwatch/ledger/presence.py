@@ -13,20 +13,14 @@ class Heartbeat(Struct):
     started_at: float
 
 
-class Presence:
-    def __init__(self, etcd: Etcd) -> None:
-        self._etcd = etcd
-
-    async def exchange(self, name: str, own: Heartbeat, timeout_s: float) -> dict[str, Heartbeat]:
-        """Leaves ours, and returns everyone's last. Raises Unavailable."""
-        steps = [
-            put(PRESENCE + name.encode(), msgspec.json.encode(own)),
-            read(PRESENCE, past(PRESENCE)),
-        ]
-        outcome = await self._etcd.transact(steps, timeout_s=timeout_s)
-        return {
-            pair.key.removeprefix(PRESENCE).decode(): msgspec.json.decode(
-                pair.value, type=Heartbeat
-            )
-            for pair in outcome.pairs(-1)
-        }
+async def exchange_heartbeats(
+    etcd: Etcd, name: str, own: Heartbeat, timeout_s: float
+) -> dict[str, Heartbeat]:
+    """Leaves ours, and returns everyone's last. Raises Unavailable."""
+    steps = [
+        put(PRESENCE + name.encode(), msgspec.json.encode(own)),
+        read(PRESENCE, past(PRESENCE)),
+    ]
+    pairs = (await etcd.transact(steps, timeout_s=timeout_s)).pairs(-1)
+    decode = msgspec.json.Decoder(Heartbeat).decode
+    return {pair.key.removeprefix(PRESENCE).decode(): decode(pair.value) for pair in pairs}

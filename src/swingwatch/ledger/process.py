@@ -20,9 +20,9 @@ from swingwatch.config import Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.files import write_durably
 from swingwatch.ledger.chain import MAX_APPEND_BYTES
-from swingwatch.ledger.connections import url_of
 from swingwatch.ledger.etcd import MAX_STEPS
 from swingwatch.linux import die_with
+from swingwatch.net.addresses import https_url
 
 PORT_TRIES = 60
 PORT_RETRY_S = 0.05
@@ -30,7 +30,7 @@ SNAPSHOT_ENTRIES = 1000  # etcd holds the log in memory back to 5,000 entries be
 
 
 def peer_url(node: Node) -> str:
-    return url_of(node.host, node.peer_port)
+    return https_url(node.host, node.peer_port)
 
 
 def joining_flags(peers: Mapping[str, str], *, token: str | None = None) -> dict[str, object]:
@@ -118,9 +118,9 @@ class EtcdProcess:
         flags: dict[str, object] = {
             "name": node.name,
             "data-dir": self._folder,
-            "listen-client-urls": url_of(address, node.port),
-            "advertise-client-urls": url_of(node.host, node.port),
-            "listen-peer-urls": url_of(address, node.peer_port),
+            "listen-client-urls": https_url(address, node.port),
+            "advertise-client-urls": https_url(node.host, node.port),
+            "listen-peer-urls": https_url(address, node.peer_port),
             "initial-advertise-peer-urls": peer_url(node),
             "pre-vote": "true",
             "quota-backend-bytes": settings.quota_mib << 20,

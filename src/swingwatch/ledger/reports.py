@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from swingwatch.config import Node, NodeContext
 from swingwatch.ledger.gate import Report
-from swingwatch.net.links import Limits, Link, dial, serve
+from swingwatch.net.links import Limits, Link, Receiver, conversation, serve
 
 LIMITS = Limits(message_bytes=8192, bytes_per_s=65536, unsent_bytes=65536)
 ASK_TIMEOUT_S = 2.0  # a question takes three round trips
@@ -23,34 +23,21 @@ class Order(Struct, kw_only=True):
     recover: bool = False  # start a cluster from this disk alone
 
 
-class _Messages:
-    def __init__(self, on_message: Callable[[Link, bytes], None]) -> None:
-        self._on_message = on_message
-
-    def link_up(self, link: Link) -> None:
-        pass
-
-    def received(self, link: Link, payload: bytes) -> None:
-        try:
-            self._on_message(link, payload)
-        except msgspec.DecodeError as error:
-            link.expel(f"a malformed message: {error}")
-
-    def link_down(self, link: Link) -> None:
-        pass
-
-
 async def serve_reports(
     context: NodeContext, report: Callable[[], Report], obey: Callable[[Order], None]
 ) -> asyncio.Server:
     def answer(link: Link, payload: bytes) -> None:
-        order = msgspec.msgpack.decode(payload, type=Order)
+        try:
+            order = msgspec.msgpack.decode(payload, type=Order)
+        except msgspec.DecodeError as error:
+            link.expel(f"a malformed message: {error}")
+            return
         if link.role == "operator" and order.stay:
             obey(order)
         link.send(msgspec.msgpack.encode(report()))
 
     roles = {"ledger": LIMITS, "operator": LIMITS}
-    return await serve(context, context.node.keeper_port, _Messages(answer), roles)
+    return await serve(context, context.node.keeper_port, Receiver(answer), roles)
 
 
 async def ask_keeper(
@@ -60,22 +47,17 @@ async def ask_keeper(
     round_trips_s: dict[str, float] | None = None,
 ) -> Report | None:
     """Notes in `round_trips_s` what TCP measured, which is the network's share alone."""
-    answers: asyncio.Queue[Report] = asyncio.Queue()
-    messages = _Messages(
-        lambda _, payload: answers.put_nowait(msgspec.msgpack.decode(payload, type=Report))
-    )
     try:
-        async with asyncio.timeout(ASK_TIMEOUT_S):
-            link = await dial(context, node, messages, LIMITS, node.keeper_port)
-            try:
-                link.send(msgspec.msgpack.encode(order or Order()))
-                report = await answers.get()
-                if round_trips_s is not None and math.isfinite(trip_s := link.round_trip_s()):
-                    round_trips_s[node.name] = trip_s
-                return report
-            finally:
-                link.close()
-    except OSError:
+        async with (
+            asyncio.timeout(ASK_TIMEOUT_S),
+            conversation(context, node, LIMITS, node.keeper_port) as (link, inbox),
+        ):
+            link.send(msgspec.msgpack.encode(order or Order()))
+            report = msgspec.msgpack.decode(await inbox.get(), type=Report)
+            if round_trips_s is not None and math.isfinite(trip_s := link.round_trip_s()):
+                round_trips_s[node.name] = trip_s
+            return report
+    except (OSError, msgspec.DecodeError):
         return None
 
 

@@ -7,7 +7,8 @@ import socket
 import ssl
 import struct
 import time
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
+from contextlib import asynccontextmanager, closing
 from dataclasses import dataclass
 from math import inf
 from typing import Any, Protocol, cast
@@ -39,7 +40,18 @@ class Limits:
 class Handler(Protocol):
     def link_up(self, link: "Link") -> None: ...
 
-    def received(self, link: "Link", payload: bytes) -> None: ...
+    def received(self, link: "Link", payload: bytes, /) -> None: ...
+
+    def link_down(self, link: "Link") -> None: ...
+
+
+@dataclass
+class Receiver:
+    """A handler for those who do not care when links open or close."""
+
+    received: Callable[["Link", bytes], None]
+
+    def link_up(self, link: "Link") -> None: ...
 
     def link_down(self, link: "Link") -> None: ...
 
@@ -259,12 +271,22 @@ async def dial(
     return link
 
 
+@asynccontextmanager
+async def conversation(
+    context: NodeContext, node: Node, limits: Limits, port: int | None = None
+) -> AsyncIterator[tuple[Link, asyncio.Queue[bytes]]]:
+    """A brief link, and the messages that come over it. Raises as `dial` does."""
+    inbox: asyncio.Queue[bytes] = asyncio.Queue()
+    receiver = Receiver(lambda _, payload: inbox.put_nowait(payload))
+    with closing(await dial(context, node, receiver, limits, port)) as link:
+        yield link, inbox
+
+
 async def keep_linked(
     context: NodeContext,
     node: Node,
     handler: Handler,
     limits: Limits,
-    port: int | None = None,
     pause: Callable[[float], Awaitable[None]] = asyncio.sleep,
 ) -> None:
     """Dials `node` again whenever the link drops, until cancelled.
@@ -275,14 +297,10 @@ async def keep_linked(
     while True:
         started_s = time.monotonic()
         try:
-            link = await dial(context, node, handler, limits, port)
+            with closing(await dial(context, node, handler, limits)) as link:
+                await link.wait_closed()
         except OSError as error:
             log.debug("cannot reach %s: %s", node.name, error)
-        else:
-            try:
-                await link.wait_closed()
-            finally:
-                link.close()
         lasted = time.monotonic() - started_s > REDIAL_S[1]
         pause_s = REDIAL_S[0] if lasted else min(2 * pause_s, REDIAL_S[1])
         await pause(pause_s * random.uniform(0.5, 1.5))

@@ -11,7 +11,7 @@ from swingwatch.config import NodeContext
 from swingwatch.estimator.area.ambient.history import SLOT
 from swingwatch.estimator.area.ambient.pairs import partners
 from swingwatch.estimator.area.ambient.trace import PIECE_S
-from swingwatch.net.links import Limits, Link, keep_linked, serve
+from swingwatch.net.links import Limits, Link, Receiver, keep_linked, serve
 from swingwatch.nodes.area_ambient import AreaAmbient
 
 log = logging.getLogger(__name__)
@@ -32,7 +32,7 @@ async def exchange_traces(context: NodeContext, ambient: AreaAmbient) -> None:
         if readers and own.port:
             tasks.create_task(_give(context, ambient, readers[0]))
         if pairs and (partner := nodes[pairs[own.number]]).port:
-            reading = _Reading(ambient)
+            reading = Receiver(lambda _, slots: ambient.partner.take(slots))
             tasks.create_task(keep_linked(context, partner, reading, GIVER_LIMITS, pause=_pause))
 
 
@@ -84,17 +84,3 @@ class _Giving:
     def _send(self, slots: bytes) -> None:
         if self._link and not self._link.send(slots):
             self._link.close()  # the reader gets what it missed when it dials again
-
-
-class _Reading:
-    def __init__(self, ambient: AreaAmbient) -> None:
-        self._ambient = ambient
-
-    def link_up(self, link: Link) -> None:
-        pass
-
-    def received(self, link: Link, payload: bytes) -> None:
-        self._ambient.partner.take(payload)
-
-    def link_down(self, link: Link) -> None:
-        pass

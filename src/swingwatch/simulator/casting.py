@@ -7,6 +7,7 @@ from typing import TypeVar
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats
+from swingwatch.config import default_hostile_budget
 from swingwatch.errors import UserError
 from swingwatch.simulator.chance import generator
 from swingwatch.simulator.grid import Grid, damping_pct
@@ -27,10 +28,6 @@ class Liar:
     until_s: float
 
 
-def default_budget(areas: int) -> int:
-    return areas // 10
-
-
 def active(trouble: Trouble, times_s: Floats) -> Flags:
     return (times_s >= trouble.from_s) & (times_s < trouble.until_s)
 
@@ -40,7 +37,7 @@ def cast_faults(faults: Sequence[T], areas: int, seed: int, purpose: str) -> dic
     cast: dict[int, list[T]] = {}
     for index, fault in enumerate(faults):
         drawn = generator(seed, purpose, index).permutation(areas).tolist()
-        wanted = _wanted(fault, areas, otherwise=max(1, default_budget(areas)))
+        wanted = _wanted(fault, areas, otherwise=max(1, default_hostile_budget(areas)))
         for area in drawn[:wanted] if fault.areas is None else set(fault.areas):
             cast.setdefault(area, []).append(fault)
     return cast
@@ -50,7 +47,7 @@ def cast_attacks(attacks: Sequence[Attack], grid: Grid, seed: int) -> list[list[
     """The areas of each attack. Those that give no number share what is left of the budget."""
     wanted = [_wanted(attack, grid.areas, otherwise=0) for attack in attacks]
     unsized = [i for i, a in enumerate(attacks) if (a.areas, a.count, a.share) == (None,) * 3]
-    for turn in range(default_budget(grid.areas) - sum(wanted) if unsized else 0):
+    for turn in range(default_hostile_budget(grid.areas) - sum(wanted) if unsized else 0):
         wanted[unsized[turn % len(unsized)]] += 1
     if sum(wanted) > grid.areas:
         raise UserError(f"the scenario asks for {sum(wanted)} hostile areas of only {grid.areas}")

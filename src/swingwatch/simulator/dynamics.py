@@ -17,7 +17,7 @@ from swingwatch.simulator.grid import Grid
 
 BLOCK_S = 4
 BLOCK = BLOCK_S * RATE_HZ
-FORGOTTEN = 12.0  # an input is dropped once it has faded by exp(-FORGOTTEN)
+MEMORY_TIME_CONSTANTS = 12.0  # an input is dropped once it has faded by exp(-MEMORY_TIME_CONSTANTS)
 COUPLED_MEMORY_S = 800
 
 
@@ -55,13 +55,13 @@ class Oscillators:
             steady = np.exp(np.outer(poles, block_times_s(0) + 1 / RATE_HZ))
             self._growth = lambda _: steady
         self._from_rest = lru_cache(maxsize=2)(self._make_from_rest)
-        self._legacy = lru_cache(maxsize=2 * self._memory + 64)(self._make_legacy)
+        self._carry_over = lru_cache(maxsize=2 * self._memory + 64)(self._make_carry_over)
 
     def states(self, block: int) -> Complexes:
         """[state, time]"""
         start = np.zeros(1, np.complex128)
         for earlier in range(block - self._memory, block):
-            kept, added = self._legacy(earlier)
+            kept, added = self._carry_over(earlier)
             start = kept * start + added
         growth, response = self._from_rest(block)
         return growth * start[:, None] + response
@@ -70,7 +70,7 @@ class Oscillators:
         growth = self._growth(block)
         return growth, growth * (self._drive(block) / growth).cumsum(1)
 
-    def _make_legacy(self, block: int) -> tuple[Complexes, Complexes]:
+    def _make_carry_over(self, block: int) -> tuple[Complexes, Complexes]:
         """What a block keeps of the state before it, and what it adds."""
         growth, response = self._from_rest(block)
         return growth[:, -1].copy(), response[:, -1].copy()
@@ -84,8 +84,8 @@ class Dynamics:
         inter_area_variance = grid.ambient_variance[:, : grid.modes].sum(1).mean()
         self.noise_density = float((ambient_mhz / 1000) ** 2 / inter_area_variance)
         coupled = Oscillators(events.poles, self._coupled_drive, COUPLED_MEMORY_S)
-        slowest = np.min(-grid.local_poles.real, initial=FORGOTTEN)
-        local = Oscillators(grid.local_poles, self._local_drive, FORGOTTEN / slowest)
+        slowest = np.min(-grid.local_poles.real, initial=MEMORY_TIME_CONSTANTS)
+        local = Oscillators(grid.local_poles, self._local_drive, MEMORY_TIME_CONSTANTS / slowest)
         blocks = max(8, (cache_mib << 20) // (8 * BLOCK * (2 * grid.areas + 2 * len(grid.poles))))
         self.states = lru_cache(maxsize=blocks)(coupled.states)
         self._local_states = lru_cache(maxsize=2)(local.states)

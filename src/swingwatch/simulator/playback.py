@@ -22,8 +22,8 @@ FREQUENCIES, TERMINALS, NAMES = "area-{}.npy", "terminals-{}.npy", "names-{}.jso
 
 
 class _Names(msgspec.Struct):
-    sensors: list[str] = []
-    terminals: list[str] = []
+    sensors: list[str]
+    terminals: list[str]
 
 
 def unpack(recording: "Recording", folder: Path) -> None:
@@ -111,7 +111,7 @@ class Playback:
 
     def _read_names(self, area: int) -> _Names:
         path = self._folder / NAMES.format(area)
-        return msgspec.json.decode(path.read_bytes(), type=_Names) if path.exists() else _Names()
+        return msgspec.json.decode(path.read_bytes(), type=_Names)
 
     def _block(self, pattern: str, area: int, block: int) -> Floats:
         return np.array(self._load(pattern, area)[block * BLOCK :][:BLOCK].T, np.float64)

@@ -69,8 +69,15 @@ class Trip(GridEvent, kw_only=True, tag="trip"):
     area: Index | None = None
 
 
-class Forced(GridEvent, kw_only=True, tag="forced"):
+class Lasting(GridEvent, kw_only=True):
     for_s: Seconds = FOREVER_S
+
+    def __post_init__(self) -> None:
+        if self.every_s is not None and self.for_s > self.every_s:
+            raise ValueError("a repeating event needs a for_s no longer than its every_s")
+
+
+class Forced(Lasting, kw_only=True, tag="forced"):
     size_mhz: Millihertz = 15.0  # steady amplitude, rms over areas
     area: Index | None = None
     frequency_hz: Annotated[float, Meta(ge=0.05, le=10)] | None = None
@@ -80,38 +87,25 @@ class Forced(GridEvent, kw_only=True, tag="forced"):
     def __post_init__(self) -> None:
         if self.frequency_hz is not None and self.mode is not None:
             raise ValueError("give frequency_hz or mode, not both")
-        _check_no_overlap(self.for_s, self.every_s)
+        super().__post_init__()
 
 
-class LimitCycle(GridEvent, kw_only=True, tag="limit_cycle"):
+class LimitCycle(Lasting, kw_only=True, tag="limit_cycle"):
     """One machine's controls undamp a mode, which grows until they saturate."""
 
-    for_s: Seconds = FOREVER_S
     size_mhz: Millihertz = 15.0  # where it levels off, rms over areas
     damping_pct: Annotated[float, Meta(ge=-10, le=-0.1)] = -2.0  # while it is small
     mode: Index | None = None  # local modes follow the inter-area ones; None: as for damping
     area: Index | None = None  # None: the one that swings most in the mode
 
-    def __post_init__(self) -> None:
-        _check_no_overlap(self.for_s, self.every_s)
 
-
-class DampingChange(GridEvent, kw_only=True, tag="damping"):
+class DampingChange(Lasting, kw_only=True, tag="damping"):
     damping_pct: Annotated[float, Meta(ge=-10, le=50)]
-    for_s: Seconds = FOREVER_S
     ramp_s: Seconds = 0.0
     mode: Index | None = None  # None: the mode that most areas take part in
 
-    def __post_init__(self) -> None:
-        _check_no_overlap(self.for_s, self.every_s)
-
 
 Injecting = ShortCircuit | Trip | Forced | LimitCycle
-
-
-def _check_no_overlap(for_s: float, every_s: float | None) -> None:
-    if every_s is not None and for_s > every_s:
-        raise ValueError("a repeating event needs a for_s no longer than its every_s")
 
 
 class Trouble(Settings, kw_only=True):

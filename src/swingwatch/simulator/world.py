@@ -11,10 +11,10 @@ import numpy as np
 from scipy.interpolate import CubicSpline
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Floats, Terminals
-from swingwatch.config import EstimatorSettings, Line
+from swingwatch.config import EstimatorSettings, Line, default_hostile_budget
 from swingwatch.phasor.codec.configuration import Configuration, Phasor, Station
 from swingwatch.phasor.codec.data import Layout
-from swingwatch.simulator.casting import Liar, active, cast_attacks, cast_faults, default_budget
+from swingwatch.simulator.casting import Liar, active, cast_attacks, cast_faults
 from swingwatch.simulator.chance import generator
 from swingwatch.simulator.delivery import Delivery, clock_error, deliver, mistiming_s
 from swingwatch.simulator.dynamics import BLOCK, Dynamics, block_times_s, first_sample, gather
@@ -120,7 +120,7 @@ class World:
         for area, faults in self.sensor_faults.items():
             ailing = [f for f in faults if active(f, np.arange(first, last) / RATE_HZ).any()]
             witnesses[area] &= sum(fault.sensors for fault in ailing) < self.sensor_count(area)
-        budget = default_budget(self.areas) if hostile_budget is None else hostile_budget
+        budget = default_hostile_budget(self.areas) if hostile_budget is None else hostile_budget
         return window_truth(self.grid, self.events, self.dynamics, window_end_s, witnesses, budget)
 
     def answerable(

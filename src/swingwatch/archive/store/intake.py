@@ -5,6 +5,8 @@ import logging
 import math
 import time
 from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from swingwatch.archive.batch import Batch
 from swingwatch.archive.messages import Done, Refused, encode
@@ -70,33 +72,29 @@ class Intake:
 
     def _commit_promises(self) -> None:
         promises, self._promises = self._promises, []
-        failure = None
-        try:
+        with self._answering([asker for _, asker in promises]):
             self._disk.promises.add(row for rows, _ in promises for row in rows)
-        except OSError as error:
-            failure = error
-        self._answer([asker for _, asker in promises], failure)
 
     def _commit_batches(self, slot: int, entries: list[tuple[Batch, Asker]]) -> None:
-        failure = None
-        try:
+        with self._answering([asker for _, asker in entries]):
             gained = self._disk.samples.add(slot, [batch for batch, _ in entries])
-        except OSError as error:
-            failure = error
-        else:
             self._recent_bytes = self.bytes_per_s() * RATE_MEMORY_S + gained
             self._recent_at_s = time.monotonic()
-        self._answer([asker for _, asker in entries], failure)
 
     def _report(self, trouble: str) -> None:
         if not self.problem():
             log.error("%s", trouble)
             self._failure, self._failed_at_s = trouble, time.monotonic()
 
-    def _answer(self, askers: list[Asker], failure: OSError | None) -> None:
+    @contextmanager
+    def _answering(self, askers: list[Asker]) -> Iterator[None]:
+        """Around a synced write."""
+        failure = None
+        try:
+            yield
+        except OSError as error:
+            self._report(failure := f"a write failed: {error}")
         self._disk.check_in_place()
-        if failure:
-            self._report(f"a write failed: {failure}")
         for link, number in askers:
             if number:
                 link.send(encode(Refused("disk_error", id=number) if failure else Done(id=number)))

@@ -1,7 +1,6 @@
 """Who may reach the API, and who may change anything."""
 
 import asyncio
-import ipaddress
 import logging
 import ssl
 from urllib.parse import urlsplit
@@ -12,19 +11,13 @@ from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.gateway.api.common import Problem
 from swingwatch.gateway.tokens import Holder, Tokens, load_holders
+from swingwatch.net.addresses import is_loopback
 
 log = logging.getLogger(__name__)
 
 OPEN_PATHS = ("/", "/healthz", "/openapi.json")
 CONSOLE_PREFIX = "/console/"
 RECHECK_S = 2.0
-
-
-def is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 class Access:

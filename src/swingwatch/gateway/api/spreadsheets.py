@@ -3,11 +3,9 @@
 import asyncio
 import csv
 import io
-import logging
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from functools import partial
-from typing import TypeVar
 
 from aiohttp import web
 from msgspec.structs import asdict
@@ -16,16 +14,14 @@ from swingwatch.events.words import source_words
 from swingwatch.gateway.api.common import gateway_of, parameter, series_of, span_of
 from swingwatch.gateway.api.downloads import download
 from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.feed import PAGE_RECORDS, RETRY_S
+from swingwatch.gateway.feed import PAGE_RECORDS
 from swingwatch.gateway.service import Gateway
-from swingwatch.ledger.client import Unavailable
+from swingwatch.ledger.etcd import insist
 from swingwatch.phasor.export import spreadsheet_text
 from swingwatch.record import Mode, Notice, Record, Series, Withheld
 
-log = logging.getLogger(__name__)
 routes = web.RouteTableDef()
 
-T = TypeVar("T")
 PATIENCE_S = 15.0
 LONGEST_EXPORT_S = 31 * 24 * 3600
 RECORD_COLUMNS = (
@@ -34,7 +30,8 @@ RECORD_COLUMNS = (
     *("damping_pct", "damping_low_pct", "damping_high_pct", "amplitude_mhz", "witnesses"),
     *("amplitude_mw", "confirmed", "source", "late_age_s"),
 )
-ALARM_COLUMNS = ("time_utc", "event", "alarm", "kind", "level", "text", "acknowledged_by")
+ALARM_FIELDS = ("id", "kind", "level", "text", "acknowledged_by")
+ALARM_COLUMNS = ("time_utc", "event", "alarm", *ALARM_FIELDS[1:])
 
 
 @routes.get("/v1/export.csv", allow_head=False)
@@ -56,30 +53,21 @@ async def _record_chunks(
     next_from: int | None = from_end
     while next_from is not None:
         read = partial(gateway.feed.history, series, next_from, to_end, PAGE_RECORDS)
-        entries, next_from = await (read() if heading else _patiently(read))
+        # Once the answer has begun, a brief outage of the ledger should not cost the download.
+        entries, next_from = await (
+            read() if heading else asyncio.wait_for(insist(read), PATIENCE_S)
+        )
         records = (decode_record(entry.body) for entry in entries)
         standing = {record.window.end: record for record in records}.values()
         yield heading + encode_rows(row for record in standing for row in _rows(gateway, record))
         heading = b""
 
 
-async def _patiently(read: Callable[[], Awaitable[T]]) -> T:
-    """Once the answer has begun, a hiccup in the ledger should not cost the whole download."""
-    async with asyncio.timeout(PATIENCE_S):
-        while True:
-            try:
-                return await read()
-            except Unavailable as error:
-                log.info("an export is waiting: %s", error)
-                await asyncio.sleep(RETRY_S)
-
-
 async def _alarm_chunks(gateway: Gateway) -> AsyncGenerator[bytes]:
     await gateway.alarms.log.refresh()
     rows = [
-        (utc(each.at), each.event, alarm.id, alarm.kind, alarm.level, alarm.text, by)
+        (utc(each.at), each.event, *(getattr(each.alarm, name) for name in ALARM_FIELDS))
         for each in gateway.alarms.log.history
-        for alarm, by in [(each.alarm, each.alarm.acknowledged_by)]
     ]
     yield encode_rows([ALARM_COLUMNS, *rows], "utf-8-sig")
 

@@ -9,6 +9,7 @@ from support.recordings import ringdown, save, table
 
 from swingwatch.cli.main import dispatch
 from swingwatch.errors import UserError
+from swingwatch.gateway.report.charts import extremes_of
 from swingwatch.offline import analysis, windows
 from swingwatch.offline.workers import in_turn
 from swingwatch.phasor.recording import open_recording
@@ -157,6 +158,20 @@ def test_the_picture_shows_the_fit_and_keeps_names_as_text(analyze, tmp_path, am
     analyze(path, "--plot", tmp_path / "a.svg")
     picture = (tmp_path / "a.svg").read_text()
     assert words in picture and r"area 0: $\bad$" in picture
+
+
+def test_the_picture_has_the_thresholds_of_the_settings(analyze, tmp_path):
+    samples = ringdown(areas=3, seconds=22)
+    path = save(tmp_path / "a.csv", table(["t,A,B,C"], np.arange(660) / 30, *samples))
+    (settings := tmp_path / "a.toml").write_text("[gateway]\nalert_below_pct = 7.5")
+    analyze(path, "--plot", tmp_path / "a.svg", "--settings", settings)
+    assert "alert (7.5%)" in (tmp_path / "a.svg").read_text()
+
+
+def test_the_picture_has_room_for_a_fast_swing_but_not_for_a_spike():
+    swing = np.sin(2 * np.pi * 3.1 * np.arange(2100) / 30)
+    swing[900:903] = 50
+    assert extremes_of(swing) == pytest.approx([-1, 1], abs=0.01)
 
 
 def test_a_long_quiet_recording_gets_the_ambient_series(tmp_path, monkeypatch):

@@ -1,5 +1,6 @@
-"""A picture of a recording: its waveforms, one window's fit, and the damping over time."""
+"""The pictures of `analyze`: a recording's windows, and a pooled fit."""
 
+import cmath
 import math
 import warnings
 from collections.abc import Sequence
@@ -7,14 +8,14 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from matplotlib import rc_context
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
-from numpy.lib.stride_tricks import sliding_window_view
 
 from swingwatch.arrays import RATE_HZ, STEP_S, UNIX_TIMES_S, WINDOW_S, Floats
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.model import poles_of
+from swingwatch.gateway.report import charts
+from swingwatch.offline.pooled import Pooled, PooledMode
 from swingwatch.offline.trend import Trend
 from swingwatch.phasor.readers.timeline import moment
 from swingwatch.phasor.recording import Recording
@@ -25,36 +26,79 @@ MODES_NAMED = 10
 WAVEFORM_BINS = 2000
 READ_S = 600
 SHORTEST_FIT_S = 8
-SPIKE_SAMPLES = 9
-STYLE: Any = {"text.parse_math": False, "axes.grid": True, "grid.alpha": 0.25}
-LEGEND: Any = {"loc": "upper left", "bbox_to_anchor": (1.005, 1), "fontsize": 8, "frameon": False}
+SIGNALS_DRAWN, SHAPES_DRAWN, ARROWS_DRAWN, ARROWS_NAMED = 4, 4, 200, 2
+FONT_PT, DOTS_AN_INCH = 10, 110
+LEGEND: Any = {"loc": "upper left", "bbox_to_anchor": (1.005, 1), "fontsize": 8}
 
 
-def draw(recording: Recording, roster: Sequence[int], trend: Trend, path: Path) -> None:
+@charts.styled(FONT_PT)
+def draw(
+    recording: Recording, roster: Sequence[int], trend: Trend, settings: GatewaySettings, path: Path
+) -> None:
     is_unix = UNIX_TIMES_S.start <= recording.start_s
     origin_s = math.floor(recording.start_s) if is_unix else 0
-    areas = _telling_areas(recording, trend.clearest, roster)
-    with (
-        rc_context(STYLE),
-        warnings.catch_warnings(action="ignore"),  # of letters that the font lacks
-    ):
-        figure = Figure(figsize=(12, 9), layout="constrained")
-        waves, fit, damping = figure.subplots(3)
-        damping.sharex(waves)
-        _draw_waveforms(waves, recording, areas, origin_s)
-        if record := trend.clearest:
-            start_s, end_s = record.window.start - origin_s, record.window.end - origin_s
-            waves.axvspan(start_s, end_s, color="gold", alpha=0.12, label="window fitted below")
-            _draw_fit(fit, recording, areas[:AREAS_FITTED], record, origin_s)
-        else:
-            fit.set_axis_off()
-            fit.text(0.5, 0.5, "No 20 s window has a trustworthy estimate", ha="center")
-        _draw_trend(damping, trend, origin_s)
-        for axes in (waves, fit, damping):
-            axes.set_xlabel(f"seconds from {moment(origin_s)}" if is_unix else "seconds")
-            if axes.get_legend_handles_labels()[0]:
-                axes.legend(**LEGEND)
-        figure.savefig(path, dpi=110)
+    areas = _areas_to_draw(recording, trend.clearest, roster)
+    figure = Figure((12, 9))
+    waves, fit, damping = figure.subplots(3)
+    damping.sharex(waves)
+    _draw_waveforms(waves, recording, areas, origin_s)
+    if record := trend.clearest:
+        start_s, end_s = record.window.start - origin_s, record.window.end - origin_s
+        waves.axvspan(start_s, end_s, color="gold", alpha=0.12, label="window fitted below")
+        _draw_fit(fit, recording, areas[:AREAS_FITTED], record, origin_s)
+    else:
+        fit.set_axis_off()
+        fit.text(0.5, 0.5, "No 20 s window has a trustworthy estimate", ha="center")
+    _draw_trend(damping, trend, origin_s)
+    charts.draw_thresholds(damping, settings)
+    for axes in (waves, fit, damping):
+        axes.set_xlabel(f"seconds from {moment(origin_s)}" if is_unix else "seconds")
+        if axes.get_legend_handles_labels()[0]:
+            axes.legend(**LEGEND)
+    figure.savefig(path, dpi=DOTS_AN_INCH)
+
+
+@charts.styled(FONT_PT)
+def draw_pooled(pooled: Pooled, path: Path) -> None:
+    record, fit = pooled.record, pooled.fit
+    times_s, swings = np.arange(fit.trend.shape[1]) / RATE_HZ, pooled.signals_mhz - fit.trend
+    strongest = sorted(record.modes, key=lambda mode: -mode.energy_share)[:SHAPES_DRAWN]
+    figure = Figure((12, 9 if strongest else 6))
+    figure.suptitle(f"Pooled fit of {record.sensors} sensors (uncertified)")
+    heights = [2, 1] if strongest else [1]
+    top, *bottom = figure.subfigures(len(heights), squeeze=False, height_ratios=heights).flat
+    raw, fitted = top.subplots(2, sharex=True)
+    for row in _least_alike(fit.modelled if record.modes else swings, SIGNALS_DRAWN):
+        raw.plot(times_s, pooled.signals_mhz[row], label=pooled.stations[row][:24])
+        _draw_against_model(fitted, times_s, swings[row], fit.modelled[row])
+    raw.set_ylabel("mHz from nominal")
+    raw.legend(**LEGEND)
+    title = f"The modes (lines) explain {record.explained_pct:.0f}% of the swing about the trend"
+    fitted.set(title=title, xlabel=f"seconds from {moment(record.window.start)}")
+    for place, mode in enumerate(sorted(strongest, key=lambda mode: mode.frequency_hz), 1):
+        _draw_shape(bottom[0].add_subplot(1, len(strongest), place, polar=True), mode)
+    figure.savefig(path, dpi=DOTS_AN_INCH)
+
+
+def _draw_shape(axes: Axes, mode: PooledMode) -> None:
+    shares = mode.shares[:: len(mode.shares) // ARROWS_DRAWN + 1]
+    tips = [(math.radians(share.phase_deg), share.amplitude_mhz) for share in shares]
+    for side in charts.draw_compass(axes, np.array([cmath.rect(r, at) for at, r in tips])):
+        for rank, at in enumerate(side[:ARROWS_NAMED]):
+            name, offset = shares[at].station[:16], (0, 4 - 14 * rank)
+            axes.annotate(name, tips[at], offset, textcoords="offset points", size=7, ha="center")
+    axes.set_xticklabels([])
+    low, high = mode.damping_interval_pct
+    title = f"{mode.frequency_hz:.3f} Hz {mode.damping_pct:.1f}% ({low:.1f} to {high:.1f})"
+    axes.set_title(f"{title}\nup to {shares[0].amplitude_mhz:.1f} mHz", loc="center", fontsize=10)
+
+
+def _draw_against_model(
+    axes: Axes, times_s: Floats, swing: Floats, modelled: Floats, name: str | None = None
+) -> None:
+    [line] = axes.plot(times_s, modelled, linewidth=1.1)
+    axes.plot(times_s, swing, ".", color=line.get_color(), markersize=2.5, alpha=0.5, label=name)
+    axes.set_ylabel("mHz")
 
 
 def _signal_mhz(recording: Recording, area: int, start_s: int, end_s: int) -> Floats:
@@ -65,8 +109,7 @@ def _signal_mhz(recording: Recording, area: int, start_s: int, end_s: int) -> Fl
         return np.asarray(1000 * np.nanmedian(deviations, axis=0))
 
 
-def _telling_areas(recording: Recording, record: Record | None, roster: Sequence[int]) -> list[int]:
-    """The one that swings most, then each time the one least like those already chosen."""
+def _areas_to_draw(recording: Recording, record: Record | None, roster: Sequence[int]) -> list[int]:
     if record is None:
         return list(roster[:: math.ceil(len(roster) / AREAS_DRAWN)])
     areas = record.contributing or list(roster)
@@ -74,12 +117,17 @@ def _telling_areas(recording: Recording, record: Record | None, roster: Sequence
     span = record.window.end - SHORTEST_FIT_S, record.window.end
     signals = np.array([_signal_mhz(recording, area, *span) for area in areas])
     swings = np.nan_to_num(signals[:, RATE_HZ // 2 :] - signals[:, : -RATE_HZ // 2])
+    return [areas[row] for row in _least_alike(swings, AREAS_DRAWN)]
+
+
+def _least_alike(swings: Floats, count: int) -> list[int]:
+    """The row that swings most, then each time the one least like those already chosen."""
     chosen = [int(swings.std(axis=1).argmax())]
-    while len(chosen) < min(AREAS_DRAWN, len(areas)):
+    while len(chosen) < min(count, len(swings)):
         distances = np.min([(swings - swings[other]).std(axis=1) for other in chosen], axis=0)
         distances[chosen] = -1
         chosen.append(int(distances.argmax()))
-    return [areas[index] for index in chosen]
+    return chosen
 
 
 def _draw_waveforms(axes: Axes, recording: Recording, areas: list[int], origin_s: int) -> None:
@@ -92,17 +140,15 @@ def _draw_waveforms(axes: Axes, recording: Recording, areas: list[int], origin_s
         parts = []
         for at_s in range(start_s, end_s, read_s):
             signal = _signal_mhz(recording, area, at_s, min(at_s + read_s, end_s))
-            extremes += _extremes(signal)
+            extremes += charts.extremes_of(signal)
             bins = np.arange(0, len(signal), bin_samples)
             parts.append(np.c_[np.fmin.reduceat(signal, bins), np.fmax.reduceat(signal, bins)])
         drawn = np.concatenate(parts).ravel()
         times_s = start_s - origin_s + np.arange(len(drawn)) // 2 * bin_samples / RATE_HZ
-        axes.plot(times_s, drawn, linewidth=0.8, label=_name(recording, area))
-    if extremes:
-        margin = 0.15 * np.ptp(extremes) + 1e-3
-        axes.set_ylim(min(extremes) - margin, max(extremes) + margin)
+        axes.plot(times_s, drawn, label=_name(recording, area))
+    charts.make_room_for(axes, extremes)
     axes.set(xlim=(start_s - origin_s, end_s - origin_s + STEP_S / 4), ylabel="mHz from nominal")
-    axes.set_title("Frequency (each area's median sensor)", loc="left")
+    axes.set_title("Frequency (each area's median sensor)")
 
 
 def _draw_fit(
@@ -119,17 +165,14 @@ def _draw_fit(
     waves = np.c_[waves.real, waves.imag]
     degree = 2 + round(times_s[-1] * hz.min())  # follows the governors, but no mode
     drift = np.polynomial.legendre.legvander(2 * times_s / times_s[-1] - 1, degree)
-    for number, (area, signal) in enumerate(zip(areas, signals, strict=True)):
+    for area, signal in zip(areas, signals, strict=True):
         known = np.isfinite(signal)
         weights = np.linalg.lstsq(np.c_[drift, waves][known], signal[known])[0]
         swing, modelled = signal - drift @ weights[: degree + 1], waves @ weights[degree + 1 :]
-        name = _name(recording, area)
-        axes.plot(shown_s, swing, ".", color=f"C{number}", markersize=3, alpha=0.5, label=name)
-        axes.plot(shown_s, modelled, color=f"C{number}", linewidth=1)
+        _draw_against_model(axes, shown_s, swing, modelled, _name(recording, area))
     modes = "\n".join(f"{f:.3f} Hz {d:.1f}%" for f, d in zip(hz, pct, strict=True))
-    axes.set_title("The published modes (lines) against the samples less their drift", loc="left")
+    axes.set_title("The published modes (lines) against the samples less their drift")
     axes.text(0.99, 0.96, modes, transform=axes.transAxes, ha="right", va="top")
-    axes.set_ylabel("mHz")
 
 
 def _ringdown_start(signals: Floats) -> int:
@@ -144,38 +187,21 @@ def _draw_trend(axes: Axes, trend: Trend, origin_s: int) -> None:
     lines = sorted(trend.lines, key=lambda line: line.points[0].frequency_hz)
     named = sorted(lines, key=lambda line: -len(line.points))[:MODES_NAMED]
     for number, line in enumerate(lines):
-        end_s, hz, pct, low, high = np.array(line.points).T
+        readings = [(end_s - origin_s, *damping) for end_s, _, *damping in line.points]
+        hz = np.median([point.frequency_hz for point in line.points])
         notes = [word for word in (line.series, line.kind) if word not in ("window", "natural")]
-        axes.errorbar(
-            end_s - origin_s,
-            pct,
-            np.abs([pct - low, high - pct]),
-            fmt="o" if line.series == "window" else "s",
+        charts.draw_damping(
+            axes,
+            readings,
+            marker="o" if line.series == "window" else "s",
             color=f"C{(number + AREAS_DRAWN) % 10}",
-            markersize=4,
-            elinewidth=0.8,
-            label=" ".join([f"{np.median(hz):.2f} Hz", *notes]) if line in named else None,
+            label=" ".join([f"{hz:.2f} Hz", *notes]) if line in named else None,
         )
     if trend.refused:
         ends_s = [window.end - origin_s for window in trend.refused]
         [marks] = axes.plot(ends_s, [0.02] * len(ends_s), "x", transform=axes.get_xaxis_transform())
-        marks.set(color="grey", markersize=4, label="no trustworthy estimate")
-    levels = GatewaySettings()
-    for level_pct, name, colour in (
-        (levels.alert_below_pct, "alert", "orange"),
-        (levels.emergency_below_pct, "emergency", "red"),
-    ):
-        axes.axhline(level_pct, color=colour, linestyle=":", label=f"{name} ({level_pct:g}%)")
-    axes.set_ylim(bottom=min(axes.get_ylim()[0], 0))
-    axes.set_ylabel("damping ratio, %")
-    axes.set_title("Damping at each window's end, with its 95% interval", loc="left")
-
-
-def _extremes(signal: Floats) -> list[float]:
-    """Without a fault's spike, which would flatten the swing and may run off the chart."""
-    smooth = np.median(sliding_window_view(signal, SPIKE_SAMPLES), axis=1)
-    smooth = smooth[np.isfinite(smooth)]
-    return [smooth.min(), smooth.max()] if len(smooth) else []
+        marks.set(color="grey", label="no trustworthy estimate")
+    axes.set_title("Damping at each window's end, with its 95% interval")
 
 
 def _name(recording: Recording, area: int) -> str:

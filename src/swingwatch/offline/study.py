@@ -58,7 +58,8 @@ class Study:
         self.roster = _roster(self.recording, options.without)
         self.hostile_budget = _hostile_budget(options.max_hostile, len(self.recording.area_ids))
         self._lines = read_lines(Path(options.lines), self.recording) if options.lines else {}
-        self.story = Story(self.recording.area_names, _alarm_settings(options.settings))
+        self._settings = _alarm_settings(options.settings)
+        self.story = Story(self.recording.area_names, self._settings)
 
     def plan(self) -> list[analysis.Job]:
         recording = self.recording
@@ -87,12 +88,12 @@ class Study:
         if self._picture:
             from swingwatch.offline.plot import draw  # matplotlib takes half a second to import
 
-            draw(recording, self.roster, self.story.trend, self._picture)
+            draw(recording, self.roster, self.story.trend, self._settings, self._picture)
 
     def pooled(self) -> Pooled:
         found = pool(self.recording, self.roster, self._from_s, self._to_s)
         if self._picture:
-            from swingwatch.offline.plot_pooled import draw_pooled
+            from swingwatch.offline.plot import draw_pooled
 
             draw_pooled(found, self._picture)
         return found

@@ -1,7 +1,6 @@
 """A report's figures, as SVG. Each is None if there is nothing to draw it from."""
 
 import io
-from typing import Any
 
 import numpy as np
 from matplotlib.axes import Axes
@@ -11,22 +10,11 @@ from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
 from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.events.words import area_names, moment
 from swingwatch.gateway import signals
+from swingwatch.gateway.report import charts
 from swingwatch.gateway.report.material import Material, shape_of, sharpest_mode
 from swingwatch.gateway.waveforms import Waveforms
 
 WIDTH_IN = 8.2
-STYLE: dict[Any, Any] = {
-    "text.parse_math": False,
-    "svg.fonttype": "none",
-    "font.size": 8.5,
-    "font.sans-serif": ["DejaVu Sans", "Arial", "Helvetica"],
-    "axes.grid": True,
-    "grid.alpha": 0.25,
-    "axes.spines.top": False,
-    "axes.spines.right": False,
-    "axes.formatter.useoffset": False,
-    "lines.linewidth": 0.8,
-}
 LINES_DRAWN = 3
 SLOWLY_CHANGING = ("growing", "sustained", "forced")
 LEAST_SHARE = 0.1  # of the peak: below it, an envelope is mostly noise
@@ -38,12 +26,13 @@ def waveform_figure(material: Material) -> bytes | None:
     if not (areas := _usable(material.waveforms)):
         return None
     lines = _lines(material)[:LINES_DRAWN]
-    figure = Figure((WIDTH_IN, 3.9 if lines else 2.3), layout="constrained")
+    figure = Figure((WIDTH_IN, 3.9 if lines else 2.3))
     panels = figure.subplots(2 if lines else 1, sharex=True, squeeze=False)[:, 0]
     times_s = _times_s(material, areas[0].frequency_hz)
     for each in areas:
         panels[0].plot(times_s, each.frequency_hz, label=_name(material, each.area))
-    panels[0].set(ylabel="Frequency, Hz", ylim=_range_without_spikes(areas))
+    panels[0].set_ylabel("Frequency, Hz")
+    charts.make_room_for(panels[0], [x for e in areas for x in charts.extremes_of(e.frequency_hz)])
     for name, mw in lines:
         panels[1].plot(times_s, mw - np.nanmedian(mw), label=name)
         panels[1].set_ylabel("MW, from the line's median")
@@ -56,7 +45,7 @@ def waveform_figure(material: Material) -> bytes | None:
 def spectrum_figure(material: Material) -> bytes | None:
     if not (areas := _usable(material.waveforms)):
         return None
-    figure = Figure((WIDTH_IN, 2.4), layout="constrained")
+    figure = Figure((WIDTH_IN, 2.4))
     left, right = figure.subplots(1, 2)
     during = _during(material)
     for each in areas:
@@ -85,14 +74,14 @@ def spectrum_figure(material: Material) -> bytes | None:
 
 
 def damping_figure(material: Material) -> bytes | None:
-    figure = Figure((WIDTH_IN, 2.3), layout="constrained")
+    figure = Figure((WIDTH_IN, 2.3))
     axes, start = figure.subplots(), material.event.start
     modes = [(r.end - start, r.mode) for r in material.readings if r.mode]
-    if natural := [(at, mode) for at, mode in modes if mode.kind == "natural"]:
-        at_s = [at for at, _ in natural]
-        axes.vlines(at_s, *np.transpose([m.damping_interval_pct for _, m in natural]), color="C0")
-        pct = [mode.damping_pct for _, mode in natural]
-        axes.plot(at_s, pct, "o", color="C0", markersize=3, label="Certified, with 95% interval")
+    natural = [
+        (at, m.damping_pct, *m.damping_interval_pct) for at, m in modes if m.kind == "natural"
+    ]
+    if natural:
+        charts.draw_damping(axes, natural, marker="o", label="Certified, with 95% interval")
     held = [(r.end - start, r.withheld.damping_range_pct) for r in material.readings if r.withheld]
     if ranges := [(at, *backed) for at, backed in held if backed]:
         axes.vlines(
@@ -109,11 +98,8 @@ def damping_figure(material: Material) -> bytes | None:
         axes.plot(_times_s(material, values)[during], apparent[during], color="0.35", label=label)
     if not axes.has_data():
         return None
-    for pct_below, colour in zip(material.thresholds_pct, ("orange", "red"), strict=True):
-        axes.axhline(pct_below, color=colour, linestyle="--")
-    axes.axhline(0, color="black")
-    axes.set_ylabel("Damping, %")
     _legend(axes)
+    charts.draw_thresholds(axes, material.settings)
     _time_axis(axes, material)
     return _svg(figure)
 
@@ -123,22 +109,18 @@ def shape_figure(material: Material) -> bytes | None:
     ranked = sorted(phasors, key=lambda area: -abs(phasors[area]))
     if len(ranked) < 2 or not phasors[ranked[0]]:
         return None
-    turned = np.array([phasors[area] for area in ranked]) * np.exp(
-        -1j * np.angle(phasors[ranked[0]])
-    )
-    colours = np.where(turned.real >= 0, "C0", "C1")
-    figure = Figure((WIDTH_IN, 2.7), layout="constrained")
-    compass = figure.add_subplot(1, 3, 1, projection="polar")
-    compass.scatter(np.angle(turned), np.abs(turned), s=14, c=colours, alpha=0.7, clip_on=False)
-    compass.set_yticklabels([])
+    turned = np.array([phasors[area] for area in ranked])
+    turned *= np.exp(-1j * np.angle(turned[0]))
+    figure = Figure((WIDTH_IN, 2.7))
+    sides = charts.draw_compass(figure.add_subplot(1, 3, 1, polar=True), turned)
     # The largest of each side, or a mode with one loud end would seem to have no other.
-    sides = (np.flatnonzero(colours == colour) for colour in ("C0", "C1"))
     turns = sorted((rank, at) for side in sides for rank, at in enumerate(side))
     named = sorted((at for _, at in turns[:AREAS_NAMED]), key=lambda at: turned[at].real)
+    colours = np.where(turned.real >= 0, *charts.WITH_AND_AGAINST)
     bars = figure.add_subplot(1, 3, (2, 3))
     bars.barh(range(len(named)), turned.real[named], color=colours[named])
     bars.set_yticks(range(len(named)), [_name(material, ranked[at]) for at in named])
-    bars.set_xlabel(f"With or against the largest, {unit}")
+    bars.set_xlabel(f"With or against the largest,\n{unit}")
     return _svg(figure)
 
 
@@ -149,12 +131,6 @@ def _shape(material: Material) -> tuple[dict[int, complex], str]:
         seen = {area: each for area, each in zip(material.area_ids, phasors, strict=True) if each}
         return seen, "as a share, by the areas' own fits"
     return material.at_peak, "mHz, from raw samples in the 20 s of the peak"
-
-
-def _range_without_spikes(areas: list[Waveforms]) -> tuple[float, float]:
-    low, high = np.nanpercentile([each.frequency_hz for each in areas], (0.3, 99.7))
-    margin = 0.25 * (high - low) + 1e-4
-    return low - margin, high + margin
 
 
 def _usable(waveforms: list[Waveforms]) -> list[Waveforms]:
@@ -201,7 +177,7 @@ def _time_axis(axes: Axes, material: Material) -> None:
 
 
 def _legend(axes: Axes) -> None:
-    axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=3, frameon=False, borderaxespad=0)
+    axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=3, borderaxespad=0)
 
 
 def _svg(figure: Figure) -> bytes:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swingwatch.arrays import Complexes
+from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, Waveforms, spread_over
@@ -33,7 +34,7 @@ class Material:
     alarms: list[AlarmEvent]
     names: dict[int, str]
     area_ids: list[int]
-    thresholds_pct: tuple[float, float]  # alert, emergency
+    settings: GatewaySettings  # with the thresholds of its own band
     gateway: str
     made_at: float
 

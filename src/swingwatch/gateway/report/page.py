@@ -4,12 +4,9 @@ import base64
 import os
 import pickle
 import sys
-import warnings
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from xml.etree.ElementTree import Element, tostring
-
-from matplotlib import rc_context
 
 from swingwatch.events import Event
 from swingwatch.events.words import (
@@ -24,7 +21,7 @@ from swingwatch.events.words import (
     title_of,
 )
 from swingwatch.gateway.alarms.alarm import AlarmEvent
-from swingwatch.gateway.report import figures
+from swingwatch.gateway.report import charts, figures
 from swingwatch.gateway.report.material import Material
 
 AREAS_NAMED = 8
@@ -34,7 +31,7 @@ NO_DAMPING = "No window gave a damping or a range for it."
 
 def page_of(material: Material) -> bytes:
     event = material.event
-    with rc_context(figures.STYLE), warnings.catch_warnings(action="ignore"):  # of missing letters
+    with charts.styled(font_pt=8.5):
         drawn = {
             "Waveforms": figures.waveform_figure(material),
             "Spectrum": figures.spectrum_figure(material),

@@ -8,6 +8,7 @@ import sys
 from swingwatch.config import NodeContext
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.gateway.alarms.rules import settings_at
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import PAGE_RECORDS, Feed
 from swingwatch.gateway.report.material import (
@@ -61,7 +62,7 @@ class Reporter:
             alarms=alarms,
             names={node.number: node.label for node in config.with_role("area")},
             area_ids=config.area_ids(),
-            thresholds_pct=(config.gateway.alert_below_pct, config.gateway.emergency_below_pct),
+            settings=settings_at(event.frequency_hz, config.gateway),
             gateway=self._context.name,
             made_at=now_s,
         )

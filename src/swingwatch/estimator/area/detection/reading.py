@@ -7,13 +7,7 @@ import numpy as np
 from swingwatch.arrays import RATE_HZ, Flags, Floats
 from swingwatch.estimator.area.detection import bank
 from swingwatch.estimator.area.detection.ambient_level import FILTERS_HZ, AmbientLevel
-from swingwatch.estimator.area.detection.signals import (
-    FAST,
-    SLOW,
-    SLOWER,
-    Signals,
-    Singles,
-)
+from swingwatch.estimator.area.detection.signals import FAST, SLOW, SLOWER, Signals, Singles
 from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.estimator.tuning.detection import (
     BAND_MARGIN,
@@ -21,6 +15,7 @@ from swingwatch.estimator.tuning.detection import (
     LEAST_COVERAGE,
     PEAK_VALLEY_SHARE,
     STIRRED_OVER_AMBIENT,
+    SWING_OVER_AMBIENT,
 )
 
 HANDOVER_HZ = bank.TURNS[0] * RATE_HZ  # slower swings are sought in the slow view
@@ -91,11 +86,19 @@ class BankReading:
         return np.asarray(np.sqrt(self._own[view, :, abs(FILTERS_HZ[view, 0] - hz).argmin()]))
 
     def leads(self, view: int) -> list[Lead]:
-        """The clearest row at each peak of the bank."""
+        """The clearest row at each peak of the bank, or a row of an earlier lead that will do.
+
+        In a ringdown all rows show much the same, and each further one costs a search.
+        """
         if not self.is_stirred[view]:
             return []
         ratios, hz = self._ratios[view] * self._stirred[view], FILTERS_HZ[view, 0].tolist()
-        return [Lead(row, hz[at], hz[at] / bank.CYCLES) for row, at in _peaks(ratios)]
+        leads: list[Lead] = []
+        for clearest, at in _peaks(ratios):
+            enough = max(ratios[clearest, at] / 4, SWING_OVER_AMBIENT**2)  # half the amplitude
+            row = next((old.row for old in leads if ratios[old.row, at] > enough), clearest)
+            leads.append(Lead(row, hz[at], hz[at] / bank.CYCLES))
+        return leads
 
     def fine_leads(self) -> list[Lead]:
         """From a spectrum of each row, which parts swings in different rows that the bank blurs."""

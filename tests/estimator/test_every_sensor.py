@@ -174,8 +174,9 @@ def burst(rate, jump_rad, at_s):
 
 @pytest.mark.parametrize("rate", [10, 25, 30])
 @pytest.mark.parametrize("jump_rad", [0.17, -1.05])
-def test_a_jump_of_the_angle_is_no_ringdown(rate, jump_rad):
-    mhz = calm(1, seconds=70)[0] + 1000 * burst(rate, jump_rad, 35)
+@pytest.mark.parametrize("times_s", [[35], [35, 40]])
+def test_a_jump_of_the_angle_is_no_ringdown(rate, jump_rad, times_s):
+    mhz = calm(1, seconds=70)[0] + sum(1000 * burst(rate, jump_rad, at_s) for at_s in times_s)
     for _, fit in watch(mhz, Monitor()):
         assert not (fit.modes[:, AMPLITUDE_MHZ] > 5).any()
 

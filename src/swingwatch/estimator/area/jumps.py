@@ -8,7 +8,7 @@ the motion of just afterwards, which no ringdown does.
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats
-from swingwatch.estimator.area.algebra import middle
+from swingwatch.estimator.area.algebra import lower_median, middle
 from swingwatch.estimator.area.channels import STEP_HZ, frames
 from swingwatch.estimator.tuning.detection import BURST_OVER_RANGE
 
@@ -19,14 +19,16 @@ REACH = RIPPLE + CALM
 def last_jump_end(steps: Floats, holes: Flags) -> int | None:
     """The step at which the last burst was over, if there is one. `steps` is [sensor, step]."""
     typical = middle(steps)
-    stretches = frames(typical[None], len(typical) - CALM + 1)[0]
-    highs, lows = stretches.max(0), stretches.min(0)
+    stretches = np.sort(frames(typical[None], CALM)[0])
+    highs, lows = stretches[:, -2], stretches[:, 1]  # a stray step is no motion
     ranges = highs - lows
     # Each step is set against the stretch after its tail, and one before its burst can have begun.
     inner, after = typical[REACH + CALM : -REACH], np.s_[2 * REACH + 1 :]
     excess = np.maximum(inner - highs[after], lows[after] - inner)
     if holes.any():
         excess[np.convolve(holes, np.ones(CALM), "valid")[after] > 0] = 0
-    usual = np.maximum(ranges[after], ranges[: len(inner)])
+    # The earlier one may hold another burst. A coarse sensor's stretches count if they move at all.
+    earlier = np.minimum(ranges[: len(inner)], lower_median(ranges[ranges >= ranges.max() * 1e-6]))
+    usual = np.maximum(ranges[after], earlier)
     bursts = np.flatnonzero(excess > BURST_OVER_RANGE * usual)
     return int(bursts[-1]) + 2 * REACH if len(bursts) else None

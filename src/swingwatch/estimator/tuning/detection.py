@@ -12,7 +12,7 @@ WANDER_HZ = 0.3  # below it those rise with the period, as load wanders in every
 MOST_AMBIENT_OVER_FLOOR = 3.0
 DEFAULT_AMBIENT_MHZ = 1.1  # at most, until it is learnt: 5 mHz is then a swing in the first window
 AMBIENT_MEMORY_S = 600  # long against a mode's own beats, and short against the day's load
-BURST_OVER_RANGE = 3.0  # of the motion around it. One random ringdown in 1,000 reaches that
+BURST_OVER_RANGE = 4.0  # of the motion around it. One random ringdown in 1,000 reaches that
 GAP_LEAKAGE = 4.0  # of a swing's size, times the share of samples that are missing
 
 # The spectrum falls to this share of a peak on both sides, which an impulse's or a step's does not.

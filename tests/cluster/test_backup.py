@@ -106,7 +106,7 @@ async def test_a_backup_says_what_it_lacks_and_is_never_overwritten_by_another_l
         await append_refusals(ledger, 5)
         await rig.store(0, 5)
         await rig.lose(2.5)
-        with pytest.raises(UserError, match=r"1 areas are not whole.*samples are missing"):
+        with pytest.raises(UserError, match=r"1 areas are incomplete.*samples are missing"):
             await back_up_all(rig)
     kept = (rig.backup / LEDGER_FILE).read_bytes()
     async with live_ledger(rig.root, rig.config):

@@ -62,9 +62,9 @@ def test_one_server_reads_real_streams_and_keeps_its_folder_private(tmp_path, ca
             url = f"http://127.0.0.1:{port}/v1/areas/{area}/acknowledged"
             return json.loads(fetch(url))["ranges"]
 
-    def is_whole():
+    def is_healthy():
         dispatch(["status", f"--dir={root}"])
-        return "2 of 2 areas are connected. The cluster is whole." in capsys.readouterr().out
+        return "2 of 2 areas are connected. The cluster is healthy." in capsys.readouterr().out
 
     async def serve(areas, check):
         async with AsyncExitStack() as stack:
@@ -86,7 +86,7 @@ def test_one_server_reads_real_streams_and_keeps_its_folder_private(tmp_path, ca
         return acknowledged(0)[0][0]
 
     def with_another_area(_):
-        wait_until(lambda: acknowledged(0) and acknowledged(1) and is_whole())
+        wait_until(lambda: acknowledged(0) and acknowledged(1) and is_healthy())
         return acknowledged(0)[0][0]
 
     assert asyncio.run(serve(1, first)) == asyncio.run(serve(2, with_another_area))

@@ -58,7 +58,7 @@ def test_a_line_says_what_was_measured_and_what_was_not():
         " 1200 s  [ambient, 20 min]  no trustworthy estimate (quiet)."
     )
     assert describe(record(1200, series="ambient", reason="too_uncertain")).endswith(
-        "(too_uncertain). No mode is sharp enough yet."
+        "(too_uncertain). No mode is precise enough yet."
     )
     fallen = Withheld(frequency_hz=0.4, reason="changing", damping_range_pct=(1.2, 9), span_s=130)
     assert describe(record(1200, series="ambient", withheld=[fallen])).endswith(

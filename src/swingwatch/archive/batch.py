@@ -117,11 +117,11 @@ def verify(blob: bytes, expected: BatchName | None = None) -> Batch:
         raise DamagedBatch(str(error)) from None
     name = BatchName(body.area, body.start_ms, body.end_ms, digest)
     if not 0 < name.end_ms - name.start_ms <= MAX_EXTENT_MS:
-        raise DamagedBatch("it covers no time, or too much")
+        raise DamagedBatch("its time span is empty or too long")
     if not all(name.start_ms <= start < end <= name.end_ms for _, start, end in body.claims):
-        raise DamagedBatch("it claims times outside itself")
+        raise DamagedBatch("it accounts for times outside its own span")
     if expected not in (None, name):
-        raise DamagedBatch("it is another batch")
+        raise DamagedBatch("it is not the batch that was asked for")
     return Batch(name, body.claims, blob)
 
 
@@ -137,7 +137,7 @@ def contents_of(batch: Batch) -> Contents:
     compressed = _decode_body(memoryview(batch.blob)[1 + DIGEST_BYTES :]).compressed
     try:
         if not 0 <= zstandard.frame_content_size(compressed) <= MAX_CONTENT_BYTES:
-            raise DamagedBatch("it unpacks to too much")
+            raise DamagedBatch("it is too large when decompressed")
         contents = _decode_contents(_decompressor.decompress(compressed))
         for run in contents.runs:
             if not math.isfinite(sum(run.times_s)):

@@ -1,4 +1,4 @@
-"""Reads the archive. An answer is whole, or it says what is or may be missing."""
+"""Reads the archive. An answer is complete, or it says what is or may be missing."""
 
 import asyncio
 import math

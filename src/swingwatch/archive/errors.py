@@ -1,4 +1,4 @@
-"""The ways in which the archive says that an answer is not whole."""
+"""The ways in which the archive says that an answer is incomplete."""
 
 from collections.abc import Sequence
 

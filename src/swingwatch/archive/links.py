@@ -132,7 +132,7 @@ class StoreLinks:
 
 
 class AreaLinks(StoreLinks):
-    """Redials at leisure unless `urgent`: a thousand handshakes at once stall a store for seconds,
+    """Reconnects slowly unless `urgent`: a thousand handshakes at once stall a store for seconds,
     and repair makes the copies that it misses meanwhile."""
 
     urgent = True

@@ -11,7 +11,7 @@ from swingwatch.cli.arguments import between
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.cores import shortage
 from swingwatch.cluster.layout import own_machine
-from swingwatch.cluster.readiness import require_operator, wait_until_whole
+from swingwatch.cluster.readiness import require_operator, wait_until_healthy
 from swingwatch.cluster.survey import NodeStatus, area_statuses, survey, troubles
 from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
@@ -39,8 +39,8 @@ def run(options: argparse.Namespace) -> None:
     context = NodeContext(options.dir, load_config(options.dir), OPERATOR)
     if options.wait is not None:
         require_operator(context)
-        if amiss := asyncio.run(wait_until_whole(context, options.wait)):
-            raise UserError(f"the cluster is not whole: {amiss}")
+        if problems := asyncio.run(wait_until_healthy(context, options.wait)):
+            raise UserError(f"the cluster is not healthy: {problems}")
     nodes = asyncio.run(survey(context))
     if options.json:
         print(msgspec.json.encode({"nodes": nodes}).decode())
@@ -53,23 +53,23 @@ def run(options: argparse.Namespace) -> None:
 
 
 async def _health(context: NodeContext) -> list[str]:
-    areas, amiss = await asyncio.gather(area_statuses(context), wait_until_whole(context, 0))
+    areas, fault = await asyncio.gather(area_statuses(context), wait_until_healthy(context, 0))
     connected = [area for area in areas if area.connected]
     blind = sum(not area.usable_sensors for area in connected)
     usable, sensors = sum(a.usable_sensors for a in areas), sum(a.sensors for a in areas)
     counts = f"{len(connected)} of {len(context.config.area_ids())} areas are connected."
     if sensors:
         counts = f"{usable} of {sensors} sensors are usable. {counts}"
-    faults = [f"no usable samples reach {blind} of the areas"] * bool(blind) + [amiss] * bool(amiss)
+    faults = [f"no usable samples reach {blind} of the areas"] * bool(blind) + [fault] * bool(fault)
     if behind := sum(area.is_behind for area in areas):
         faults.append(f"{behind} areas have fallen behind in the last minute, for lack of cores")
     problems = [f"  {line}" for line in troubles(areas)]
     if faults:
-        verdict = f"Amiss: {'; '.join(map(str, faults))}."
+        verdict = f"The cluster is not healthy: {'; '.join(map(str, faults))}."
+    elif problems:
+        verdict = "Every node works, but areas report problems:"
     else:
-        verdict = (
-            "Every node works, but areas report problems:" if problems else "The cluster is whole."
-        )
+        verdict = "The cluster is healthy."
     return [*_streams(areas), "", f"{counts} {verdict}", *problems]
 
 

@@ -52,7 +52,7 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
                 except MissingSpans as error:
                     missing.append(error)
     if missing:
-        raise UserError(f"{len(missing)} areas are not whole in the backup, such as {missing[0]}")
+        raise UserError(f"{len(missing)} areas are incomplete in the backup, such as {missing[0]}")
     return records.head
 
 

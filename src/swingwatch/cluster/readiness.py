@@ -1,4 +1,4 @@
-"""Whether a cluster is whole, and so can afford to lose another machine."""
+"""Whether a cluster is healthy, and so can afford to lose another machine."""
 
 import asyncio
 import time
@@ -38,8 +38,8 @@ def operator_session(context: NodeContext) -> aiohttp.ClientSession:
     return open_session(token, context.credentials().authority if is_own else None)
 
 
-async def wait_until_whole(context: NodeContext, patience_s: float = PATIENCE_S) -> str | None:
-    """Returns what is still amiss after `patience_s`, if anything is."""
+async def wait_until_healthy(context: NodeContext, patience_s: float = PATIENCE_S) -> str | None:
+    """Returns the problems that remain after `patience_s`, or None if there are none."""
     give_up_s = time.monotonic() + patience_s
     async with (
         Etcd(context) as etcd,
@@ -53,22 +53,22 @@ async def wait_until_whole(context: NodeContext, patience_s: float = PATIENCE_S)
                 *(_member(etcd, member) for member in etcd.members),
                 *(_gateway(context, session, node) for node in context.config.with_role("gateway")),
             )
-            amiss = "; ".join(finding for found in findings for finding in found)
-            if not amiss or time.monotonic() > give_up_s:
-                return amiss or None
+            problems = "; ".join(finding for found in findings for finding in found)
+            if not problems or time.monotonic() > give_up_s:
+                return problems or None
             await asyncio.sleep(0.2)
 
 
 async def _coordinators(context: NodeContext) -> list[str]:
     statuses = {status.name: status for status in await coordinator_statuses(context)}
     leaders, areas = sum(s.leading for s in statuses.values()), len(context.config.area_ids())
-    amiss = [] if leaders == 1 else [f"{leaders} coordinators lead"]
+    problems = [] if leaders == 1 else [f"{leaders} coordinators lead"]
     for node in context.config.with_role("coordinator"):
         if node.name not in statuses:
-            amiss.append(f"{node.name} does not answer")
+            problems.append(f"{node.name} does not answer")
         elif (heard := statuses[node.name].areas_connected) < areas:
-            amiss.append(f"{node.name} hears {heard} of {areas} areas")
-    return amiss
+            problems.append(f"{node.name} hears {heard} of {areas} areas")
+    return problems
 
 
 async def _member(etcd: Etcd, member: Node) -> list[str]:
@@ -79,13 +79,13 @@ async def _member(etcd: Etcd, member: Node) -> list[str]:
 
 async def _stores(context: NodeContext, archive: Archive) -> list[str]:
     health, names = await archive.health(), {n.name for n in context.config.with_role("store")}
-    amiss = [f"{name} does not answer" for name in health.unreachable]
+    problems = [f"{name} does not answer" for name in health.unreachable]
     for store in health.stores:
         if store.room_bytes <= 0:
-            amiss.append(f"{store.name} is full")
+            problems.append(f"{store.name} is full")
         elif not store.current or names - {store.name, *store.caught_up_with}:
-            amiss.append(f"{store.name} has not caught up")
-    return amiss
+            problems.append(f"{store.name} has not caught up")
+    return problems
 
 
 async def _gateway(context: NodeContext, session: aiohttp.ClientSession, node: Node) -> list[str]:

@@ -1,4 +1,4 @@
-"""The cluster under drill, and the means to hurt it."""
+"""The cluster that a drill tests, and the means to inject faults into it."""
 
 import asyncio
 import ctypes

@@ -15,7 +15,7 @@ from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.layout import API_PORT
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
 from swingwatch.cluster.preflight import allow_descriptors
-from swingwatch.cluster.readiness import wait_until_whole
+from swingwatch.cluster.readiness import wait_until_healthy
 from swingwatch.cluster.supervisor import STOP_SIGNALS, Runner
 from swingwatch.config import NodeContext
 from swingwatch.drill import lying_area, sandbox, tapped_area
@@ -87,8 +87,8 @@ def run_drill(
 
 async def _inflict_all(cluster: DrillCluster, kinds: Sequence[str], history: HistoryFile) -> None:
     async with Recorder.open(cluster.context, history.add) as recorder:
-        if amiss := await wait_until_whole(cluster.context):
-            raise UserError(f"the cluster did not start ({amiss}): see {cluster.root / 'logs'}")
+        if problems := await wait_until_healthy(cluster.context):
+            raise UserError(f"the cluster did not start ({problems}): see {cluster.root / 'logs'}")
         async with recorder.watching():
             await asyncio.sleep(STEP_S)
             for number, kind in enumerate(kinds, 1):
@@ -109,7 +109,7 @@ async def _inflict(cluster: DrillCluster, recorder: Recorder, name: str) -> Faul
     recorder.one_failure_at_most = not kind.several_machines
     try:
         await kind.inflict(cluster)
-        fault.unrecovered = await wait_until_whole(cluster.context)
+        fault.unrecovered = await wait_until_healthy(cluster.context)
     except TimeoutError as error:
         fault.from_s, fault.unrecovered = time.time(), str(error)
     recorder.one_failure_at_most = True
@@ -122,14 +122,14 @@ async def record_only(
 ) -> None:
     """For a deployed cluster, whose faults come from outside and are over by the end."""
     async with Recorder.open(context, history.add) as recorder:
-        if amiss := await wait_until_whole(context):
-            raise UserError(f"the cluster is not whole to begin with: {amiss}")
+        if problems := await wait_until_healthy(context):
+            raise UserError(f"the cluster is not healthy to begin with: {problems}")
         recorder.one_failure_at_most = not several_machines
         log.info("recording for %g s, or until Ctrl-C", duration_s)
         async with recorder.watching():
             await _sleep_unless_stopped(duration_s)
-        if amiss := await wait_until_whole(context):
-            history.add(Fault("outside", "", time.time(), time.time(), unrecovered=amiss))
+        if problems := await wait_until_healthy(context):
+            history.add(Fault("outside", "", time.time(), time.time(), unrecovered=problems))
         log.info("reading everything back")
         await recorder.read_everything_back()
 

@@ -20,7 +20,7 @@ from swingwatch.arrays import DEADLINE_S, WINDOW_S
 from swingwatch.cluster.bundles import bundle_of
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.local import private_loopback_subnet
-from swingwatch.cluster.readiness import wait_until_whole
+from swingwatch.cluster.readiness import wait_until_healthy
 from swingwatch.config import NodeContext, load_config
 from swingwatch.drill.history import Seen, of_kind, window_ends
 from swingwatch.drill.judge import judge
@@ -137,13 +137,13 @@ async def _change_everything(site: Site, history: HistoryFile) -> None:
         for machine in machines:
             from_s = time.time()
             await asyncio.to_thread(site.restart, machine)
-            await _until_whole(context)
+            await _until_healthy(context)
             history.add(Fault(change, machine, from_s, time.time()))
 
     site.init()
     for machine in ["grid", *machines]:
         site.restart(machine)
-    await _until_whole(context := site.operator())
+    await _until_healthy(context := site.operator())
     async with Recorder.open(context, history.add) as recorder, AsyncExitStack() as archives:
         async with recorder.watching():
             await asyncio.sleep(WINDOW_S)  # until the areas have a whole window to lose
@@ -154,7 +154,7 @@ async def _change_everything(site: Site, history: HistoryFile) -> None:
 
             await asyncio.to_thread(site.init, newcomer=["store"], area=True)
             await roll("add a store and an area", context, [NEWCOMER, *machines])
-            await _until_whole(context := site.operator())
+            await _until_healthy(context := site.operator())
             recorder.archive = await archives.enter_async_context(Archive(context))
 
             await asyncio.to_thread(site.init, newcomer=["retiring-store"], area=True)
@@ -178,16 +178,16 @@ async def _upgrade(site: Site, recorder: Recorder, machines: list[str]) -> None:
     site.program, context = SWINGWATCH, site.operator()
     (first, *others), from_s = machines, time.time()
     await asyncio.to_thread(site.restart, first)
-    await _until_whole(context)
+    await _until_healthy(context)
     recorder.note(Fault(f"{UPGRADE} one", first, from_s, from_s := time.time()))
     recorder.one_failure_at_most = False
     await asyncio.gather(*(asyncio.to_thread(site.restart, machine) for machine in others))
-    await _until_whole(context)
+    await _until_healthy(context)
     recorder.one_failure_at_most = True
     await asyncio.sleep(WINDOW_S)  # until no window has the restart's gap
     recorder.note(Fault(f"{UPGRADE} the rest", "all", from_s, time.time(), several_machines=True))
 
 
-async def _until_whole(context: NodeContext) -> None:
-    if amiss := await wait_until_whole(context):
-        raise UserError(f"the cluster did not become whole: {amiss}")
+async def _until_healthy(context: NodeContext) -> None:
+    if problems := await wait_until_healthy(context):
+        raise UserError(f"the cluster did not become healthy: {problems}")

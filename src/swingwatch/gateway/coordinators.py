@@ -52,8 +52,8 @@ class Coordinators:
             self._areas = (time.monotonic(), status.areas)
 
     def link_up(self, link: Link) -> None:
-        log.info("linked to %s", link.peer)
+        log.info("connected to %s", link.peer)
 
     def link_down(self, link: Link) -> None:
         self._statuses.pop(link.peer, None)
-        log.info("lost the link to %s", link.peer)
+        log.info("lost the connection to %s", link.peer)

@@ -68,7 +68,7 @@ class Feed:
             tasks.create_task(self._keep_time())
 
     async def first_look(self) -> None:
-        """Gives the ledger a moment to answer, so that a restart does not cry `overdue`."""
+        """Gives the ledger a moment to answer, so that a restart sends no false `overdue`."""
         with suppress(TimeoutError):
             async with asyncio.timeout(FIRST_LOOK_S):
                 await self.started.wait()

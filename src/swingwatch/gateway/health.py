@@ -1,4 +1,4 @@
-"""Asks after the other nodes on a timer, so that requests for their state are free."""
+"""Polls the other nodes, so that a request for their state can be answered from memory."""
 
 import asyncio
 import logging

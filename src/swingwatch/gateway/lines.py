@@ -38,7 +38,7 @@ def describe(record: Record | Overdue) -> str:
         reason = record.reason or "unknown"
         words = REFUSALS.get(reason, "")
         if (record.series, reason) == ("ambient", "too_uncertain"):
-            words = "No mode is sharp enough yet."  # also said before anything is visible
+            words = "No mode is precise enough yet."  # also said before anything is visible
         parts.append(f"no trustworthy estimate ({reason}). {words}".rstrip())
     return "  ".join(parts + _cautions(record))
 

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, convert
 from msgspec.structs import replace
 
 from swingwatch.config import GatewaySettings
@@ -62,7 +62,7 @@ class Recent:
         self.has_samples = True  # in the newest window
         self._readings: dict[tuple[int, Series], PublishedMode] = {}
         # Of each mode's last ringdown, whose tail is faint.
-        self.sharpest: dict[int, PublishedMode] = {}
+        self.most_precise: dict[int, PublishedMode] = {}
         self.counts = Counter[int | None]()  # of each mode's readings in the rows
         self._rows: dict[tuple[Series, int], Row] = {}
 
@@ -84,9 +84,9 @@ class Recent:
             self.counts -= Counter(
                 point.id for point in self._rows.pop(next(iter(self._rows))).modes
             )
-        self.sharpest = {
+        self.most_precise = {
             mode_id: reading
-            for mode_id, reading in self.sharpest.items()
+            for mode_id, reading in self.most_precise.items()
             if reading.window.end > end - KEPT_S and reading.window != record.window
         }
         self._readings = {
@@ -104,16 +104,16 @@ class Recent:
         if known is not None and known.window.end > reading.window.end:
             return
         self._readings[mode_id, series] = reading
-        best = self.sharpest.get(mode_id, reading)
-        is_sharper = reading.mode.standard_error_pct <= best.mode.standard_error_pct
+        best = self.most_precise.get(mode_id, reading)
+        is_more_precise = reading.mode.standard_error_pct <= best.mode.standard_error_pct
         is_tail = (
             known is not None
             and known.window.end > reading.window.start
             and reading.mode.amplitude_mhz < known.mode.amplitude_mhz
         )
         is_another = reading.window.start >= best.window.end and not is_tail
-        if series == "window" and (is_sharper or is_another):
-            self.sharpest[mode_id] = reading
+        if series == "window" and (is_more_precise or is_another):
+            self.most_precise[mode_id] = reading
 
     def readings(self) -> dict[int, dict[Series, PublishedMode]]:
         """By mode, in order of frequency."""
@@ -150,13 +150,7 @@ def _row(record: Record, mode_ids: Sequence[int | None], settings: GatewaySettin
         len(record.silent),
         is_partly_unseen(record, settings),
         [
-            NoticePoint(
-                each.kind,
-                each.frequency_hz,
-                each.amplitude_mhz,
-                each.amplitude_mw,
-                each.confirmed_mhz,
-            )
+            convert(each, NoticePoint, from_attributes=True)
             for each in record.notices
             if is_confirmed(each, record) and is_danger(each, settings)
         ],

@@ -67,7 +67,7 @@ class Keeper:
             await self.process.wait_for_ports()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._upkeep.run())
-                tasks.create_task(self.leadership.keep_heir())
+                tasks.create_task(self.leadership.choose_successors())
                 if not all(is_loopback(node.host) for node in self.others):  # a network can fail
                     tasks.create_task(self.leadership.watch_quorum())
                 while True:

@@ -37,7 +37,7 @@ MARGIN_S = 0.04  # beyond a round trip, before an answer counts as slow
 REST_S = 3.0  # after a hand-over, so that a ledger that is slow everywhere is left alone
 HAND_OVER_S = 0.5
 SILENT_ELECTIONS = 2  # a follower stands after one to two
-HEIR_EVERY_S = 0.5
+CHOOSE_EVERY_S = 0.5
 LULL_S = 1.4  # after a window's end, when its records are in
 
 
@@ -70,12 +70,12 @@ class Leadership:
         self._others = [member for member in self._etcd.members if member != self._node]
         self._leads = asyncio.Event()
         self._term = self._leader = 0
-        self._heir: int | None = None
+        self._successor: int | None = None
 
     def note(self, status: members.Status | None) -> None:
         """Call it with each status of this member."""
         if status and (status.raft_term, status.leader) != (self._term, self._leader):
-            self._term, self._leader, self._heir = status.raft_term, status.leader, None
+            self._term, self._leader, self._successor = status.raft_term, status.leader, None
             who = "this member" if status.is_leader else f"member {status.leader:x}"
             leader = who if status.leader else "nobody"
             log.info("%s: %s leads in term %d", self._node.name, leader, status.raft_term)
@@ -84,24 +84,24 @@ class Leadership:
         else:
             self._leads.clear()
 
-    async def keep_heir(self) -> None:
-        """Chosen ahead of time, as a leader that is cut off can ask nobody."""
+    async def choose_successors(self) -> None:
+        """A successor is chosen ahead of time, as a leader that is cut off can ask nobody."""
         while True:
             await self._leads.wait()
             followers = await self._followers()
-            self._heir = next(iter(followers.values()), self._heir)
+            self._successor = next(iter(followers.values()), self._successor)
             is_distant = max(self.round_trips_s.values(), default=0.0) > DISTANT_S
             if is_distant and len(followers) == len(self._others):
                 with suppress(Unavailable):
                     await self._move_if_badly_placed(followers)
-            await asyncio.sleep(HEIR_EVERY_S)
+            await asyncio.sleep(CHOOSE_EVERY_S)
 
     async def _move_if_badly_placed(self, followers: dict[str, int]) -> None:
         coordinator = (await self._ledger.peek_head()).leader
         if not self._is_well_placed(self._node.name, coordinator):
             better = next(name for name in followers if self._is_well_placed(name, coordinator))
             await asyncio.sleep((LULL_S - time.time()) % STEP_S)
-            self._heir = followers[better]
+            self._successor = followers[better]
             await self.hand_over("it is better placed")
 
     def _is_well_placed(self, member: str, coordinator: str) -> bool:
@@ -122,7 +122,7 @@ class Leadership:
         election_s = self.timing.election_ms / 1000
         async with asyncio.TaskGroup() as tasks:
             read = tasks.create_task(members.has_quorum(self._etcd, self._node))
-            if await _ends_within(read, patience_s) or self._heir is None:
+            if await _ends_within(read, patience_s) or self._successor is None:
                 return True
             heard = tasks.create_task(self._hear_majority())
             if await _ends_within(heard, patience_s):
@@ -149,12 +149,13 @@ class Leadership:
                 task.cancel()
 
     async def hand_over(self, why: str) -> None:
-        """Does nothing unless this member leads, and etcd knows its heir to have the whole log."""
-        if self._leads.is_set() and self._heir:
-            log.info("%s: handing the lead to member %x: %s", self._node.name, self._heir, why)
+        """Does nothing unless this member leads and its successor has the whole log."""
+        if self._leads.is_set() and self._successor:
+            log.info("%s: handing the lead to member %x: %s", self._node.name, self._successor, why)
             with suppress(Unavailable):
-                path, heir = "maintenance/transfer-leadership", {"targetID": str(self._heir)}
-                await self._etcd.ask(self._node, path, heir, Json, HAND_OVER_S)
+                path = "maintenance/transfer-leadership"
+                target = {"targetID": str(self._successor)}
+                await self._etcd.ask(self._node, path, target, Json, HAND_OVER_S)
 
     async def _followers(self) -> dict[str, int]:
         """The ids of the voters that follow this member, nearest first."""

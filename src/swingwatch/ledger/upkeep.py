@@ -53,9 +53,13 @@ class Upkeep:
             try:
                 await self._round()
                 last_problem = ""
-            except Exception as error:  # ending the keeper would fell each leader in turn
+            except Exception as error:  # raising it would stop each leader in turn
                 if str(error) != last_problem:
-                    log.warning("%s: upkeep is held up: %r", self._node.name, error)
+                    log.warning(
+                        "%s: sealing or compacting the ledger failed, and will be tried again: %r",
+                        self._node.name,
+                        error,
+                    )
                 last_problem = str(error)
 
     async def _round(self) -> None:

@@ -154,5 +154,7 @@ def _ambient(record: Record) -> list[str]:
         if mode.may_be_poorly_damped and mode.damping_range_pct
     ]
     minutes = (record.window.end - record.window.start) / 60
-    lines = [f"over the last {minutes:.0f} min: {', '.join(found) or 'none is sharp enough'}"]
+    lines = [
+        f"over the last {minutes:.0f} min: {', '.join(found) or 'no estimate is precise enough'}"
+    ]
     return lines + [f"may be poorly damped: {', '.join(doubted)}"] * bool(doubted)

@@ -1,4 +1,4 @@
-"""Decides which areas each trouble in a scenario falls on."""
+"""Decides which areas each of a scenario's faults and attacks affects."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass

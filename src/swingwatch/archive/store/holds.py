@@ -79,6 +79,6 @@ def _read(path: Path) -> list[Hold]:
     except FileNotFoundError:
         return []
     if content is None:
-        log.error("%s is damaged, and will be copied afresh", path)
+        log.error("%s is damaged, and will be copied again from the other stores", path)
         return []
     return msgspec.msgpack.decode(content, type=list[Hold])

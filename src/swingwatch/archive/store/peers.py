@@ -1,4 +1,4 @@
-"""Keeps up with the other stores: who is alive, their clocks, and the promises that they know."""
+"""Keeps up with the other stores: who is alive, their clocks, and their acknowledged ranges."""
 
 import asyncio
 import logging
@@ -71,7 +71,7 @@ class StorePeers:
                 self._disk.promises.add(row for row in reply.promises if row[3] > expired_ms)
             except OSError as error:
                 if not failing:
-                    log.error("cannot keep the promises of %s: %s", peer.node.name, error)
+                    log.error("cannot save the ranges that %s sent: %s", peer.node.name, error)
                 failing = True
             else:
                 failing, reply.promises = False, []

@@ -96,7 +96,7 @@ class Promises:
             self._latest[area, lane] = added.lastrowid, *row
 
     def _count(self, db: sqlite3.Connection, area: int, lane: int, more_rows: int) -> bool:
-        """False for a new row of an area that has shattered its ranges to fill the disk."""
+        """False for a new row of an area that fragments its ranges to fill the disk."""
         if area not in self._counted:
             self._counted.add(area)
             query = "SELECT lane = 0, count(*) FROM promises WHERE area = ? GROUP BY 1"
@@ -122,7 +122,7 @@ class Promises:
             self._forget_what_was_read()
             if is_damage(error, self._path):
                 self.close()
-                log.error("%s is damaged, and will be copied afresh: %s", self._path, error)
+                log.error("%s is damaged, and will be copied again: %s", self._path, error)
                 self.incarnation = secrets.token_hex(8)
                 for part in parts_of(self._path):
                     part.unlink(missing_ok=True)

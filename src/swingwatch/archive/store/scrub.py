@@ -98,7 +98,7 @@ def _logged() -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        log.warning("while scrubbing: %s", error)
+        log.warning("checking the disk for damage failed: %s", error)
 
 
 def _read_only(path: Path) -> contextlib.closing[sqlite3.Connection]:

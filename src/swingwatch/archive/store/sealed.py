@@ -46,11 +46,11 @@ class SealedFiles:
         try:
             stored = path.read_bytes()
         except FileNotFoundError:
-            log.error("%s has gone, and will be copied afresh", path)
+            log.error("%s has gone, and will be copied again from the other stores", path)
         else:
             if (content := checked(stored)) is not None:
                 return content
-            log.error("%s is damaged, and will be copied afresh", path)
+            log.error("%s is damaged, and will be copied again from the other stores", path)
             path.replace(path.with_name(f".{name}.damaged"))
         self.names.discard(name)
         self._digest = b""

@@ -145,7 +145,7 @@ def _modes(gateway: Gateway) -> list[dict[str, object]]:
         {"id": mode_id, "name": tracks.name(mode_id, gateway.settings.modes)}
         | {"readings": recent.counts[mode_id]}
         | {series: _reading(gateway, series, reading) for series, reading in by_series.items()}
-        | {"sharpest": _reading(gateway, "window", recent.sharpest.get(mode_id))}
+        | {"sharpest": _reading(gateway, "window", recent.most_precise.get(mode_id))}
         for mode_id, by_series in recent.readings().items()
     ]
 

@@ -47,7 +47,7 @@ async def areas(request: web.Request) -> web.Response:
 
 @routes.get("/v1/areas/{area}/sensors")
 async def sensors(request: web.Request) -> web.Response:
-    """The area names only its ailing sensors. The others' names are in its newest samples."""
+    """The area names only its faulty sensors. The others' names are in its newest samples."""
     gateway, area = gateway_of(request), area_of(request)
     status = gateway.coordinators.areas().get(area)
     if status is None or not status.connected:

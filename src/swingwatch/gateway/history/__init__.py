@@ -1,1 +1,1 @@
-"""What a gateway keeps on its own disk: events, their alarms, and what befell the nodes."""
+"""What a gateway keeps on its own disk: events, their alarms, and the nodes' history."""

@@ -92,8 +92,8 @@ class EventIndex:
         return await self._database.run(self._find, query)
 
     async def get(self, event_id: str) -> Event | None:
-        """A link outlasts its id. An event takes the id of its first word, and a gateway that
-        started in the middle of a long swing knows it by a later one."""
+        """Also finds an event by another gateway's id for it. The id comes from the first sighting,
+        and a gateway that started in the middle of a long swing has a later one."""
         start, millihertz = map(int, event_id.split("-"))
         if stored := await self._database.run(_stored, event_id):
             return stored

@@ -67,7 +67,9 @@ async def keep_retaining(
                 await archive.retain(*hold)
                 asked.add(hold)
         except (ArchiveUnavailable, Behind, DiskTrouble, Unavailable) as error:
-            log.warning("cannot have events' samples kept just now: %s", error)
+            log.warning(
+                "cannot ask the stores to keep events' samples, and will try again: %s", error
+            )
 
 
 async def _wanted(events: EventIndex, now_s: float, config: ClusterConfig) -> set[WantedHold]:

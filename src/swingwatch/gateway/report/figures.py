@@ -11,7 +11,7 @@ from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.events.words import area_names, moment
 from swingwatch.gateway import signals
 from swingwatch.gateway.report import charts
-from swingwatch.gateway.report.material import Material, shape_of, sharpest_mode
+from swingwatch.gateway.report.material import Material, most_precise_mode, shape_of
 from swingwatch.gateway.waveforms import Waveforms
 
 WIDTH_IN = 8.2
@@ -98,7 +98,7 @@ def damping_figure(material: Material) -> bytes | None:
         axes.plot(_times_s(material, values)[during], apparent[during], color="0.35", label=label)
     if not axes.has_data():
         return None
-    _legend(axes)
+    _legend(axes, columns=2)
     charts.draw_thresholds(axes, material.settings)
     _time_axis(axes, material)
     return _svg(figure)
@@ -125,7 +125,7 @@ def shape_figure(material: Material) -> bytes | None:
 
 
 def _shape(material: Material) -> tuple[dict[int, complex], str]:
-    mode = sharpest_mode(material.readings)
+    mode = most_precise_mode(material.readings)
     if mode and len(mode.shape) == 2 * len(material.area_ids):
         phasors = shape_of(mode)
         seen = {area: each for area, each in zip(material.area_ids, phasors, strict=True) if each}
@@ -176,8 +176,8 @@ def _time_axis(axes: Axes, material: Material) -> None:
     axes.set_xlabel(f"Seconds from {moment(start)}")
 
 
-def _legend(axes: Axes) -> None:
-    axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=3, borderaxespad=0)
+def _legend(axes: Axes, columns: int = 3) -> None:
+    axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=columns, borderaxespad=0)
 
 
 def _svg(figure: Figure) -> bytes:

@@ -48,7 +48,7 @@ def span_shown(event: Event, now_s: float) -> tuple[int, int]:
     return from_s, min(to_s, from_s + LONGEST_SPAN_S)
 
 
-def sharpest_mode(readings: Sequence[WindowReading]) -> Mode | None:
+def most_precise_mode(readings: Sequence[WindowReading]) -> Mode | None:
     modes = (each.mode for each in readings if each.mode and each.mode.shape)
     return min(modes, key=lambda mode: mode.standard_error_pct, default=None)
 
@@ -63,7 +63,7 @@ def areas_of_interest(
 ) -> list[int]:
     """Its source, the two ends of its mode, where it is largest, and a spread of the rest."""
     ends: list[int] = []
-    if (mode := sharpest_mode(readings)) and len(mode.shape) == 2 * len(roster):
+    if (mode := most_precise_mode(readings)) and len(mode.shape) == 2 * len(roster):
         phasors = shape_of(mode)
         along = (phasors * phasors[np.abs(phasors).argmax()].conjugate()).real
         ends = [roster[along.argmax()], roster[along.argmin()]]

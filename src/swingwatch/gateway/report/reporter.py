@@ -15,7 +15,7 @@ from swingwatch.gateway.report.material import (
     Material,
     WindowReading,
     areas_of_interest,
-    sharpest_mode,
+    most_precise_mode,
     span_shown,
 )
 from swingwatch.gateway.waveforms import WaveformReader
@@ -51,7 +51,7 @@ class Reporter:
         from_s, to_s = span_shown(event, now_s)
         readings = await self._readings(event, from_s, to_s)
         areas = areas_of_interest(event, readings, config.area_ids())
-        unfitted = [] if sharpest_mode(readings) else areas
+        unfitted = [] if most_precise_mode(readings) else areas
         return Material(
             event=event,
             from_s=from_s,

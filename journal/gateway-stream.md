@@ -68,8 +68,8 @@ take every place. Now a reader writes what fits and lets go of the page, pages a
 unsent bytes have one bound for all. With the same number, half of them catching up, it went from 101 to 155 MiB.
 
 Downloads had the same flaw as the rejected limit: two places, held for as long as the reader liked. There are eight, and a
-newcomer takes the place of a slow reader. Each export also has its own thread, since a waiting one used up one of the six
-that a two-core machine shares.
+newcomer takes the place of a slow reader. An export once waited for its reader in a thread, which used up one of the six
+that a two-core machine shares. It is now made in brief steps, and holds no thread between them.
 
 ## The creep
 

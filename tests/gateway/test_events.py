@@ -15,11 +15,13 @@ from support.records import mode, notice, record, withheld
 
 from swingwatch.archive.client import ArchiveHealth
 from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.config import NamedMode
 from swingwatch.events import find_events
 from swingwatch.gateway import health, signals
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.history import event_index
 from swingwatch.gateway.history.node_changes import NodeState, NodeWatch
+from swingwatch.gateway.report import reporter
 from swingwatch.gateway.tokens import add_token
 from swingwatch.phasor.raw import RawRun
 from swingwatch.record import Exclusion, Source
@@ -174,6 +176,19 @@ async def test_a_report_is_still_made_without_the_stores_or_the_logs_old_entries
     page = (await rig.get(f"/v1/events/{event['id']}/report")).body.decode()
     assert page.count("The stores gave no raw samples") == 3
     assert "2.0%, certified" in page and "Low damping: 0.25 Hz" in page
+
+
+async def test_a_report_draws_the_thresholds_of_its_named_mode(rig, monkeypatch):
+    async def thresholds(material):
+        return f"{material.settings.alert_below_pct:g}".encode()
+
+    monkeypatch.setattr(reporter, "_drawn", thresholds)
+    rig.config.gateway.modes = [NamedMode(name="North", from_hz=0.2, to_hz=0.3, alert_below_pct=7)]
+    await rig.start(0)
+    rig.publish(mode(damping=2), count=5)
+    await rig.settled()
+    (event,) = await listed(rig)
+    assert (await rig.get(f"/v1/events/{event['id']}/report")).body == b"7"
 
 
 def test_a_reports_envelope_gives_a_free_modes_damping():

@@ -51,11 +51,11 @@ class Recording:
         longest_s: int = WEEK_S,
     ) -> None:
         """Without a map, each station is an area."""
-        roll, self._summaries = _Roll(), defaultdict[str, dict[Path, None]](dict)
+        sensors, self._summaries = _Sensors(), defaultdict[str, dict[Path, None]](dict)
         for path, source in sources:
-            roll.add(path, source)
+            sensors.add(path, source)
             self._summaries[source.summary][path] = None
-        areas = _group(roll.rows, area_map)
+        areas = _group(sensors.rows, area_map)
         self.area_names = dict(zip(_area_ids(list(areas)), areas, strict=True))
         self.area_ids = sorted(self.area_names)
         self._rows = {area: areas[name] for area, name in self.area_names.items()}
@@ -163,7 +163,7 @@ def _shared_s(one: Span, other: Span) -> float:
     return min(one[1], other[1]) - max(one[0], other[0])
 
 
-class _Roll:
+class _Sensors:
     """The sensors of all files, with repeats left out, since each would count as a witness."""
 
     def __init__(self) -> None:

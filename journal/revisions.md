@@ -1,6 +1,6 @@
 # When a window is solved again
 
-*One area's late report of a swing is [grounds for a revision](../docs/architecture.md#revisions) too, since [detection](detection.md) promises that none is lost. No area refits for it.*
+*The last section has the present design, in which one area's late swing is grounds for a revision too.*
 
 ## The problem
 
@@ -30,3 +30,32 @@ asked for again.
 
 In 8,000 overlapping simulated faults, 2,000 revisions were written, and the history checker found
 none out of order or altered.
+
+## Revisions that only add
+
+Release 0.3.0 had one budget of three versions, and made each revision by a whole new solve. That failed in four ways.
+
+| Fault | Cause |
+|---|---|
+| Faint decoys from 14 liars hid a 200 mHz swing that came 0.2 s late | A late swing was compared with the record by frequency and kind, and not by size |
+| A refit erased a swing | The swinging area refitted slowly, and the new record took the place of the old |
+| A report over 0.9 s late was lost | There was one look |
+| An old window was judged by today's tracks | The refit was given the newest memory |
+
+A revision now starts from the notices of the version before, and appends what they lack. Working the notices out
+afresh would give a tidier record, but centres move when reports are added, and a new leader may lack some reports. Then
+no simple invariant would hold.
+
+Late swings need no solve, so the only cost to bound is the number of versions. Three ways were weighed on paper:
+
+- **The first three that have news.** Liars use them up in the first second.
+- **One for each area.** That is up to f + 1 versions of every window.
+- **Three fixed times.** Chosen. Each takes in all that has come, so liars can fill a turn but not take it. The price is that
+  a report 3 s late waits until 12.9 s.
+
+Refits needed more than f areas with news. The searching adversary showed that the liars and one slow honest area then
+had every window fitted twice more. It now takes more than 2f, unless the record lacked votes. So late samples in 11 to
+20% of the areas no longer revise a window that was answered.
+
+Two mistakes were caught later. A new leader's revision kept the old leader's epoch, which the drill took for a breach
+of P2. And late swings were written only between windows, which a leader that is 2 s behind never reaches.

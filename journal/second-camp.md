@@ -42,3 +42,10 @@ refused, on tuning grids of 100 areas. The camps add 5 points to every mode that
 None of the three refused a window without attack, or under the benchmark's own attacks. A limit of
 `f` would let liars within the budget silence one window in six, which is worse than outvoting a camp
 just over it. No limit refuses every camp, because some of its areas cast no vote or an unsure one.
+
+## The rule for two modes was removed
+
+It refused a window if more than `f` areas formed a camp on two modes. One honest area with a poor fit errs on all its
+modes at once, and the liars need only copy it: 359 areas that agreed were refused in every window. That input is the same
+as `f + 1` forgers, so no rule can refuse the one and answer the other. The promise is for `f` liars, so the limit is
+`1.25 f` again, with the figures of the table's first row.

@@ -1,0 +1,60 @@
+# From the areas' swings to notices
+
+*[The manual](../docs/notices.md) has the rules and the proofs.*
+
+## The problem
+
+Release 0.3.0 gave each swing to its nearest centre, and let the gravest confirmed kind take in the
+milder ones. That kept every swing in the record, but a review found three ways to bend what was confirmed:
+
+- Liars put a centre to each side of 78 honest areas, so that each centre had 39 and neither was confirmed.
+- Four copies of a swing from each liar outvoted the honest areas on its frequency. The notice moved by 0.024 Hz one
+  way and then the other, and its alarm cleared.
+- One honest area's 1 mHz warning and the liars made a confirmed warning. It took its size, 40 mHz, from 200 areas
+  that called the swing healthy.
+
+All three have one cause. Swings were divided among notices, so a liar's report could take something away.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Put every area's swings in the record, and let each reader count | Weighed on paper. At 1,000 areas a ringdown has 3,000 swings, over 100 kB in each record for each client. |
+| Count at fixed frequencies | Weighed on paper. Liars cannot move a fixed centre, but they can make the one at the edge of a swing the best attended, so the notice's frequency would jump. |
+| **Count afresh at each centre, and for each kind** | Chosen. A swing can witness several notices, so more reports can only add. The centre is the median of one vote from each area. |
+
+Centres must cover each warning to half the tolerance, while witnesses count to the whole of it. That leaves room for a
+group of honest areas 0.015 Hz wide, wherever the liars put the centres. A centre that adds nothing makes no notice, or
+every swing would be listed two or three times.
+
+## What it costs
+
+A forced swing that most areas call sustained and a few call poorly damped now has two confirmed notices. Folding the
+milder one in would need a tolerance on its size, and liars could then lower an alarm that sits near its threshold.
+Healthy swings raise no alarm, so they do have such a tolerance, a factor of two.
+
+The areas' own claims were first written as JSON objects. The notices of a made-up forced swing at 1,000 areas then took 32 kB,
+against 1.8 kB in 0.3.0. They are now arrays, and a confirmed notice lists only the claims above its confirmed figures.
+Listing a ringdown's notices takes 3.0 ms at 400 areas and 6.4 ms at 1,000, against 1.8 and 3.6 ms.
+
+## The shape
+
+Its full scale was the largest amplitude after the top f, so the f + 1 loudest areas were clipped alike. With the
+loudest as full scale, one liar at 9,000 mHz would round every honest area down to the least step. Amplitudes are now
+linear up to four times the old full scale, and logarithmic beyond. That liar then leaves the honest areas 21 steps.
+
+## The adversary
+
+The old test sent random bytes, which never passed validation. `bench adversary` builds valid reports from a point in
+a unit cube, and runs a real coordinator and the real alarm rules. It aims at the honest swings, and the honest stories
+put their counts of areas on the rules' edges: 1, f, f + 1, 2f and 2f + 1.
+
+On the new code it found two things that the hand-made cases had not:
+
+- With one slow honest area, the liars had every window [fitted again](revisions.md).
+- f + 1 honest areas' votes gave an emergency, where their notice gave only an alert. Liars widened the votes' range, and
+  so lowered the level. The range's rule is now no stricter than the notice's. What remains is a stated limit: a faint
+  mode with barely 2f + 1 witnesses alarms only by its certified damping, and liars can have that withheld.
+
+It missed that a leader which is always behind wrote no late swings, as no story made every area slow. Reading the
+code found that, and there is now such a story. One finding was the harness's own: a numpy number in its clock.

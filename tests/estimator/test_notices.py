@@ -209,6 +209,17 @@ def test_a_shift_of_the_angles_is_no_split(means_hz):
     assert verdict(dict.fromkeys(range(30), moved)).notices == []
 
 
+@pytest.mark.parametrize(
+    ("areas", "change_hz", "is_split"), [(2, 0.0085, False), (2, 0.002, True), (11, 0.008, True)]
+)
+def test_a_few_areas_that_follow_the_grid_at_an_offset_have_wrong_clocks(
+    areas, change_hz, is_split
+):
+    fits = dict.fromkeys(range(AREAS), replace(swinging(), means_hz=(60, 60.008)))
+    fits |= dict.fromkeys(range(areas), replace(swinging(), means_hz=(59.97, 59.97 + change_hz)))
+    assert [notice.kind for notice in verdict(fits).notices] == ["split"] * is_split
+
+
 def test_liars_cannot_bridge_an_island_to_the_grid():
     fits = {area: swinging(mean_hz=60 - 0.01 * area) for area in range(HOSTILE)}
     fits |= {area: swinging(mean_hz=59.9) for area in range(20, 25)}

@@ -8,6 +8,7 @@ from swingwatch.arrays import Floats, Ints
 from swingwatch.estimator.certify.backing import backed, backed_median
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.detection import SPLIT_HZ
+from swingwatch.estimator.tuning.warnings import FOLLOWS_WITHIN
 from swingwatch.record import Notice
 
 MAX_PARTS = 8
@@ -47,8 +48,19 @@ def split_notices(
 ) -> list[Notice]:
     """For each island that has an area which `told` lacks. Its swings have notices of their own."""
     named = {area for notice in told if notice.kind == "split" for area in notice.areas}
-    notices = [_notice(estimates, rows, roster, hostile) for rows in islands(estimates)]
+    notices = [
+        _notice(estimates, rows, roster, hostile)
+        for rows in islands(estimates)
+        if len(rows) > hostile or not _follow_the_grid(estimates, rows)
+    ]
     return [notice for notice in notices if not named.issuperset(notice.areas)]
+
+
+def _follow_the_grid(estimates: LocalEstimates, rows: Ints) -> bool:
+    """A wrong clock shifts an area's frequency, which still rises and falls with the grid's."""
+    changes_hz = np.diff(estimates.means_hz)[:, 0]
+    grid_hz = np.nanmedian(changes_hz)
+    return bool((abs(changes_hz[rows] - grid_hz) < FOLLOWS_WITHIN * abs(grid_hz)).all())
 
 
 def _notice(estimates: LocalEstimates, rows: Ints, roster: list[int], hostile: int) -> Notice:

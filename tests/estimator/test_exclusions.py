@@ -4,6 +4,8 @@ from dataclasses import replace
 
 from support.estimates import MODES, fit_of, honest_fits, swinging, verdict_of
 
+from swingwatch.estimator.model import LocalFit
+
 AREAS, HOSTILE = 50, 5
 FITS = honest_fits(AREAS)
 SHARP = [(hz, pct, 0.05) for hz, pct in MODES]
@@ -39,3 +41,10 @@ def test_two_plants_with_modes_at_one_frequency_do_not_refuse_the_window():
     assert [(w.reason, w.may_be_poorly_damped) for w in verdict.withheld] == [
         ("witnesses_disagree", True)
     ]
+
+
+def test_no_area_answers_for_its_votes_in_the_first_seconds_after_a_disturbance():
+    fault = dict.fromkeys(range(AREAS), LocalFit("disturbance_in_progress"))
+    calming = FITS | {0: fit_of([(hz, pct + 3 * (hz > 0.8), 0.2) for hz, pct in MODES])}
+    named = [bool(verdict.excluded) for verdict in verdicts([fault, fault, *[calming] * 6])]
+    assert named == [False] * 6 + [True] * 2

@@ -135,6 +135,11 @@ def test_a_mode_that_few_areas_see_is_trusted_less():
     assert rare.standard_error_pct > 1.5 * common.standard_error_pct
 
 
+def test_a_broad_mode_is_never_claimed_sharply():
+    narrow, broad = verdict_of(everyone(fit_of([(0.2, 3, 0.1), (0.5, 16, 0.1)])), HOSTILE).modes
+    assert narrow.standard_error_pct < 0.15 and broad.standard_error_pct > 0.5
+
+
 def test_a_mode_too_rough_to_place_in_frequency_is_withheld():
     verdict = verdict_of(everyone(fit_of([(0.2, 24, 2), (1.7, 24, 2)])), HOSTILE)
     assert [round(mode.frequency_hz, 1) for mode in verdict.modes] == [0.2]

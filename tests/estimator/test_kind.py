@@ -107,16 +107,17 @@ def test_nor_is_one_that_fades_ever_faster():
 
 def test_a_recording_that_opens_on_a_ringdown_needs_no_history():
     assert told(rung(0.1)) == told(swing(1, lag_rad=STANDING)) == "natural"
+    assert told(swing(4, lag_rad=TRAVELLING)) == "natural"
 
 
 def test_but_one_that_opens_on_a_fading_tone_certifies_no_mode():
     assert (
-        told(swing(4.5, error=0.5)) == told(rung(4.5, lag_rad=TRAVELLING)) == "forced_or_undamped"
+        told(swing(4.5, error=0.5)) == told(rung(4.5, 10, 0.5, TRAVELLING)) == "forced_or_undamped"
     )
 
 
 def test_unless_the_areas_saw_what_rang_it():
-    fits = rung(4.5, lag_rad=TRAVELLING)
+    fits = rung(4.5, error=0.5, lag_rad=TRAVELLING)
     seen = {area: replace(fit, after_onset=True) for area, fit in fits.items()}
     assert told(seen) == "natural"
     assert told(fits | {area: seen[area] for area in range(HOSTILE)}) == "forced_or_undamped"

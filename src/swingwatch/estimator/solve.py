@@ -188,7 +188,7 @@ class Solve:
 
     def _next_memory(self) -> Memory:
         offenders = self._garbled | self._consensus.inconsistent
-        outlying = self._judged & self._consensus.outlying
+        outlying = self._judged & self._consensus.outlying & self._survey.is_settled
         suspicion = standing.after_offences(self._suspicion, offenders, outlying)
         return Memory(
             suspicion=standing.suspicion_by_area(suspicion, self._roster),
@@ -211,7 +211,7 @@ class Solve:
         self._judged = self._estimates.valid & ~in_islands(self._estimates)
         self._judged &= self._survey.judges_areas
         self._repeats = standing.repeats_in_a_row(self._memory.repeats, self._estimates.repeated)
-        fresh = self._judged & standing.are_fresh(self._repeats)
+        fresh = self._judged & standing.are_fresh(self._repeats) & self._survey.is_settled
         self._suspicion = standing.after_votes(suspicion, self._constraints.certified, fresh)
 
     def _open_round(self) -> None:

@@ -46,6 +46,7 @@ class Survey:
     hostile: int  # the votes that liars can spoil
     silent: int  # the honest votes that may be missing
     judges_areas: bool = True  # each vote is its area's own, so the area answers for it
+    is_settled: bool = True  # false just after a disturbance, when honest fits still stray far
     history: SwingHistory = field(default_factory=SwingHistory)  # for the next window
 
     def damping_range_pct(self, candidate: Candidate) -> tuple[float, float]:

@@ -11,20 +11,22 @@ import numpy as np
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, ERRORS_IN_QUARTILES
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT, Peak
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, model_holds
-from swingwatch.estimator.tuning.certify import SHARED_SCATTER, SKEW, UNSEEN_FACTOR
+from swingwatch.estimator.tuning.certify import BROAD_ERROR_PCT, SHARED_SCATTER, SKEW, UNSEEN_FACTOR
 
 
 def standard_error_pct(peak: Peak, roster_size: int, hostile: int) -> float:
     """Of the votes' median. Liars can move it only among figures that honest votes give.
 
     A mode that few areas see is near the noise, and those that see it are those that it flatters.
+    A broad peak overlaps its neighbours, which all areas then misread alike.
     """
     surely_honest = len(peak.areas) - hostile
     rank = min(hostile + 3 * surely_honest // 10, surely_honest - 1)
     shared = np.sort(peak.votes[:, ERROR_PCT])[rank]
     scatter = _scatter_pct(peak, hostile) * math.sqrt(1 / surely_honest + SHARED_SCATTER**2)
     unseen = 1 - surely_honest / (roster_size - hostile)
-    return math.hypot(shared, scatter) * (1 + UNSEEN_FACTOR * unseen)
+    broad = BROAD_ERROR_PCT * (peak.median_pct / 10) ** 2
+    return math.hypot(shared, scatter, broad) * (1 + UNSEEN_FACTOR * unseen)
 
 
 def margins_pct(error_pct: float) -> tuple[float, float]:

@@ -18,6 +18,7 @@ from swingwatch.estimator.certify.tracks import READINGS, RESOLUTION_HZ, sharpes
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import SwingTrack
 from swingwatch.estimator.tuning.certify import (
+    CLEAN_ERRORS,
     CLEAR_ERRORS,
     COMPANION_SHARE,
     SHARP_ERROR_PCT,
@@ -37,11 +38,14 @@ def classify(
     # From 0 for a mode's usual phases to 1 for a tone's.
     travel = (quadrature(candidate.peak, hostile) - STANDING) / (TRAVELLING - STANDING)
     driven = track.driven or _slackens(track)
-    rung = not driven and (track.rung or _is_rung(candidate, others, struck, travel, hostile))
+    is_new = len(track.readings_pct) < 3
+    rung = track.rung or (
+        (struck or is_new) and _is_rung(candidate, others, struck, travel, hostile)
+    )
     ran_away = track.ran_away or _runs_away(track)
-    track = structs.replace(track, rung=rung, driven=driven, ran_away=ran_away)
+    track = structs.replace(track, rung=rung and not driven, driven=driven, ran_away=ran_away)
     kind = _kind(track, travel)
-    if kind == "forced" and struck and not driven and len(track.readings_pct) < 3:
+    if kind == "forced" and struck and is_new and not driven:
         kind = None  # the other modes still blur its phases
     if kind == "forced":
         track = structs.replace(track, rung=False, driven=True)
@@ -62,7 +66,8 @@ def _is_rung(
             or (travel < 0.5 and not is_building_up)
         )
     # Where nobody saw one, as when a recording opens on a ringdown, it could be a fading tone.
-    return travel < 0 and (in_company or _decays(candidate, 2 * CLEAR_ERRORS))
+    is_standing = travel < 0 and (in_company or _decays(candidate, 2 * CLEAR_ERRORS))
+    return is_standing or _decays(candidate, CLEAN_ERRORS)
 
 
 def _kind(track: SwingTrack, travel: float) -> Kind:

@@ -35,6 +35,7 @@ from swingwatch.estimator.report import STATES, LocalEstimates
 from swingwatch.estimator.tuning.certify import MAX_ERROR_PCT, MOST_FAILED
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing_up_to_hz
 
+SETTLED_S = 12  # after a disturbance, before areas answer for their votes
 UNMEASURED = ("too_few_witnesses", "disturbance_in_progress")  # their votes are no reading
 
 
@@ -51,6 +52,7 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
     is_first = bool(measured) and history.span_s <= FIRST_SPAN_S + STEP_S
     if disturbed == 1 and not is_first:
         history = interrupted(history)
+    is_settled = history.span_s >= SETTLED_S
     followed = [_follow(each, measured, history, estimates, hostile) for each in examined]
     if disturbed < 1 or measured:
         history = carried_on(history, [track for _, track in followed if track])
@@ -60,6 +62,7 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
         candidates=[_widened(candidate, 1 + disturbed / 2) for candidate, _ in followed],
         hostile=hostile,
         silent=estimates.unknown(hostile),
+        is_settled=is_settled,
         history=history,
     )
 

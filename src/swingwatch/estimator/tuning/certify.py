@@ -11,6 +11,7 @@ RANGE_PCT = 0.9  # and from any value that the honest votes' median could have
 # them: journal/witness-gates.md and journal/swing-history.md.
 SHARED_SCATTER = 0.6  # the share of the votes' scatter that no number of areas averages away
 UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, as a share of it
+BROAD_ERROR_PCT = 0.2  # at a damping of 10%, and growing with its square
 SKEW = 0.35  # the share by which a rough reading's interval is shifted toward more damping
 MAX_ERROR_PCT = 3.0  # over it, a damping is withheld
 MOST_FAILED = 0.25  # of the witnesses' checks: loud areas fail on flaws too small to matter
@@ -24,6 +25,7 @@ BEST_ERROR_PCT = 0.4  # no area counts as more precise than this
 
 # A swing's history. Set as the gates were: journal/swing-history.md.
 CLEAR_ERRORS = 2.1  # standard errors that tell a rate of decay from zero, or from another
+CLEAN_ERRORS = 20  # no tone that swells and fades has read as so clean a decay
 SHARP_ERROR_PCT = 0.6  # a rougher reading shows neither a tone nor a nearly undamped mode
 FADING_ERRORS = 1.4  # times a swing's least error: beyond it, its ringdown is leaving the window
 STANDING, TRAVELLING = 0.06, 0.25  # the usual quadratures of a mode and of a tone

@@ -28,7 +28,7 @@ def ringdown(rig, area, start_s, end_s, damping=0.04):
     times_s = np.arange(start_s * 30, end_s * 30) / 30
     turn = 2 * np.pi * 0.4 * times_s
     noise = np.random.default_rng([area, start_s]).normal(0, 1e-4, (4, len(times_s)))
-    hz = 60 + 0.1 * np.exp(-damping * turn) * np.cos(turn + np.pi * area) + noise
+    hz = 60 + 0.1 * np.exp(-damping * turn) * np.cos(turn + area) + noise
     frames = pmu.frames(SENSORS, start_s, end_s, rig.origin_s, frequency_hz=hz)
     return pmu.run_of(SENSORS, frames)
 

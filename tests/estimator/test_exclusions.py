@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from support.estimates import MODES, fit_of, honest_fits, swinging, verdict_of
+from support.estimates import MODES, fit_of, honest_fits, swinging, verdict_of, verdicts_of
 
 from swingwatch.estimator.model import LocalFit
 
@@ -13,22 +13,14 @@ SHARP = [(hz, pct, 0.05) for hz, pct in MODES]
 ASTRAY = replace(fit_of(SHARP), problem=fit_of([*SHARP[:2], (0.81, 8.0, 0.05)]).problem)
 
 
-def verdicts(windows):
-    memory = b""
-    for fits in windows:
-        verdict = verdict_of(fits, HOSTILE, reputation=memory)
-        memory = verdict.reputation
-        yield verdict
-
-
 def test_one_false_pull_costs_an_area_its_say_but_not_its_name():
-    once, *later = verdicts([FITS | {0: ASTRAY}, *[FITS | {0: fit_of(SHARP)}] * 3])
+    once, *later = verdicts_of([FITS | {0: ASTRAY}, *[FITS | {0: fit_of(SHARP)}] * 3], HOSTILE)
     assert once.weights[0] == 0 and later[-1].weights[0] == 1
     assert not any(verdict.excluded for verdict in (once, *later))
 
 
 def test_an_area_that_keeps_pulling_one_mode_is_named():
-    *_, last = verdicts([FITS | {0: ASTRAY}] * 6)
+    *_, last = verdicts_of([FITS | {0: ASTRAY}] * 6, HOSTILE)
     assert [(each.area, each.reason) for each in last.excluded] == [(0, "poor_reputation")]
 
 
@@ -46,5 +38,7 @@ def test_two_plants_with_modes_at_one_frequency_do_not_refuse_the_window():
 def test_no_area_answers_for_its_votes_in_the_first_seconds_after_a_disturbance():
     fault = dict.fromkeys(range(AREAS), LocalFit("disturbance_in_progress"))
     calming = FITS | {0: fit_of([(hz, pct + 3 * (hz > 0.8), 0.2) for hz, pct in MODES])}
-    named = [bool(verdict.excluded) for verdict in verdicts([fault, fault, *[calming] * 6])]
+    named = [
+        bool(verdict.excluded) for verdict in verdicts_of([fault, fault, *[calming] * 6], HOSTILE)
+    ]
     assert named == [False] * 6 + [True] * 2

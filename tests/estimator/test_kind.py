@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from support.estimates import fit_of, verdict_of
+from support.estimates import fit_of, verdicts_of
 
 from swingwatch.estimator.model import MODEL_HOLDS, LocalFit
 
@@ -30,11 +30,7 @@ def rung(pct, mhz=10.0, error=0.1, lag_rad=STANDING):
 
 
 def last_verdict(windows):
-    memory = b""
-    for fits in windows:
-        verdict = verdict_of(fits, HOSTILE, reputation=memory)
-        memory = verdict.reputation
-    return verdict
+    return verdicts_of(windows, HOSTILE)[-1]
 
 
 def told(*windows):

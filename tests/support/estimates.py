@@ -76,3 +76,12 @@ def verdict_of(fits, hostile, roster=None, liars=None, **options):
     respondents = participants(fits) | (liars or {})
     roster = sorted(respondents) if roster is None else roster
     return solve_in_process("window", roster, hostile, respondents, **options)
+
+
+def verdicts_of(windows, hostile):
+    """Of consecutive windows, each with the memory of the last."""
+    verdicts = []
+    for fits in windows:
+        memory = verdicts[-1].reputation if verdicts else b""
+        verdicts.append(verdict_of(fits, hostile, reputation=memory))
+    return verdicts

@@ -58,8 +58,9 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
         history = carried_on(history, [track for _, track in followed if track])
     return Survey(
         poll=poll,
-        # Areas that missed an onset fit across it, and a short span can hide a second one.
-        candidates=[_widened(candidate, 1 + disturbed / 2) for candidate, _ in followed],
+        candidates=[
+            _widened(candidate, _widening(estimates, hostile)) for candidate, _ in followed
+        ],
         hostile=hostile,
         silent=estimates.unknown(hostile),
         is_settled=is_settled,
@@ -76,7 +77,7 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
     if objection != "too_few_witnesses":
         if too_early >= quorum(len(early), hostile) and not _most_witnesses(early, peak, hostile):
             objection = "disturbance_in_progress"
-        elif error_pct > _useful_error_pct(peak):
+        elif _widening(estimates, hostile) * error_pct > _useful_error_pct(peak):
             objection = "too_uncertain"
     return Candidate(
         peak=peak,
@@ -149,6 +150,11 @@ def _most_witnesses(flags: Flags, peak: Peak, hostile: int) -> bool:
 def _useful_error_pct(peak: Peak) -> float:
     """A pole is about as uncertain in frequency as in decay, and a frequency has no interval."""
     return min(MAX_ERROR_PCT, 100 * TOLERANCE_HZ / peak.hz)
+
+
+def _widening(estimates: LocalEstimates, hostile: int) -> float:
+    """Areas that missed an onset fit across it, and a short span can hide a second one."""
+    return 1 + _disturbed(estimates, hostile) / 2
 
 
 def _disturbed(estimates: LocalEstimates, hostile: int) -> float:

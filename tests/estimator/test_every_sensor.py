@@ -47,6 +47,10 @@ def test_any_streams_show_a_swing_at_one_sensor_and_nothing_before_it(seed):
             assert is_calm(fit), (case, end)
 
 
+def test_a_calm_window_with_holes_gives_no_mode():
+    assert all(is_calm(fit) for _, fit in Case.draw(7177).watch(0, until_s=70) if fit)
+
+
 @pytest.mark.parametrize("place", [0, 64, MAX_SENSORS - 1])
 def test_each_of_a_thousand_sensors_is_watched(place):
     mhz, time_s = calm(MAX_SENSORS)

@@ -7,7 +7,7 @@ from functools import cache
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Terminals, hann
-from swingwatch.estimator.area.conditioning import MIN_KNOWN, Conditioned, choose
+from swingwatch.estimator.area.conditioning import MIN_KNOWN, WINDOW, Conditioned, choose
 from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.energy_flow import energy_flows
@@ -51,10 +51,11 @@ class Monitor:
         if not samples.size:
             return None
         mended = mend(samples)
+        chosen = cache(lambda: choose(mended))
 
         @cache
         def fitted() -> LocalFit:
-            conditioned = choose(mended)
+            conditioned = chosen()
             return fit(conditioned) if conditioned else LocalFit("too_uncertain")
 
         seen_swings, stirred, unwatched = self.detector.look(
@@ -66,9 +67,9 @@ class Monitor:
             return None
         found = LocalFit("quiet")
         moves = stirred or seen_swings or _has_moved(seconds_hz, known)
-        # A fit can find a fainter mode than detection does.
+        # A fit can find a fainter mode than detection does. Around holes it invents them, too.
         is_due = end % CALM_FIT_S == 0 or end <= self._moved_end + CALM_FIT_S
-        if moves or (is_due and len(fitted().modes)):
+        if moves or (is_due and _is_whole(chosen()) and len(fitted().modes)):
             found, self._moved_end = fitted(), max(self._moved_end, end)
         swings = self._classifier.swings(end, seen_swings, found.modes)
         # Only a swing that something drives has a source.
@@ -82,6 +83,12 @@ class Monitor:
             flows=flows,
             unwatched=unwatched,
         )
+
+
+def _is_whole(conditioned: Conditioned | None) -> bool:
+    """Whether the window has no hole, other than at its end."""
+    holes = conditioned.holes[-WINDOW:] if conditioned else None
+    return holes is not None and not (holes[:-1] & ~holes[1:]).any()
 
 
 def _has_moved(seconds_hz: Floats, known: Floats) -> bool:

@@ -1,5 +1,7 @@
 # Detection that needs no model
 
+*[every-sensor.md](every-sensor.md) has since changed which signals are watched, and when a calm area fits.*
+
 ## The problem
 
 In 0.2.0 a swing existed only if a ringdown between 0.1 and 1.1 Hz fitted it. The ISO New England event

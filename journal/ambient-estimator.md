@@ -110,3 +110,20 @@ Misleading modes on 24 grids a row that were used for nothing else, with 110 mod
 Those runs asked 8 of each further burst. It is now 7, so that three need what they did at 14. One true 1%
 mode in 48 still passes for a tone, and reads 2.8%. Without the wider error it was misleading.
 The search raised a fit from 3.5 ms to between 5.2 and 7.7.
+
+## Taking each constant out
+
+We switched off 16 of the tuned constants in turn, on 126 grids of 20 areas: healthy ones, faint tones, ringdowns and falls.
+With all of them, the three groups publish 79, 85 and 89% of their modes, with 2 misleading readings and 14 phantoms.
+
+| Without | Effect |
+|---|---|
+| `ERROR_FACTOR`; `SCATTER_SHARE`; `DOUBT_FACTOR` | 5, 5 and 4 misleading readings |
+| `KINDRED_SPREAD`; `PHASE_SPREAD_RAD`; `CORRELATION_SPREAD` | Healthy grids publish 5, 2 and 2 points fewer |
+| `SETTLED` | 6 more phantoms after ringdowns |
+| The shorter of `LONGEST_BURSTS_S` | Grids with tones publish 4 points fewer |
+| `SHARPNESS_GAIN` | None here. On 150 healthy grids, 3 misleading readings for 2, and 2 phantoms for 1. |
+| `USUAL_FALL`, `BURST_LEAVES`, `BURST_SHARE`, `BLUNTEST_PCT`, `DRIVE_SPREAD`, `STRAY_SHARE`, `NEAR_REACH_HZ` | Two points or one reading at most |
+
+None was deleted. Those in the last row guard against what these grids lack: steeply coloured loads, a drift, the first
+minutes of a fall, or a whole day's chances of a false alarm. A trial that cannot show their effect is no reason to remove them.

@@ -37,7 +37,7 @@ def test_a_swing_is_one_event_however_it_is_listed():
     assert (event.frequency_hz, event.peak_mhz, event.peak_mw) == (1.13, 15, 60)
     assert describe_event(event, {1: "Sub 2"}) == (
         "100 s  Growing oscillation at 1.13 Hz, for 50 s; peak 15.0 mHz, 60 MW;"
-        " source Sub 2 (Ln:2, on one area's word)"
+        " source Sub 2 (Ln:2, by its own measurements alone)"
     )
 
 
@@ -114,7 +114,7 @@ def test_liars_swings_are_bounded_by_the_band_and_cannot_lead_an_honest_ones_awa
         lies = [notice(hz=chance.uniform(0.1, 5), areas=[a], confirmed=False) for a in range(160)]
         lure = notice(hz=0.4 + 0.01 * at, amplitude=900, areas=[3], confirmed=False)
         tracker.add(record(100 + 2 * at, lure, *lies, honest))
-        assert len(tracker.live()) < 160
+        assert len(tracker.live()) < 80  # about one for each width of "the same swing"
     (own,) = [s for s in tracker.live() if any(200 in each.areas for each in s.recent[s.last])]
     assert own.is_event()
 

@@ -1,3 +1,4 @@
+import math
 import random
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from swingwatch.config import GatewaySettings, NamedMode
 from swingwatch.gateway.alarms.alarm import most_pressing_first
 from swingwatch.gateway.alarms.book import Book, ShelvedBand, Shelving
 from swingwatch.gateway.alarms.judge import Judge
-from swingwatch.gateway.alarms.rules import ROOM_OF_AN_AREA, RULES
+from swingwatch.gateway.alarms.rules import RULES
 from swingwatch.record import Exclusion, Source
 
 
@@ -27,11 +28,11 @@ class Shift:
             said += self.see(record(self.end, *swings, **fields))
         return said
 
-    def ambient(self, count, *swings, **fields):
+    def ambient(self, count, *swings, every_s=10, **fields):
         """With the quiet windows between."""
         said = []
         for _ in range(count):
-            said += self.windows(5)
+            said += self.windows(every_s // 2)
             said += self.see(record(self.end, *swings, series="ambient", **fields))
         return said
 
@@ -47,6 +48,10 @@ class Shift:
 
 def decoy(area, hz=0.7, amplitude=500):
     return notice("growing", hz, amplitude, areas=[area], confirmed=False)
+
+
+def fallen(hz, amplitude, backed=(1, 9)):
+    return replace(withheld(hz, amplitude, backed, span_s=90), reason="changing")
 
 
 @pytest.fixture
@@ -80,6 +85,11 @@ def test_a_blip_raises_nothing_but_a_flickering_mode_does(shift):
     for _ in range(3):
         said += shift.windows(1, mode(damping=4)) + shift.windows(1, reason="too_uncertain")
     assert said == ["raised low_damping alert"]
+
+
+def test_a_good_reading_in_every_third_window_has_no_veto(shift):
+    said = shift.windows(2, mode(damping=2)) + shift.windows(1, mode(damping=7))
+    assert (said, shift.windows(1, mode(damping=2))) == ([], ["raised low_damping emergency"])
 
 
 def test_a_mode_that_hovers_at_the_threshold_alarms_once(shift):
@@ -135,6 +145,26 @@ def test_a_main_ambient_mode_alarms_by_its_damping_however_faint(shift, reading,
     assert len(shift.ambient(5, withheld(backed=(7, 14)))) == len(expected)
 
 
+@pytest.mark.parametrize("every_s", [2, 8, 60])
+def test_a_low_ambient_reading_must_last_three_minutes_at_any_pace(every_s):
+    shift, low, records = Shift(), mode(0.3, 3.5, amplitude=0.5), math.ceil(180 / every_s)
+    for _ in range(3):
+        assert shift.ambient(records, low, every_s=every_s) == []
+        assert shift.ambient(1, withheld(0.3, 0.5, (1.4, 6.3)), every_s=every_s) == []
+    assert shift.ambient(records, low, every_s=every_s) == []
+    assert shift.ambient(1, low, every_s=every_s) == ["raised low_damping alert"]
+
+
+def test_a_main_mode_that_has_also_become_louder_alarms_at_once(shift):
+    other = mode(0.6, amplitude=0.5)
+    shift.ambient(3, mode(0.3, 5.5, amplitude=0.5), other)
+    assert shift.ambient(1, fallen(0.3, 1.0), other) == ["raised low_damping alert"]
+
+
+def test_an_uncertain_peak_with_nothing_to_compare_it_with_is_no_main_mode(shift):
+    assert shift.ambient(30, withheld(0.85, 0.2, (0.5, 3.7))) == []
+
+
 def test_a_growing_mode_that_is_then_withheld_stays_up(shift):
     shift.windows(2, mode(damping=-2))
     assert shift.windows(40, mode(hz=0.6), withheld(amplitude=25)) == [
@@ -163,7 +193,8 @@ def test_exclusions_stay_up_through_windows_that_test_nobody(shift):
     assert shift.windows(9, mode(), excluded=excluded) == []
     assert shift.windows(1, mode(), excluded=excluded) == ["raised areas_excluded alert"]
     assert shift.windows(100) == []
-    assert shift.windows(11, mode()) == ["cleared areas_excluded alert"]
+    assert shift.windows(10, mode()) == []  # or a liar could raise and clear it every few windows
+    assert shift.windows(1, mode()) == ["cleared areas_excluded alert"]
 
 
 @pytest.mark.parametrize(
@@ -179,7 +210,7 @@ def test_refusals_that_describe_the_grid_raise_nothing(shift, reason):
         mode(damping=0.2, amplitude=200),
         mode(damping=0.0, amplitude=200, kind="forced"),
         withheld(amplitude=200, backed=(-0.4, 0.9)),
-        withheld(amplitude=25, backed=(-2.0, -0.5)),
+        withheld(amplitude=6, backed=(-2.0, -0.5)),
         notice("sustained", 0.25, 200),
         notice("poorly_damped", 0.25, 200),
         notice("sustained", 0.25, 2, amplitude_mw=80),
@@ -303,12 +334,8 @@ def test_decoys_neither_delay_nor_outrank_a_real_alarm_and_cannot_fill_the_log(s
     for _ in range(30):  # ten minutes, with new lies as soon as the last could have alarmed
         lies = [decoy(area, chance.uniform(0.1, 5)) for area in range(40) for _ in range(4)]
         said += shift.windows(5, *lies) + shift.windows(5)
-        assert len(shift.book.active()) <= 40 * ROOM_OF_AN_AREA
-    assert (
-        0
-        < sum(each.startswith(("raised", "escalated")) for each in said)
-        <= 5 * 40 * ROOM_OF_AN_AREA
-    )
+        assert len(shift.book.active()) <= 80
+    assert 0 < len(said) <= 336  # each lie looks like an honest area's swing, which must be told
     real = notice("growing", 0.25, 2, areas=range(100, 150))
     said = shift.windows(2, real, *lies)
     assert said in (["raised growing alert"], ["escalated growing alert"])
@@ -340,17 +367,17 @@ def test_shelving_silences_an_areas_own_word_for_a_time_and_nothing_else(shift):
 
 def test_a_growing_swing_that_is_barely_above_the_noise_alarms_once_it_is_more_than_faint(shift):
     assert shift.windows(40, notice(amplitude=0.5)) == []
+    assert [event.kind for event in shift.judge.evidence.tracker.unsettled()] == ["growing"]
     assert shift.windows(4, notice(amplitude=1.5, over_ambient=6)) == []
     assert shift.windows(1, notice(amplitude=1.5, over_ambient=6)) == ["raised growing alert"]
 
 
 def test_a_confirmed_alarm_goes_by_the_size_that_liars_cannot_inflate(shift):
     inflated = notice("sustained", 0.7, 900, confirmed_mhz=6, over_ambient=8)
-    assert shift.windows(30, inflated) == ["raised unconfirmed alert", "raised sustained alert"]
-    assert [alarm.amplitude_mhz for alarm in shift.book.active()] == [900, 6]
-    assert (
-        "at least 6.0 mHz. Unconfirmed, up to 900.0 mHz in area 0." in shift.book.active()[1].text
-    )
+    assert shift.windows(30, inflated) == ["raised sustained alert", "raised unconfirmed alert"]
+    confirmed, claimed = shift.book.active()
+    assert (confirmed.amplitude_mhz, claimed.amplitude_mhz) == (6, 900)
+    assert "at least 6.0 mHz. Unconfirmed, up to 900.0 mHz in area 0." in confirmed.text
 
 
 def test_liars_cannot_mute_a_large_local_swing_by_confirming_it_as_a_faint_one(shift):
@@ -386,6 +413,34 @@ def test_doubt_about_a_swing_that_has_sunk_into_the_noise_holds_no_alarm_up(shif
 def test_a_confirmed_faint_echo_does_not_replace_a_minoritys_large_swing(shift):
     real, echo = decoy(7, 1.0, 40), notice("sustained", 1.0, 1.7)
     assert shift.windows(30, real, echo) == ["raised unconfirmed alert", "raised sustained alert"]
+
+
+def test_a_faint_range_does_not_replace_it_either(shift):
+    real, echo = decoy(7, 1.0, 40), withheld(1.0, 1.7, (-0.7, 0.5))
+    assert shift.windows(30, real, echo) == ["raised unconfirmed alert"]
+
+
+@pytest.mark.parametrize(
+    ("area", "hz", "amplitude", "is_heard"),
+    [
+        (1, 0.8, 6, False),
+        (1, 1.2, 6, False),
+        (1, 1.0, 6, True),
+        (7, 0.8, 6, True),
+        (1, 0.8, 25, True),
+    ],
+)
+def test_an_areas_harmonic_of_an_emergency_is_no_advisory(shift, area, hz, amplitude, is_heard):
+    own = notice("sustained", hz, amplitude, areas=[area], confirmed=False)
+    said = shift.windows(10, notice("sustained", 0.4, 60, areas=[0, 1]), own)
+    assert (said[0], len(said)) == ("raised sustained emergency", 1 + is_heard)
+    assert len(shift.windows(5, own)) == (not is_heard)
+
+
+def test_one_areas_word_is_no_quicker_than_a_confirmed_notice(shift):
+    own = notice("poorly_damped", 0.25, 9, areas=[13], confirmed=False)
+    assert shift.windows(4, own) == []
+    assert shift.windows(1, own) == ["raised unconfirmed advisory"]
 
 
 def acknowledge(shift):
@@ -449,7 +504,7 @@ def test_the_exclusion_alarm_names_those_who_are_excluded_again_and_again(shift)
 
 
 def test_a_faint_ambient_peak_beside_the_main_modes_is_an_event_and_no_alarm(shift):
-    assert shift.ambient(10, mode(0.16, 7, amplitude=1.2), withheld(0.8, 0.3, (0.2, 2.0))) == []
+    assert shift.ambient(30, mode(0.16, 7, amplitude=1.2), withheld(0.8, 0.3, (0.2, 2.0))) == []
     (event,) = shift.judge.evidence.tracker.unsettled()
     assert (event.series, event.frequency_hz, event.damping_range_pct) == ("ambient", 0.8, (0.2, 2))
 
@@ -457,16 +512,22 @@ def test_a_faint_ambient_peak_beside_the_main_modes_is_an_event_and_no_alarm(shi
 def test_a_mode_that_was_well_damped_alarms_when_it_falls_though_others_are_louder(shift):
     loud = mode(0.16, 7, amplitude=1.2)
     assert shift.ambient(20, loud, mode(0.6, 8, amplitude=0.35)) == []
-    assert shift.ambient(2, loud, withheld(0.6, 0.7, (1, 9), span_s=90)) == [
-        "raised low_damping alert"
-    ]
+    assert shift.ambient(1, loud, fallen(0.6, 0.7)) == ["raised low_damping alert"]
+
+
+def test_a_few_good_readings_do_not_make_a_faint_peak_a_main_mode(shift):
+    loud = mode(0.16, 7, amplitude=1.2)
+    for _ in range(3):
+        shift.ambient(1, loud, mode(0.6, 8, amplitude=0.35))
+        shift.ambient(9, loud)
+    assert shift.ambient(30, loud, fallen(0.6, 0.7)) == []
 
 
 def test_a_named_mode_is_watched_however_faint_and_by_its_own_thresholds():
     local = NamedMode(name="Plant", from_hz=0.7, to_hz=0.9, alert_below_pct=2.5)
     shift, main = Shift(modes=[local]), mode(0.16, 7, amplitude=1.2)
-    assert shift.ambient(10, main, mode(0.8, 3, amplitude=0.3)) == []
-    assert shift.ambient(2, main, mode(0.8, 1, amplitude=0.3)) == ["raised low_damping emergency"]
+    assert shift.ambient(30, main, mode(0.8, 3, amplitude=0.3)) == []
+    assert shift.ambient(1, main, fallen(0.8, 0.3, (0.4, 1.6))) == ["raised low_damping emergency"]
     assert shift.book.active()[0].text.startswith("Low damping of Plant: 0.80 Hz")
 
 

@@ -63,7 +63,7 @@ class Totals(Struct):
         if self.forced_in_a_row >= WINDOWS_TO_COUNT:
             self.forced_peak = _higher(self.forced_peak, sightings)
         fitted = [each for each in (self.sharpest, *sightings) if each and each.damping_range_pct]
-        self.sharpest = min(fitted, key=bluntness, default=None)
+        self.sharpest = min(fitted, key=uncertainty, default=None)
         for area in dict.fromkeys(each.source_areas[0] for each in sightings if each.source_areas):
             self.source_votes[area] = self.source_votes.get(area, 0) + 1
         for source in (each.source for each in sightings if each.source):
@@ -126,7 +126,7 @@ def present_size(sighting: Sighting) -> tuple[bool, float]:
     return sighting.listed_as == "notice", sighting.size.mhz
 
 
-def bluntness(sighting: Sighting) -> tuple[bool, float]:
+def uncertainty(sighting: Sighting) -> tuple[bool, float]:
     """A sort key: certified dampings first, and then the narrowest."""
     low, high = sighting.damping_range_pct or (-100, 100)
     return sighting.damping_pct is None, high - low

@@ -40,6 +40,7 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     damping_pct: float | None = None  # only if certified
     damping_range_pct: tuple[float, float] | None = None  # if certified, its interval
     may_be_poorly_damped: bool = False
+    has_changed: bool = False  # an ambient mode that has lately become louder or quieter
     offset_mhz: float | None = None
     areas: list[int] = []  # those that report it, largest first
     source_areas: list[int] = []
@@ -69,15 +70,9 @@ def sightings_in(record: Record) -> list[Sighting]:
     return modes
 
 
-def claims_in(notice: Notice, record: Record) -> list[Claim]:
-    """Each area's own figures. A split, or a record from before 0.4.0, has only the largest."""
-    if notice.claims:
-        return notice.claims
-    areas = notice.areas
-    if is_confirmed(notice, record):
-        areas = areas[:1] if notice.amplitude_mhz > (notice.confirmed_mhz or 0) > 0 else []
-    figures = notice.frequency_hz, notice.amplitude_mhz, notice.amplitude_mw, notice.over_ambient
-    return [Claim(area, *figures) for area in areas]
+def claims_in(notice: Notice, record: Record) -> list[Sighting]:
+    """Each area's own figures, as an unconfirmed sighting."""
+    return [_of_claim(each, notice, record) for each in notice.claims or _implied(notice, record)]
 
 
 def gravest(windows: Mapping[AnyKind, int], lasting: int, order: Sequence[AnyKind]) -> AnyKind:
@@ -117,6 +112,7 @@ def _of_withheld(mode: Withheld, record: Record) -> Sighting:
         loudest=Size(mode.amplitude_mhz or 0.0),
         damping_range_pct=backed,
         may_be_poorly_damped=mode.may_be_poorly_damped and bool(mode.span_s),  # 0.2.0 had no span
+        has_changed=mode.reason == "changing",
         source_areas=mode.source_areas,
         source=mode.source,
     )
@@ -142,6 +138,31 @@ def _of_notice(notice: Notice, record: Record) -> Sighting:
         source_areas=notice.source_areas,
         source=notice.source,
     )
+
+
+def _of_claim(claim: Claim, notice: Notice, record: Record) -> Sighting:
+    size = Size(claim.amplitude_mhz, claim.amplitude_mw, claim.over_ambient)
+    return Sighting(
+        listed_as="notice",
+        end=record.window.end,
+        kind=notice.kind,
+        frequency_hz=claim.frequency_hz,
+        size=size,
+        loudest=size,
+        stands_out=True,
+        confirmed=False,
+        offset_mhz=notice.offset_mhz,
+        areas=[claim.area],
+    )
+
+
+def _implied(notice: Notice, record: Record) -> list[Claim]:
+    """A split, or a record from before 0.4.0, has only the largest figures."""
+    areas = notice.areas
+    if is_confirmed(notice, record):
+        areas = areas[:1] if notice.amplitude_mhz > (notice.confirmed_mhz or 0) > 0 else []
+    figures = notice.frequency_hz, notice.amplitude_mhz, notice.amplitude_mw, notice.over_ambient
+    return [Claim(area, *figures) for area in areas]
 
 
 def _kind_below(highest_pct: float, otherwise: Kind) -> Kind:

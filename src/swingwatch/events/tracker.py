@@ -4,6 +4,7 @@ swings anywhere, so events, alarms, reports and `analyze` all tell of the same o
 Confirmed and unconfirmed sightings never share a swing, so liars cannot rename, enlarge or prolong
 a confirmed one."""
 
+from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Iterable
 from copy import deepcopy
@@ -156,13 +157,10 @@ class Tracker(Struct):
     def _follow(self, series: Series, end: int, sightings: list[Sighting], confirmed: bool) -> None:
         own = [s for s in self.swings if (s.series, s.confirmed) == (series, confirmed)]
         seen: dict[Swing, list[Sighting]] = {swing: [] for swing in own if end in swing.recent}
-        own = [swing for swing in own if swing.lasts_at(end)]
+        own = sorted((swing for swing in own if swing.lasts_at(end)), key=_place_hz)
         for each in sightings:
-            hz = each.frequency_hz
-            near = (s for s in own if s.fits(each))
-            swing = min(near, key=lambda s: (s.start > end, abs(s.frequency_hz - hz)), default=None)
-            if swing is None:
-                own.append(swing := self._begin(series, end, each))
+            if (swing := _nearest(own, each)) is None:
+                insort(own, swing := self._begin(series, end, each), key=_place_hz)
             seen.setdefault(swing, []).append(each)
         for swing, said in seen.items():
             if said and swing.is_struck_again(end, said):
@@ -211,6 +209,18 @@ class Tracker(Struct):
                 final.append(swing)
         self.swings = [swing for swing in self.swings if swing not in final]
         return [swing.as_event(has_ended=True) for swing in final if swing.is_event()]
+
+
+def _place_hz(swing: Swing) -> float:
+    return -1.0 if swing.is_split else swing.frequency_hz
+
+
+def _nearest(swings: list[Swing], sighting: Sighting) -> Swing | None:
+    """`swings` are in the order of `_place_hz`, as liars can send hundreds of sightings."""
+    hz = sighting.frequency_hz
+    at = bisect_left(swings, -1.0 if sighting.kind == "split" else hz, key=_place_hz)
+    near = (swing for swing in swings[max(0, at - 2) : at + 2] if swing.fits(sighting))
+    return min(near, key=lambda s: (s.start > sighting.end, abs(s.frequency_hz - hz)), default=None)
 
 
 def _is_followed(sighting: Sighting, series: Series) -> bool:

@@ -19,7 +19,8 @@ KIND_WORDS: dict[Kind, str] = {
     "split": "Split grid",
 }
 CUT_SHORT = "or more, as the monitor then lost sight of the grid"
-ONE_WORD = "on one area's word"
+ONLY_ITS_OWN = "Only this area's own measurements show it."
+UNCORROBORATED = "by its own measurements alone"
 
 Names = Mapping[int, str]
 
@@ -40,7 +41,7 @@ def source_words(source_areas: Sequence[int], source: Source | None, names: Name
     name = area_names([source.area], names)
     # A terminal's name often begins with its station's, which is also the area's.
     terminal = source.terminal.removeprefix(f"{name}/") if source.terminal != name else ""
-    detail = ", ".join(filter(None, (terminal, "" if source.corroborated else ONE_WORD)))
+    detail = ", ".join(filter(None, (terminal, "" if source.corroborated else UNCORROBORATED)))
     return name + (f" ({detail})" if detail else "")
 
 
@@ -49,7 +50,7 @@ def source_reason(source_areas: Sequence[int], source: Source | None) -> str:
         return "The evidence points to nobody. The loudest area is often not the source."
     if source is None:
         return "The swing's energy appears to enter the grid there."
-    backing = "Other areas back it." if source.corroborated else "It rests on one area's word."
+    backing = "Other areas back it." if source.corroborated else ONLY_ITS_OWN
     return f"It supplies {source.margin:.3g} times the energy of the next area. {backing}"
 
 

@@ -6,13 +6,14 @@ from itertools import islice
 from typing import NamedTuple
 
 from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.events.event import MOST_CONFIRMED_AREAS, bluntness, present_size
+from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, uncertainty
 from swingwatch.events.sightings import Sighting, gravest
 from swingwatch.events.tracker import Swing
 from swingwatch.events.words import Names, area_names, size_words, source_words
 from swingwatch.gateway.alarms.alarm import Statement
 from swingwatch.gateway.alarms.evidence import Evidence, Finding, Look
 from swingwatch.gateway.alarms.rules import (
+    AMBIENT_LASTS_S,
     HOLD_S,
     RECORDS_TO_CLEAR,
     RULES,
@@ -99,16 +100,32 @@ class Conditions:
         return Condition(raises, holds, self._stated(kind, said))
 
     def _of_new_dampings(self) -> Iterator[Condition]:
+        if (seen := self._evidence.last_added) is None:
+            return
+        level_of = self._level_in_ambient if seen.series == "ambient" else self._level_in_windows
+        for each in seen.findings:
+            if each.raises and each.kind == "low_damping" and (level := level_of(each)):
+                yield Condition(level, each.holds, self._stated("low_damping", [each], seen))
+
+    def _level_in_windows(self, reading: Finding) -> Level:
         """The newest readings of a mode count however old they are, as a revision's may be."""
-        seen = self._evidence.last_added
-        for each in seen.findings if seen else ():
-            if each.raises and each.kind == "low_damping":
-                readings = self._dampings(each.sighting.frequency_hz)
-                own = (pair for pair in readings if seen and pair[0].series == seen.series)
-                newest = [found for _, found in islice(own, each.windows)]
-                if len(newest) == each.windows and (level := min(f.raises for f in newest)):
-                    said = self._stated("low_damping", newest[:1], seen)
-                    yield Condition(level, newest[0].holds, said)
+        readings = self._dampings(reading.sighting.frequency_hz)
+        levels = (each.raises for look, each in readings if look.series == "window")
+        newest = list(islice(levels, reading.windows))
+        return min(newest) if len(newest) == reading.windows else Level.NONE
+
+    def _level_in_ambient(self, reading: Finding) -> Level:
+        """Ambient records share nearly all their samples, so their number proves nothing. A low
+        damping needs other evidence: the mode's amplitude has changed too, or time has passed."""
+        level, hz = reading.raises, reading.sighting.frequency_hz
+        if reading.sighting.has_changed:
+            return level
+        for look in self._evidence.ambient_readings():
+            own = (f.raises for f in look.findings if same_swing(f.sighting.frequency_hz, hz))
+            level = min(level, max(own, default=Level.NONE))
+            if not level or reading.sighting.end - look.window.end >= AMBIENT_LASTS_S:
+                return level
+        return Level.NONE
 
     def _of_monitor(self) -> Iterator[Condition]:
         troubled = {look.trouble: look for look in reversed(self._evidence.windows(HOLD_S))}
@@ -143,7 +160,7 @@ class Conditions:
     def _stated(self, kind: Kind, said: Sequence[Finding], look: Look | None = None) -> Statement:
         """`said` is of one window. A source is named only while the newest records name it."""
         lead = max(said, key=lambda each: present_size(each.sighting))
-        fitted = min(said, key=lambda each: bluntness(each.sighting))
+        fitted = min(said, key=lambda each: uncertainty(each.sighting))
         is_swinging = kind != "low_damping" and lead.swing is not None
         naming = lead.swing.source_at(self._evidence.now) if lead.swing and is_swinging else None
         statement = statement_of(kind, lead.sighting, naming, self._names, fitted)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event, Tracker
-from swingwatch.events.sightings import Sighting, Size, claims_in, is_blind, sightings_in
+from swingwatch.events.sightings import Sighting, claims_in, is_blind, sightings_in
 from swingwatch.events.tracker import Swing
 from swingwatch.gateway.alarms import rules
 from swingwatch.gateway.alarms.rules import RULES, UNCONFIRMED_HOLD_S, Kind, Level, settings_at
@@ -17,9 +17,8 @@ from swingwatch.record import Record, Series, Window
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 REMEMBERED_RECORDS = 1200
-# Of the loudest ambient mode's amplitude: for any mode, and for one that was well damped so long.
+# Of the loudest ambient mode's usual amplitude: for any mode, and for one that was well damped.
 MAIN_MODE_SHARE, FALLEN_MODE_SHARE = 0.75, 0.5
-WELL_DAMPED_FOR_S = 120
 
 
 class Finding(NamedTuple):
@@ -79,6 +78,10 @@ class Evidence:
     def newest_first(self, series: Series | None = None) -> Iterator[Look]:
         return (each for each in reversed(self._looks) if series in (None, each.series))
 
+    def ambient_readings(self) -> Iterator[Look]:
+        """The ambient records that list any mode, the newest first."""
+        return (look for look in self.newest_first("ambient") if look.loudest_mhz)
+
     def windows(self, within_s: int) -> list[Look]:
         """The newest first."""
         since = self.now - within_s
@@ -127,50 +130,34 @@ class Evidence:
 
     def _is_main_mode(self, mode: Sighting, beside: list[Sighting]) -> bool:
         """An ordinary day holds faint, narrow peaks that come and go. A main mode is about as
-        loud as the loudest usually is, or is not far below and has been well damped for a time."""
-        loudest_mhz = [
-            look.loudest_mhz for look in self.newest_first("ambient") if look.loudest_mhz
+        loud as the loudest usually is, or is not far below and has usually been well damped."""
+        earlier = list(self.ambient_readings())
+        usual_mhz = median([look.loudest_mhz for look in earlier] or [0])
+        loudest_mhz = max(usual_mhz, *(each.size.mhz for each in beside))
+        well_damped = [
+            each
+            for each in (found.sighting for look in earlier for found in look.findings)
+            if same_swing(each.frequency_hz, mode.frequency_hz)
+            and (each.damping_range_pct or [0])[0] >= WELL_DAMPED_PCT
         ]
-        usual_mhz = max(median(loudest_mhz or [0]), *(each.size.mhz for each in beside))
+        if 2 * len(well_damped) > len(earlier):
+            return mode.size.mhz >= FALLEN_MODE_SHARE * loudest_mhz
         is_comparable = len(beside) > 1 or mode.damping_pct is not None
-        if is_comparable and mode.size.mhz >= MAIN_MODE_SHARE * usual_mhz:
-            return True
-        earlier = (f.sighting for look in self.newest_first("ambient") for f in look.findings)
-        ends = [
-            each.end
-            for each in earlier
-            if (each.damping_range_pct or [0])[0] >= WELL_DAMPED_PCT
-            and same_swing(each.frequency_hz, mode.frequency_hz)
-        ]
-        has_fallen = bool(ends) and ends[0] - ends[-1] >= WELL_DAMPED_FOR_S
-        return has_fallen and mode.size.mhz >= FALLEN_MODE_SHARE * usual_mhz
+        return is_comparable and mode.size.mhz >= MAIN_MODE_SHARE * loudest_mhz
 
     def _claims(self, record: Record) -> dict[int, list[Finding]]:
-        """An area's own word is one level below what it would be if confirmed."""
+        """An area's own word is one level below what it would be if confirmed, and no quicker."""
         claims: dict[int, list[Finding]] = {}
         for notice in record.notices:
             if (kind := notice.kind) == "oscillating":
                 continue
-            for claim in claims_in(notice, record):
-                hz = claim.frequency_hz
-                size = Size(claim.amplitude_mhz, claim.amplitude_mw, claim.over_ambient)
-                settings = settings_at(hz, self._settings)
-                if level := rules.level_by_size(kind, size, settings):
-                    own = Sighting(
-                        listed_as="notice",
-                        end=record.window.end,
-                        kind=kind,
-                        frequency_hz=hz,
-                        size=size,
-                        loudest=size,
-                        confirmed=False,
-                        stands_out=True,
-                        offset_mhz=notice.offset_mhz,
-                        areas=[claim.area],
-                    )
+            windows = max(RULES[kind].windows, RULES["unconfirmed"].windows)
+            for own in claims_in(notice, record):
+                settings = settings_at(own.frequency_hz, self._settings)
+                if level := rules.level_by_size(kind, own.size, settings):
                     lower = Level(level - 1)
-                    found = Finding(kind, lower, lower, RULES["unconfirmed"].windows, own)
-                    claims.setdefault(claim.area, []).append(found)
+                    found = Finding(kind, lower, lower, windows, own)
+                    claims.setdefault(own.areas[0], []).append(found)
         return claims
 
 

@@ -7,7 +7,7 @@ from msgspec import Struct
 from msgspec.structs import asdict
 
 from swingwatch.config import NamedMode
-from swingwatch.events.event import MOST_CONFIRMED_AREAS, bluntness, present_size
+from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, uncertainty
 from swingwatch.events.tracker import Swing
 from swingwatch.events.words import KIND_WORDS, Names, area_names, size_words, source_reason
 from swingwatch.gateway.alarms.alarm import Alarm
@@ -113,7 +113,7 @@ def _of_alarm(alarm: Alarm) -> LiveSwing:
 
 def _of_swing(swing: Swing) -> LiveSwing:
     said, kind = swing.recent[swing.last], swing.totals.kind()
-    largest, sharpest = max(said, key=present_size), min(said, key=bluntness)
+    largest, sharpest = max(said, key=present_size), min(said, key=uncertainty)
     naming = swing.source_at(swing.last)
     return LiveSwing(
         id=swing.id,

@@ -49,7 +49,7 @@ class Minority:
         for area, claims in seen.claims.items():
             own = [alarm for alarm in unconfirmed if area in alarm.areas]
             for claim in claims if area not in shelved else ():
-                if not _has_room(area, claim, claim.raises, own):
+                if not _has_room(area, claim, claim.raises, own) or _is_harmonic(area, claim, seen):
                     continue
                 level = _persistent_level(area, claim, windows)
                 if level and _has_room(area, claim, level, own):
@@ -158,6 +158,18 @@ def covers(confirmed: Statement, its_level: Level, claimed: Statement, level: Le
         return is_beside(confirmed, claimed)
     is_same = same_swing(confirmed.frequency_hz or 0, claimed.frequency_hz)
     return its_level == level and is_as_large and is_same
+
+
+def _is_harmonic(area: int, claim: Finding, look: Look) -> bool:
+    """A mere advisory, at twice or three times the frequency of a larger swing that this very area
+    helps to confirm as an emergency."""
+    hz, mhz = claim.sighting.frequency_hz, claim.sighting.size.mhz
+    emergencies = (each.sighting for each in look.findings if each.raises == Level.EMERGENCY)
+    return claim.raises == Level.ADVISORY and any(
+        same_swing(order * each.frequency_hz, hz) and each.size.mhz > mhz and area in each.areas
+        for each in emergencies
+        for order in (2, 3)
+    )
 
 
 def _persistent_level(area: int, claim: Finding, windows: Iterable[Look]) -> Level:

@@ -36,7 +36,7 @@ LAPSE_WINDOWS = 1800 // STEP_S
 ROOM_OF_AN_AREA = 2
 MARGIN_PCT, MARGIN_FACTOR = 0.5, 2.0  # in damping and in size, for an alarm to stay up
 SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks stay under it
-AMBIENT_RECORDS_TO_RAISE = 2  # each already spans minutes
+AMBIENT_LASTS_S = 180  # areas renew an unchanged reading this often
 
 
 class Level(IntEnum):
@@ -206,6 +206,8 @@ def grade_in_window(seen: Sighting, settings: GatewaySettings) -> Grade | None:
         kind = "withheld" if seen.damping_pct is None else "low_damping"
     if kind not in RULES:
         return None
+    if kind == "withheld" and seen.kind == "growing":
+        kind = "growing"
     raises, holds = (level_by_size(kind, seen.size, settings, x) for x in (1, MARGIN_FACTOR))
     windows, if_small = RULES[kind].windows, RULES[kind].windows_if_small
     if if_small and not raises and is_noticeable(seen.size, settings, 1 / SMALL_SHARE):
@@ -234,7 +236,7 @@ def grade_in_ambient(seen: Sighting, settings: GatewaySettings) -> Grade | None:
         raises = max(raises, min(holds, ALERT))
     if holds and not raises and seen.damping_pct is None:
         return None
-    return Grade("low_damping", raises, holds, AMBIENT_RECORDS_TO_RAISE)
+    return Grade("low_damping", raises, holds, RULES["low_damping"].windows)
 
 
 def is_partly_unseen(record: Record, settings: GatewaySettings) -> bool:

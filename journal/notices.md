@@ -27,6 +27,11 @@ Centres must cover each warning to half the tolerance, while witnesses count to 
 group of honest areas 0.015 Hz wide, wherever the liars put the centres. A centre that adds nothing makes no notice, or
 every swing would be listed two or three times.
 
+That was not enough. In a live run, liars sent loud copies of a 0.438 Hz tone at 0.410 and 0.463 Hz. Each copy became a
+centre, borrowed the honest witnesses, and confirmed a larger size than the true centre had. One tone had two
+emergencies. Dropping every centre that shares witnesses would let liars hide a second, smaller group. So a centre now
+confirms only if it has more than f witnesses that no earlier centre counted, or a tight group that none counted whole.
+
 ## What it costs
 
 A forced swing that most areas call sustained and a few call poorly damped now has two confirmed notices. Folding the
@@ -35,7 +40,8 @@ Healthy swings raise no alarm, so they do have such a tolerance, a factor of two
 
 The areas' own claims were first written as JSON objects. The notices of a made-up forced swing at 1,000 areas then took 32 kB,
 against 1.8 kB in 0.3.0. They are now arrays, and a confirmed notice lists only the claims above its confirmed figures.
-Listing a ringdown's notices takes 3.0 ms at 400 areas and 6.4 ms at 1,000, against 1.8 and 3.6 ms.
+That
+makes 17 kB. Listing those notices takes 9 ms, against 5.5 ms, and a plain ringdown's take about as long as before.
 
 ## The shape
 
@@ -57,4 +63,5 @@ On the new code it found two things that the hand-made cases had not:
   mode with barely 2f + 1 witnesses alarms only by its certified damping, and liars can have that withheld.
 
 It missed that a leader which is always behind wrote no late swings, as no story made every area slow. Reading the
-code found that, and there is now such a story. One finding was the harness's own: a numpy number in its clock.
+code found that, and there is now such a story. Nor did its checks ask where a confirmed notice lies, until the live run showed the copies.
+With that check it finds them in 4 of 240 trials on the code before, and in none since. One finding was the harness's own: a numpy number in its clock.

@@ -64,4 +64,5 @@ notices in all of them. The test is not applied to more than f areas.
 ## What it costs
 
 A local swing of 6 times ambient becomes a warning 10 s later at 40 areas, and 48 s later at 400. It is an `oscillating`
-notice meanwhile. The alarm on the ISO New England event did not move.
+notice meanwhile. On 17 traps with a new seed, silent windows went from 18 to 17 of 1,828 and masked ones from 29 to 35.
+All six are of `lone_plant`, one area's local mode that grows from about 5 mHz. The alarm on the ISO New England event did not move.

@@ -121,6 +121,26 @@ def test_four_copies_of_a_swing_are_one_vote_on_its_frequency(kind, hz):
     assert (notice.frequency_hz, notice.confirmed_mhz) == (0.5, 80)
 
 
+@pytest.mark.parametrize("kind", [OSCILLATING, POORLY_DAMPED, SUSTAINED])
+@pytest.mark.parametrize("off_hz", [0.016, 0.028, 0.0305, 0.04])
+def test_loud_copies_to_each_side_confirm_no_second_swing(kind, off_hz):
+    own_hz = np.linspace(0.437, 0.439, 2 * HOSTILE + 1)
+    fits = {50 + n: swinging((hz, 20 + n, SUSTAINED)) for n, hz in enumerate(own_hz)}
+    fits[40] = swinging((0.438, 90, POORLY_DAMPED))
+    copies = [(0.438 - off_hz, 500, kind), (0.438 + off_hz, 500, kind)]
+    fits |= dict.fromkeys(range(HOSTILE), swinging(*copies))
+    confirmed = [notice for notice in verdict(fits).notices if notice.confirmed]
+    assert confirmed[0].kind == "sustained" and confirmed[0].confirmed_mhz >= 30
+    assert all(0.437 <= notice.frequency_hz <= 0.439 for notice in confirmed)
+
+
+def test_a_smaller_group_on_the_edge_of_a_large_swing_is_confirmed_at_its_own_size():
+    fits = dict.fromkeys(range(40, 100), swinging((0.5, 5, SUSTAINED)))
+    own_hz = np.linspace(0.525, 0.535, HOSTILE + 1)
+    fits |= {n: swinging((hz, 80, SUSTAINED)) for n, hz in enumerate(own_hz)}
+    assert sorted(notice.confirmed_mhz for notice in verdict(fits).notices) == [5, 80]
+
+
 def test_each_area_keeps_its_own_figures_in_a_warning():
     fits = {0: swinging((3.01, 30, SUSTAINED)), 50: swinging((3.0, 1, SUSTAINED))}
     assert verdict(fits).notices[0].claims == [Claim(0, 3.01, 30, 120, 6), Claim(50, 3, 1, 4, 6)]

@@ -129,12 +129,26 @@ def _nothing_invented(record: Record, honest: Reports) -> Iterator[Violation]:
                 -grounds["damping_pct"],
             ),
         }
+        if record.version == 1 and _is_displaced(notice, record, honest):
+            what = f"{notice.kind} at {notice.frequency_hz:.3f} Hz"
+            yield Violation("P7", f"{key_of(record)}: no honest area backs the frequency of {what}")
         for name, (stated, reported) in figures.items():
             if stated is not None and not (reported.astype(float) >= stated - ROUNDING).any():
                 what = f"{notice.kind} at {notice.frequency_hz:.3f} Hz"
                 yield Violation(
                     "P7", f"{key_of(record)}: no honest area backs the {name} of {what}"
                 )
+
+
+def _is_displaced(notice: Notice, record: Record, honest: Reports) -> bool:
+    """Whether a warning lies beside a swing that well over 2f honest areas place together."""
+    near = _is_near(honest.swings["hz"], notice.frequency_hz, 4)
+    near &= (honest.swings["kind"] >= _gravity(notice)) & ~np.isin(honest.areas, record.silent)
+    hz, areas = honest.swings["hz"][near], set(honest.areas[near])
+    if notice.kind == "oscillating" or len(areas) <= 2 * record.hostile_budget + 1:
+        return False
+    is_among = hz.min() - 1e-4 <= notice.frequency_hz <= hz.max() + 1e-4
+    return bool(np.ptp(hz) < GROUP_HZ and not is_among)
 
 
 def check_alarms(

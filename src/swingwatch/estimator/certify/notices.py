@@ -97,8 +97,10 @@ def list_notices(
         reported.strike_out(notice)
     confirmed = [notice for notice in told if notice.confirmed]
     for kind in reversed(range(len(SWING_KINDS))):
+        counted: list[Flags] = []  # the witnesses at each centre that had more than `hostile`
         for hz in _centres_hz(reported, kind):
-            if found := _notice(reported, estimates, kind, hz, hostile, confirmed):
+            members = _witnesses(reported, kind, hz, hostile, counted)
+            if found := _notice(reported, estimates, kind, hz, members, hostile, confirmed):
                 reported.strike_out(found)
                 notices.append(found)
                 confirmed += [found] * found.confirmed
@@ -120,12 +122,14 @@ def _rough_hz(swings: Swings) -> Floats:
 
 
 def _centres_hz(reported: _Reported, kind: int) -> Iterator[float]:
-    """The median of the best attended group of that kind, then of what it leaves, and so on.
+    """The median of the best attended group of that kind or graver, then of the rest, and so on.
 
     Every warning ends within half the tolerance of a centre, so a group of honest areas that is
     no wider than the other half is counted whole, wherever liars put the centres.
     """
-    left = np.flatnonzero(reported.kinds == kind)
+    if not (reported.kinds == kind).any():
+        return
+    left = np.flatnonzero(reported.kinds >= kind)
     hz, up_to_hz = reported.hz[left], reported.up_to_hz[left]
     by_area = np.lexsort((hz, reported.areas[left]))
     is_repeat = np.zeros(len(left), np.bool_)  # of its area's swing before
@@ -150,17 +154,51 @@ def _centres_hz(reported: _Reported, kind: int) -> Iterator[float]:
         is_repeat, reach_hz = is_repeat[beyond], reach_hz[beyond]
 
 
+def _witnesses(
+    reported: _Reported, kind: int, hz: float, hostile: int, counted: list[Flags]
+) -> Ints:
+    """The swings that count at a centre. If they are enough to confirm, they join `counted`.
+
+    Liars beside a swing must not borrow its witnesses, and so confirm it a second time at their
+    own frequency. A centre that has no group of its own gets only the swings that are untold.
+    """
+    untold = reported.untold_at(hz) & (reported.kinds == kind)
+    members = untold | (reported.same_as(hz) & (reported.kinds >= kind))
+    if np.count_nonzero(members) <= hostile:
+        return np.flatnonzero(members)
+    uncounted = untold | (members & ~np.any(counted, axis=0))
+    if len(set(reported.areas[uncounted].tolist())) > hostile or _has_own_group(
+        reported, np.flatnonzero(members), hostile, counted
+    ):
+        counted.append(reported.same_as(hz))
+        return np.flatnonzero(members)
+    return np.flatnonzero(untold)
+
+
+def _has_own_group(reported: _Reported, members: Ints, hostile: int, counted: list[Flags]) -> bool:
+    """Of more than `hostile` areas within half the tolerance, that no centre has counted whole."""
+    hz = reported.hz[members]
+    ends = np.searchsorted(hz, (hz + reported.up_to_hz[members]) / 2, side="right")
+    is_own = ends - np.arange(len(members)) > hostile
+    for witnesses in counted:
+        is_own &= ~(witnesses[members] & witnesses[members[ends - 1]])
+    groups = (members[first : ends[first]] for first in np.flatnonzero(is_own))
+    return any(len(set(reported.areas[group].tolist())) > hostile for group in groups)
+
+
 def _notice(
     reported: _Reported,
     estimates: LocalEstimates,
     kind: int,
     hz: float,
+    members: Ints,
     hostile: int,
     confirmed: Sequence[Notice],
 ) -> Notice | None:
     """None if it would tell no further swing, and confirm no more than is `confirmed` already."""
     untold = reported.untold_at(hz) & (reported.kinds == kind)
-    members = np.flatnonzero(untold | (reported.same_as(hz) & (reported.kinds >= kind)))
+    if not untold.any() and (len(members) <= hostile or kind not in reported.kinds[members]):
+        return None
     areas, sizes, loudest = reported.votes(members)
     sure = backed(sizes, hostile)
     is_confirmed = len(areas) > hostile

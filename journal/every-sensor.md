@@ -53,6 +53,11 @@ blind the second kind, so they are dropped only where the station has unmarked o
 their repeats. Dropping every repeat of a phasor that seldom stands still took good samples from a real capture and from
 integer formats, so a hold must last 0.1 s. Shorter unmarked holds remain.
 
+Regular gaps gave false modes even when they were flagged. The fit's bridges err by up to 5% of the swing, in step with it,
+and on a signal without noise that was fitted as modes of 0.03 mHz at 1 to 2%. Taking gaps of 0.3 s for holes stopped it,
+but left 21 right readings of 40. So a mode casts no vote if its size, over the loudest's, is under half the share of
+samples that were bridged.
+
 ## Jumps of the angle
 
 A PMU reports a jump as a burst in frequency, and fast decaying modes fit its tail. On the four mains recordings that have

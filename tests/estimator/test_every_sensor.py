@@ -14,7 +14,7 @@ from swingwatch.estimator.area.detection.signals import MAX_SENSORS
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.flows import Flow, SwingFlows, decode_flows
-from swingwatch.estimator.model import AMPLITUDE_MHZ, LocalFit
+from swingwatch.estimator.model import AMPLITUDE_MHZ, HZ, LocalFit
 from swingwatch.estimator.report import REPORT, LocalEstimates, encode_report, flows_of
 from swingwatch.nodes.area_late import LateWatch
 from swingwatch.phasor.frequency import in_absolute_hz
@@ -167,6 +167,14 @@ def test_a_swing_that_came_and_went_while_its_stream_was_held_up_is_reported_aft
     assert 44 in reports and min(reports) > 41
     [swing, *_] = LocalEstimates.read([0], {0: reports[44]}).swings[0]
     assert swing["hz"] == pytest.approx(1.5, abs=0.1) and swing["mhz"] > 15
+
+
+def test_the_errors_of_regular_bridges_are_no_modes():
+    time_s = np.arange(28 * RATE_HZ) / RATE_HZ
+    since_s, turns = np.maximum(time_s - 5, 0), 2 * np.pi * np.array([[0.38], [0.72]])
+    hz = 60 + 0.02 * (np.exp(-0.04 * turns * since_s) * np.sin(turns * since_s)).sum(0)
+    hz[time_s % 3 < 0.3] = np.nan
+    assert fit_window(hz[None]).modes[:, HZ] == pytest.approx([0.38, 0.72], abs=0.005)
 
 
 def burst(rate, jump_rad, at_s):

@@ -7,6 +7,7 @@ import numpy as np
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Ints, bridged
 from swingwatch.estimator.area.algebra import lower_median
 from swingwatch.estimator.area.mending import Mended, bends_of, mend
+from swingwatch.estimator.model import AMPLITUDE_MHZ
 from swingwatch.estimator.tuning import fit as tuning
 
 WINDOW = WINDOW_S * RATE_HZ
@@ -25,6 +26,12 @@ class Conditioned:
     deviations_hz: Floats  # [sensor, sample]; inside a hole, a straight line
     weights: Floats  # [sensor], 1 for a sensor no noisier than most
     holes: Flags  # [sample]
+    bridged_share: float = 0.0  # of its samples, which were filled in across short gaps
+
+    def clear_of_bridges(self, modes: Floats) -> Floats:
+        """Bridges err a little in step with the loudest mode, which looks like further modes."""
+        amplitudes = modes[:, AMPLITUDE_MHZ]
+        return np.asarray(modes[amplitudes >= self.bridged_share / 2 * amplitudes.max(initial=0)])
 
 
 def condition(samples: Floats) -> Conditioned | None:
@@ -37,6 +44,7 @@ def choose(mended: Mended) -> Conditioned | None:
     rough, holes = mended.rough, np.zeros(known.shape[1], np.bool_)
     if not known.size:
         return None
+    bridged_share = 0.0
     if len(known) > MAX_SENSORS or not known.all():
         rows = _best_covered(known)
         usable, holes = _coverage(known[rows])
@@ -44,10 +52,12 @@ def choose(mended: Mended) -> Conditioned | None:
             return None
         rows, deviations = _bridged(deviations, known, rows[usable], holes)
         bends, rough = bends_of(deviations), rough[rows]
+        bridged_share = float((~(known[rows] | holes)).mean())
     sound = _sound(bends, np.flatnonzero(rough))
     noise_hz = bends.mean(1)[sound] + RESOLUTION_HZ
     weights = np.minimum(1, lower_median(noise_hz) / noise_hz)
-    return Conditioned(deviations if sound.all() else deviations[sound], weights, holes)
+    kept = deviations if sound.all() else deviations[sound]
+    return Conditioned(kept, weights, holes, bridged_share)
 
 
 def _best_covered(known: Flags) -> Ints:

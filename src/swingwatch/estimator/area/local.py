@@ -35,7 +35,8 @@ def fit_conditioned(conditioned: Conditioned, *, has_time: bool = True) -> Local
     try:
         # Where a fit runs away its figures overflow, and no such estimate is worth a vote.
         with np.errstate(all="ignore"):
-            return _fit(Signals(conditioned), has_time)
+            found = _fit(Signals(conditioned), has_time)
+            return replace(found, modes=conditioned.clear_of_bridges(found.modes))
     except np.linalg.LinAlgError:
         return LocalFit("too_uncertain")
 

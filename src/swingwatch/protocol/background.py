@@ -60,13 +60,17 @@ class Background:
         reports = self._roster.gather(BACKGROUND_PACE, now_s)
         self.attempt = Attempt(subject, head, self._roster, reports)
         if subject.series == "window":  # today's tracks would misjudge an old window's swings
-            self.attempt.reputation = self._memory_before.get(subject.end, b"")
+            self.attempt.reputation = self._memory_before[subject.end]
         self._give_up_at_s = now_s + GIVE_UP_S
         return Ask(head.epoch, subject)
 
     def _can_refit(self, old: Record) -> bool:
-        """Areas that can hardly keep up would pay for an old window with the next one."""
-        return not self._roster.is_overloaded(since_s=old.window.end)
+        """Without the swings' history, a ringdown over a tone would pass for a mode.
+
+        And areas that can hardly keep up would pay for an old window with the next one.
+        """
+        end = old.window.end
+        return end in self._memory_before and not self._roster.is_overloaded(since_s=end)
 
     def reported(self, area: int, said: Reported, now_s: float) -> None:
         if self.attempt and said.subject == self.attempt.subject:

@@ -39,7 +39,8 @@ class Revisions:
     def published(self, record: Record) -> None:
         if record.series == "window":
             self.standing[record.window.end] = record
-            self._unwritten.pop(record.window.end, None)
+            if self._unwritten.pop(record.window.end, record) is not record:
+                del self._looked[record.window.end]  # a turn came while this one was being written
             for end in [end for end in self.standing if record.window.end - end > REVISABLE_S]:
                 for kept in (
                     self.standing,

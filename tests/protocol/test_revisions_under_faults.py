@@ -1,0 +1,67 @@
+"""Revisions where the ledger is slow, or the leader changes."""
+
+from msgspec.structs import replace
+
+from bench.notices import cluster
+from bench.notices.cluster import QUIET, START, Conduct, fit_of
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.model import GROWING, LocalFit
+from swingwatch.protocol.messages import Health, WindowClosed
+from swingwatch.protocol.revisions import Revisions
+from swingwatch.protocol.roster import Roster
+from swingwatch.protocol.timing import report_pace
+from swingwatch.record import Record, Window
+
+AREAS, HOSTILE = 20, 2
+
+
+def test_a_swing_that_comes_while_a_revision_is_being_written_goes_into_the_next():
+    def hear(area, hz, after_s):
+        report = Participant(fit_of([(hz, 200, GROWING)])).report
+        roster.heard.add(area, WindowClosed(START, report, 0, 0, None, Health()), START + after_s)
+
+    roster = Roster(list(range(AREAS)), HOSTILE, report_pace(0.5))
+    first = Record(
+        series="window",
+        window=Window(START - 20, START),
+        status="no_trustworthy_estimate",
+        reason="too_uncertain",
+        hostile_budget=HOSTILE,
+        silent=[0, 1],
+    )
+    revisions = Revisions(roster, [first])
+    hear(0, 0.5, 2.0)
+    [being_written] = revisions.with_late_swings(START + 2.75)
+    hear(1, 1.1, 2.8)
+    revisions.with_late_swings(START + 2.9)
+    revisions.published(being_written)
+    for after_s in (3.0, 13.0):
+        for record in revisions.with_late_swings(START + after_s):
+            revisions.published(record)
+    standing = revisions.standing[START]
+    assert (standing.version, [notice.areas for notice in standing.notices]) == (3, [[0], [1]])
+
+
+class Failover(cluster._Cluster):
+    """Once window 10 is recorded, a peer takes the lead and is never heard of again."""
+
+    def _ledger(self, request):
+        if (self._head.epoch, self._head.last_window_end) == (1, START + 20):
+            self._head = replace(self._head, epoch=2, leader="coordinator-1")
+            return self._head
+        return super()._ledger(request)
+
+
+def test_a_new_leader_does_not_refit_a_ringdown_over_a_tone_into_a_mode():
+    def script(area, number):
+        if number < 4:
+            return Conduct(Participant(fit_of(votes=[(0.7, 0, 0.1, 10)])))
+        if number < 7:
+            return Conduct(Participant(LocalFit("disturbance_in_progress")))
+        ringing = Participant(fit_of(votes=[(0.3, 6, 0.2, 40), (0.7, 2, 0.1, 40)]))
+        return Conduct(ringing if number < 14 else QUIET, has_late_samples=number == 11)
+
+    records = Failover(range(AREAS), HOSTILE, script).run(14).standing()[7:]
+    assert {record.solver.epoch for record in records} == {1, 3}
+    reasons = [[mode.reason for mode in record.withheld] for record in records]
+    assert reasons == [["near_forced_tone"]] * 7

@@ -21,7 +21,7 @@ log = logging.getLogger(__name__)
 PEER_LIMITS = Limits(message_bytes=1 << 25, bytes_per_s=1e8, unsent_bytes=1 << 23)
 WATCHER_LIMITS = Limits(message_bytes=0, bytes_per_s=0, unsent_bytes=1 << 21)
 LIMITS_BY_ROLE = {
-    "area": Limits(message_bytes=1 << 14, bytes_per_s=1 << 15, unsent_bytes=1 << 15),
+    "area": Limits(message_bytes=1 << 16, bytes_per_s=1 << 15, unsent_bytes=1 << 15),
     "coordinator": PEER_LIMITS,
     "gateway": WATCHER_LIMITS,
     "operator": WATCHER_LIMITS,

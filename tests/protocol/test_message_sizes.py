@@ -1,0 +1,24 @@
+import msgspec
+
+from swingwatch.estimator.flows import MAX_FLOW_BYTES
+from swingwatch.estimator.report import REPORT, UNWATCHED
+from swingwatch.nodes.coordinator import LIMITS_BY_ROLE
+from swingwatch.phasor import delivery
+from swingwatch.protocol import messages
+from swingwatch.protocol.messages import FromArea, Health, WindowClosed
+
+
+def test_an_honest_areas_largest_message_does_not_get_it_dropped():
+    """A stream catches up after 10 s while several tones swing, and names are not in ASCII."""
+    report, name = bytes(REPORT.itemsize + UNWATCHED.size + MAX_FLOW_BYTES), "電"
+    health = Health(
+        problems=[name * messages.MAX_PROBLEM_CHARS] * messages.MAX_PROBLEMS,
+        ailing=[(name * messages.MAX_NAME_CHARS, "spiking")] * messages.MAX_AILING,
+        streams=[delivery.Delivery(name * delivery.MAX_NAME_CHARS, 9000, 50.0)]
+        * messages.MAX_STREAMS,
+    )
+    late = [(1_800_000_000, report)] * messages.MAX_LATE_REPORTS
+    said = WindowClosed(1_800_000_012, report, 1.0, 1.0, (1.0, 2.0), health, late)
+    sent = msgspec.msgpack.encode(said)
+    assert msgspec.msgpack.decode(sent, type=FromArea) == said
+    assert len(sent) <= LIMITS_BY_ROLE["area"].message_bytes

@@ -211,8 +211,10 @@ class Solve:
         self._judged = self._estimates.valid & ~in_islands(self._estimates)
         self._judged &= self._survey.judges_areas
         self._repeats = standing.repeats_in_a_row(self._memory.repeats, self._estimates.repeated)
-        fresh = self._judged & standing.are_fresh(self._repeats) & self._survey.is_settled
-        self._suspicion = standing.after_votes(suspicion, self._constraints.certified, fresh)
+        fresh = standing.are_fresh(self._repeats) & self._survey.is_settled
+        self._suspicion = standing.after_votes(
+            suspicion, self._constraints.certified, self._judged, fresh
+        )
 
     def _open_round(self) -> None:
         if not self.done:

@@ -14,6 +14,7 @@ from swingwatch.estimator.consensus.memory import MOST_REPEATS
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ, model_holds
 from swingwatch.estimator.tuning.certify import (
     LEAST_DEVIATION_PCT,
+    LEAST_DEVIATION_SHARE,
     SIDEWAYS_SHARE,
     SUSPICION_CHANGE,
     SUSPICION_GAIN,
@@ -46,8 +47,11 @@ def are_fresh(repeats: bytes) -> Flags:
     return np.asarray((counts == 0) | (counts > MOST_REPEATS))
 
 
-def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags) -> Floats:
-    """Judges the votes on natural modes that may be published. Not seeing a mode is no fault."""
+def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags, fresh: Flags) -> Floats:
+    """Judges the votes on natural modes that may be published. Not seeing a mode is no fault.
+
+    Only a `fresh` vote can add to suspicion, but any can take from it.
+    """
     votes, total, worst = np.zeros((3, len(suspicion)))
     for mode in modes:
         if not mode.forced:
@@ -57,6 +61,7 @@ def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags) -> Flo
             worst[areas] = np.maximum(worst[areas], scores)
     excess = np.maximum(worst - USUAL_WORST, total / np.sqrt(votes.clip(1)) - USUAL_SUM)
     change = np.where((votes > 0) & judged, (SUSPICION_GAIN * excess).clip(*SUSPICION_CHANGE), -1)
+    change = np.where(fresh, change, change.clip(max=-1))
     return np.asarray(np.rint(suspicion + change).clip(0, MOST))
 
 
@@ -80,5 +85,6 @@ def _calming_scores(mode: Candidate) -> Floats:
     above, claimed = peak.votes[:, DAMPING_PCT] - peak.median_pct, peak.votes[:, ERROR_PCT] + 1e-6
     scale = VOTE_ERROR_FACTOR * max(DEVIATIONS_IN_MEDIAN * np.median(abs(above) / claimed), 0.5)
     sideways_pct = SIDEWAYS_SHARE * 100 * (peak.votes[:, HZ] / peak.hz - 1)
-    variances = (scale * claimed) ** 2 + sideways_pct**2 + LEAST_DEVIATION_PCT**2
+    least_pct = max(LEAST_DEVIATION_PCT, LEAST_DEVIATION_SHARE * peak.median_pct)
+    variances = (scale * claimed) ** 2 + sideways_pct**2 + least_pct**2
     return np.asarray(above / np.sqrt(variances) * model_holds(peak.votes))

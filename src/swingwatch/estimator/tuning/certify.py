@@ -43,7 +43,7 @@ NAMED_EXCESS_PULL, NAMED_UNVOTED_PULL = 0.7, 1.2  # beyond the area's own vote, 
 
 # Votes, in the standard deviations of honest ones. Set by a search: journal/reputation.md.
 VOTE_ERROR_FACTOR, SIDEWAYS_SHARE = 2.0, 0.8  # on its claimed error, and on its error in frequency
-LEAST_DEVIATION_PCT = 0.15
+LEAST_DEVIATION_PCT, LEAST_DEVIATION_SHARE = 0.15, 0.08  # or of the damping: broad modes blur
 USUAL_WORST, USUAL_SUM = 2.0, 1.25  # of an area's votes: neither adds suspicion nor takes any away
 SUSPICION_GAIN = 90  # for each deviation beyond those, where 100 excludes
 SUSPICION_CHANGE = (-50, 70)  # in a window: exclusion takes two, and lying in every other adds up

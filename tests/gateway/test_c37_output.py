@@ -134,6 +134,14 @@ async def test_an_alarm_and_its_swing_arrive_while_the_window_is_refused(tmp_pat
     assert said["W LEAST DAMPED"] is None
 
 
+def test_a_confirmed_swing_has_the_size_that_liars_cannot_inflate():
+    swing = notice(amplitude=900.0, amplitude_mw=5000.0, confirmed_mhz=8.0, confirmed_mw=20.0)
+    frames = ResultFrames(C37Output(), [])
+    frame = frames.frame(10 * END, Snapshot(record(END, swing), None, []))
+    said = stations_in(frames.configuration, frame)["SWING"]
+    assert (said["AMPLITUDE_MHZ"], said["AMPLITUDE_MW"], said["CONFIRMED"]) == (8, 20, 1)
+
+
 async def test_clients_are_bounded_and_idle_or_flooding_ones_give_way(tmp_path):
     async with serving(tmp_path) as (rig, connect):
         (flooding := await connect()).writer.write(1000 * encode_command(1, Command.SEND_CFG2))

@@ -95,7 +95,10 @@ def _swing(record: Record | None) -> Values:
         return None
     first = notices[0]
     source = first.source_areas[0] if first.source_areas else None
-    return first.frequency_hz, first.amplitude_mhz, first.amplitude_mw, first.confirmed, source
+    size = first.amplitude_mhz, first.amplitude_mw
+    if first.confirmed_mhz is not None:  # one liar can inflate the largest reported size
+        size = first.confirmed_mhz, first.confirmed_mw
+    return first.frequency_hz, *size, first.confirmed, source
 
 
 def _mode(record: Record | None, band: NamedMode) -> Values:

@@ -25,6 +25,10 @@ def read_lines(path: Path, recording: Recording) -> Lines:
     first = next((at for at, row in enumerate(headings) if "terminal" in row), None)
     if first is None or not set(headings[first]) & set(COLUMNS[1:]):
         raise UserError(f"{path}: it needs a header with the columns {', '.join(COLUMNS)}")
+    missing = [column for column in COLUMNS if column not in headings[first]]
+    unknown = [heading for heading in headings[first] if heading and heading not in COLUMNS]
+    if missing and unknown:  # a misspelt `current` would reverse flows, and name the wrong source
+        raise UserError(f"{path}: it has a column {shown(unknown[0])}, but no column {missing[0]}")
     owners: dict[str, list[tuple[int, str]]] = defaultdict(list)
     for area in recording.area_ids:
         for name in recording.terminal_names(area):

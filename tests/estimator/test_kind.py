@@ -250,3 +250,8 @@ def test_a_crowd_of_rough_peaks_does_not_oust_a_tone_from_the_history():
 
     crowd = {area: fit_of(peaks(area)) for area in range(AREAS)}
     assert told(swing(0), *FAULT, crowd, rung(2, mhz=40)) == "near_forced_tone"
+
+
+def test_the_range_of_a_ringdown_over_a_tone_reaches_down_to_zero():
+    (blend,) = listed(swing(0), *FAULT, rung(2, mhz=40))
+    assert blend.damping_range_pct[0] <= 0 and blend.damping_range_pct[1] > 2

@@ -14,6 +14,7 @@ UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, a
 BROAD_ERROR_PCT = 0.2  # at a damping of 10%, and growing with its square
 SKEW = 0.35  # the share by which a rough reading's interval is shifted toward more damping
 MAX_ERROR_PCT = 3.0  # over it, a damping is withheld
+RANGE_SHARE = 0.75  # of its interval, for a rough mode's range: that has no margin to spare
 MOST_FAILED = 0.25  # of the witnesses' checks: loud areas fail on flaws too small to matter
 
 # The rounds. Set on `bench solver`: journal/consensus-solver.md.
@@ -32,7 +33,7 @@ STANDING, TRAVELLING = 0.06, 0.25  # the usual quadratures of a mode and of a to
 COMPANION_SHARE = 0.25  # of a swing's amplitude, that the same disturbance gave another mode
 STEADY_ERRORS = 0.4  # of its least error: a tone's mean reading stays this near zero
 STEADY_PCT = 0.055  # a swing that is surely this near zero for 10 s is a tone, however it began
-FADED_SHARE = 0.6  # of a tone's amplitude: a swing that surely ends below it has no tone beneath it
+FADED_SHARE = 0.4  # of a tone's amplitude: a swing that surely ends below it has no tone beneath it
 
 # Pulls, in points times a curvature from 0 to 1. Set on `bench attacks`: journal/reputation.md.
 FULL_SAY_PULL = 0.6  # an area has no say at twice this

@@ -79,3 +79,5 @@ well damped. A tone that stops within a few seconds of the fault still costs the
   replaced it.
 - **A limit cycle** grows, levels off and is fed by one machine, just like a tone that builds up on a
   mode. Nothing here parts them, and it is called forced.
+
+The rule has since been simplified, and no longer uses harmonics: [swing-history.md](swing-history.md).

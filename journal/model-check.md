@@ -70,3 +70,5 @@ gave 10 wrong modes either way.
 
 A drifting mode is refused, not refitted over its later part. A short late part of a modulated tone
 passes every test, so that would have brought the wrong answers back.
+
+The lead test and the fit before the onset were later deleted, for the coordinator's history: [swing-history.md](swing-history.md).

@@ -37,7 +37,7 @@ def observed(mhz, terminals=None):
     return Monitor().observe(28, 60 + mhz / 1000, terminals)
 
 
-@pytest.mark.parametrize("seed", [*range(1000, 1022), 5061, 5072])  # two are slow and late
+@pytest.mark.parametrize("seed", [*range(1000, 1024), 5061, 5072])  # two are slow and late
 def test_any_streams_show_a_swing_at_one_sensor_and_nothing_before_it(seed):
     case = Case.draw(seed)
     for end, fit in case.watch(SWING_MHZ, until_s=case.due_s + 6):

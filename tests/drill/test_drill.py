@@ -12,7 +12,7 @@ from support.estimates import verdict_of
 from swingwatch.cli.main import dispatch
 from swingwatch.drill.faults import KINDS
 from swingwatch.drill.history import Seen
-from swingwatch.drill.judge import Grade, Judgement, _grade, _samples
+from swingwatch.drill.judge import Grade, Judgement, _fit, _grade, _samples
 from swingwatch.drill.live import SWINGWATCH
 from swingwatch.drill.observations import Streamed, Watched
 from swingwatch.drill.report import summarize
@@ -78,6 +78,22 @@ def test_a_revision_is_judged_without_the_samples_that_a_restart_cost(version, m
     held = {0: [(0.0, 95.999), (105.0, 120.0)]}
     samples = _samples(Mock(world=world, origin_s=0, areas=1), held, 0, record)
     assert np.isnan(samples).sum() == 30 * missing_s
+
+
+def test_the_reference_repeats_no_fit_that_is_too_old_or_that_misses_new_samples():
+    def is_repeated(age_s, second_onset_s=np.inf):
+        def samples(_, start_s, end_s):
+            times_s = np.arange(30 * start_s, 30 * end_s) / 30
+            since_s = (times_s - np.c_[[81, second_onset_s]]).clip(0)
+            noise_hz = np.random.default_rng(0).normal(0, 2e-4, (3, 3600))[:, 30 * start_s :]
+            swing_hz = 0.03 * (np.exp(-0.1 * since_s) * np.sin(3 * since_s)).sum(0)
+            return 60 + swing_hz + noise_hz[:, : len(times_s)]
+
+        simulation = Mock(world=SimpleNamespace(samples=samples), origin_s=0, areas=1)
+        record = SimpleNamespace(window=Window(80, 100), version=1, solver=None)
+        return _fit(simulation, {}, 0, record, age_s).repeated
+
+    assert [is_repeated(4), is_repeated(8), is_repeated(4, 97)] == [True, False, False]
 
 
 def test_a_revision_may_miss_a_disturbance_that_no_area_recorded_but_may_not_be_wrong(monkeypatch):

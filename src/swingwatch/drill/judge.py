@@ -25,12 +25,13 @@ from swingwatch.drill.history import (
 from swingwatch.drill.observations import Acknowledged, Observation, Repeats, Replayed
 from swingwatch.drill.scoring import Score, judge_against_honest, judge_records
 from swingwatch.drill.swing_judge import SwingJudgement, judge_swings
-from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.area.conditioning import condition
+from swingwatch.estimator.area.local import fit_conditioned, fit_window
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import LocalFit
-from swingwatch.estimator.turns import repeated
+from swingwatch.estimator.turns import OLDEST_FIT_S, predicts, repeated
 from swingwatch.linux import worker_pool
 from swingwatch.record import Record
 from swingwatch.simulator.dynamics import BLOCK_S, first_sample, gather
@@ -128,11 +129,16 @@ def _honest_only(simulation: Simulation, held: Held, record: Record, ages_s: Fit
 def _fit(
     simulation: Simulation, held: Held, area: int, record: Record, age_s: int | None
 ) -> LocalFit | None:
-    """An area that repeated its votes did so from the window that ended `age_s` before."""
+    """An area repeated its votes of `age_s` before. If it had no right to, it fits afresh here."""
     if age_s is None:
         return LocalFit("overloaded")
-    fit = fit_window(_samples(simulation, held, area, record, age_s))
-    return repeated(fit, age_s) if fit and age_s else fit
+    if (conditioned := condition(_samples(simulation, held, area, record))) is None:
+        return None
+    if 0 < age_s <= OLDEST_FIT_S:
+        earlier = fit_window(_samples(simulation, held, area, record, age_s))
+        if earlier and predicts(earlier, age_s, conditioned):
+            return repeated(earlier, age_s)
+    return fit_conditioned(conditioned)
 
 
 def _samples(

@@ -77,6 +77,18 @@ def test_a_tone_that_builds_up_a_resonance_is_never_a_growing_mode():
     assert set(kinds) == {"forced_or_undamped", "forced"}
 
 
+def test_nor_is_one_that_builds_up_for_a_minute():
+    """It looks like a limit cycle, so it is not called forced either."""
+    kinds = kinds_over([swing(-6 * 0.85**step, lag_rad=STANDING) for step in range(30)])
+    assert set(kinds) == {"forced_or_undamped"}
+
+
+def test_nor_is_one_that_came_with_a_fault_and_levels_off_gently():
+    pcts = (-1.1, -1.0, -0.7, -0.6, -0.38, -0.24, -0.2, -0.14, -0.1, -0.08)
+    windows = [rung(pct, error=max(-pct, 0.1)) for pct in pcts]
+    assert "natural" not in [told(*FAULT, *windows[:count]) for count in range(7, 11)]
+
+
 def test_nor_is_one_that_rang_other_modes_as_it_switched_on():
     assert told(QUIET, *FAULT, rung(-1.3, error=0.5, lag_rad=TRAVELLING)) == "forced_or_undamped"
 

@@ -88,7 +88,9 @@ def _kind(track: SwingTrack, travel: float) -> Kind:
         readings_pct, errors_pct = np.array(track.readings_pct).T
         mean_pct = np.average(readings_pct, weights=errors_pct**-2)
         least_pct = max(1.25 * travel, STEADY_ERRORS) * errors_pct.min()
-        if travel < 1 and min(abs(mean_pct), 2 * abs(pct)) > least_pct:
+        # A tone that came with the disturbance may build up too gently for `_slackens` to be sure.
+        is_levelling_off = np.median(readings_pct) < min(2 * pct, 0) - error_pct
+        if travel < 1 and not is_levelling_off and min(abs(mean_pct), 2 * abs(pct)) > least_pct:
             return "natural"
         is_steady = math.hypot(mean_pct, STEADY_ERRORS * errors_pct.min()) < STEADY_PCT
         if travel < 1 and not (is_steady and len(readings_pct) > READINGS / 2):

@@ -279,6 +279,8 @@ def test_a_window_waits_for_live_streams_only():
     assert buffer.complete_until(ORIGIN_S + 14)
     assert buffer.quality() == (6, ["b: its newest frame is 4 s behind the others"], [])
     assert buffer.quality(ORIGIN_S + 18).ailing == 2 * ABSENT
+    buffer.add(run_of(CONFIG, frames(CONFIG, 14, 22), "a"))
+    assert buffer.quality() == (6, ["b: its newest frame is 12 s behind the others"], ABSENT)
 
 
 @pytest.mark.parametrize("offset_s", [-37, 18])

@@ -40,7 +40,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: No coordinator is standing by.}
       - alert: SwingwatchLedgerDegraded
-        expr: max(swingwatch_ledger_members) < 3
+        expr: max(swingwatch_ledger_members) < 3  # with five members, write 4
         for: 2m
         labels: {severity: warning}
         annotations: {summary: A ledger member is down. Losing another stops all records.}
@@ -59,6 +59,16 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: So many areas are silent that modes may be withheld.}
+      - alert: SwingwatchStreamLosesFrames
+        expr: max by (area, stream) (swingwatch_stream_good_ratio) < 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over a tenth of the frames of {{ $labels.stream }} are missing or bad."}
+      - alert: SwingwatchStreamLate
+        expr: min by (area, stream) (swingwatch_stream_latency_seconds) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The frames of {{ $labels.stream }} come too late for first estimates."}
       - alert: SwingwatchWebhookBehind
         expr: max(swingwatch_webhook_backlog) > 0
         for: 2m

@@ -65,6 +65,8 @@ def shift():
         (mode(damping=5.2), []),
         (mode(damping=4.6), []),  # its interval reaches above the threshold
         (mode(damping=4.6, amplitude=25), ["raised low_damping alert"]),
+        (mode(damping=4.9, error=1, amplitude=60), []),
+        (mode(damping=-0.3, amplitude=0.7), []),
         (mode(damping=4.3), ["raised low_damping alert"]),
         (mode(damping=2.6), ["raised low_damping alert"]),
         (mode(damping=2.3), ["raised low_damping emergency"]),
@@ -215,6 +217,8 @@ def test_refusals_that_describe_the_grid_raise_nothing(shift, reason):
         notice("poorly_damped", 0.25, 200),
         notice("sustained", 0.25, 2, amplitude_mw=80),
         notice("growing", 0.25, 6),
+        notice("growing", 0.04, 25),
+        notice("sustained", 4.3, 35),
         notice("split", 0.0, 300),
     ],
 )
@@ -243,6 +247,9 @@ def test_a_swing_whose_listing_changes_every_window_has_one_alarm_and_no_later(s
         notice("sustained", amplitude=0.5, over_ambient=20, confirmed=False),
         notice("growing", amplitude=0.9, confirmed=False),
         withheld(amplitude=60, backed=(7, 14)),
+        notice("growing", 0.04, 15),
+        notice("growing", 0.04, 15, confirmed=False),
+        notice("sustained", 3.12, 3.5),
     ],
 )
 def test_a_ringdown_or_a_faint_tone_is_no_alarm(shift, harmless):
@@ -413,6 +420,17 @@ def test_doubt_about_a_swing_that_has_sunk_into_the_noise_holds_no_alarm_up(shif
 def test_a_confirmed_faint_echo_does_not_replace_a_minoritys_large_swing(shift):
     real, echo = decoy(7, 1.0, 40), notice("sustained", 1.0, 1.7)
     assert shift.windows(30, real, echo) == ["raised unconfirmed alert", "raised sustained alert"]
+
+
+def test_a_faint_graver_kind_does_not_lower_an_alarms_size(shift):
+    real, echo = notice("poorly_damped", 0.44, 12.6), notice("sustained", 0.44, 1.3)
+    assert shift.windows(30, real, echo) == ["raised poorly_damped alert"]
+    assert shift.book.active()[0].amplitude_mhz == 12.6
+
+
+def test_a_faint_reading_of_poor_damping_is_no_all_clear(shift):
+    assert shift.windows(3, mode(damping=2)) == ["raised low_damping emergency"]
+    assert shift.windows(40, mode(damping=2, amplitude=0.3)) == []
 
 
 def test_a_faint_range_does_not_replace_it_either(shift):

@@ -87,7 +87,7 @@ class Conditions:
         holds = max(each.holds for said in windows for each in said)
         level = min(raises or holds, max(each.holds for each in windows[0]))
         bearing = [own for said in windows if (own := [f for f in said if f.holds >= level])]
-        bearing = bearing[:WINDOWS_TO_WORD]
+        bearing = [_without_echoes(said) for said in bearing[:WINDOWS_TO_WORD]]
         counts = Counter(kind for said in bearing for kind in {each.kind for each in said})
         kind = gravest(counts, WINDOWS_TO_RENAME, [*SWING_KINDS, "split"])
         said = next(said for said in bearing if kind in {each.kind for each in said})
@@ -169,6 +169,14 @@ class Conditions:
             statement.series = "ambient"
             statement.text += " Read from ambient swings."
         return statement
+
+
+def _without_echoes(said: list[Finding]) -> list[Finding]:
+    """Liars can help to confirm a graver kind at a fraction of the swing's size."""
+    notices = [each for each in said if each.sighting.listed_as == "notice"]
+    least_mhz = max((each.sighting.size.mhz for each in notices), default=0) / DISPUTED_FACTOR
+    echoes = [f for f in notices if f.sighting.size.mhz < least_mhz and f.kind != "growing"]
+    return [each for each in said if each not in echoes]
 
 
 def is_beside(one: Statement, other: Statement) -> bool:

@@ -154,7 +154,7 @@ class Evidence:
             windows = max(RULES[kind].windows, RULES["unconfirmed"].windows)
             for own in claims_in(notice, record):
                 settings = settings_at(own.frequency_hz, self._settings)
-                if level := rules.level_by_size(kind, own.size, settings):
+                if level := rules.level_by_size(kind, own.frequency_hz, own.size, settings):
                     lower = Level(level - 1)
                     found = Finding(kind, lower, lower, windows, own)
                     claims.setdefault(own.areas[0], []).append(found)

@@ -35,7 +35,10 @@ RECORDS_TO_CLEAR = 3
 LAPSE_WINDOWS = 1800 // STEP_S
 ROOM_OF_AN_AREA = 2
 MARGIN_PCT, MARGIN_FACTOR = 0.5, 2.0  # in damping and in size, for an alarm to stay up
+LARGE_DOUBT_PCT = 1.0  # how far above a threshold a large swing's interval may reach
 SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks stay under it
+# The grid's modes lie well inside this band, so that liars cannot pull one out of it.
+SLOWEST_HZ, FASTEST_HZ = 0.075, 2.5
 AMBIENT_LASTS_S = 180  # areas renew an unchanged reading this often
 
 
@@ -53,7 +56,7 @@ class Level(IntEnum):
 class Rule(NamedTuple):
     title: str  # on the screen, and the heading in docs/runbook.md
     windows: int  # that must have the finding
-    # For a swing that is faint, is small but stands out from its ambient level,
+    # For a swing that is small, is small but stands out from its ambient level,
     # is noticeable, or is large.
     levels: tuple[Level, Level, Level, Level]
     advice: str
@@ -179,14 +182,27 @@ def is_noticeable(size: Size, settings: GatewaySettings, factor: float = 1) -> b
     return mhz >= settings.least_uncertified_mhz or mw >= settings.least_uncertified_mw
 
 
-def level_by_size(kind: Kind, size: Size, settings: GatewaySettings, factor: float = 1) -> Level:
-    faint, standing_out, noticeable, large = RULES[kind].levels
-    if is_large(size, settings, factor):
+def is_worth_an_alarm(
+    frequency_hz: float, size: Size, settings: GatewaySettings, factor: float = 1
+) -> bool:
+    """Only a mode needs a warning while it is small. Below the modes, a grid's frequency wanders
+    all day. Above them, a recorder or one load makes small tones."""
+    if frequency_hz < SLOWEST_HZ:
+        return is_large(size, settings, factor)
+    return is_noticeable(size, settings, factor / (1 if frequency_hz > FASTEST_HZ else SMALL_SHARE))
+
+
+def level_by_size(
+    kind: Kind, frequency_hz: float, size: Size, settings: GatewaySettings, factor: float = 1
+) -> Level:
+    small, standing_out, noticeable, large = RULES[kind].levels
+    if kind == "split" or is_large(size, settings, factor):
         return large
+    if not is_worth_an_alarm(frequency_hz, size, settings, factor):
+        return NONE
     if is_noticeable(size, settings, factor):
         return noticeable
-    is_small = is_noticeable(size, settings, factor / SMALL_SHARE)
-    return standing_out if is_small and factor * (size.over_ambient or 0) >= STANDS_OUT else faint
+    return standing_out if factor * (size.over_ambient or 0) >= STANDS_OUT else small
 
 
 def level_by_damping(damping_pct: float, settings: GatewaySettings) -> Level:
@@ -199,21 +215,24 @@ def grade_in_window(seen: Sighting, settings: GatewaySettings) -> Grade | None:
     """Of a confirmed sighting. A damping that is good has a grade too, as evidence against."""
     kind, judged_pct = cast(Kind, seen.kind), None
     if seen.listed_as != "notice" and seen.damping_range_pct:
-        # A small swing gets the benefit of the doubt. A large one with a certified figure does not.
+        # A swing gets the benefit of the doubt, but a large one with a certified figure gets less.
         judged_pct = seen.damping_range_pct[1]
         if seen.damping_pct is not None and is_large(seen.size, settings):
-            judged_pct = seen.damping_pct
+            judged_pct = max(seen.damping_pct, judged_pct - LARGE_DOUBT_PCT)
         kind = "withheld" if seen.damping_pct is None else "low_damping"
     if kind not in RULES:
         return None
     if kind == "withheld" and seen.kind == "growing":
         kind = "growing"
-    raises, holds = (level_by_size(kind, seen.size, settings, x) for x in (1, MARGIN_FACTOR))
+    hz, size = seen.frequency_hz, seen.size
+    raises, holds = (level_by_size(kind, hz, size, settings, x) for x in (1, MARGIN_FACTOR))
     windows, if_small = RULES[kind].windows, RULES[kind].windows_if_small
-    if if_small and not raises and is_noticeable(seen.size, settings, 1 / SMALL_SHARE):
+    if if_small and not raises and is_worth_an_alarm(hz, size, settings):
         raises, holds, windows = ALERT, max(holds, ALERT), if_small
     if judged_pct is None:
         return Grade(kind, raises, holds, windows)
+    if seen.damping_pct is not None:
+        holds = EMERGENCY  # a faint reading raises nothing, but is no sign of a better damping
     held_pct = (judged_pct if seen.damping_pct is None else seen.damping_pct) - MARGIN_PCT
     return Grade(
         "growing" if judged_pct < 0 else kind,
@@ -247,4 +266,5 @@ def is_partly_unseen(record: Record, settings: GatewaySettings) -> bool:
 def is_danger(notice: Notice, settings: GatewaySettings) -> bool:
     """Whether it is worth an operator's first glance."""
     size = Size(notice.amplitude_mhz, notice.amplitude_mw, notice.over_ambient)
-    return notice.kind != "oscillating" and level_by_size(notice.kind, size, settings) > NONE
+    kind, hz = notice.kind, notice.frequency_hz
+    return kind != "oscillating" and level_by_size(kind, hz, size, settings) > NONE

@@ -91,9 +91,7 @@ class Conditions:
         counts = Counter(kind for said in bearing for kind in {each.kind for each in said})
         kind = gravest(counts, WINDOWS_TO_RENAME, [*SWING_KINDS, "split"])
         said = next(said for said in bearing if kind in {each.kind for each in said})
-        newest = {each.kind for said in bearing[:WINDOWS_TO_RENAME] for each in said}
-        is_growing = kind == "growing" and "forced" not in newest  # a tone grows as it builds up
-        if not is_growing and ("forced" in counts or swing.totals.is_driven()):
+        if kind != "growing" and ("forced" in counts or swing.totals.is_driven()):
             kind, said = "forced", [f for f in bearing[0] if f.kind != "growing"] or said
         else:
             said = [each for each in said if each.kind == kind]

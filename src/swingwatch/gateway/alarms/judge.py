@@ -170,14 +170,13 @@ def _gravity(said: Statement) -> int:
 
 
 def _joined(conditions: Sequence[Condition], alarm: Alarm) -> Condition | None:
-    """In the words of the gravest that has lasted, and bears out the alarm's level."""
+    """In the words of the gravest that bears out the alarm's level."""
     if not conditions:
         return None
     raises, holds = max(each.raises for each in conditions), max(each.holds for each in conditions)
     level = max(raises, min(holds, alarm.rank))
-    bearing = [each for each in conditions if each.holds >= level]
-    lasting = [c for c in bearing if c.raises or _gravity(c.statement) <= _gravity(alarm)]
-    return Condition(raises, holds, max((c.statement for c in lasting or bearing), key=_gravity))
+    bearing = (each.statement for each in conditions if each.holds >= level)
+    return Condition(raises, holds, max(bearing, key=_gravity))
 
 
 def _is_about(alarm: Alarm, kind: Kind, frequency_hz: float) -> bool:
@@ -192,10 +191,7 @@ def _is_new_danger(said: Statement, alarm: Alarm) -> bool:
     is_new_source = bool(named and said.source_areas and said.source_areas[0] not in named)
     is_graver = _gravity(said) > _gravity(alarm)
     is_other = is_new_source or (is_graver and said.event != alarm.event)
-    # As a tone stops, a few areas can read the beat that follows as growth.
-    is_fading = alarm.kind == "forced" and (said.amplitude_mhz or 0) < (alarm.amplitude_mhz or 0)
-    is_growing = said.kind == "growing" and not is_fading
-    return (is_graver and is_growing) or (is_other and bool(alarm.acknowledged_at))
+    return (is_graver and said.kind == "growing") or (is_other and bool(alarm.acknowledged_at))
 
 
 def _is_news(said: Statement, alarm: Alarm) -> bool:

@@ -1,0 +1,74 @@
+# False alarms on real grids, at any pace
+
+## The problem
+
+On 22 hours of mains from Wuhan, the alarm rules raised 1 alarm with an ambient record each minute, and 7 with one every 8 s,
+which is a cluster's pace. Six of the seven came from the ambient series.
+
+The rule asked for two records in a row. Areas refit every 18 s, so at a cluster's pace the two records were usually one reading.
+And two readings share all but 18 s of their samples, so a second one proves little either. A faster pace only gave more chances
+for a 95% interval to be wrong.
+
+## What counts as a second piece of evidence
+
+| Candidate | Outcome |
+|---|---|
+| More records, or a fixed wait for all | Every real fall would wait too. |
+| The mode has become louder (the reason `changing`) | All 47 simulated falls that alarmed had it at their first alarm. One of the six false alarms did. |
+| The reading stays low for 60 s | 11 alarms, with half the loudest amplitude as the bar for a main mode |
+| The reading stays low for 180 s | 6 alarms with that bar, and 1 with three quarters. Areas renew an unchanged reading this often. |
+
+So a changing mode alarms on its first record, and any other must last 180 s. The first alarm of each of 47 falls came at least
+8 s sooner than before. The price is that a mode which was always poor alarms three minutes later.
+
+Two simplifications of "main mode" were tried and given up.
+
+- **One share of the loudest amplitude for all modes.** It looked free, because the fall benchmark always lowers the widest mode, which
+  is then the loudest. When another mode was lowered, on 25 grids, it lost 4 of 23 alarms and delayed 3 by 48 to 112 s. So half the
+  amplitude is still enough for a mode that was well damped. That now means most records of the last half hour. It used to mean any
+  two readings 120 s apart, which three stray ones met.
+- **Letting a lone uncertain peak be a main mode.** A peak of 0.2 mHz then alarmed, in a file whose real main modes were not yet listed.
+
+The files last ten minutes, which flatters any rule that needs time. Joined end to end in ten runs of over two hours, they gave 13
+alarms before and 4 after. Three of the 4 are readings of `changing`; one that we traced lasted 16 s. Waiting for a second reading would
+delay every real fall by 18 s, so it was not done.
+
+## Other grids showed other faults
+
+The day-long recordings of Wuhan were not available. Two other sets were put aside until the rule above was fixed: 3.4 hours from another
+recorder in Wuhan, and 5 hours from the grids of the IEEE Signal Processing Cup 2016. The ambient series raised no alarm on them, where it
+had raised 3. But the window series raised 22, against 0.3.0's 24 in all. One socket had taught us one grid's habits.
+
+| Alarms | Cause | Rule now |
+|---|---|---|
+| 11 | Tones of 2 to 4 mHz at 3.125 Hz, which is the sampling rate over 128, and so probably the recorder | Above 2.5 Hz a swing must be noticeable. |
+| 5, with 3 emergencies | Ordinary wander of 6 to 15 mHz at 0.04 to 0.06 Hz | Below 0.075 Hz it must be large. That is a quarter under 0.1 Hz, the most that liars can pull a frequency. |
+| 1 emergency | A tone of 0.7 mHz, certified as a mode at −0.3% | No window alarms on a faint swing, certified or not. |
+| 5 | One grid that does swing by 100 mHz | None |
+
+These three rules changed no alarm on the simulated runs, the 23 outside cases or the ISO New England event.
+
+A third set, of 19 hours from nine grids, was then run once and not tuned on. Eight grids gave 1 alarm in 16.5 hours (0.3.0: 11; the
+earlier rules: 6). The ninth gave 17 in 2.5 hours, for wandering tones of 5 to 11 mHz near 2 Hz. They are probably local to that
+socket, which a second area would show. We left them, as a real local oscillation of that size should alarm.
+
+## Advisories beside an emergency
+
+A ringdown beside a tone made single areas say "poorly damped" for four or five windows. One area's word needed four windows, and a
+confirmed notice five. Now the area's word is never the quicker one. That delays a local tone's advisory by 2 s.
+
+Harmonics were harder. Any rule by which others' evidence silences an area is one that liars can use. Letting the emergency's *alarm*
+cover its harmonics was rejected: a `low_damping` alarm stays up for half an hour, and would have masked another mode all that time. The
+rule that was kept looks at one window, silences only advisories, and needs the area itself to report the fundamental.
+
+## Forty liars, eighty alarms
+
+A liar's claim looks exactly like an honest area's. 0.3.0 kept ten minutes of lies under 40 log entries only because it never told an
+area's second swing, which breaks P6. One shared alarm for the overflow would let liars strip an honest area's alarm of its
+frequency and size. So each swing keeps its alarm, and the screens fold them.
+
+## Rules that were taken out
+
+Nineteen special cases were removed in turn, and the alarms and events of about 60 recorded runs compared. Ten changed a result or failed a
+test. Six more bound the log or serve revisions, which those runs lack. Three went: the exceptions for a tone that fades and for one that
+builds up, and the choice of the wording "that has lasted". Without them, a limit cycle asks less often to be acknowledged again.

@@ -70,5 +70,12 @@ frequency and size. So each swing keeps its alarm, and the screens fold them.
 ## Rules that were taken out
 
 Nineteen special cases were removed in turn, and the alarms and events of about 60 recorded runs compared. Ten changed a result or failed a
-test. Six more bound the log or serve revisions, which those runs lack. Three went: the exceptions for a tone that fades and for one that
-builds up, and the choice of the wording "that has lasted". Without them, a limit cycle asks less often to be acknowledged again.
+test, and one more failed a test of the gateway later. Six others bound the log, guard against one stray window or serve revisions, which those
+runs do not try. Two went: the exceptions for a tone that fades and for one that builds up. Without them, a limit cycle asks less often to be
+acknowledged again.
+
+## A count that liars could restart
+
+On new seeds, the searching adversary delayed an emergency by 20 s (seed 3025). Where a window lacks the honest notice, a faint listing of
+the swing makes the tracker take the notice's return for a new disturbance, and windows were counted for each disturbance apart. They are now
+counted by frequency.

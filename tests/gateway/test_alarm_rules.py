@@ -433,6 +433,19 @@ def test_a_faint_reading_of_poor_damping_is_no_all_clear(shift):
     assert shift.windows(40, mode(damping=2, amplitude=0.3)) == []
 
 
+def test_faint_listings_between_its_notices_do_not_restart_a_swings_count(shift):
+    said = []
+    for _ in range(5):
+        said += shift.windows(1, notice("poorly_damped", 0.31, 22))
+        said += shift.windows(1, withheld(0.31, 0.1, (-9, 30)))
+    assert said == ["raised poorly_damped emergency"]
+
+
+def test_one_window_of_growth_does_not_escalate_low_damping(shift):
+    shift.windows(3, mode(0.7, 4))
+    assert shift.windows(60) + shift.windows(1, notice(hz=0.7, amplitude=30)) == []
+
+
 def test_a_faint_range_does_not_replace_it_either(shift):
     real, echo = decoy(7, 1.0, 40), withheld(1.0, 1.7, (-0.7, 0.5))
     assert shift.windows(30, real, echo) == ["raised unconfirmed alert"]

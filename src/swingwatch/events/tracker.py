@@ -49,6 +49,11 @@ class Swing(Struct, kw_only=True, eq=False):
             return self.is_split == (sighting.kind == "split")
         return same_swing(self.frequency_hz, sighting.frequency_hz)
 
+    def is_like(self, other: "Swing") -> bool:
+        if self.is_split or other.is_split:
+            return self.is_split == other.is_split
+        return same_swing(self.frequency_hz, other.frequency_hz)
+
     def is_event(self) -> bool:
         if self.series == "ambient":  # each record already spans minutes
             return self.totals.windows > 1

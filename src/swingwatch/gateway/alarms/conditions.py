@@ -44,8 +44,10 @@ class Conditions:
         for look in self._evidence.windows(HOLD_S):
             for each in look.findings:
                 if each.holds and each.swing is not None:
-                    by_swing.setdefault(each.swing, {}).setdefault(look.window.end, []).append(each)
-        swings = (self._of_swing(swing, list(said.values())) for swing, said in by_swing.items())
+                    # Liars can make a swing seem to die and start again. Its windows still add up.
+                    swing = next((s for s in by_swing if s.is_like(each.swing)), each.swing)
+                    by_swing.setdefault(swing, {}).setdefault(look.window.end, []).append(each)
+        swings = (self._of_swing(list(said.values())) for said in by_swing.values())
         return [*swings, *self._of_new_dampings(), *self._of_monitor(), *self._of_exclusions()]
 
     def of_damping(self, alarm: Statement) -> tuple[Condition | None, bool]:
@@ -81,7 +83,7 @@ class Conditions:
                 if is_near and not (each.swing and each.swing.totals.is_driven()):
                     yield look, each
 
-    def _of_swing(self, swing: Swing, windows: list[list[Finding]]) -> Condition:
+    def _of_swing(self, windows: list[list[Finding]]) -> Condition:
         """`windows` has the newest first. Only findings that bear out its level word it."""
         raises = persistent_level(windows)
         holds = max(each.holds for said in windows for each in said)
@@ -91,7 +93,8 @@ class Conditions:
         counts = Counter(kind for said in bearing for kind in {each.kind for each in said})
         kind = gravest(counts, WINDOWS_TO_RENAME, [*SWING_KINDS, "split"])
         said = next(said for said in bearing if kind in {each.kind for each in said})
-        if kind != "growing" and ("forced" in counts or swing.totals.is_driven()):
+        is_driven = any(f.swing and f.swing.totals.is_driven() for own in windows for f in own)
+        if kind != "growing" and ("forced" in counts or is_driven):
             kind, said = "forced", [f for f in bearing[0] if f.kind != "growing"] or said
         else:
             said = [each for each in said if each.kind == kind]

@@ -170,13 +170,14 @@ def _gravity(said: Statement) -> int:
 
 
 def _joined(conditions: Sequence[Condition], alarm: Alarm) -> Condition | None:
-    """In the words of the gravest that bears out the alarm's level."""
+    """In the words of the gravest that has lasted, and bears out the alarm's level."""
     if not conditions:
         return None
     raises, holds = max(each.raises for each in conditions), max(each.holds for each in conditions)
     level = max(raises, min(holds, alarm.rank))
-    bearing = (each.statement for each in conditions if each.holds >= level)
-    return Condition(raises, holds, max(bearing, key=_gravity))
+    bearing = [each for each in conditions if each.holds >= level]
+    lasting = [c for c in bearing if c.raises or _gravity(c.statement) <= _gravity(alarm)]
+    return Condition(raises, holds, max((c.statement for c in lasting or bearing), key=_gravity))
 
 
 def _is_about(alarm: Alarm, kind: Kind, frequency_hz: float) -> bool:

@@ -473,9 +473,10 @@ async def test_an_ambient_figure_is_as_old_as_its_samples_and_its_alarm_has_a_ca
     await expect(page.locator(".card.old")).to_contain_text("Ambient, 30 s old")
     rig.publish()
     await expect(page.locator(".card.old")).to_contain_text("Ambient, 32 s old")
+    fallen = replace(withheld(0.25, 0.3, (1, 4)), reason="changing")
     for _ in range(3):
         rig.publish(count=4)
-        rig.shared.append(record(rig.end, withheld(0.25, 0.3, (1, 4)), series="ambient"))
+        rig.shared.append(record(rig.end, fallen, series="ambient"))
     await expect(page.locator("a.card")).to_have_text(
         re.compile("^Low dampingNorth, 0.25 Hz.*1.0 to 4.0")
     )

@@ -70,6 +70,15 @@ def test_an_alarm_is_said_once_and_marks_each_window_until_it_ends(capsys):
     assert max(map(len, printed.splitlines())) <= COLUMNS
 
 
+def test_a_flood_of_unconfirmed_alarms_is_counted_and_hides_no_confirmed_one(capsys):
+    common = {"level": "alert", "raised_at": END, "changed_at": END}
+    lies = [Alarm(id=str(n), kind="unconfirmed", text="Claimed", **common) for n in range(80)]
+    real = Alarm(id="a", kind="growing", text="Real", **common)
+    Terminal(is_json=False).show_alarms([*lies, real])
+    printed = capsys.readouterr().out
+    assert [printed.count(each) for each in ("Claimed", "Real", "changed: 78")] == [2, 1, 1]
+
+
 async def test_watch_shows_an_alarm_from_whichever_gateway_answers(rig):
     await rig.start(1)
     rig.publish(mode(damping=1), count=5)

@@ -20,6 +20,7 @@ from swingwatch.record import Record
 log = logging.getLogger(__name__)
 
 WINDOWS_REMEMBERED = 60
+UNCONFIRMED_SHOWN = 2  # at a time, so that liars cannot fill the screen
 ASK_EVERY_S = 1.0
 UNREAD_FOR_S = 10  # a gateway that is starting cannot answer yet
 COLOURS = {"alert": "\x1b[1;33m", "emergency": "\x1b[1;31m"}
@@ -83,15 +84,21 @@ class Terminal:
     def show_alarms(self, alarms: Sequence[Alarm]) -> None:
         """Says what differs from the last call."""
         before, self._up = self._up, {each.id: each for each in alarms if each.ended_at is None}
-        for alarm in before.values():
-            if alarm.id not in self._up:
-                self._say(f"{'':11}Alarm ended: {printable(alarm.text)}")
+        changes = [(each, "ended") for each in before.values() if each.id not in self._up]
         for alarm in self._up.values():
             known = before.get(alarm.id)
             if known is None or (known.level, known.changed_at) != (alarm.level, alarm.changed_at):
-                change = f"{alarm.level.upper()} {'updated' if known else 'raised'}"
-                text = printable(alarm.text)  # it may hold a station's name, which an area chose
-                self._say(f"{moment(int(alarm.changed_at))}  {change}: {text}", alarm.level)
+                changes.append((alarm, "updated" if known else "raised"))
+        folded = [alarm.id for alarm, _ in changes if not alarm.confirmed][UNCONFIRMED_SHOWN:]
+        for alarm, change in (each for each in changes if each[0].id not in folded):
+            text = printable(alarm.text)  # it may hold a station's name, which an area chose
+            if change == "ended":
+                self._say(f"{'':11}Alarm ended: {text}")
+            else:
+                start = f"{moment(int(alarm.changed_at))}  {alarm.level.upper()}"
+                self._say(f"{start} {change}: {text}", alarm.level)
+        if folded:
+            self._say(f"{'':11}Other unconfirmed alarms that changed: {len(folded)}")
 
     async def follow_alarms(
         self, urls: Sequence[str], token: str | None = None, authority: Path | None = None

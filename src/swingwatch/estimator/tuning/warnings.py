@@ -8,5 +8,5 @@ WARNING_MEMORY_S = 30  # a disturbance hides a trend for up to this long
 # The evidence for a warning is its seconds times the square of its size over ambient. A lone area
 # needs this much, and each of N areas the root of N times as much.
 LEAST_EVIDENCE_S = 100
-LOCAL_MODE_HZ = 1.0  # below it, the evidence needed falls with the square of the frequency
+LOCAL_MODE_HZ = 1.0  # below it, the evidence needed falls with the frequency to the fourth
 FOLLOWS_WITHIN = 0.2  # of a change in the grid's frequency: an area that matches it is no island

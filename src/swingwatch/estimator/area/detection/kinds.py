@@ -112,7 +112,7 @@ class Classifier:
 
     def _is_sure(self, warning: _Warning) -> bool:
         """Each area has local modes of its own to err on. The slower modes are shared, and few."""
-        share = min(warning.swing.hz / LOCAL_MODE_HZ, 1) ** 2
+        share = min(warning.swing.hz / LOCAL_MODE_HZ, 1) ** 4
         return warning.evidence_s >= share * self._least_evidence_s
 
 

@@ -65,4 +65,7 @@ notices in all of them. The test is not applied to more than f areas.
 
 A local swing of 6 times ambient becomes a warning 10 s later at 40 areas, and 48 s later at 400. It is an `oscillating`
 notice meanwhile. On 17 traps with a new seed, silent windows went from 18 to 17 of 1,828 and masked ones from 29 to 35.
-All six are of `lone_plant`, one area's local mode that grows from about 5 mHz. The alarm on the ISO New England event did not move.
+All six were of `lone_plant`, one area's mode near 0.8 Hz that grows from about 5 mHz. So the threshold below 1 Hz now
+falls with the fourth power of the frequency, where the table has the square. On that seed `lone_plant` then had 25
+masked windows, against 28 with the square, 24 with no threshold at all, and 27 in 0.3.0. In the replay it cost 4 and 2
+more groundless windows of 864. The alarm on the ISO New England event did not move.

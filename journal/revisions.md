@@ -59,3 +59,13 @@ had every window fitted twice more. It now takes more than 2f, unless the record
 
 Two mistakes were caught later. A new leader's revision kept the old leader's epoch, which the drill took for a breach
 of P2. And late swings were written only between windows, which a leader that is 2 s behind never reaches.
+
+## Three faults where revisions met other parts
+
+Each was found by reading, and then shown by a test in `tests/protocol/test_revisions_under_faults.py`.
+
+| Fault | Cure |
+|---|---|
+| A turn that came while a revision was being written was forgotten once that revision landed, and its swings were lost. | The window is looked at again. |
+| A new leader refitted its predecessor's windows with an empty history. A ringdown over a tone, which version 1 withheld, became a mode. | Only the leader that recorded a window refits it. A later history would not do, as a tone may have started or stopped since. The price is that late samples revise no estimate from before a failover. |
+| Adding the swings of many late areas also listed them as contributing, so no refit ever counted their votes. | An area whose late report has votes stays silent until a refit. |

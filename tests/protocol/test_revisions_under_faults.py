@@ -1,11 +1,12 @@
 """Revisions where the ledger is slow, or the leader changes."""
 
+import pytest
 from msgspec.structs import replace
 
 from bench.notices import cluster
 from bench.notices.cluster import QUIET, START, Conduct, fit_of
 from swingwatch.estimator.consensus.participant import Participant
-from swingwatch.estimator.model import GROWING, LocalFit
+from swingwatch.estimator.model import GROWING, OSCILLATING, LocalFit
 from swingwatch.protocol.messages import Health, WindowClosed
 from swingwatch.protocol.revisions import Revisions
 from swingwatch.protocol.roster import Roster
@@ -65,3 +66,15 @@ def test_a_new_leader_does_not_refit_a_ringdown_over_a_tone_into_a_mode():
     assert {record.solver.epoch for record in records} == {1, 3}
     reasons = [[mode.reason for mode in record.withheld] for record in records]
     assert reasons == [["near_forced_tone"]] * 7
+
+
+@pytest.mark.parametrize("late_s", [0.8, 1.5])
+def test_the_votes_of_many_late_areas_are_counted_though_their_swing_was_added_first(late_s):
+    ringing = Participant(fit_of([(0.5, 30, OSCILLATING)], [(0.5, 7, 0.2, 30)]))
+
+    def script(area, number):
+        return Conduct(ringing, delay_s=late_s) if area < 8 and number == 1 else Conduct()
+
+    outcome = cluster.play(range(AREAS), HOSTILE, script, 2)
+    assert (outcome.records[1].reason, outcome.records[1].silent) == ("quiet", list(range(8)))
+    assert len(outcome.standing()[1].modes) == 1

@@ -2,9 +2,12 @@
 
 import logging
 from collections.abc import Mapping
+from itertools import compress
 
 from swingwatch.arrays import STEP_S
 from swingwatch.estimator.certify.sources import Lines
+from swingwatch.estimator.model import HZ
+from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.solve import notices_beside
 from swingwatch.protocol.messages import WindowClosed
 from swingwatch.protocol.timing import REVISABLE_S
@@ -34,6 +37,12 @@ class Heard:
         """The silent areas that have reported after all, and the number of late reports."""
         first, late = self._first.get(record.window.end, {}), self._late.get(record.window.end, {})
         return first.keys() & record.silent, len(late)
+
+    def without_votes(self, record: Record) -> set[int]:
+        """The silent areas whose late reports need no solve. The others' votes await a refit."""
+        areas = sorted(self.uncounted(record)[0])
+        estimates = LocalEstimates.read(areas, self._first.get(record.window.end, {}))
+        return set(compress(areas, estimates.valid & ~estimates.modes[..., HZ].any(1)))
 
     def notices(
         self, record: Record, lines: Lines, refits: Mapping[int, bytes] | None = None

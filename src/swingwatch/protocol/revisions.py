@@ -21,7 +21,7 @@ from swingwatch.record import Record
 
 MAX_REFITS = 2
 NOTABLE_HZ, NOTABLE_PCT = 0.005, 0.25
-WITHOUT_VOTES = ("quiet", "unmeasured_swing")  # reasons that a late area's vote would not change
+WITHOUT_VOTES = ("quiet", "unmeasured_swing")  # reasons that a report with no vote would not change
 
 
 class Revisions:
@@ -96,7 +96,7 @@ class Revisions:
         new.notices = old.notices + added
         if new.reason == "quiet" and new.notices:
             new.reason = "unmeasured_swing"
-        heard_late = self._roster.heard.uncounted(new)[0] if new.reason in WITHOUT_VOTES else set()
+        heard_late = self._roster.heard.without_votes(new) if new.reason in WITHOUT_VOTES else set()
         new.silent = [area for area in new.silent if area not in heard_late]
         new.contributing = sorted([*new.contributing, *heard_late])
         assert new.notices[: len(old.notices)] == old.notices, "P6: revisions only add"

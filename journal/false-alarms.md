@@ -49,7 +49,7 @@ had raised 3. But the window series raised 22, against 0.3.0's 24 in all. One so
 These three rules changed no alarm on the simulated runs, the 23 outside cases or the ISO New England event.
 
 A third set, of 19 hours from nine grids, was then run once and not tuned on. Eight grids gave 1 alarm in 16.5 hours (0.3.0: 11; the
-earlier rules: 6). The ninth gave 17 in 2.5 hours, for wandering tones of 5 to 11 mHz near 2 Hz. They are probably local to that
+earlier rules: 6). The ninth gave 17 in 2.5 hours (0.3.0: 18), for wandering tones of 5 to 11 mHz near 2 Hz. They are probably local to that
 socket, which a second area would show. We left them, as a real local oscillation of that size should alarm.
 
 ## Advisories beside an emergency
@@ -66,6 +66,9 @@ rule that was kept looks at one window, silences only advisories, and needs the 
 A liar's claim looks exactly like an honest area's. 0.3.0 kept ten minutes of lies under 40 log entries only because it never told an
 area's second swing, which breaks P6. One shared alarm for the overflow would let liars strip an honest area's alarm of its
 frequency and size. So each swing keeps its alarm, and the screens fold them.
+
+Judging a record under 100 liars takes 16 to 19 ms, where it took 20. Finding a sighting's swing by bisection took a third or more off the
+tracker's share. The rest is the search for each liar's last report. That is 1% of a core, so it was left without a cache.
 
 ## Rules that were taken out
 

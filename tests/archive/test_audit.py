@@ -14,7 +14,7 @@ from swingwatch.estimator.area.conditioning import condition
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
-from swingwatch.estimator.model import ESTIMATOR
+from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.estimator.turns import Turns
 from swingwatch.offline.audit import Estimate, audit_record, compare
 from swingwatch.phasor.buffer import SampleBuffer
@@ -96,6 +96,24 @@ async def test_repeated_votes_and_fits_left_out_are_recomputed_exactly(tmp_path,
         audit = await audit_record(rig.archive, verdict.as_record(Window(end - 20, end)))
         assert audit.areas_replayed == AREAS and audit.modes
         assert [m.recomputed for m in audit.modes] == [m.published for m in audit.modes]
+
+
+async def test_areas_that_were_quiet_are_given_no_votes_afterwards(tmp_path, monkeypatch):
+    async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
+        rig.origin_s -= rig.origin_s % 2
+        rig.start()
+        await rig.settled()
+        end = rig.origin_s + 28
+        for area in range(AREAS):
+            shipper = rig.shipper(area)
+            shipper.add(run := ringdown(rig, area, 0, 28))
+            shipper.mark(end, 1, run.arrival_s, ESTIMATOR, was_quiet=True)
+            await rig.deliver(area)
+            await eventually(lambda area=area: rig.ranges(area))
+        respondents = dict.fromkeys(range(AREAS), Participant(LocalFit("quiet")))
+        verdict = solve_in_process("window", range(AREAS), 1, respondents)
+        audit = await audit_record(rig.archive, verdict.as_record(Window(end - 20, end)))
+        assert (audit.areas_replayed, audit.recomputed_reason) == (AREAS, "quiet")
 
 
 @pytest.mark.parametrize(("old_areas", "proven"), [(1, True), (2, False)])

@@ -54,6 +54,7 @@ class Mark(Struct, frozen=True, array_like=True):
     arrival_cutoff_s: float
     estimator: int = 1  # the edition of the fit that the area ran
     fit_age_s: int | None = 0  # it repeated the votes of a window this much older; None: no time
+    was_quiet: bool = False  # it saw nothing move, and so cast no vote
 
 
 class Contents(Struct, array_like=True):

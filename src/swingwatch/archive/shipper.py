@@ -95,8 +95,11 @@ class Shipper:
         arrival_cutoff_s: float,
         estimator: int,
         fit_age_s: int | None = 0,
+        was_quiet: bool = False,
     ) -> None:
-        self._marks.append(Mark(window_end, version, arrival_cutoff_s, estimator, fit_age_s))
+        self._marks.append(
+            Mark(window_end, version, arrival_cutoff_s, estimator, fit_age_s, was_quiet)
+        )
 
     async def run(self, collect: Callable[[], object] = lambda: None) -> None:
         """Ships once a window, calling `collect` first so that the newest frames go along."""

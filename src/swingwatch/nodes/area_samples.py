@@ -99,7 +99,10 @@ class AreaSamples:
         in_turn = partial(self._turns.fit, subject.end, late_s=late_s, afresh=subject.version > 1)
         fit = self._monitor.observe(subject.end, samples, terminals, in_turn)
         age_s = self._turns.age_s(subject.end, fit)
-        self.shipper.mark(subject.end, subject.version, self._collected_at_s, ESTIMATOR, age_s)
+        was_quiet = fit is not None and fit.state == "quiet" and not len(fit.modes)
+        self.shipper.mark(
+            subject.end, subject.version, self._collected_at_s, ESTIMATOR, age_s, was_quiet
+        )
         if subject.version == 1:
             self._late.closed(subject.end, fit)
         if fit and (absent := self._buffer.absent_sensors(self.reader.meters, *span)):

@@ -17,7 +17,7 @@ from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
-from swingwatch.estimator.model import ESTIMATOR
+from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.estimator.turns import OLDEST_FIT_S, predicts, repeated
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
@@ -129,6 +129,8 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
     end = record.window.end
     version = (record.solver and record.solver.fits_version) or record.version
     samples, mark = await _samples(archive, area, end, version)
+    if mark.was_quiet:  # a calm area seldom fits, and a fit now might find a faint mode
+        return Participant(LocalFit("quiet")), mark.estimator
     if (conditioned := condition(samples)) is None:
         raise Unrepeatable("its stored samples are too few to fit")
     if not mark.fit_age_s:

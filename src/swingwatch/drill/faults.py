@@ -108,7 +108,13 @@ async def _overload(cluster: DrillCluster, nodes: list[Node]) -> None:
     core = [cluster.chance.choice(sorted(processors))]
     count = BUSY_PROCESSES - len(cluster.config.area_ids())
     rivals = await asyncio.create_subprocess_exec(
-        *("nice", f"-n{niceness(BUSY_PROCESSES)}", "sh", "-c", SPIN * count + "wait"),
+        *(
+            "nice",
+            f"-n{niceness(len(cluster.config.area_ids()))}",
+            "sh",
+            "-c",
+            SPIN * count + "wait",
+        ),
         preexec_fn=partial(os.sched_setaffinity, 0, core),
         process_group=0,
     )

@@ -3,7 +3,7 @@
 from collections.abc import Container
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, json
 from msgspec.structs import asdict, replace
 
 from swingwatch.gateway.alarms.rules import RULES, Kind, Level, LevelName
@@ -72,7 +72,9 @@ class AlarmEvent(Struct, kw_only=True, tag="alarm"):
 
 def alarm_event(event: Happening, at: float, alarm: Alarm) -> AlarmEvent:
     stage = f".{alarm.escalations}" if alarm.escalations else ""
-    return AlarmEvent(id=f"{alarm.id}.{event}.{at:.0f}{stage}", event=event, at=at, alarm=alarm)
+    made = AlarmEvent(id=f"{alarm.id}.{event}.{at:.0f}{stage}", event=event, at=at, alarm=alarm)
+    # As it will be read back, so that a second delivery has the same bytes: 12 becomes 12.0.
+    return json.decode(json.encode(made), type=AlarmEvent)
 
 
 def raised(statement: Statement, level: Level, at: int, taken_ids: Container[str]) -> AlarmEvent:

@@ -485,6 +485,16 @@ def test_a_tone_that_stops_clears_whatever_was_read_as_it_began(shift):
     assert shift.windows(20) == ["cleared forced emergency"]
 
 
+@pytest.mark.parametrize("sustained_windows", [0, 30])
+def test_a_reading_of_no_damping_ends_with_its_swing(shift, sustained_windows):
+    """A tone can pass for an undamped mode. No ringdown will ever measure a mode there."""
+    shift.windows(5, mode(0.33, -0.1, amplitude=8))
+    shift.windows(sustained_windows, notice("sustained", 0.33, 8))
+    assert shift.book.active()
+    shift.windows(20)
+    assert not shift.book.active()
+
+
 def test_a_new_source_does_not_inherit_an_acknowledgement(shift):
     shift.windows(10, notice("sustained", 0.7, 30, source_areas=[2]))
     acknowledge(shift)

@@ -21,7 +21,7 @@ from swingwatch.gateway.alarms.rules import (
     Kind,
     Level,
 )
-from swingwatch.record import REFUSALS
+from swingwatch.record import REFUSALS, Series
 from swingwatch.swing import same_swing
 
 WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # the newest that word an alarm, and how many must agree
@@ -65,6 +65,8 @@ class Conditions:
         if not poor:
             return None, len(better) >= RECORDS_TO_CLEAR
         look, newest = poor[0]
+        if not outlasts_its_swing(look.series, newest.sighting.damping_range_pct):
+            return None, len(better) >= RECORDS_TO_CLEAR
         # A long average that mostly predates a ringdown cannot overrule it.
         since = look.window.end - WINDOW_S
         news = sum(each.series == look.series or each.window.start >= since for each in better)
@@ -178,6 +180,13 @@ def _without_echoes(said: list[Finding]) -> list[Finding]:
     least_mhz = max((each.sighting.size.mhz for each in notices), default=0) / DISPUTED_FACTOR
     echoes = [f for f in notices if f.sighting.size.mhz < least_mhz and f.kind != "growing"]
     return [each for each in said if each not in echoes]
+
+
+def outlasts_its_swing(series: Series, damping_range_pct: tuple[float, float] | None) -> bool:
+    """A reading that may be zero may be a tone's, and no later ringdown would measure that."""
+    if series == "ambient" or damping_range_pct is None:
+        return True
+    return not damping_range_pct[0] <= 0 <= damping_range_pct[1]
 
 
 def is_beside(one: Statement, other: Statement) -> bool:

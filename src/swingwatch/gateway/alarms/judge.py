@@ -11,7 +11,12 @@ from swingwatch.events import Event
 from swingwatch.events.words import Names, area_names
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
 from swingwatch.gateway.alarms.book import Book
-from swingwatch.gateway.alarms.conditions import Condition, Conditions, is_beside
+from swingwatch.gateway.alarms.conditions import (
+    Condition,
+    Conditions,
+    is_beside,
+    outlasts_its_swing,
+)
 from swingwatch.gateway.alarms.evidence import Evidence, Look
 from swingwatch.gateway.alarms.minority import Minority, covers
 from swingwatch.gateway.alarms.rules import (
@@ -130,7 +135,9 @@ class Judge:
         now = self.evidence.now
         since, witnesses = self._since_last_seen(alarm)
         newest = since[:RECORDS_TO_CLEAR]
-        if alarm.kind == "low_damping":
+        if alarm.kind == "low_damping" and outlasts_its_swing(
+            alarm.series, alarm.damping_range_pct
+        ):
             is_over = self._conditions.of_damping(alarm)[1]
         elif alarm.kind == "areas_excluded":
             is_over = sum(each.excluded is not None for each in since) >= RECORDS_TO_CLEAR

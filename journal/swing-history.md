@@ -87,3 +87,15 @@ have modes at one frequency. There it now withholds that mode alone.
 A limit cycle is no longer called forced if its growth was read, but it is not certified either. The simulator's is a tone whose size follows a
 logistic curve, and its phases travel like any tone's, so nothing at the coordinator can part the two once it is level. It is most of what is still
 missed outside the `damped` and `faint` grids. A faint mode that load noise sustains from its first window has no sharper reading to be held against.
+
+## On new seeds
+
+The answered share gained less than on the tuning grids: 1.8 points on the core, and 0.5 on every family. A first set of new seeds showed 32 misleading
+modes for 0.3.0's 8, of which 24 were one hidden tone. That was mended, and those seeds were not reported. Three things are worse than in 0.3.0.
+
+- Ranges on `damped` and `faint` grids hold the truth 89 times in 100. The misses that were examined were mostly local modes of about 25%, whose votes the deleted floor used to widen.
+- Forgers are named later: 45% of those that add 10 points within five windows, as the first 12 s are not judged.
+- In the trap with a step in damping, honest areas were excluded 126 times, against 16. The likely cause is that a mode which its history passes is still used to judge them.
+
+`bench gates --seed 8000` gave, a few changes before the end, these right and misleading readings removed: forced or natural 149 and 318; too uncertain 229 and 10;
+a tone beneath a ringdown 18 and 12; phases that travel 15 and 9; a fading swing 11 and 0; a blur 3 and 0; the areas' check 2 and 0. The last three earn their place on the traps and the named scenarios.

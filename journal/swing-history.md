@@ -99,3 +99,10 @@ modes for 0.3.0's 8, of which 24 were one hidden tone. That was mended, and thos
 
 `bench gates --seed 8000` gave, a few changes before the end, these right and misleading readings removed: forced or natural 149 and 318; too uncertain 229 and 10;
 a tone beneath a ringdown 18 and 12; phases that travel 15 and 9; a fading swing 11 and 0; a blur 3 and 0; the areas' check 2 and 0. The last three earn their place on the traps and the named scenarios.
+
+## A rough mode's range
+
+It was first cut to three quarters of the 95% interval, so that more ranges would be narrow enough to be useful. On 44
+`damped` and `faint` grids, those ranges held the truth 88.9 times in 100, against the 95 that a record promises. With the whole
+interval they hold it 91.4 times, and the share under 10 points wide falls from 36 to 25%. We kept the whole interval, which
+also needs no constant. The rest of the shortfall is all on `damped` grids.

@@ -32,7 +32,7 @@ from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Pe
 from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
 from swingwatch.estimator.model import HZ
 from swingwatch.estimator.report import STATES, LocalEstimates
-from swingwatch.estimator.tuning.certify import MAX_ERROR_PCT, MOST_FAILED, RANGE_SHARE
+from swingwatch.estimator.tuning.certify import MAX_ERROR_PCT, MOST_FAILED
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing_up_to_hz
 
 SETTLED_S = 12  # after a disturbance, before areas answer for their votes
@@ -123,8 +123,7 @@ def _follow(
 
 def _range_margins_pct(candidate: Candidate, track: SwingTrack) -> tuple[float, float]:
     """Of a withheld mode. Over a tone, the range reaches down to the tone's zero."""
-    share = RANGE_SHARE if candidate.objection in ("too_uncertain", "too_few_witnesses") else 1
-    below_pct, above_pct = (share * margin_pct for margin_pct in candidate.margins_pct)
+    below_pct, above_pct = candidate.margins_pct
     return max(below_pct, candidate.peak.median_pct if track.tone_mhz else 0), above_pct
 
 

@@ -14,7 +14,6 @@ UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, a
 BROAD_ERROR_PCT = 0.2  # at a damping of 10%, and growing with its square
 SKEW = 0.35  # the share by which a rough reading's interval is shifted toward more damping
 MAX_ERROR_PCT = 3.0  # over it, a damping is withheld
-RANGE_SHARE = 0.75  # of its interval, for a rough mode's range: that has no margin to spare
 MOST_FAILED = 0.25  # of the witnesses' checks: loud areas fail on flaws too small to matter
 
 # The rounds. Set on `bench solver`: journal/consensus-solver.md.

@@ -322,6 +322,12 @@ def test_revised_windows_alarm_with_their_age_unless_newer_ones_differ(shift, si
     assert ages == [(30, "Known 30 s late.")] * alarms
 
 
+def test_losing_nearly_every_area_alarms_no_later_than_losing_a_third(shift):
+    lost = {"contributing": [0], "silent": list(range(1, 40))}
+    assert shift.windows(4, reason="overloaded", **lost) == []
+    assert shift.windows(6, reason="too_few_areas", **lost) == ["raised unseen alert"]
+
+
 def test_a_quiet_grid_alarms_when_a_third_of_it_is_unseen(shift):
     assert shift.windows(30, contributing=list(range(36)), silent=list(range(36, 40))) == []
     a_third = {"contributing": list(range(26)), "silent": list(range(26, 40))}

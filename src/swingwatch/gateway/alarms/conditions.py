@@ -131,13 +131,12 @@ class Conditions:
         return Level.NONE
 
     def _of_monitor(self) -> Iterator[Condition]:
-        troubled = {look.trouble: look for look in reversed(self._evidence.windows(HOLD_S))}
+        looks = reversed(self._evidence.windows(HOLD_S))
+        troubled = {kind: look for look in looks for kind in look.troubles}
         for kind, look in troubled.items():
-            if kind is None:
-                continue
             needed = RULES[kind].windows
             windows = self._evidence.windows(max(HOLD_S, needed * STEP_S))
-            has_lasted = sum(each.trouble == kind for each in windows) >= needed
+            has_lasted = sum(kind in each.troubles for each in windows) >= needed
             silent = sorted(look.silent) if kind == "unseen" else []
             text = f"{RULES[kind].title}. {REFUSALS.get(look.reason or '', look.reason)}"
             if silent:

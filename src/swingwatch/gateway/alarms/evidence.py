@@ -40,7 +40,7 @@ class Look(NamedTuple):
     hostile_budget: int
     findings: list[Finding]  # confirmed
     claims: dict[int, list[Finding]]  # each area's own word
-    trouble: Kind | None  # of the monitor
+    troubles: list[Kind]  # of the monitor, the gravest first
     reason: str | None
     sees_grid: bool  # whatever swings is named
     areas: int
@@ -89,11 +89,11 @@ class Evidence:
 
     def _look(self, record: Record) -> Look:
         is_window = record.series == "window"
-        trouble: Kind | None = None
+        troubles: list[Kind] = []
         if is_window and is_blind(record):
-            trouble = "overloaded" if record.reason == "overloaded" else "blind"
-        elif is_window and rules.is_partly_unseen(record, self._settings):
-            trouble = "unseen"
+            troubles.append("overloaded" if record.reason == "overloaded" else "blind")
+        if is_window and rules.is_partly_unseen(record, self._settings):
+            troubles.append("unseen")
         sizes_mhz = [mode.amplitude_mhz for mode in record.modes]
         sizes_mhz += [mode.amplitude_mhz or 0 for mode in record.withheld]
         excluded = [exclusion.area for exclusion in record.excluded]
@@ -104,7 +104,7 @@ class Evidence:
             hostile_budget=record.hostile_budget,
             findings=list(self._findings(record)),
             claims=self._claims(record) if is_window else {},
-            trouble=trouble,
+            troubles=troubles,
             reason=record.reason,
             sees_grid=is_window and not is_blind(record),
             areas=len(record.contributing) + len(excluded) + len(record.silent),

@@ -61,7 +61,7 @@ def grid_of(
     """`alarms` are those that are up, the most pressing first. Stale `evidence` is None."""
     swings = evidence.tracker.live() if evidence else []
     newest = next(evidence.newest_first("window"), None) if evidence else None
-    trouble = newest.trouble if newest else "blind"
+    trouble = next(iter(newest.troubles), None) if newest else "blind"
     entries = [_of_alarm(each) for each in alarms if each.kind not in MONITOR_KINDS]
     alarmed = {each.event for each in entries}
     others = (s for s in swings if s.confirmed and s.series == "window" and s.id not in alarmed)

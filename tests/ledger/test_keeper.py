@@ -228,7 +228,7 @@ async def test_a_leader_hands_over_if_it_hears_nobody_and_not_for_slow_reads(clu
 
     reasons, leader = [], await cluster.leader()
     leadership = cluster.keepers[leader].leadership
-    await eventually(lambda: asyncio.sleep(0, leadership._heir))
+    await eventually(lambda: asyncio.sleep(0, leadership._successor))
     monkeypatch.setattr("swingwatch.ledger.leadership.MARGIN_S", 1.0)  # for a busy machine
     monkeypatch.setattr(leadership, "hand_over", hand_over)
     monkeypatch.setattr(leadership, "note", lambda _: None)  # etcd steps down within that margin

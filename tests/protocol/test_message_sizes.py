@@ -22,3 +22,9 @@ def test_an_honest_areas_largest_message_does_not_get_it_dropped():
     sent = msgspec.msgpack.encode(said)
     assert msgspec.msgpack.decode(sent, type=FromArea) == said
     assert len(sent) <= LIMITS_BY_ROLE["area"].message_bytes
+
+
+def test_all_the_reports_that_an_area_keeps_fit_in_one_message():
+    kept = [(1_800_000_000, True, bytes(REPORT.itemsize))] * messages.MAX_KEPT_REPORTS
+    sent = msgspec.msgpack.encode(messages.HandedOver(kept))
+    assert len(sent) <= LIMITS_BY_ROLE["area"].message_bytes

@@ -7,7 +7,6 @@ from bench.notices import cluster
 from bench.notices.cluster import QUIET, START, Conduct, fit_of
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, OSCILLATING, LocalFit
-from swingwatch.protocol.messages import Health, WindowClosed
 from swingwatch.protocol.revisions import Revisions
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import report_pace
@@ -19,7 +18,7 @@ AREAS, HOSTILE = 20, 2
 def test_a_swing_that_comes_while_a_revision_is_being_written_goes_into_the_next():
     def hear(area, hz, after_s):
         report = Participant(fit_of([(hz, 200, GROWING)])).report
-        roster.heard.add(area, WindowClosed(START, report, 0, 0, None, Health()), START + after_s)
+        roster.heard.add(area, START, True, report, START + after_s)
 
     roster = Roster(list(range(AREAS)), HOSTILE, report_pace(0.5))
     first = Record(
@@ -36,10 +35,7 @@ def test_a_swing_that_comes_while_a_revision_is_being_written_goes_into_the_next
     hear(1, 1.1, 2.8)
     revisions.with_late_swings(START + 2.9)
     revisions.published(being_written)
-    for after_s in (3.0, 13.0):
-        for record in revisions.with_late_swings(START + after_s):
-            revisions.published(record)
-    standing = revisions.standing[START]
+    [standing] = revisions.with_late_swings(START + 3.0)
     assert (standing.version, [notice.areas for notice in standing.notices]) == (3, [[0], [1]])
 
 

@@ -20,6 +20,7 @@ from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.members import leading_member, status_of
 from swingwatch.nodes.area import niceness
+from swingwatch.protocol.timing import REVISABLE_S
 
 OUTAGE_S = 4.0  # two windows, and longer than it takes a link to be given up
 CLOCK_STEPS_S = [-3600.0, -3.0, 3.0, 90_000.0]  # the last is past the retention of samples
@@ -93,6 +94,10 @@ async def _ledger_followers(cluster: DrillCluster) -> list[Node]:
     return [node for node in cluster.config.with_role("ledger") if node not in leader]
 
 
+async def _coordinators(cluster: DrillCluster) -> list[Node]:
+    return cluster.config.with_role("coordinator")
+
+
 async def _all_but_gateways(cluster: DrillCluster) -> list[Node]:
     """With no gateway at all, only the client itself could say that a window is overdue."""
     return [node for node in cluster.config.nodes if node.role not in ("gateway", "sensors")]
@@ -138,6 +143,13 @@ async def _kill(
 async def _black_out(cluster: DrillCluster, nodes: list[Node]) -> None:
     await _kill(cluster, nodes)
     await asyncio.sleep(WINDOW_S)  # every area's samples have a hole, for as long as it is in view
+
+
+async def _kill_for_long(cluster: DrillCluster, nodes: list[Node]) -> None:
+    """Then every window of the outage has its last turn to be revised."""
+    async with cluster.down(nodes, signal.SIGKILL):
+        await asyncio.sleep(REVISABLE_S + 5 * OUTAGE_S)
+    await asyncio.sleep(REVISABLE_S)
 
 
 async def _step_clock(cluster: DrillCluster, nodes: list[Node]) -> None:
@@ -295,6 +307,7 @@ KINDS = {
     "roll-back-machine": FaultKind(_service_machine, _roll_back),
     "long-partition": FaultKind(_service_machine, partial(_cut, for_s=25), needs_sandbox=True),
     "full-disk": FaultKind(_small_disk_machine, _fill_disk, needs_sandbox=True),
+    "no-coordinator": FaultKind(_coordinators, _kill_for_long, several_machines=True),
     "no-quorum": FaultKind(_two_members, _kill, several_machines=True),
     "stall-ledger": FaultKind(_ledger_followers, _stall_ledger, several_machines=True),
     "old-vote": FaultKind(_two_members, _offer_an_old_vote, True, several_machines=True),

@@ -7,14 +7,16 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct, structs
 
+from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import load_config
 from swingwatch.drill.history import Seen, Violation, of_kind
 from swingwatch.drill.observations import AlarmsReadBack
 from swingwatch.drill.swing_checks import Reports, check_alarms, check_notices
-from swingwatch.drill.tapped_area import load_sent
+from swingwatch.drill.tapped_area import Sent, load_sent
 from swingwatch.estimator.solve import notices_beside
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.alarms.judge import alarm_events
+from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Record
 
 
@@ -29,7 +31,6 @@ class SwingJudgement:
 
 
 def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudgement | None:
-    """A report is known to have been delivered if version 1 does not list its area as silent."""
     written = load_sent(root)
     if not written:
         return None
@@ -48,7 +49,10 @@ def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudge
         for r in records
         if r.version == 1
     }
-    delivered = {end: Reports(list(own.items())) for end, own in heard.items()}
+    delivered = {
+        end: Reports([(s.area, s.report) for s in own])
+        for end, own in _delivered(honest, heard, records).items()
+    }
     violations = check_notices(records, sent, delivered)
     without_liars = [_with_notices_of(r, heard.get(r.window.end, {})) for r in records]
     owed = list(alarm_events(without_liars, load_config(root).gateway, {}))
@@ -66,6 +70,28 @@ def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudge
         "alarms": _raised(events),
     }
     return SwingJudgement(list(dict.fromkeys(violations)), counts)
+
+
+def _delivered(
+    honest: dict[int, list[Sent]], heard: dict[int, dict[int, bytes]], records: list[Record]
+) -> dict[int, list[Sent]]:
+    """The reports that version 1 counted, and those that their area has surely handed over.
+
+    It has if the same process was counted soon after, or soon after the window was recorded.
+    Those are owed once the time for revisions is over.
+    """
+    counted = {
+        end: {(s.area, s.pid) for s in honest.get(end, []) if s.is_first and s.area in own}
+        for end, own in heard.items()
+    }
+    delivered, newest_end = {}, max(heard, default=0)
+    for record in (each for each in records if each.version == 1):
+        end = last_end = record.window.end
+        if end + REVISABLE_S <= newest_end:
+            last_end = max(end + REVISABLE_S // 2, int(record.decided_at or 0) + DEADLINE_S)
+        sure = {own for later in range(end, last_end + 1) for own in counted.get(later, ())}
+        delivered[end] = [s for s in honest.get(end, []) if s.is_first and (s.area, s.pid) in sure]
+    return delivered
 
 
 def _with_notices_of(record: Record, reports: dict[int, bytes]) -> Record:

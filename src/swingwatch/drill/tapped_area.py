@@ -1,5 +1,6 @@
 """Honest area processes that write down what they report, which P6 and P7 are judged by."""
 
+import os
 from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
@@ -18,6 +19,7 @@ class Sent(NamedTuple):
     end: int
     is_first: bool  # as the window closed
     report: bytes
+    pid: int = 0  # an area that starts again has forgotten its reports
 
 
 class TappedArea(AreaNode):
@@ -37,7 +39,9 @@ class TappedArea(AreaNode):
         if sent and sent != self._noted:  # each coordinator gets the same
             self._noted = sent
             with self._path.open("ab", buffering=0) as file:
-                file.write(msgspec.json.Encoder().encode_lines(sent))
+                file.write(
+                    msgspec.json.Encoder().encode_lines(s._replace(pid=os.getpid()) for s in sent)
+                )
         super().send(coordinator, message)
 
 

@@ -240,7 +240,10 @@ def notices_beside(
 ) -> list[Notice]:
     """What the record lacks of each area's first report and its later ones. It needs no solve."""
     areas, hostile = sorted(first), record.hostile_budget
-    splits = split_notices(LocalEstimates.read(areas, first), areas, hostile, record.notices)
+    splits = []
+    # Islands are told from the median area, which a minority of the reports does not show.
+    if 2 * len(areas) > len(record.contributing) + len(record.excluded) + len(record.silent):
+        splits = split_notices(LocalEstimates.read(areas, first), areas, hostile, record.notices)
     sent = [*sorted(first.items()), *late]
     rows = {row: _bounded(report) for row, (_, report) in enumerate(sent)}
     estimates = LocalEstimates.read(list(rows), rows)

@@ -78,7 +78,7 @@ class Gate:
             return None
         if link.role == "area":  # one link each, or an area could multiply its allowance
             if older := self.links.get(link.peer):
-                link.spent_bytes = older.spent_bytes
+                link.spent_bytes, link.charged_at_s = older.spent_bytes, older.charged_at_s
                 older.close()
             self.links[link.peer] = link
         return limits
@@ -98,7 +98,7 @@ class Link(asyncio.Protocol):
         self._greeted = asyncio.Event()
         self._failure: OSError = ConnectionResetError("it closed the connection")
         self._unread = bytearray()
-        self._charged_at_s = time.monotonic()
+        self.charged_at_s = time.monotonic()
         self._closed, self._writable = asyncio.Event(), asyncio.Event()
         self._writable.set()
 
@@ -223,8 +223,8 @@ class Link(asyncio.Protocol):
 
     def _within_allowance(self, size: int) -> bool:
         now_s, rate = time.monotonic(), self._limits.bytes_per_s
-        left_over = max(0.0, self.spent_bytes - rate * (now_s - self._charged_at_s))
-        self.spent_bytes, self._charged_at_s = left_over + size + MESSAGE_COST_BYTES, now_s
+        left_over = max(0.0, self.spent_bytes - rate * (now_s - self.charged_at_s))
+        self.spent_bytes, self.charged_at_s = left_over + size + MESSAGE_COST_BYTES, now_s
         return self.spent_bytes <= rate * BURST_S + self._limits.message_bytes
 
 

@@ -28,7 +28,7 @@ LIMITS_BY_ROLE = {
 }
 LEDGER_TIMEOUT_S = 1.0
 STATUS_EVERY_S = 0.5
-RECENT_RECORDS = 200
+RECENT_RECORDS = 256  # more than all the versions of the windows that can be revised
 NEARBY_S = 0.002
 
 _encode = msgspec.msgpack.Encoder().encode

@@ -1,16 +1,22 @@
 """An area's state machine. It returns what to send. Call `poll` again when it says."""
 
+from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
+import numpy as np
+
 from swingwatch.arrays import RATE_HZ, STEP_S
 from swingwatch.estimator.consensus.participant import Respondent
+from swingwatch.estimator.report import REPORT
 from swingwatch.protocol.clock import AreaClock
 from swingwatch.protocol.messages import (
+    MAX_KEPT_REPORTS,
     Ask,
     ClusterTime,
     FromArea,
+    HandedOver,
     Health,
     Reply,
     Reported,
@@ -68,6 +74,7 @@ class Area:
         self._closed_end: int | None = None
         self._windows: dict[Subject, Respondent] = {}
         self._asked: dict[Subject, Fitted | None] = {}
+        self._with_swings: deque[tuple[int, bool, bytes]] = deque(maxlen=MAX_KEPT_REPORTS)
         self._newest_epoch = 0
         self._awaited_samples_until_s = 0.0
 
@@ -91,7 +98,9 @@ class Area:
         """The answer, for whichever coordinator sent it."""
         if isinstance(message, ClusterTime):
             self.clock.told(message.time_s, steady_s)
-            return None
+            if (since_s := message.hand_over_since_s) is None:
+                return None
+            return HandedOver([kept for kept in self._with_swings if kept[0] >= since_s])
         if message.epoch < self._newest_epoch:
             return None
         self._newest_epoch = message.epoch
@@ -119,7 +128,18 @@ class Area:
             closed = WindowClosed(end, report, wall_s, newest_s, late_span_s, health)
             closed.late_reports, closed.is_behind = late_reports, is_behind
             messages.append((coordinator, closed))
+        self._keep(end, True, report)
+        for late_end, late_report in late_reports:
+            self._keep(late_end, False, late_report)
         return messages
+
+    def _keep(self, end: int, is_first: bool, report: bytes) -> None:
+        """No coordinator may have got it, and a swing must reach the record all the same."""
+        if (
+            len(report) >= REPORT.itemsize
+            and np.frombuffer(report, REPORT, 1)["swings"]["hz"].any()
+        ):
+            self._with_swings.append((end, is_first, report[: REPORT.itemsize]))
 
     def _stopwatch(self, so_far_s: float) -> Callable[[], float]:
         from_s = self._read_wall_s() - so_far_s

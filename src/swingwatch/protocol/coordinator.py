@@ -23,6 +23,8 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
    standby for LEDGER_GRACE_S. A stalled ledger is no leader's fault.
 8. While live areas' votes are missing, the leader may wait for them until LAST_CALL_S. Then, or at
    once if more than f areas are short of processor time, it publishes what the votes certify.
+9. On each new link, an area hands over its recent reports of swings. They go into the records of
+   an outage, or into revisions. If it is too late to revise, the areas get time to link first.
 """
 
 import logging
@@ -43,9 +45,9 @@ from swingwatch.protocol.ledger_view import LedgerView
 from swingwatch.protocol.messages import (
     Beat,
     Checkpoint,
-    ClusterTime,
     FromArea,
     FromPeer,
+    HandedOver,
     Relay,
     Relayed,
     Reply,
@@ -65,10 +67,12 @@ from swingwatch.protocol.timing import (
     LAST_CALL_S,
     LAST_RESORT_S,
     LEDGER_GRACE_S,
+    REVISABLE_S,
     ROUND_PACE,
     WHOLE_SOLVE_S,
     Pace,
     latest_end,
+    relink_s,
     report_pace,
 )
 from swingwatch.record import Record
@@ -96,6 +100,7 @@ TRANSITIONS = {
     State.SOLVING: {State.STANDBY, State.WAITING, State.RECORDING},
     State.RECORDING: {State.STANDBY, State.WAITING},
 }
+MAX_MISSED_WITH_NOTICES = 16  # in one append, which liars' notices must not make too long or large
 AGAIN = -inf  # as a time to poll at: the state has changed, and the new one has yet to run
 
 
@@ -130,7 +135,7 @@ class Coordinator:
         self._ready = Ready()
         self._relaying_for: str | None = None
         self._to_relay: list[tuple[int, Reply]] = []
-        self._beat_at_s = -inf
+        self._beat_at_s = self._relinked_at_s = -inf
         self._area_clock_votes_s: list[float] = []
 
     def poll(self, steady_s: float, wall_s: float) -> Ready:
@@ -159,6 +164,7 @@ class Coordinator:
     def _run_state(self, now_s: float) -> float:
         match self.state, self._term:
             case State.STARTING, _:
+                self._relinked_at_s = now_s + relink_s(len(self._roster.ids))
                 return self._go(State.STANDBY)
             case State.STANDBY, _:
                 return self._stand_by(now_s)
@@ -181,6 +187,8 @@ class Coordinator:
         last_end = self._peers.last_window_end
         end = latest_end(now_s + EARLY_S) if last_end is None else last_end + STEP_S
         due_s = end - EARLY_S if now_s < end - EARLY_S else self._take_over_at_s(end, now_s)
+        if now_s - end > REVISABLE_S / 2 and not self._roster.have_all_handed_over:
+            due_s = max(due_s, self._relinked_at_s)
         if now_s < due_s:
             self._ledger.confirm(now_s - 1.5 * STEP_S, now_s)  # keeps its connections warm
             return due_s
@@ -196,8 +204,10 @@ class Coordinator:
         stalled_s, silence_s = max(begin_at_s, peers.progress_at_s), peers.silence_s
         if not peers.leader_waits_for_ledger:
             stalled_s += max(0.0, begin_at_s - end)
-        if now_s < end + LAST_CALL_S and self._roster.reports_of(end, now_s).quorum.is_lacking:
-            stalled_s = max(stalled_s, end + LAST_CALL_S)
+        if now_s < end + LAST_CALL_S:  # the leader may be waiting for votes, or have just got them
+            quorum = self._roster.reports_of(end, now_s).quorum
+            lacked_until_s = end + LAST_CALL_S if quorum.is_lacking else quorum.lacked_until_s
+            stalled_s = max(stalled_s, lacked_until_s)
         due_s = max(begin_at_s, min(stalled_s, peers.leader_heard_at_s) + silence_s)
         if peers.leader_appends_unheard:
             due_s = stalled_s + WHOLE_SOLVE_S
@@ -264,11 +274,19 @@ class Coordinator:
             term.weights = attempt.weights
             self._append(term, [attempt.record, *late], attempt.reputation, now_s)
         else:
-            last_end = max(int(now_s - LAST_APPEND_S), term.end)  # time may have stepped back
-            ends = range(term.end, last_end + 1, STEP_S)[: MAX_APPEND - len(late)]
-            missed = [refusal(Subject("window", e), "missed_deadline", self._roster) for e in ends]
+            missed = self._missed(term.end, MAX_APPEND - len(late), now_s)
             self._append(term, missed + late, term.head.state, now_s)
         return inf
+
+    def _missed(self, first_end: int, most: int, now_s: float) -> list[Record]:
+        last_end = max(int(now_s - LAST_APPEND_S), first_end)  # time may have stepped back
+        records, with_notices = [], 0
+        for end in range(first_end, last_end + 1, STEP_S)[:most]:
+            records.append(refusal(Subject("window", end), "missed_deadline", self._roster))
+            with_notices += bool(records[-1].notices)
+            if with_notices == MAX_MISSED_WITH_NOTICES:
+                break
+        return records
 
     def from_ledger(self, answer: LedgerAnswer, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)
@@ -324,7 +342,8 @@ class Coordinator:
             self._area_clock_votes_s = self._roster.clock_votes_s()
             if now_s is not None:
                 owed = self._roster.owed_the_time(steady_s, now_s)
-                self._ready.to_areas += [(area, ClusterTime(now_s)) for area in owed]
+                self._ready.to_areas += [self._roster.tell_time(area, now_s) for area in owed]
+                self._roster.heard.forget_old(self._peers.last_window_end or 0, now_s)
         self._clock.vote(steady_s, wall_s, self._area_clock_votes_s)
         epoch = self._term.head.epoch if self._term else 0
         beat = Beat(wall_s, epoch, self._peers.last_window_end, reach=0)
@@ -341,7 +360,7 @@ class Coordinator:
         now_s = self._clock.now(steady_s)
         self._roster.link_up(area, now_s)
         if now_s is not None:
-            self._ready.to_areas.append((area, ClusterTime(now_s)))
+            self._ready.to_areas.append(self._roster.tell_time(area, now_s))
 
     def area_unlinked(self, area: int, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)
@@ -354,6 +373,9 @@ class Coordinator:
         now_s = self._clock.now(steady_s)
         if isinstance(message, WindowClosed):
             self._roster.closed(area, message, steady_s, now_s)
+        elif isinstance(message, HandedOver):
+            if now_s is not None:  # or it was not asked for
+                self._roster.handed_over(area, message, now_s)
         elif self._term is None or now_s is None:
             if isinstance(message, Reply):
                 self._to_relay.append((area, message))

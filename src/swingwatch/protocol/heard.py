@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Mapping
+from dataclasses import dataclass, field
 from itertools import compress
 
 from swingwatch.arrays import STEP_S
@@ -9,58 +10,66 @@ from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.model import HZ
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.solve import notices_beside
-from swingwatch.protocol.messages import WindowClosed
-from swingwatch.protocol.timing import REVISABLE_S
+from swingwatch.protocol.timing import REVISABLE_S, UNRECORDED_KEPT_S
 from swingwatch.record import Notice, Record
 
 log = logging.getLogger(__name__)
 
-# After a window's end, its late swings are written at these times only. Liars can fill each turn,
-# but an honest area's swing goes into the same version. The last is for samples 10 s late.
-TURNS_S = (0.9, 2.9, 12.9)
+# At each of these times after its end, a window gains one turn to have late swings added. Liars
+# can use up a turn, but then an honest area's swing goes into the next. The third is for samples
+# that are 10 s late, and the last for areas that were cut off.
+TURNS_S = (0.9, 2.9, 12.9, REVISABLE_S - 3.1)
+
+
+@dataclass
+class _Window:
+    """An area has one report of each sort."""
+
+    first: dict[int, bytes] = field(default_factory=dict)
+    late: dict[int, bytes] = field(default_factory=dict)  # from samples that came after the first
 
 
 class Heard:
     def __init__(self) -> None:
-        # By the window's end, then by area. An area has one report of each sort for a window.
-        self._first: dict[int, dict[int, bytes]] = {}
-        self._late: dict[int, dict[int, bytes]] = {}  # from samples that came after the first
+        self._windows: dict[int, _Window] = {}  # by end
+        self._recorded_end = 0
 
-    def add(self, area: int, said: WindowClosed, now_s: float) -> None:
-        if said.report and self._open(said.end, now_s):
-            self._first[said.end].setdefault(area, said.report)
-        for end, report in said.late_reports:
-            if self._open(end, now_s):
-                self._late[end].setdefault(area, report)
+    def add(self, area: int, end: int, is_first: bool, report: bytes, now_s: float) -> None:
+        if report and end % STEP_S == 0 and self.wanted_since_s(now_s) < end < now_s + 1:
+            window = self._windows.get(end) or self._windows.setdefault(end, _Window())
+            (window.first if is_first else window.late).setdefault(area, report)
+
+    def wanted_since_s(self, now_s: float) -> float:
+        """Later windows have a turn to come, or no record yet."""
+        return min(now_s - TURNS_S[-1], max(self._recorded_end, now_s - UNRECORDED_KEPT_S))
+
+    def forget_old(self, recorded_end: int, now_s: float) -> None:
+        self._recorded_end = recorded_end
+        oldest_s = min(self.wanted_since_s(now_s), now_s - REVISABLE_S - STEP_S)
+        self._windows = {end: each for end, each in self._windows.items() if end > oldest_s}
 
     def uncounted(self, record: Record) -> tuple[set[int], int]:
         """The silent areas that have reported after all, and the number of late reports."""
-        first, late = self._first.get(record.window.end, {}), self._late.get(record.window.end, {})
-        return first.keys() & record.silent, len(late)
+        window = self._of(record)
+        return window.first.keys() & record.silent, len(window.late)
 
     def without_votes(self, record: Record) -> set[int]:
         """The silent areas whose late reports need no solve. The others' votes await a refit."""
         areas = sorted(self.uncounted(record)[0])
-        estimates = LocalEstimates.read(areas, self._first.get(record.window.end, {}))
+        estimates = LocalEstimates.read(areas, self._of(record).first)
         return set(compress(areas, estimates.valid & ~estimates.modes[..., HZ].any(1)))
 
     def notices(
         self, record: Record, lines: Lines, refits: Mapping[int, bytes] | None = None
     ) -> list[Notice]:
         """What the record lacks."""
-        end = record.window.end
-        late = [*self._late.get(end, {}).items(), *(refits or {}).items()]
+        window = self._of(record)
+        late = [*window.late.items(), *(refits or {}).items()]
         try:
-            return notices_beside(record, self._first.get(end, {}), late, lines)
+            return notices_beside(record, window.first, late, lines)
         except Exception:  # as in a solve: the next leader would have the same reports
-            log.exception("cannot list the swings of window %d", end)
+            log.exception("cannot list the swings of window %d", record.window.end)
             return []
 
-    def _open(self, end: int, now_s: float) -> bool:
-        if end % STEP_S or not -1 < now_s - end < TURNS_S[-1]:
-            return False
-        if end not in self._first:
-            for old in [old for old in self._first if now_s - old > REVISABLE_S]:
-                del self._first[old], self._late[old]
-            self._first[end], self._late[end] = {}, {}
-        return True
+    def _of(self, record: Record) -> _Window:
+        return self._windows.get(record.window.end) or _Window()

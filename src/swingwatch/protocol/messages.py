@@ -14,6 +14,7 @@ Count = Annotated[int, Meta(ge=0, le=10**6)]
 Time = Annotated[float, Meta(ge=0, le=1e11)]
 MAX_PROBLEMS, MAX_PROBLEM_CHARS = 8, 200
 MAX_LATE_REPORTS = 6
+MAX_KEPT_REPORTS = 180  # without their flows, these fit in one message
 MAX_AILING, MAX_NAME_CHARS = 32, 32
 MAX_STREAMS = 32
 Name = Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
@@ -56,6 +57,13 @@ class WindowClosed(Message):
     is_behind: bool = False  # its machine was too busy for it to do all its work in time
 
 
+class HandedOver(Message):
+    """An area's earlier reports that had a swing, for a coordinator that may have missed them."""
+
+    # The window's end, whether it is the report that closed the window, and the report.
+    reports: Annotated[list[tuple[int, bool, bytes]], Meta(max_length=MAX_KEPT_REPORTS)]
+
+
 class Ask(Message):
     """The leader wants a report for a revision or for the ambient series."""
 
@@ -86,6 +94,7 @@ class Reply(Message):
 
 class ClusterTime(Message):
     time_s: float
+    hand_over_since_s: float | None = None  # on a new link, it asks for `HandedOver`
 
 
 class Beat(Message):
@@ -115,6 +124,6 @@ class Relayed(Message):
     replies: list[tuple[int, Reply]]
 
 
-FromArea = WindowClosed | Reported | Reply
+FromArea = WindowClosed | HandedOver | Reported | Reply
 ToArea = Ask | Target | ClusterTime
 FromPeer = Beat | Checkpoint | Relay | Relayed

@@ -12,6 +12,7 @@ class Quorum:
     def __init__(self, asked: int, expected: Iterable[int], slack: int, pace: Pace) -> None:
         self.missing = set(expected)
         self.closes_at_s = inf
+        self.lacked_until_s = -inf
         self._until_majority = asked // 2 + 1
         self._slack, self._pace = slack, pace
 
@@ -21,6 +22,8 @@ class Quorum:
         self.excuse(area, now_s)
 
     def excuse(self, area: int, now_s: float) -> None:
+        if self.is_lacking and area in self.missing:
+            self.lacked_until_s = now_s
         self.missing.discard(area)
         if self._until_majority <= 0:
             self.closes_at_s = min(self.closes_at_s, now_s + self._wait_s())

@@ -3,14 +3,14 @@
 Revisions only add: every notice of a version is in the next one, unchanged. There are two kinds,
 and each has its own limit, so that neither can use up the other.
 
-1. Late swings. At each of a window's `TURNS_S`, whatever any area has reported of it since is
-   added. That needs no solve and no refit, so one area's word is enough.
+1. Late swings. In each of a window's turns (`TURNS_S`), whatever any area has reported of it since
+   is added. That needs no solve and no refit, so one area's word is enough.
 2. Refits, `MAX_REFITS` at most. Every area fits again, so liars' news alone orders none.
 """
 
 from bisect import bisect_right
-from collections import Counter
 from collections.abc import Mapping
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -24,44 +24,47 @@ NOTABLE_HZ, NOTABLE_PCT = 0.005, 0.25
 WITHOUT_VOTES = ("quiet", "unmeasured_swing")  # reasons that a report with no vote would not change
 
 
+@dataclass
+class _Window:
+    """Invariant: every report that was `counted` has its swings in `unwritten`, or in `standing`
+    if there is none. `unwritten` is the version after `standing`, and has all of its notices."""
+
+    standing: Record
+    unwritten: Record | None = None
+    counted: tuple[set[int], int] = field(default_factory=lambda: (set(), 0))
+    turns_used: int = 0
+    refits: int = 0
+    tried: set[int] = field(default_factory=set)  # the areas whose news has led to a refit
+
+    def published(self, record: Record) -> None:
+        if self.unwritten and self.unwritten is not record:  # a refit took its version
+            assert self.unwritten.version == record.version, "P1: versions come one at a time"
+            self.counted, self.turns_used = (set(), 0), self.turns_used - 1
+        self.standing, self.unwritten = record, None
+
+
 class Revisions:
     def __init__(self, roster: Roster, records: list[Record]) -> None:
         self._roster = roster
-        self.standing: dict[int, Record] = {}
-        self._tried: dict[int, set[int]] = {}
-        self._refits: Counter[int] = Counter()
-        # The last turn that each window has had, and what was uncounted then.
-        self._looked: dict[int, tuple[int, tuple[set[int], int]]] = {}
-        self._unwritten: dict[int, Record] = {}
+        self._windows: dict[int, _Window] = {}  # by end
         for record in sorted(records, key=lambda record: record.version):
             self.published(record)
 
     def published(self, record: Record) -> None:
         if record.series == "window":
-            self.standing[record.window.end] = record
-            if self._unwritten.pop(record.window.end, record) is not record:
-                del self._looked[record.window.end]  # a turn came while this one was being written
-            for end in [end for end in self.standing if record.window.end - end > REVISABLE_S]:
-                for kept in (
-                    self.standing,
-                    self._tried,
-                    self._refits,
-                    self._looked,
-                    self._unwritten,
-                ):
-                    kept.pop(end, None)
+            self._windows.setdefault(record.window.end, _Window(record)).published(record)
+            for end in [end for end in self._windows if record.window.end - end > REVISABLE_S]:
+                del self._windows[end]
 
     def with_late_swings(self, now_s: float) -> list[Record]:
         """They are offered again until they are published."""
-        for end, old in self.standing.items():
-            turn = bisect_right(TURNS_S, now_s - end)
-            last_turn, counted = self._looked.get(end, (0, (set(), 0)))
-            if turn > last_turn:
-                uncounted = self._roster.heard.uncounted(old)
-                self._looked[end] = turn, uncounted
-                if uncounted != counted and (new := self._next_version(old, old)):
-                    self._unwritten[end] = new
-        return list(self._unwritten.values())
+        for end, window in self._windows.items():
+            if not window.unwritten and window.turns_used < bisect_right(TURNS_S, now_s - end):
+                old = window.standing
+                if (uncounted := self._roster.heard.uncounted(old)) != window.counted:
+                    window.counted, window.turns_used = uncounted, window.turns_used + 1
+                    window.unwritten = self._next_version(old, old)
+        return [window.unwritten for window in self._windows.values() if window.unwritten]
 
     def next_refit(self, now_s: float) -> Record | None:
         """The newest record that more than f honest areas have something new to say about.
@@ -69,23 +72,25 @@ class Revisions:
         Fewer cannot move a certified number out of tolerance, and so liars cannot order work.
         Where a record lacked votes, any f + 1 areas will do.
         """
-        linked = self._roster.linked
-        have_data = {area for area in self._roster.live(now_s) if linked[area].has_data}
-        for end, record in sorted(self.standing.items(), reverse=True):
-            if self._refits[end] < MAX_REFITS and now_s - end < REVISABLE_S:
-                late = self._roster.late_by_end.get(end, set())
-                news = have_data.intersection(record.silent) - self._tried.get(end, set()) | late
-                if len(news) > self._roster.hostile_budget * (1 if lacked_votes(record) else 2):
-                    self._tried.setdefault(end, set()).update(news)
+        for end, window in sorted(self._windows.items(), reverse=True):
+            if window.refits < MAX_REFITS and now_s - end < REVISABLE_S:
+                record, late = window.standing, self._roster.late_by_end.get(end, set())
+                too_few = self._roster.hostile_budget * (1 if lacked_votes(record) else 2)
+                if len(record.silent) + len(late) <= too_few:
+                    continue
+                news = self._roster.with_data(record.silent, now_s) - window.tried | late
+                if len(news) > too_few:
+                    window.tried |= news
+                    window.refits += 1
                     self._roster.late_by_end.pop(end, None)
-                    self._refits[end] += 1
                     return record
         return None
 
     def after_refit(self, solved: Record, reports: Mapping[int, bytes]) -> Record | None:
         """The next version, if the refit is better than the standing one or shows a new swing."""
-        if (old := self.standing.get(solved.window.end)) is None:
+        if (window := self._windows.get(solved.window.end)) is None:
             return None
+        old = window.standing
         return self._next_version(old, solved if _supersedes(solved, old) else old, reports)
 
     def _next_version(
@@ -104,7 +109,7 @@ class Revisions:
 
     def _were_warning(self, areas: set[int]) -> bool:
         """Silence ends no alarm, so it is news that such an area has been heard and is calm."""
-        notices = (notice for record in self.standing.values() for notice in record.notices)
+        notices = (notice for each in self._windows.values() for notice in each.standing.notices)
         return any(n.kind != "oscillating" and not areas.isdisjoint(n.areas) for n in notices)
 
 

@@ -9,7 +9,7 @@ from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.protocol.clock import Ratchet
 from swingwatch.protocol.heard import Heard
-from swingwatch.protocol.messages import Health, WindowClosed
+from swingwatch.protocol.messages import ClusterTime, HandedOver, Health, WindowClosed
 from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.status import AreaStatus
 from swingwatch.protocol.timing import REVISABLE_S, Pace, latest_end
@@ -54,12 +54,12 @@ class Roster:
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
         self._windows: dict[int, Reports] = {}
         self._heard_at_s: dict[int, float] = {}
+        self._handed_over: set[int] = set()
         self._clocks_end = 0
         self._recorded_end = 0
 
     def link_up(self, area: int, now_s: float | None) -> None:
-        """If the time is known, the area is told it at once."""
-        self.linked[area] = LinkedArea(-inf if now_s is None else now_s)
+        self.linked[area] = LinkedArea()
         if now_s is not None:
             self._heard_at_s[area] = now_s
 
@@ -72,6 +72,10 @@ class Roster:
     def live(self, now_s: float) -> list[int]:
         since_s = now_s - LIVE_FOR_S
         return [area for area in self.linked if self._heard_at_s.get(area, -inf) > since_s]
+
+    def with_data(self, areas: list[int], now_s: float) -> set[int]:
+        """Those of them that are worth asking again."""
+        return {area for area in set(self.live(now_s)) & set(areas) if self.linked[area].has_data}
 
     def reach(self, now_s: float) -> int:
         """Areas heard lately, linked or not: the leader sends more, so it notices a loss first."""
@@ -106,7 +110,9 @@ class Roster:
         presence.wall.add(said.wall_s - steady_s)
         presence.sample_offset_s = said.newest_sample_s and said.newest_sample_s - steady_s
         if now_s is not None:
-            self.heard.add(area, said, now_s)
+            self.heard.add(area, said.end, True, said.report, now_s)
+            for end, report in said.late_reports:
+                self.heard.add(area, end, False, report, now_s)
             presence.behind_at_s = now_s if said.is_behind else presence.behind_at_s
         if now_s is None or said.end % STEP_S or not -DEADLINE_S < said.end - now_s < 1:
             return
@@ -117,6 +123,22 @@ class Roster:
             oldest = latest_end(max(first_s, now_s - REVISABLE_S)) + STEP_S
             for end in range(oldest, min(said.end, int(last_s) + WINDOW_S + 1), STEP_S):
                 self.late_by_end[end].add(area)
+
+    def handed_over(self, area: int, said: HandedOver, now_s: float) -> None:
+        self._handed_over.add(area)
+        for end, is_first, report in said.reports:
+            self.heard.add(area, end, is_first, report, now_s)
+
+    @property
+    def have_all_handed_over(self) -> bool:
+        return len(self._handed_over) == len(self.ids)
+
+    def tell_time(self, area: int, now_s: float) -> tuple[int, ClusterTime]:
+        """The first time on a link, it also asks for the reports that may have been lost."""
+        presence = self.linked[area]
+        since_s = self.heard.wanted_since_s(now_s) if presence.told_time_at_s == -inf else None
+        presence.told_time_at_s = now_s
+        return area, ClusterTime(now_s, since_s)
 
     def is_time_for_clocks(self, now_s: float) -> bool:
         """True once a window, between solves: that is how often the areas say their time."""
@@ -131,13 +153,12 @@ class Roster:
         return [median_low(v) for v in (walls, samples) if 2 * len(v) > len(self.ids)]
 
     def owed_the_time(self, steady_s: float, now_s: float) -> list[int]:
-        """They count as told from now. One whose clock is wrong is told once a window."""
+        """One whose clock is wrong is told once a window."""
         owed = []
         for area, presence in self.linked.items():
             offset_s = presence.wall.offset_s
             right = offset_s is not None and abs(steady_s + offset_s - now_s) < WRONG_CLOCK_S
             if abs(now_s - presence.told_time_at_s) > (TELL_TIME_EVERY_S if right else 0):
-                presence.told_time_at_s = now_s
                 owed.append(area)
         return owed
 

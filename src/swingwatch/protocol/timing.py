@@ -18,6 +18,7 @@ LAST_RESORT_S = 2.0  # stop hoping for more areas or a better placed coordinator
 LAST_CALL_S = 2.7  # stop waiting for votes and replies, and publish what the votes certify
 LAST_APPEND_S = 3.0  # leaves a second of the deadline for a ledger election
 REVISABLE_S = 60
+UNRECORDED_KEPT_S = 600  # a window that still has no record keeps its reports this long
 BEHIND_S = 1.5  # an area that takes longer than this to report is short of processor time
 
 
@@ -35,6 +36,11 @@ BACKGROUND_PACE = Pace(grace_s=0.1, patience_s=0.5)
 
 def report_pace(sample_wait_s: float) -> Pace:
     return Pace(grace_s=0.005, patience_s=sample_wait_s + 0.1)
+
+
+def relink_s(areas: int) -> float:
+    """How long the areas may take to find a coordinator that has just started."""
+    return 3.0 + 0.002 * areas
 
 
 def latest_end(time_s: float) -> int:

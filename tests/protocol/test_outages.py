@@ -1,0 +1,80 @@
+"""A swing that is reported while no record can be written still reaches its window's record."""
+
+import pytest
+
+from bench.notices.cluster import QUIET, fit_of
+from bench.protocol import faults
+from bench.protocol.trial import warmed_up
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.model import GROWING
+from swingwatch.protocol.timing import latest_end
+
+SWINGING = Participant(fit_of([(1.13, 200, GROWING)]))
+
+
+def no_coordinator(cluster, for_s):
+    for coordinator in cluster.coordinators.values():
+        faults.crash(cluster, coordinator, for_s)
+
+
+def all_paused(cluster, for_s):
+    for coordinator in cluster.coordinators.values():
+        faults.pause(cluster, coordinator, for_s)
+
+
+def area_cut_off(cluster, for_s):
+    faults._cut(cluster, "area-3", cluster.coordinators, for_s)
+
+
+def no_ledger(cluster, for_s):
+    faults.lose_quorum(cluster, None, for_s)
+
+
+def no_ledger_and_then_no_coordinator(cluster, for_s):
+    no_ledger(cluster, for_s)
+    cluster.network.after(for_s - 5, lambda: no_coordinator(cluster, 6))
+
+
+def records_of_a_swing_during(fault, for_s, swinging, seed=1):
+    """The standing records of the outage's windows. The swing is over before the outage is."""
+    cluster = warmed_up(seed)
+    network = cluster.network
+    ends = range(latest_end(network.now_s) + 2, int(network.now_s + for_s), 2)
+    cluster.respondent = lambda area, end: SWINGING if area in swinging and end in ends else QUIET
+    fault(cluster, for_s)
+    network.run_until(network.now_s + for_s + 62)
+    records = [entry.record() for _, entry in cluster.ledger.written]
+    standing = {r.window.end: r for r in records if r.series == "window"}
+    return [standing[end] for end in ends]
+
+
+@pytest.mark.parametrize(
+    ("fault", "for_s"),
+    [
+        (no_coordinator, 6),
+        (no_coordinator, 28),
+        (no_coordinator, 50),
+        (no_coordinator, 340),
+        (all_paused, 20),
+        (area_cut_off, 8),
+        (area_cut_off, 50),
+        (no_ledger, 90),
+        (no_ledger_and_then_no_coordinator, 90),
+    ],
+)
+def test_one_areas_swing_is_in_every_window_of_the_outage(fault, for_s):
+    for record in records_of_a_swing_during(fault, for_s, {3}):
+        assert [(n.kind, n.amplitude_mhz, n.areas) for n in record.notices] == [
+            ("growing", 200, [3])
+        ]
+        assert record.reason != "quiet"
+
+
+@pytest.mark.parametrize("for_s", [10, 70])
+def test_witnesses_that_link_again_one_by_one_confirm_their_swing(for_s):
+    def fault(cluster, for_s):
+        no_coordinator(cluster, for_s)
+        area_cut_off(cluster, for_s + 1.5)
+
+    for record in records_of_a_swing_during(fault, for_s, {2, 3}):
+        assert (record.notices[-1].confirmed_mhz, record.notices[-1].witnesses) == (200, 2)

@@ -2,10 +2,12 @@
 
 import argparse
 import asyncio
+import json
 import random
 import time
 from collections.abc import Callable
 from contextlib import aclosing, suppress
+from functools import partial
 
 import aiohttp
 import psutil
@@ -23,6 +25,14 @@ from swingwatch.net.addresses import free_port
 
 ASKED = 200
 SETTLE_S = 8
+PLAIN_PATHS = (
+    *("/v1/overview", "/v1/swings", "/v1/modes", "/v1/areas", "/v1/areas/0/exclusions"),
+    *("/v1/events?order=newest&limit=50", "/v1/baselines?days=30", "/v1/baselines.csv?days=30"),
+    *("/v1/alarms", "/v1/alarms/log", "/v1/alarms/log.csv", "/v1/cluster", "/v1/cluster/changes"),
+    *("/metrics", "/healthz", "/openapi.json"),
+)
+
+Queries = dict[str, tuple[int, Callable[[], str]]]  # by name: how often to ask, and for what
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -53,7 +63,9 @@ async def _measure(options: argparse.Namespace) -> None:
             rig.start(node.name)
             await _until_current(session, url)
             await _until_events(session, url, options.records)
-            await _time_queries(session, url, publisher.first_end, options.records)
+            queries = _queries(publisher.first_end, options.records)
+            await _until_baselines(session, url, queries["any window"][1])
+            await _time_queries(session, url, queries)
             await _time_resume(session, url, options.records)
             await _time_stream(session, url, publisher, options)
         memory = psutil.Process(rig.processes[node.name].pid).memory_info()
@@ -90,30 +102,45 @@ async def _until_events(session: aiohttp.ClientSession, url: str, records: int) 
     print(f"working out the events on an empty disk: {rate:.0f} records/s")
 
 
-async def _time_queries(session: aiohttp.ClientSession, url: str, first: int, records: int) -> None:
+async def _until_baselines(
+    session: aiohttp.ClientSession, url: str, path: Callable[[], str]
+) -> None:
+    """Reads old windows meanwhile, with a pause after each few, as an analyst would."""
+    started_s, took_s = time.perf_counter(), []
+    while json.loads(await _get(session, f"{url}/v1/areas/0/exclusions"))["lacking"]:
+        took_s += [await _timed(session, url + path()) for _ in range(ASKED // 20)]
+        await asyncio.sleep(1)
+    print(f"the baselines were complete {time.perf_counter() - started_s:.0f} s after the events")
+    if took_s:
+        print(f"any window meanwhile: {spread(took_s)}", flush=True)
+
+
+def _queries(first: int, records: int) -> Queries:
     chance = random.Random(0)
 
     def span(windows: int) -> str:
         start = first + STEP_S * chance.randrange(max(1, records - windows))
         return f"from={start}&to={start + STEP_S * (windows - 1)}"
 
-    queries: dict[str, tuple[int, Callable[[], str]]] = {
+    return {
         "latest": (ASKED, lambda: "/v1/windows/latest"),
         "any window": (ASKED, lambda: f"/v1/windows/{first + STEP_S * chance.randrange(records)}"),
         "100 windows": (ASKED // 4, lambda: f"/v1/windows?{span(100)}"),
         "an hour as CSV": (5, lambda: f"/v1/export.csv?{span(1800)}"),
         "an hour's trend": (ASKED // 4, lambda: "/v1/trend?seconds=3600"),
         "an hour's events": (ASKED // 4, lambda: f"/v1/events?{span(1800)}"),
-        "overview": (ASKED, lambda: "/v1/overview"),
-        "alarms": (ASKED, lambda: "/v1/alarms"),
-        "metrics": (ASKED, lambda: "/metrics"),
-    }
+    } | {path: (ASKED // 4, partial(str, path)) for path in PLAIN_PATHS}
+
+
+async def _timed(session: aiohttp.ClientSession, url: str) -> float:
+    started_s = time.perf_counter()
+    await _get(session, url)
+    return time.perf_counter() - started_s
+
+
+async def _time_queries(session: aiohttp.ClientSession, url: str, queries: Queries) -> None:
     for name, (count, path) in queries.items():
-        took_s = []
-        for _ in range(count):
-            started_s = time.perf_counter()
-            await _get(session, url + path())
-            took_s.append(time.perf_counter() - started_s)
+        took_s = [await _timed(session, url + path()) for _ in range(count)]
         print(f"{name}: {spread(took_s)}", flush=True)
 
 

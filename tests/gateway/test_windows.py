@@ -9,7 +9,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from support.gateway import mode, record, until
 
 from swingwatch.config import NamedMode
-from swingwatch.gateway.api import spreadsheets
+from swingwatch.gateway import feed
 from swingwatch.gateway.api.access import Access
 from swingwatch.gateway.api.app import make_app
 from swingwatch.record import Exclusion, Withheld
@@ -177,7 +177,7 @@ async def test_the_example_alert_rules_use_only_metrics_that_exist(rig):
 
 
 async def test_an_export_that_fails_part_way_never_looks_complete(rig, monkeypatch):
-    monkeypatch.setattr(spreadsheets, "PATIENCE_S", 0.05)
+    monkeypatch.setattr(feed, "PATIENCE_S", 0.05)
     rig.publish(count=200)
     await rig.start(0)
     link, between = rig.links[0], rig.links[0].between

@@ -2,10 +2,11 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable
 from contextlib import suppress
+from functools import partial
 from itertools import islice, takewhile
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.decoding import decode_record
@@ -31,11 +32,15 @@ KEPT_RECORDS = 256  # about seven minutes. A client that is further behind reads
 PAGE_RECORDS = 64
 CACHED_RECORDS = 2048  # of older ones, shared by all the clients that are catching up
 READ_TIMEOUT_S = 1.0  # outlasts a ledger election
+PATIENCE_S = 15.0
 RETRY_S = 0.1
 FIRST_LOOK_S = 0.5
 HEARTBEAT_PHASE_S = 1.0  # after a window's end, when its record has usually gone out
 BULK_READS = 4
 SPARE_VERSIONS = 16  # more than a window ever has
+
+
+Result = TypeVar("Result")
 
 
 class _Held(NamedTuple):
@@ -97,11 +102,7 @@ class Feed:
 
     async def head(self) -> Head:
         """Linearizable. Raises Unavailable."""
-        try:
-            async with asyncio.timeout(READ_TIMEOUT_S):
-                return await self._read_head()
-        except TimeoutError:
-            raise Unavailable("the ledger did not answer in time") from None
+        return await _within(READ_TIMEOUT_S, self._read_head())
 
     def remembered(self, series: Series, end: int, version: int) -> Entry | None:
         return self._versions.get((series, end), {}).get(version)
@@ -147,6 +148,20 @@ class Feed:
         rest = [entry for entry in entries[limit:] if entry.slot.end == last_end]
         more = limit + len(rest) < len(entries)
         return entries[:limit] + rest, last_end + 1 if more else None
+
+    async def standing(
+        self, series: Series, from_end: int, to_end: int
+    ) -> AsyncIterator[list[Record]]:
+        """Yields the highest version of each window, page by page. Raises Unavailable, but once
+        it has begun, it waits out a brief outage of the ledger."""
+        entries, next_from = await self.history(series, from_end, to_end, PAGE_RECORDS)
+        while True:
+            records = (decode_record(entry.body) for entry in entries)
+            yield list({record.window.end: record for record in records}.values())
+            if next_from is None:
+                return
+            read = partial(self.history, series, next_from, to_end, PAGE_RECORDS)
+            entries, next_from = await _within(PATIENCE_S, insist(read))
 
     async def entries(self, after_sequence: int) -> AsyncIterator[Entry]:
         """For ever, and each only after the stream's clients have had it."""
@@ -211,3 +226,10 @@ class Feed:
                 if not self._older_is_in_use:
                     self._older.clear()
                 self._older_is_in_use = False
+
+
+async def _within(timeout_s: float, read: Awaitable[Result]) -> Result:
+    try:
+        return await asyncio.wait_for(read, timeout_s)
+    except TimeoutError:
+        raise Unavailable("the ledger did not answer in time") from None

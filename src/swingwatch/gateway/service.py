@@ -18,6 +18,7 @@ from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.health import NOT_ANSWERING, ClusterHealth
 from swingwatch.gateway.history.alarm_copy import AlarmCopy
+from swingwatch.gateway.history.baselines import STEP_S_BY_DAYS, read_baselines
 from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.digest import Digest
 from swingwatch.gateway.history.event_index import EventIndex
@@ -25,6 +26,7 @@ from swingwatch.gateway.history.retention import keep_retaining
 from swingwatch.gateway.overdue import STALE_S
 from swingwatch.gateway.recent import Recent
 from swingwatch.gateway.report.reporter import Reporter
+from swingwatch.gateway.shared_read import SharedRead
 from swingwatch.gateway.waveforms import WaveformReader
 from swingwatch.ledger.client import Ledger, Unavailable
 from swingwatch.record import Record, Series
@@ -49,6 +51,9 @@ class Gateway:
         self.database = Database(context.data_dir / "history.sqlite")
         self.events = EventIndex(self.feed, self.database)
         self.digest = Digest(self.feed, self.database)
+        read = partial(read_baselines, self.digest, self.clock, self.settings.modes)
+        # However many consoles ask, each span is worked out once at a time.
+        self.baselines = {days: SharedRead(partial(read, days)) for days in STEP_S_BY_DAYS}
         self.waveforms = WaveformReader(archive)
         self.reporter = Reporter(context, self.feed, self.waveforms)
         self._alarm_copy = AlarmCopy(self.database)

@@ -15,7 +15,7 @@ from swingwatch.gateway.alarms.alarm import (
     alarm_event,
     most_pressing_first,
 )
-from swingwatch.gateway.alarms.book import Book, Change, Shelved, ShelvedBand, Shelving
+from swingwatch.gateway.alarms.book import Book, Change, ShelvedBand, Shelving
 from swingwatch.gateway.alarms.evidence import REMEMBERED_RECORDS
 from swingwatch.gateway.alarms.grid import Grid, grid_of
 from swingwatch.gateway.alarms.judge import Judge
@@ -102,35 +102,18 @@ class AlarmService:
             (alarm for alarm in logged if alarm.id == alarm_id), None
         )
 
-    def shelved(self) -> list[Shelved]:
-        shelved = self.log.book.shelved_at(self._feed.clock.now_s())
-        return [shelved[area] for area in sorted(shelved)]
+    def shelved(self) -> dict[str, object]:
+        book, now_s = self.log.book, self._feed.clock.now_s()
+        areas = [each for _, each in sorted(book.shelved_at(now_s).items())]
+        return {"shelved": areas, "shelved_bands": book.bands_at(now_s)}
 
-    async def shelve(self, areas: list[int], seconds: int, operator: str) -> None:
-        """Zero seconds puts them back in service."""
-        now_s = round(self._feed.clock.now_s())
-        change = Shelving(areas=areas, at=now_s, until=now_s + seconds, by=operator)
-        wanted = dict.fromkeys(areas, change.until if seconds else None)
+    async def shelve(self, change: Shelving | ShelvedBand) -> None:
+        """One that lasts for no time puts its areas or its band back in service."""
 
-        def propose(book: Book) -> Shelving | None:
-            untils = {area: each.until for area, each in book.shelved_at(now_s).items()}
-            return None if all(untils.get(a) == wanted[a] for a in areas) else change
-
-        await self.log.commit(propose)
-
-    def shelved_bands(self) -> list[ShelvedBand]:
-        return self.log.book.bands_at(self._feed.clock.now_s())
-
-    async def shelve_band(self, from_hz: float, to_hz: float, seconds: int, operator: str) -> None:
-        """Zero seconds puts it back in service."""
-        now_s = round(self._feed.clock.now_s())
-        band = ShelvedBand(
-            from_hz=from_hz, to_hz=to_hz, at=now_s, until=now_s + seconds, by=operator
-        )
-
-        def propose(book: Book) -> ShelvedBand | None:
-            known = [b for b in book.bands_at(now_s) if (b.from_hz, b.to_hz) == (from_hz, to_hz)]
-            return None if known == ([band] if seconds else []) else band
+        def propose(book: Book) -> Change | None:
+            after = replace(book, shelved=dict(book.shelved))
+            after.apply(change)
+            return None if after == book else change
 
         await self.log.commit(propose)
 

@@ -1,1 +1,1 @@
-"""The HTTP API. openapi.json describes it."""
+"""The HTTP API. docs/api.md and /openapi.json describe it."""

@@ -9,7 +9,7 @@ from aiohttp import web
 
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
-from swingwatch.gateway.api.common import Problem
+from swingwatch.gateway.api.routes import Problem
 from swingwatch.gateway.tokens import Holder, Tokens, load_holders
 from swingwatch.net.addresses import is_loopback
 
@@ -47,9 +47,14 @@ class Access:
         await asyncio.Future()
 
     def operator(self, request: web.Request) -> str:
-        holder = self._holder(request)
-        if holder.role != "operator":
-            raise Problem(403, "this needs an operator's token")
+        """Returns the operator's name. Every attempt goes into the gateway's log."""
+        try:
+            if (holder := self._holder(request)).role != "operator":
+                raise Problem(403, "this needs an operator's token")
+        except Problem as problem:
+            log.warning("refused %.200r for %s: %s", request.path_qs, request.remote, problem)
+            raise
+        log.info("%r at %s asks for %.200r", holder.name, request.remote, request.path_qs)
         return holder.name
 
     def signed_in(self, request: web.Request) -> Holder | None:

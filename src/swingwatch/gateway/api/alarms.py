@@ -1,90 +1,83 @@
-"""Alarms, their log, and acknowledgement."""
+"""Alarms, their log, acknowledgement and shelving."""
 
-import logging
-import re
+from typing import Annotated
 
 from aiohttp import web
+from msgspec import Meta
 
-from swingwatch.gateway.alarms.service import AlarmService, HasEscalated
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent
+from swingwatch.gateway.alarms.book import Shelved, ShelvedBand, Shelving
+from swingwatch.gateway.alarms.grid import Grid
+from swingwatch.gateway.alarms.service import HasEscalated
 from swingwatch.gateway.api.access import ACCESS
-from swingwatch.gateway.api.common import Problem, answer, areas_of, gateway_of, parameter
+from swingwatch.gateway.api.routes import AreaList, Problem, Routes, Whole, known_areas
+from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.events import KEPT_EVENTS
 
-log = logging.getLogger(__name__)
-routes = web.RouteTableDef()
+routes = Routes()
 
-USUAL_EVENTS = 200
-USUAL_SHELVING_S, LONGEST_SHELVING_S = 8 * 3600, 7 * 24 * 3600
-
-
-@routes.get("/v1/alarms")
-async def alarms(request: web.Request) -> web.Response:
-    service = gateway_of(request).alarms
-    await service.log.refresh()
-    return answer({"alarms": service.listed()} | _shelved(service))
+SHELVED = {"shelved": [Shelved], "shelved_bands": [ShelvedBand]}
+Hertz = Annotated[float, Meta(ge=0, lt=100)]
 
 
-@routes.get("/v1/swings")
-async def swings(request: web.Request) -> web.Response:
-    return answer(gateway_of(request).alarms.grid())
+@routes.add("/v1/alarms", {"alarms": [Alarm]} | SHELVED)
+async def alarms(gateway: Gateway) -> object:
+    """The alarms that are active, or that have ended and are not acknowledged."""
+    await gateway.alarms.log.refresh()
+    return {"alarms": gateway.alarms.listed()} | gateway.alarms.shelved()
 
 
-@routes.get("/v1/alarms/log")
-async def alarm_log(request: web.Request) -> web.Response:
-    limit = parameter(request, "limit", USUAL_EVENTS, 1, KEPT_EVENTS)
-    service = gateway_of(request).alarms
-    await service.log.refresh()
-    return answer({"events": list(service.log.history)[-limit:]})
+@routes.add("/v1/swings", Grid)
+async def swings(gateway: Gateway) -> object:
+    """The grid's state, a headline, and one entry for each live swing, the most pressing first."""
+    return gateway.alarms.grid()
 
 
-@routes.post("/v1/alarms/{id}/acknowledge")
-async def acknowledge(request: web.Request) -> web.Response:
-    alarm_id = request.match_info["id"]
-    operator = _operator(request, f"acknowledge {alarm_id!r:.80}")
-    seen = parameter(request, "escalations") if "escalations" in request.query else None
+@routes.add("/v1/alarms/log", {"events": [AlarmEvent]})
+async def alarm_log(
+    gateway: Gateway, limit: Annotated[int, Meta(ge=1, le=KEPT_EVENTS)] = 200
+) -> object:
+    """The newest alarm events, oldest first."""
+    await gateway.alarms.log.refresh()
+    return {"events": list(gateway.alarms.log.history)[-limit:]}
+
+
+@routes.add("/v1/alarms/{id}/acknowledge", Alarm, "POST")
+async def acknowledge(
+    gateway: Gateway, request: web.Request, id: str, escalations: Whole | None = None
+) -> object:
+    """Acknowledges an alarm, and is safe to repeat. `escalations` is their count as the operator
+    saw it, and the answer is 409 if it has risen."""
+    operator = request.app[ACCESS].operator(request)
     try:
-        alarm = await gateway_of(request).alarms.acknowledge(alarm_id, operator, seen)
+        alarm = await gateway.alarms.acknowledge(id, operator, escalations)
     except HasEscalated:
         raise Problem(409, "it has escalated since you saw it, so read it again") from None
     if alarm is None:
         raise Problem(404, "there is no such alarm")
-    return answer(alarm)
+    return alarm
 
 
-@routes.post("/v1/alarms/shelve")
-async def shelve(request: web.Request) -> web.Response:
-    service = gateway_of(request).alarms
-    seconds = parameter(request, "seconds", USUAL_SHELVING_S, 0, LONGEST_SHELVING_S)
-    if request.query.keys() & {"from_hz", "to_hz"}:
-        from_hz, to_hz = _hertz(request, "from_hz"), _hertz(request, "to_hz")
-        if from_hz >= to_hz or "areas" in request.query:
-            raise Problem(400, "give either areas, or a from_hz that is below to_hz")
-        operator = _operator(request, f"shelve {from_hz} to {to_hz} Hz for {seconds} s")
-        await service.shelve_band(from_hz, to_hz, seconds, operator)
+@routes.add("/v1/alarms/shelve", SHELVED, "POST")
+async def shelve(
+    gateway: Gateway,
+    request: web.Request,
+    areas: AreaList | None = None,
+    from_hz: Hertz | None = None,
+    to_hz: Hertz | None = None,
+    seconds: Annotated[int, Meta(ge=0, le=7 * 24 * 3600)] = 8 * 3600,
+) -> object:
+    """Stops these areas' unconfirmed notices, or all but large swings in a band, from raising
+    alarms for a time. 0 seconds puts them back in service."""
+    operator, now_s = request.app[ACCESS].operator(request), round(gateway.clock.now_s())
+    until = now_s + seconds
+    change: Shelving | ShelvedBand
+    if areas and from_hz is None and to_hz is None:
+        numbers = known_areas(gateway, areas.split(","))
+        change = Shelving(areas=numbers, at=now_s, until=until, by=operator)
+    elif not areas and from_hz is not None and to_hz is not None and from_hz < to_hz:
+        change = ShelvedBand(from_hz=from_hz, to_hz=to_hz, at=now_s, until=until, by=operator)
     else:
-        areas = areas_of(request)
-        operator = _operator(request, f"shelve areas {areas!r:.80} for {seconds} s")
-        await service.shelve(areas, seconds, operator)
-    return answer(_shelved(service))
-
-
-def _shelved(service: AlarmService) -> dict[str, object]:
-    return {"shelved": service.shelved(), "shelved_bands": service.shelved_bands()}
-
-
-def _hertz(request: web.Request, name: str) -> float:
-    text = request.query.get(name, "")
-    if not re.fullmatch(r"[0-9]{1,2}(\.[0-9]{1,6})?", text):
-        raise Problem(400, f"{name} must be a frequency, such as 0.75")
-    return float(text)
-
-
-def _operator(request: web.Request, action: str) -> str:
-    """Every attempt goes into the gateway's log."""
-    try:
-        operator = request.app[ACCESS].operator(request)
-    except Problem as problem:
-        log.warning("refused to %s for %s: %s", action, request.remote, problem)
-        raise
-    log.info("%r at %s asks to %s", operator, request.remote, action)
-    return operator
+        raise Problem(400, "give either areas, or a from_hz that is below to_hz")
+    await gateway.alarms.shelve(change)
+    return gateway.alarms.shelved()

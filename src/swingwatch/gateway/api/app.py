@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from functools import partial
 from pathlib import Path
 
 from aiohttp import web
@@ -15,7 +16,6 @@ from swingwatch.gateway.api import (
     baselines,
     events,
     metrics,
-    openapi,
     overview,
     roster,
     spreadsheets,
@@ -23,8 +23,9 @@ from swingwatch.gateway.api import (
     windows,
 )
 from swingwatch.gateway.api.access import ACCESS, CONSOLE_PREFIX, Access
-from swingwatch.gateway.api.common import GATEWAY, Problem, answer
 from swingwatch.gateway.api.downloads import DOWNLOADS, Downloads
+from swingwatch.gateway.api.openapi import describe
+from swingwatch.gateway.api.routes import GATEWAY, Problem, answer, handle
 from swingwatch.gateway.history.database import DiskTrouble
 from swingwatch.gateway.history.event_index import Behind
 from swingwatch.gateway.report.reporter import Busy
@@ -45,10 +46,8 @@ HEADERS = {
     "Server": "swingwatch",
     "X-Content-Type-Options": "nosniff",
 }
-ROUTED = (
-    *(stream, windows, areas, roster, overview, alarms, events),
-    *(baselines, spreadsheets, metrics, openapi),
-)
+MODULES = stream, windows, areas, roster, overview, alarms, events, baselines, spreadsheets, metrics
+ROUTES = [route for module in MODULES for route in module.routes]
 BACKLOG = 2048
 IDLE_S = 75.0
 SHUTDOWN_S = 0.2
@@ -57,9 +56,12 @@ SHUTDOWN_S = 0.2
 def make_app(gateway: Gateway, access: Access) -> web.Application:
     app = web.Application(middlewares=[_guard], client_max_size=4096)
     app[GATEWAY], app[ACCESS], app[DOWNLOADS] = gateway, access, Downloads()
-    app[baselines.READS] = baselines.shared_reads(gateway)
-    for module in ROUTED:
-        app.add_routes(module.routes)
+    for route in ROUTES:
+        # Streams, downloads and reports are too costly to make for a HEAD request.
+        is_cheap = route.gives == metrics.CONTENT_TYPE or not isinstance(route.gives, str)
+        for method in ("GET", "HEAD") if route.method == "GET" and is_cheap else (route.method,):
+            app.router.add_route(method, route.path, partial(handle, route))
+    app.router.add_get("/openapi.json", partial(_description, describe(ROUTES)))
     app.router.add_get("/", _console)
     app.router.add_static(CONSOLE_PREFIX, CONSOLE)
     app.on_response_prepare.append(_add_headers)
@@ -67,7 +69,7 @@ def make_app(gateway: Gateway, access: Access) -> web.Application:
 
 
 async def serve(gateway: Gateway) -> None:
-    """Until cancelled."""
+    """Runs until it is cancelled."""
     access, port = Access(gateway.context), gateway.context.node.port
     runner = web.AppRunner(
         make_app(gateway, access),
@@ -89,6 +91,10 @@ async def serve(gateway: Gateway) -> None:
         gateway.feed.subscribers.disconnect_all()
         await runner.cleanup()
         await asyncio.wait([working])
+
+
+async def _description(description: object, request: web.Request) -> web.Response:
+    return answer(description)
 
 
 async def _console(request: web.Request) -> web.FileResponse:

@@ -1,22 +1,31 @@
-"""Areas' raw samples."""
+"""Areas' raw samples: as files, as waveforms, and as the shape of a swing."""
 
+import cmath
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
+from typing import Annotated
 
+import numpy as np
 from aiohttp import web
+from msgspec import Meta
 
 from swingwatch.archive.export import Format, stream_export
-from swingwatch.gateway.api.common import (
-    answer,
-    area_of,
-    choice,
-    fractional_seconds,
-    gateway_of,
-    span_of,
-)
+from swingwatch.arrays import RATE_HZ, Floats
 from swingwatch.gateway.api.downloads import download
+from swingwatch.gateway.api.routes import (
+    AreaList,
+    Instant,
+    Problem,
+    Routes,
+    Second,
+    Whole,
+    check_span,
+    known_areas,
+)
+from swingwatch.gateway.service import Gateway
+from swingwatch.gateway.waveforms import LONGEST_SPAN_S, MOST_TRACES, spread_over
 
-routes = web.RouteTableDef()
+routes = Routes()
 
 LONGEST_EXPORT_S = 24 * 3600
 FORMATS: dict[Format, tuple[str, str]] = {  # suffix, content type
@@ -24,26 +33,96 @@ FORMATS: dict[Format, tuple[str, str]] = {  # suffix, content type
     "csv": ("csv", "text/csv"),
     "comtrade": ("zip", "application/zip"),
 }
+HZ_DECIMALS, MW_DECIMALS = 5, 2
+SAMPLES = [float | None]
+WAVEFORMS = {
+    "start": int,
+    "rate_hz": int,
+    "whole": bool,
+    "frequency_hz": SAMPLES,
+    "stations": [{"name": str, "frequency_hz": SAMPLES}],
+    "lines": [{"name": str, "mw": SAMPLES}],
+    "station_names": [str],
+    "line_names": [str],
+}
+Traces = Annotated[int, Meta(ge=0, le=MOST_TRACES)]
 
 
-@routes.get("/v1/areas/{area}/acknowledged")
-async def acknowledged(request: web.Request) -> web.Response:
-    area = area_of(request)
-    return answer({"ranges": await gateway_of(request).archive.acknowledged(area)})
+@routes.add("/v1/areas/{area}/acknowledged", {"ranges": [[float]]})
+async def acknowledged(gateway: Gateway, area: Whole) -> object:
+    """The half-open spans of raw samples that are promised for 24 h."""
+    return {"ranges": await gateway.archive.acknowledged(area)}
 
 
-@routes.get("/v1/areas/{area}/samples", allow_head=False)
-async def samples(request: web.Request) -> web.StreamResponse:
-    archive, area = gateway_of(request).archive, area_of(request)
-    from_s, to_s = span_of(request, fractional_seconds, LONGEST_EXPORT_S)
-    form = choice(request, "format", tuple(FORMATS))
-    suffix, content_type = FORMATS[form]
+@routes.add("/v1/areas/{area}/samples", "application/octet-stream")
+async def samples(
+    gateway: Gateway,
+    request: web.Request,
+    area: Whole,
+    from_: Instant,
+    to: Instant,
+    format: Format = "c37",
+) -> object:
+    """Up to 24 h of raw samples in [from, to): C37.118 frames, CSV, or COMTRADE in a zip file."""
+    check_span(from_, to, LONGEST_EXPORT_S)
+    suffix, content_type = FORMATS[format]
 
     async def whole_or_nothing() -> AsyncGenerator[bytes]:
-        await archive.check(area, from_s, to_s)
-        async with aclosing(stream_export(archive, area, from_s, to_s, form)) as chunks:
+        await gateway.archive.check(area, from_, to)
+        async with aclosing(stream_export(gateway.archive, area, from_, to, format)) as chunks:
             async for chunk in chunks:
                 yield chunk
 
-    name = f"area-{area}-{from_s:.15g}-{to_s:.15g}.{suffix}"
+    name = f"area-{area}-{from_:.15g}-{to:.15g}.{suffix}"
     return await download(request, name, content_type, whole_or_nothing())
+
+
+@routes.add("/v1/areas/{area}/waveforms", WAVEFORMS)
+async def waveforms(
+    gateway: Gateway,
+    area: Whole,
+    from_: Second,
+    to: Second,
+    first_station: Whole = 0,
+    stations: Traces = MOST_TRACES,
+    first_line: Whole = 0,
+    lines: Traces = MOST_TRACES,
+) -> object:
+    """Up to 600 s of an area's frequency and line flows in [from, to), with null where there is
+    no good sample. `first_station` and `first_line` are places in the lists of names."""
+    if not 0 < to - from_ <= LONGEST_SPAN_S:
+        raise Problem(400, f"to must be from 1 to {LONGEST_SPAN_S} s after from")
+    read = await gateway.waveforms.read(area, from_, to, first_station, first_line)
+    stations_hz, lines_mw = [*read.stations_hz.items()][:stations], [*read.lines_mw.items()][:lines]
+    return {
+        "start": from_,
+        "rate_hz": RATE_HZ,
+        "whole": read.is_whole,
+        "frequency_hz": _listed(read.frequency_hz, HZ_DECIMALS),
+        "stations": [{"name": n, "frequency_hz": _listed(v, HZ_DECIMALS)} for n, v in stations_hz],
+        "lines": [{"name": n, "mw": _listed(v, MW_DECIMALS)} for n, v in lines_mw],
+        "station_names": list(read.station_places),
+        "line_names": list(read.line_places),
+    }
+
+
+@routes.add("/v1/shape", {"areas": [{"area": int, "amplitude_mhz": float, "phase_rad": float}]})
+async def shape(
+    gateway: Gateway,
+    millihertz: Annotated[int, Meta(ge=1, le=500 * RATE_HZ)],
+    end: Second,
+    areas: AreaList,
+) -> object:
+    """The amplitude and phase of a swing in up to 16 areas, from one window's raw samples. The
+    first 8 of `areas` are among them. It is not certified."""
+    chosen = spread_over(sorted(gateway.areas), known_areas(gateway, areas.split(",")))
+    rows = [
+        {"area": area, "amplitude_mhz": abs(swing), "phase_rad": cmath.phase(swing)}
+        for area, swing in (await gateway.waveforms.shape(chosen, millihertz / 1000, end)).items()
+    ]
+    return {"areas": rows}
+
+
+def _listed(values: Floats, decimals: int) -> list[float]:
+    """NaN becomes null in JSON."""
+    return list(np.round(values, decimals).tolist())

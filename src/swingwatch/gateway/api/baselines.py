@@ -2,20 +2,17 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, Iterator, Sequence
-from functools import partial
 
 from aiohttp import web
-from msgspec import Struct
 
-from swingwatch.gateway.api.common import Problem, answer, choice
 from swingwatch.gateway.api.downloads import download
+from swingwatch.gateway.api.routes import Problem, Routes
 from swingwatch.gateway.api.spreadsheets import encode_rows, utc
-from swingwatch.gateway.history.baselines import DAY_S, STEP_S_BY_DAYS, Baseline, baselines
+from swingwatch.gateway.history.baselines import Baselines, Days
 from swingwatch.gateway.history.digest import FIGURES
 from swingwatch.gateway.service import Gateway
-from swingwatch.gateway.shared_read import SharedRead
 
-routes = web.RouteTableDef()
+routes = Routes()
 
 PARTS = ("", "least_", "most_", "usual_low_", "usual_high_")
 COLUMNS = (
@@ -24,25 +21,17 @@ COLUMNS = (
 )
 
 
-class Baselines(Struct):
-    start: int
-    end: int
-    step_s: int
-    modes: list[Baseline]
-    lacking: list[tuple[int, int]]  # spans of the month that this gateway has yet to read
+@routes.add("/v1/baselines", Baselines)
+async def as_json(gateway: Gateway, days: Days = 1) -> object:
+    """Each mode's damping, frequency and amplitude over the last days, with its usual band."""
+    return await gateway.baselines[days]()
 
 
-READS = web.AppKey("baselines", dict[str, SharedRead[Baselines]])
-
-
-@routes.get("/v1/baselines")
-async def as_json(request: web.Request) -> web.Response:
-    return answer(await _read(request))
-
-
-@routes.get("/v1/baselines.csv", allow_head=False)
-async def as_csv(request: web.Request) -> web.StreamResponse:
-    read = await _read(request)
+@routes.add("/v1/baselines.csv", "text/csv")
+async def as_csv(gateway: Gateway, request: web.Request, days: Days = 1) -> object:
+    """The baselines, with one row for each mode, series and step. The answer is 404 if there is
+    none, and 503 while this gateway lacks part of the span."""
+    read = await gateway.baselines[days]()
     if any(to_s > read.start for _, to_s in read.lacking):
         raise Problem(503, "this gateway is still reading that span from the ledger")
     if not (rows := list(_rows(read))):
@@ -52,24 +41,6 @@ async def as_csv(request: web.Request) -> web.StreamResponse:
         yield await asyncio.to_thread(encode_rows, [COLUMNS, *rows], "utf-8-sig")
 
     return await download(request, f"baselines-{read.start}-{read.end}.csv", "text/csv", chunks())
-
-
-def shared_reads(gateway: Gateway) -> dict[str, SharedRead[Baselines]]:
-    """By their days. However many consoles ask, each span is worked out once at a time."""
-    return {str(days): SharedRead(partial(_work_out, gateway, days)) for days in STEP_S_BY_DAYS}
-
-
-async def _read(request: web.Request) -> Baselines:
-    reads = request.app[READS]
-    return await reads[choice(request, "days", tuple(reads))]()
-
-
-async def _work_out(gateway: Gateway, days: int) -> Baselines:
-    end, step_s = int(gateway.clock.now_s()), STEP_S_BY_DAYS[days]
-    start = end - days * DAY_S
-    lacking, readings = await gateway.digest.lacking(), await gateway.digest.readings()
-    modes = await asyncio.to_thread(baselines, readings, gateway.settings.modes, start, step_s)
-    return Baselines(start, end, step_s, modes, lacking)
 
 
 def _rows(read: Baselines) -> Iterator[Sequence[object]]:

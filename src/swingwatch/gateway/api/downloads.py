@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from aiohttp import web
 
 from swingwatch.errors import UserError
-from swingwatch.gateway.api.common import STALLED_S, Problem
+from swingwatch.gateway.api.routes import STALLED_S, Problem
 from swingwatch.ledger.client import BrokenChain, Unavailable
 
 log = logging.getLogger(__name__)

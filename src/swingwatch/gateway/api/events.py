@@ -1,63 +1,63 @@
 """Events, and their reports."""
 
-import re
-from typing import get_args
+from typing import Annotated, Literal, get_args
 
 from aiohttp import web
+from msgspec import Meta
 
 from swingwatch.events import Event
 from swingwatch.events.sightings import Kind
-from swingwatch.gateway.api.common import (
+from swingwatch.gateway.alarms.alarm import AlarmEvent
+from swingwatch.gateway.api.routes import (
     LARGEST_NUMBER,
+    Instant,
     Problem,
-    answer,
-    choice,
-    fractional_seconds,
-    gateway_of,
-    parameter,
+    Routes,
+    check_span,
+    parsed,
 )
 from swingwatch.gateway.history.event_index import Query
+from swingwatch.gateway.service import Gateway
 
-routes = web.RouteTableDef()
+routes = Routes()
 
 LARGEST_PAGE = 10_000
 REPORT_POLICY = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; sandbox allow-modals"
+EventId = Annotated[str, Meta(pattern=r"^[0-9]{1,11}-[0-9]{1,9}$")]
 
 
-@routes.get("/v1/events")
-async def events(request: web.Request) -> web.Response:
-    given = request.query
-    from_s = fractional_seconds(request, "from") if "from" in given else 0
-    to_s = fractional_seconds(request, "to") if "to" in given else LARGEST_NUMBER
-    kinds = given["kinds"].split(",") if "kinds" in given else get_args(Kind)
-    if to_s < from_s:
-        raise Problem(400, "to must not be before from")
-    if not set(kinds) <= set(get_args(Kind)):
-        raise Problem(400, f"kinds must be among: {', '.join(get_args(Kind))}")
-    limit = parameter(request, "limit", LARGEST_PAGE, 1, LARGEST_PAGE)
-    query = Query(
-        from_s,
-        to_s,
-        limit + 1,
-        kinds,
-        newest_first=choice(request, "order", ("oldest", "newest")) == "newest",
-        only_confirmed=choice(request, "only", ("any", "confirmed")) == "confirmed",
-        after=(_start_in(given["after"]), given["after"]) if "after" in given else None,
-    )
-    found = await gateway_of(request).events.find(query)
+@routes.add("/v1/events", {"events": [Event], "next_after": str | None})
+async def events(
+    gateway: Gateway,
+    from_: Instant = 0,
+    to: Instant = LARGEST_NUMBER,
+    kinds: str = ",".join(get_args(Kind)),
+    only: Literal["any", "confirmed"] = "any",
+    order: Literal["oldest", "newest"] = "oldest",
+    limit: Annotated[int, Meta(ge=1, le=LARGEST_PAGE)] = LARGEST_PAGE,
+    after: EventId | None = None,
+) -> object:
+    """The events that overlap a span, in order of their starts. They are the same from every
+    gateway. `after` is the `next_after` of the page before."""
+    check_span(from_, to)
+    chosen = parsed(kinds.split(","), list[Kind])
+    query = Query(from_, to, limit + 1, chosen, order == "newest", only == "confirmed", after)
+    found = await gateway.events.find(query)
     next_after = found[limit - 1].id if len(found) > limit else None
-    return answer({"events": found[:limit], "next_after": next_after})
+    return {"events": found[:limit], "next_after": next_after}
 
 
-@routes.get("/v1/events/{id}")
-async def event(request: web.Request) -> web.Response:
-    found = await _event_of(request)
-    return answer({"event": found, "alarms": await gateway_of(request).alarms_of(found)})
+@routes.add("/v1/events/{id}", {"event": Event, "alarms": [AlarmEvent]})
+async def event(gateway: Gateway, id: EventId) -> object:
+    """One event, and all that happened to its alarms."""
+    found = await _event_of(gateway, id)
+    return {"event": found, "alarms": await gateway.alarms_of(found)}
 
 
-@routes.get("/v1/events/{id}/report", allow_head=False)
-async def report(request: web.Request) -> web.Response:
-    gateway, found = gateway_of(request), await _event_of(request)
+@routes.add("/v1/events/{id}/report", "text/html")
+async def report(gateway: Gateway, id: EventId) -> object:
+    """An event's report, as one page to print or mail."""
+    found = await _event_of(gateway, id)
     page = await gateway.reporter.report(found, await gateway.alarms_of(found))
     headers = {
         "Content-Security-Policy": REPORT_POLICY,
@@ -66,16 +66,7 @@ async def report(request: web.Request) -> web.Response:
     return web.Response(body=page, content_type="text/html", charset="utf-8", headers=headers)
 
 
-async def _event_of(request: web.Request) -> Event:
-    event_id = request.match_info["id"]
-    _start_in(event_id)
-    found = await gateway_of(request).events.get(event_id)
-    if found is None:
+async def _event_of(gateway: Gateway, event_id: str) -> Event:
+    if (found := await gateway.events.get(event_id)) is None:
         raise Problem(404, "there is no such event")
     return found
-
-
-def _start_in(event_id: str) -> int:
-    if not (match := re.fullmatch(r"([0-9]{1,11})-[0-9]{1,9}", event_id)):
-        raise Problem(400, "an event's id looks like 1799100048-1130")
-    return int(match[1])

@@ -1,29 +1,23 @@
-"""The API's description in OpenAPI, with schemas taken from the types that are served."""
+"""The API's description in OpenAPI, worked out from the routes."""
 
-from functools import cache
+import inspect
+from collections.abc import Iterable
 from importlib.metadata import version
+from typing import Any
 
 import msgspec
-from aiohttp import web
 
-from swingwatch.gateway.api.common import answer
-from swingwatch.gateway.api.paths import PATHS, Json, Operation
+from swingwatch.gateway.api.routes import Route
 from swingwatch.gateway.overdue import Overdue
 
-routes = web.RouteTableDef()
+Json = dict[str, Any]
 
 
 class Error(msgspec.Struct):
     error: str
 
 
-@routes.get("/openapi.json")
-async def openapi(request: web.Request) -> web.Response:
-    return answer(_description())
-
-
-@cache
-def _description() -> bytes:
+def describe(routes: Iterable[Route]) -> Json:
     named: Json = {}  # the schemas that others refer to
 
     def schema_of(shape: object) -> Json:
@@ -40,28 +34,30 @@ def _description() -> bytes:
     def response(meaning: str, schema: Json) -> Json:
         return {"description": meaning, "content": {"application/json": {"schema": schema}}}
 
-    def described(each: Operation) -> Json:
-        responses = {"default": response("What went wrong.", schema_of(Error))}
-        if isinstance(each.answer, str):
-            responses["200"] = {"description": "The answer.", "content": {each.answer: {}}}
-        else:
-            responses["200"] = response("The answer.", schema_of(each.answer))
-        if each.may_be_overdue:
-            either = {"anyOf": [schema_of(Overdue), schema_of(Error)]}
-            responses["503"] = response(
-                "No record is current, or this gateway cannot know.", either
-            )
-        operation = {"summary": each.summary, "parameters": each.parameters, "responses": responses}
-        return operation | ({"security": [{"token": []}]} if each.method == "post" else {})
-
-    paths = {path: {each.method: described(each)} for path, each in PATHS.items()}
-    token = {"type": "http", "scheme": "bearer"}
-    return msgspec.json.encode(
-        {
-            "openapi": "3.1.0",
-            "info": {"title": "swingwatch", "version": version("swingwatch")},
-            "paths": paths,
-            "security": [{}, {"token": []}],
-            "components": {"schemas": named, "securitySchemes": {"token": token}},
+    def operation(route: Route) -> Json:
+        taken = msgspec.json.schema(route.parameters)["$defs"]["Parameters"]
+        parameters = [
+            {"name": name, "required": name in taken["required"], "schema": schema}
+            | {"in": "path" if f"{{{name}}}" in route.path else "query"}
+            for name, schema in taken["properties"].items()
+        ]
+        unknown = {"anyOf": [schema_of(Overdue), schema_of(Error)]}
+        responses = {
+            "200": {"description": "The answer.", "content": {route.gives: {}}}
+            if isinstance(route.gives, str)
+            else response("The answer.", schema_of(route.gives)),
+            "503": response("No record is current, or this gateway cannot know.", unknown),
+            "default": response("What went wrong.", schema_of(Error)),
         }
-    )
+        summary = " ".join((inspect.getdoc(route.handler) or "").split())
+        security: Json = {"security": [{"token": []}]} if route.method == "POST" else {}
+        return {"summary": summary, "parameters": parameters, "responses": responses} | security
+
+    token = {"type": "http", "scheme": "bearer"}
+    return {
+        "openapi": "3.1.0",
+        "info": {"title": "swingwatch", "version": version("swingwatch")},
+        "paths": {route.path: {route.method.lower(): operation(route)} for route in routes},
+        "security": [{}, {"token": []}],
+        "components": {"schemas": named, "securitySchemes": {"token": token}},
+    }

@@ -1,133 +1,113 @@
 """The state of the grid and the cluster as this gateway sees it. Every figure carries its window,
 so these answer even with no ledger."""
 
+from typing import Annotated
+
 from aiohttp import web
+from msgspec import Meta
 from msgspec.structs import asdict, replace
 
-from swingwatch.archive.client import ArchiveHealth
 from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import is_blind
 from swingwatch.gateway.alarms.rules import RULES, LevelName, is_partly_unseen, settings_at
 from swingwatch.gateway.api.access import ACCESS
-from swingwatch.gateway.api.common import answer, gateway_of, parameter
-from swingwatch.gateway.history.node_changes import KEPT_CHANGES, newest_changes
+from swingwatch.gateway.api.routes import Routes
+from swingwatch.gateway.history.node_changes import KEPT_CHANGES, NodeChange, newest_changes
 from swingwatch.gateway.lines import GRID_WORDS, has_samples
-from swingwatch.gateway.recent import KEPT_S, PublishedMode
+from swingwatch.gateway.recent import KEPT_S, PublishedMode, Row
 from swingwatch.gateway.service import Gateway
 from swingwatch.record import REFUSALS, Record, Series
 
-routes = web.RouteTableDef()
-
-USUAL_TREND_S = 600
-USUAL_CHANGES = 200
+routes = Routes()
 
 
-@routes.get("/v1/overview")
-async def overview(request: web.Request) -> web.Response:
-    gateway = gateway_of(request)
+@routes.add("/v1/overview", dict)
+async def overview(gateway: Gateway, request: web.Request) -> object:
+    """What the console's first screen shows."""
     holder = request.app[ACCESS].signed_in(request)
     settings, newest = gateway.settings, gateway.recent.newest.get("window")
     grid, alarms = gateway.alarms.grid(), gateway.alarms.listed()
-    return answer(
-        {
-            "gateway": gateway.context.name,
-            "time": gateway.clock.now_s(),
-            "holder": holder and {"name": holder.name, "role": holder.role},
-            "overdue": gateway.feed.overdue(),
-            "window": _summary(gateway, gateway.current("window")),
-            "ambient": _summary(gateway, gateway.current("ambient")),
-            "state": grid.state,
-            "headline": grid.headline,
-            "swings": [
-                asdict(each) | {"current": _is_current(gateway, each.series, each.end)}
-                for each in grid.swings
-            ],
-            "modes": _modes(gateway),
-            "alarms": [asdict(each) | {"advice": RULES[each.kind].advice} for each in alarms],
-            "shelved": gateway.alarms.shelved(),
-            "shelved_bands": gateway.alarms.shelved_bands(),
-            "late_age_s": newest and gateway.feed.late_age_s(newest),
-            "problems": gateway.problems(),
-            "bands": [
-                asdict(b) | _limits(settings_at(b.from_hz, settings)) for b in settings.modes
-            ],
-            "refusals": REFUSALS,
-            "grid_reasons": GRID_WORDS,
-        }
-        | _limits(settings)
-    )
+    return {
+        "gateway": gateway.context.name,
+        "time": gateway.clock.now_s(),
+        "holder": holder and {"name": holder.name, "role": holder.role},
+        "overdue": gateway.feed.overdue(),
+        "window": _summary(gateway, gateway.current("window")),
+        "ambient": _summary(gateway, gateway.current("ambient")),
+        "state": grid.state,
+        "headline": grid.headline,
+        "swings": [
+            asdict(each) | {"current": _is_current(gateway, each.series, each.end)}
+            for each in grid.swings
+        ],
+        "modes": _modes(gateway),
+        "alarms": [asdict(each) | {"advice": RULES[each.kind].advice} for each in alarms],
+        **gateway.alarms.shelved(),
+        "late_age_s": newest and gateway.feed.late_age_s(newest),
+        "problems": gateway.problems(),
+        "bands": [asdict(b) | _limits(settings_at(b.from_hz, settings)) for b in settings.modes],
+        "refusals": REFUSALS,
+        "grid_reasons": GRID_WORDS,
+        **_limits(settings),
+    }
 
 
-@routes.get("/v1/modes")
-async def modes(request: web.Request) -> web.Response:
-    gateway = gateway_of(request)
-    due = gateway.feed.overdue()
-    return answer(due, 503) if due else answer({"modes": _modes(gateway)})
+@routes.add("/v1/modes", {"modes": [dict]})
+async def modes(gateway: Gateway) -> object:
+    """Each mode of the last hour, with its number, its name and its newest estimates."""
+    return gateway.feed.overdue() or {"modes": _modes(gateway)}
 
 
-@routes.get("/v1/trend")
-async def trend(request: web.Request) -> web.Response:
-    gateway = gateway_of(request)
-    after_end = gateway.clock.now_s() - parameter(request, "seconds", USUAL_TREND_S, 1, KEPT_S)
+@routes.add("/v1/trend", {"rows": [Row], "late": [int]})
+async def trend(gateway: Gateway, seconds: Annotated[int, Meta(ge=1, le=KEPT_S)] = 600) -> object:
+    """The recent windows in brief, with each mode's number."""
+    after_end = gateway.clock.now_s() - seconds
     rows, late = list(gateway.recent.rows(after_end)), gateway.feed.late_windows.age_s
     late_ends = [row.end for row in rows if row.series == "window" and row.end in late]
-    return answer({"rows": rows, "late": late_ends, "alarmed": _alarmed(gateway, after_end)})
+    return {"rows": rows, "late": late_ends, "alarmed": _alarmed(gateway, after_end)}
 
 
-@routes.get("/v1/cluster")
-async def cluster(request: web.Request) -> web.Response:
-    gateway = gateway_of(request)
+@routes.add("/v1/cluster", dict)
+async def cluster(gateway: Gateway) -> object:
+    """The states of the coordinators, ledger members, stores and gateways."""
     feed, health, heard = gateway.feed, gateway.health, gateway.coordinators.statuses()
-    config = gateway.context.config
-    coordinators = [
-        {"name": node.name, "machine": node.machine, "heard": node.name in heard}
-        | (asdict(replace(heard[node.name], areas=None)) if node.name in heard else {})
-        for node in config.with_role("coordinator")
-    ]
-    return answer(
-        {
-            "problems": gateway.problems(),
-            "coordinators": coordinators,
-            "ledger": {
-                "reachable": health.ledger_reachable,
-                "members": [
-                    {"name": name, "state": state}
-                    for name, state in sorted(health.ledger_members.items())
-                ],
-                "sequence": feed.sequence,
-            },
-            "archive": _archive(health.archive),
-            "gateways": [
-                {"name": name, "heard": state.is_up} for name, state in health.gateways.items()
-            ],
-            "gateway": {
-                "name": gateway.context.name,
-                "subscribers": len(feed.subscribers.all),
-                "last_delay_s": feed.last_delay_s,
-                "overdue_windows": feed.overdue_count,
-            },
-        }
-    )
+    archive = health.archive
+    return {
+        "problems": gateway.problems(),
+        "coordinators": [
+            {"name": node.name, "machine": node.machine, "heard": node.name in heard}
+            | (asdict(replace(heard[node.name], areas=None)) if node.name in heard else {})
+            for node in gateway.context.config.with_role("coordinator")
+        ],
+        "ledger": {
+            "reachable": health.ledger_reachable,
+            "members": [{"name": n, "state": s} for n, s in sorted(health.ledger_members.items())],
+            "sequence": feed.sequence,
+        },
+        # Between nodes, a store's status travels as a bare array.
+        "archive": archive and asdict(archive) | {"stores": list(map(asdict, archive.stores))},
+        "gateways": [{"name": n, "heard": state.is_up} for n, state in health.gateways.items()],
+        "gateway": {
+            "name": gateway.context.name,
+            "subscribers": len(feed.subscribers.all),
+            "last_delay_s": feed.last_delay_s,
+            "overdue_windows": feed.overdue_count,
+        },
+    }
 
 
-@routes.get("/v1/cluster/changes")
-async def node_changes(request: web.Request) -> web.Response:
-    limit = parameter(request, "limit", USUAL_CHANGES, 1, KEPT_CHANGES)
-    return answer({"changes": await gateway_of(request).database.run(newest_changes, limit)})
+@routes.add("/v1/cluster/changes", {"changes": [NodeChange]})
+async def node_changes(
+    gateway: Gateway, limit: Annotated[int, Meta(ge=1, le=KEPT_CHANGES)] = 200
+) -> object:
+    """The nodes that this gateway saw stop, come back, restart or take the lead, newest first."""
+    return {"changes": await gateway.database.run(newest_changes, limit)}
 
 
-@routes.get("/healthz")
-async def healthz(request: web.Request) -> web.Response:
-    """For a load balancer: is this gateway serving current records?"""
-    due = gateway_of(request).feed.overdue()
-    return answer(due, 503) if due else answer({"status": "ok"})
-
-
-def _archive(health: ArchiveHealth | None) -> dict[str, object] | None:
-    """Between nodes a store's status travels as a bare array."""
-    if health is None:
-        return None
-    return asdict(health) | {"stores": [asdict(store) for store in health.stores]}
+@routes.add("/healthz", dict)
+async def healthz(gateway: Gateway) -> object:
+    """Whether this gateway is serving current records. It is meant for a load balancer."""
+    return gateway.feed.overdue() or {"status": "ok"}
 
 
 def _summary(gateway: Gateway, record: Record | None) -> dict[str, object] | None:

@@ -1,28 +1,22 @@
 """Records and the alarm log as CSV."""
 
-import asyncio
 import csv
 import io
 from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
 from datetime import UTC, datetime
-from functools import partial
 
 from aiohttp import web
 from msgspec.structs import asdict
 
 from swingwatch.events.words import source_words
-from swingwatch.gateway.api.common import gateway_of, parameter, series_of, span_of
 from swingwatch.gateway.api.downloads import download
-from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.feed import PAGE_RECORDS
+from swingwatch.gateway.api.routes import Routes, Second, check_span
 from swingwatch.gateway.service import Gateway
-from swingwatch.ledger.etcd import insist
 from swingwatch.phasor.export import spreadsheet_text
 from swingwatch.record import Mode, Notice, Record, Series, Withheld
 
-routes = web.RouteTableDef()
+routes = Routes()
 
-PATIENCE_S = 15.0
 LONGEST_EXPORT_S = 31 * 24 * 3600
 RECORD_COLUMNS = (
     *("end_utc", "end", "series", "version", "status", "reason"),
@@ -34,32 +28,29 @@ ALARM_FIELDS = ("id", "kind", "level", "text", "acknowledged_by")
 ALARM_COLUMNS = ("time_utc", "event", "alarm", *ALARM_FIELDS[1:])
 
 
-@routes.get("/v1/export.csv", allow_head=False)
-async def export_records(request: web.Request) -> web.StreamResponse:
-    series, (from_end, to_end) = series_of(request), span_of(request, parameter, LONGEST_EXPORT_S)
-    chunks = _record_chunks(gateway_of(request), series, from_end, to_end)
-    return await download(request, f"{series}-{from_end}-{to_end}.csv", "text/csv", chunks)
+@routes.add("/v1/export.csv", "text/csv")
+async def export_records(
+    gateway: Gateway, request: web.Request, from_: Second, to: Second, series: Series = "window"
+) -> object:
+    """The highest version of each window, for up to 31 days. There is one row for each mode,
+    withheld mode and notice."""
+    check_span(from_, to, LONGEST_EXPORT_S)
+    chunks = _record_chunks(gateway, series, from_, to)
+    return await download(request, f"{series}-{from_}-{to}.csv", "text/csv", chunks)
 
 
-@routes.get("/v1/alarms/log.csv", allow_head=False)
-async def export_alarms(request: web.Request) -> web.StreamResponse:
-    return await download(request, "alarms.csv", "text/csv", _alarm_chunks(gateway_of(request)))
+@routes.add("/v1/alarms/log.csv", "text/csv")
+async def export_alarms(gateway: Gateway, request: web.Request) -> object:
+    """The whole alarm log."""
+    return await download(request, "alarms.csv", "text/csv", _alarm_chunks(gateway))
 
 
 async def _record_chunks(
     gateway: Gateway, series: Series, from_end: int, to_end: int
 ) -> AsyncGenerator[bytes]:
     heading = encode_rows([RECORD_COLUMNS], "utf-8-sig")
-    next_from: int | None = from_end
-    while next_from is not None:
-        read = partial(gateway.feed.history, series, next_from, to_end, PAGE_RECORDS)
-        # Once the answer has begun, a brief outage of the ledger should not cost the download.
-        entries, next_from = await (
-            read() if heading else asyncio.wait_for(insist(read), PATIENCE_S)
-        )
-        records = (decode_record(entry.body) for entry in entries)
-        standing = {record.window.end: record for record in records}.values()
-        yield heading + encode_rows(row for record in standing for row in _rows(gateway, record))
+    async for records in gateway.feed.standing(series, from_end, to_end):
+        yield heading + encode_rows(row for record in records for row in _rows(gateway, record))
         heading = b""
 
 
@@ -97,7 +88,7 @@ def _rows(gateway: Gateway, record: Record) -> Iterator[Sequence[object]]:
     ]
     swings += [_swing(gateway, notice, notice.damping_range_pct) for notice in record.notices]
     for swing in swings or [{}]:
-        yield [(swing | window).get(column) for column in RECORD_COLUMNS]
+        yield list(map((swing | window).get, RECORD_COLUMNS))
 
 
 def _swing(

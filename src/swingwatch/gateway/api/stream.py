@@ -7,34 +7,38 @@ from contextlib import suppress
 from aiohttp import HttpVersion11, web
 
 from swingwatch.gateway.api.access import ACCESS
-from swingwatch.gateway.api.common import STALLED_S, Problem, gateway_of, whole_number
+from swingwatch.gateway.api.routes import STALLED_S, Problem, Routes, Whole, parsed
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
 from swingwatch.gateway.feed import Feed
+from swingwatch.gateway.service import Gateway
 from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS, Subscriber
 from swingwatch.ledger.client import BrokenChain, Unavailable
 from swingwatch.linux import TCP_NOTSENT_LOWAT
 
-routes = web.RouteTableDef()
+routes = Routes()
 
 QUEUED_BYTES = 16 << 10  # in the kernel and again in our own buffer, before catching up waits
 UNDELIVERED_MS = 3000  # then TCP gives up, rather than deliver an old record once a cut heals
 CHECK_POSITION_S = 0.25
 
 
-@routes.get("/v1/stream", allow_head=False)
-async def stream(request: web.Request) -> web.StreamResponse:
-    feed, transport = gateway_of(request).feed, request.transport
+@routes.add("/v1/stream", "text/event-stream")
+async def stream(gateway: Gateway, request: web.Request, after: str = "") -> object:
+    """Server-sent events: `record` (a Record, with its sequence as id), `late` (the same, for an
+    estimate that is not current) and `overdue` (an Overdue). To resume after a record, give its id
+    as the header Last-Event-ID or as `after`."""
+    feed, transport = gateway.feed, request.transport
     if transport is None or transport.is_closing():
         raise ConnectionResetError
     connection = transport.get_extra_info("socket")
-    after = await _position(request, feed)
+    position = await _position(request.headers.get("Last-Event-ID") or after, feed)
     if len(feed.subscribers.all) >= MOST_SUBSCRIBERS:
         raise Problem(503, f"this gateway has its limit of {MOST_SUBSCRIBERS} subscribers")
     headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
     response = web.StreamResponse(headers=headers)
     await response.prepare(request)
-    subscriber = Subscriber(transport, request.version >= HttpVersion11, after)
+    subscriber = Subscriber(transport, request.version >= HttpVersion11, position)
     try:
         connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, QUEUED_BYTES)
         transport.set_write_buffer_limits(QUEUED_BYTES)
@@ -56,11 +60,10 @@ async def stream(request: web.Request) -> web.StreamResponse:
     return response
 
 
-async def _position(request: web.Request, feed: Feed) -> int | None:
-    text = request.headers.get("Last-Event-ID") or request.query.get("after")
+async def _position(text: str, feed: Feed) -> int | None:
     if not text:
         return None
-    after = whole_number("Last-Event-ID", text)
+    after: int = parsed(text, Whole)
     if after > feed.sequence:  # either we lag, or the client followed another cluster
         with suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(CHECK_POSITION_S):

@@ -1,87 +1,84 @@
 """Records, by window."""
 
-from aiohttp import web
-from msgspec import Raw
+from typing import Annotated
+
+from msgspec import Meta, Raw
 
 from swingwatch.arrays import STEP_S
-from swingwatch.gateway.api.common import (
+from swingwatch.gateway.api.routes import (
     LARGEST_NUMBER,
     Problem,
+    Routes,
+    Second,
     answer,
-    gateway_of,
-    parameter,
-    series_of,
-    span_of,
-    whole_number,
+    check_span,
 )
 from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.overdue import OVERDUE_AFTER_S, STALE_S, overdue
-from swingwatch.ledger.client import Entry, Unavailable
+from swingwatch.gateway.service import Gateway
+from swingwatch.ledger.client import Unavailable
 from swingwatch.protocol.timing import latest_end
+from swingwatch.record import Record, Series
 
-routes = web.RouteTableDef()
+routes = Routes()
 
-USUAL_PAGE, LARGEST_PAGE = 100, 500
+PAGE = {"records": [Record], "next_from": int | None, "late": dict[str, float]}
+Version = Annotated[int, Meta(ge=1, le=LARGEST_NUMBER)]
 
 
-@routes.get("/v1/windows/latest")
-async def latest(request: web.Request) -> web.Response:
-    """Confirmed with the ledger each time: a gateway that is cut off cannot tell that it lags."""
-    feed, series = gateway_of(request).feed, series_of(request)
+@routes.add("/v1/windows/latest", Record)
+async def latest(gateway: Gateway, series: Series = "window") -> object:
+    """The newest window's record. It is confirmed with the ledger each time, since a gateway that
+    is cut off cannot tell that it lags."""
+    feed = gateway.feed
     if due := feed.overdue():
-        return answer(due, 503)
+        return due
     try:
         head = await feed.head()
         end = head.last_window_end if series == "window" else head.last_ambient_end
         entry = None if end is None else await feed.find(head, series, end, None)
     except Unavailable:
-        unknown = overdue(latest_end(feed.clock.now_s()), "ledger_unreachable")
-        return answer(feed.overdue() or unknown, 503)
+        return feed.overdue() or overdue(latest_end(feed.clock.now_s()), "ledger_unreachable")
     if due := feed.overdue():
-        return answer(due, 503)
+        return due
     if entry is None or end is None or feed.clock.now_s() - end > STALE_S[series]:
         raise Problem(503, f"the {series} series has no current record")
-    if feed.was_overdue(decode_record(entry.body)):
-        return answer(overdue(end, "late"), 503)
-    return answer(entry.body)
+    return overdue(end, "late") if feed.was_overdue(decode_record(entry.body)) else entry.body
 
 
-@routes.get("/v1/windows/{end}")
-async def window(request: web.Request) -> web.Response:
-    feed, series = gateway_of(request).feed, series_of(request)
-    end = whole_number("the window's end", request.match_info["end"])
-    version = parameter(request, "version", least=1) if "version" in request.query else None
-    if version is not None and (entry := feed.remembered(series, end, version)):
-        return _history(feed, entry)
-    head = await feed.head()
-    if entry := await feed.find(head, series, end, version):
-        return _history(feed, entry)
-    is_due = (head.last_window_end or LARGEST_NUMBER) < end <= feed.clock.now_s() - OVERDUE_AFTER_S
-    if series == "window" and is_due and end % STEP_S == 0:
-        feed.overdue()
-        return answer(overdue(end), 503)
-    raise Problem(404, "the ledger has no such record")
-
-
-@routes.get("/v1/windows")
-async def windows(request: web.Request) -> web.Response:
-    feed, series = gateway_of(request).feed, series_of(request)
-    from_end, to_end = span_of(request, parameter)
-    limit = parameter(request, "limit", USUAL_PAGE, 1, LARGEST_PAGE)
-    entries, next_from = await feed.history(series, from_end, to_end, limit)
-    ages_s = ((entry, _late_age_s(feed, entry)) for entry in entries)
-    late = {entry.slot.end: age_s for entry, age_s in ages_s if age_s is not None}
-    records = [Raw(entry.body) for entry in entries]
-    return answer({"records": records, "next_from": next_from, "late": late})
-
-
-def _history(feed: Feed, entry: Entry) -> web.Response:
+@routes.add("/v1/windows/{end}", Record)
+async def window(
+    gateway: Gateway, end: Second, series: Series = "window", version: Version | None = None
+) -> object:
+    """One window's record, by default in its highest version. The answer is 404 only if the ledger
+    confirms that there is none. An estimate that came late has its age in the header Late-Age."""
+    feed = gateway.feed
+    if version is None or (entry := feed.remembered(series, end, version)) is None:
+        head = await feed.head()
+        if (entry := await feed.find(head, series, end, version)) is None:
+            is_next = series == "window" and end > (head.last_window_end or LARGEST_NUMBER)
+            if is_next and end % STEP_S == 0 and end <= feed.clock.now_s() - OVERDUE_AFTER_S:
+                feed.overdue()  # what one client is told, every stream is told too
+                return overdue(end)
+            raise Problem(404, "the ledger has no such record")
     response = answer(entry.body)
-    if (age_s := _late_age_s(feed, entry)) is not None:
+    if age_s := feed.late_age_s(decode_record(entry.body)):
         response.headers["Late-Age"] = f"{age_s:.3f}"
     return response
 
 
-def _late_age_s(feed: Feed, entry: Entry) -> float | None:
-    return feed.late_age_s(decode_record(entry.body))
+@routes.add("/v1/windows", PAGE)
+async def windows(
+    gateway: Gateway,
+    from_: Second,
+    to: Second,
+    series: Series = "window",
+    limit: Annotated[int, Meta(ge=1, le=500)] = 100,
+) -> object:
+    """Every version of the windows that end from `from` to `to`, both included. `late` has the
+    ages of late estimates in seconds, by their windows' ends."""
+    check_span(from_, to)
+    entries, next_from = await gateway.feed.history(series, from_, to, limit)
+    records = (decode_record(entry.body) for entry in entries)
+    late = {each.window.end: age_s for each in records if (age_s := gateway.feed.late_age_s(each))}
+    return {"records": [Raw(entry.body) for entry in entries], "next_from": next_from, "late": late}

@@ -4,8 +4,10 @@ Modes are told apart here by frequency alone, from the whole month at once. A mo
 not do: it changes whenever the frequency jumps, which is just when an engineer wants to compare.
 """
 
+import asyncio
 from collections.abc import Sequence
 from itertools import pairwise
+from typing import Literal
 
 import numpy as np
 from msgspec import Struct
@@ -13,12 +15,21 @@ from numpy.typing import NDArray
 
 from swingwatch.arrays import Floats
 from swingwatch.config import NamedMode
-from swingwatch.gateway.history.digest import FIGURES, PERIOD_S, SERIES, Readings, troughs_in
+from swingwatch.gateway.clock import ClusterClock
+from swingwatch.gateway.history.digest import (
+    FIGURES,
+    PERIOD_S,
+    SERIES,
+    Digest,
+    Readings,
+    troughs_in,
+)
 from swingwatch.record import Series
 from swingwatch.swing import SAME_SWING_HZ
 
 DAY_S = 24 * 3600
-STEP_S_BY_DAYS = {1: PERIOD_S, 7: 3600, 30: 4 * 3600}
+Days = Literal[1, 7, 30]
+STEP_S_BY_DAYS: dict[Days, int] = {1: PERIOD_S, 7: 3600, 30: 4 * 3600}
 USUAL_PERCENTILES = (10, 90)
 LEAST_USUAL_PERIODS = 12
 MOST_MODES = 12
@@ -48,6 +59,23 @@ class Baseline(Struct):
     from_hz: float  # the lowest and highest that it has had
     to_hz: float
     series: dict[Series, History]
+
+
+class Baselines(Struct):
+    start: int
+    end: int
+    step_s: int
+    modes: list[Baseline]
+    lacking: list[tuple[int, int]]  # spans of the month that this gateway has yet to read
+
+
+async def read_baselines(
+    digest: Digest, clock: ClusterClock, named: Sequence[NamedMode], days: Days
+) -> Baselines:
+    end, step_s = int(clock.now_s()), STEP_S_BY_DAYS[days]
+    start, lacking = end - days * DAY_S, await digest.lacking()
+    modes = await asyncio.to_thread(baselines, await digest.readings(), named, start, step_s)
+    return Baselines(start, end, step_s, modes, lacking)
 
 
 def baselines(

@@ -41,7 +41,7 @@ class Query(NamedTuple):
     kinds: Sequence[str]
     newest_first: bool = False
     only_confirmed: bool = False
-    after: tuple[int, str] | None = None
+    after: str | None = None  # an event's id
 
 
 class IndexCheckpoint(Struct):
@@ -170,7 +170,9 @@ class EventIndex:
 
     def _find(self, connection: Connection, query: Query) -> list[Event]:
         beyond, order = ("<", "DESC") if query.newest_first else (">", "ASC")
-        after = query.after or (2**62 if query.newest_first else -1, "")
+        after = 2**62 if query.newest_first else -1, ""
+        if query.after:
+            after = int(query.after.partition("-")[0]), query.after
         rows = connection.execute(
             f"""SELECT body FROM events
             WHERE start <= ? AND end >= ? AND (start, id) {beyond} (?, ?) AND confirmed >= ?

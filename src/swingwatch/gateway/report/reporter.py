@@ -9,8 +9,7 @@ from swingwatch.config import NodeContext
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.alarms.rules import settings_at
-from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.feed import PAGE_RECORDS, Feed
+from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.report.material import (
     Material,
     WindowReading,
@@ -69,21 +68,16 @@ class Reporter:
 
     async def _readings(self, event: Event, from_s: int, to_s: int) -> list[WindowReading]:
         """What each window's standing version says of that swing."""
-        readings: dict[int, WindowReading] = {}
-        next_from: int | None = max(from_s, event.start)
-        last = to_s if event.end is None else min(to_s, event.end)
-        while next_from is not None:
-            entries, next_from = await self._feed.history(
-                event.series, next_from, last, PAGE_RECORDS
+        hz, last = event.frequency_hz, to_s if event.end is None else min(to_s, event.end)
+        return [
+            WindowReading(
+                record.window.end,
+                next((m for m in record.modes if same_swing(m.frequency_hz, hz)), None),
+                next((w for w in record.withheld if same_swing(w.frequency_hz, hz)), None),
             )
-            for record in (decode_record(entry.body) for entry in entries):
-                hz = event.frequency_hz
-                readings[record.window.end] = WindowReading(
-                    record.window.end,
-                    next((m for m in record.modes if same_swing(m.frequency_hz, hz)), None),
-                    next((w for w in record.withheld if same_swing(w.frequency_hz, hz)), None),
-                )
-        return list(readings.values())
+            async for page in self._feed.standing(event.series, max(from_s, event.start), last)
+            for record in page
+        ]
 
 
 async def _drawn(material: Material) -> bytes:

@@ -1,0 +1,99 @@
+"""A route is declared once, by its handler. The handler's signature says which parameters it takes,
+and its docstring says what it gives. The checks of a request and /openapi.json follow from those.
+"""
+
+import inspect
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Annotated, Any, NamedTuple
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta, Struct
+from msgspec.structs import asdict
+
+from swingwatch.gateway.overdue import Overdue
+from swingwatch.gateway.service import Gateway
+
+GATEWAY = web.AppKey("gateway", Gateway)
+STALLED_S = 30.0  # a client that takes nothing for this long is dropped
+LARGEST_NUMBER = 10**11 - 1
+
+Whole = Annotated[int, Meta(ge=0, le=LARGEST_NUMBER)]
+Second = Annotated[Whole, Meta(description="Unix seconds.")]
+Instant = Annotated[float, Meta(ge=0, le=LARGEST_NUMBER, description="Unix seconds.")]
+AreaList = Annotated[str, Meta(pattern=r"^[0-9]{1,9}(,[0-9]{1,9})*$")]
+
+Handler = Callable[..., Awaitable[object]]
+
+
+class Problem(Exception):
+    """It is answered as `{"error": message}`."""
+
+    def __init__(self, status: int, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class Route(NamedTuple):
+    method: str  # a POST needs an operator's token
+    path: str
+    handler: Handler
+    parameters: type[Struct]
+    # A content type, or the shape of the JSON: a type, a list that holds a shape, or a dict of
+    # shapes. A handler that returns an Overdue in its place answers 503.
+    gives: object
+
+
+class Routes(list[Route]):
+    def add(self, path: str, gives: object, method: str = "GET") -> Callable[[Handler], Handler]:
+        """A handler takes the gateway, the request if it needs that, and then its parameters."""
+
+        def register(handler: Handler) -> Handler:
+            fields = [
+                (p.name, p.annotation, msgspec.NODEFAULT if p.default is p.empty else p.default)
+                for p in inspect.signature(handler).parameters.values()
+                if p.annotation not in (Gateway, web.Request)
+            ]
+            rename = {"from_": "from"}
+            parameters = msgspec.defstruct("Parameters", fields, kw_only=True, rename=rename)
+            self.append(Route(method, path, handler, parameters, gives))
+            return handler
+
+        return register
+
+
+async def handle(route: Route, request: web.Request) -> web.StreamResponse:
+    gateway = request.app[GATEWAY]
+    given = asdict(parsed({**request.query, **request.match_info}, route.parameters))
+    if "area" in given:
+        known_areas(gateway, [given["area"]])
+    if "request" in route.handler.__annotations__:
+        given["request"] = request
+    result = await route.handler(gateway, **given)
+    if isinstance(result, web.StreamResponse):
+        return result
+    return answer(result, 503 if isinstance(result, Overdue) else 200)
+
+
+def parsed(text: object, wanted: Any) -> Any:
+    try:
+        return msgspec.convert(text, wanted, strict=False)
+    except msgspec.ValidationError as error:
+        raise Problem(400, f"{error}. /openapi.json says what each parameter takes") from None
+
+
+def answer(content: object, status: int = 200) -> web.Response:
+    body = content if isinstance(content, bytes) else msgspec.json.encode(content)
+    return web.Response(body=body, status=status, content_type="application/json")
+
+
+def check_span(from_s: float, to_s: float, longest_s: int = LARGEST_NUMBER) -> None:
+    if not 0 <= to_s - from_s <= longest_s:
+        raise Problem(400, f"to must be from 0 to {longest_s} s after from")
+
+
+def known_areas(gateway: Gateway, numbers: Iterable[int | str]) -> list[int]:
+    areas = list(dict.fromkeys(map(int, numbers)))
+    if unknown := [area for area in areas if area not in gateway.areas]:
+        raise Problem(404, f"the cluster has no area {unknown[0]}")
+    return areas

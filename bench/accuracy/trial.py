@@ -67,10 +67,12 @@ class SimulatedCluster:
 
     def observe(self, areas: Iterable[int], end_s: int) -> dict[int, LocalFit | None]:
         """From frequency alone, as currents change no damping."""
-        fits = {area: partial(self._turns[area].fit, end_s) for area in areas}
-        return {
-            a: self._monitors[a].observe(end_s, self.samples(a, end_s), None, fits[a]) for a in fits
-        }
+        return {area: self._observe(area, end_s) for area in areas}
+
+    def _observe(self, area: int, end_s: int) -> LocalFit | None:
+        samples = self.samples(area, end_s)
+        in_turn = partial(self._turns[area].fit, end_s, samples)
+        return self._monitors[area].observe(end_s, samples, None, in_turn)
 
     def solve(self, end_s: int, honest: Mapping[int, LocalFit | None]) -> Verdict:
         self._fits = {**honest, **self.observe(self.world.forgers, end_s)}

@@ -86,7 +86,8 @@ async def test_repeated_votes_and_fits_left_out_are_recomputed_exactly(tmp_path,
             shipper.add(run)
             late_s = (lambda: 3.0) if area == 0 else float
             for end in (rig.origin_s + 28, rig.origin_s + 30):
-                fits[area] = turns.fit(end, condition(buffer.samples(end - 28, end)), late_s)
+                samples = buffer.samples(end - 28, end)
+                fits[area] = turns.fit(end, samples, condition(samples), late_s)
                 shipper.mark(end, 1, run.arrival_s, ESTIMATOR, turns.age_s(end, fits[area]))
             await rig.deliver(area)
             await eventually(lambda area=area: rig.ranges(area))

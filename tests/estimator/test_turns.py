@@ -1,3 +1,5 @@
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -6,7 +8,7 @@ from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus import reputation
 from swingwatch.estimator.model import AMPLITUDE_MHZ, ERROR_PCT, HZ, PHASE_RAD
-from swingwatch.estimator.turns import Turns, predicts, repeated
+from swingwatch.estimator.turns import AHEAD_S, Turns, predicts, repeated, replay
 
 TIMES_S = np.arange(70 * 30) / 30
 ENDS = range(30, 46, 2)
@@ -25,7 +27,8 @@ def window(swing_mhz, end):
 
 def fits_of(swing_mhz, areas=40, late_s=0.0):
     turns = Turns(0, areas)
-    return [turns.fit(end, condition(window(swing_mhz, end)), lambda: late_s) for end in ENDS]
+    windows = {end: window(swing_mhz, end) for end in ENDS}
+    return [turns.fit(end, own, condition(own), lambda: late_s) for end, own in windows.items()]
 
 
 def test_an_area_fits_a_steady_ringdown_only_in_its_turn():
@@ -47,6 +50,36 @@ def test_a_fit_that_misses_the_newest_samples_is_not_repeated(change):
     earlier = fit_conditioned(condition(window(ringdown(), 30)))
     assert predicts(earlier, 2, condition(window(ringdown(), 32)))
     assert not predicts(earlier, 2, condition(window(ringdown() + change, 32)))
+
+
+@pytest.mark.parametrize("late_samples", [0, 20])
+def test_a_draft_made_ahead_gives_the_votes_that_the_samples_alone_give(late_samples):
+    live, offline, ages_s = Turns(0, 40), Turns(0, 40), []
+    for end in ENDS:
+        samples = window(ringdown(), end)
+        if live.wants_draft(end):
+            so_far = samples.copy()
+            so_far[:, -12:] = so_far[:2, -12 - late_samples :] = np.nan
+            live.draft(so_far)
+        ours, theirs = (turns.fit(end, samples, condition(samples)) for turns in (live, offline))
+        ages_s.append(live.age_s(end, ours))
+        replayed = replay(partial(window, ringdown()), end, ages_s[-1])
+        assert len(ours.modes) and ours.repeated == replayed.repeated
+        assert ours.modes.tolist() == theirs.modes.tolist() == replayed.modes.tolist()
+    assert ages_s == pytest.approx([0, 0.4, 2.4, 4.4, 0.4, 0.4, 2.4, 4.4])
+
+
+def test_a_draft_is_dropped_if_a_disturbance_comes_after_it():
+    turns, swing = Turns(0, 40), ringdown() + ringdown(from_s=31.7)
+    for end in (30, 32):
+        fit = turns.fit(end, window(swing, end), condition(window(swing, end)))
+    assert turns.age_s(32, fit) == 0
+
+
+@pytest.mark.parametrize("age_s", [8, 6 + 2 * AHEAD_S, -2, np.nan])
+def test_no_fit_of_an_age_out_of_bounds_is_replayed(age_s):
+    assert replay(partial(window, ringdown()), 44, 6 + AHEAD_S)
+    assert replay(partial(window, ringdown()), 44, age_s) is None
 
 
 def test_nothing_is_confirmed_across_a_gap():
@@ -77,7 +110,7 @@ def test_a_late_area_fits_only_in_its_turn_and_a_later_one_only_detects():
     assert first.state == "overloaded"
     assert [fit.repeated for fit in others] == [False, True, True, True, False, True, True]
     turns, samples = Turns(0, 40), window(ringdown(damping_pct=1), 30)
-    fit = Monitor().observe(30, samples, None, lambda given: turns.fit(30, given, lambda: 2.0))
+    fit = Monitor().observe(30, samples, None, partial(turns.fit, 30, samples, late_s=lambda: 2.0))
     assert (fit.state, len(fit.modes), turns.age_s(30, fit)) == ("overloaded", 0, None)
     assert fit.swings["hz"] == pytest.approx([0.5], abs=0.03)
 

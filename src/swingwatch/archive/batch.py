@@ -55,6 +55,11 @@ class Mark(Struct, frozen=True, array_like=True):
     estimator: int = 1  # the edition of the fit that the area ran
     fit_age_s: int | None = 0  # it repeated the votes of a window this much older; None: no time
     was_quiet: bool = False  # it saw nothing move, and so cast no vote
+    fit_ahead_s: float = 0.0  # that fit left out so much of the end of its window
+
+    @property
+    def whole_age_s(self) -> float | None:
+        return None if self.fit_age_s is None else self.fit_age_s + self.fit_ahead_s
 
 
 class Contents(Struct, array_like=True):

@@ -94,11 +94,12 @@ class Shipper:
         version: int,
         arrival_cutoff_s: float,
         estimator: int,
-        fit_age_s: int | None = 0,
+        fit_age_s: float | None = 0,
         was_quiet: bool = False,
     ) -> None:
+        whole_s, ahead_s = (None, 0.0) if fit_age_s is None else (int(fit_age_s), fit_age_s % 1)
         self._marks.append(
-            Mark(window_end, version, arrival_cutoff_s, estimator, fit_age_s, was_quiet)
+            Mark(window_end, version, arrival_cutoff_s, estimator, whole_s, was_quiet, ahead_s)
         )
 
     async def run(self, collect: Callable[[], object] = lambda: None) -> None:

@@ -25,13 +25,11 @@ from swingwatch.drill.history import (
 from swingwatch.drill.observations import Acknowledged, Observation, Repeats, Replayed
 from swingwatch.drill.scoring import Score, judge_against_honest, judge_records
 from swingwatch.drill.swing_judge import SwingJudgement, judge_swings
-from swingwatch.estimator.area.conditioning import condition
-from swingwatch.estimator.area.local import fit_conditioned, fit_window
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import LocalFit
-from swingwatch.estimator.turns import OLDEST_FIT_S, predicts, repeated
+from swingwatch.estimator.turns import replay
 from swingwatch.linux import worker_pool
 from swingwatch.record import Record
 from swingwatch.simulator.dynamics import BLOCK_S, first_sample, gather
@@ -40,7 +38,7 @@ from swingwatch.simulator.setup import Simulation, load_simulation
 MOST_WORKERS = 12  # each holds a simulation
 LONGEST_RUN = 16  # of records for one worker: neighbours share most of their samples
 Held = dict[int, list[Span]]  # each area's acknowledged spans
-FitAges = Mapping[int, int | None]  # for one window, by area: see Repeats
+FitAges = Mapping[int, float | None]  # for one window, by area: see Repeats
 
 _simulation = cache(load_simulation)
 
@@ -127,28 +125,21 @@ def _honest_only(simulation: Simulation, held: Held, record: Record, ages_s: Fit
 
 
 def _fit(
-    simulation: Simulation, held: Held, area: int, record: Record, age_s: int | None
+    simulation: Simulation, held: Held, area: int, record: Record, age_s: float | None
 ) -> LocalFit | None:
     """An area repeated its votes of `age_s` before. If it had no right to, it fits afresh here."""
     if age_s is None:
         return LocalFit("overloaded")
-    if (conditioned := condition(_samples(simulation, held, area, record))) is None:
-        return None
-    if 0 < age_s <= OLDEST_FIT_S:
-        earlier = fit_window(_samples(simulation, held, area, record, age_s))
-        if earlier and predicts(earlier, age_s, conditioned):
-            return repeated(earlier, age_s)
-    return fit_conditioned(conditioned)
+    samples_until = partial(_samples, simulation, held, area, record)
+    end = record.window.end
+    return replay(samples_until, end, age_s) or replay(samples_until, end, 0)
 
 
-def _samples(
-    simulation: Simulation, held: Held, area: int, record: Record, age_s: int = 0
-) -> Floats:
+def _samples(simulation: Simulation, held: Held, area: int, record: Record, end: int) -> Floats:
     """What the sensors sent, less what they sent while the area was down.
 
     A revision may come from an area that was still down at the window's end, and is back since.
     """
-    end = record.window.end - age_s
     fitted_s = end if _fits_version(record) == 1 else record.decided_at or end
     start, origin_s = end - WINDOW_S - LEAD_S, simulation.origin_s
     first, last = first_sample(start - origin_s), first_sample(end - origin_s)

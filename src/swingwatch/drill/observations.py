@@ -85,7 +85,7 @@ class Repeats(Observed):
     """
 
     area: int
-    ages_s: dict[int, int | None]
+    ages_s: dict[int, float | None]
 
 
 class Replayed(Observed):

@@ -176,12 +176,12 @@ class Recorder:
         return seen.Replayed(area, asked_s, *span, digest.hexdigest())
 
     async def _read_repeats(self, area: int) -> seen.Repeats:
-        ages_s: dict[int, int | None] = {}
+        ages_s: dict[int, float | None] = {}
         for from_s, to_s in self._promised[area]:
             with suppress(UserError):  # the replay of that span has said so
                 async for _, _, page in self.archive.pages(area, from_s, to_s + 0.002):
-                    marks = (m for m in page.marks if m.version == 1 and m.fit_age_s != 0)
-                    ages_s |= {mark.window_end: mark.fit_age_s for mark in marks}
+                    marks = (m for m in page.marks if m.version == 1 and m.whole_age_s != 0)
+                    ages_s |= {mark.window_end: mark.whole_age_s for mark in marks}
         return seen.Repeats(area, ages_s)
 
     async def _read_ledger_back(self) -> None:

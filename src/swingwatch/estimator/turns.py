@@ -1,7 +1,7 @@
-"""Areas take turns to fit a ringdown. In between, each confirms its last fit on the new samples.
+"""When an area fits a ringdown. Areas take turns, and each fits just ahead of the window's close.
 
-A vote is repeated only if the fit behind it predicts every sample that has come since. An area
-that is late with its work fits less, and then not at all, so that its swings are still reported.
+A fit that is older than the window votes only if it predicts every sample that has come since. An
+area that is late with its work fits less, and then not at all, so that its swings are reported.
 """
 
 from collections.abc import Callable
@@ -9,10 +9,10 @@ from dataclasses import replace
 
 import numpy as np
 
-from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, STEP_S, WINDOW_S
-from swingwatch.estimator.area.conditioning import Conditioned
+from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, STEP_S, WINDOW_S, Floats
+from swingwatch.estimator.area.conditioning import Conditioned, condition
 from swingwatch.estimator.area.estimates import worth_a_vote
-from swingwatch.estimator.area.local import fit_conditioned
+from swingwatch.estimator.area.local import fit_conditioned, fit_window
 from swingwatch.estimator.area.prony import PronyProblem
 from swingwatch.estimator.consensus.memory import MOST_REPEATS
 from swingwatch.estimator.model import (
@@ -27,7 +27,8 @@ from swingwatch.estimator.model import (
 from swingwatch.swing import POORLY_DAMPED_PCT
 
 TURNS = MOST_REPEATS + 1  # an area fits one window in this many
-OLDEST_FIT_S = MOST_REPEATS * STEP_S
+AHEAD_S = 0.4  # a draft leaves out the window's last samples, so it can be ready before the close
+OLDEST_FIT_S = MOST_REPEATS * STEP_S + AHEAD_S
 SPAN_GROWTH = 1 / 3  # a fit is worth renewing once it could be this much longer
 FEWEST_AREAS = 16  # fewer cost little, and each one's vote counts for more
 # How late an area may begin a fit: in its turn, and out of turn, when all the others may too.
@@ -45,46 +46,114 @@ class Turns:
         # Not in the order of their numbers, by which they are often dealt out to machines.
         self._turn = int(area * GOLDEN_RATIO % 1 * TURNS)
         self._takes_turns = areas >= FEWEST_AREAS
-        self._last, self._fitted_end = LocalFit("quiet"), 0
+        self._last, self._fitted_end, self._ahead_s = LocalFit("quiet"), 0, 0.0
+        self._draft: tuple[Floats, LocalFit | None] | None = None
+
+    def wants_draft(self, end: int) -> bool:
+        """Whether a ringdown is under way, and its last fit will not do for this window."""
+        last, age_s = self._last, self._age_s(end)
+        is_under_way = last.state == "disturbance_in_progress" or _can_forecast(last)
+        is_recent = 0 < end - self._fitted_end <= TURNS * STEP_S
+        is_due = self._is_due(end) or not _may_repeat(last, age_s)
+        return self._takes_turns and is_under_way and is_recent and is_due
+
+    def draft(self, samples: Floats) -> LocalFit | None:
+        """Fits all but the last AHEAD_S of a window. Calling it early changes no result."""
+        early = _without_last(samples, AHEAD_S)
+        if not (self._draft and np.array_equal(self._draft[0], early, equal_nan=True)):
+            self._draft = early, fit_window(early)
+        return self._draft[1]
 
     def fit(
         self,
         end: int,
+        samples: Floats,
         conditioned: Conditioned,
         late_s: Callable[[], float] = lambda: 0.0,
         *,
         afresh: bool = False,
     ) -> LocalFit:
         """`late_s` tells how long ago this window's work was due. A revision fits `afresh`."""
-        age_s = end - self._fitted_end
-        if afresh or age_s <= 0:
+        if afresh or end <= self._fitted_end:
             return fit_conditioned(conditioned)
-        is_its_turn = (end // STEP_S + self._turn) % TURNS == 0
-        has_time = late_s() < (LATEST_IN_TURN_S if is_its_turn else LATEST_OUT_OF_TURN_S)
-        is_wanted = is_its_turn or not self._takes_turns or _is_poorly_damped(self._last)
-        is_wanted |= age_s > SPAN_GROWTH * _span_s(self._last)
-        may_repeat = age_s <= OLDEST_FIT_S and not (is_wanted and has_time)
-        if may_repeat and predicts(self._last, age_s, conditioned):
-            return repeated(self._last, age_s)
-        fit = fit_conditioned(conditioned, has_time=has_time)
-        self._last, self._fitted_end = fit, end
-        return fit
+        has_time = late_s() < (LATEST_IN_TURN_S if self._is_its_turn(end) else LATEST_OUT_OF_TURN_S)
+        is_due = self._is_due(end) and (has_time or self._draft is not None)
+        if not is_due and (votes := confirmed(self._last, self._age_s(end), conditioned)):
+            return votes
+        may_draft = self.wants_draft(end) and (has_time or self._draft is not None)
+        draft, self._draft = self.draft(samples) if may_draft else None, None
+        self._fitted_end = end
+        if draft and (votes := confirmed(draft, AHEAD_S, conditioned)):
+            self._last, self._ahead_s = draft, AHEAD_S
+            return votes
+        self._last, self._ahead_s = fit_conditioned(conditioned, has_time=has_time), 0.0
+        return self._last
 
-    def age_s(self, end: int, fit: LocalFit | None) -> int | None:
-        """Of the fit behind this window's votes, for `audit`. None if there was no time for one."""
+    def age_s(self, end: int, fit: LocalFit | None) -> float | None:
+        """Of the fit behind this window's votes, for `replay`. None if it had no time for one."""
         if fit and fit.state == "overloaded":
             return None
-        return end - self._fitted_end if fit and fit.repeated else 0
+        return self._age_s(end) if fit and fit.problem and fit.problem is self._last.problem else 0
+
+    def _age_s(self, end: int) -> float:
+        return end - self._fitted_end + self._ahead_s
+
+    def _is_its_turn(self, end: int) -> bool:
+        return (end // STEP_S + self._turn) % TURNS == 0
+
+    def _is_due(self, end: int) -> bool:
+        if self._is_its_turn(end) or not self._takes_turns or _is_poorly_damped(self._last):
+            return True
+        return self._age_s(end) > SPAN_GROWTH * _span_s(self._last)
 
 
-def predicts(fit: LocalFit, age_s: int, conditioned: Conditioned) -> bool:
+def replay(
+    samples_until: Callable[[int], Floats], end: int, age_s: float | None
+) -> LocalFit | None:
+    """An area's votes, from the samples of its windows and the age that it gave for its fit.
+
+    None if its samples are too few, or do not bear out a fit of that age.
+    """
+    if (conditioned := condition(samples_until(end))) is None:
+        return None
+    if not age_s:
+        return fit_conditioned(conditioned, has_time=age_s is not None)
+    if not _is_young(age_s):
+        return None
+    windows, ahead_s = divmod(age_s, STEP_S)
+    earlier = fit_window(_without_last(samples_until(end - int(windows) * STEP_S), ahead_s))
+    return earlier and confirmed(earlier, age_s, conditioned)
+
+
+def confirmed(fit: LocalFit, age_s: float, conditioned: Conditioned) -> LocalFit | None:
+    """The votes of a fit that is `age_s` old, if they may stand for this window."""
+    may_stand = _may_repeat(fit, age_s) and predicts(fit, age_s, conditioned)
+    return repeated(fit, age_s) if may_stand else None
+
+
+def _may_repeat(fit: LocalFit, age_s: float) -> bool:
+    """An early estimate has far too few samples to stand for a later window."""
+    return _can_forecast(fit) and _is_young(age_s) and (fit.state == "ringdown" or age_s < STEP_S)
+
+
+def _is_young(age_s: float) -> bool:
+    return 0 < age_s <= OLDEST_FIT_S
+
+
+def _can_forecast(fit: LocalFit) -> bool:
+    return isinstance(fit.problem, PronyProblem) and not fit.problem.ringdown.restarts_s
+
+
+def _without_last(samples: Floats, seconds: float) -> Floats:
+    return samples[:, : samples.shape[1] - round(seconds * BLOCK_HZ) * RATE_HZ // BLOCK_HZ]
+
+
+def predicts(fit: LocalFit, age_s: float, conditioned: Conditioned) -> bool:
     """Whether the poles of a fit that is `age_s` old forecast the area's mean frequency since."""
-    if not isinstance(fit.problem, PronyProblem) or fit.problem.ringdown.restarts_s:
-        return False
-    if fit.state != "ringdown":  # an early estimate has far too few samples to stand for later ones
-        return False
+    assert isinstance(fit.problem, PronyProblem)
     ringdown = fit.problem.ringdown
-    count = (min(int(ringdown.spectrum.span_s), LEARNT_S) + age_s) * RATE_HZ
+    seen = min(int(ringdown.spectrum.span_s), LEARNT_S) * BLOCK_HZ - 1
+    count = (seen + 1 + round(age_s * BLOCK_HZ)) * RATE_HZ // BLOCK_HZ
     if conditioned.holes[-count:].any():
         return False
     mean = conditioned.weights @ conditioned.deviations_hz[:, -count:]
@@ -92,17 +161,17 @@ def predicts(fit: LocalFit, age_s: int, conditioned: Conditioned) -> bool:
     changes = blocks[1:] - blocks[:-1]  # the frequency's slow wander would hide the swings
     times_s = np.arange(len(changes)) / BLOCK_HZ
     waves = np.exp(times_s[:, None] * np.append(ringdown.modes.poles, 0)).view(np.float64)
-    seen = len(changes) - age_s * BLOCK_HZ
     gram = waves[:seen].T @ waves[:seen]
     gram.flat[:: len(gram) + 1] = gram.diagonal() * (1 + 1e-3) + 1e-9
     errors = changes - waves @ np.linalg.solve(gram, changes[:seen] @ waves[:seen])
     old, new = errors[:seen], errors[seen:]
     spare = seen - len(gram)
     usual = WORST_FORECAST**2 * (old @ old) / max(spare, 1)
-    return spare > 0 and bool(new @ new / len(new) < usual)
+    # Two errors scatter far more than a window's ten do, so a draft is allowed as much in all.
+    return spare > 0 and bool(new @ new / max(len(new), STEP_S * BLOCK_HZ) < usual)
 
 
-def repeated(fit: LocalFit, age_s: int) -> LocalFit:
+def repeated(fit: LocalFit, age_s: float) -> LocalFit:
     """The same votes, for a window that ends `age_s` later.
 
     The samples that have left the window were the largest, so a vote may claim only the precision
@@ -114,7 +183,7 @@ def repeated(fit: LocalFit, age_s: int) -> LocalFit:
     modes[:, AMPLITUDE_MHZ] *= remaining
     modes[:, ERROR_PCT] /= remaining.clip(max=1)
     modes[:, PHASE_RAD] = (modes[:, PHASE_RAD] + poles.imag * age_s + np.pi) % (2 * np.pi) - np.pi
-    return replace(fit, modes=modes[worth_a_vote(modes)], repeated=True)
+    return replace(fit, modes=modes[worth_a_vote(modes)], repeated=age_s >= STEP_S)
 
 
 def _span_s(fit: LocalFit) -> float:

@@ -67,7 +67,7 @@ class AreaNode:
         ready = self._area.poll(steady_s, wall_s)
         for coordinator, message in ready.to_coordinators:
             self.send(coordinator, message)
-        return ready.poll_at_s
+        return min(ready.poll_at_s, time.monotonic() + self._samples.fit_ahead(self.now_s()))
 
     def link_up(self, link: Link) -> None:
         self.links[link.peer] = link

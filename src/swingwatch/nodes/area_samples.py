@@ -1,17 +1,18 @@
 """An area's samples: from its sensors to its window, its fits and the stores."""
 
-import logging
+import math
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
 from swingwatch.archive.shipper import Shipper
-from swingwatch.arrays import LEAD_S, WINDOW_S
+from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S, Floats
 from swingwatch.config import NodeContext
+from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
-from swingwatch.estimator.turns import Turns
+from swingwatch.estimator.turns import AHEAD_S, Turns
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_late import LateWatch
 from swingwatch.nodes.area_levels import LevelsFile
@@ -30,10 +31,9 @@ from swingwatch.protocol.messages import (
 )
 from swingwatch.protocol.timing import REVISABLE_S
 
-log = logging.getLogger(__name__)
-
 FIT_SPAN_S = LEAD_S + WINDOW_S
 ASSESS_EVERY_S = 9.5
+SHORTEST_WAIT_S = 0.005  # less is the rounding of a frame's time
 
 
 class AreaSamples:
@@ -53,6 +53,7 @@ class AreaSamples:
         self._late = LateWatch(self._look_again, self._buffer.is_whole_until)
         self._respondent = respondent
         self._fitted_until_s = self._collected_at_s = self._assessed_at_s = 0.0
+        self._draft_end: int | None = None
         self._health = Health()
         self._all_decoded = False  # true just after a fit, when assessing the sensors costs least
         self._late_span_s: tuple[float, float] | None = None
@@ -94,10 +95,9 @@ class AreaSamples:
             return self._fit_ambient(subject.end)
         self._fitted_until_s = max(self._fitted_until_s, subject.end - 1e-3)
         self._all_decoded = True
-        span = subject.end - FIT_SPAN_S, subject.end
-        samples, terminals = self._buffer.samples(*span), self._buffer.terminals(*span)
-        in_turn = partial(self._turns.fit, subject.end, late_s=late_s, afresh=subject.version > 1)
-        fit = self._monitor.observe(subject.end, samples, terminals, in_turn)
+        fit = self._observe(
+            subject.end, partial(self._turns.fit, late_s=late_s, afresh=subject.version > 1)
+        )
         age_s = self._turns.age_s(subject.end, fit)
         was_quiet = fit is not None and fit.state == "quiet" and not len(fit.modes)
         self.shipper.mark(
@@ -105,16 +105,37 @@ class AreaSamples:
         )
         if subject.version == 1:
             self._late.closed(subject.end, fit)
+            next_end = subject.end + STEP_S
+            self._draft_end = next_end if self._turns.wants_draft(next_end) else None
+        span = subject.end - FIT_SPAN_S, subject.end
         if fit and (absent := self._buffer.absent_sensors(self.reader.meters, *span)):
             fit = replace(fit, unwatched=fit.unwatched + absent)
         if fit and not len(fit.modes) and subject.version == 1:  # no rounds will wait for it
             self.shipper.ship_early()
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S, age_s is None)
 
-    def _look_again(self, end: int) -> LocalFit | None:
+    def fit_ahead(self, now_s: float) -> float:
+        """Drafts the next window's fit once its samples are in. Returns the time to wait."""
+        if (end := self._draft_end) is None:
+            return math.inf
+        if (wait_s := end - AHEAD_S - now_s) > 0:
+            return wait_s
+        self._collect(now_s)
+        if (wait_s := end - AHEAD_S - self._buffer.settled_until_s()) > SHORTEST_WAIT_S:
+            return wait_s
+        self._draft_end = None
+        self._turns.draft(self._buffer.samples(end - FIT_SPAN_S, end))
+        return math.inf
+
+    def _observe(
+        self, end: int, fit: Callable[[int, Floats, Conditioned], LocalFit]
+    ) -> LocalFit | None:
         span = end - FIT_SPAN_S, end
         samples, terminals = self._buffer.samples(*span), self._buffer.terminals(*span)
-        return self._monitor.observe(end, samples, terminals, lambda _: LocalFit("too_uncertain"))
+        return self._monitor.observe(end, samples, terminals, partial(fit, end, samples))
+
+    def _look_again(self, end: int) -> LocalFit | None:
+        return self._observe(end, lambda *_: LocalFit("too_uncertain"))
 
     def take_late_reports(self) -> list[tuple[int, bytes]]:
         return self._late.take_reports()

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable, Collection, Sequence
+from functools import cache
 
 from msgspec import Struct
 
@@ -11,19 +12,18 @@ from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.reader import in_time_order
 from swingwatch.arrays import LEAD_S, WINDOW_S, Floats
-from swingwatch.estimator.area.conditioning import condition
-from swingwatch.estimator.area.local import fit_conditioned, fit_window
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
-from swingwatch.estimator.turns import OLDEST_FIT_S, predicts, repeated
+from swingwatch.estimator.turns import OLDEST_FIT_S, replay
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.record import SAME_MODE_HZ, Mode, Record
 
 AREAS_AT_ONCE = 8
+MARK_S = 0.002  # a mark is filed at the window's end, just outside the window
 
 
 class Estimate(Struct):
@@ -128,36 +128,32 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
     """The area as it would fit its samples now, and the estimator that it ran then."""
     end = record.window.end
     version = (record.solver and record.solver.fits_version) or record.version
-    samples, mark = await _samples(archive, area, end, version)
+    stored, gaps = Contents([], []), []
+    try:
+        from_s = end - WINDOW_S - LEAD_S - OLDEST_FIT_S
+        async for _, _, page in archive.pages(area, from_s, end + MARK_S):
+            stored.runs += page.runs
+            stored.marks += page.marks
+    except MissingSpans as error:
+        gaps = error.spans
+
+    @cache
+    def samples_until(end_s: int) -> Floats:
+        return _samples(stored, gaps, end_s, version if end_s == end else 1)
+
+    samples_until(end)  # even a quiet area's must be there
+    mark = _mark(stored, end, version)
     if mark.was_quiet:  # a calm area seldom fits, and a fit now might find a faint mode
         return Participant(LocalFit("quiet")), mark.estimator
-    if (conditioned := condition(samples)) is None:
-        raise Unrepeatable("its stored samples are too few to fit")
-    if not mark.fit_age_s:
-        fit = fit_conditioned(conditioned, has_time=mark.fit_age_s is not None)
+    if fit := replay(samples_until, end, mark.whole_age_s):
         return Participant(fit), mark.estimator
-    if not 0 < mark.fit_age_s <= OLDEST_FIT_S:
-        raise Unrepeatable(f"it repeated votes that were {mark.fit_age_s} s old")
-    earlier = fit_window((await _samples(archive, area, end - mark.fit_age_s, 1))[0])
-    if earlier is None or not predicts(earlier, mark.fit_age_s, conditioned):
-        raise Unrepeatable("it repeated the votes of a fit that does not predict this window")
-    return Participant(repeated(earlier, mark.fit_age_s)), mark.estimator
+    if mark.whole_age_s:
+        raise Unrepeatable("it repeated the votes of a fit that is too old or misses this window")
+    raise Unrepeatable("its stored samples are too few to fit")
 
 
-async def _samples(archive: Archive, area: int, end_s: int, version: int) -> tuple[Floats, Mark]:
-    """Those that had arrived when the area reported on that version of the window."""
-    start_s = end_s - WINDOW_S - LEAD_S
-    found, gap = Contents([], []), None
-    try:
-        # The area's mark is filed at the window's end, just outside the window.
-        async for _, _, page in archive.pages(area, start_s, end_s + 0.002):
-            found.runs += page.runs
-            found.marks += page.marks
-    except MissingSpans as error:
-        gap = error
-    if gap and gap.spans[0][0] < end_s - 0.002:
-        raise Unrepeatable("some of its samples are missing from the stores")
-    marks = [m for m in found.marks if m.window_end == end_s]
+def _mark(stored: Contents, end_s: int, version: int) -> Mark:
+    marks = [m for m in stored.marks if m.window_end == end_s]
     # A version that only adds notices asks no area to fit again. In 0.3.0 only the second could.
     versions = {version} & {m.version for m in marks} or {1} & {version - 1}
     marks = [m for m in marks if m.version in versions]
@@ -165,13 +161,23 @@ async def _samples(archive: Archive, area: int, end_s: int, version: int) -> tup
         raise Unrepeatable("the end of its window never reached the stores")
     # A coordinator takes the first report of a window, but may ask for a revision again.
     marks.sort(key=lambda mark: mark.arrival_cutoff_s)
-    mark = marks[0] if version == 1 else marks[-1]
-    arrived = [run for run in found.runs if run.arrival_s <= mark.arrival_cutoff_s]
+    return marks[0] if version == 1 else marks[-1]
+
+
+def _samples(
+    stored: Contents, gaps: Sequence[tuple[float, float]], end_s: int, version: int
+) -> Floats:
+    """Those that had arrived when the area reported on that version of the window."""
+    start_s = end_s - WINDOW_S - LEAD_S
+    if any(from_s < end_s - MARK_S and to_s > start_s for from_s, to_s in gaps):
+        raise Unrepeatable("some of its samples are missing from the stores")
+    cutoff_s = _mark(stored, end_s, version).arrival_cutoff_s
+    arrived = [run for run in stored.runs if run.arrival_s <= cutoff_s]
     buffer = SampleBuffer(keep_s=2 * (end_s - start_s))
     try:
         for run in in_time_order(arrived, start_s, end_s):
             buffer.add(run)
-        return buffer.samples(start_s, end_s), mark
+        return buffer.samples(start_s, end_s)
     except (FrameError, ValueError) as error:
         raise Unrepeatable(f"its frames cannot be decoded: {error}") from None
 

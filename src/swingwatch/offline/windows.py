@@ -45,7 +45,7 @@ class _Share:
         window, area = due
         span = area, window.start - LEAD_S, window.end
         samples, terminals = self._recording.samples(*span), self._recording.terminals(*span)
-        in_turn = partial(self._turns[area].fit, window.end)
+        in_turn = partial(self._turns[area].fit, window.end, samples)
         fit = self._monitors[area].observe(window.end, samples, terminals, in_turn)
         self._ahead.append((area, Participant(fit) if fit else None))
         return True

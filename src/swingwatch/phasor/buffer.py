@@ -22,7 +22,7 @@ from swingwatch.phasor.quality import (
     usual_noise_hz,
 )
 from swingwatch.phasor.raw import RawRun
-from swingwatch.phasor.resample import first_index
+from swingwatch.phasor.resample import first_index, reach_s
 from swingwatch.phasor.track import Track
 
 MAX_CONFIGURATIONS = 4  # kept for one stream
@@ -108,6 +108,11 @@ class SampleBuffer:
         """Whether some stream is live, and all that are have sent their last frame before end_s."""
         live = self._live()
         return bool(live) and all(feed.has_reached(end_s) for feed in live)
+
+    def settled_until_s(self) -> float:
+        """The live streams' further frames will change no sample before this time."""
+        rates = ((feed.newest_s, feed.layout.configuration.rate) for feed in self._live())
+        return min((at_s + 1 / rate - reach_s(rate) for at_s, rate in rates), default=-math.inf)
 
     def is_whole_until(self, end_s: float) -> bool:
         """Whether every stream has sent its last frame before end_s, however late it runs."""

@@ -39,6 +39,11 @@ def resample(values: Floats, rate: int) -> Floats:
     return result
 
 
+def reach_s(rate: int) -> float:
+    """How far beyond a sample the frames that shape it lie."""
+    return 0.0 if rate == RATE_HZ else (_kernels(rate).shape[1] // 2 + 1) / rate
+
+
 def first_index(time_s: float, rate: int) -> int:
     """Of the samples at or after this time. The slack covers a float's error in Unix seconds."""
     return ceil(time_s * rate - 1e-3)

@@ -6,7 +6,7 @@ from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 from setuptools.errors import CCompilerError, ExecError
 
-NATIVE = Path("src/swingwatch/estimator/area/native")
+NATIVE = Path("src/swingwatch/native")
 ADVICE = (
     "swingwatch could not compile its C module. It needs GCC and Python's headers "
     "(on Debian: apt install gcc libc6-dev python3-dev), or a wheel from a machine that has them."
@@ -24,7 +24,7 @@ class BuildWithAdvice(build_ext):
 setup(
     ext_modules=[
         Extension(
-            "swingwatch.estimator.area._ringdown",
+            "swingwatch.native._kernels",
             sources=sorted(map(str, NATIVE.glob("*.c"))),
             depends=sorted(map(str, NATIVE.glob("*.h"))),
             libraries=["m"],

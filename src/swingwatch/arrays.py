@@ -1,6 +1,7 @@
 """Array types and helpers, and the time base that every part shares."""
 
 from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -60,6 +61,9 @@ def low_pass_taps(offsets: Floats, cutoff: float, reach: float, beta: float) -> 
     return np.asarray(taps / taps.sum(-1, keepdims=True))
 
 
+@lru_cache(maxsize=32)
 def hann(length: int) -> Floats:
-    """A Hann window without its two zeros."""
-    return np.asarray(np.sin(np.arange(1, length + 1) * (np.pi / (length + 1))) ** 2)
+    """A Hann window without its two zeros. It is shared, and so cannot be written to."""
+    window: Floats = np.sin(np.arange(1, length + 1) * (np.pi / (length + 1))) ** 2
+    window.flags.writeable = False
+    return window

@@ -1,5 +1,6 @@
 """An area's report on the wire, and every area's report as one validated table."""
 
+import math
 import struct
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -31,6 +32,15 @@ REPORT_FORMAT = 2
 STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded")
 STIRRED, REPEATED, AFTER_ONSET = 1, 2, 4  # the bits of a report's flags
 MAX_DAMPING_PCT, MAX_ERROR_PCT, MAX_AMPLITUDE_MHZ = 60.0, 100.0, 1e4
+VOTE_LIMITS = {
+    HZ: BAND_HZ,
+    DAMPING_PCT: (-MAX_DAMPING_PCT, MAX_DAMPING_PCT),
+    ERROR_PCT: (0, MAX_ERROR_PCT),
+    AMPLITUDE_MHZ: (0, MAX_AMPLITUDE_MHZ),
+    PHASE_RAD: (-4 * np.pi, 4 * np.pi),
+    MODEL_HOLDS: (0, 1),
+}
+_LEAST_VOTE, _MOST_VOTE = np.array([VOTE_LIMITS[column] for column in range(COLUMNS)]).T
 # What a swing's fields may hold. An honest area's are clipped to these, so none is ever dropped.
 SWING_LIMITS = {
     "hz": (SWING_BAND_HZ[0] / 2, SWING_BAND_HZ[1] + 0.5),
@@ -45,6 +55,7 @@ OPTIONAL_SWING_LIMITS = {
     "growth_per_s": (-10, 10),
     "damping_pct": (-100, 100),
 }
+_ALL_SWING_LIMITS = SWING_LIMITS | OPTIONAL_SWING_LIMITS
 MAX_MEAN_HZ = 100
 
 # Every report starts with this, so that a thousand are read as one array. Unused rows are zero.
@@ -66,15 +77,7 @@ MAX_UNWATCHED = 0xFFFF
 
 def in_range(rows: Floats) -> Flags:
     """Which local estimates an area may send. NaN fails every comparison."""
-    return np.asarray(
-        (rows[..., HZ] >= BAND_HZ[0])
-        & (rows[..., HZ] <= BAND_HZ[1])
-        & (abs(rows[..., DAMPING_PCT]) <= MAX_DAMPING_PCT)
-        & (abs(rows[..., ERROR_PCT] - MAX_ERROR_PCT / 2) <= MAX_ERROR_PCT / 2)
-        & (abs(rows[..., AMPLITUDE_MHZ] - MAX_AMPLITUDE_MHZ / 2) <= MAX_AMPLITUDE_MHZ / 2)
-        & (abs(rows[..., PHASE_RAD]) <= 4 * np.pi)
-        & (abs(rows[..., MODEL_HOLDS] - 0.5) <= 0.5)
-    )
+    return np.asarray(((rows >= _LEAST_VOTE) & (rows <= _MOST_VOTE)).all(-1))
 
 
 def _swings_in_range(swings: Swings) -> Flags:
@@ -86,23 +89,27 @@ def _swings_in_range(swings: Swings) -> Flags:
     return sound
 
 
+def _clipped(swing: tuple[float, ...]) -> tuple[float, ...] | None:
+    """None if it lacks a figure that every swing must have."""
+    fields, limits = dict(zip(SWING.names or (), swing, strict=True)), _ALL_SWING_LIMITS
+    if any(math.isnan(fields[name]) for name in SWING_LIMITS):
+        return None
+    return tuple(min(max(own, limits[name][0]), limits[name][1]) for name, own in fields.items())
+
+
 def encode_report(fit: LocalFit) -> bytes:
     """An honest report is always valid."""
-    report = np.zeros(1, REPORT)
-    report["format"], report["state"] = REPORT_FORMAT, STATES.index(fit.state)
-    report["flags"] = STIRRED * fit.stirred | REPEATED * fit.repeated
-    report["flags"] |= AFTER_ONSET * fit.after_onset
-    report["means_hz"] = fit.means_hz
+    flags = STIRRED * fit.stirred | REPEATED * fit.repeated | AFTER_ONSET * fit.after_onset
+    modes, swings = np.zeros((MAX_LOCAL_MODES, COLUMNS)), np.zeros(MAX_SWINGS, SWING)
     if len(fit.modes):
         rounded = fit.modes.astype(np.float32).astype(np.float64)
         kept = rounded[in_range(rounded)][:MAX_LOCAL_MODES]
-        report["modes"][0, : len(kept)] = kept
-    if len(fit.swings):
-        swings = fit.swings[:MAX_SWINGS].copy()
-        for name, limits in (SWING_LIMITS | OPTIONAL_SWING_LIMITS).items():
-            swings[name] = swings[name].clip(*limits)
-        swings = swings[_swings_in_range(swings)]
-        report["swings"][0, : len(swings)] = swings
+        modes[: len(kept)] = kept
+    clipped = filter(None, map(_clipped, fit.swings[:MAX_SWINGS].tolist()))
+    for slot, swing in enumerate(clipped):
+        swings[slot] = swing
+    fixed = REPORT_FORMAT, STATES.index(fit.state), flags, fit.means_hz, modes, swings
+    report = np.array(fixed, REPORT)
     unwatched = UNWATCHED.pack(UNWATCHED_MARK, min(fit.unwatched, MAX_UNWATCHED))
     return report.tobytes() + (unwatched if fit.unwatched else b"") + encode_flows(fit.flows)
 

@@ -10,9 +10,10 @@ from dataclasses import replace
 import numpy as np
 
 from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, STEP_S, WINDOW_S, Floats
+from swingwatch.estimator.area.channels import STEP_HZ
 from swingwatch.estimator.area.conditioning import Conditioned, condition
 from swingwatch.estimator.area.estimates import worth_a_vote
-from swingwatch.estimator.area.local import fit_conditioned, fit_window
+from swingwatch.estimator.area.local import SETTLED, fit_conditioned, fit_window
 from swingwatch.estimator.area.prony import PronyProblem
 from swingwatch.estimator.consensus.memory import MOST_REPEATS
 from swingwatch.estimator.model import (
@@ -61,7 +62,7 @@ class Turns:
         """Fits all but the last AHEAD_S of a window. Calling it early changes no result."""
         early = _without_last(samples, AHEAD_S)
         if not (self._draft and np.array_equal(self._draft[0], early, equal_nan=True)):
-            self._draft = early, fit_window(early)
+            self._draft = early, _fit_ahead(samples, AHEAD_S)
         return self._draft[1]
 
     def fit(
@@ -121,7 +122,7 @@ def replay(
     if not _is_young(age_s):
         return None
     windows, ahead_s = divmod(age_s, STEP_S)
-    earlier = fit_window(_without_last(samples_until(end - int(windows) * STEP_S), ahead_s))
+    earlier = _fit_ahead(samples_until(end - int(windows) * STEP_S), ahead_s)
     return earlier and confirmed(earlier, age_s, conditioned)
 
 
@@ -142,6 +143,13 @@ def _is_young(age_s: float) -> bool:
 
 def _can_forecast(fit: LocalFit) -> bool:
     return isinstance(fit.problem, PronyProblem) and not fit.problem.ringdown.restarts_s
+
+
+def _fit_ahead(samples: Floats, ahead_s: float) -> LocalFit | None:
+    """Whether it is an early estimate goes by the span that the whole window will have."""
+    fit = fit_window(_without_last(samples, ahead_s))
+    is_settled = fit and round((_span_s(fit) + ahead_s) * STEP_HZ) >= SETTLED
+    return replace(fit, state="ringdown") if fit and is_settled else fit
 
 
 def _without_last(samples: Floats, seconds: float) -> Floats:

@@ -3,6 +3,8 @@
 from collections import deque
 from itertools import groupby
 
+import numpy as np
+
 from swingwatch.phasor.codec.components import leaves_a_choice
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, Layout, layout_of
 from swingwatch.phasor.codec.framing import (
@@ -141,10 +143,8 @@ def _outline(configuration: bytes) -> object:
 
 
 def _change_bits(layout: Layout, frames: bytes) -> list[bool]:
-    rows = layout.status_rows(frames)
-    raised = {row for row in set(rows) if any(map(_announces_change, set(row)))}
-    return [row in raised for row in rows] if raised else [False] * len(rows)
-
-
-def _announces_change(status: int) -> bool:
-    return status & STAT_CONFIGURATION_CHANGE != 0 and status != ABSENT_STATION
+    status = layout.status(frames)
+    if not np.count_nonzero(status):
+        return [False] * status.shape[1]
+    announces = (status & STAT_CONFIGURATION_CHANGE != 0) & (status != ABSENT_STATION)
+    return list(map(bool, announces.any(0)))

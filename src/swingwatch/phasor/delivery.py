@@ -2,7 +2,6 @@
 
 import math
 from collections import defaultdict
-from functools import lru_cache
 from statistics import median
 from typing import Annotated
 
@@ -41,11 +40,17 @@ class DeliveryMeter:
         layout = layout_of(run.configuration)
         if run.quarantined or (rate := layout.configuration.rate) < 1:
             return
-        rows, clocks = layout.status_rows(run.frames), layout.time_quality(run.frames).tolist()
-        for time_s, row, clock in zip(run.times_s, rows, clocks, strict=True):
-            is_on_grid = abs(time_s * rate - round(time_s * rate)) <= SNAP_TOLERANCE
-            if is_on_grid and clock & CLOCK_CODE <= WORST_USABLE_CLOCK_CODE:
-                self._good[int(time_s + 0.5 / rate)] += _good_share(row) / rate
+        status, clocks = layout.status(run.frames), layout.time_quality(run.frames).tolist()
+        shares = [1.0] * len(clocks)
+        if np.count_nonzero(status):
+            shares = (status_faults(status) == 0).mean(0).tolist()
+        for time_s, share, clock in zip(run.times_s, shares, clocks, strict=True):
+            place = time_s * rate + 0.5
+            if (
+                abs(place % 1 - 0.5) <= SNAP_TOLERANCE
+                and clock & CLOCK_CODE <= WORST_USABLE_CLOCK_CODE
+            ):
+                self._good[int(place) // rate] += share / rate
         self._newest_s, self._arrival_s = run.times_s[-1], run.arrival_s
         self._first_second = min(self._first_second, int(run.times_s[0]) + 1)
         self._ages_s[int(self._newest_s)] = self._arrival_s - self._newest_s
@@ -65,8 +70,3 @@ class DeliveryMeter:
         ages_s = [age_s for second, age_s in self._ages_s.items() if second > end - SPAN_S]
         latency_ms = None if is_stalled else round(1000 * min(max(median(ages_s), -1e4), 1e4))
         return Delivery(self._name, latency_ms, round(100 * sum(shares) / len(shares), 1))
-
-
-@lru_cache(maxsize=256)
-def _good_share(status: tuple[int, ...]) -> float:
-    return float(np.mean(status_faults(np.array(status, np.uint16)) == 0))

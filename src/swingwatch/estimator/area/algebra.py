@@ -5,19 +5,6 @@ from scipy.linalg import lapack
 
 from swingwatch.arrays import Complexes, Floats
 
-ROUNDING = 1e-9  # added to a diagonal, in proportion, so that dependent rows do no harm
-
-
-def inverse_root(gram: Floats, ridge: Floats | float) -> Floats:
-    """Lower triangular R with RᵀR = (gram + diag(ridge))⁻¹. Overwrites `gram`."""
-    diagonal = np.einsum("ii->i", gram)
-    diagonal += ROUNDING * diagonal + ridge
-    root, failed = lapack.dpotrf(gram.T, lower=1, overwrite_a=1)
-    if failed:
-        raise np.linalg.LinAlgError("the rows are dependent")
-    inverse: Floats = lapack.dtrtri(root, lower=1, overwrite_c=1)[0]
-    return inverse
-
 
 def principal_axes(signals: Floats, count: int) -> Floats:
     """The unit blends of the rows that hold the most energy, strongest first, one a row."""

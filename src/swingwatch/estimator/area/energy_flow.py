@@ -10,17 +10,22 @@ machine meets a rise in voltage by giving fewer Mvar, and a forcing exciter rais
 giving more. Both terms are negative for a passive plant, and a flow is their sum.
 """
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Complexes, Flags, Floats, Terminals
+from swingwatch.estimator.area.algebra import squared
+from swingwatch.estimator.area.kernels import tapered_sums
 from swingwatch.estimator.flows import MAX_FLOWS, MAX_NAME_CHARS, MAX_SIZE, Flow, SwingFlows
 from swingwatch.estimator.tuning.sources import JUMP, RECENT_CYCLES, RECENT_SHARE
 
 # Where a swing's noise is read, in cycles a span above it. Below it lies the common fall.
 NOISE_BINS = 3, 5, 7, 9, 11
+# A swing's waves: a level and the swing over the whole span, then the same and the noise lately.
+_BINS = np.array([0, 0, 0, 0, *NOISE_BINS])
+_IS_RECENT, _IS_LEVEL = np.arange(len(_BINS)) >= 2, np.isin(range(len(_BINS)), [0, 2])
+_LEVEL_OF = 2 * _IS_RECENT[~_IS_LEVEL]
 
 
 def energy_flows(terminals: Terminals | None, swings_hz: Sequence[float]) -> list[SwingFlows]:
@@ -49,23 +54,11 @@ def energy_flows(terminals: Terminals | None, swings_hz: Sequence[float]) -> lis
 
 def _flows_and_errors(terminals: Terminals, hz: Floats) -> tuple[Floats, Floats]:
     """Both are [swing, terminal], in MW rad/s."""
-    log_v = np.log(terminals.voltage_kv)
-    steps = np.diff([terminals.mw, terminals.mvar, terminals.angle_rad, log_v])
-    steps[2] -= 2 * np.pi * np.rint(steps[2] / (2 * np.pi))
-    count = steps.shape[-1]
-    known = np.asarray(np.isfinite(steps).all(axis=0))
-    steps[:, ~known] = 0
-    turning = np.abs(steps[2] - _mean(steps[2], known))
-    known &= turning <= JUMP * _mean(turning, known)
-    steps *= known
-    recent = (RECENT_CYCLES * RATE_HZ / hz).clip(RECENT_SHARE * count, count)
-    to_values = 1 / np.expm1(2j * np.pi * hz / RATE_HZ)
-    whole = _phasors(steps, known, hz, np.full(len(hz), count))[..., 0] * to_values
-    recently = _phasors(steps, known, hz, recent, NOISE_BINS) * to_values[:, None]
-    lately = _flow(recently[..., 0])
+    amplitudes = _amplitudes(_steps(terminals), hz)
+    whole, lately = _flow(amplitudes[..., :2]).transpose(2, 0, 1)
     # A short circuit sends out energy too, but only once.
-    flows = np.clip(_flow(whole), np.fmin(lately, 0), np.fmax(lately, 0))
-    powers = np.abs(recently) ** 2
+    flows = np.minimum(np.maximum(whole, np.fmin(lately, 0)), np.fmax(lately, 0))
+    powers = squared(amplitudes[..., 1:])
     p2, q2, angle2, log_v2 = powers[..., 0]
     p_noise, q_noise, angle_noise, log_v_noise = np.sort(powers[..., 1:])[..., len(NOISE_BINS) // 2]
     variances = (p2 * angle_noise + angle2 * p_noise) / 2 + q2 * log_v_noise + log_v2 * q_noise
@@ -78,27 +71,39 @@ def _flow(amplitudes: Complexes) -> Floats:
     return np.asarray((p * (1j * angle).conj() + q * ((1 + 1j) * log_v).conj()).real)
 
 
-def _phasors(
-    steps: Floats, known: Flags, hz: Floats, lengths: Floats, bins: Sequence[int] = ()
-) -> Complexes:
-    """Amplitudes of the last `lengths` steps, which do not wander as the values do.
+def _steps(terminals: Terminals) -> Floats:
+    """[MW, Mvar, angle, log of voltage, or 1; terminal; sample]: each one's change to the next.
 
-    They are [quantity, terminal, swing, bin]: at each swing, and then at `bins` above it.
+    Steps do not wander as the values do. All five are 0 in a gap, or at a jump of the angle.
     """
-    count = math.ceil(lengths.max())
-    steps, known = steps[..., -count:], known[:, -count:]
-    ages = np.arange(count, 0, -1)[:, None] - 0.5
-    tapers = np.sin(np.pi * np.minimum(ages / lengths, 1))
-    turns = ages[..., None] * (hz[:, None] / RATE_HZ + np.array([0, *bins]) / lengths[:, None])
-    angles = (2 * np.pi * turns).astype(np.float32)  # whose sines cost a tenth as much
-    waves = (tapers[..., None] * (np.cos(angles) + 1j * np.sin(angles))).reshape(count, -1)
-    sums, gains = (
-        (rows @ waves.view(np.float64)).view(np.complex128).reshape(*rows.shape[:-1], len(hz), -1)
-        for rows in (steps, known)
-    )
-    weights = (known @ tapers)[..., None]
-    sums -= (steps @ tapers)[..., None] / weights * gains
-    return np.where(2 * weights >= tapers.sum(axis=0)[:, None], 2 * sums / weights, np.nan)
+    values = terminals.mw, terminals.mvar, terminals.angle_rad, np.log(terminals.voltage_kv)
+    steps = np.empty((len(values) + 1, len(terminals.mw), terminals.mw.shape[1] - 1))
+    for own, into in zip(values, steps, strict=False):
+        np.subtract(own[:, 1:], own[:, :-1], out=into)
+    known = np.isfinite(steps[:-1].sum(0))
+    turns = np.where(known, steps[2], 0)
+    turns -= 2 * np.pi * np.rint(turns / (2 * np.pi))
+    turning = np.abs(turns - _mean(turns, known))
+    known &= turning <= JUMP * _mean(turning, known)
+    steps[2], steps[-1] = turns, 1
+    np.copyto(steps, 0, where=~known)
+    return steps
+
+
+def _amplitudes(steps: Floats, hz: Floats) -> Complexes:
+    """[quantity, terminal, swing, reading]: over the span, then lately, then at the noise bins."""
+    count = steps.shape[-1]
+    recent = np.minimum(np.maximum(RECENT_CYCLES * RATE_HZ / hz, RECENT_SHARE * count), count)
+    lengths = np.where(_IS_RECENT, recent[:, None], count)
+    turns = np.where(_IS_LEVEL, 0, hz[:, None] / RATE_HZ + _BINS / lengths)
+    sums = tapered_sums(steps.reshape(-1, count), lengths.ravel(), turns.ravel())
+    sums = sums.reshape(*steps.shape[:2], *turns.shape)
+    # The steps' mean is taken out, as far as the known samples let it leak into each wave.
+    levels, sums = sums[..., _LEVEL_OF].real, sums[..., ~_IS_LEVEL]
+    weights = levels[-1]
+    amplitudes = (sums[:-1] - levels[:-1] / weights * sums[-1]) * (2 / weights)
+    amplitudes[:, weights < lengths[:, _LEVEL_OF] / np.pi] = np.nan  # under half of the taper
+    return np.asarray(amplitudes / np.expm1(2j * np.pi / RATE_HZ * hz)[:, None])
 
 
 def _mean(values: Floats, known: Flags) -> Floats:

@@ -1,4 +1,4 @@
-"""The contracts of the three loops in `native/kernels.c`. Arrays must be contiguous.
+"""The contracts of the estimator's loops in `native/`. Arrays must be contiguous.
 
 A whitening W is [channel in, channel out, bin], and zero where the channel in is the later one.
 Bin b lies at s = 2πj (b + 1) / span. A row or a residual is [channel out, bin], flattened.
@@ -7,7 +7,9 @@ Bin b lies at s = 2πj (b + 1) / span. A row or a residual is [channel out, bin]
 import numpy as np
 
 from swingwatch.arrays import Complexes, Floats
-from swingwatch.estimator.area import _ringdown
+from swingwatch.native import _kernels
+
+ROUNDING = 1e-9  # added to a diagonal, in proportion, so that dependent rows do no harm
 
 
 def mode_rows(
@@ -27,7 +29,7 @@ def mode_rows(
     modes, each, channels = starts.shape
     bins = whitening.shape[2]
     rows = np.empty((2, modes * each, channels * bins), np.complex128)
-    _ringdown.mode_rows(starts.shape, bins, span_s, from_s, power, whitening, poles, starts, rows)
+    _kernels.mode_rows(starts.shape, bins, span_s, from_s, power, whitening, poles, starts, rows)
     return rows
 
 
@@ -39,7 +41,7 @@ def whitening_of(directions: Complexes, powers: Floats, coherence: float) -> Com
     """
     channels, bins = directions.shape[1], powers.shape[1]
     whitening = np.empty((channels, channels, bins), np.complex128)
-    _ringdown.whitening(directions.shape, bins, coherence, directions, powers, whitening)
+    _kernels.whitening(directions.shape, bins, coherence, directions, powers, whitening)
     return whitening
 
 
@@ -53,5 +55,58 @@ def noise_scores(
     """For each part, the sums over bins of profile |residualᴴ W d|² and profile freedoms·|W d|²."""
     scores = np.empty((2, len(directions)))
     arrays = whitening, directions, profiles, residual, freedoms, scores
-    _ringdown.noise_scores(directions.shape, whitening.shape[2], *arrays)
+    _kernels.noise_scores(directions.shape, whitening.shape[2], *arrays)
     return scores
+
+
+def inverse_root(gram: Floats, ridge: Floats | float) -> Floats:
+    """Lower triangular R with RᵀR = (gram + diag(ridge))⁻¹."""
+    root = gram.copy()
+    try:
+        _kernels.inverse_root(len(root), ROUNDING, np.full(len(root), ridge, float), root)
+    except ArithmeticError as error:
+        raise np.linalg.LinAlgError(error) from None
+    return root
+
+
+def regression(
+    rows: Floats, data: Floats, ridge: Floats, bias: Floats
+) -> tuple[Floats, Floats, Floats, Floats, Floats]:
+    """For the x that minimises |data - x rows|² + ridge·x² - 2 bias·x.
+
+    Returns R, the `inverse_root` of the rows' Gram matrix; the basis, R rows; x; the residual; and
+    each datum's leverage, which is the sum of the squares in its column of the basis.
+    """
+    unknowns, count = rows.shape
+    basis_at = unknowns * unknowns
+    x_at = basis_at + rows.size
+    results = np.empty(x_at + unknowns + 2 * count)
+    try:
+        _kernels.regression(rows.shape, ROUNDING, rows, data, ridge, bias, results)
+    except ArithmeticError as error:
+        raise np.linalg.LinAlgError(error) from None
+    return (
+        results[:basis_at].reshape(unknowns, unknowns),
+        results[basis_at:x_at].reshape(unknowns, count),
+        results[x_at : x_at + unknowns],
+        results[-2 * count : -count],
+        results[-count:],
+    )
+
+
+def bends(signals: Floats) -> tuple[Floats, Floats, Floats]:
+    """The sizes of the second differences [row, sample], and each row's sum and largest."""
+    rows, count = signals.shape
+    sizes, totals = np.empty((rows, count - 2)), np.empty((2, rows))
+    _kernels.bends(signals.shape, np.ascontiguousarray(signals, float), sizes, totals)
+    return sizes, totals[0], totals[1]
+
+
+def tapered_sums(signals: Floats, lengths: Floats, turns: Floats) -> Complexes:
+    """[row, wave]: the sum of signal sin(π age / length) exp(2πj turns age), for age under length.
+
+    Each wave has a length in samples, and turns in cycles a sample. The last sample's age is 1/2.
+    """
+    sums = np.empty((len(signals), len(turns)), np.complex128)
+    _kernels.tapered_sums(signals.shape, len(turns), signals, lengths, turns, sums)
+    return sums

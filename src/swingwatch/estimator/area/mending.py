@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, bridged
+from swingwatch.estimator.area import kernels
 from swingwatch.estimator.tuning import fit as tuning
 
 PLAUSIBLE_HZ = (40.0, 70.0)  # a dead sensor often reads 0
@@ -26,8 +27,8 @@ def mend(samples: Floats) -> Mended:
     if not known.all():
         samples = bridged(samples, known)
     deviations = samples - samples[:, -1:]
-    bends = bends_of(deviations)
-    rough = bends.max(1) > tuning.SPIKE / bends.shape[1] * bends.sum(1)
+    bends, sums, largest = kernels.bends(deviations)
+    rough = largest > tuning.SPIKE / bends.shape[1] * sums
     if rough.any():
         deviations[rough] = _without_spikes(deviations[rough], bends[rough], known[rough])
         bends[rough] = bends_of(deviations[rough])
@@ -35,9 +36,7 @@ def mend(samples: Floats) -> Mended:
 
 
 def bends_of(deviations: Floats) -> Floats:
-    slopes = deviations[:, 1:] - deviations[:, :-1]
-    bends = slopes[:, 1:] - slopes[:, :-1]
-    return np.abs(bends, out=bends)
+    return kernels.bends(deviations)[0]
 
 
 def _without_spikes(deviations: Floats, bends: Floats, known: Flags) -> Floats:

@@ -21,8 +21,7 @@ from swingwatch.estimator.tuning.detection import (
     SWING_OVER_AMBIENT,
 )
 
-MEAN_TAPER = hann(MEAN_S)
-MEAN_TAPER /= MEAN_TAPER.sum()
+MEAN_TAPER = hann(MEAN_S) / hann(MEAN_S).sum()
 SECOND_TAPS = np.full(RATE_HZ, 1 / RATE_HZ)
 MOVED_MHZ = 2 * SWING_OVER_AMBIENT * DEFAULT_AMBIENT_MHZ  # a swing's, from peak to peak
 CALM_FIT_S = 10  # all areas fit the same calm windows, so that their votes can certify a mode
@@ -112,4 +111,6 @@ def _means_hz(seconds_hz: Floats, known: Floats) -> tuple[float, float]:
 
 def _by_second(values: Floats | Flags) -> Floats:
     """[sensor, second]: the mean of each."""
+    if values.dtype == np.bool_ and values.all():
+        return np.ones((len(values), values.shape[1] // RATE_HZ))
     return np.reshape(values.reshape(-1, RATE_HZ) @ SECOND_TAPS, (len(values), -1))

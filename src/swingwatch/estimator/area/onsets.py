@@ -7,8 +7,9 @@ comes on top of a tone is no jump in size, but it spoils a forecast.
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats
-from swingwatch.estimator.area.algebra import inverse_root, lower_median, middle
+from swingwatch.estimator.area.algebra import lower_median, middle
 from swingwatch.estimator.area.channels import STEP_HZ, frames, low_pass
+from swingwatch.estimator.area.kernels import inverse_root
 from swingwatch.estimator.tuning import fit as tuning
 
 SLOPE_TAPS = np.convolve(low_pass(13, 0.7, 3), [1, -1])

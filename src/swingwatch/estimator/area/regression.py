@@ -3,7 +3,7 @@
 import numpy as np
 
 from swingwatch.arrays import Complexes, Floats
-from swingwatch.estimator.area.algebra import inverse_root
+from swingwatch.estimator.area.kernels import regression
 
 
 class Regression:
@@ -26,13 +26,10 @@ class Regression:
     def solve(self, data: Complexes) -> None:
         rows, real = np.concatenate(self._blocks).view(np.float64), data.view(np.float64)
         self._blocks.clear()
-        # Lower triangular, so its first n rows are the root of the first n unknowns alone.
-        self.root = inverse_root(rows @ rows.T, self.ridge[: len(rows)] + 1e-300)
-        self.basis = self.root @ rows
-        self.solution: Floats = (self.basis @ real + self.root @ self.bias[: len(rows)]) @ self.root
-        left = real - self.solution @ rows
+        ridge, bias = self.ridge[: len(rows)] + 1e-300, self.bias[: len(rows)]
+        # The root is lower triangular, so its first n rows are that of the first n unknowns alone.
+        self.root, self.basis, self.solution, left, leverages = regression(rows, real, ridge, bias)
         self.residual: Complexes = left.view(np.complex128)
-        leverages = np.einsum("ij,ij->j", self.basis, self.basis)
         # What the fit leaves of each complex datum's two degrees of freedom.
         self.freedoms: Floats = np.abs(2 - leverages[::2] - leverages[1::2])
         self.spare = max(float(self.freedoms.sum()), 1.0)
@@ -44,7 +41,7 @@ class Regression:
     def variances(self, beyond: int | None = None) -> Floats:
         """Of the unknowns before `beyond`, taking all later ones as known."""
         part = self.root[:beyond, :beyond]
-        return np.asarray(np.einsum("ij,ij->j", part, part))
+        return np.asarray(np.vecdot(part.T, part.T))
 
     def try_rows(self, trials: Complexes, ridge: Floats) -> tuple[Floats, Floats]:
         """For further rows [trial, row, datum]: the chi-squared of each trial, and its x."""

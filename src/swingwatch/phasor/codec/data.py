@@ -80,8 +80,6 @@ class Layout:
         )
         self.nominal_hz = np.array([float(station.nominal_hz) for station in stations])
         self._stamp_fields = struct.Struct(f">6xII{self.frame_bytes - HEADER.size}x")
-        gaps = "".join(f"H{size - WORD_BYTES}x" for size in sizes.tolist())
-        self._status_fields = struct.Struct(f">{HEADER.size}x{gaps}{CHECKSUM_BYTES}x")
         self._header = np.dtype(
             {
                 "names": ["sync", "size", "idcode", "second", "fraction", "checksum"],
@@ -103,9 +101,10 @@ class Layout:
     def time_quality(self, frames: bytes) -> NDArray[np.uint8]:
         return np.frombuffer(frames, np.uint8)[TIME_QUALITY_AT :: self.frame_bytes]
 
-    def status_rows(self, frames: bytes) -> list[tuple[int, ...]]:
-        """Each frame's STAT words."""
-        return list(self._status_fields.iter_unpack(frames))
+    def status(self, frames: bytes) -> NDArray[np.uint16]:
+        """[station, frame]: the STAT words."""
+        words = np.frombuffer(frames, ">u2").reshape(-1, self.frame_bytes // WORD_BYTES)
+        return np.asarray(words.take(self._status_words, axis=1).T, np.uint16)
 
     def decode(self, frames: bytes) -> "Measurements":
         """Missing values are NaN."""
@@ -117,7 +116,7 @@ class Layout:
                 frequency_hz[frequencies.rows] = frequencies.read(words)
             for phasors in self._phasors:
                 size[phasors.rows], angle[phasors.rows] = phasors.read(words)
-        status = words.take(self._status_words, axis=1).view(">u2").T.astype(np.uint16)
+        status = self.status(frames)
         return Measurements(
             status, frequency_hz[:count], size[:count], angle[:count], size[count:], angle[count:]
         )

@@ -1,9 +1,10 @@
 """What all frames share: a 14-byte header, a checksum, and how to find them in a byte stream."""
 
 import struct
-from binascii import crc_hqx
 from enum import IntEnum
 from operator import itemgetter
+
+from swingwatch.native._kernels import checksum as checksum
 
 SYNC = 0xAA
 VERSION_2005, VERSION_2011 = 1, 2
@@ -42,11 +43,6 @@ _SECOND_BYTES = frozenset(kind << 4 | version for kind in Kind for version in (1
 
 HEAD_BYTES = 6  # a frame's kind, size and idcode, which are the same in all of a stream's data
 head_of = itemgetter(slice(HEAD_BYTES))
-
-
-def checksum(content: bytes | memoryview) -> int:
-    """CRC-CCITT. Over a whole intact frame it is zero."""
-    return crc_hqx(content, 0xFFFF)
 
 
 def kind_of(frame: bytes) -> int:

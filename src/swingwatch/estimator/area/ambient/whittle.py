@@ -14,8 +14,8 @@ from functools import cache, cached_property
 import numpy as np
 
 from swingwatch.arrays import Complexes, Floats, Ints
-from swingwatch.estimator.area.algebra import inverse_root
 from swingwatch.estimator.area.ambient.spectrum import BINS_HZ, EDGES_HZ, Spectrum
+from swingwatch.estimator.area.kernels import inverse_root
 
 # Unknowns come in rows of five. The first row is the colour's three terms and the partner's delay.
 # In the others, v is (cos, sin) of half of TILT, and TWIST makes it complex.

@@ -1,26 +1,8 @@
-// Three loops that numpy runs slowly on arrays this small. They decide nothing.
-// kernels.py states what each computes, and tests/estimator/test_kernels.py holds it to plain
-// numpy.
-#define Py_LIMITED_API 0x030B0000
-#include <Python.h>
-#include <complex.h>
+// The transforms of modes, and the noise in each bin.
 #include <math.h>
-#include <stdbool.h>
 #include <string.h>
 
-#define EACH(index, count) for (int index = 0; index < (count); index++)
-#define COUNT(array) (int)(sizeof(array) / sizeof(*(array)))
-
-// The loader picks the widest vectors that the processor has.
-#if defined(__x86_64__) && defined(__GLIBC__)
-#define WIDE __attribute__((target_clones("arch=x86-64-v3", "default")))
-#else
-#define WIDE
-#endif
-
-typedef double complex Complex;
-
-enum { MOST_BINS = 256, MOST_CHANNELS = 8, MOST_ROWS = 1024 };  // scratch arrays are on the stack
+#include "kernels.h"
 
 static inline double norm2(Complex z) { return creal(z) * creal(z) + cimag(z) * cimag(z); }
 
@@ -51,7 +33,7 @@ static inline void seen_in(int channels, int bins, const Complex *whitening, int
     }
 }
 
-WIDE static void mode_rows(int modes, int each, int channels, int bins, double span, double from,
+WIDE void mode_rows(int modes, int each, int channels, int bins, double span, double from,
                            int power, const Complex *whitening, const Complex *poles,
                            const Complex *starts, Complex *restrict rows) {
     Complex upper[bins], lower[bins], seen[bins], mirrored[bins], mirror[channels];
@@ -81,7 +63,7 @@ WIDE static void mode_rows(int modes, int each, int channels, int bins, double s
     }
 }
 
-WIDE static void whitening_of(int parts, int channels, int bins, double coherence,
+WIDE void whitening_of(int parts, int channels, int bins, double coherence,
                               const Complex *directions, const double *powers,
                               Complex whitening[channels][channels][bins]) {
     Complex covariance[channels][bins], shared[bins];
@@ -111,7 +93,7 @@ WIDE static void whitening_of(int parts, int channels, int bins, double coherenc
     }
 }
 
-WIDE static void noise_scores(int parts, int channels, int bins, const Complex *whitening,
+WIDE void noise_scores(int parts, int channels, int bins, const Complex *whitening,
                               const Complex *directions, const double *profiles,
                               const Complex *residual, const double *freedoms, double *scores) {
     Complex seen[bins], found[bins];
@@ -134,78 +116,3 @@ WIDE static void noise_scores(int parts, int channels, int bins, const Complex *
         scores[p] = all_found, scores[parts + p] = all_expected;
     }
 }
-
-// The entry points check every size, as the loops trust them.
-
-static bool within(int size, int most) { return size > 0 && size <= most; }
-
-// Whether the buffers hold exactly so many doubles. If not, an exception is set.
-static bool sized(bool bounded, int count, const Py_buffer *buffers, const long *doubles) {
-    EACH(i, count) bounded = bounded && buffers[i].len == doubles[i] * (long)sizeof(double);
-    if (!bounded) PyErr_SetString(PyExc_ValueError, "an array has a wrong size or type");
-    return bounded;
-}
-
-static PyObject *released(int count, Py_buffer *buffers) {
-    EACH(i, count) PyBuffer_Release(&buffers[i]);
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
-}
-
-static PyObject *py_mode_rows(PyObject *self, PyObject *arguments) {
-    Py_buffer a[4];
-    int modes, each, channels, bins, power;
-    double span, from;
-    if (!PyArg_ParseTuple(arguments, "(iii)iddiy*y*y*w*", &modes, &each, &channels, &bins, &span,
-                          &from, &power, a, a + 1, a + 2, a + 3))
-        return NULL;
-    bool bounded = within(modes, MOST_ROWS) && within(each, MOST_CHANNELS) &&
-                   within(channels, MOST_CHANNELS) && within(bins, MOST_BINS);
-    long c = channels, n = (long)modes * each;
-    if (sized(bounded, COUNT(a), a,
-              (long[]){2 * c * c * bins, 2L * modes, 2 * n * c, 4 * n * c * bins}))
-        mode_rows(modes, each, channels, bins, span, from, power, a[0].buf, a[1].buf, a[2].buf,
-                  a[3].buf);
-    return released(COUNT(a), a);
-}
-
-static PyObject *py_whitening(PyObject *self, PyObject *arguments) {
-    Py_buffer a[3];
-    int parts, channels, bins;
-    double coherence;
-    if (!PyArg_ParseTuple(arguments, "(ii)idy*y*w*", &parts, &channels, &bins, &coherence, a, a + 1,
-                          a + 2))
-        return NULL;
-    bool bounded =
-        within(parts, MOST_ROWS) && within(channels, MOST_CHANNELS) && within(bins, MOST_BINS);
-    long c = channels, p = parts;
-    if (sized(bounded, COUNT(a), a, (long[]){2 * p * c, p * bins, 2 * c * c * bins}))
-        whitening_of(parts, channels, bins, coherence, a[0].buf, a[1].buf, a[2].buf);
-    return released(COUNT(a), a);
-}
-
-static PyObject *py_noise_scores(PyObject *self, PyObject *arguments) {
-    Py_buffer a[6];
-    int parts, channels, bins;
-    if (!PyArg_ParseTuple(arguments, "(ii)iy*y*y*y*y*w*", &parts, &channels, &bins, a, a + 1, a + 2,
-                          a + 3, a + 4, a + 5))
-        return NULL;
-    bool bounded =
-        within(parts, MOST_ROWS) && within(channels, MOST_CHANNELS) && within(bins, MOST_BINS);
-    long c = channels, p = parts;
-    if (sized(bounded, COUNT(a), a,
-              (long[]){2 * c * c * bins, 2 * p * c, p * bins, 2 * c * bins, c * bins, 2 * p}))
-        noise_scores(parts, channels, bins, a[0].buf, a[1].buf, a[2].buf, a[3].buf, a[4].buf,
-                     a[5].buf);
-    return released(COUNT(a), a);
-}
-
-static PyMethodDef METHODS[] = {
-    {"mode_rows", py_mode_rows, METH_VARARGS, NULL},
-    {"whitening", py_whitening, METH_VARARGS, NULL},
-    {"noise_scores", py_noise_scores, METH_VARARGS, NULL},
-    {NULL, NULL, 0, NULL},
-};
-
-static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "_ringdown", .m_methods = METHODS};
-
-PyMODINIT_FUNC PyInit__ringdown(void) { return PyModule_Create(&MODULE); }

@@ -1,9 +1,0 @@
-from swingwatch.arrays import Complexes, Floats
-
-def mode_rows(
-    shape: tuple[int, ...], bins: int, span_s: float, from_s: float, power: int, *arrays: Complexes
-) -> None: ...
-def whitening(
-    shape: tuple[int, ...], bins: int, coherence: float, *arrays: Complexes | Floats
-) -> None: ...
-def noise_scores(shape: tuple[int, ...], bins: int, *arrays: Complexes | Floats) -> None: ...

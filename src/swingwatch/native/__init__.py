@@ -1,0 +1,1 @@
+"""Small C loops for measured hot spots. They hold no rule."""

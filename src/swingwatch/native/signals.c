@@ -1,0 +1,72 @@
+// Passes over an area's samples and frames, each of which would take numpy several.
+#include <math.h>
+
+#include "kernels.h"
+
+WIDE void bends(int rows, int count, const double *signals, double *restrict sizes,
+                double *totals) {
+    EACH(row, rows) {
+        double sum = 0, most = 0;
+#pragma omp simd reduction(+ : sum) reduction(max : most)
+        EACH(k, count - 2) {
+            double size = fabs((signals[k + 2] - signals[k + 1]) - (signals[k + 1] - signals[k]));
+            sizes[k] = size, sum += size, most = size > most ? size : most;
+        }
+        totals[row] = sum, totals[rows + row] = most;
+        signals += count, sizes += count - 2;
+    }
+}
+
+// exp(j step (age + 1/2)) at each place, where the last has age 0. It doubles what it has so far.
+static inline void spiral(int count, double step, double *real, double *imaginary) {
+    real[count - 1] = cos(step / 2), imaginary[count - 1] = sin(step / 2);
+    Complex turn = cexp(I * step);
+    for (int have = 1; have < count; have *= 2, turn *= turn) {
+        int from = count > 2 * have ? count - 2 * have : 0;
+#pragma omp simd
+        for (int k = from; k < count - have; k++) {
+            real[k] = real[k + have] * creal(turn) - imaginary[k + have] * cimag(turn);
+            imaginary[k] = real[k + have] * cimag(turn) + imaginary[k + have] * creal(turn);
+        }
+    }
+}
+
+// `scratch` holds three signals.
+WIDE void tapered_sums(int rows, int count, int waves, const double *signals, const double *lengths,
+                       const double *turns, double *scratch, Complex *sums) {
+    double *cosines = scratch, *sines = cosines + count, *taper = sines + count;
+    EACH(wave, waves) {
+        int used = fmax(1, fmin(count, ceil(lengths[wave] - 0.5)));
+        if (!wave || lengths[wave] != lengths[wave - 1])
+            spiral(used, M_PI / lengths[wave], cosines, taper);
+        spiral(used, 2 * M_PI * turns[wave], cosines, sines);
+        EACH(k, used) cosines[k] *= taper[k], sines[k] *= taper[k];
+        EACH(row, rows) {
+            const double *signal = signals + (row + 1L) * count - used;
+            sums[row * waves + wave] = CMPLX(dot(used, signal, cosines), dot(used, signal, sines));
+        }
+    }
+}
+
+// CRC-CCITT, eight bytes at a time. Row n is for a byte that has n more after it.
+static unsigned short REMAINDERS[8][256];
+
+void prepare_checksum(void) {
+    EACH(byte, 256) {
+        unsigned short crc = byte << 8;
+        EACH(row, 8) {
+            EACH(bit, 8) crc = crc << 1 ^ (crc >> 15) * 0x1021;
+            REMAINDERS[row][byte] = crc;
+        }
+    }
+}
+
+unsigned checksum(const unsigned char *bytes, size_t count) {
+    unsigned short crc = 0xFFFF;
+    for (; count >= 8; count -= 8, bytes += 8) {
+        crc = REMAINDERS[7][bytes[0] ^ crc >> 8] ^ REMAINDERS[6][bytes[1] ^ (crc & 0xFF)];
+        EACH(row, 6) crc ^= REMAINDERS[row][bytes[7 - row]];
+    }
+    while (count--) crc = crc << 8 ^ REMAINDERS[0][*bytes++ ^ crc >> 8];
+    return crc;
+}

@@ -58,3 +58,13 @@ def test_the_range_allows_for_whatever_the_silent_areas_saw(unheard_pct):
     unheard = dict.fromkeys(range(22, AREAS), fit_of([(0.3, unheard_pct, 0.1)]))
     (own,) = solve("window", heard | unheard).own_estimates
     assert withheld.damping_range_pct[0] <= own.damping_pct <= withheld.damping_range_pct[1]
+
+
+@pytest.mark.parametrize("witnesses", [HOSTILE + 1, HOSTILE + 2, 2 * HOSTILE])
+def test_a_mode_that_barely_enough_areas_see_is_not_given_the_error_of_its_sharpest_vote(witnesses):
+    """Few areas see a broad local mode, and they all read it far too low."""
+    votes = [(1.8, 14, 0.3)] + [(1.8, 12 + area, 1.6) for area in range(1, witnesses)]
+    fits = {area: fit_of(votes[area : area + 1]) for area in range(AREAS)}
+    (withheld,) = solve("window", fits).withheld
+    assert withheld.reason == "too_few_witnesses"
+    assert withheld.damping_range_pct[1] > 22

@@ -20,11 +20,11 @@ def standard_error_pct(peak: Peak, roster_size: int, hostile: int) -> float:
     A mode that few areas see is near the noise, and those that see it are those that it flatters.
     A broad peak overlaps its neighbours, which all areas then misread alike.
     """
-    surely_honest = len(peak.areas) - hostile
-    rank = min(hostile + 3 * surely_honest // 10, surely_honest - 1)
+    honest = _surely_honest(peak, hostile)
+    rank = min(hostile + 3 * honest // 10, honest - 1)
     shared = np.sort(peak.votes[:, ERROR_PCT])[rank]
-    scatter = _scatter_pct(peak, hostile) * math.sqrt(1 / surely_honest + SHARED_SCATTER**2)
-    unseen = 1 - surely_honest / (roster_size - hostile)
+    scatter = _scatter_pct(peak, hostile) * math.sqrt(1 / honest + SHARED_SCATTER**2)
+    unseen = 1 - (len(peak.areas) - hostile) / (roster_size - hostile)
     broad = BROAD_ERROR_PCT * (peak.median_pct / 10) ** 2
     return math.hypot(shared, scatter, broad) * (1 + UNSEEN_FACTOR * unseen)
 
@@ -44,11 +44,16 @@ def failed_share(peak: Peak, hostile: int) -> float:
     return max(int(failed) - hostile, 0) / (len(peak.areas) - hostile)
 
 
+def _surely_honest(peak: Peak, hostile: int) -> int:
+    """At a peak that the honest areas alone would list too, they are the majority."""
+    return max(len(peak.areas) - hostile, len(peak.areas) // 2 + 1)
+
+
 def _scatter_pct(peak: Peak, hostile: int) -> float:
     """From the narrowest span that holds half of the honest votes, whichever those are.
 
     It takes in no more votes than are surely honest, so far lies cannot widen it.
     """
-    pct, surely_honest = np.sort(peak.votes[:, DAMPING_PCT]), len(peak.areas) - hostile
-    count = min(hostile + surely_honest // 2 + 1, surely_honest)
+    pct, honest = np.sort(peak.votes[:, DAMPING_PCT]), _surely_honest(peak, hostile)
+    count = min(hostile + honest // 2 + 1, honest)
     return float((pct[count - 1 :] - pct[: len(pct) - count + 1]).min()) / ERRORS_IN_QUARTILES

@@ -49,11 +49,7 @@ def fit_pooled(signals: Floats) -> PooledFit:
         fits.append(_Problem(part, components, trend_s).solve(differences=(i + j + k) % 2))
     hz, pct, errors_pct = _recurring(fits, max(tuning.BAND_HZ[0], RATE_HZ / count)).T
     poles = poles_of(hz, pct)
-    waves = _waves(count, 1 / RATE_HZ, poles)
-    trends = _trends(count, 1 / RATE_HZ, min(tuning.TRENDS_S))
-    weights = np.linalg.lstsq(np.c_[waves.real, waves.imag, trends], signals.T)[0]
-    cosines, sines, drifts = np.split(weights, [len(poles), 2 * len(poles)])
-    shapes = cosines - 1j * sines
+    waves, shapes, trend = fit_shapes(signals, poles, min(tuning.TRENDS_S))
     energies = (np.abs(shapes) ** 2).sum(axis=1) * (np.abs(waves) ** 2).sum(axis=0)
     shares = energies / (energies.sum() + 1e-300)
     kept = (shares > tuning.LEAST_ENERGY_SHARE) & (errors_pct < tuning.LARGEST_ERROR_PCT)
@@ -62,9 +58,21 @@ def fit_pooled(signals: Floats) -> PooledFit:
         errors_pct[kept],
         shares[kept],
         (shapes * waves[:1].T)[kept],
-        (trends @ drifts).T,
+        trend,
         (waves[:, kept] @ shapes[kept]).real.T,
     )
+
+
+def fit_shapes(
+    signals: Floats, poles: Complexes, trend_s: float
+) -> tuple[Complexes, Complexes, Floats]:
+    """For known poles: their waves [sample, pole], shapes [pole, signal], and a trend [signal,
+    sample] with a term for each `trend_s`. Samples that any signal lacks are left out."""
+    count, known = signals.shape[1], np.isfinite(signals).all(0)
+    waves, trends = _waves(count, 1 / RATE_HZ, poles), _trends(count, 1 / RATE_HZ, trend_s)
+    weights = np.linalg.lstsq(np.c_[waves.real, waves.imag, trends][known], signals.T[known])[0]
+    cosines, sines, drifts = np.split(weights, [len(poles), 2 * len(poles)])
+    return waves, cosines - 1j * sines, (trends @ drifts).T
 
 
 def _smoothed(signals: Floats) -> Floats:

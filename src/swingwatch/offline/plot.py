@@ -14,6 +14,7 @@ from matplotlib.figure import Figure
 from swingwatch.arrays import RATE_HZ, STEP_S, UNIX_TIMES_S, WINDOW_S, Floats
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.model import poles_of
+from swingwatch.estimator.pooled import fit_shapes
 from swingwatch.gateway.report import charts
 from swingwatch.offline.pooled import Pooled, PooledMode
 from swingwatch.offline.trend import Trend
@@ -161,14 +162,10 @@ def _draw_fit(
     times_s = np.arange(signals.shape[1]) / RATE_HZ
     shown_s = window.end - origin_s - len(times_s) / RATE_HZ + times_s
     hz, pct = np.array([[mode.frequency_hz, mode.damping_pct] for mode in record.modes]).T
-    waves = np.exp(times_s[:, None] * poles_of(hz, pct))
-    waves = np.c_[waves.real, waves.imag]
-    degree = 2 + round(times_s[-1] * hz.min())  # follows the governors, but no mode
-    drift = np.polynomial.legendre.legvander(2 * times_s / times_s[-1] - 1, degree)
+    trend_s = 0.75 / hz.min()  # follows the governors, but no mode
     for area, signal in zip(areas, signals, strict=True):
-        known = np.isfinite(signal)
-        weights = np.linalg.lstsq(np.c_[drift, waves][known], signal[known])[0]
-        swing, modelled = signal - drift @ weights[: degree + 1], waves @ weights[degree + 1 :]
+        waves, shapes, drift = fit_shapes(signal[None], poles_of(hz, pct), trend_s)
+        swing, modelled = signal - drift[0], (waves @ shapes[:, 0]).real
         _draw_against_model(axes, shown_s, swing, modelled, _name(recording, area))
     modes = "\n".join(f"{f:.3f} Hz {d:.1f}%" for f, d in zip(hz, pct, strict=True))
     axes.set_title("The published modes (lines) against the samples less their drift")

@@ -9,7 +9,7 @@ from bench.commands.old_folders import differences, serving, unpack
 from swingwatch.net.addresses import free_port
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
 def test_records_frames_events_and_alarms_are_served_as_they_were(tmp_path, release):
     served = unpack(Path(__file__).with_name(f"{release}.tar.xz"), tmp_path, free_port())
     assert (len(served.records) > 80, len(served.frames)) == (True, 4)

@@ -11,8 +11,9 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import AsyncExitStack, closing
+from functools import partial
 from pathlib import Path
 
 from swingwatch.archive.client import Archive
@@ -33,27 +34,40 @@ from swingwatch.errors import UserError
 
 log = logging.getLogger(__name__)
 
-AREAS, MACHINES = 40, 10
+AREAS = 40
+MACHINES = [f"m{number}" for number in range(10)]
 NEWCOMER = "new"
 UPGRADE = "upgrade"
-MOST_LOST_WINDOWS = 10
+MOST_LOST_WINDOWS = 10  # in the order that the manual gives
+Step = Callable[["Site", Recorder, AsyncExitStack], Awaitable[None]]
 
 
 def roll_out(old_python: str | None) -> DrillReport:
     if old_python and not shutil.which(old_python):
         raise UserError(f"{old_python} is not a program: name an installation's bin/python")
+    program = [old_python or sys.executable, "-m", "swingwatch"]
+    report, _ = _drill(program, _upgrade_in_turn, _change_everything)
+    at_once, lost = _drill(program, _upgrade_at_once)
+    for promise, breaches in at_once.broken.items():
+        report.broken[promise] += breaches
+    report.kinds |= {name: tally for name, tally in at_once.kinds.items() if UPGRADE in name}
+    report.failures += at_once.failures
+    report.failures += [f"the upgrade lost {lost} windows"] * (lost > MOST_LOST_WINDOWS)
+    report.passed = report.passed and at_once.passed and not report.failures
+    return report
+
+
+def _drill(program: list[str], *steps: Step) -> tuple[DrillReport, int]:
+    """On a new deployment. Also gives the number of windows that its upgrade lost."""
     with tempfile.TemporaryDirectory(prefix="swingwatch-upgrade-") as folder:
-        site = Site(Path(folder), [old_python or sys.executable, "-m", "swingwatch"])
+        site = Site(Path(folder), program)
         path = site.folder / HISTORY_FILE
         with closing(site), closing(HistoryFile(path)) as history:
-            asyncio.run(_change_everything(site, history))
+            asyncio.run(_record(site, history, steps))
         judgement = judge(site.root, load_history(path), [range(AREAS + 1)])
-    report, lost = summarize(judgement, AREAS), _lost_to_the_upgrade(judgement.seen)
-    log.info("the upgrade lost %d windows: %s", lost.total(), dict(lost))
-    if lost.total() > MOST_LOST_WINDOWS:
-        report.failures.append(f"the upgrade lost {lost.total()} windows")
-        report.passed = False
-    return report
+    lost = _lost_to_the_upgrade(judgement.seen)
+    log.info("this upgrade lost %d windows: %s", lost.total(), dict(lost))
+    return summarize(judgement, AREAS), lost.total()
 
 
 def _lost_to_the_upgrade(seen: Seen) -> Counter[str]:
@@ -91,7 +105,7 @@ class Site:
     def _describe(self, newcomer: list[str] | None, area: bool) -> Iterator[str]:
         yield f'api = "network"\nsimulation = {{ areas = {AREAS}, scenario = "hostile" }}'
         yield f'machines.grid = {{ host = "{self._subnet}.100", roles = ["sensors"] }}'
-        for n in range(MACHINES):
+        for n in range(len(MACHINES)):
             roles = [
                 "simulated-areas",
                 *(role for role, held in self.services.items() if n in held),
@@ -129,63 +143,70 @@ class Site:
             self.stop(machine)
 
 
-async def _change_everything(site: Site, history: HistoryFile) -> None:
-    machines = [f"m{n}" for n in range(MACHINES)]
-
-    async def roll(change: str, context: NodeContext, machines: list[str]) -> None:
-        log.info("%s", change)
-        for machine in machines:
-            from_s = time.time()
-            await asyncio.to_thread(site.restart, machine)
-            await _until_healthy(context)
-            history.add(Fault(change, machine, from_s, time.time()))
-
+async def _record(site: Site, history: HistoryFile, steps: Sequence[Step]) -> None:
     site.init()
-    for machine in ["grid", *machines]:
+    for machine in ["grid", *MACHINES]:
         site.restart(machine)
     await _until_healthy(context := site.operator())
     async with Recorder.open(context, history.add) as recorder, AsyncExitStack() as archives:
         async with recorder.watching():
             await asyncio.sleep(WINDOW_S)  # until the areas have a whole window to lose
-            await _upgrade(site, recorder, machines)
-
-            await asyncio.to_thread(site.init, "--renew")
-            await roll("renew", context, machines)
-
-            await asyncio.to_thread(site.init, newcomer=["store"], area=True)
-            await roll("add a store and an area", context, [NEWCOMER, *machines])
-            await _until_healthy(context := site.operator())
-            recorder.archive = await archives.enter_async_context(Archive(context))
-
-            await asyncio.to_thread(site.init, newcomer=["retiring-store"], area=True)
-            await roll("retire the store", context := site.operator(), [NEWCOMER, *machines])
-
-            await asyncio.to_thread(site.init)
-            await asyncio.to_thread(site.stop, NEWCOMER)
-            await roll("remove both", context := site.operator(), machines)
-            recorder.archive = await archives.enter_async_context(Archive(context))
-
-            site.services["ledger"] = [0, 1, 3]
-            await asyncio.to_thread(site.init)
-            await asyncio.to_thread(site.restart, "m2")
-            await roll("move a ledger member", site.operator(), ["m3", "m0", "m1"])
+            site.program = SWINGWATCH
+            for step in steps:
+                await step(site, recorder, archives)
         await recorder.read_everything_back()
 
 
-async def _upgrade(site: Site, recorder: Recorder, machines: list[str]) -> None:
+async def _roll(
+    site: Site, recorder: Recorder, change: str, context: NodeContext, machines: list[str]
+) -> None:
+    log.info("%s", change)
+    for machine in machines:
+        from_s = time.time()
+        await asyncio.to_thread(site.restart, machine)
+        await _until_healthy(context)
+        recorder.note(Fault(change, machine, from_s, time.time()))
+
+
+async def _upgrade_in_turn(site: Site, recorder: Recorder, _: AsyncExitStack) -> None:
+    """The two releases vote and keep the ledger together, in every proportion."""
+    await _roll(site, recorder, f"{UPGRADE} in turn", site.operator(), MACHINES)
+
+
+async def _upgrade_at_once(site: Site, recorder: Recorder, _: AsyncExitStack) -> None:
     """A gateway's machine, and then all others at once, so two releases never vote together."""
-    log.info("upgrade")
-    site.program, context = SWINGWATCH, site.operator()
-    (first, *others), from_s = machines, time.time()
-    await asyncio.to_thread(site.restart, first)
-    await _until_healthy(context)
-    recorder.note(Fault(f"{UPGRADE} one", first, from_s, from_s := time.time()))
-    recorder.one_failure_at_most = False
-    await asyncio.gather(*(asyncio.to_thread(site.restart, machine) for machine in others))
+    context = site.operator()
+    await _roll(site, recorder, f"{UPGRADE} one", context, MACHINES[:1])
+    from_s, recorder.one_failure_at_most = time.time(), False
+    await asyncio.gather(*(asyncio.to_thread(site.restart, machine) for machine in MACHINES[1:]))
     await _until_healthy(context)
     recorder.one_failure_at_most = True
     await asyncio.sleep(WINDOW_S)  # until no window has the restart's gap
     recorder.note(Fault(f"{UPGRADE} the rest", "all", from_s, time.time(), several_machines=True))
+
+
+async def _change_everything(site: Site, recorder: Recorder, archives: AsyncExitStack) -> None:
+    roll, context = partial(_roll, site, recorder), site.operator()
+    await asyncio.to_thread(site.init, "--renew")
+    await roll("renew", context, MACHINES)
+
+    await asyncio.to_thread(site.init, newcomer=["store"], area=True)
+    await roll("add a store and an area", context, [NEWCOMER, *MACHINES])
+    await _until_healthy(context := site.operator())
+    recorder.archive = await archives.enter_async_context(Archive(context))
+
+    await asyncio.to_thread(site.init, newcomer=["retiring-store"], area=True)
+    await roll("retire the store", site.operator(), [NEWCOMER, *MACHINES])
+
+    await asyncio.to_thread(site.init)
+    await asyncio.to_thread(site.stop, NEWCOMER)
+    await roll("remove both", context := site.operator(), MACHINES)
+    recorder.archive = await archives.enter_async_context(Archive(context))
+
+    site.services["ledger"] = [0, 1, 3]
+    await asyncio.to_thread(site.init)
+    await asyncio.to_thread(site.restart, "m2")
+    await roll("move a ledger member", site.operator(), ["m3", "m0", "m1"])
 
 
 async def _until_healthy(context: NodeContext) -> None:

@@ -2,26 +2,25 @@
 
 import argparse
 import asyncio
+import mmap
 import re
 import shutil
 import signal
 import socket
-from contextlib import suppress
+from contextlib import ExitStack
 
-import psutil
 import pytest
 from support.ledger import append_refusals, eventually, live_ledger
 
+from bench.commands.slow_disks import slow_syncs
 from swingwatch.cli import ledger as command
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
-from swingwatch.config import LedgerSettings
 from swingwatch.drill.ungated import UngatedKeeper
 from swingwatch.errors import UserError
 from swingwatch.ledger import disk, keeper, members
 from swingwatch.ledger.chain import Unavailable
-from swingwatch.ledger.leadership import timing_for
 from swingwatch.ledger.members import list_members
 from swingwatch.ledger.reports import ask_keeper
 from swingwatch.net.links import Link
@@ -181,64 +180,102 @@ async def test_three_grow_to_five_which_outlast_a_failure_during_a_service(tmp_p
             assert len(await list_members(ledger.etcd, five.named(E))) == 5
 
 
-async def test_elections_slow_down_when_round_trips_outgrow_them(cluster, ledger, monkeypatch):
-    def election_ms():
-        with suppress(OSError, psutil.Error):  # between two processes
-            command = " ".join(psutil.Process(cluster.pid(A)).cmdline())
-            return re.findall(r"--election-timeout=(\d+)", command)
-
-    assert election_ms() == [str(cluster.config.ledger.election_ms)]
-    monkeypatch.setattr(Link, "round_trip_s", lambda _: 0.2)
-    head = await append_refusals(ledger, 10)
-    for name in (B, C):
-        cluster.signal(name, signal.SIGSTOP)
-    await eventually(lambda: asyncio.sleep(0, election_ms() == ["600"]))
-    for name in (B, C):
-        with suppress(OSError, psutil.Error):  # its keeper is restarting it for the same reason
-            cluster.signal(name, signal.SIGKILL)
-    await cluster.voting()
-    assert await ledger.verify_chain() == head
+async def reign(cluster, ledger):
+    leader = await cluster.leader()
+    await ledger.head()  # a status has the term of the last entry
+    return leader, (await members.status_of(ledger.etcd, cluster.config.named(leader))).raft_term
 
 
-async def test_a_distant_lead_avoids_the_tie_breaker_and_the_leading_coordinator(cluster):
-    for each in cluster.keepers.values():
-        each.leadership.round_trips_s = dict.fromkeys((A, B, C), 0.02)
-    for coordinator, expected in (("coordinator-0", B), ("coordinator-1", A)):
-        async with cluster.client(coordinator) as ledger:
+async def until_replaced(cluster, old):
+    async def another():
+        return (leader := await cluster.leader()) != old and leader
+
+    return await eventually(another)
+
+
+def was_told_to_stand(cluster, name):
+    return "received MsgTimeoutNow" in cluster.keepers[name].process.log_file.read_text()
+
+
+async def test_the_keepers_replace_a_paused_leader_without_waiting_for_etcd(cluster, ledger):
+    old = await cluster.leader()
+    await append_refusals(ledger, 1)
+    cluster.signal(old, signal.SIGSTOP)
+    assert was_told_to_stand(cluster, await until_replaced(cluster, old))
+    assert (await append_refusals(ledger, 1)).sequence == 2
+
+
+async def test_one_keeper_that_misses_the_leader_calls_no_election(cluster, ledger, monkeypatch):
+    cluster.config.ledger.election_ms = 1000  # for a busy machine
+    before = await reign(cluster, ledger)
+    lone = cluster.keepers[min({A, B, C} - {before[0]})].leadership
+    heard = lone._heard
+    monkeypatch.setattr(lone._links, "_heard", lambda n, o: n == before[0] or heard(n, o))
+    await eventually(lambda: asyncio.sleep(0, lone.outlook() and lone.outlook().misses_leader))
+    await asyncio.sleep(1)
+    assert await reign(cluster, ledger) == before
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace makes the disks slow")
+async def test_slow_disks_keep_their_leader_and_can_still_elect_one(cluster, ledger):
+    cluster.config.ledger.election_ms = 400  # for a busy machine, and still less than a sync
+    before = await reign(cluster, ledger)
+    with ExitStack() as disks:
+        for name in cluster.names:
+            disks.enter_context(slow_syncs(cluster.pid(name), 0.7 if name == before[0] else 0.5))
+        await asyncio.sleep(0.5)  # until strace has reached every thread
+        await append_refusals(ledger, 3, batch=1)
+        assert await reign(cluster, ledger) == before
+        await cluster.stop(before[0])
+        assert (await append_refusals(ledger, 1)).sequence == 4
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace makes the disks slow")
+async def test_a_leader_whose_disk_alone_is_slow_is_replaced(cluster, ledger):
+    old = await cluster.leader()
+    with slow_syncs(cluster.pid(old), 2.0):
+
+        async def is_replaced():
             await append_refusals(ledger, 1)
+            return await cluster.leader() != old
 
-        async def leads(expected=expected):
-            return await cluster.leader() == expected
-
-        await eventually(leads)
+        await eventually(is_replaced)
 
 
-def test_distant_members_wait_three_round_trips_and_the_last_half_as_long():
-    timings = [
-        timing_for(round_trip_s, LedgerSettings(), is_last_member=is_last)
-        for round_trip_s in (0.001, 0.2)
-        for is_last in (False, True)
-    ]
-    assert timings == [(20, 200), (20, 200), (60, 600), (60, 300)]
+async def test_elections_wait_longer_when_round_trips_grow(cluster, monkeypatch):
+    leadership = cluster.keepers[A].leadership
+    assert leadership._patience_s() == cluster.config.ledger.election_ms / 1000
+    monkeypatch.setattr(Link, "round_trip_s", lambda _: 0.25)
+    await eventually(lambda: asyncio.sleep(0, leadership._patience_s() == 0.75))
 
 
-async def test_a_leader_hands_over_if_it_hears_nobody_and_not_for_slow_reads(cluster, monkeypatch):
-    async def hand_over(why):
-        reasons.append(why)
+async def test_a_distant_lead_avoids_the_leading_coordinator(cluster, monkeypatch):
+    monkeypatch.setattr(Link, "round_trip_s", lambda _: 0.02)
+    for _ in range(2):
+        old = await cluster.leader()
+        async with cluster.client(old.replace("ledger", "coordinator")) as ledger:
+            await append_refusals(ledger, 1)
+        await until_replaced(cluster, old)
 
-    reasons, leader = [], await cluster.leader()
-    leadership = cluster.keepers[leader].leadership
-    await eventually(lambda: asyncio.sleep(0, leadership._successor))
-    monkeypatch.setattr("swingwatch.ledger.leadership.MARGIN_S", 1.0)  # for a busy machine
-    monkeypatch.setattr(leadership, "hand_over", hand_over)
-    monkeypatch.setattr(leadership, "note", lambda _: None)  # etcd steps down within that margin
-    monkeypatch.setattr(members, "has_quorum", lambda *_: asyncio.sleep(1.2, True))
-    await leadership._check_quorum()
-    assert "it hears no majority" not in reasons
-    for name in {A, B, C} - {leader}:
-        cluster.signal(name, signal.SIGSTOP)
-    await leadership._check_quorum()
-    assert "it hears no majority" in reasons
+
+async def test_a_record_that_is_damaged_on_one_disk_is_read_from_another(cluster, ledger, caplog):
+    head = await append_refusals(ledger, 300)  # enough changes for etcd to save its database
+    good = await ledger.page(0)
+    database = cluster.context(A).data_dir / "etcd" / "member" / "snap" / "db"
+    await eventually(lambda: asyncio.sleep(0, good[5].body in database.read_bytes()))
+    with database.open("r+b") as file, mmap.mmap(file.fileno(), 0) as content:
+        for found in list(re.finditer(re.escape(good[5].body), content[:])):
+            content[found.start() + good[5].body.index(b"quiet")] ^= 1
+
+    async def has_met_the_damage():
+        ledger.etcd._preferred = 0
+        assert await ledger.page(0) == good
+        ledger.etcd._preferred = 0
+        assert await ledger.get("window", good[5].slot.end) == good[5]
+        return "record 6 or the next is damaged" in caplog.text
+
+    await eventually(has_met_the_damage)
+    assert await ledger.verify_chain() == head
 
 
 async def test_an_operator_gives_up_a_machine_and_then_two_disks(cluster, ledger, capsys):

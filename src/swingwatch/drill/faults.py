@@ -18,7 +18,7 @@ from swingwatch.drill.cluster import SMALL_DISK_MACHINE, DrillCluster, Moment
 from swingwatch.drill.scripted_faults import signal_all
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd
-from swingwatch.ledger.members import leading_member, status_of
+from swingwatch.ledger.members import leading_member, status_of, transfer_lead
 from swingwatch.nodes.area import niceness
 from swingwatch.protocol.timing import REVISABLE_S
 
@@ -67,9 +67,8 @@ async def _both_leaders(cluster: DrillCluster) -> list[Node]:
     async with Etcd(cluster.context) as etcd:
         while (leader := (await _ledger_leader(cluster))[0]) != heir:
             if status := await status_of(etcd, heir):
-                request = {"targetID": str(status.header.member_id)}
                 with suppress(Unavailable):
-                    await etcd.ask(leader, "maintenance/transfer-leadership", request, dict)
+                    await transfer_lead(etcd, leader, status.header.member_id)
     return await _machine_of(_leader, cluster)
 
 

@@ -1,9 +1,12 @@
 """Appending to the ledger, following it, and looking records up."""
 
+import asyncio
+import logging
 import secrets
 from collections.abc import AsyncGenerator, Sequence
-from contextlib import AsyncExitStack, aclosing
+from contextlib import AsyncExitStack, aclosing, suppress
 from functools import partial
+from itertools import pairwise
 from typing import Self
 
 import msgspec
@@ -28,6 +31,7 @@ from swingwatch.ledger.etcd import (
     Etcd,
     Json,
     Pair,
+    Range,
     holds,
     insist,
     past,
@@ -42,8 +46,11 @@ from swingwatch.record import Record, Series
 
 __all__ = ["MAX_APPEND", "BrokenChain", "Entry", "Fenced", "Head", "Ledger", "Unavailable"]
 
+log = logging.getLogger(__name__)
+
 PAGE_RECORDS = 128
 PAGE_SLOTS = 1024
+SLOW_READ_S = 0.25
 HEAD_KEYS = keys.HEADS, past(keys.HEADS)
 READ_HEAD = read(*HEAD_KEYS)
 
@@ -72,6 +79,20 @@ class Ledger:
     async def peek_head(self, *, timeout_s: float = TIMEOUT_S) -> Head:
         """Cheaper, for a writer: if etcd's read index ever gave an old head, it would be fenced."""
         return _head_in((await self.etcd.range(*HEAD_KEYS, timeout_s)).kvs)
+
+    async def soonest_head(self) -> Head:
+        """As `peek_head`. On slow disks a read waits for more syncs than a write, so both race."""
+
+        async def through_the_log() -> Head:
+            await asyncio.sleep(SLOW_READ_S)
+            return await self.head()
+
+        reads = [asyncio.create_task(each) for each in (self.peek_head(), through_the_log())]
+        try:
+            return await next(asyncio.as_completed(reads))
+        finally:
+            for each in reads:
+                each.cancel()
 
     async def claim(self, head: Head, *, timeout_s: float = TIMEOUT_S) -> Head:
         """Raises the epoch if `head` is still the head. Safe to repeat after Unavailable."""
@@ -121,11 +142,25 @@ class Ledger:
     async def page(self, after_sequence: int, *, timeout_s: float = TIMEOUT_S) -> list[Entry]:
         """The next few records, without gaps. Empty only if there are none."""
         wanted = after_sequence + 1
-        span = keys.record(wanted), past(keys.RECORDS)
-        entries = _entries((await self.etcd.range(*span, timeout_s, limit=PAGE_RECORDS)).kvs)
+        entries = await self.unsealed(wanted, PAGE_RECORDS, timeout_s)
         if not entries or entries[0].sequence == wanted:  # the newest records are never sealed
             return entries
         return await self._sealed.block_from(wanted)
+
+    async def unsealed(self, first: int, count: int, timeout_s: float = TIMEOUT_S) -> list[Entry]:
+        """etcd does not check what it reads from disk, so the next record must vouch for each."""
+        span, limit = (keys.record(first), past(keys.RECORDS)), count + 1
+        found = await self.etcd.range(*span, timeout_s, limit=limit)
+        if (altered := _first_altered(entries := _entries(found.kvs))) is None:
+            return entries[:count]
+        log.error("record %d or the next is damaged on member %x", altered, found.header.member_id)
+        for member in self.etcd.members:
+            with suppress(Unavailable):
+                body = {"key": span[0], "range_end": span[1], "limit": limit}
+                found = await self.etcd.ask(member, "kv/range", body, Range, timeout_s)
+                if _first_altered(entries := _entries(found.kvs)) is None:
+                    return entries[:count]
+        raise BrokenChain(f"record {altered} does not have the hash that the next one carries")
 
     async def follow(self, after_sequence: int) -> AsyncGenerator[Entry]:
         """Watches all members at once, so that losing one costs no time."""
@@ -201,9 +236,8 @@ class Ledger:
         found: dict[int, Entry] = {}
         for sequence in sorted(sequences):
             if sequence not in found:
-                stop = keys.record(min(sequence + PAGE_RECORDS, max(sequences) + 1))
-                pairs = (await self.etcd.range(keys.record(sequence), stop, timeout_s)).kvs
-                found |= {entry.sequence: entry for entry in _entries(pairs)}
+                count = min(PAGE_RECORDS, max(sequences) + 1 - sequence)
+                found |= {e.sequence: e for e in await self.unsealed(sequence, count, timeout_s)}
             if sequence not in found:
                 found |= {each.sequence: each for each in await self._sealed.block_from(sequence)}
         return [found[sequence] for sequence in sequences]
@@ -235,6 +269,11 @@ def _head_in(pairs: list[Pair]) -> Head:
     if leader is None:
         return head
     return replace(head, epoch=leader.version, leader=leader.value.split()[0].decode())
+
+
+def _first_altered(entries: list[Entry]) -> int | None:
+    pairs = pairwise(entries)
+    return next((one.sequence for one, after in pairs if one.hash.encode() not in after.body), None)
 
 
 def _entries(pairs: list[Pair]) -> list[Entry]:

@@ -5,7 +5,8 @@ So a request that nobody waits for any more is left to finish.
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, Callable, Iterable
+from functools import partial
 from typing import Any
 
 import aiohttp
@@ -15,7 +16,7 @@ from swingwatch.ledger.chain import Unavailable
 from swingwatch.net.addresses import https_url
 from swingwatch.net.tls import tls_context
 
-LINGER_S = 6.0  # etcd gives up on a request just before this
+LINGER_S = 6.0
 MAX_ABANDONED = 48
 SILENT_STREAM_S = 6.0
 
@@ -45,8 +46,11 @@ class Connections:
             attempt.cancel()
         await self._session.close()
 
-    def send(self, member: Node, path: str, payload: bytes, timeout_s: float) -> Attempt:
-        attempt = asyncio.create_task(self._attempt(member, path, payload, timeout_s))
+    def send(
+        self, member: Node, path: str, payload: bytes, timeout_s: float, headers: Any = None
+    ) -> Attempt:
+        request = partial(self._request, member, path, payload, headers=headers)
+        attempt = asyncio.create_task(_answer(member, request, timeout_s))
         self._dialling[attempt] = member.name
         attempt.add_done_callback(lambda done: self._dialling.pop(done, None))
         return attempt
@@ -71,27 +75,22 @@ class Connections:
                     for line in lines:
                         yield line
 
-    async def _attempt(
-        self, member: Node, path: str, payload: bytes, timeout_s: float
-    ) -> bytes | Unavailable:
-        try:
-            async with (
-                asyncio.timeout(max(timeout_s, LINGER_S)),
-                self._request(member, path, payload) as response,
-            ):
-                answer: bytes = await response.read()
-        except (aiohttp.ClientError, OSError) as error:
-            return Unavailable(f"{member.name}: {str(error) or 'no answer'}")
-        if response.status != 200:
-            return Unavailable(f"{member.name}: {answer[:200].decode(errors='replace').strip()}")
-        return answer
-
     def _request(self, member: Node, path: str, payload: bytes, **options: Any) -> Any:
-        """With no payload, it gets a page from outside the API."""
-        method, place = ("POST", f"v3/{path}") if payload else ("GET", path)
-        url = f"{https_url(member.host, member.port)}/{place}"
-        options |= {"data": payload or None, "server_hostname": member.name}
-        return self._session.request(method, url, **options)
+        url = f"{https_url(member.host, member.port)}/{path}"
+        return self._session.post(url, data=payload, server_hostname=member.name, **options)
 
     async def _note_connected(self, *_: object) -> None:
         self._dialling.pop(asyncio.current_task(), None)
+
+
+async def _answer(
+    member: Node, request: Callable[[], Any], timeout_s: float
+) -> bytes | Unavailable:
+    try:
+        async with asyncio.timeout(max(timeout_s, LINGER_S)), request() as response:
+            answer: bytes = await response.read()
+    except (aiohttp.ClientError, OSError) as error:
+        return Unavailable(f"{member.name}: {str(error) or 'no answer'}")
+    if not response.ok:
+        return Unavailable(f"{member.name}: {answer[:200].decode(errors='replace').strip()}")
+    return answer

@@ -1,6 +1,7 @@
 """etcd's JSON gateway: one member, or whichever answers first."""
 
 import asyncio
+from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from typing import Any, Self, TypeVar
@@ -8,15 +9,19 @@ from typing import Any, Self, TypeVar
 import aiohttp
 import msgspec
 from msgspec import Struct, field
+from msgspec.structs import replace
 
+from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import Node, NodeContext
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.connections import Attempt, Connections
 from swingwatch.ledger.keys import NOTHING
 
 MAX_STEPS = 4096  # in one transaction
-TIMEOUT_S = 3.0
+TIMEOUT_S: float = DEADLINE_S  # a shorter wait would give up on an answer that is still of use
 HEDGE_S = 0.1
+HEDGE_RATIO = 1.5  # to the quickest recent answer, as each repeat loads a slow disk further
+TIMES_KEPT = 3
 EAGER_HEDGES = 15  # enough to span an election; later ones are spaced out
 LATE_HEDGE_S = 0.5
 SLOWEST_BYTES_PER_S = 2e6  # a large request gets this long before it is sent again
@@ -36,6 +41,7 @@ class Pair(Struct):
 
 
 class Header(Struct):
+    cluster_id: int = 0
     member_id: int = 0
     revision: int = 0
 
@@ -105,6 +111,7 @@ class Etcd:
         self.members = context.config.with_role("ledger")
         self._context = context
         self._preferred = self._logged_revision = 0
+        self._took_s: dict[str, deque[float]] = defaultdict(lambda: deque([0.0], TIMES_KEPT))
 
     async def __aenter__(self) -> Self:
         self._connections = Connections(self._context)
@@ -116,20 +123,19 @@ class Etcd:
     async def ask(
         self, member: Node, path: str, body: Json, reply: type[Reply], timeout_s: float = TIMEOUT_S
     ) -> Reply:
-        answer = await self._send(member, path, msgspec.json.encode(body), timeout_s)
+        answer = await self._send(member, f"v3/{path}", msgspec.json.encode(body), timeout_s)
         return msgspec.json.decode(answer, type=reply, strict=False)
 
-    async def is_serving(self, member: Node) -> bool:
-        """Asks for its version, since even a status waits for the member's disk."""
-        with suppress(Unavailable):
-            return bool(await self._send(member, "version", b"", TIMEOUT_S))
-        return False
+    async def tell_raft(self, member: Node, message: bytes, headers: dict[str, str]) -> None:
+        """Gives the member a message as another member would."""
+        as_peer = replace(member, port=member.peer_port)
+        await self._send(as_peer, "raft", message, TIMEOUT_S, headers)
 
     async def ask_any(
         self, path: str, body: Json, reply: type[Reply], timeout_s: float = TIMEOUT_S
     ) -> Reply:
         """Only for requests that are harmless when they land twice."""
-        answer = await self._hedge(path, msgspec.json.encode(body), timeout_s)
+        answer = await self._hedge(f"v3/{path}", msgspec.json.encode(body), timeout_s)
         return msgspec.json.decode(answer, type=reply, strict=False)
 
     async def range(
@@ -179,8 +185,10 @@ class Etcd:
             for watch in watches:
                 watch.cancel()
 
-    async def _send(self, member: Node, path: str, payload: bytes, timeout_s: float) -> bytes:
-        attempt = self._connections.send(member, path, payload, timeout_s)
+    async def _send(
+        self, member: Node, path: str, payload: bytes, timeout_s: float, headers: Json | None = None
+    ) -> bytes:
+        attempt = self._connections.send(member, path, payload, timeout_s, headers)
         try:
             if not await _first_done([attempt], timeout_s):
                 raise Unavailable(f"{member.name}: no answer")
@@ -194,7 +202,8 @@ class Etcd:
         attempts: dict[Attempt, int] = {}
         problem, first, size = "no member answered", self._preferred, len(self.members)
         now_s = asyncio.get_running_loop().time
-        deadline_s, next_s, turn = now_s() + timeout_s, 0.0, 0
+        started_s, next_s, turn = now_s(), 0.0, 0
+        deadline_s, usual_s = started_s + timeout_s, HEDGE_RATIO * min(self._took_s[path])
         try:
             while now_s() < deadline_s:
                 if now_s() >= next_s:
@@ -203,12 +212,13 @@ class Etcd:
                     if index not in attempts.values() or not self._connections.is_dialling(member):
                         attempts[self._connections.send(member, path, payload, timeout_s)] = index
                     turn += 1
-                    pause_s = HEDGE_S if turn < EAGER_HEDGES else LATE_HEDGE_S
+                    pause_s = max(usual_s, HEDGE_S if turn < EAGER_HEDGES else LATE_HEDGE_S)
                     next_s = now_s() + pause_s + len(payload) / SLOWEST_BYTES_PER_S
                 for task in await _first_done(list(attempts), min(next_s, deadline_s) - now_s()):
                     index, answer = attempts.pop(task), task.result()
                     if isinstance(answer, bytes):
                         self._preferred = index
+                        self._took_s[path].append(now_s() - started_s)
                         return answer
                     problem = str(answer)
                     if turn % size:  # a refusal passes the turn on at once, but for one lap only
@@ -230,7 +240,7 @@ class Etcd:
     async def _watch(
         self, member: Node, payload: bytes, batches: asyncio.Queue[list[Pair]]
     ) -> None:
-        async with aclosing(self._connections.stream(member, "watch", payload)) as lines:
+        async with aclosing(self._connections.stream(member, "v3/watch", payload)) as lines:
             async for line in lines:
                 changes = msgspec.json.decode(line, type=_WatchLine, strict=False).result
                 if changes.canceled:

@@ -21,6 +21,14 @@ class StartPlan(Struct, frozen=True):
     starters: dict[str, str]  # each one's stay, so that a plan is never used twice
 
 
+class Outlook(Struct, frozen=True):
+    """What a voter's keeper sees, for the others to decide whether to hold an election."""
+
+    member_id: int
+    misses_leader: bool
+    disk_wait_s: float  # how long its etcd has now been waiting for the disk
+
+
 class Report(Struct, kw_only=True):
     """What a keeper tells the others."""
 
@@ -31,7 +39,7 @@ class Report(Struct, kw_only=True):
     is_restored: bool = False  # from a backup, by an operator who accepted the loss
     plan: StartPlan | None = None  # that it started under
     problem: str = ""
-    round_trip_s: float = 0.0  # to the farthest keeper that it has reached
+    outlook: Outlook | None = None
 
 
 def decide(

@@ -10,7 +10,6 @@ import hashlib
 import logging
 import secrets
 import time
-from collections.abc import Mapping
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -22,13 +21,12 @@ from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.gate import SIZES, Report, StartPlan, decide, is_stranded, plan_for
-from swingwatch.ledger.leadership import Leadership, Timing, timing_for
+from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
 from swingwatch.ledger.upkeep import Upkeep
 from swingwatch.ledger.wal import commit_whole_log
-from swingwatch.net.addresses import is_loopback
 
 log = logging.getLogger(__name__)
 
@@ -40,7 +38,6 @@ HUNG_S = 10.0  # of silence, before a running etcd is killed and started again
 DEADLOCK_S = 60.0  # without a quorum, before giving way to a waiting keeper whoever else runs
 FAILED_STARTS = 3  # in a row, before a disk counts as damaged
 ELECTING_S = 1.2  # without a leader, before anything is suspected
-RETIME_RATIO = 1.25  # how much longer elections must become to be worth a restart
 STEADY_S = 30.0  # an etcd that ran this long did not fail to start
 
 
@@ -56,7 +53,6 @@ class Keeper:
         self.report = Report()
         self.leadership = Leadership(context, ledger, self.process)
         self._upkeep = Upkeep(context, ledger)
-        self._longest_trip_s = 0.0  # between any two members, as last reported
         self._order = Order()
         self._failed_starts = 0
         self._seen_index = 0  # the last that this etcd called committed
@@ -67,9 +63,7 @@ class Keeper:
             await self.process.wait_for_ports()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._upkeep.run())
-                tasks.create_task(self.leadership.choose_successors())
-                if not all(is_loopback(node.host) for node in self.others):  # a network can fail
-                    tasks.create_task(self.leadership.watch_quorum())
+                tasks.create_task(self.leadership.run())
                 while True:
                     await self._admit_and_supervise()
         except* Exception as errors:
@@ -79,26 +73,7 @@ class Keeper:
             server.close()
 
     def _own_report(self) -> Report:
-        trips_s = self.leadership.round_trips_s.values()
-        return replace(self.report, round_trip_s=max(trips_s, default=0.0))
-
-    async def _ask(self, nodes: list[Node]) -> dict[str, Report]:
-        reports = await ask_keepers(self.context, nodes, self.leadership.round_trips_s)
-        self._longest_trip_s = max(r.round_trip_s for r in [self._own_report(), *reports.values()])
-        return reports
-
-    def _wanted_timing(self) -> Timing:
-        is_last = self.node == self.etcd.members[-1]
-        return timing_for(self._longest_trip_s, self.context.config.ledger, is_last_member=is_last)
-
-    def _start_etcd(self, flags: Mapping[str, object]) -> None:
-        timing = self.leadership.timing = self._wanted_timing()
-        log.info(
-            "%s: starting etcd with %s, for round trips up to %.0f ms; it logs to %s",
-            *(self.node.name, timing, 1000 * self._longest_trip_s, self.process.log_file),
-        )
-        waits = {"heartbeat-interval": timing.heartbeat_ms, "election-timeout": timing.election_ms}
-        self.process.start({**flags, **waits})
+        return replace(self.report, outlook=self.leadership.outlook())
 
     async def _admit_and_supervise(self) -> None:
         try:
@@ -147,7 +122,7 @@ class Keeper:
 
     async def _plan(self) -> StartPlan | None:
         expected = self._expected()
-        reports = await self._ask(expected)
+        reports = await ask_keepers(self.context, expected)
         if plan := plan_for(self.node.name, self.report.stay, reports):
             return plan
         if absent := [node.name for node in expected if node.name not in reports]:
@@ -161,7 +136,7 @@ class Keeper:
             self._note_problem(decision)
             return None
         # Unchanged stays show that all were stopped at one instant, between the two questions.
-        again = await self._ask(expected)
+        again = await ask_keepers(self.context, expected)
         stays = {name: report.stay for name, report in again.items() if report.phase == "waiting"}
         if stays == {name: report.stay for name, report in reports.items()}:
             return decision
@@ -176,7 +151,7 @@ class Keeper:
             log.warning("%s: starting a cluster from this disk alone", self.node.name)
             self.disk.restored.unlink(missing_ok=True)
             commit_whole_log(self.disk.etcd)
-            return self._start_etcd({"force-new-cluster": "true"})
+            return self.process.start({"force-new-cluster": "true"})
         if plan.kind == "restart":
             log.info("%s: restarting with %s", self.node.name, ", ".join(plan.starters))
             return self.start_in_place()
@@ -184,15 +159,15 @@ class Keeper:
         self.disk.clear()
         token = hashlib.sha256("".join(sorted(plan.starters.values())).encode()).hexdigest()
         peers = {node.name: peer_url(node) for node in self.etcd.members}
-        return self._start_etcd(joining_flags(peers, token=token))
+        return self.process.start(joining_flags(peers, token=token))
 
     def start_in_place(self) -> None:
         # If the log vanishes just now, these flags make etcd fail: it has no peer to join.
-        self._start_etcd(joining_flags({self.node.name: peer_url(self.node)}))
+        self.process.start(joining_flags({self.node.name: peer_url(self.node)}))
 
     async def _join(self, sponsor: Node) -> None:
         self.report = Report(phase="joining", has_history=True, problem=self.report.problem)
-        reports = await self._ask(self.others)
+        reports = await ask_keepers(self.context, self.others)
         alive = [node for node in self.others if node.name in reports]
         await members.remove_identities(self.etcd, sponsor, self.node, alive)
         await asyncio.to_thread(self.disk.begin_join)
@@ -200,7 +175,7 @@ class Keeper:
             raise OSError("no room for a copy of the ledger")
         log.info("%s: copying the ledger from %s as a learner", self.node.name, sponsor.name)
         member_id, peers = await members.add_learner(self.etcd, sponsor, self.node)
-        self._start_etcd(joining_flags(peers))
+        self.process.start(joining_flags(peers))
         await catch_up(self.etcd, self.process, sponsor, self.node, member_id)
         await asyncio.to_thread(self.disk.finish_join)
         self.report, self._failed_starts = Report(phase="running"), 0
@@ -223,7 +198,7 @@ class Keeper:
                 return False
         finally:
             health.cancel()
-            self.leadership.note(None)
+            self.leadership.note_stopped()
             failed = self.process.failed_by_itself() and time.monotonic() - started_s < STEADY_S
             self.process.stop()
         if self.disk.has_room():
@@ -247,8 +222,7 @@ class Keeper:
         has_answered = False  # etcd answers nothing until it has seen a quorum
         while True:
             await asyncio.sleep(PROBE_S)
-            status = await members.status_of(self.etcd, self.node)
-            self.leadership.note(status)
+            status = await self.leadership.look()
             now_s = time.monotonic()
             has_answered |= status is not None
             is_excused = self._upkeep.is_defragmenting or not has_answered
@@ -265,22 +239,19 @@ class Keeper:
             elif await self._should_give_way(now_s - quorum_at_s):
                 log.warning("%s: no quorum can form; stopping to compare disks", self.node.name)
                 return False
-            elif self._needs_longer_elections():
-                log.warning("%s: round trips have grown too long for an election", self.node.name)
-                return True
-
-    def _needs_longer_elections(self) -> bool:
-        return self._wanted_timing().election_ms > RETIME_RATIO * self.leadership.timing.election_ms
 
     async def _should_give_way(self, leaderless_s: float) -> bool:
         self.report.stay = self.report.stay or secrets.token_hex(8)
         self.report.problem = "no quorum"
         expected = self._expected()
-        reports = await self._ask(expected)
+        reports = await ask_keepers(self.context, expected)
         phases = {report.phase for report in reports.values()}
         if len(reports) < len(expected) or "waiting" not in phases:
             return False
-        return is_stranded(self.report.plan, reports, self._size) or leaderless_s > DEADLOCK_S
+        plan = self.report.plan
+        starts_alone = plan is not None and plan.kind == "recover" and not self._seen_index
+        is_stuck = not starts_alone and is_stranded(plan, reports, self._size)
+        return is_stuck or leaderless_s > DEADLOCK_S
 
     def _obey(self, order: Order) -> None:
         if order.stay == self.report.stay and order != self._order:

@@ -1,168 +1,172 @@
-"""Keeps the gaps between etcd's leaders short. journal/ledger-elections.md has the measurements.
+"""Decides when etcd elects a new leader. journal/ledger-elections.md has the measurements.
 
-- Elections wait a few of the measured round trips.
-- Two distant followers often stand together and split the vote, again and again. So one member,
-  the tie-breaker, waits half as long: after a split it always stands first. It leads only while
-  another member is away, so that it is among the followers when a leader fails.
-- Nor does a member lead beside the leading coordinator, or one machine's loss would cost an
-  election and then a takeover.
-- A leader that hears nobody would hold the election off with its heartbeats. The others still
-  hear it, so it tells one of them to take over at once. etcd does not pass that on while an entry
-  is unacknowledged, so the leader also falls silent. Slow disks are no reason to hand over.
+etcd sends no heartbeat while it syncs, so its own timer cannot tell a slow disk from a dead leader.
+That timer is therefore long, and the keepers call the elections. Raft is safe whenever one is held.
+
+1. Each keeper asks all the others for their reports, twenty times a second.
+2. It misses the leader after a short time with no good report from it. A report is good if that
+   etcd runs, and has not been waiting for its disk much longer than this member's etcd does.
+3. Once a majority misses the leader, they stand in turn, so that the vote is not split.
+4. A member does not lead beside the leading coordinator, or the loss of that one machine would
+   cost an election and then a takeover.
 """
 
 import asyncio
 import logging
-import math
 import time
+from collections import deque
 from contextlib import suppress
-from itertools import islice
-from typing import NamedTuple
+from math import inf, isfinite
 
 from swingwatch.arrays import STEP_S
-from swingwatch.config import LedgerSettings, Node, NodeContext
+from swingwatch.config import NodeContext
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
-from swingwatch.ledger.etcd import Json
+from swingwatch.ledger.gate import Outlook
 from swingwatch.ledger.process import EtcdProcess
+from swingwatch.ledger.reports import KeeperLinks
 
 log = logging.getLogger(__name__)
 
-ROUND_TRIPS_AN_ELECTION = 3  # so that even the tie-breaker's wait outlasts a vote
-HEARTBEATS_AN_ELECTION, FEWEST_HEARTBEATS = 10, 5  # etcd refuses fewer
-DISTANT_S = 0.005  # with shorter round trips, votes hardly ever split
-PROBE_EVERY_S = 0.04
-MARGIN_S = 0.04  # beyond a round trip, before an answer counts as slow
-REST_S = 3.0  # after a hand-over, so that a ledger that is slow everywhere is left alone
-HAND_OVER_S = 0.5
-SILENT_ELECTIONS = 2  # a follower stands after one to two
-CHOOSE_EVERY_S = 0.5
+# Times are counted in ticks, so a keeper that was itself held up blames nobody for that.
+TICK_S = 0.05
+ROUND_TRIPS_AN_ELECTION = 3
+SLOW_DISK_RATIO = 4  # of the leader's wait for its disk, to the longest recent one here
+REMEMBERED_TICKS = 600  # of this member's own disk
+DISTANT_S = 0.005  # with shorter round trips, an election and a takeover together are quick
+PLACE_EVERY_S = 0.5
 LULL_S = 1.4  # after a window's end, when its records are in
 
 
-class Timing(NamedTuple):
-    heartbeat_ms: int
-    election_ms: int
-
-
-def timing_for(round_trip_s: float, least: LedgerSettings, *, is_last_member: bool) -> Timing:
-    election_ms = max(least.election_ms, round(ROUND_TRIPS_AN_ELECTION * round_trip_s * 1000))
-    heartbeat_ms = max(least.heartbeat_ms, election_ms // HEARTBEATS_AN_ELECTION)
-    if is_last_member and round_trip_s > DISTANT_S:
-        return Timing(heartbeat_ms, max(election_ms // 2, FEWEST_HEARTBEATS * heartbeat_ms))
-    return Timing(heartbeat_ms, election_ms)
-
-
-async def _ends_within(task: asyncio.Task[object], timeout_s: float) -> bool:
-    done, _ = await asyncio.wait([task], timeout=timeout_s)
-    return bool(done)
-
-
 class Leadership:
-    """What one keeper knows of who leads, and of how far away the others are."""
+    """What one keeper knows of who leads."""
 
     def __init__(self, context: NodeContext, ledger: Ledger, process: EtcdProcess) -> None:
-        self.timing = Timing(0, 0)  # that etcd runs with
-        self.round_trips_s: dict[str, float] = {}
         self._config, self._node = context.config, context.node
         self._ledger, self._etcd, self._process = ledger, ledger.etcd, process
         self._others = [member for member in self._etcd.members if member != self._node]
-        self._leads = asyncio.Event()
-        self._term = self._leader = 0
-        self._successor: int | None = None
+        self._links = KeeperLinks(context, self._others, self._heard)
+        self._status: members.Status | None = None  # the last from the etcd that now runs
+        self._outlooks: dict[str, tuple[Outlook, int]] = {}  # each with the tick of its arrival
+        self._tick = self._leader_heard_at = self._disk_was_free_at = 0
+        self._disk_waits_s = deque([0.0], REMEMBERED_TICKS)
 
-    def note(self, status: members.Status | None) -> None:
-        """Call it with each status of this member."""
-        if status and (status.raft_term, status.leader) != (self._term, self._leader):
-            self._term, self._leader, self._successor = status.raft_term, status.leader, None
-            who = "this member" if status.is_leader else f"member {status.leader:x}"
-            leader = who if status.leader else "nobody"
-            log.info("%s: %s leads in term %d", self._node.name, leader, status.raft_term)
-        if status and status.is_leader:
-            self._leads.set()
-        else:
-            self._leads.clear()
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for work in (self._links.run, self._count_ticks, self._call_elections, self._place):
+                tasks.create_task(work())
 
-    async def choose_successors(self) -> None:
-        """A successor is chosen ahead of time, as a leader that is cut off can ask nobody."""
+    def outlook(self) -> Outlook | None:
+        """None unless this member could vote now."""
+        if self._status is None or self._status.is_learner or not self._process.is_running():
+            return None
+        return Outlook(self._status.header.member_id, self._misses_leader(), self._disk_waits_s[-1])
+
+    async def look(self) -> members.Status | None:
+        """Asks this member's etcd who leads."""
+        before, status = self._status, await members.status_of(self._etcd, self._node)
+        self._status = status or before
+        if status and status.leader and (not before or before.leader != status.leader):
+            self._leader_heard_at = self._tick
+            leader = "this member" if status.is_leader else f"member {status.leader:x}"
+            log.info("%s: %s leads", self._node.name, leader)
+        return status
+
+    def note_stopped(self) -> None:
+        self._status = None
+
+    async def _count_ticks(self) -> None:
         while True:
-            await self._leads.wait()
-            followers = await self._followers()
-            self._successor = next(iter(followers.values()), self._successor)
-            is_distant = max(self.round_trips_s.values(), default=0.0) > DISTANT_S
-            if is_distant and len(followers) == len(self._others):
+            await asyncio.sleep(TICK_S)
+            if not self._process.waits_for_disk():
+                self._disk_was_free_at = self._tick + 1
+            self._disk_waits_s.append(max(0, self._tick - self._disk_was_free_at) * TICK_S)
+            self._tick += 1
+            self._links.ask_all()
+
+    def _heard(self, name: str, outlook: Outlook) -> None:
+        self._outlooks[name] = outlook, self._tick
+        is_leader = self._status is not None and self._status.leader == outlook.member_id
+        longest_s = SLOW_DISK_RATIO * max(self._disk_waits_s)
+        if is_leader and not outlook.misses_leader and outlook.disk_wait_s <= longest_s:
+            self._leader_heard_at = self._tick
+
+    def _patience_s(self) -> float:
+        least_s = self._config.ledger.election_ms / 1000
+        return max(least_s, ROUND_TRIPS_AN_ELECTION * self._round_trip_s())
+
+    def _round_trip_s(self) -> float:
+        return max(filter(isfinite, self._links.round_trips_s().values()), default=0.0)
+
+    def _is_recent(self, tick: int) -> bool:
+        return (self._tick - tick) * TICK_S < self._patience_s()
+
+    def _leads(self) -> bool:
+        return self._status is not None and self._status.is_leader
+
+    def _misses_leader(self) -> bool:
+        return not self._leads() and not self._is_recent(self._leader_heard_at)
+
+    def _followers(self) -> dict[str, Outlook]:
+        """The other voters that answer, apart from the leader."""
+        leader = self._status and self._status.leader
+        return {
+            name: outlook
+            for name, (outlook, tick) in self._outlooks.items()
+            if self._is_recent(tick) and outlook.member_id != leader
+        }
+
+    def _is_election_due(self) -> bool:
+        agreeing = sum(outlook.misses_leader for outlook in self._followers().values())
+        own = self.outlook()
+        return own is not None and own.misses_leader and agreeing >= len(self._etcd.members) // 2
+
+    def _is_any_disk_busy(self) -> bool:
+        waits_s = [outlook.disk_wait_s for outlook in self._followers().values()]
+        return max([self._disk_waits_s[-1], *waits_s]) > 0
+
+    async def _call_elections(self) -> None:
+        """A member with a shorter log than another's loses, and the next one has its turn."""
+        turn = busy_at = -1
+        while True:
+            await asyncio.sleep(TICK_S / 2 if self._misses_leader() else TICK_S)
+            if self._misses_leader() and self._process.is_running():
+                await self.look()
+            if not self._is_election_due() or self._status is None:
+                turn = -1
+            elif turn >= 0 and self._is_any_disk_busy():  # each vote waits for syncs
+                busy_at = self._tick
+            elif turn < 0 or not self._is_recent(busy_at):
+                turn, busy_at = turn + 1, self._tick
+                names = sorted([self._node.name, *self._followers()])
+                if names[turn % len(names)] == self._node.name:
+                    log.warning("%s: a majority misses the leader; standing", self._node.name)
+                    with suppress(Unavailable):
+                        await members.stand(self._etcd, self._node, self._status, turn)
+
+    async def _place(self) -> None:
+        while True:
+            await asyncio.sleep(PLACE_EVERY_S)
+            if self._leads() and self._round_trip_s() > DISTANT_S:
                 with suppress(Unavailable):
-                    await self._move_if_badly_placed(followers)
-            await asyncio.sleep(CHOOSE_EVERY_S)
+                    await self._leave_the_coordinator()
 
-    async def _move_if_badly_placed(self, followers: dict[str, int]) -> None:
+    async def _leave_the_coordinator(self) -> None:
         coordinator = (await self._ledger.peek_head()).leader
-        if not self._is_well_placed(self._node.name, coordinator):
-            better = next(name for name in followers if self._is_well_placed(name, coordinator))
+        if any(
+            n.name == coordinator and n.machine == self._node.machine for n in self._config.nodes
+        ):
             await asyncio.sleep((LULL_S - time.time()) % STEP_S)
-            self._successor = followers[better]
-            await self.hand_over("it is better placed")
-
-    def _is_well_placed(self, member: str, coordinator: str) -> bool:
-        machines = {node.name: node.machine for node in self._config.nodes}
-        breaks_ties = member == self._etcd.members[-1].name
-        return not breaks_ties and machines[member] != machines.get(coordinator)
-
-    async def watch_quorum(self) -> None:
-        while True:
-            await self._leads.wait()
-            await asyncio.sleep(PROBE_EVERY_S)
-            if not await self._check_quorum():
-                await asyncio.sleep(REST_S)
-
-    async def _check_quorum(self) -> bool:
-        """A read also waits for disks, so a slow one is only a reason to test the network."""
-        patience_s = max(self.round_trips_s.values(), default=0.0) + MARGIN_S
-        election_s = self.timing.election_ms / 1000
-        async with asyncio.TaskGroup() as tasks:
-            read = tasks.create_task(members.has_quorum(self._etcd, self._node))
-            if await _ends_within(read, patience_s) or self._successor is None:
-                return True
-            heard = tasks.create_task(self._hear_majority())
-            if await _ends_within(heard, patience_s):
-                return True
-            tasks.create_task(self.hand_over("it hears no majority"))
-            if not await _ends_within(heard, max(MARGIN_S, election_s - 2 * patience_s)):
-                log.warning(
-                    "%s: no majority answers; pausing etcd for an election", self._node.name
-                )
-                await self._process.pause(SILENT_ELECTIONS * election_s)
-            heard.cancel()
-        return False
-
-    async def _hear_majority(self) -> None:
-        async def hear(node: Node) -> None:
-            while not await self._etcd.is_serving(node):
-                await asyncio.sleep(PROBE_EVERY_S)
-
-        async with asyncio.TaskGroup() as tasks:
-            asked = [tasks.create_task(hear(node)) for node in self._others]
-            for answer in islice(asyncio.as_completed(asked), len(self._others) // 2):
-                await answer
-            for task in asked:
-                task.cancel()
+            if len(self._followers()) == len(self._others) and not self._is_any_disk_busy():
+                await self.hand_over("the leading coordinator is on this machine")
 
     async def hand_over(self, why: str) -> None:
-        """Does nothing unless this member leads and its successor has the whole log."""
-        if self._leads.is_set() and self._successor:
-            log.info("%s: handing the lead to member %x: %s", self._node.name, self._successor, why)
+        """To the nearest follower whose disk is free. Does nothing unless this member leads."""
+        followers, trips_s = self._followers(), self._links.round_trips_s()
+        if self._leads() and followers:
+            name = min(followers, key=lambda n: (followers[n].disk_wait_s, trips_s.get(n, inf)))
+            log.info("%s: handing the lead to %s: %s", self._node.name, name, why)
             with suppress(Unavailable):
-                path = "maintenance/transfer-leadership"
-                target = {"targetID": str(self._successor)}
-                await self._etcd.ask(self._node, path, target, Json, HAND_OVER_S)
-
-    async def _followers(self) -> dict[str, int]:
-        """The ids of the voters that follow this member, nearest first."""
-        nodes = sorted(self._others, key=lambda n: self.round_trips_s.get(n.name, math.inf))
-        statuses = await asyncio.gather(*(members.status_of(self._etcd, n) for n in nodes))
-        return {
-            node.name: status.header.member_id
-            for node, status in zip(nodes, statuses, strict=True)
-            if status and status.leader == self._leader and not status.is_learner
-        }
+                await members.transfer_lead(self._etcd, self._node, followers[name].member_id)
+            await self.look()

@@ -11,7 +11,7 @@ from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.process import EtcdProcess
 
 POLL_S = 0.1
-JOIN_PATIENCE_S = 3.0  # without a quorum, before a join is given up
+JOIN_PATIENCE_S = 5.0  # without a quorum, before a join is given up
 PAUSED_S = 10.0  # likewise, for a learner that is stopped
 
 

@@ -10,15 +10,18 @@ from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd, Header, Json
 from swingwatch.ledger.process import peer_url
+from swingwatch.ledger.wal import protobuf
 
-PROBE_TIMEOUT_S = 1.0
+PROBE_TIMEOUT_S = 2.0  # a read can wait for four syncs
+HAND_OVER_S = 0.5
+TIMEOUT_NOW = 14  # the type of Raft's message that makes a follower stand at once
 
 
 class Status(Struct, rename="camel"):
     header: Header
     version: str = ""
     leader: int = 0
-    raft_term: int = 0
+    raft_term: int = 0  # of the last entry that it applied
     raft_index: int = 0  # committed
     db_size: int = 0
     db_size_in_use: int = 0
@@ -56,6 +59,24 @@ async def has_quorum(etcd: Etcd, node: Node) -> bool:
     except Unavailable:
         return False
     return True
+
+
+async def stand(etcd: Etcd, node: Node, status: Status, turn: int) -> None:
+    """Has `node` call an election, in a term above those of earlier turns.
+
+    A candidate would ignore the message, but a higher term first makes it a follower again.
+    """
+    own_id, term = status.header.member_id, status.raft_term + 2 * (turn + 1)
+    headers = {
+        "X-Etcd-Cluster-ID": f"{status.header.cluster_id:x}",
+        "X-Server-Version": status.version,
+    }
+    await etcd.tell_raft(node, protobuf(TIMEOUT_NOW, own_id, own_id, term), headers)
+
+
+async def transfer_lead(etcd: Etcd, leader: Node, member_id: int) -> None:
+    request = {"targetID": str(member_id)}
+    await etcd.ask(leader, "maintenance/transfer-leadership", request, Json, HAND_OVER_S)
 
 
 async def leading_member(context: NodeContext) -> str | None:

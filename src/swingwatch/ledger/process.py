@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import signal
 import socket
 import subprocess
 from collections.abc import Mapping
@@ -11,7 +10,6 @@ from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 
-import psutil
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -26,6 +24,7 @@ from swingwatch.net.addresses import https_url
 
 PORT_TRIES = 60
 PORT_RETRY_S = 0.05
+OWN_ELECTION_MS = 3000  # longer than a slow sync. The keepers call elections sooner
 SNAPSHOT_ENTRIES = 1000  # etcd holds the log in memory back to 5,000 entries before its snapshot
 
 
@@ -87,17 +86,17 @@ class EtcdProcess:
         return self._child is not None and self._child.poll() is None
 
     def is_paused(self) -> bool:
-        if self._child is None or not self.is_alive():
-            return False
-        return psutil.Process(self._child.pid).status() == psutil.STATUS_STOPPED
+        return self._child is not None and _state(f"/proc/{self._child.pid}") == "T"
 
-    async def pause(self, for_s: float) -> None:
-        if (child := self._child) and not self.is_paused():  # another's pause is not ours to end
-            child.send_signal(signal.SIGSTOP)
-            try:
-                await asyncio.sleep(for_s)
-            finally:
-                child.send_signal(signal.SIGCONT)
+    def is_running(self) -> bool:
+        return self.is_alive() and not self.is_paused()
+
+    def waits_for_disk(self) -> bool:
+        """Linux shows that as D, or as t if a tracer is what holds the call back."""
+        tasks = f"/proc/{self._child.pid}/task" if self._child else ""
+        with suppress(OSError), os.scandir(tasks) as threads:
+            return any(_state(thread.path) in ("D", "t") for thread in threads)
+        return False
 
     def failed_by_itself(self) -> bool:
         """False if it runs, or a signal ended it."""
@@ -123,6 +122,8 @@ class EtcdProcess:
             "listen-peer-urls": https_url(address, node.peer_port),
             "initial-advertise-peer-urls": peer_url(node),
             "pre-vote": "true",
+            "heartbeat-interval": settings.heartbeat_ms,
+            "election-timeout": max(settings.election_ms, OWN_ELECTION_MS),
             "quota-backend-bytes": settings.quota_mib << 20,
             "max-txn-ops": MAX_STEPS,
             "max-request-bytes": MAX_APPEND_BYTES + (1 << 20),
@@ -151,6 +152,13 @@ class EtcdProcess:
                 f"{side}client-cert-auth": "true",
             }
         return flags
+
+
+def _state(task: str) -> str:
+    """The letter that `ps` shows. Empty once the process or thread has ended."""
+    with suppress(OSError), open(f"{task}/stat", "rb", buffering=0) as stat:  # noqa: PTH123
+        return stat.read().rpartition(b") ")[2][:1].decode()
+    return ""
 
 
 def _revocation_list(serials: list[str]) -> bytes:

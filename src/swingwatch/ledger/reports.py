@@ -1,15 +1,15 @@
 """How keepers and operators ask a keeper for its report."""
 
 import asyncio
-import math
 from collections.abc import Callable, Sequence
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from swingwatch.config import Node, NodeContext
-from swingwatch.ledger.gate import Report
-from swingwatch.net.links import Limits, Link, Receiver, conversation, serve
+from swingwatch.ledger.gate import Outlook, Report
+from swingwatch.net.links import Limits, Link, Receiver, conversation, keep_linked, serve
 
 LIMITS = Limits(message_bytes=8192, bytes_per_s=65536, unsent_bytes=65536)
 ASK_TIMEOUT_S = 2.0  # a question takes three round trips
@@ -40,32 +40,50 @@ async def serve_reports(
     return await serve(context, context.node.keeper_port, Receiver(answer), roles)
 
 
-async def ask_keeper(
-    context: NodeContext,
-    node: Node,
-    order: Order | None = None,
-    round_trips_s: dict[str, float] | None = None,
-) -> Report | None:
-    """Notes in `round_trips_s` what TCP measured, which is the network's share alone."""
+async def ask_keeper(context: NodeContext, node: Node, order: Order | None = None) -> Report | None:
     try:
         async with (
             asyncio.timeout(ASK_TIMEOUT_S),
             conversation(context, node, LIMITS, node.keeper_port) as (link, inbox),
         ):
             link.send(msgspec.msgpack.encode(order or Order()))
-            report = msgspec.msgpack.decode(await inbox.get(), type=Report)
-            if round_trips_s is not None and math.isfinite(trip_s := link.round_trip_s()):
-                round_trips_s[node.name] = trip_s
-            return report
+            return msgspec.msgpack.decode(await inbox.get(), type=Report)
     except (OSError, msgspec.DecodeError):
         return None
 
 
-async def ask_keepers(
-    context: NodeContext, nodes: Sequence[Node], round_trips_s: dict[str, float] | None = None
-) -> dict[str, Report]:
+async def ask_keepers(context: NodeContext, nodes: Sequence[Node]) -> dict[str, Report]:
     """Leaves out those that do not answer."""
-    reports = await asyncio.gather(
-        *(ask_keeper(context, node, None, round_trips_s) for node in nodes)
-    )
+    reports = await asyncio.gather(*(ask_keeper(context, node) for node in nodes))
     return {node.name: report for node, report in zip(nodes, reports, strict=True) if report}
+
+
+class KeeperLinks:
+    """Links that stay open, so that a question costs one round trip."""
+
+    def __init__(
+        self, context: NodeContext, nodes: Sequence[Node], heard: Callable[[str, Outlook], None]
+    ) -> None:
+        self._context, self._heard = context, heard
+        self._nodes = [replace(node, port=node.keeper_port) for node in nodes]
+        self._open: set[Link] = set()
+
+    async def run(self) -> None:
+        await asyncio.gather(*(keep_linked(self._context, n, self, LIMITS) for n in self._nodes))
+
+    def ask_all(self) -> None:
+        for link in self._open:
+            link.send(msgspec.msgpack.encode(Order()))
+
+    def round_trips_s(self) -> dict[str, float]:
+        return {link.peer: link.round_trip_s() for link in self._open}
+
+    def link_up(self, link: Link) -> None:
+        self._open.add(link)
+
+    def link_down(self, link: Link) -> None:
+        self._open.discard(link)
+
+    def received(self, link: Link, payload: bytes) -> None:
+        if outlook := msgspec.msgpack.decode(payload, type=Report).outlook:
+            self._heard(link.peer, outlook)

@@ -21,7 +21,7 @@ ROUND_S = 1.0
 COMPACT_AFTER_REVISIONS = 256  # about a minute. Each compaction costs every disk several syncs
 SEALED_ABOVE = 1 / 16  # of the quota
 WASTE_ALLOWED = 1 / 4  # of the quota; below that, etcd reuses free pages and needs no defragmenting
-SEGMENT_RECORDS = 2048
+SEGMENT_RECORDS = 512  # a lookup fetches a whole segment
 SEGMENT_BYTES = 16 << 20
 UNSEALED_RECORDS = 64  # always stay in etcd
 SLOW_TIMEOUT_S = 120.0
@@ -109,17 +109,19 @@ class Upkeep:
 
     async def _oldest_segment(self) -> list[Entry]:
         """Empty unless there is a whole one, so that every keeper cuts at the same place."""
-        stop = keys.record(max(0, (await self._ledger.peek_head()).sequence - UNSEALED_RECORDS))
+        stop = (await self._ledger.peek_head()).sequence - UNSEALED_RECORDS
         room_bytes = min(SEGMENT_BYTES, self._quota_bytes * SEALED_ABOVE / 4)
         entries: list[Entry] = []
-        start = keys.RECORDS
-        while pairs := (await self._etcd.range(start, stop, limit=PAGE_RECORDS)).kvs:
-            for pair in pairs:
-                entries.append(Entry(keys.sequence_of(pair.key), pair.value))
-                room_bytes -= len(pair.value)
+        wanted = 0
+        while page := await self._ledger.unsealed(wanted, PAGE_RECORDS):
+            wanted = page[-1].sequence + 1
+            for entry in page:
+                if entry.sequence >= stop:
+                    return []
+                entries.append(entry)
+                room_bytes -= len(entry.body)
                 if room_bytes <= 0 or len(entries) == SEGMENT_RECORDS:
                     return entries
-            start = pairs[-1].key + b"\0"
         return []
 
     async def _compact(self, revision: int) -> None:
@@ -159,6 +161,7 @@ class Upkeep:
 
 
 def _checked_segment(entries: list[Entry]) -> Segment:
+    """Another keeper may have sealed some of them while they were read."""
     head = Head(sequence=entries[0].sequence - 1, hash=entries[0].previous_hash)
     for entry in entries:
         head = check_next(head, entry)

@@ -71,8 +71,8 @@ def commit_whole_log(folder: Path) -> None:
     assert end is not None
     frames = _frames(path)
     terms = [_parse(frame.data).numbers[1] for frame in frames if frame.kind == STATE]
-    state = b"\x08" + _encode(max([end.term, *terms])) + b"\x10\x00\x18" + _encode(end.index)
-    record = b"\x08%c\x10%b\x1a%c%b" % (STATE, _encode(_crc(frames[-1], state)), len(state), state)
+    state = protobuf(max([end.term, *terms]), 0, end.index)
+    record = protobuf(STATE, _crc(frames[-1], state)) + b"\x1a%c%b" % (len(state), state)
     padding = -len(record) % LENGTH_BYTES
     header = len(record) | ((0x80 | padding) << PADDING_SHIFT if padding else 0)
     with path.open("r+b") as file:
@@ -138,6 +138,11 @@ def _varint(message: memoryview, at: int) -> tuple[int, int]:
     raise IndexError("a number is too long")
 
 
-def _encode(number: int) -> bytes:
+def protobuf(*numbers: int) -> bytes:
+    """A message whose fields, from 1 on, are these."""
+    return b"".join(bytes([at << 3]) + _varint_of(n) for at, n in enumerate(numbers, 1))
+
+
+def _varint_of(number: int) -> bytes:
     rest, low = divmod(number, 0x80)
-    return bytes([low | 0x80]) + _encode(rest) if rest else bytes([low])
+    return bytes([low | 0x80]) + _varint_of(rest) if rest else bytes([low])

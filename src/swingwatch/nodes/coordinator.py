@@ -6,12 +6,13 @@ import time
 
 import msgspec
 
+from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
 from swingwatch.ledger.chain import Fenced, Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
-from swingwatch.protocol.coordinator import Coordinator
+from swingwatch.protocol.coordinator import Coordinator, State
 from swingwatch.protocol.messages import FromArea, FromPeer, ToArea
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
 from swingwatch.protocol.timing import Pace
@@ -26,7 +27,6 @@ LIMITS_BY_ROLE = {
     "gateway": WATCHER_LIMITS,
     "operator": WATCHER_LIMITS,
 }
-LEDGER_TIMEOUT_S = 1.0
 STATUS_EVERY_S = 0.5
 RECENT_RECORDS = 256  # more than all the versions of the windows that can be revised
 NEARBY_S = 0.002
@@ -137,7 +137,7 @@ class CoordinatorNode:
         while True:
             request = await self._ledger_requests.get()
             try:
-                answer = await _perform(ledger, request)
+                answer = await _perform(ledger, request, self._coordinator.state != State.STANDBY)
             except (Fenced, Unavailable) as error:
                 level = logging.DEBUG if isinstance(request, ReadHead) else logging.INFO
                 log.log(level, "%s failed: %r", type(request).__name__, error)
@@ -155,14 +155,18 @@ class CoordinatorNode:
                     link.send(_encode(status))
 
 
-async def _perform(ledger: Ledger, request: LedgerRequest) -> LedgerAnswer:
+async def _perform(ledger: Ledger, request: LedgerRequest, leads: bool) -> LedgerAnswer:
     if isinstance(request, ReadHead):
-        return await ledger.peek_head(timeout_s=LEDGER_TIMEOUT_S)
+        return await (ledger.soonest_head() if leads else ledger.peek_head())
     if isinstance(request, Claim):
-        return await ledger.claim(request.head, timeout_s=LEDGER_TIMEOUT_S)
+        return await ledger.claim(request.head)
     if isinstance(request, AppendRecords):
-        records, reputation = request.records, request.reputation
-        return await ledger.append(request.head, records, reputation, timeout_s=LEDGER_TIMEOUT_S)
+        first, wait_s = request.records[0], float(DEADLINE_S)
+        if first.modes and (first.series, first.version) == ("window", 1) and first.decided_at:
+            wait_s += first.window.end - first.decided_at  # past its deadline, it is not sent again
+        return await ledger.append(
+            request.head, request.records, request.reputation, timeout_s=wait_s
+        )
     entries = await ledger.between("window", request.from_end, request.to_end, RECENT_RECORDS)
     return [entry.record() for entry in entries]
 

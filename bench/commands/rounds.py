@@ -7,7 +7,7 @@ import multiprocessing
 import tempfile
 import time
 from collections import defaultdict
-from functools import cache
+from functools import cache, partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -20,7 +20,7 @@ from swingwatch.cluster.local import create_local
 from swingwatch.cluster.preflight import allow_descriptors
 from swingwatch.config import NodeContext
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.consensus.participant import Participant, answer
 from swingwatch.ledger.chain import Head, plan_append
 from swingwatch.ledger.client import Ledger
 from swingwatch.net.links import Link, keep_linked
@@ -77,7 +77,7 @@ class _Area:
         fit = Monitor().observe(FITTED_END_S, samples, None)
         assert fit is not None
         self.link: Link | None = None
-        self.report, self._respond = (each := Participant(fit)).report, cache(each.respond)
+        self.report, self._respond = (each := Participant(fit)).report, cache(partial(answer, each))
 
     def link_up(self, link: Link) -> None:
         self.link = link
@@ -87,7 +87,9 @@ class _Area:
 
     def received(self, link: Link, payload: bytes) -> None:
         said = msgspec.msgpack.decode(payload, type=ToArea)
-        if isinstance(said, Target) and (reply := self._respond(said.plan, said.target)):
+        if isinstance(said, Target) and (
+            reply := self._respond(said.plan, said.target, said.probe)
+        ):
             link.send(msgspec.msgpack.encode(Reply(said.epoch, said.subject, said.round, reply)))
 
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from bench.consensus.scores import pooled_roots
 from bench.textbook import TextbookSolve
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Floats, Ints
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.consensus.admm import Consensus
 from swingwatch.estimator.consensus.constraints import Constraints
@@ -37,7 +37,7 @@ def iterating(solver: type[Solve]) -> Rival:
         verdict = solve_in_process("window", sorted(areas), hostile, areas, solver=solver)
         modes = [(mode.frequency_hz, mode.damping_pct) for mode in verdict.modes]
         sent = verdict.rounds_sent
-        return Outcome(modes, sent, sent * (TAG_BYTES + 16 * len(modes)))
+        return Outcome(modes, sent, (sent + 1) * (TAG_BYTES + 16 * len(modes)))
 
     return run
 
@@ -52,6 +52,17 @@ def solving_with(consensus: type[Consensus]) -> type[Solve]:
 class AlwaysAsking(Consensus):
     def advance(self, trust: Floats) -> None:
         self.close(trust)
+
+
+def asking(rounds: int, *, with_probe: bool) -> type[Consensus]:
+    class Asking(Consensus):
+        asked_rounds = rounds
+
+        def take_probes(self, areas: Ints, replies: Floats) -> None:
+            if with_probe:
+                super().take_probes(areas, replies)
+
+    return Asking
 
 
 class Unrelaxed(Consensus):
@@ -125,6 +136,8 @@ CONVERGED = "Rounds fixed at 50"
 RIVALS: dict[str, Rival] = {
     PRODUCT: iterating(Solve),
     "Every round asked of the areas": varied(AlwaysAsking),
+    "Three rounds asked, and no probe": varied(asking(3, with_probe=False)),
+    "One round asked, with its probe": varied(asking(1, with_probe=True)),
     "No over-relaxation": varied(Unrelaxed),
     **{f"Scalar penalty {rho:g}": varied(scalar_penalty(rho)) for rho in (0.05, 0.5, 5)},
     **{f"Rounds fixed at {count}": varied(fixed_rounds(count)) for count in (1, 3, 12, 50)},

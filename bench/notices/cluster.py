@@ -11,7 +11,7 @@ from msgspec import structs
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import ClusterConfig, Node
 from swingwatch.estimator.area.ambient.votes import MeasuredPoles
-from swingwatch.estimator.consensus.participant import Participant, Respondent
+from swingwatch.estimator.consensus.participant import Participant, Respondent, answer
 from swingwatch.estimator.flows import SwingFlows
 from swingwatch.estimator.model import COLUMNS, SWING, LocalFit
 from swingwatch.ledger.chain import Head, plan_append
@@ -145,7 +145,9 @@ class _Cluster:
             self._asked.add(subject)
             report = respondent.report if respondent and subject.series == "window" else b""
             self._send(area, Reported(subject, report, WINDOW_S), now_s + conduct.refit_delay_s)
-        elif respondent and (reply := respondent.respond(message.plan, message.target)):
+        elif respondent and (
+            reply := answer(respondent, message.plan, message.target, message.probe)
+        ):
             self._send(area, Reply(message.epoch, subject, message.round, reply), now_s + PROMPT_S)
 
     def _send(self, area: int, message: FromArea, at_s: float) -> None:

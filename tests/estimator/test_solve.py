@@ -8,6 +8,7 @@ from bench.consensus.rivals import AlwaysAsking, fixed_rounds, scalar_penalty, s
 from bench.notices.forgery import odd_fit
 from swingwatch.drill.liars import make_liar
 from swingwatch.estimator.consensus.admm import Consensus
+from swingwatch.estimator.consensus.participant import answer
 from swingwatch.estimator.consensus.plan import Plan, reply_tag
 from swingwatch.estimator.in_process import play_round
 from swingwatch.estimator.model import LocalFit, hz_and_pct
@@ -75,7 +76,10 @@ def test_a_resumed_solve_ends_exactly_as_an_unbroken_one():
     solve.admit(7, respondents[7].report)
     while not solve.done:
         played.append(
-            {a: respondents[a].respond(solve.plan, t) for a, t in solve.targets().items()}
+            {
+                a: answer(respondents[a], solve.plan, t, solve.probe)
+                for a, t in solve.targets().items()
+            }
         )
         close_with(solve, played[-1])
         checkpoints.append(solve.checkpoint())
@@ -83,7 +87,7 @@ def test_a_resumed_solve_ends_exactly_as_an_unbroken_one():
     assert [exclusion.area for exclusion in unbroken.excluded] == [3]
     for kept in range(1, len(checkpoints) + 1):
         heir = Solve.resume(checkpoints[:kept])
-        assert heir.round == kept - 1
+        assert heir.round == (unbroken.rounds if kept == len(checkpoints) else kept - 1)
         heir.admit(7, respondents[7].report)
         for replies in played[heir.round :]:
             close_with(heir, replies)
@@ -141,6 +145,36 @@ def test_late_reports_can_certify_a_mode():
     assert (len(verdict.modes), verdict.silent) == (len(MODES), [])
 
 
+def test_an_area_of_the_last_release_answers_no_probe_and_counts_all_the_same():
+    respondents = participants(honest_fits(40))
+    solve = start(respondents)
+    while not solve.done:
+        for area, target in solve.targets().items():
+            probe = solve.probe if area % 2 else b""
+            solve.accept(area, solve.round, answer(respondents[area], solve.plan, target, probe))
+        solve.advance()
+    mixed, usual = solve.conclude(), finish(start(respondents), respondents)
+    assert mixed.contributing == list(range(40))
+    assert [m.damping_pct for m in mixed.modes] == pytest.approx(
+        [m.damping_pct for m in usual.modes], abs=0.01
+    )
+
+
+def test_working_ahead_changes_no_verdict():
+    def solved(works_ahead):
+        solve = start({area: respondents[area] for area in range(20)}, roster=range(40))
+        for arrivals in (range(20, 25), range(25, 40)):
+            if works_ahead:
+                solve.prepare()
+            for area in arrivals:
+                solve.admit(area, respondents[area].report)
+            play_round(solve, respondents)
+        return solve.conclude()
+
+    respondents = participants(honest_fits(40))
+    assert solved(True) == solved(False) and len(solved(True).modes) == len(MODES)
+
+
 def test_nothing_is_published_without_replies():
     solve = start(participants(honest_fits(40)))
     assert solve.conclude().modes == []
@@ -174,10 +208,10 @@ def test_an_area_declines_a_plan_or_target_that_makes_no_sense():
     assert respondents[0].respond(solve.plan, bytes(len(target))) is None
 
 
-def test_rounds_after_the_third_need_no_area_and_end_where_asking_would():
+def test_rounds_after_the_second_need_no_area_and_end_where_asking_would():
     def solved(stopping):
         class Slow(stopping, scalar_penalty(3.0)):
-            settled = property(lambda self: self.round >= (3 if stopping is cut else 8))
+            settled = property(lambda self: self.round >= (2 if stopping is cut else 8))
 
         verdict = finish(start(respondents, solver=solving_with(Slow)), respondents)
         return verdict, np.array([mode.damping_pct for mode in verdict.modes])
@@ -185,7 +219,7 @@ def test_rounds_after_the_third_need_no_area_and_end_where_asking_would():
     class Foreseeing(Consensus):
         pass
 
-    respondents, cut = participants(honest_fits(40)), fixed_rounds(3)
+    respondents, cut = participants(honest_fits(40)), fixed_rounds(2)
     (ours, foreseen), (asking, exact), (_, cut_short) = map(solved, (Foreseeing, AlwaysAsking, cut))
-    assert (ours.rounds_sent, ours.rounds, asking.rounds_sent) == (3, 8, 8)
+    assert (ours.rounds_sent, ours.rounds, asking.rounds_sent) == (2, 8, 8)
     assert abs(foreseen - exact).max() < abs(cut_short - exact).max() / 3

@@ -40,12 +40,12 @@ def versions(cluster, end):
 
 def test_a_standby_resumes_from_the_checkpointed_round(cluster):
     old = cluster.leader()
-    end = until_round(cluster, 3)
+    end = until_round(cluster, 2)
     faults.crash(cluster, old, 5)
     wait(cluster, 1)
     [record] = versions(cluster, end)
     assert record.solver.coordinator != old.name
-    assert record.solver.resumed_from_round == 2
+    assert record.solver.resumed_from_round == 1
     unbroken = fits()[cluster.window_number(end)][1]
     assert [m.damping_pct for m in record.modes] == pytest.approx(
         [m.damping_pct for m in unbroken.modes], abs=0.1
@@ -77,7 +77,7 @@ def test_coordinators_that_cannot_hear_each_other_settle_on_one_leader(cluster):
 @pytest.mark.parametrize("for_s", [0.3, 0.5, 0.95, 1.5, 3.5, 8])
 def test_a_stalled_ledger_deposes_nobody(cluster, for_s):
     epoch = cluster.ledger.head.epoch
-    for rounds in (0, 1, 2, 3) * 3:
+    for rounds in (0, 1, 2) * 4:
         until_round(cluster, rounds)
         faults.lose_quorum(cluster, cluster.leader(), for_s)
         wait(cluster, for_s + 2)
@@ -86,7 +86,7 @@ def test_a_stalled_ledger_deposes_nobody(cluster, for_s):
 
 def test_a_leader_that_alone_cannot_reach_the_ledger_is_replaced_in_time(cluster):
     old = cluster.leader()
-    end = until_round(cluster, 3)
+    end = until_round(cluster, 2)
     cluster.network.cuts.update([(old.name, "ledger")])
     cluster.network.run_until(end + 0.6)
     [record] = versions(cluster, end)

@@ -33,4 +33,6 @@ def test_an_old_message_is_read_and_written_with_new_fields_last(kind, message):
 def begins_with(new, old):
     if isinstance(old, list):
         return len(new) >= len(old) and all(map(begins_with, new, old))
+    if isinstance(old, dict):
+        return new.keys() == old.keys() and all(begins_with(new[key], old[key]) for key in old)
     return new == old

@@ -19,6 +19,7 @@ from swingwatch.ledger.chain import Entry
 from swingwatch.ledger.client import Ledger
 from swingwatch.nodes import area, coordinator, gateway
 from swingwatch.phasor.raw import RawRun
+from swingwatch.protocol.roster import Roster
 from swingwatch.record import Notice, Record
 
 EVERY = 5  # records
@@ -138,6 +139,11 @@ async def _shipping_altered_frames(context: NodeContext) -> None:
         await area.run(context)
 
 
+async def _ignoring_hand_overs(context: NodeContext) -> None:
+    with patch.object(Roster, "handed_over", lambda *_: None):
+        await coordinator.run(context)
+
+
 PLANTS = {
     "fencing-off": Plant("coordinator", _unfenced, "pause-leader-at-append"),
     "gate-off": Plant("ledger", ungated.run, "old-vote"),
@@ -147,6 +153,7 @@ PLANTS = {
     "biased-estimate": Plant("coordinator", _publishing(_bias), faults=4),
     "altered-frame": Plant("area", _shipping_altered_frames),
     "always-refuses": Plant("coordinator", _publishing(_refuse), faults=6),
+    "no-hand-over": Plant("coordinator", _ignoring_hand_overs, "no-coordinator"),
     "lost-notice": _on_alarms("coordinator", _publishing(_drop_notice)),
     "trusted-notice": _on_alarms("coordinator", _publishing(_trust_notices)),
     "lost-alarm": _on_alarms("gateway", _misreading(_overlook_swings)),

@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 from swingwatch.estimator.certify.verdict import Verdict
-from swingwatch.estimator.consensus.participant import Respondent
+from swingwatch.estimator.consensus.participant import Respondent, answer
 from swingwatch.estimator.solve import Solve
 from swingwatch.record import Series
 
@@ -25,8 +25,9 @@ def solve_in_process(
 
 
 def play_round(solve: Solve, respondents: Mapping[int, Respondent]) -> None:
+    probe = b"" if solve.round else solve.probe
     for area, target in solve.targets().items():
-        reply = respondents[area].respond(solve.plan, target)
+        reply = answer(respondents[area], solve.plan, target, probe)
         if reply is not None:
             solve.accept(area, solve.round, reply)
     solve.advance()

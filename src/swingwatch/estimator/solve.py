@@ -1,6 +1,6 @@
 """A coordinator's side of one window's solve. It has no sockets and no clock.
 
-The notices come first, from the reports alone. Everything after them can only add to the record.
+The notices come from the reports alone, so nothing that the rounds do can take one away.
 """
 
 import logging
@@ -21,7 +21,7 @@ from swingwatch.estimator.certify.split import split_notices
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.consensus import reputation as standing
-from swingwatch.estimator.consensus.admm import ASKED_ROUNDS, Consensus
+from swingwatch.estimator.consensus.admm import Consensus
 from swingwatch.estimator.consensus.checkpoint import (
     Admitted,
     Closed,
@@ -33,6 +33,7 @@ from swingwatch.estimator.consensus.checkpoint import (
 from swingwatch.estimator.consensus.constraints import Constraints
 from swingwatch.estimator.consensus.exchange import Exchange
 from swingwatch.estimator.consensus.memory import Memory, decode_memory
+from swingwatch.estimator.consensus.plan import encode_targets
 from swingwatch.estimator.report import LocalEstimates, flows_of, has_report_size, is_foreign
 from swingwatch.record import Exclusion, Mode, Notice, Record, Series, Withheld
 
@@ -64,9 +65,9 @@ class Solve:
         self._garbled = np.zeros(len(self._roster), dtype=bool)
         self._count_estimates()
         self._constraints = self.constraints_type(self._survey.candidates, self._estimates)
-        self._weigh_estimates()
-        self._consensus = self.consensus_type(len(self._roster), self._constraints)
+        self._consensus = consensus = self.consensus_type(len(self._roster), self._constraints)
         self.plan = self._constraints.plan.encode()
+        self.probe = self.plan and encode_targets(consensus.probe[None], consensus.penalty)[0]
         self._exchange = Exchange(self.plan, self._rows, self._reports)
         self._open_round()
 
@@ -114,21 +115,32 @@ class Solve:
         """Keeps an area's first reply to a target of this solve, and drops anything else."""
         self._exchange.accept(area, round, reply)
 
+    def prepare(self) -> None:
+        """Does the work that needs no reply. Calling it while they travel only saves time."""
+        # A count costs more than a round, so late reports wait for the last that is asked.
+        is_last = self.done or self.round >= self._consensus.asked_rounds - 1
+        if is_last and not self.done and len(self._reports) > self._counted:
+            self._count_estimates()
+            self._constraints.follow(self._survey.candidates)
+        if not self._is_weighed:
+            self._weigh_estimates()
+        if is_last and self._notices is None:
+            self._notices = self._list_notices()
+
     def advance(self) -> None:
         """Closes the round with the replies that have come."""
         if self.done:
             return
-        # A count costs as much as three rounds, so late reports wait for the last that is asked.
-        if len(self._reports) > self._counted and self.round >= ASKED_ROUNDS - 1:
-            self._count_estimates()
-            self._constraints.follow(self._survey.candidates)
-            self._weigh_estimates()
+        self.prepare()
         replies = self._exchange.close_round()
         self._events.append(Closed(replies))
         for round_, rows, vectors in self._exchange.decode(replies):
             sound = (abs(vectors) <= LARGEST_REPLY).all(1)
             self._garbled[rows[~sound]] = True
-            self._consensus.take(round_, rows[sound], vectors[sound])
+            if round_ is None:
+                self._consensus.take_probes(rows[sound], vectors[sound])
+            else:
+                self._consensus.take(round_, rows[sound], vectors[sound])
         trust = standing.trust(self._suspicion) * (self._estimates.valid & ~self._garbled)
         self._consensus.advance(trust)
         self._open_round()
@@ -138,8 +150,14 @@ class Solve:
         events, self._events = self._events, []
         return encode_events(events)
 
-    def conclude(self, lines: Lines | None = None, *, out_of_time: bool = False) -> Verdict:
-        """The verdict as of the last closed round. It is safe to call before `done`."""
+    def conclude(
+        self, lines: Lines | None = None, *, out_of_time: bool = False, are_behind: bool = False
+    ) -> Verdict:
+        """The verdict as of the last closed round. It is safe to call before `done`.
+
+        `are_behind` says that more than f areas are short of processor time.
+        """
+        self.prepare()
         roster, hostile, estimates = self._roster, self._hostile, self._estimates
         survey = self._survey
         backed = bool(np.count_nonzero(self._consensus.weights) > hostile)
@@ -152,7 +170,7 @@ class Solve:
             estimates.stirred.any() | estimates.swings["hz"].any()
         )
         withheld = findings.list_withheld(survey, roots, swinging)
-        notices = split_notices(estimates, roster, hostile) + self._notices
+        notices = self._list_notices() if self._notices is None else self._notices
         valid = {area: self._reports[area] for area in self._areas(estimates.valid)}
         _add_sources(modes, withheld, notices, valid, lines or {})
         reasons = self._exclusions()
@@ -161,7 +179,9 @@ class Solve:
         return Verdict(
             series=self._series,
             hostile_budget=hostile,
-            reason=None if modes else findings.refusal_reason(estimates, survey, notices),
+            reason=None
+            if modes
+            else findings.refusal_reason(estimates, survey, notices, are_behind),
             modes=modes,
             withheld=withheld,
             notices=notices,
@@ -197,16 +217,21 @@ class Solve:
         )
 
     def _count_estimates(self) -> None:
-        self._counted = len(self._reports)
+        self._counted, self._is_weighed = len(self._reports), False
+        self._notices: list[Notice] | None = None
         self._estimates = LocalEstimates.read(self._roster, self._reports)
         if self._series == "ambient":
             self._survey = survey_ambient(self._estimates, self._hostile)
-            self._notices = list_ambient_notices(self._estimates, self._roster, self._hostile)
         else:
-            self._notices = list_notices(self._estimates, self._roster, self._hostile)
             self._survey = survey_window(self._estimates, self._hostile, self._memory.history)
 
+    def _list_notices(self) -> list[Notice]:
+        given = self._estimates, self._roster, self._hostile
+        swings = list_ambient_notices(*given) if self._series == "ambient" else list_notices(*given)
+        return split_notices(*given) + swings
+
     def _weigh_estimates(self) -> None:
+        self._is_weighed = True
         suspicion = standing.suspicion_by_row(self._memory.suspicion, self._roster)
         self._judged = self._estimates.valid & ~in_islands(self._estimates)
         self._judged &= self._survey.judges_areas

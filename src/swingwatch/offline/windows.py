@@ -10,14 +10,16 @@ from swingwatch.arrays import LEAD_S
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.certify.verdict import Verdict
-from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.consensus.participant import Participant, answer
 from swingwatch.estimator.solve import Solve
 from swingwatch.estimator.turns import Turns
 from swingwatch.offline.workers import forked, worker_must_live
 from swingwatch.phasor.recording import Recording
 from swingwatch.record import Window
 
-Round = tuple[bytes, dict[int, bytes]] | None  # a plan and its targets; None opens the next window
+Round = (
+    tuple[bytes, dict[int, bytes], bytes] | None
+)  # a plan and its targets; None opens the next window
 Answers = dict[int, bytes]
 WINDOWS_AHEAD = 3  # a worker's share of the fits changes from window to window
 
@@ -57,8 +59,8 @@ class _Share:
             observed = [self._ahead.popleft() for _ in self._monitors]
             self._open = {area: own for area, own in observed if own}
             return {area: own.report for area, own in self._open.items()}
-        plan, targets = round_
-        replies = ((area, own.respond(plan, targets[area])) for area, own in self._open.items())
+        plan, targets, probe = round_
+        replies = ((a, answer(own, plan, targets[a], probe)) for a, own in self._open.items())
         return {area: reply for area, reply in replies if reply is not None}
 
     def serve(self, pipe: Connection) -> None:
@@ -105,7 +107,8 @@ def _solve(
 ) -> Verdict:
     solve = Solve("window", roster, hostile_budget, ask(None), reputation)
     while not solve.done:
-        for area, reply in ask((solve.plan, solve.targets())).items():
+        probe = b"" if solve.round else solve.probe
+        for area, reply in ask((solve.plan, solve.targets(), probe)).items():
             solve.accept(area, solve.round, reply)
         solve.advance()
     return solve.conclude(lines)

@@ -8,7 +8,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, STEP_S
-from swingwatch.estimator.consensus.participant import Respondent
+from swingwatch.estimator.consensus.participant import Respondent, answer
 from swingwatch.estimator.report import REPORT
 from swingwatch.protocol.clock import AreaClock
 from swingwatch.protocol.messages import (
@@ -155,5 +155,5 @@ class Area:
     def _reply(self, target: Target) -> Reply | None:
         asked = self._asked.get(target.subject)
         respondent = asked.respondent if asked else self._windows.get(target.subject)
-        reply = respondent.respond(target.plan, target.target) if respondent else None
+        reply = answer(respondent, target.plan, target.target, target.probe) if respondent else None
         return None if reply is None else Reply(target.epoch, target.subject, target.round, reply)

@@ -93,7 +93,7 @@ class Attempt:
             self._conclude(solve, out_of_time=True)
             return Step()
         if not rounds.advance(now_s):
-            return Step(rounds.targets(now_s, is_relayed=False))
+            return Step(rounds.while_waiting(now_s))
         if solve.done:
             step = Step()
             self._conclude(solve)
@@ -124,11 +124,10 @@ class Attempt:
         return Checkpoint(self._head.epoch, self.subject.end, self._checkpoints_sent - 1, delta)
 
     def _conclude(self, solve: Solve, *, out_of_time: bool = False) -> None:
-        verdict = solve.conclude(self._roster.lines, out_of_time=out_of_time)
+        are_behind = self._roster.is_overloaded(self.subject.end)
+        verdict = solve.conclude(self._roster.lines, out_of_time=out_of_time, are_behind=are_behind)
         record = verdict.as_record(Window(self.subject.end - self._span_s, self.subject.end))
         record.version = self.version
-        if record.reason == "too_few_areas" and self._roster.is_overloaded(self.subject.end):
-            record.reason = "overloaded"
         record.solver = Solver(
             coordinator=self._head.leader,
             epoch=self._head.epoch,

@@ -83,6 +83,7 @@ class Target(Message):
     round: int
     plan: bytes
     target: bytes
+    probe: bytes = b""  # a second target, whose reply is to follow the first one's
 
 
 class Reply(Message):

@@ -1,6 +1,6 @@
 """What a coordinator knows of the areas: who is there, and what each has reported."""
 
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from dataclasses import dataclass, field
 from math import inf
 from statistics import median_low
@@ -53,7 +53,7 @@ class Roster:
         self.heard = Heard()
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
         self._windows: dict[int, Reports] = {}
-        self._heard_at_s: dict[int, float] = {}
+        self._heard_at_s: OrderedDict[int, float] = OrderedDict()  # the oldest first
         self._handed_over: set[int] = set()
         self._clocks_end = 0
         self._recorded_end = 0
@@ -61,7 +61,7 @@ class Roster:
     def link_up(self, area: int, now_s: float | None) -> None:
         self.linked[area] = LinkedArea()
         if now_s is not None:
-            self._heard_at_s[area] = now_s
+            self._hear(area, now_s)
 
     def link_down(self, area: int, now_s: float | None) -> None:
         self.linked.pop(area, None)
@@ -69,18 +69,16 @@ class Roster:
             for reports in self._windows.values():
                 reports.quorum.excuse(area, now_s)
 
-    def live(self, now_s: float) -> list[int]:
-        since_s = now_s - LIVE_FOR_S
-        return [area for area in self.linked if self._heard_at_s.get(area, -inf) > since_s]
+    def live(self, now_s: float) -> set[int]:
+        return self.linked.keys() & self._heard_lately(now_s).keys()
 
     def with_data(self, areas: list[int], now_s: float) -> set[int]:
         """Those of them that are worth asking again."""
-        return {area for area in set(self.live(now_s)) & set(areas) if self.linked[area].has_data}
+        return {area for area in self.live(now_s) & set(areas) if self.linked[area].has_data}
 
     def reach(self, now_s: float) -> int:
         """Areas heard lately, linked or not: the leader sends more, so it notices a loss first."""
-        since_s = now_s - LIVE_FOR_S
-        return sum(at_s > since_s for at_s in self._heard_at_s.values())
+        return len(self._heard_lately(now_s))
 
     def is_overloaded(self, since_s: float) -> bool:
         """Whether more areas than may lie have said since then that they are behind."""
@@ -116,7 +114,7 @@ class Roster:
             presence.behind_at_s = now_s if said.is_behind else presence.behind_at_s
         if now_s is None or said.end % STEP_S or not -DEADLINE_S < said.end - now_s < 1:
             return
-        self._heard_at_s[area] = now_s
+        self._hear(area, now_s)
         self.reports_of(said.end, now_s).add(area, said.report, now_s)
         if said.late_span_s:
             first_s, last_s = said.late_span_s
@@ -176,6 +174,16 @@ class Roster:
                 if (offset_s := presence.wall.offset_s) is not None:
                     status.clock_offset_s = round(steady_s + offset_s - now_s, 3)
         return statuses
+
+    def _hear(self, area: int, now_s: float) -> None:
+        self._heard_at_s[area] = now_s
+        self._heard_at_s.move_to_end(area)
+
+    def _heard_lately(self, now_s: float) -> dict[int, float]:
+        heard = self._heard_at_s
+        while heard and abs(now_s - heard[next(iter(heard))]) >= LIVE_FOR_S:
+            heard.popitem(last=False)
+        return heard
 
     def _forget(self, now_s: float) -> None:
         self._windows = {end: g for end, g in self._windows.items() if now_s - end < DEADLINE_S}

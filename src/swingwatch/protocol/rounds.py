@@ -1,6 +1,7 @@
 """One solve's ADMM rounds: who has been asked, who has replied, and when to stop waiting."""
 
 from collections.abc import Iterable
+from itertools import islice
 from math import inf
 
 from swingwatch.estimator.solve import Solve
@@ -11,6 +12,7 @@ from swingwatch.protocol.timing import Pace
 
 REPEAT_S = 0.5  # a link that broke and came back has lost its target
 REPEAT_RELAYED_S = 0.1
+LULL_S = 0.05  # while replies keep coming, the rest are only queued behind them
 
 
 class Rounds:
@@ -27,12 +29,15 @@ class Rounds:
         self._epoch, self._roster, self._reports, self._pace = epoch, roster, reports, pace
         self._quorum: Quorum | None = None
         self._unanswered: dict[int, bytes] = {}
-        self._offered: set[int] = set()
+        self._offered = 0  # reports, which are kept in the order that they came
         self._mute: set[int] = set()  # waited for in vain once, so not again until they reply
-        self._repeat_at_s = inf
+        self._probed: set[int] = set()
+        self._repeat_at_s, self._is_prepared = inf, True
 
     @property
     def due_at_s(self) -> float:
+        if not self._is_prepared:
+            return -inf
         return min(self._quorum.closes_at_s, self._repeat_at_s) if self._quorum else inf
 
     def replied(self, replies: Iterable[tuple[int, Reply]], now_s: float) -> None:
@@ -43,8 +48,10 @@ class Rounds:
             if 0 <= reply.round <= current:
                 self.solve.accept(area, reply.round, reply.reply)
                 self._mute.discard(area)
+                self._probed.add(area)
             if reply.round == current and self._unanswered.pop(area, None) is not None:
                 self._quorum.heard(area, now_s)
+                self._repeat_at_s = max(self._repeat_at_s, now_s + LULL_S)
 
     def link_down(self, area: int, now_s: float) -> None:
         if self._quorum:
@@ -62,14 +69,22 @@ class Rounds:
             expected = (self._unanswered.keys() & self._roster.linked.keys()) - self._mute
             slack = self._roster.hostile_budget
             self._quorum = Quorum(len(self._unanswered), expected, slack, self._pace)
+            self._is_prepared = False
         return True
+
+    def while_waiting(self, now_s: float) -> list[tuple[int, Target]]:
+        """Once the targets have left, the solve works ahead. Later, they are sent again."""
+        if not self._is_prepared:
+            self._is_prepared = True
+            self.solve.prepare()
+        return self.targets(now_s, is_relayed=False) if now_s >= self._repeat_at_s else []
 
     def targets(self, now_s: float, *, is_relayed: bool) -> list[tuple[int, Target]]:
         """For those that have not replied. They are due again if they still have not."""
         self._repeat_at_s = now_s + (REPEAT_RELAYED_S if is_relayed else REPEAT_S)
-        number, plan = self.solve.round, self.solve.plan
+        common = self._epoch, self.subject, self.solve.round, self.solve.plan
         return [
-            (area, Target(self._epoch, self.subject, number, plan, target))
+            (area, Target(*common, target, b"" if area in self._probed else self.solve.probe))
             for area, target in self._unanswered.items()
         ]
 
@@ -77,11 +92,13 @@ class Rounds:
         if quorum.is_lacking:
             self._mute |= quorum.missing
         self._quorum = None
+        if self.solve.lacks_votes:  # otherwise they are not worth another count
+            self._admit_late_reports()
         self.solve.advance()
 
     def _admit_late_reports(self) -> None:
         reports = self._reports.by_area
-        for area in sorted(reports.keys() - self._offered):
-            if reports[area]:
-                self.solve.admit(area, reports[area])
-        self._offered = set(reports)
+        for area, report in islice(reports.items(), self._offered, None):
+            if report:
+                self.solve.admit(area, report)
+        self._offered = len(reports)

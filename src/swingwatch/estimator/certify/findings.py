@@ -48,8 +48,10 @@ def list_withheld(survey: Survey, roots: list[Root], swinging: bool) -> list[Wit
     return sorted(withheld, key=lambda mode: mode.frequency_hz)
 
 
-def refusal_reason(estimates: LocalEstimates, survey: Survey, notices: list[Notice]) -> str:
-    hostile = survey.hostile
+def refusal_reason(
+    estimates: LocalEstimates, survey: Survey, notices: list[Notice], are_behind: bool = False
+) -> str:
+    hostile, lacking = survey.hostile, "overloaded" if are_behind else "too_few_areas"
     heard, objections = int(estimates.valid.sum()), [c.objection for c in survey.candidates]
     if "second_camp" in objections:
         return "second_camp"
@@ -59,9 +61,9 @@ def refusal_reason(estimates: LocalEstimates, survey: Survey, notices: list[Noti
         heard < quorum(len(estimates.valid), hostile)
         or heard <= estimates.unknown(hostile) + hostile
     ):
-        return "too_few_areas"
+        return lacking
     if None in objections or "too_few_areas" in objections:
-        return "too_few_areas"  # a mode lacked only votes, or only replies
+        return lacking  # a mode lacked only votes, or only replies
     many = max(hostile, heard // 8)
     if estimates.in_state("disturbance_in_progress") > many:
         return "disturbance_in_progress"

@@ -11,17 +11,19 @@ from swingwatch.estimator.consensus.constraints import Constraints
 from swingwatch.estimator.consensus.resilience import Reciprocity, pulls_falsely, restrain
 from swingwatch.estimator.tuning.certify import MAX_ROUNDS, RELAXATION, SETTLED_PCT
 
-ASKED_ROUNDS = 3  # reciprocity needs three replies, and those foretell the rest
+PROBE_PCT = 1.0  # in every coordinate of a target that each area answers along with its first
 
 
 class Consensus:
     """The state of the iteration, with one row for each area of the roster."""
 
     relaxation = RELAXATION
+    asked_rounds = 2  # with the probe they give three replies, which reciprocity needs
 
     def __init__(self, areas: int, constraints: Constraints) -> None:
         self.penalty = constraints.penalty
         self.vector = np.zeros(len(self.penalty))
+        self.probe = np.full_like(self.vector, PROBE_PCT)
         self.weights = np.zeros(areas)
         self.inconsistent, self.outlying, self.contrary = np.zeros((3, areas), dtype=bool)
         self.moved_pct = np.inf
@@ -38,24 +40,28 @@ class Consensus:
 
     @property
     def settled(self) -> bool:
-        at_rest = self.round >= ASKED_ROUNDS and self.moved_pct <= SETTLED_PCT
+        at_rest = self.round > self.asked_rounds and self.moved_pct <= SETTLED_PCT
         return at_rest or self.round >= MAX_ROUNDS
 
     def targets(self, round_: int) -> Floats:
         return self._vectors[round_] - self._duals[round_]
 
+    def take_probes(self, areas: Ints, replies: Floats) -> None:
+        """They show each area's curvature, and propose nothing."""
+        first = self._answered[areas] < 0
+        self._check(areas[first], self.probe, replies[first])
+
     def take(self, round_: int, areas: Ints, replies: Floats) -> None:
         """Replies to one round, which may be an earlier one."""
         news = self._answered[areas] < round_
         areas, replies = areas[news], replies[news]
-        gradients = self.penalty * (self.targets(round_)[areas] - replies)
-        self.inconsistent[areas] |= self._reciprocity.broken(areas, replies, gradients)
+        self._check(areas, self.targets(round_)[areas], replies)
         self._propose(round_, areas, replies)
 
     def advance(self, trust: Floats) -> None:
         """Closes the round. After the last that is asked, works out the replies until settled."""
         self.close(trust)
-        while self.round >= ASKED_ROUNDS and not self.settled:
+        while self.round >= self.asked_rounds and not self.settled:
             replies = self._reciprocity.replies_to(self.targets(self.round), self.penalty)
             areas = np.flatnonzero(~np.isnan(replies).any(1))
             self._propose(self.round, areas, replies[areas])
@@ -73,6 +79,11 @@ class Consensus:
         self._vectors.append(vector)
         self.moved_pct = float(abs(vector - self.vector).max())
         self.vector = vector
+
+    def _check(self, areas: Ints, targets: Floats, replies: Floats) -> None:
+        if len(areas):
+            gradients = self.penalty * (targets - replies)
+            self.inconsistent[areas] |= self._reciprocity.broken(areas, replies, gradients)
 
     def _propose(self, round_: int, areas: Ints, replies: Floats) -> None:
         vector, duals = self._vectors[round_], self._duals[round_][areas]

@@ -6,7 +6,7 @@ from zlib import crc32
 import numpy as np
 
 from swingwatch.arrays import Floats, Ints
-from swingwatch.estimator.consensus.plan import TAG_BYTES, tag_seed
+from swingwatch.estimator.consensus.plan import TAG_BYTES, encode_targets, tag_seed
 
 Replies = dict[int, dict[int, bytes]]  # by round, then by area
 
@@ -18,6 +18,7 @@ class Exchange:
         """`reports` may grow. `rows` gives each area's place in the roster."""
         self._plan, self._rows, self._reports = plan, rows, reports
         self._targets: list[list[bytes]] = []  # by round, then by row
+        self._sizes = TAG_BYTES + len(plan), 2 * (TAG_BYTES + len(plan))  # with a probe's reply
         self._seeds: dict[int, int] = {}
         self._pending: Replies = {}
 
@@ -26,32 +27,37 @@ class Exchange:
         return len(self._targets)
 
     def open_round(self, points: Floats, penalty: Floats) -> None:
-        table = np.hstack([points, np.broadcast_to(penalty, points.shape)]).astype("<f8")
-        self._targets.append(table.view(f"V{table[0].nbytes}").ravel().tolist())
+        self._targets.append(encode_targets(points, penalty))
 
     def targets(self) -> dict[int, bytes]:
         latest, rows = self._targets[-1], self._rows
         return {area: latest[rows[area]] for area in self._reports}
 
     def accept(self, area: int, round_: int, reply: bytes) -> None:
-        if area not in self._reports or not 0 <= round_ < len(self._targets):
-            return
-        if (seed := self._seeds.get(area)) is None:
-            seed = self._seeds[area] = tag_seed(self._reports[area], self._plan)
-        tag = crc32(self._targets[round_][self._rows[area]], seed).to_bytes(TAG_BYTES, "little")
-        if reply.startswith(tag):
-            if len(reply) != TAG_BYTES + len(self._plan):
-                reply = tag + b"\xff" * len(self._plan)  # NaN
-            self._pending.setdefault(round_, {}).setdefault(area, reply)
+        if area in self._reports and 0 <= round_ < len(self._targets):
+            if (seed := self._seeds.get(area)) is None:
+                seed = self._seeds[area] = tag_seed(self._reports[area], self._plan)
+            tag = crc32(self._targets[round_][self._rows[area]], seed).to_bytes(TAG_BYTES, "little")
+            if reply.startswith(tag):
+                if len(reply) not in self._sizes:
+                    reply = tag + b"\xff" * len(self._plan)  # NaN
+                self._pending.setdefault(round_, {}).setdefault(area, reply)
 
     def close_round(self) -> Replies:
         """The replies that have come since the last call."""
         replies, self._pending = self._pending, {}
         return replies
 
-    def decode(self, replies: Replies) -> Iterator[tuple[int, Ints, Floats]]:
-        """For each round in turn: its number, the rows that replied, and their vectors."""
+    def decode(self, replies: Replies) -> Iterator[tuple[int | None, Ints, Floats]]:
+        """Each round's number, the rows that replied, and their vectors.
+
+        The replies to the probe that came with a round go before it, with None for a number.
+        """
         layout = np.dtype([("tag", f"V{TAG_BYTES}"), ("vector", "<f8", (len(self._plan) // 8,))])
         for round_, by_area in sorted(replies.items()):
             rows = np.array([self._rows[area] for area in by_area])
-            yield round_, rows, np.frombuffer(b"".join(by_area.values()), layout)["vector"].copy()
+            counts = np.array([len(reply) for reply in by_area.values()]) // layout.itemsize
+            vectors = np.frombuffer(b"".join(by_area.values()), layout)["vector"]
+            firsts, has_probe = counts.cumsum() - counts, counts > 1
+            yield None, rows[has_probe], vectors[firsts[has_probe] + 1]
+            yield round_, rows, vectors[firsts]

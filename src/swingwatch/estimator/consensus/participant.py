@@ -20,6 +20,13 @@ class Respondent(Protocol):
     def respond(self, plan: bytes, target: bytes) -> bytes | None: ...
 
 
+def answer(respondent: Respondent, plan: bytes, target: bytes, probe: bytes) -> bytes | None:
+    """The reply to the target, and then that to the probe if there is one."""
+    to_probe = respondent.respond(plan, probe) if probe else None
+    reply = respondent.respond(plan, target)
+    return reply and reply + (to_probe or b"")
+
+
 def capped_quadratic(fit: LocalFit, plan: Plan) -> tuple[Floats, Floats]:
     """H and g of the area's cost x'Hx/2 - g'x, with 0 <= H <= 1. Zero if it has nothing to add.
 

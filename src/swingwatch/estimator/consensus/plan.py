@@ -61,6 +61,12 @@ def encode_reply(report: bytes, plan: bytes, target: bytes, vector: Floats) -> b
     return reply_tag(report, plan, target) + vector.astype("<f8").tobytes()
 
 
+def encode_targets(points: Floats, penalty: Floats) -> list[bytes]:
+    """One for each row of `points`."""
+    table = np.hstack([points, np.broadcast_to(penalty, points.shape)]).astype("<f8")
+    return list(table.view(f"V{table[0].nbytes}").ravel().tolist())
+
+
 def split_target(target: bytes) -> tuple[Floats, Floats]:
     """A target is the point to stay near, then the penalty's diagonal."""
     point, penalty = np.frombuffer(target, "<f8").reshape(2, -1)

@@ -89,7 +89,8 @@ class Process:
         if now_s < self.paused_until_s:
             self.schedule(self.paused_until_s - now_s + 1e-6, action)
             return
-        action()
+        if action() is False:  # the event can wait
+            return
         wait_s = max(self.poll() - self.steady_s, 1e-4)
         if not now_s < self._poll_at_s <= now_s + wait_s + 1e-6:
             self._poll_at_s = now_s + wait_s

@@ -125,13 +125,14 @@ class CoordinatorNode:
                 message = _from_area(payload)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 return link.expel(f"a malformed message: {error!s:.200}")
-            self.from_area(self._area_of[link.peer], message)
-        elif link.role == "coordinator":
+            return self.from_area(self._area_of[link.peer], message)
+        if link.role == "coordinator":
             self._coordinator.from_peer(link.peer, _from_peer(payload), time.monotonic())
         return self._poller.wake()
 
     def from_area(self, area: int, message: FromArea) -> None:
-        self._coordinator.from_area(area, message, time.monotonic())
+        if self._coordinator.from_area(area, message, time.monotonic()):
+            self._poller.wake()
 
     async def _use_ledger(self, ledger: Ledger) -> None:
         while True:

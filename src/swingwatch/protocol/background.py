@@ -72,11 +72,13 @@ class Background:
         end = old.window.end
         return end in self._memory_before and not self._roster.is_overloaded(since_s=end)
 
-    def reported(self, area: int, said: Reported, now_s: float) -> None:
-        if self.attempt and said.subject == self.attempt.subject:
-            self.attempt.reports.add(area, said.report, now_s)
-            if said.report:
-                self.attempt.reports.spans_s.setdefault(area, said.span_s)
+    def reported(self, area: int, said: Reported, now_s: float) -> bool:
+        """True if the wait for the reports has changed."""
+        if not self.attempt or said.subject != self.attempt.subject:
+            return False
+        if said.report:
+            self.attempt.reports.spans_s.setdefault(area, said.span_s)
+        return self.attempt.reports.add(area, said.report, now_s)
 
     def has_results(self, now_s: float) -> bool:
         return bool(self.late_swings(now_s) or (self.attempt and self.attempt.record))

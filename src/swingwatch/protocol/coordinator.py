@@ -369,25 +369,24 @@ class Coordinator:
             for attempt in self._term.attempts():
                 attempt.link_down(area, now_s)
 
-    def from_area(self, area: int, message: FromArea, steady_s: float) -> None:
+    def from_area(self, area: int, message: FromArea, steady_s: float) -> bool:
+        """False if it can wait for the next `poll`, as most reports and replies can."""
         now_s = self._clock.now(steady_s)
         if isinstance(message, WindowClosed):
-            self._roster.closed(area, message, steady_s, now_s)
-        elif isinstance(message, HandedOver):
-            if now_s is not None:  # or it was not asked for
-                self._roster.handed_over(area, message, now_s)
-        elif self._term is None or now_s is None:
-            if isinstance(message, Reply):
-                self._to_relay.append((area, message))
-        elif isinstance(message, Reported):
-            self._term.background.reported(area, message, now_s)
-        else:
-            self._replied(self._term, [(area, message)], now_s)
+            return self._roster.closed(area, message, steady_s, now_s)
+        if isinstance(message, Reply):
+            if self._term and now_s is not None:
+                return self._replied(self._term, [(area, message)], now_s)
+            self._to_relay.append((area, message))
+            return len(self._to_relay) == 1
+        if isinstance(message, HandedOver) and now_s is not None:
+            self._roster.handed_over(area, message, now_s)
+        elif isinstance(message, Reported) and self._term and now_s is not None:
+            return self._term.background.reported(area, message, now_s)
+        return True
 
-    def _replied(self, term: Term, replies: list[tuple[int, Reply]], now_s: float) -> None:
-        for attempt in term.attempts():
-            if attempt.rounds:
-                attempt.rounds.replied(replies, now_s)
+    def _replied(self, term: Term, replies: list[tuple[int, Reply]], now_s: float) -> bool:
+        return any([each.rounds.replied(replies, now_s) for each in term.attempts() if each.rounds])
 
     def from_peer(self, peer: str, message: FromPeer, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)

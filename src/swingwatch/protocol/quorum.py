@@ -16,17 +16,19 @@ class Quorum:
         self._until_majority = asked // 2 + 1
         self._slack, self._pace = slack, pace
 
-    def heard(self, area: int, now_s: float) -> None:
-        """Call this once an area."""
+    def heard(self, area: int, now_s: float) -> bool:
+        """Call this once an area. Both return whether the wait has changed."""
         self._until_majority -= 1
-        self.excuse(area, now_s)
+        return self.excuse(area, now_s)
 
-    def excuse(self, area: int, now_s: float) -> None:
-        if self.is_lacking and area in self.missing:
+    def excuse(self, area: int, now_s: float) -> bool:
+        was_lacking, closed_at_s = self.is_lacking, self.closes_at_s
+        if was_lacking and area in self.missing:
             self.lacked_until_s = now_s
         self.missing.discard(area)
         if self._until_majority <= 0:
-            self.closes_at_s = min(self.closes_at_s, now_s + self._wait_s())
+            self.closes_at_s = min(closed_at_s, now_s + self._wait_s())
+        return self.closes_at_s < closed_at_s or was_lacking != self.is_lacking or not self.missing
 
     @property
     def is_lacking(self) -> bool:

@@ -45,4 +45,4 @@ class Ready:
     to_areas: list[tuple[int, ToArea]] = field(default_factory=list)
     to_all_peers: list[Beat | Checkpoint] = field(default_factory=list)
     to_ledger: LedgerRequest | None = None
-    poll_at_s: float = inf  # monotonic; also poll after any event
+    poll_at_s: float = inf  # monotonic; also poll after any event, unless it says that it can wait

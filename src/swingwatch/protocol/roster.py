@@ -39,10 +39,12 @@ class Reports:
     by_area: dict[int, bytes] = field(default_factory=dict)
     spans_s: dict[int, int] = field(default_factory=dict)  # given only when they were asked for
 
-    def add(self, area: int, report: bytes, now_s: float) -> None:
-        if area not in self.by_area:
-            self.by_area[area] = report
-            self.quorum.heard(area, now_s)
+    def add(self, area: int, report: bytes, now_s: float) -> bool:
+        """True if the wait has changed."""
+        if area in self.by_area:
+            return False
+        self.by_area[area] = report
+        return self.quorum.heard(area, now_s)
 
 
 class Roster:
@@ -74,7 +76,8 @@ class Roster:
 
     def with_data(self, areas: list[int], now_s: float) -> set[int]:
         """Those of them that are worth asking again."""
-        return {area for area in self.live(now_s) & set(areas) if self.linked[area].has_data}
+        heard, linked = self._heard_lately(now_s), self.linked
+        return {a for a in areas if a in linked and linked[a].has_data and a in heard}
 
     def reach(self, now_s: float) -> int:
         """Areas heard lately, linked or not: the leader sends more, so it notices a loss first."""
@@ -101,7 +104,8 @@ class Roster:
             self._windows[end] = self.gather(self._pace, now_s)
         return self._windows[end]
 
-    def closed(self, area: int, said: WindowClosed, steady_s: float, now_s: float | None) -> None:
+    def closed(self, area: int, said: WindowClosed, steady_s: float, now_s: float | None) -> bool:
+        """True if the wait for its window has changed."""
         presence = self.linked.get(area) or self.linked.setdefault(area, LinkedArea())
         presence.has_data = bool(said.report) and said.end > self._recorded_end
         presence.health = said.health
@@ -113,14 +117,14 @@ class Roster:
                 self.heard.add(area, end, False, report, now_s)
             presence.behind_at_s = now_s if said.is_behind else presence.behind_at_s
         if now_s is None or said.end % STEP_S or not -DEADLINE_S < said.end - now_s < 1:
-            return
+            return False
         self._hear(area, now_s)
-        self.reports_of(said.end, now_s).add(area, said.report, now_s)
         if said.late_span_s:
             first_s, last_s = said.late_span_s
             oldest = latest_end(max(first_s, now_s - REVISABLE_S)) + STEP_S
             for end in range(oldest, min(said.end, int(last_s) + WINDOW_S + 1), STEP_S):
                 self.late_by_end[end].add(area)
+        return self.reports_of(said.end, now_s).add(area, said.report, now_s)
 
     def handed_over(self, area: int, said: HandedOver, now_s: float) -> None:
         self._handed_over.add(area)

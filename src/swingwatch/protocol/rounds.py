@@ -32,7 +32,7 @@ class Rounds:
         self._offered = 0  # reports, which are kept in the order that they came
         self._mute: set[int] = set()  # waited for in vain once, so not again until they reply
         self._probed: set[int] = set()
-        self._repeat_at_s, self._is_prepared = inf, True
+        self._replied_at_s, self._repeat_after_s, self._is_prepared = -inf, inf, True
 
     @property
     def due_at_s(self) -> float:
@@ -40,18 +40,24 @@ class Rounds:
             return -inf
         return min(self._quorum.closes_at_s, self._repeat_at_s) if self._quorum else inf
 
-    def replied(self, replies: Iterable[tuple[int, Reply]], now_s: float) -> None:
-        current = self.solve.round
+    @property
+    def _repeat_at_s(self) -> float:
+        return max(self._repeat_after_s, self._replied_at_s + LULL_S)
+
+    def replied(self, replies: Iterable[tuple[int, Reply]], now_s: float) -> bool:
+        """True if the wait has changed."""
+        quorum, current, has_changed = self._quorum, self.solve.round, False
         for area, reply in replies:
-            if not self._quorum or reply.epoch != self._epoch or reply.subject != self.subject:
+            if not quorum or reply.epoch != self._epoch or reply.subject != self.subject:
                 continue
             if 0 <= reply.round <= current:
                 self.solve.accept(area, reply.round, reply.reply)
                 self._mute.discard(area)
                 self._probed.add(area)
             if reply.round == current and self._unanswered.pop(area, None) is not None:
-                self._quorum.heard(area, now_s)
-                self._repeat_at_s = max(self._repeat_at_s, now_s + LULL_S)
+                has_changed |= quorum.heard(area, now_s)
+                self._replied_at_s = now_s
+        return has_changed
 
     def link_down(self, area: int, now_s: float) -> None:
         if self._quorum:
@@ -81,7 +87,7 @@ class Rounds:
 
     def targets(self, now_s: float, *, is_relayed: bool) -> list[tuple[int, Target]]:
         """For those that have not replied. They are due again if they still have not."""
-        self._repeat_at_s = now_s + (REPEAT_RELAYED_S if is_relayed else REPEAT_S)
+        self._repeat_after_s = now_s + (REPEAT_RELAYED_S if is_relayed else REPEAT_S)
         common = self._epoch, self.subject, self.solve.round, self.solve.plan
         return [
             (area, Target(*common, target, b"" if area in self._probed else self.solve.probe))

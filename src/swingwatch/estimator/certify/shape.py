@@ -8,6 +8,7 @@ from swingwatch.estimator.model import AMPLITUDE_MHZ, PHASE_RAD
 
 LINEAR_UP_TO = 4  # times an amplitude that some honest area reaches
 _LINES_RAD = np.linspace(0, np.pi, 120, endpoint=False)
+_NORMALS = np.column_stack([np.cos(_LINES_RAD), -np.sin(_LINES_RAD)])
 
 
 def amplitude_mhz(peak: Peak, hostile: int) -> float:
@@ -40,11 +41,12 @@ def quadrature(peak: Peak, hostile: int) -> float:
     The furthest `hostile` and a tenth of the rest are left out, so liars cannot raise it at will.
     """
     amplitudes, phases = peak.votes[:, AMPLITUDE_MHZ], peak.votes[:, PHASE_RAD]
-    off_mhz = abs(
-        np.outer(np.cos(_LINES_RAD), amplitudes * np.sin(phases))
-        - np.outer(np.sin(_LINES_RAD), amplitudes * np.cos(phases))
-    )
+    off_mhz = _NORMALS @ (amplitudes * np.array([np.sin(phases), np.cos(phases)]))
+    np.abs(off_mhz, out=off_mhz)
     surely_honest = len(amplitudes) - hostile
     rank = surely_honest - 1 - surely_honest // 10
-    least_mhz = float(np.partition(off_mhz, rank)[:, rank].min())
+    # Ranking is slow, so a few lines give a bound, and only those that match it are ranked.
+    bound_mhz = np.partition(off_mhz[::10], rank)[:, rank].min()
+    within = np.bitwise_count(np.packbits(off_mhz <= bound_mhz, axis=1)).sum(1)
+    least_mhz = float(np.partition(off_mhz[within > rank], rank)[:, rank].min())
     return least_mhz / max(amplitude_mhz(peak, hostile), 1e-9)

@@ -22,9 +22,8 @@ class Respondent(Protocol):
 
 def answer(respondent: Respondent, plan: bytes, target: bytes, probe: bytes) -> bytes | None:
     """The reply to the target, and then that to the probe if there is one."""
-    to_probe = respondent.respond(plan, probe) if probe else None
     reply = respondent.respond(plan, target)
-    return reply and reply + (to_probe or b"")
+    return reply + (respondent.respond(plan, probe) or b"") if reply and probe else reply
 
 
 def capped_quadratic(fit: LocalFit, plan: Plan) -> tuple[Floats, Floats]:

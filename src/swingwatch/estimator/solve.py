@@ -14,6 +14,7 @@ import numpy as np
 from swingwatch.arrays import Flags
 from swingwatch.estimator.certify import findings
 from swingwatch.estimator.certify.ambient import list_ambient_notices, survey_ambient
+from swingwatch.estimator.certify.candidate import Survey
 from swingwatch.estimator.certify.dissent import in_islands
 from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.certify.sources import Lines, name_sources
@@ -45,6 +46,8 @@ LARGEST_REPLY = 1e6
 class Solve:
     constraints_type = Constraints
     consensus_type = Consensus
+    _estimates: LocalEstimates
+    _survey: Survey
 
     def __init__(
         self,
@@ -63,6 +66,7 @@ class Solve:
         ]
         self._memory = decode_memory(reputation)
         self._garbled = np.zeros(len(self._roster), dtype=bool)
+        self._notices: list[Notice] | None = None
         self._count_estimates()
         self._constraints = self.constraints_type(self._survey.candidates, self._estimates)
         self._consensus = consensus = self.consensus_type(len(self._roster), self._constraints)
@@ -217,8 +221,7 @@ class Solve:
         )
 
     def _count_estimates(self) -> None:
-        self._counted, self._is_weighed = len(self._reports), False
-        self._notices: list[Notice] | None = None
+        self._counted, self._is_weighed, self._notices = len(self._reports), False, None
         self._estimates = LocalEstimates.read(self._roster, self._reports)
         if self._series == "ambient":
             self._survey = survey_ambient(self._estimates, self._hostile)

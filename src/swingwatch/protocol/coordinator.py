@@ -16,7 +16,7 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
    long after. From LAST_APPEND_S it appends the refusal `missed_deadline` instead.
 5. A standby takes over, from the last checkpoint, when it could have begun a window and the
    leader has been silent for clearly longer than it has been lately. A leader that beats but
-   makes no progress also gets as long as the areas took to report, since they reply no faster.
+   makes no progress gets as long as the areas took to report, if that is longer.
 6. A leader that is new, or that is unheard but still appends, gets WHOLE_SOLVE_S. Otherwise two
    that cannot hear each other would depose one another for ever.
 7. A leader that waits only for the ledger is deposed only once the ledger has worked for the
@@ -189,10 +189,14 @@ class Coordinator:
         due_s = end - EARLY_S if now_s < end - EARLY_S else self._take_over_at_s(end, now_s)
         if now_s - end > REVISABLE_S / 2 and not self._roster.have_all_handed_over:
             due_s = max(due_s, self._relinked_at_s)
-        if now_s < due_s:
+        # It reads ahead, since the claim fails if the ledger has changed after the read.
+        if now_s < (read_at_s := max(due_s - BEAT_S, end - EARLY_S)):
             self._ledger.confirm(now_s - 1.5 * STEP_S, now_s)  # keeps its connections warm
+            return read_at_s
+        head = self._ledger.confirm(max(read_at_s, now_s - BEAT_S), now_s)
+        if now_s < due_s:
             return due_s
-        if head := self._ledger.confirm(max(due_s, now_s - BEAT_S), now_s):
+        if head:
             self._ledger.request(Claim(head))
             self._go(State.CANDIDATE)
         return inf
@@ -203,7 +207,7 @@ class Coordinator:
             return begin_at_s
         stalled_s, silence_s = max(begin_at_s, peers.progress_at_s), peers.silence_s
         if not peers.leader_waits_for_ledger:
-            stalled_s += max(0.0, begin_at_s - end)
+            stalled_s += max(0.0, begin_at_s - end - silence_s)
         if now_s < end + LAST_CALL_S:  # the leader may be waiting for votes, or have just got them
             quorum = self._roster.reports_of(end, now_s).quorum
             lacked_until_s = end + LAST_CALL_S if quorum.is_lacking else quorum.lacked_until_s
@@ -386,7 +390,8 @@ class Coordinator:
         return True
 
     def _replied(self, term: Term, replies: list[tuple[int, Reply]], now_s: float) -> bool:
-        return any([each.rounds.replied(replies, now_s) for each in term.attempts() if each.rounds])
+        changes = [each.rounds.replied(replies, now_s) for each in term.attempts() if each.rounds]
+        return any(changes)
 
     def from_peer(self, peer: str, message: FromPeer, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)

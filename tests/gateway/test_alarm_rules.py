@@ -562,6 +562,21 @@ def test_a_mode_that_was_well_damped_alarms_when_it_falls_though_others_are_loud
     assert shift.ambient(1, loud, fallen(0.6, 0.7)) == ["raised low_damping alert"]
 
 
+@pytest.mark.parametrize(
+    ("earlier_pct", "share", "alarms"), [(8, 0.49, 0), (8, 0.51, 1), (5.2, 0.74, 0), (5.2, 0.76, 1)]
+)
+def test_a_main_mode_has_a_share_of_the_loudest_modes_usual_size(shift, earlier_pct, share, alarms):
+    shift.ambient(20, mode(0.16, 7, amplitude=2), mode(0.6, earlier_pct, amplitude=0.3))
+    lull = mode(0.16, 7, amplitude=0.5)
+    assert len(shift.ambient(1, lull, fallen(0.6, 2 * share))) == alarms
+
+
+def test_an_ambient_range_that_holds_zero_keeps_its_alarm_on_a_quiet_grid(shift):
+    falling = fallen(0.3, 1.0, (-0.5, 2))
+    assert shift.ambient(1, falling, mode(0.6, amplitude=0.5)) == ["raised low_damping emergency"]
+    assert shift.windows(100) == []
+
+
 def test_a_few_good_readings_do_not_make_a_faint_peak_a_main_mode(shift):
     loud = mode(0.16, 7, amplitude=1.2)
     for _ in range(3):

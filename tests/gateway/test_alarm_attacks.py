@@ -60,6 +60,15 @@ def test_liars_who_come_and_go_keep_few_alarms_up_and_delay_no_real_one():
     assert [alarm.level for alarm in watch.up(True)] == ["emergency"]
 
 
+def test_liars_who_have_a_small_mode_withheld_do_not_hide_its_low_damping():
+    votes = {area: (0.5, 1.5 + 0.025 * (area - 10), 0.2, 2) for area in range(10, 31)}
+    honest = {area: reporting((0.5, 2, OSCILLATING), vote=vote) for area, vote in votes.items()}
+    for lies in ({}, all_of(LIARS, vote=(0.5, 60, 0.2, 2))):
+        watch = Watch()
+        watch.windows(5, honest | lies)
+        assert [alarm.kind for alarm in watch.up(True)] in (["low_damping"], ["withheld"])
+
+
 async def test_the_fullest_book_fits_an_entry_of_the_log():
     class Events(list):
         async def add(self, key, value, **_):

@@ -175,7 +175,7 @@ def test_a_growing_mode_that_is_then_withheld_stays_up(shift):
     assert shift.windows(20, mode()) == ["cleared low_damping emergency"]
 
 
-@pytest.mark.parametrize(("amplitude", "alarms"), [(4.0, 0), (6.0, 1)])
+@pytest.mark.parametrize(("amplitude", "alarms"), [(1.2, 0), (1.3, 1), (6.0, 1)])
 def test_a_withheld_mode_alarms_unless_it_is_faint(shift, amplitude, alarms):
     assert (
         shift.windows(5, withheld(amplitude=amplitude, backed=(1, 4)))
@@ -454,7 +454,8 @@ def test_one_window_of_growth_does_not_escalate_low_damping(shift):
 
 def test_a_faint_range_does_not_replace_it_either(shift):
     real, echo = decoy(7, 1.0, 40), withheld(1.0, 1.7, (-0.7, 0.5))
-    assert shift.windows(30, real, echo) == ["raised unconfirmed alert"]
+    assert shift.windows(30, real, echo) == ["raised unconfirmed alert", "raised withheld alert"]
+    assert [alarm.amplitude_mhz for alarm in shift.book.active()] == [40, 1.7]
 
 
 @pytest.mark.parametrize(

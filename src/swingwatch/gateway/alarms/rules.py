@@ -76,7 +76,7 @@ CUT_TRANSFER = (
 PHONE_SOURCE = "Phone the named source, and have its output or controls changed."
 
 # Where a damping is measured, its level is the lower of this table's and that of the thresholds.
-# Liars can widen a range at will, so `withheld` reaches no level that a notice does not.
+# Liars can have a marginal mode withheld, so `withheld` alarms at the sizes that `low_damping` does.
 RULES: dict[Kind, Rule] = {
     "growing": Rule(
         "Growing oscillation",
@@ -104,10 +104,7 @@ RULES: dict[Kind, Rule] = {
         "Poorly damped oscillation", 5, (NONE, ALERT, ALERT, EMERGENCY), CUT_TRANSFER
     ),
     "withheld": Rule(
-        "Low damping, not certified",
-        5,
-        (NONE, NONE, ALERT, EMERGENCY),
-        CUT_TRANSFER,
+        "Low damping, not certified", 5, (ALERT, ALERT, ALERT, EMERGENCY), CUT_TRANSFER
     ),
     "split": Rule(
         "Split grid",

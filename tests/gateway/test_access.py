@@ -12,7 +12,7 @@ from swingwatch.gateway.api import access
 from swingwatch.gateway.api.access import Access
 from swingwatch.gateway.events import heartbeat
 from swingwatch.gateway.follow import follow, open_session, read_stream
-from swingwatch.gateway.tokens import TOKENS_FILE, Tokens, add_token, revoke_token
+from swingwatch.gateway.tokens import TOKENS_FILE, add_token, holder_of, revoke_token
 
 
 def use_tls(rig):
@@ -92,17 +92,17 @@ async def test_an_unusable_certificate_is_named(rig):
 
 async def test_the_token_command_stores_only_a_hash(rig, capsys):
     save_config(rig.root, rig.config)
-    folder, tokens = ["--dir", str(rig.root)], Tokens(rig.root)
+    folder = ["--dir", str(rig.root)]
     dispatch(["token", "add", "day desk", "--role", "operator", *folder])
     token = capsys.readouterr().out.strip()
-    assert tokens.holder(token).role == "operator"
+    assert holder_of(rig.root, token).role == "operator"
     assert token not in (rig.root / TOKENS_FILE).read_text()
     with pytest.raises(UserError, match="has a token already"):
         dispatch(["token", "add", "day desk", *folder])
     dispatch(["token", "list", *folder])
     assert capsys.readouterr().out == "operator  day desk\n"
     (rig.root / TOKENS_FILE).write_text("{")
-    assert tokens.holder(token) is None
+    assert holder_of(rig.root, token) is None
 
 
 async def test_watch_prints_records_as_served(rig):

@@ -340,6 +340,22 @@ async def test_an_events_alarms_do_not_gain_those_of_a_later_swing(rig):
     assert (await rig.get(f"/v1/events/{event['id']}")).json == before
 
 
+async def test_an_event_and_an_alarm_are_found_long_after_they_began(rig):
+    await rig.start(0)
+    rig.publish(notice("sustained", 1.1, 30), mode(0.7, 4), count=5)
+    rig.publish(notice("sustained", 1.1, 30), count=200)
+    rig.publish(notice("sustained", 1.1, 30), mode(0.7, 4), count=5)
+    late = rig.end
+    for after in ([], [mode(0.7, 9)]):  # while the low damping's alarm is active, and once it ended
+        rig.publish(*after, count=100)
+        await rig.settled()
+        tone, ringdown = await listed(rig, f"from={late}&to={late}")
+        assert (tone["start"], ringdown["start"]) == (late - 418, late - 8)
+        first, *_ = (await rig.get(f"/v1/events/{ringdown['id']}")).json["alarms"]
+        assert (first["event"], first["alarm"]["kind"]) == ("raised", "low_damping")
+        assert first["at"] < late - 400
+
+
 async def test_an_event_that_an_earlier_release_stored_opens_as_it_was_told(rig):
     stored = {"id": "100-700", "start": 100, "end": 140, "kind": "forced", "frequency_hz": 0.7}
     stored |= {"peak_mhz": 15.0, "peak_mw": None, "peak_at": 120, "confirmed_mhz": 9.0}

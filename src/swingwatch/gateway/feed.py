@@ -6,13 +6,14 @@ from collections.abc import AsyncIterator, Awaitable
 from contextlib import suppress
 from functools import partial
 from itertools import islice, takewhile
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
+from swingwatch.arrays import STEP_S
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
-from swingwatch.gateway.late import LateWindows
 from swingwatch.gateway.overdue import (
+    OVERDUE_AFTER_S,
     Deadlines,
     Overdue,
     can_be_late,
@@ -29,11 +30,12 @@ from swingwatch.protocol.timing import latest_end
 from swingwatch.record import Record, Series
 
 KEPT_RECORDS = 256  # about seven minutes. A client that is further behind reads the ledger
+KEPT_LATE_WINDOWS = 10_000
 PAGE_RECORDS = 64
 CACHED_RECORDS = 2048  # of older ones, shared by all the clients that are catching up
 READ_TIMEOUT_S = 1.0  # outlasts a ledger election
 PATIENCE_S = 15.0
-RETRY_S = 0.1
+RECORDS_OUT_S = 0.4  # after a window's end, by when its record has usually been sent
 FIRST_LOOK_S = 0.5
 HEARTBEAT_PHASE_S = 1.0  # after a window's end, when its record has usually gone out
 BULK_READS = 4
@@ -41,11 +43,6 @@ SPARE_VERSIONS = 16  # more than a window ever has
 
 
 Result = TypeVar("Result")
-
-
-class _Held(NamedTuple):
-    slot: Slot
-    entry: Entry
 
 
 class Feed:
@@ -57,12 +54,13 @@ class Feed:
         self.last_window_end: int | None = None
         self.last_delay_s: float | None = None
         self.overdue_count = 0
-        self.late_windows = LateWindows(clock)
+        # When each late estimate came, by its window's end. It is kept on the monotonic clock, so
+        # that a correction of the cluster's time corrects it too.
+        self._late_arrivals_s: dict[int, float] = {}
         self._bulk_reads = asyncio.Semaphore(BULK_READS)  # history must not starve the appends
-        self._recent: deque[_Held] = deque()
+        self._recent: deque[tuple[Slot, Entry]] = deque(maxlen=KEPT_RECORDS)
         self._older: dict[int, Entry] = {}
         self._older_is_in_use = self._has_looked = False
-        self._versions: dict[tuple[Series, int], dict[int, Entry]] = {}
         self._grew = asyncio.Event()
         self._deadlines = Deadlines()
         self._read_head = SharedRead(lambda: ledger.head(timeout_s=READ_TIMEOUT_S))
@@ -79,7 +77,7 @@ class Feed:
                 await self.started.wait()
 
     def overdue(self) -> Overdue | None:
-        """The newest overdue window. What one client is told, every stream is told too."""
+        """Returns the newest overdue window. What one client is told, every stream is told too."""
         now_s = self.clock.now_s()
         for due_end in self._deadlines.newly_overdue(now_s) if self._has_looked else ():
             self.overdue_count += 1
@@ -98,30 +96,39 @@ class Feed:
 
     def late_age_s(self, record: Record) -> float | None:
         """How old it was when it reached this gateway, if it came late since this one started."""
-        return self.late_windows.age_of(record.window.end) if can_be_late(record) else None
+        return self.late_window_age_s(record.window.end) if can_be_late(record) else None
+
+    def late_window_age_s(self, end: int) -> float | None:
+        if end not in self._late_arrivals_s:
+            return None
+        age_s = round(self._late_arrivals_s[end] + self.clock.offset_s() - end, 3)
+        return age_s if age_s >= OVERDUE_AFTER_S else None
 
     async def head(self) -> Head:
-        """Linearizable. Raises Unavailable."""
+        """The ledger's head, as it is now and not from memory. Raises Unavailable."""
         return await _within(READ_TIMEOUT_S, self._read_head())
 
-    def remembered(self, series: Series, end: int, version: int) -> Entry | None:
-        return self._versions.get((series, end), {}).get(version)
+    def remembered(self, series: Series, end: int, version: int | None) -> Entry | None:
+        """That version, or by default the highest, if it is among the records in memory."""
+        for slot, entry in reversed(self._recent):
+            if (slot.series, slot.end) == (series, end) and version in (None, slot.version):
+                return entry
+        return None
 
     async def find(self, head: Head, series: Series, end: int, version: int | None) -> Entry | None:
-        """True as of `head` at least. Raises Unavailable."""
-        versions = self._versions.get((series, end))
-        if version is None and versions and self.sequence >= head.sequence:
-            return versions[max(versions)]
+        """The answer is at least as new as `head`. Raises Unavailable."""
+        if self.sequence >= head.sequence and (entry := self.remembered(series, end, version)):
+            return entry
         return await self.ledger.get(series, end, version, timeout_s=READ_TIMEOUT_S)
 
     async def page(self, after_sequence: int) -> list[Entry]:
-        """Some records that follow, for `after_sequence` below ours. Waits out an outage."""
+        """The next few records, of those that this gateway has. It waits out an outage."""
         return await insist(lambda: self._page(after_sequence))
 
     async def _page(self, after_sequence: int) -> list[Entry]:
         if (skipped := len(self._recent) - (self.sequence - after_sequence)) < 0:
             return (await self._older_page(after_sequence))[: self.sequence - after_sequence]
-        return [held.entry for held in islice(self._recent, skipped, skipped + PAGE_RECORDS)]
+        return [entry for _, entry in islice(self._recent, skipped, skipped + PAGE_RECORDS)]
 
     async def _older_page(self, after_sequence: int) -> list[Entry]:
         first, self._older_is_in_use = after_sequence + 1, True
@@ -163,14 +170,24 @@ class Feed:
             read = partial(self.history, series, next_from, to_end, PAGE_RECORDS)
             entries, next_from = await _within(PATIENCE_S, insist(read))
 
-    async def entries(self, after_sequence: int) -> AsyncIterator[Entry]:
-        """For ever, and each only after the stream's clients have had it."""
+    async def pages(self, after_sequence: int) -> AsyncIterator[list[Entry]]:
+        """Yields all later records for ever, each only after the stream's clients have had it."""
         while True:
             while self.sequence <= after_sequence:
                 await self._grew.wait()
-            for entry in await self.page(after_sequence):
-                after_sequence = entry.sequence
-                yield entry
+            yield (page := await self.page(after_sequence))
+            after_sequence = page[-1].sequence
+
+    async def records(self, after_sequence: int) -> AsyncIterator[tuple[int, Record]]:
+        """The same, one at a time and with its sequence."""
+        async for page in self.pages(after_sequence):
+            for entry in page:
+                yield entry.sequence, decode_record(entry.body)
+                await asyncio.sleep(0)  # a backlog must not hold up the stream
+
+    async def give_way(self) -> None:
+        """Work on history waits here, so that it does not slow a record on its way out."""
+        await asyncio.sleep(max(0, RECORDS_OUT_S - self.clock.now_s() % STEP_S))
 
     async def _follow(self) -> None:
         head = await insist(self.head)
@@ -190,26 +207,19 @@ class Feed:
         if can_be_late(record):
             self.overdue()  # after a pause, its record may be read before the timer runs
         if is_late := self.is_late(record):
-            self.late_windows.add(slot.end)
+            self._late_arrivals_s[slot.end] = self.clock.now_s() - self.clock.offset_s()
+            if len(self._late_arrivals_s) > KEPT_LATE_WINDOWS:
+                del self._late_arrivals_s[next(iter(self._late_arrivals_s))]
         event = record_event(entry.sequence, entry.body, is_late=is_late)
         self.subscribers.publish(entry.sequence, event)
-        self._remember(slot, entry)
+        self.sequence = entry.sequence
+        self._recent.append((slot, entry))
         if has_deadline(record):
             self.last_window_end = slot.end
             self._deadlines.recorded(slot.end)
             self.last_delay_s = self.clock.now_s() - slot.end
         self._grew.set()
         self._grew.clear()
-
-    def _remember(self, slot: Slot, entry: Entry) -> None:
-        self.sequence = entry.sequence
-        self._recent.append(_Held(slot, entry))
-        self._versions.setdefault((slot.series, slot.end), {})[slot.version] = entry
-        if len(self._recent) > KEPT_RECORDS:
-            old = self._recent.popleft().slot
-            del self._versions[old.series, old.end][old.version]
-            if not self._versions[old.series, old.end]:
-                del self._versions[old.series, old.end]
 
     async def _keep_time(self) -> None:
         await self.first_look()

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 
 from swingwatch.archive.client import Archive
@@ -28,7 +28,7 @@ from swingwatch.gateway.recent import Recent
 from swingwatch.gateway.report.reporter import Reporter
 from swingwatch.gateway.shared_read import SharedRead
 from swingwatch.gateway.waveforms import WaveformReader
-from swingwatch.ledger.client import Ledger, Unavailable
+from swingwatch.ledger.client import Ledger
 from swingwatch.record import Record, Series
 
 log = logging.getLogger(__name__)
@@ -110,10 +110,7 @@ class Gateway:
             await asyncio.sleep(COPY_ALARMS_EVERY_S)
 
     async def alarms_of(self, event: Event) -> list[AlarmEvent]:
-        with suppress(Unavailable):
-            await self.alarms.log.refresh()
-        await self._alarm_copy.copy(self.alarms.log)
-        return await self._alarm_copy.of(event, self.clock.now_s())
+        return await self._alarm_copy.of(event, self.alarms.log, self.clock.now_s())
 
     @property
     def recent(self) -> Recent:

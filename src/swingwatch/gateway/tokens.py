@@ -3,6 +3,7 @@
 import hashlib
 import logging
 import secrets
+from functools import lru_cache
 from pathlib import Path
 from typing import Literal
 
@@ -63,23 +64,19 @@ def _digest(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
-class Tokens:
-    """Follows the file, so that adding or revoking a token needs no restart."""
+def holder_of(root: Path, token: str) -> Holder | None:
+    """It follows the file, so that adding or revoking a token needs no restart."""
+    try:
+        status = (root / TOKENS_FILE).stat()
+    except OSError:
+        return None
+    return _holders_by_digest(root, status.st_ino, status.st_mtime_ns).get(_digest(token))
 
-    def __init__(self, root: Path) -> None:
-        self._root = root
-        self._stamp: tuple[int, int] | None = None
-        self._by_digest: dict[str, Holder] = {}
 
-    def holder(self, token: str) -> Holder | None:
-        try:
-            status = (self._root / TOKENS_FILE).stat()
-        except OSError:
-            return None
-        if self._stamp != (stamp := (status.st_ino, status.st_mtime_ns)):
-            self._stamp, self._by_digest = stamp, {}
-            try:
-                self._by_digest = {holder.sha256: holder for holder in load_holders(self._root)}
-            except (UserError, OSError) as error:
-                log.error("no token is accepted until this is put right: %s", error)
-        return self._by_digest.get(_digest(token))
+@lru_cache(maxsize=1)
+def _holders_by_digest(root: Path, *file_version: int) -> dict[str, Holder]:
+    try:
+        return {holder.sha256: holder for holder in load_holders(root)}
+    except (UserError, OSError) as error:
+        log.error("no token is accepted until this is put right: %s", error)
+        return {}

@@ -22,10 +22,9 @@ from swingwatch.gateway.alarms.judge import Judge
 from swingwatch.gateway.alarms.log import AlarmLog, Proposal
 from swingwatch.gateway.alarms.silence import SilenceAlarm
 from swingwatch.gateway.alarms.webhook import Webhook
-from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.feed import RETRY_S, Feed
+from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.recent import KEPT_RECORDS, Recent
-from swingwatch.ledger.client import Unavailable
+from swingwatch.ledger.etcd import insist
 from swingwatch.record import Record
 
 
@@ -56,7 +55,7 @@ class AlarmService:
                 tasks.create_task(self.webhook.run())
 
     def listed(self) -> list[Alarm]:
-        """Active or unacknowledged, the most pressing first, with the newest figures."""
+        """The active or unacknowledged alarms with their newest figures, most pressing first."""
         known = self.log.book.alarms | {e.alarm.id: e.alarm for e in self.silence.unlogged}
         if self._statements is None:
             self._statements = self._judge.statements(self.log.book)
@@ -118,49 +117,37 @@ class AlarmService:
         await self.log.commit(propose)
 
     async def _read_records(self) -> None:
-        """Starts in the past, to fill the trends and to judge what came while no gateway ran."""
+        """It starts in the past, to fill the trends and judge what came while no gateway ran."""
         await self._feed.started.wait()
-        await self._insist(lambda _: None, 0)  # reads the book
+        await insist(self.log.refresh)
         start = max(0, self._feed.sequence - KEPT_RECORDS)
         informed_from = start + REMEMBERED_RECORDS if start else 0
-        async for entry in self._feed.entries(start):
-            record = decode_record(entry.body)
-            await self._consider(record, entry.sequence, entry.sequence >= informed_from)
-            await asyncio.sleep(0)  # a backlog must not hold up the stream
-
-    async def _consider(self, record: Record, sequence: int, may_decide: bool) -> None:
-        if may_decide:
-            await self._decide(partial(self._next_fix, record), sequence)
-        self.recent.add(record, [mode_id for mode_id, _ in self.identify(record)])
-        self._judge.see(record, self._age_s(record))
-        self._statements = None
-        if may_decide:
-            await self._decide(self._judge.next_event, sequence)
+        async for sequence, record in self._feed.records(start):
+            if may_decide := sequence >= informed_from:
+                await self._decide(partial(_next_fix, record), sequence)
+            self.recent.add(record, self.log.book.tracks.identify(record.modes, record.window.end))
+            self._judge.see(record, self._age_s(record))
             self._statements = None
+            if may_decide:
+                await self._decide(self._judge.next_event, sequence)
+                self._statements = None
 
     def _age_s(self, record: Record) -> float | None:
-        """Of a window past its deadline: late, revised, or recorded while no gateway ran."""
+        """The age of a window that came late, was revised, or was recorded while no gateway ran."""
         age_s = self._feed.clock.now_s() - record.window.end
         is_late = age_s > DEADLINE_S or self._feed.late_age_s(record) is not None
         return age_s if is_late and record.series == "window" else None
-
-    @staticmethod
-    def _next_fix(record: Record, book: Book) -> Change | None:
-        return book.tracks.next_fix(record.modes, record.window.end)
 
     async def _decide(self, propose: Proposal, sequence: int) -> None:
         def unless_overtaken(book: Book) -> Change | None:
             return propose(book) if sequence >= book.judged_sequence else None
 
         if unless_overtaken(self.log.book) is not None:
-            await self._insist(unless_overtaken, sequence)
+            await insist(partial(self.log.commit, unless_overtaken, sequence))
 
-    async def _insist(self, propose: Proposal, sequence: int) -> None:
-        while True:
-            try:
-                return await self.log.commit(propose, sequence)
-            except Unavailable:
-                await asyncio.sleep(RETRY_S)
+
+def _next_fix(record: Record, book: Book) -> Change | None:
+    return book.tracks.next_fix(record.modes, record.window.end)
 
 
 def _webhook_token(context: NodeContext) -> str | None:

@@ -10,7 +10,7 @@ from aiohttp import web
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.gateway.api.routes import Problem
-from swingwatch.gateway.tokens import Holder, Tokens, load_holders
+from swingwatch.gateway.tokens import Holder, holder_of, load_holders
 from swingwatch.net.addresses import is_loopback
 
 log = logging.getLogger(__name__)
@@ -21,12 +21,12 @@ RECHECK_S = 2.0
 
 
 class Access:
-    """Without TLS: loopback only, and reading is free. With it: every read needs a token."""
+    """Without TLS, the API is on loopback and free to read. With it, every read needs a token."""
 
     def __init__(self, context: NodeContext) -> None:
         self.tls = _tls_context(context)
         self.host = context.node.host
-        self._tokens = Tokens(context.root)
+        self._root = context.root
         if not is_loopback(self.host) and not (self.tls and load_holders(context.root)):
             log.warning("listening on loopback, not %s: that needs TLS and a token", self.host)
             self.host = "127.0.0.1"
@@ -59,7 +59,7 @@ class Access:
 
     def signed_in(self, request: web.Request) -> Holder | None:
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        return self._tokens.holder(token.strip()) if scheme.lower() == "bearer" else None
+        return holder_of(self._root, token.strip()) if scheme.lower() == "bearer" else None
 
     def _holder(self, request: web.Request) -> Holder:
         holder = self.signed_in(request)

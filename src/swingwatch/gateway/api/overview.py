@@ -62,8 +62,8 @@ async def modes(gateway: Gateway) -> object:
 async def trend(gateway: Gateway, seconds: Annotated[int, Meta(ge=1, le=KEPT_S)] = 600) -> object:
     """The recent windows in brief, with each mode's number."""
     after_end = gateway.clock.now_s() - seconds
-    rows, late = list(gateway.recent.rows(after_end)), gateway.feed.late_windows.age_s
-    late_ends = [row.end for row in rows if row.series == "window" and row.end in late]
+    rows, age_of = list(gateway.recent.rows(after_end)), gateway.feed.late_window_age_s
+    late_ends = [row.end for row in rows if row.series == "window" and age_of(row.end)]
     return {"rows": rows, "late": late_ends, "alarmed": _alarmed(gateway, after_end)}
 
 

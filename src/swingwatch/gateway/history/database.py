@@ -21,13 +21,14 @@ PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS checkpoint (version INTEGER PRIMARY KEY, body BLOB);
 CREATE TABLE IF NOT EXISTS events (
     id TEXT PRIMARY KEY, start INTEGER, end INTEGER, kind TEXT, confirmed INTEGER, body BLOB);
-CREATE INDEX IF NOT EXISTS events_by_start ON events (start, id);
-CREATE INDEX IF NOT EXISTS events_by_end ON events (end);
+CREATE INDEX IF NOT EXISTS events_by_kind ON events (kind, start, id);
+CREATE INDEX IF NOT EXISTS events_by_length ON events (end - start);
 CREATE INDEX IF NOT EXISTS unconfirmed_events ON events (end) WHERE NOT confirmed;
 CREATE TABLE IF NOT EXISTS earlier_events (id TEXT PRIMARY KEY, body BLOB);
 CREATE TABLE IF NOT EXISTS alarm_events (
     id TEXT UNIQUE, alarm TEXT, raised_at REAL, ended_at REAL, body BLOB);
-CREATE INDEX IF NOT EXISTS alarm_events_by_alarm ON alarm_events (alarm);
+CREATE INDEX IF NOT EXISTS alarm_events_by_rise ON alarm_events (raised_at);
+CREATE INDEX IF NOT EXISTS alarm_events_by_length ON alarm_events (ended_at - raised_at);
 CREATE TABLE IF NOT EXISTS node_changes (body BLOB);
 CREATE TABLE IF NOT EXISTS periods (start INTEGER PRIMARY KEY, readings BLOB);
 CREATE TABLE IF NOT EXISTS exclusions (
@@ -46,7 +47,6 @@ class Database:
         self._path = path
         self._thread = ThreadPoolExecutor(1, "history")
         self._connection: sqlite3.Connection | None = None
-        self.generation = 0  # rises when a damaged file is replaced by an empty one
 
     async def run(
         self,
@@ -54,7 +54,7 @@ class Database:
         *args: Arguments.args,
         **kwargs: Arguments.kwargs,
     ) -> Result:
-        """As one transaction. Raises DiskTrouble."""
+        """Does that work as one transaction. Raises DiskTrouble."""
 
         def transact() -> Result:
             try:
@@ -88,7 +88,6 @@ class Database:
     def _set_aside(self) -> None:
         log.error("%s is damaged. It is set aside, and the events are worked out again", self._path)
         self._disconnect()
-        self.generation += 1
         for part in self._path.parent.glob(f"{self._path.name}*"):
             part.replace(part.with_name(f"damaged-{part.name}"))
 

@@ -13,15 +13,14 @@ from typing import NamedTuple, get_args
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from swingwatch.arrays import STEP_S, Floats
-from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.feed import PAGE_RECORDS, Feed
+from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.history.database import Database
-from swingwatch.gateway.history.event_index import RECORDS_OUT_S
-from swingwatch.ledger.client import Entry, Unavailable
-from swingwatch.record import Exclusion, Series
+from swingwatch.ledger.client import Unavailable
+from swingwatch.record import Exclusion, Record, Series
 from swingwatch.swing import SAME_SWING_HZ
 
 log = logging.getLogger(__name__)
@@ -69,13 +68,13 @@ class Digest:
             tasks.create_task(self._keep_storing())
 
     async def readings(self) -> Readings:
-        """Raises DiskTrouble."""
+        """All the readings of the month. Raises DiskTrouble."""
         stored = await self._database.run(_stored_readings)
         fresh = [_readings_of(start, briefs) for start, briefs in self._periods_beyond(stored)]
         return np.concatenate([np.frombuffer(b"".join(stored.values()), READING), *fresh])
 
     async def exclusions(self, area: int) -> list[Spell]:
-        """The newest first. Raises DiskTrouble."""
+        """The area's spells of the month, the newest first. Raises DiskTrouble."""
         starts, spells = await self._database.run(_stored_spells, area)
         for _, briefs in self._periods_beyond(starts):
             spells += [spell for (of, _), spell in _spells_of(briefs).items() if of == area]
@@ -95,12 +94,10 @@ class Digest:
         return [(start, list(group)) for start, group in periods if start not in stored]
 
     async def _follow(self) -> None:
-        async for entry in self._feed.entries(max(0, self._feed.sequence - UNSETTLED_RECORDS)):
-            brief = _brief(entry)
-            self._unsettled[brief.series, brief.end] = brief
+        async for _, record in self._feed.records(max(0, self._feed.sequence - UNSETTLED_RECORDS)):
+            self._unsettled[record.series, record.window.end] = _brief(record)
             if len(self._unsettled) > UNSETTLED_RECORDS:
                 del self._unsettled[next(iter(self._unsettled))]
-            await asyncio.sleep(0)  # a backlog must not hold up the stream
 
     async def _due(self) -> list[int]:
         """The periods that can no longer change, and are not stored."""
@@ -112,8 +109,8 @@ class Digest:
         return sorted(set(settled) - await self._database.run(_stored_starts))
 
     async def _keep_storing(self) -> None:
-        first = await anext(self._feed.entries(0))
-        self._first_start = start_of(first.slot.end)
+        _, first = await anext(self._feed.records(0))
+        self._first_start = start_of(first.window.end)
         while True:
             try:
                 for start in reversed(await self._due()):
@@ -124,16 +121,13 @@ class Digest:
 
     async def _read(self, start: int) -> list[_Brief]:
         """The standing version of each of the period's windows."""
-        standing: dict[tuple[Series, int], _Brief] = {}
-        last_end = start + PERIOD_S - 1
+        briefs: list[_Brief] = []
         for series in SERIES:
-            from_end: int | None = start
-            while from_end is not None:
-                # Catching up must not slow a record on its way out.
-                await asyncio.sleep(max(0, RECORDS_OUT_S - self._feed.clock.now_s() % STEP_S))
-                page, from_end = await self._feed.history(series, from_end, last_end, PAGE_RECORDS)
-                standing |= {(series, brief.end): brief for brief in map(_brief, page)}
-        return list(standing.values())
+            await self._feed.give_way()
+            async for page in self._feed.standing(series, start, start + PERIOD_S - 1):
+                briefs += map(_brief, page)
+                await self._feed.give_way()
+        return briefs
 
 
 def start_of(time_s: int) -> int:
@@ -149,8 +143,7 @@ def troughs_in(ascending_hz: Floats) -> NDArray[np.intp]:
     return np.setdiff1d(np.searchsorted(bins, troughs), (0, len(bins)))
 
 
-def _brief(entry: Entry) -> _Brief:
-    record = decode_record(entry.body)
+def _brief(record: Record) -> _Brief:
     natural = (mode for mode in record.modes if mode.kind == "natural")
     modes = [(mode.frequency_hz, mode.damping_pct, mode.amplitude_mhz) for mode in natural]
     return _Brief(record.series, record.window.end, modes, record.excluded)
@@ -180,13 +173,9 @@ def _joined(spells: list[Spell]) -> list[Spell]:
     """Only windows with something to fit exclude, so a pause shorter than a period is no end."""
     joined: list[Spell] = []
     for spell in sorted(spells, key=lambda spell: (spell.reason, spell.first)):
-        if (
-            joined
-            and joined[-1].reason == spell.reason
-            and spell.first - joined[-1].last < PERIOD_S
-        ):
-            joined[-1].last = spell.last
-            joined[-1].windows += spell.windows
+        before = joined[-1] if joined else None
+        if before and before.reason == spell.reason and spell.first - before.last < PERIOD_S:
+            before.last, before.windows = spell.last, before.windows + spell.windows
         else:
             joined.append(spell)
     return joined
@@ -195,13 +184,8 @@ def _joined(spells: list[Spell]) -> list[Spell]:
 def _store(connection: Connection, start: int, briefs: list[_Brief]) -> None:
     readings = _readings_of(start, briefs).tobytes()
     connection.execute("INSERT INTO periods VALUES (?, ?)", (start, readings))
-    connection.executemany(
-        "INSERT INTO exclusions VALUES (?, ?, ?, ?, ?)",
-        [
-            (area, s.reason, s.first, s.last, s.windows)
-            for (area, _), s in _spells_of(briefs).items()
-        ],
-    )
+    rows = [(area, *astuple(spell)) for (area, _), spell in _spells_of(briefs).items()]
+    connection.executemany("INSERT INTO exclusions VALUES (?, ?, ?, ?, ?)", rows)
     expired = (start_of(start - KEPT_S),)
     connection.execute("DELETE FROM periods WHERE start < ?", expired)
     connection.execute("DELETE FROM exclusions WHERE last < ?", expired)

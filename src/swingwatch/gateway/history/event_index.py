@@ -2,7 +2,7 @@
 has the same one, and one that loses its disk works it out again."""
 
 import asyncio
-import json
+import time
 from collections.abc import Sequence
 from sqlite3 import Connection
 from typing import NamedTuple, get_args
@@ -10,19 +10,18 @@ from typing import NamedTuple, get_args
 import msgspec
 from msgspec import Struct
 
-from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.arrays import WINDOW_S
 from swingwatch.events import Event, Tracker
 from swingwatch.events.sightings import Kind
 from swingwatch.events.tracker import EARLY_WORD_S, TRACKER_VERSION, in_order
 from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.feed import PAGE_RECORDS, Feed
+from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.history.database import Database, DiskTrouble
 from swingwatch.ledger.chain import FIRST_HASH, Entry
 
 CHECKPOINT_EVERY = 64  # records
-CATCH_UP_S = 2.0
+CATCH_UP_S, LOOK_EVERY_S = 2.0, 0.01
 MOST_AT_ONCE = 2000  # events that overlap in time, liars' included
-RECORDS_OUT_S = 0.4  # after a window's end
 UNCONFIRMED_KEPT_S = 30 * 24 * 3600  # liars can make these without end
 
 _decode_event = msgspec.json.Decoder(Event).decode
@@ -43,6 +42,14 @@ class Query(NamedTuple):
     only_confirmed: bool = False
     after: str | None = None  # an event's id
 
+    def bounds(self) -> tuple[tuple[float, str], tuple[float, str]]:
+        """The events' `(start, id)` lie strictly between these."""
+        first, last = (-1.0, ""), (self.to_s, "~")
+        if self.after is None:
+            return first, last
+        after = int(self.after.partition("-")[0]), self.after
+        return (first, min(last, after)) if self.newest_first else (after, last)
+
 
 class IndexCheckpoint(Struct):
     sequence: int = 0
@@ -57,38 +64,32 @@ class EventIndex:
         self._feed, self._database = feed, database
         self._state = IndexCheckpoint()
         self._unsettled: list[Event] | None = None
-        self._generation: int | None = None  # of the database, while the index is sound
-        self._advanced = asyncio.Condition()
+        self._loaded_from: Connection | None = None  # a damaged file gets a new connection
 
     async def run(self) -> None:
         await self._feed.started.wait()
         try:
             await self._database.run(self._load, self._feed.sequence)
             while True:
-                await self._follow()
+                async for page in self._feed.pages(self._state.sequence):
+                    await self._database.run(self._add, page)
+                    if self._state.sequence != page[-1].sequence:
+                        break  # the index has been emptied, and must begin again
+                    if self._state.sequence < self._feed.sequence:
+                        await self._feed.give_way()
         finally:
-            self._generation = None
-
-    async def _follow(self) -> None:
-        """Returns if the index has been emptied, and must begin again."""
-        entries = []
-        async for entry in self._feed.entries(self._state.sequence):
-            entries.append(entry)
-            if len(entries) == PAGE_RECORDS:  # catching up must not slow a record on its way out
-                await asyncio.sleep(max(0, RECORDS_OUT_S - self._feed.clock.now_s() % STEP_S))
-            elif entry.sequence < self._feed.sequence:
-                continue
-            await self._database.run(self._add, entries)
-            if self._state.sequence != entry.sequence:
-                return
-            entries = []
-            async with self._advanced:
-                self._advanced.notify_all()
+            self._loaded_from = None
 
     async def find(self, query: Query) -> list[Event]:
         """Raises Behind, DiskTrouble or Unavailable."""
-        if not await self._database.run(self._is_final_until, query.to_s):
-            await self._catch_up()
+        if not await self._database.run(lambda _: self._state.tracker.is_final_until(query.to_s)):
+            wanted = (await self._feed.head()).sequence
+            deadline_s = time.monotonic() + CATCH_UP_S
+            while self._state.sequence < wanted:
+                if time.monotonic() > deadline_s:
+                    read = f"{self._state.sequence} of {wanted} records"
+                    raise Behind(f"this gateway is working out the events, and has read {read}")
+                await asyncio.sleep(LOOK_EVERY_S)
         return await self._database.run(self._find, query)
 
     async def get(self, event_id: str) -> Event | None:
@@ -104,30 +105,17 @@ class EventIndex:
         near.sort(key=lambda e: (e.id != event_id, e.start > start, not e.confirmed, gaps_hz[e.id]))
         return near[0] if near else None
 
-    async def _catch_up(self) -> None:
-        wanted = (await self._feed.head()).sequence
-        try:
-            async with asyncio.timeout(CATCH_UP_S), self._advanced:
-                await self._advanced.wait_for(lambda: self._state.sequence >= wanted)
-        except TimeoutError:
-            read = f"{self._state.sequence} of {wanted} records"
-            raise Behind(f"this gateway is working out the events, and has read {read}") from None
-
     def _load(self, connection: Connection, newest_sequence: int) -> None:
-        select = "SELECT body FROM checkpoint WHERE version = ?"
-        row = connection.execute(select, (TRACKER_VERSION,)).fetchone()
-        self._state, self._unsettled = IndexCheckpoint(), None
-        if connection.execute(
-            "SELECT 1 FROM checkpoint WHERE version < ?", (TRACKER_VERSION,)
-        ).fetchone():
+        saved = dict(connection.execute("SELECT version, body FROM checkpoint"))
+        if min(saved, default=TRACKER_VERSION) < TRACKER_VERSION:
             connection.execute("INSERT OR IGNORE INTO earlier_events SELECT id, body FROM events")
         try:
-            self._state = msgspec.msgpack.decode(row[0] if row else b"", type=IndexCheckpoint)
-        except msgspec.DecodeError:
+            self._state = msgspec.msgpack.decode(saved[TRACKER_VERSION], type=IndexCheckpoint)
+        except (KeyError, msgspec.DecodeError):
             self._clear(connection)
         if self._state.sequence > newest_sequence:
             self._clear(connection)
-        self._generation = self._database.generation
+        self._loaded_from, self._unsettled = connection, None
 
     def _clear(self, connection: Connection) -> None:
         self._state = IndexCheckpoint()
@@ -135,10 +123,10 @@ class EventIndex:
         connection.execute("DELETE FROM events")
 
     def _add(self, connection: Connection, entries: list[Entry]) -> None:
-        self._check()
-        state, self._unsettled = self._state, None
+        state, self._unsettled = self._loaded(connection), None
         if entries[0].previous_hash != state.hash:  # the file is of another ledger
-            return self._clear(connection)
+            self._clear(connection)
+            return
         final = [each for entry in entries for each in state.tracker.add(decode_record(entry.body))]
         connection.executemany(
             "INSERT OR REPLACE INTO events VALUES (?, ?, ?, ?, ?, ?)",
@@ -149,42 +137,35 @@ class EventIndex:
         if is_due:
             saved = TRACKER_VERSION, msgspec.msgpack.encode(state)
             connection.execute("INSERT OR REPLACE INTO checkpoint VALUES (?, ?)", saved)
-            expire = "DELETE FROM events WHERE NOT confirmed AND end < ?"
-            connection.execute(
-                expire, (state.tracker.newest_end.get("window", 0) - UNCONFIRMED_KEPT_S,)
-            )
-        return None
+            expired = state.tracker.newest_end.get("window", 0) - UNCONFIRMED_KEPT_S
+            connection.execute("DELETE FROM events WHERE NOT confirmed AND end < ?", (expired,))
 
-    def _check(self) -> None:
-        if self._generation != self._database.generation:
+    def _loaded(self, connection: Connection) -> IndexCheckpoint:
+        if connection is not self._loaded_from:
             raise DiskTrouble("this gateway's index of events is not ready")
-
-    def _is_final_until(self, _: Connection, time_s: float) -> bool:
-        return self._state.tracker.is_final_until(time_s)
-
-    def _recent(self) -> list[Event]:
-        self._check()
-        if self._unsettled is None:
-            self._unsettled = self._state.tracker.unsettled()
-        return self._unsettled
+        return self._state
 
     def _find(self, connection: Connection, query: Query) -> list[Event]:
-        beyond, order = ("<", "DESC") if query.newest_first else (">", "ASC")
-        after = 2**62 if query.newest_first else -1, ""
-        if query.after:
-            after = int(query.after.partition("-")[0]), query.after
-        rows = connection.execute(
-            f"""SELECT body FROM events
-            WHERE start <= ? AND end >= ? AND (start, id) {beyond} (?, ?) AND confirmed >= ?
-            AND kind IN (SELECT value FROM json_each(?))
-            ORDER BY start {order}, id {order} LIMIT ?""",
-            (
-                *(query.to_s, query.from_s, *after, query.only_confirmed),
-                *(json.dumps(query.kinds), query.limit),
-            ),
-        )
-        events = {event.id: event for event in self._recent() if _answers(event, query, after)}
-        events |= {event.id: event for (body,) in rows for event in [_decode_event(body)]}
+        tracker = self._loaded(connection).tracker
+        self._unsettled = self._unsettled or tracker.unsettled()
+        first, last = query.bounds()
+        events = {
+            each.id: each
+            for each in self._unsettled
+            if first < in_order(each) < last and (each.end or query.from_s) >= query.from_s
+            if each.confirmed >= query.only_confirmed and each.kind in query.kinds
+        }
+        # No query reads the whole history: nothing that began earlier than this reaches the span.
+        (longest_s,) = connection.execute("SELECT max(end - start) FROM events").fetchone()
+        first = max(first, (query.from_s - (longest_s or 0), ""))
+        order = "DESC" if query.newest_first else "ASC"
+        select = f"""SELECT body FROM events INDEXED BY events_by_kind
+            WHERE kind = ? AND (start, id) > (?, ?) AND (start, id) < (?, ?)
+            AND end >= ? AND confirmed >= ? ORDER BY start {order}, id {order} LIMIT ?"""
+        for kind in set(query.kinds):
+            given = kind, *first, *last, query.from_s, query.only_confirmed, query.limit
+            stored = (_decode_event(body) for (body,) in connection.execute(select, given))
+            events |= {each.id: each for each in stored}
         return sorted(events.values(), key=in_order, reverse=query.newest_first)[: query.limit]
 
 
@@ -194,13 +175,3 @@ def _stored(connection: Connection, event_id: str) -> Event | None:
         UNION ALL SELECT body FROM events WHERE id = ?1"""
     row = connection.execute(select, (event_id,)).fetchone()
     return _decode_event(row[0]) if row else None
-
-
-def _answers(event: Event, query: Query, after: tuple[int, str]) -> bool:
-    return (
-        event.start <= query.to_s
-        and (event.end is None or event.end >= query.from_s)
-        and (in_order(event) < after if query.newest_first else in_order(event) > after)
-        and event.confirmed >= query.only_confirmed
-        and event.kind in query.kinds
-    )

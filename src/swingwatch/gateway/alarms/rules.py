@@ -76,7 +76,7 @@ CUT_TRANSFER = (
 PHONE_SOURCE = "Phone the named source, and have its output or controls changed."
 
 # Where a damping is measured, its level is the lower of this table's and that of the thresholds.
-# Liars can have a marginal mode withheld, so `withheld` alarms at the sizes that `low_damping` does.
+# Liars can have a marginal mode withheld, so `withheld` alarms at any size, as that would.
 RULES: dict[Kind, Rule] = {
     "growing": Rule(
         "Growing oscillation",

@@ -1,24 +1,25 @@
-"""The leader's CPU for one window, over real links to areas that answer from memory."""
+"""Times three coordinators over real links, with areas that answer from memory."""
 
 import argparse
 import asyncio
 import cProfile
+import gc
 import multiprocessing
 import tempfile
 import time
 from collections import defaultdict
 from functools import cache, partial
-from itertools import pairwise
 from pathlib import Path
 
 import msgspec
 import numpy as np
+import psutil
 import uvloop
 
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
 from swingwatch.cluster.local import create_local
 from swingwatch.cluster.preflight import allow_descriptors
-from swingwatch.config import NodeContext
+from swingwatch.config import Node, NodeContext
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus.participant import Participant, answer
 from swingwatch.ledger.chain import Head, plan_append
@@ -34,30 +35,38 @@ from swingwatch.simulator.world import World
 
 LEADER = "coordinator-0"
 FITTED_END_S = 46
-AREA_PROCESSES = 2
+DISTINCT_FITS = 400  # larger clusters repeat them
+SITE_ROUND_TRIPS_S = (0.0, 0.012, 0.040)  # from the leader's
 WARM_UP_WINDOWS = 5
+
+_decode = msgspec.msgpack.Decoder(ToArea).decode
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--areas", type=int, default=1000)
     add("--windows", type=int, default=30)
+    add("--processes", type=int, default=4, help="that the areas share")
+    add("--sites", action="store_true", help="spread the areas over sites 0, 12 and 40 ms away")
     add("--quiet", action="store_true", help="a grid with no disturbance")
     add("--profile", type=Path, metavar="FILE", help="save the leader's cProfile here")
 
 
 def run(options: argparse.Namespace) -> None:
     events = [] if options.quiet else [ShortCircuit(at_s=30, size_mhz=100)]
-    world = World(Scenario(events=list(events)), options.areas, seed=1)
+    world = World(Scenario(events=list(events)), min(options.areas, DISTINCT_FITS), seed=1)
+    fits = [_fitted(world, area) for area in range(world.areas)]
     with tempfile.TemporaryDirectory(prefix="swingwatch-") as folder:
         config = create_local(Path(folder), options.areas, 1)
         allow_descriptors(config)
         context = NodeContext(Path(folder), config, LEADER)
-        forks = multiprocessing.get_context("fork")
-        shares = [range(first, options.areas, AREA_PROCESSES) for first in range(AREA_PROCESSES)]
-        for share in shares:
-            forks.Process(target=_be_areas, args=(context, world, share), daemon=True).start()
-        leader = _Leader(context, options.windows)
+        start = partial(multiprocessing.get_context("fork").Process, daemon=True)
+        for first in range(options.processes):
+            share = range(first, options.areas, options.processes)
+            start(target=_be_areas, args=(context, fits, share, options.sites)).start()
+        for node in config.with_role("coordinator")[1:]:
+            (standby := start(target=_stand_by, args=(context, node))).start()
+        leader = _Leader(context, options.windows, options.sites, psutil.Process(standby.pid))
         if options.profile:
             with cProfile.Profile() as profile:
                 uvloop.run(leader.measure())
@@ -66,60 +75,95 @@ def run(options: argparse.Namespace) -> None:
             uvloop.run(leader.measure())
         for process in multiprocessing.active_children():
             process.kill()
-    print(f"{options.areas} areas, with no standby to relay. Median ms of CPU until:")
+    print(f"{options.areas} areas, {options.windows} windows. In ms:")
+    print(f"{'until':16} {'leader CPU':>10} {'from the end':>13} {'worst':>6}")
     for name, spent_s in leader.spent_s.items():
-        print(f"{name:16} {1e3 * np.median(spent_s):6.1f}  ({len(spent_s)} windows)")
+        cpu_ms, at_ms = 1e3 * np.array(spent_s).T
+        print(f"{name:16} {np.median(cpu_ms):10.1f} {np.median(at_ms):13.0f} {at_ms.max():6.0f}")
+    print(f"A standby's CPU for a window: {1e3 * np.diff(leader.standby_cpu_s).mean():.0f}")
+
+
+def _fitted(world: World, area: int) -> Participant:
+    samples = world.samples(area, FITTED_END_S - WINDOW_S - LEAD_S, FITTED_END_S)
+    fit = Monitor().observe(FITTED_END_S, samples, None)
+    assert fit is not None
+    return Participant(fit)
 
 
 class _Area:
-    def __init__(self, world: World, area: int) -> None:
-        samples = world.samples(area, FITTED_END_S - WINDOW_S - LEAD_S, FITTED_END_S)
-        fit = Monitor().observe(FITTED_END_S, samples, None)
-        assert fit is not None
-        self.link: Link | None = None
-        self.report, self._respond = (each := Participant(fit)).report, cache(partial(answer, each))
+    def __init__(self, fit: Participant, round_trip_s: float) -> None:
+        self.links: set[Link] = set()
+        self.report, self._answer = fit.report, cache(partial(answer, fit))
+        self._round_trip_s = round_trip_s
 
     def link_up(self, link: Link) -> None:
-        self.link = link
+        self.links.add(link)
 
     def link_down(self, link: Link) -> None:
-        self.link = None
+        self.links.remove(link)
+
+    def close_window(self, end: int) -> None:
+        closed = WindowClosed(end, self.report, time.time(), end, None, Health())
+        for link in self.links:
+            _send(link, closed, self._round_trip_s / 2)
 
     def received(self, link: Link, payload: bytes) -> None:
-        said = msgspec.msgpack.decode(payload, type=ToArea)
-        if isinstance(said, Target) and (
-            reply := self._respond(said.plan, said.target, said.probe)
-        ):
-            link.send(msgspec.msgpack.encode(Reply(said.epoch, said.subject, said.round, reply)))
+        said = _decode(payload)
+        if isinstance(said, Target) and (reply := self._answer(said.plan, said.target, said.probe)):
+            _send(link, Reply(said.epoch, said.subject, said.round, reply), self._round_trip_s)
 
 
-def _be_areas(context: NodeContext, world: World, numbers: range) -> None:
-    areas = {number: _Area(world, number) for number in numbers}
+def _send(link: Link, message: FromArea, delay_s: float) -> None:
+    asyncio.get_running_loop().call_later(delay_s, link.send, msgspec.msgpack.encode(message))
+
+
+def _be_areas(context: NodeContext, fits: list[Participant], numbers: range, sites: bool) -> None:
+    trips_s = SITE_ROUND_TRIPS_S if sites else (0.0,)
+    areas = {n: _Area(fits[n % len(fits)], trips_s[n % len(trips_s)]) for n in numbers}
+    gc.disable()  # a real area has only its own few objects to collect
 
     async def report_for_ever() -> None:
         async with asyncio.TaskGroup() as tasks:
             for number, area in areas.items():
                 own = NodeContext(context.root, context.config, f"area-{number}")
-                tasks.create_task(keep_linked(own, context.node, area, COORDINATOR_LIMITS))
+                for node in context.config.with_role("coordinator"):
+                    tasks.create_task(keep_linked(own, node, area, COORDINATOR_LIMITS))
+                await asyncio.sleep(0.02)  # or the handshakes would time out
             while True:
                 end = latest_end(time.time() + 1) + STEP_S
                 await asyncio.sleep(end - time.time())
                 for area in areas.values():
-                    closed = WindowClosed(end, area.report, time.time(), end, None, Health())
-                    if area.link:
-                        area.link.send(msgspec.msgpack.encode(closed))
+                    area.close_window(end)
 
     uvloop.run(report_for_ever())
+
+
+def _stand_by(context: NodeContext, node: Node) -> None:
+    uvloop.run(_Standby(NodeContext(context.root, context.config, node.name)).run())
+
+
+class _Standby(CoordinatorNode):
+    """Its ledger never lets it lead."""
+
+    async def _use_ledger(self, ledger: Ledger) -> None:
+        while True:
+            is_claim = isinstance(await self._ledger_requests.get(), Claim)
+            self._coordinator.from_ledger(None if is_claim else Head(), time.monotonic())
+            await asyncio.sleep(0.1)
 
 
 class _Leader(CoordinatorNode):
     """Its ledger is in memory, and forgets reputations so that each window is the same."""
 
-    def __init__(self, context: NodeContext, windows: int) -> None:
+    def __init__(
+        self, context: NodeContext, windows: int, sites: bool, standby: psutil.Process
+    ) -> None:
         super().__init__(context)
-        self.spent_s: dict[str, list[float]] = defaultdict(list)
+        self.spent_s: dict[str, list[tuple[float, float]]] = defaultdict(list)  # CPU, and delay
+        self.standby_cpu_s: list[float] = []
         self._windows, self._counted, self._done = windows, -WARM_UP_WINDOWS, asyncio.Event()
-        self._marks: dict[str, float] = {}
+        self._sites, self._standby = sites, standby
+        self._marks: dict[str, tuple[float, float]] = {}
         self._appended_s = 0.0
 
     async def measure(self) -> None:
@@ -127,27 +171,37 @@ class _Leader(CoordinatorNode):
         await self._done.wait()
         running.cancel()
 
+    def nearby_peers(self) -> list[str]:
+        return [] if self._sites else super().nearby_peers()
+
     def from_area(self, area: int, message: FromArea) -> None:
-        if not self._marks and isinstance(message, WindowClosed):
-            self._marks = {"": self._appended_s, "first report": time.thread_time()}
+        if isinstance(message, WindowClosed):
+            self._mark("first report")
         super().from_area(area, message)
 
     def to_area(self, area: int, message: ToArea) -> None:
-        if area < 10 and isinstance(message, Target):
-            self._marks.setdefault(f"round {message.round} opens", time.thread_time())
+        if isinstance(message, Target):
+            self._mark(f"round {message.round} opens")
         super().to_area(area, message)
 
     def to_ledger(self, request: LedgerRequest) -> None:
-        if isinstance(request, AppendRecords):
-            marks, self._marks, self._appended_s = self._marks, {}, time.thread_time()
-            self._counted += len(request.records[0].silent) <= request.records[0].hostile_budget
-            if self._counted > 0:
-                steps = [*marks.items(), ("the append", self._appended_s)]
-                for (_, before_s), (name, at_s) in pairwise(steps):
-                    self.spent_s[name].append(at_s - before_s)
+        if isinstance(request, AppendRecords) and (record := request.records[0]).version == 1:
+            self._mark("the append")
+            self._counted += len(record.silent) <= record.hostile_budget
+            for name, (cpu_s, at_s) in self._marks.items():
+                if self._counted > 0:
+                    self.spent_s[name].append((cpu_s - self._appended_s, at_s - record.window.end))
+                self._appended_s = cpu_s
+            self._marks = {}
+            if self._counted >= 0:
+                self.standby_cpu_s.append(sum(self._standby.cpu_times()[:2]))
             if self._counted >= self._windows:
                 self._done.set()
         super().to_ledger(request)
+
+    def _mark(self, name: str) -> None:
+        if name not in self._marks:
+            self._marks[name] = time.thread_time(), time.time()
 
     async def _use_ledger(self, ledger: Ledger) -> None:
         head = Head(last_ambient_end=10**10)

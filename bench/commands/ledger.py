@@ -109,7 +109,7 @@ async def year(rig: LedgerRig, ledger: Ledger) -> None:
         entries = _entries_from(first)
         segment = Segment.pack(entries)
         summaries[first] = segment.summary()
-        await ledger.segments.put(segment.summary().name, msgspec.msgpack.encode(segment))
+        await ledger.archive.put_sealed(segment.summary().name, msgspec.msgpack.encode(segment))
         probes.append(random.sample(entries, 2))
     steps = [
         put(keys.segment(s.last_sequence), msgspec.msgpack.encode(s)) for s in summaries.values()

@@ -17,7 +17,7 @@ from swingwatch.cli import ledger as command
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
-from swingwatch.drill.ungated import UngatedKeeper
+from swingwatch.drill.planted import ungated
 from swingwatch.errors import UserError
 from swingwatch.ledger import disk, keeper, members
 from swingwatch.ledger.chain import Unavailable
@@ -97,9 +97,10 @@ async def test_a_bad_disk_and_a_lagging_one_never_make_a_quorum(cluster, ledger,
     assert await ledger.verify_chain() == head
 
 
-async def test_without_the_gate_the_same_faults_lose_records(cluster, ledger):
+async def test_without_the_gate_the_same_faults_lose_records(cluster, ledger, monkeypatch):
     await leave_records_on_one_disk(cluster, ledger, "old")
-    cluster.start(B, C, keeper=UngatedKeeper)
+    monkeypatch.setattr(keeper.Keeper, "admit", ungated(keeper.Keeper.admit))
+    cluster.start(B, C)
     assert (await ledger.head(timeout_s=30)).sequence <= 50
 
 

@@ -49,8 +49,8 @@ def _is_stopped(process):
 
 
 class LiveLedger:
-    def __init__(self, root, config, segments=None):
-        self.root, self.config, self.segments = root, config, segments
+    def __init__(self, root, config):
+        self.root, self.config = root, config
         self.names = [node.name for node in config.with_role("ledger")]
         self.keepers, self._tasks = {}, {}
 
@@ -58,12 +58,12 @@ class LiveLedger:
         return NodeContext(self.root, self.config, name)
 
     def client(self, name="coordinator-0"):
-        return Ledger(self.context(name), self.segments)
+        return Ledger(self.context(name))
 
-    def start(self, *names, keeper=Keeper):
+    def start(self, *names):
         for name in names:
             self.keepers.pop(name, None)
-            self._tasks[name] = asyncio.create_task(self._keep(name, keeper))
+            self._tasks[name] = asyncio.create_task(self._keep(name))
 
     async def stop(self, *names):
         """As if their machines failed: etcd gets SIGKILL."""
@@ -104,18 +104,18 @@ class LiveLedger:
             for name in names or self.names:
                 await eventually(lambda name=name: votes(name))
 
-    async def _keep(self, name, keeper):
+    async def _keep(self, name):
         async with self.client(name) as ledger:
-            self.keepers[name] = keeper(self.context(name), ledger, find_etcd())
+            self.keepers[name] = Keeper(self.context(name), ledger, find_etcd())
             await self.keepers[name].run()
 
 
 @asynccontextmanager
-async def live_ledger(root, config=None, segments=None):
+async def live_ledger(root, config=None):
     """Uses the cluster in `root`, or makes one with four areas."""
     if config is None:
         config = load_config(root) if (root / "cluster.json").exists() else create_local(root, 4, 1)
-    cluster = LiveLedger(root, config, segments)
+    cluster = LiveLedger(root, config)
     cluster.start(*cluster.names)
     try:
         await cluster.voting()

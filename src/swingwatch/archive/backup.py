@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 from contextlib import closing
 from itertools import chain, product
-from pathlib import Path
 
 from swingwatch.archive.batch import SLOT_MS, Batch, BatchName
 from swingwatch.archive.client import Archive
@@ -11,31 +10,13 @@ from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.placement import homes, writable_stores
 from swingwatch.archive.spans import ALL_TIME, Claim, in_seconds, joined, unmet
 from swingwatch.archive.store.clock import StoreClock
-from swingwatch.archive.store.database import check_format
-from swingwatch.archive.store.disk import StoreDisk
-from swingwatch.archive.store.holds import Holds
-from swingwatch.archive.store.promises import Promises
-from swingwatch.archive.store.sealed import SealedFiles
-from swingwatch.archive.store.slots import Slots
+from swingwatch.archive.store.disk import StoreDisk, StoreFolder
 from swingwatch.config import NodeContext
-from swingwatch.files import make_private
 
 MOST_BATCHES = 100_000  # of one area in one slot, which is more than a store lets it send
 
 
-class ArchiveCopy:
-    def __init__(self, folder: Path, retention_s: int) -> None:
-        make_private(folder)
-        check_format(folder)
-        self.samples = Slots(folder / "samples")
-        self.promises = Promises(folder / "promises.sqlite", retention_s)
-        self.sealed = SealedFiles(folder / "sealed")
-        self.holds = Holds(folder / "holds")
-
-    def close(self) -> None:
-        self.samples.close()
-        self.promises.close()
-
+class ArchiveCopy(StoreFolder):
     async def add_area(self, archive: Archive, area: int, *, held_only: bool) -> None:
         """Fetches what it lacks. Raises MissingSpans, last, unless it has all that was promised."""
         promised, slots = await archive.inventory(area)

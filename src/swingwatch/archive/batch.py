@@ -6,8 +6,7 @@ only the header, so what an area compresses can cost a store nothing.
 
 import hashlib
 import math
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Sequence
 from typing import Annotated, Final
 
 import msgspec
@@ -129,13 +128,6 @@ def verify(blob: bytes, expected: BatchName | None = None) -> Batch:
     if expected not in (None, name):
         raise DamagedBatch("it is not the batch that was asked for")
     return Batch(name, body.claims, blob)
-
-
-def whole_batches(names: Iterable[BatchName], blobs: Iterable[bytes]) -> Iterator[Batch]:
-    """A store gives an empty blob for a copy that it has lost."""
-    for name, blob in zip(names, blobs, strict=False):
-        with suppress(DamagedBatch):
-            yield verify(blob, name)
 
 
 def contents_of(batch: Batch) -> Contents:

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Mapping
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import Self
 
 import msgspec
@@ -155,9 +155,10 @@ class Archive:
         had: set[BatchName] = set()
         for store, found in listings.items():
             names = [n for n in found.names if n.slot == slot and n not in had and is_wanted(n)]
-            async for batches in fetch(self._links, store, names):
-                had.update(batch.name for batch in batches)
-                yield batches
+            with suppress(OSError):  # another store may have the rest
+                async for batches in fetch(self._links, store, names):
+                    had.update(batch.name for batch in batches)
+                    yield batches
 
     async def health(self) -> ArchiveHealth:
         replies = await self._links.ask_all(messages.GetStatus(), StoreStatus, HEALTH_S)

@@ -87,7 +87,9 @@ class StoreLinks:
         timeout_s: float,
         enough: Callable[[dict[str, R]], bool] = lambda replies: False,
     ) -> dict[str, R]:
-        """The replies of that kind, in the order in which they came."""
+        """The replies of that kind, in the order in which they came. It dials if nobody has."""
+        if not self._dialling:
+            self.dial(self.stores.values())
         replies: dict[str, R] = {}
         unanswered = set(self._dialling)
         settled = asyncio.Event()

@@ -5,16 +5,9 @@ import itertools
 import logging
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Callable, Iterable
+from contextlib import suppress
 
-from swingwatch.archive.batch import (
-    Batch,
-    BatchName,
-    Contents,
-    DamagedBatch,
-    contents_of,
-    verify,
-    whole_batches,
-)
+from swingwatch.archive.batch import Batch, BatchName, Contents, DamagedBatch, contents_of, verify
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Fetch, Fetched, Find, Found
 from swingwatch.archive.spans import Claim, Span
@@ -30,12 +23,16 @@ PAGE_BYTES = 96 << 20  # of frames; an area within its rate stays far below
 async def fetch(
     links: StoreLinks, store: str, names: list[BatchName]
 ) -> AsyncGenerator[list[Batch]]:
-    """Leaves out those that the store has lost, and ends early if it stops answering."""
+    """Leaves out those that the store has lost. Raises OSError if it stops answering."""
     while names:
         reply = await links.ask(store, Fetch(names), FETCH_S)
         if not isinstance(reply, Fetched) or not reply.blobs:
-            return
-        yield list(whole_batches(names, reply.blobs))
+            raise OSError(f"{store} gave no samples")
+        batches = []
+        for name, blob in zip(names, reply.blobs, strict=False):
+            with suppress(DamagedBatch):
+                batches.append(verify(blob, name))
+        yield batches
         names = names[len(reply.blobs) :]
 
 
@@ -54,15 +51,14 @@ class PageReader:
         self.heard = set(listings)
         for store, found in listings.items():
             wanted = [name for name in found.names if name not in self.batches]
-            while wanted and self._room_bytes > 0:
-                reply = await self._links.ask(store, Fetch(wanted), FETCH_S)
-                if not isinstance(reply, Fetched) or not reply.blobs:
-                    self.heard.discard(store)
-                    break
-                for name, blob in zip(wanted, reply.blobs, strict=False):
-                    if blob and self._room_bytes > 0:
-                        self._take(store, name, blob)
-                del wanted[: len(reply.blobs)]
+            try:
+                async for batches in fetch(self._links, store, wanted):
+                    for batch in batches:
+                        if self._room_bytes <= 0:
+                            return
+                        self._take(batch)
+            except OSError:
+                self.heard.discard(store)
 
     def claims(self) -> list[Claim]:
         return [claim for claims, _ in self.batches.values() for claim in claims]
@@ -72,19 +68,18 @@ class PageReader:
         runs = [run for contents in batches for run in contents.runs]
         return Contents(runs, [mark for contents in batches for mark in contents.marks])
 
-    def _take(self, store: str, name: BatchName, blob: bytes) -> None:
+    def _take(self, batch: Batch) -> None:
         try:
-            batch = verify(blob, name)
             contents = contents_of(batch)
         except DamagedBatch as error:
-            log.warning("%s gave a bad batch of area %d: %s", store, name.area, error)
+            log.warning("area %d stored a bad batch: %s", self._area, error)
             self._room_bytes -= PAGE_BYTES // 64
             return
         self._room_bytes -= sum(
             len(run.frames) + len(run.configuration) + 32 * len(run.times_s) + 256
             for run in contents.runs
         ) + 128 * len(contents.marks)
-        self.batches[name] = batch.claims, contents
+        self.batches[batch.name] = batch.claims, contents
 
 
 class Scan:

@@ -10,7 +10,7 @@ from tqdm import tqdm
 
 from swingwatch.archive.client import Archive
 from swingwatch.arrays import STEP_S
-from swingwatch.cli.times import instant
+from swingwatch.cli.arguments import instant
 from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
 from swingwatch.ledger.chain import BrokenChain, Unavailable

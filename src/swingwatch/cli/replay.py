@@ -12,7 +12,7 @@ from tqdm import tqdm
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans, UncertainRanges
 from swingwatch.archive.export import NoSamples, export, partial_name
-from swingwatch.cli.times import instant
+from swingwatch.cli.arguments import instant
 from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
 from swingwatch.phasor.raw import RawRun

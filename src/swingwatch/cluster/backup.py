@@ -10,14 +10,13 @@ import msgspec
 
 from swingwatch.archive.backup import ArchiveCopy
 from swingwatch.archive.batch import checked, with_checksum
-from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, own_machine
 from swingwatch.cluster.preflight import claim_folder
 from swingwatch.cluster.presence import holder
 from swingwatch.config import CONFIG_FILE, NodeContext, load_config
 from swingwatch.errors import UserError
-from swingwatch.files import OWNER_ONLY, write_durably
+from swingwatch.files import OWNER_ONLY, make_private, write_durably
 from swingwatch.gateway.tokens import TOKENS_FILE
 from swingwatch.ledger.backup import LedgerCopy, copy_ledger, make_disk
 from swingwatch.ledger.binary import find_etcd
@@ -37,18 +36,19 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
         raise UserError(f"{folder} is neither empty nor a backup")
     claim_folder(folder, "backup")
     before = _read_ledger(folder) if (folder / LEDGER_FILE).exists() else LedgerCopy()
+    make_private(folder / ARCHIVE_FOLDER)
     with closing(ArchiveCopy(folder / ARCHIVE_FOLDER, context.config.archive.retention_s)) as copy:
-        async with Ledger(context) as ledger, Archive(context) as archive:
+        async with Ledger(context) as ledger:
             records = await copy_ledger(ledger, before, copy.sealed)
             if not any((context.root / name).exists() for name in (BUNDLES, MACHINE_FILE)):
                 _copy_setup(context.root, folder / SETUP_FOLDER)
             content = with_checksum(msgspec.msgpack.encode(records))
             write_durably(folder / LEDGER_FILE, content, OWNER_ONLY)
-            copy.holds.merge(await archive.holds())
+            copy.holds.merge(await ledger.archive.holds())
             missing = []
             for area in context.config.area_ids():
                 try:
-                    await copy.add_area(archive, area, held_only=held_only)
+                    await copy.add_area(ledger.archive, area, held_only=held_only)
                 except MissingSpans as error:
                     missing.append(error)
     if missing:

@@ -2,57 +2,70 @@
 
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
-from unittest.mock import patch
 
 from msgspec import structs
 
 from swingwatch.archive.shipper import Shipper
-from swingwatch.cluster.supervisor import Runner
+from swingwatch.cluster.supervisor import role_runner
 from swingwatch.config import NodeContext, Role
-from swingwatch.drill import ungated
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.solve import Solve
 from swingwatch.gateway.alarms.judge import Judge
 from swingwatch.gateway.overdue import Deadlines
 from swingwatch.ledger.chain import Entry
 from swingwatch.ledger.client import Ledger
-from swingwatch.nodes import area, coordinator, gateway
+from swingwatch.ledger.gate import Report
+from swingwatch.ledger.keeper import Keeper
+from swingwatch.ledger.wal import log_files
 from swingwatch.phasor.raw import RawRun
 from swingwatch.protocol.roster import Roster
 from swingwatch.record import Notice, Record
 
 EVERY = 5  # records
 Entries = AsyncIterator[Entry]
+Method = Callable[..., Any]
 
 
 @dataclass(frozen=True)
 class Plant:
+    """In the nodes of one role, `spoil` turns one method into a broken one."""
+
     role: Role
-    runner: Runner
+    owner: type
+    method: str
+    spoil: Callable[[Method], Method]
     shown_by: str = "pause-store"  # a kind of fault under which it does harm
     faults: int = 1  # enough to last until it has
     scenario: str = "hostile"
 
-
-async def _unfenced(context: NodeContext) -> None:
-    with patch.object(Ledger, "fences", lambda self, append: []):
-        await coordinator.run(context)
-
-
-def _tampering(tamper: Callable[[Entries], Entries]) -> Runner:
-    follow = Ledger.follow
-
-    async def run(context: NodeContext) -> None:
-        with patch.object(Ledger, "follow", lambda self, after: tamper(follow(self, after))):
-            await gateway.run(context)
-
-    return run
+    async def runner(self, context: NodeContext) -> None:
+        setattr(self.owner, self.method, self.spoil(getattr(self.owner, self.method)))
+        await role_runner(self.role)(context)
 
 
-async def _never_saying_late(context: NodeContext) -> None:
-    with patch.object(Deadlines, "is_late", lambda self, end, now_s: False):
-        await gateway.run(context)
+def _result(change: Method) -> Callable[[Method], Method]:
+    return lambda sound: lambda *given, **named: change(sound(*given, **named))
+
+
+def _argument(change: Method) -> Callable[[Method], Method]:
+    return lambda sound: (
+        lambda own, first, *rest, **named: sound(own, change(first), *rest, **named)
+    )
+
+
+def ungated(admit: Method) -> Method:
+    """With no start gate, a keeper trusts an old disk and so loses records."""
+
+    async def admit_any_disk(keeper: Keeper) -> None:
+        if log_files(keeper.disk.etcd):
+            keeper.report = Report(phase="running")
+            keeper.start_in_place()
+        else:
+            await admit(keeper)
+
+    return admit_any_disk
 
 
 async def _alter(entries: Entries) -> Entries:
@@ -69,16 +82,6 @@ async def _swap(entries: Entries) -> Entries:
             later = await anext(entries)
             yield Entry(entry.sequence, later.body)
             yield Entry(later.sequence, entry.body)
-
-
-def _publishing(spoil: Callable[[Verdict], Verdict]) -> Runner:
-    conclude = Solve.conclude
-
-    async def run(context: NodeContext) -> None:
-        with patch.object(Solve, "conclude", lambda *a, **k: spoil(conclude(*a, **k))):
-            await coordinator.run(context)
-
-    return run
 
 
 def _bias(verdict: Verdict) -> Verdict:
@@ -103,20 +106,6 @@ def _trust_notices(verdict: Verdict) -> Verdict:
     return replace(verdict, notices=_trusted(verdict.notices))
 
 
-def _misreading(spoil: Callable[[Record], Record]) -> Runner:
-    """A gateway that serves the records as they are, but raises its alarms from others."""
-    see = Judge.see
-
-    def see_spoiled(judge: Judge, record: Record, *given: Any, **named: Any) -> object:
-        return see(judge, spoil(record), *given, **named)
-
-    async def run(context: NodeContext) -> None:
-        with patch.object(Judge, "see", see_spoiled):
-            await gateway.run(context)
-
-    return run
-
-
 def _overlook_swings(record: Record) -> Record:
     return structs.replace(record, modes=[], withheld=[], notices=[])
 
@@ -125,37 +114,33 @@ def _trust_record(record: Record) -> Record:
     return structs.replace(record, notices=_trusted(record.notices))
 
 
-def _on_alarms(role: Role, runner: Runner) -> Plant:
-    return Plant(role, runner, faults=6, scenario="false-alarms")
+def _flip_a_bit(run: RawRun) -> RawRun:
+    return structs.replace(run, frames=run.frames[:-1] + bytes([run.frames[-1] ^ 1]))
 
 
-async def _shipping_altered_frames(context: NodeContext) -> None:
-    add = Shipper.add
-
-    def add_altered(shipper: Shipper, run: RawRun) -> None:
-        add(shipper, structs.replace(run, frames=run.frames[:-1] + bytes([run.frames[-1] ^ 1])))
-
-    with patch.object(Shipper, "add", add_altered):
-        await area.run(context)
-
-
-async def _ignoring_hand_overs(context: NodeContext) -> None:
-    with patch.object(Roster, "handed_over", lambda *_: None):
-        await coordinator.run(context)
-
+_verdicts = partial(Plant, "coordinator", Solve, "conclude")
+_notices = partial(_verdicts, faults=6, scenario="false-alarms")
+# These gateways serve the records as they are, but raise their alarms from others.
+_alarms = partial(Plant, "gateway", Judge, "see", faults=6, scenario="false-alarms")
 
 PLANTS = {
-    "fencing-off": Plant("coordinator", _unfenced, "pause-leader-at-append"),
-    "gate-off": Plant("ledger", ungated.run, "old-vote"),
-    "altered-record": Plant("gateway", _tampering(_alter)),
-    "swapped-order": Plant("gateway", _tampering(_swap)),
-    "late-as-current": Plant("gateway", _never_saying_late, "stall-ledger", faults=3),
-    "biased-estimate": Plant("coordinator", _publishing(_bias), faults=4),
-    "altered-frame": Plant("area", _shipping_altered_frames),
-    "always-refuses": Plant("coordinator", _publishing(_refuse), faults=6),
-    "no-hand-over": Plant("coordinator", _ignoring_hand_overs, "no-coordinator"),
-    "lost-notice": _on_alarms("coordinator", _publishing(_drop_notice)),
-    "trusted-notice": _on_alarms("coordinator", _publishing(_trust_notices)),
-    "lost-alarm": _on_alarms("gateway", _misreading(_overlook_swings)),
-    "trusted-alarm": _on_alarms("gateway", _misreading(_trust_record)),
+    "fencing-off": Plant(
+        "coordinator", Ledger, "fences", _result(lambda _: []), "pause-leader-at-append"
+    ),
+    "gate-off": Plant("ledger", Keeper, "admit", ungated, "old-vote"),
+    "altered-record": Plant("gateway", Ledger, "follow", _result(_alter)),
+    "swapped-order": Plant("gateway", Ledger, "follow", _result(_swap)),
+    "late-as-current": Plant(
+        "gateway", Deadlines, "is_late", _result(lambda _: False), "stall-ledger", faults=3
+    ),
+    "biased-estimate": _verdicts(_result(_bias), faults=4),
+    "altered-frame": Plant("area", Shipper, "add", _argument(_flip_a_bit)),
+    "always-refuses": _verdicts(_result(_refuse), faults=6),
+    "no-hand-over": Plant(
+        "coordinator", Roster, "handed_over", lambda _: lambda *_: None, "no-coordinator"
+    ),
+    "lost-notice": _notices(_result(_drop_notice)),
+    "trusted-notice": _notices(_result(_trust_notices)),
+    "lost-alarm": _alarms(_argument(_overlook_swings)),
+    "trusted-alarm": _alarms(_argument(_trust_record)),
 }

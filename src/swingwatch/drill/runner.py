@@ -94,7 +94,7 @@ async def _inflict_all(cluster: DrillCluster, kinds: Sequence[str], history: His
             for number, kind in enumerate(kinds, 1):
                 fault = await _inflict(cluster, recorder, kind)
                 history.add(fault)
-                took = f"whole after {fault.to_s - fault.from_s:.1f} s"
+                took = f"healthy after {fault.to_s - fault.from_s:.1f} s"
                 outcome = f"NOT RECOVERED: {fault.unrecovered}" if fault.unrecovered else took
                 log.info("%d/%d %s on %s: %s", number, len(kinds), kind, fault.target, outcome)
                 if fault.unrecovered:

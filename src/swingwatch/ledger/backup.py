@@ -44,7 +44,7 @@ async def copy_ledger(ledger: Ledger, before: LedgerCopy, sealed: SealedFiles) -
         page = await ledger.page(before.head.sequence - 1)
         if not page or page[0].hash != before.head.hash:
             raise UserError("that backup holds records that this ledger lacks: name a new folder")
-    async for segment in segments_after(before.sealed_until, ledger.etcd, ledger.segments):
+    async for segment in segments_after(before.sealed_until, ledger.etcd, ledger.archive):
         copy.segments.insert(0, segment.summary())
         sealed.put(copy.segments[0].name, msgspec.msgpack.encode(segment))
     copy.segments[:0] = before.segments

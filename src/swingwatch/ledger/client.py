@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 from collections.abc import AsyncGenerator, Sequence
-from contextlib import AsyncExitStack, aclosing, suppress
+from contextlib import aclosing, suppress
 from functools import partial
 from itertools import pairwise
 from typing import Self
@@ -12,6 +12,7 @@ from typing import Self
 import msgspec
 from msgspec.structs import replace
 
+from swingwatch.archive.client import Archive
 from swingwatch.config import NodeContext
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import (
@@ -40,8 +41,7 @@ from swingwatch.ledger.etcd import (
     written,
 )
 from swingwatch.ledger.events import EventLog
-from swingwatch.ledger.sealed import SealedRecords, SegmentStore
-from swingwatch.ledger.stores import ArchivedSegments
+from swingwatch.ledger.sealed import SealedRecords
 from swingwatch.record import Record, Series
 
 __all__ = ["MAX_APPEND", "BrokenChain", "Entry", "Fenced", "Head", "Ledger", "Unavailable"]
@@ -56,21 +56,20 @@ READ_HEAD = read(*HEAD_KEYS)
 
 
 class Ledger:
-    def __init__(self, context: NodeContext, segments: SegmentStore | None = None) -> None:
+    def __init__(self, context: NodeContext) -> None:
         self._name = context.name
         self._instance = secrets.token_hex(8)  # a paused process may wake beside its replacement
-        self._exits = AsyncExitStack()
         self.etcd = Etcd(context)
         self.events = EventLog(self.etcd)
-        self.segments = segments or ArchivedSegments(context, self._exits)
-        self._sealed = SealedRecords(self.etcd, self.segments)
+        self.archive = Archive(context)  # not entered, so it dials only if a record is sealed
+        self._sealed = SealedRecords(self.etcd, self.archive)
 
     async def __aenter__(self) -> Self:
-        await self._exits.enter_async_context(self.etcd)
+        await self.etcd.__aenter__()
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await self._exits.aclose()
+        await asyncio.gather(self.etcd.__aexit__(), self.archive.__aexit__())
 
     async def head(self, *, timeout_s: float = TIMEOUT_S) -> Head:
         """Never stale, and no later lookup is older. It costs each member a write to its disk."""

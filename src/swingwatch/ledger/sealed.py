@@ -3,12 +3,13 @@
 import asyncio
 import bisect
 from collections.abc import AsyncIterator, Sequence
-from typing import Protocol
 
 import msgspec
 import zstandard
 from msgspec import Struct
 
+from swingwatch.archive.client import Archive
+from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import BrokenChain, Entry, Slot, Unavailable
 from swingwatch.ledger.etcd import Etcd, Json, past, put
@@ -18,14 +19,6 @@ SEGMENT_FORMAT = 1
 BLOCK_RECORDS = 64  # compressed together; a lookup unpacks one block
 CACHED_SEGMENTS = 4
 CATALOGUE_PAGE = 4096
-
-
-class SegmentStore(Protocol):
-    """Raises Unavailable when the stores cannot do it."""
-
-    async def put(self, name: str, content: bytes) -> None: ...
-
-    async def get(self, name: str) -> bytes: ...
 
 
 def segment_name(last_sequence: int, last_hash: str) -> str:
@@ -91,9 +84,11 @@ def catalogue_writes(summary: Summary) -> list[Json]:
     ]
 
 
-async def fetch_segment(store: SegmentStore, name: str) -> Segment:
+async def fetch_segment(store: Archive, name: str) -> Segment:
     try:
-        segment = msgspec.msgpack.decode(await store.get(name), type=Segment)
+        segment = msgspec.msgpack.decode(await store.get_sealed(name), type=Segment)
+    except ArchiveUnavailable as error:
+        raise Unavailable(str(error)) from None
     except msgspec.DecodeError as error:
         raise BrokenChain(f"{name} is damaged: {error}") from None
     if segment.format > SEGMENT_FORMAT:
@@ -103,7 +98,7 @@ async def fetch_segment(store: SegmentStore, name: str) -> Segment:
     return segment
 
 
-async def segments_after(sequence: int, etcd: Etcd, store: SegmentStore) -> AsyncIterator[Segment]:
+async def segments_after(sequence: int, etcd: Etcd, store: Archive) -> AsyncIterator[Segment]:
     """Newest first, along the chain from the oldest record in etcd, whether listed or not."""
     for pair in (await etcd.range(keys.RECORDS, past(keys.RECORDS), limit=1)).kvs:
         oldest = Entry(keys.sequence_of(pair.key), pair.value)
@@ -117,7 +112,7 @@ async def segments_after(sequence: int, etcd: Etcd, store: SegmentStore) -> Asyn
 class SealedRecords:
     """Reads what has left etcd. The catalogue only grows, so it is fetched once."""
 
-    def __init__(self, etcd: Etcd, store: SegmentStore) -> None:
+    def __init__(self, etcd: Etcd, store: Archive) -> None:
         self._etcd, self._store = etcd, store
         self._catalogue: list[Summary] = []
         self._segments: dict[str, Segment] = {}

@@ -89,7 +89,9 @@ class Upkeep:
         if not entries:
             return False
         segment = await asyncio.to_thread(_checked_segment, entries)
-        await self._ledger.segments.put(segment.summary().name, msgspec.msgpack.encode(segment))
+        await self._ledger.archive.put_sealed(
+            segment.summary().name, msgspec.msgpack.encode(segment)
+        )
         span = {"key": keys.RECORDS, "range_end": keys.record(entries[-1].sequence + 1)}
         await self._etcd.ask_any("kv/deleterange", span, Json)
         log.info("sealed records %d to %d", entries[0].sequence, entries[-1].sequence)
@@ -99,7 +101,7 @@ class Upkeep:
         """Lists the segments that were sealed, and drops their slots from etcd."""
         marks = (await self._etcd.range(keys.SEALED)).kvs
         listed, edits = (int(marks[0].value), marks[0].version) if marks else (0, 0)
-        segments = segments_after(listed, self._etcd, self._ledger.segments)
+        segments = segments_after(listed, self._etcd, self._ledger.archive)
         unlisted = [_listing(segment) async for segment in segments]
         # Oldest first: a revision is allowed only while the version before it has its slot.
         for turn, steps in enumerate(reversed(unlisted)):

@@ -3,6 +3,7 @@
 import fcntl
 import os
 from collections import Counter
+from pathlib import Path
 
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, BatchName
 from swingwatch.archive.limits import backlog_ms, room_bytes
@@ -22,7 +23,22 @@ FUTURE_MS = 1_200_000
 REPAIR_SHARE = 1.25  # repair may exceed an area's share by this much, as stores differ a little
 
 
-class StoreDisk:
+class StoreFolder:
+    """The files of a store, or of a backup."""
+
+    def __init__(self, folder: Path, retention_s: int) -> None:
+        check_format(folder)
+        self.samples = Slots(folder / "samples")
+        self.promises = Promises(folder / "promises.sqlite", retention_s)
+        self.sealed = SealedFiles(folder / "sealed")
+        self.holds = Holds(folder / "holds")
+
+    def close(self) -> None:
+        self.samples.close()
+        self.promises.close()
+
+
+class StoreDisk(StoreFolder):
     def __init__(self, context: NodeContext, clock: StoreClock) -> None:
         self.folder, self.clock, self.settings = context.data_dir, clock, context.config.archive
         self.areas = set(context.config.area_ids())
@@ -33,11 +49,7 @@ class StoreDisk:
         except BlockingIOError:
             self._lock.close()
             raise UserError(f"another store is using {self.folder}") from None
-        check_format(self.folder)
-        self.samples = Slots(self.folder / "samples")
-        self.promises = Promises(self.folder / "promises.sqlite", self.settings.retention_s)
-        self.sealed = SealedFiles(self.folder / "sealed")
-        self.holds = Holds(self.folder / "holds")
+        super().__init__(self.folder, self.settings.retention_s)
         self.held_usage: Counter[int] = Counter()  # by area, in slots that have expired
         for folder in (self.folder, self.folder.parent, self.folder.parent.parent):
             sync_folder(folder)
@@ -47,8 +59,7 @@ class StoreDisk:
         self.measure()
 
     def close(self) -> None:
-        self.samples.close()
-        self.promises.close()
+        super().close()
         self._lock.close()
 
     def measure(self) -> None:

@@ -11,9 +11,10 @@ import time
 import zlib
 
 from swingwatch.archive import messages
-from swingwatch.archive.batch import BatchName, digest_of, whole_batches
+from swingwatch.archive.batch import BatchName, digest_of
 from swingwatch.archive.links import R
 from swingwatch.archive.placement import homes, writable_stores
+from swingwatch.archive.reader import fetch
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.peers import POLL_S, Peer, StorePeers
 from swingwatch.config import NodeContext
@@ -23,7 +24,7 @@ log = logging.getLogger(__name__)
 ANSWER_S = 3.0
 SEALED_S = 20.0
 TURN_S = 10.0  # with one store, so that a long repair still sees to new samples and new placements
-NAMES_PER_FETCH = 1024
+FEWEST_A_FETCH = 128
 FETCHES_AT_ONCE = 3  # the peer reads some while we write others
 
 
@@ -110,7 +111,7 @@ class Repairer:
         wanted = [n for n in names if n.area in self._areas and self._disk.may_repair(n)]
         with self._disk.samples.using(slot) as file:
             wanted = file.missing(wanted)
-        share = max(NAMES_PER_FETCH // 8, math.ceil(len(wanted) / FETCHES_AT_ONCE))
+        share = max(FEWEST_A_FETCH, math.ceil(len(wanted) / FETCHES_AT_ONCE))
         parts = [wanted[first : first + share] for first in range(0, len(wanted), share)]
         fetches = [self._fetch(peer, slot, part) for part in parts]
         for failure in await asyncio.gather(*fetches, return_exceptions=True):
@@ -118,16 +119,14 @@ class Repairer:
                 raise failure
 
     async def _fetch(self, peer: Peer, slot: int, names: list[BatchName]) -> None:
-        while names:
+        """A batch that the peer has lost is listed again once the peer has mended it."""
+        async for batches in fetch(self._peers.links, peer.node.name, names):
             if self._disk.room_bytes <= 0:
                 raise OSError("repair has stopped, as the disk is full")
-            reply = await self._ask(peer, messages.Fetch(names[:NAMES_PER_FETCH]), messages.Fetched)
-            batches = list(whole_batches(names, reply.blobs))  # a lost one is listed once mended
             if not self._disk.keeps(slot):
                 return
             self._disk.room_bytes -= self._disk.samples.add(slot, batches)
             self.repaired_batches += len(batches)
-            names = names[len(reply.blobs) :]
 
     async def _copy_holds(self, peer: Peer) -> None:
         holds = self._disk.holds

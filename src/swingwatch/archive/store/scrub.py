@@ -12,12 +12,9 @@ from pathlib import Path
 from swingwatch.archive.store.database import is_damage
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.log import BatchLog
-from swingwatch.archive.store.slots import well_formed
 
 log = logging.getLogger(__name__)
 
-STEP_BYTES = 1 << 20
-NAMES_PER_STEP = 64
 CYCLE_S = 6 * 3600  # the disk is reread this often, or sooner while it holds little
 SLOWEST_BYTES_PER_S = 500_000
 REST_S = 30.0
@@ -66,26 +63,15 @@ class Scrubber:
     async def _scrub_slot(self, slot: int, paced: bool) -> None:
         if slot not in self._samples.slots:
             return
-        path, reached = self._samples.path(slot), 0
-        tip = self._samples.state(slot).tip
-        if fault := await asyncio.to_thread(_structural_fault, path):
-            if slot in self._samples.slots:
-                self._samples.set_aside(slot, fault)
-            return
-        while slot in self._samples.slots:
-            with self._samples.using(slot) as file:
-                rows = file.names_after(reached, tip, NAMES_PER_STEP)
-                well_formed([name for _, name in rows])
-            if not rows:
-                self._samples.add(slot, [], {b"scrubbed": round(time.time())})
-                return
-            read_bytes = 0
-            for sequence, name in rows:
-                reached = sequence
-                read_bytes += len(batch.blob) if (batch := self._samples.get(name)) else 0
-                if read_bytes > STEP_BYTES:
-                    break
-            await self._pace(read_bytes, paced)
+        self._samples.state(slot)  # opening it mends what a crash left
+        fault = await asyncio.to_thread(_structural_fault, self._samples.path(slot))
+        if slot in self._samples.slots and fault:
+            self._samples.set_aside(slot, fault)
+        for names in self._samples.walk(slot):
+            batches = filter(None, map(self._samples.get, names))
+            await self._pace(sum(len(batch.blob) for batch in batches), paced)
+        if slot in self._samples.slots:
+            self._samples.add(slot, [], {b"scrubbed": round(time.time())})
 
     async def _pace(self, read_bytes: int, paced: bool) -> None:
         wanted = max(SLOWEST_BYTES_PER_S, self._samples.usage.total() / CYCLE_S)
@@ -101,15 +87,11 @@ def _logged() -> Iterator[None]:
         log.warning("checking the disk for damage failed: %s", error)
 
 
-def _read_only(path: Path) -> contextlib.closing[sqlite3.Connection]:
-    connection = sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)
-    connection.text_factory = bytes
-    return contextlib.closing(connection)
-
-
 def _structural_fault(path: Path) -> str:
     try:
-        with _read_only(path) as db:
+        address = f"{path.absolute().as_uri()}?mode=ro"
+        with contextlib.closing(sqlite3.connect(address, uri=True)) as db:
+            db.text_factory = bytes
             verdict: bytes = db.execute("PRAGMA integrity_check(1)").fetchone()[0]
     except (sqlite3.Error, ValueError) as error:
         return str(error) if is_damage(error, path) else ""

@@ -17,7 +17,6 @@ from swingwatch.archive.store.intake import Intake
 from swingwatch.archive.store.peers import StorePeers
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.scrub import Scrubber
-from swingwatch.archive.store.slots import well_formed
 from swingwatch.archive.store.trim import Trimmer
 from swingwatch.config import NodeContext
 from swingwatch.net.links import Limits, Link, serve
@@ -228,9 +227,8 @@ class Store:
             return Refused("absent")
         with self.disk.samples.using(request.slot) as file:
             rows = file.names_after(request.after, request.until, messages.MAX_NAMES)
-            names = well_formed([name for _, name in rows])
         more = len(rows) == messages.MAX_NAMES
-        return messages.Tailed(names, rows[-1][0] if more else request.until)
+        return messages.Tailed([name for _, name in rows], rows[-1][0] if more else request.until)
 
     def status(self) -> messages.StoreStatus:
         samples = self.disk.samples

@@ -6,6 +6,8 @@ from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 
+import msgspec
+
 from swingwatch.archive.batch import MAX_EXTENT_MS, Batch, BatchName
 from swingwatch.archive.spans import Span
 from swingwatch.archive.store.database import connect
@@ -27,6 +29,8 @@ Cursors = dict[bytes, int]
 
 
 class SlotFile:
+    """A flipped bit can change the type of a value in the index. That raises ValueError."""
+
     def __init__(self, path: Path) -> None:
         """`path` is the index. Raises ValueError if it and the log do not belong together."""
         log_path = path.with_suffix(".log")
@@ -96,7 +100,7 @@ class SlotFile:
             "WHERE area = ? AND start_ms > ? AND start_ms < ? AND end_ms > ? LIMIT ?",
             (area, span[0] - MAX_EXTENT_MS, span[1], span[0], limit),
         )
-        return [BatchName(*row) for row in rows]
+        return msgspec.convert(rows.fetchall(), list[BatchName])
 
     def names_after(self, sequence: int, until: int, limit: int) -> list[tuple[int, BatchName]]:
         rows = self._db.execute(
@@ -104,7 +108,7 @@ class SlotFile:
             "WHERE sequence > ? AND sequence <= ? ORDER BY sequence LIMIT ?",
             (sequence, until, limit),
         )
-        return [(row[0], BatchName(*row[1:])) for row in rows]
+        return msgspec.convert([(row[0], row[1:]) for row in rows], list[tuple[int, BatchName]])
 
 
 def _key(name: BatchName) -> tuple[int, int, int, bytes]:

@@ -12,8 +12,6 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import msgspec
-
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.spans import Span
 from swingwatch.archive.store.database import is_damage, parts_of
@@ -23,6 +21,7 @@ from swingwatch.files import make_private, sync_folder
 log = logging.getLogger(__name__)
 
 OPEN_FILES = 16  # more than the slots that areas may write to at any moment
+NAMES_A_PAGE = 16  # few enough to read between two turns of the event loop
 IDLE_S = 10.0  # then a file is closed, as SQLite caches 2 MiB of each that is open
 
 
@@ -123,8 +122,18 @@ class Slots:
         for slot in range(first, min(last, first + 3) + 1):
             if slot in self.slots:
                 with self.using(slot) as file:
-                    names += well_formed(file.find(area, span, limit - len(names)))
+                    names += file.find(area, span, limit - len(names))
         return names
+
+    def walk(self, slot: int) -> Iterator[list[BatchName]]:
+        """The batches that it has now, a page at a time. It ends early if the slot is removed."""
+        reached, tip = 0, self.state(slot).tip if slot in self.slots else 0
+        while slot in self.slots:
+            with self.using(slot) as file:
+                if not (rows := file.names_after(reached, tip, NAMES_A_PAGE)):
+                    return
+            reached = rows[-1][0]
+            yield [name for _, name in rows]
 
     def forget(self, slot: int, sequences: Sequence[int]) -> None:
         with self.using(slot) as file:
@@ -180,11 +189,3 @@ class Slots:
             file.close()
         if state := self.states.pop(slot, None):
             self.usage -= state.usage
-
-
-def well_formed(names: list[BatchName]) -> list[BatchName]:
-    """Raises ValueError: a flipped bit can change the type of what SQLite returns."""
-    try:
-        return msgspec.msgpack.decode(msgspec.msgpack.encode(names), type=list[BatchName])
-    except msgspec.DecodeError as error:
-        raise ValueError(str(error)) from None

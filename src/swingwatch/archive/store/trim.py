@@ -11,11 +11,10 @@ from msgspec.structs import replace
 from swingwatch.archive.batch import BatchName
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.holds import worth
-from swingwatch.archive.store.slots import Slots, well_formed
+from swingwatch.archive.store.slots import Slots
 
 log = logging.getLogger(__name__)
 
-NAMES_PER_STEP = 4096
 BATCHES_PER_STEP = 256
 
 
@@ -51,15 +50,11 @@ class Trimmer:
         if done.keys() <= state.cursors.keys():
             return
         wanted: list[BatchName] = []
-        reached, surplus = 0, 0
-        while self._samples.states.get(slot) is state:
-            with self._samples.using(slot) as file:
-                rows = file.names_after(reached, state.tip, NAMES_PER_STEP)
-                held = list(filter(self._holds.covers, well_formed([name for _, name in rows])))
-            if not rows:
-                break
+        surplus = 0
+        for names in self._samples.walk(slot):
+            held = list(filter(self._holds.covers, names))
             wanted += held
-            reached, surplus = rows[-1][0], surplus + len(rows) - len(held)
+            surplus += len(names) - len(held)
             await asyncio.sleep(0)
         shutil.rmtree(self._drafts, ignore_errors=True)
         with closing(Slots(self._drafts)) as drafts:

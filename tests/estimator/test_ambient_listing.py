@@ -7,6 +7,7 @@ from support.traces import TIMES_S, changing_swing, fit_trace, swings, trace_of
 from swingwatch.estimator.area.ambient.calm import Tone
 from swingwatch.estimator.area.ambient.pairs import partners
 from swingwatch.estimator.area.ambient.readings import Reading
+from swingwatch.estimator.area.ambient.trace import TICK_HZ
 from swingwatch.estimator.area.ambient.votes import MeasuredPoles, as_swings, as_votes
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
@@ -87,3 +88,28 @@ def test_votes_that_blur_two_modes_list_no_third_between_them():
 )
 def test_a_few_rough_votes_list_a_mode_only_if_it_reads_low(pct, error_pct, listed):
     assert frequencies(solved([area((0.11, pct, error_pct))] * 14).withheld) == listed
+
+
+def chain_of_machines(rng, ticks=2000):
+    """Ten governed machines under slow load noise. The slowest modes are at 0.42 and 0.82 Hz."""
+    s = 2j * np.pi * np.fft.rfftfreq(ticks, 1 / TICK_HZ)[1:, None, None]
+    ties = np.diff(np.eye(10), axis=0)
+    stiffness = (s + 0.5 + 0.3 / (1 + 2 * s)) * np.eye(10) + 70 * ties.T @ ties / s
+    loads = np.fft.rfft(rng.standard_normal((ticks, 10, 1)), axis=0)[1:] / (1 + 5 * s)
+    speeds = np.r_[np.zeros((1, 10)), np.linalg.solve(stiffness, loads)[..., 0]]
+    return 100 * np.fft.irfft(speeds, ticks, axis=0).T
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_chance_hump_in_the_motion_that_all_areas_share_is_not_published_as_a_mode(seed):
+    rng = np.random.default_rng(seed)
+    traces = [trace_of(mhz, rng) for mhz in chain_of_machines(rng)]
+    fits = [fit_trace(traces[own], traces[other]) for own, other in partners(range(10)).items()]
+    published_hz = [mode.frequency_hz for mode in solved(fits, hostile=1, areas=10).modes]
+    assert published_hz == pytest.approx([0.42, 0.82], abs=0.03)
+
+
+def test_a_mode_whose_frequency_is_unsure_gets_only_a_range():
+    verdict = solved([area((0.3, 12, 2.5), (1.0, 12, 2.5))] * AREAS)
+    assert frequencies(verdict.modes) == [0.3, 0.8]
+    assert [(held.frequency_hz, held.reason) for held in verdict.withheld] == [(1, "too_uncertain")]

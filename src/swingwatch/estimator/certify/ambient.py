@@ -19,7 +19,7 @@ from swingwatch.estimator.certify.candidate import (
 )
 from swingwatch.estimator.certify.dissent import with_dissent
 from swingwatch.estimator.certify.notices import list_notices
-from swingwatch.estimator.certify.witness import Peak, Poll
+from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Peak, Poll
 from swingwatch.estimator.model import (
     DAMPING_PCT,
     ERROR_PCT,
@@ -104,6 +104,7 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
     enough = _enough(estimates, hostile)
     is_grave = pct < POORLY_DAMPED_PCT and span_s > 2 * tuning.LEAST_SPAN_S
     is_rough = error_pct > tuning.MAX_ERROR_SHARE * pct or span_s < tuning.LEAST_SPAN_S
+    is_rough |= peak.hz * error_pct / 100 > TOLERANCE_HZ  # the error of its frequency
     if is_rough and objection != "too_few_witnesses":
         objection = "too_uncertain"
     if (recent := _since_a_change(peak, estimates)).sum() > enough:

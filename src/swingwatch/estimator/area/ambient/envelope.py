@@ -37,7 +37,7 @@ class Envelope:
         if areas == 2:
             second = (shape[1] - model.follows * shape[0]) / model.rest
             blend = np.array([blend[0] - model.follows.conj() * second, second])
-        precision = (shape[:areas].conj() @ blend).real
+        precision = model.precision(rows[0])
         blend = blend.conj() / precision
         blend[1:] *= model.turn
         self.band = stretch.transforms[:, self.bins]

@@ -47,10 +47,12 @@ def read(model: Model, row: int, stretch: Stretch) -> Reading:
     ratio = min(max(blurred - stretch.blur_per_s / (2 * np.pi * hz), blurred / 2), 1)
     own = float(abs(model.shapes[row - 1, 0]) ** 2)
     density = drive * own * np.interp(hz, BINS_HZ, model.colour)
+    # If a peak does not stand clear of the rest, its width depends on how the rest was modelled.
+    share = min(np.interp(hz, BINS_HZ, model.peaks[row - 1] * model.precision(row)), 1)
     return Reading(
         hz=hz * (1 - ratio**2) ** 0.5,
         pct=100 * ratio,
-        error_pct=100 * blurred * float(model.errors.rows[row, LOG_RATIO]),
+        error_pct=100 * blurred * float(model.errors.rows[row, LOG_RATIO] / share**2),
         amplitude_mhz=float(np.sqrt(2 * np.pi * density * hz / blurred)),
         own_share=float(np.interp(hz, BINS_HZ, model.peaks[row - 1] / model.powers[0])) * own,
         span_s=stretch.span_s,

@@ -125,6 +125,14 @@ class Model:
         partner = (swings[..., 1, :] - self.follows * own) * self._scales[1]
         return own * self._scales[0], partner
 
+    def precision(self, row: int) -> Floats:
+        """[bin]: one over the least power of a blend that holds this resonance at unit size."""
+        own, partner = self.shapes[row - 1]
+        precision = abs(own) ** 2 / self.powers[0]
+        if self.spectrum.areas == 2:
+            precision += abs(partner - self.follows * own) ** 2 / self.rest
+        return np.asarray(precision)
+
     @cached_property
     def errors(self) -> Unknowns:
         """Standard errors, with everything else unknown too."""

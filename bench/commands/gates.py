@@ -10,6 +10,8 @@ from contextlib import nullcontext
 from dataclasses import replace
 from unittest.mock import patch
 
+from msgspec import structs
+
 from bench.accuracy.cases import FIRST_END_S, GRIDS, NO_ATTACK, STORIES, Case
 from bench.accuracy.report import table
 from bench.accuracy.trial import SimulatedCluster
@@ -25,8 +27,7 @@ EVERY_GATE = "every gate"
 
 
 def _without_tones(history: SwingHistory) -> SwingHistory:
-    kept = interrupted(history)
-    return SwingHistory([track for track in kept.tracks if not track.driven], kept.span_s)
+    return structs.replace(interrupted(history), tones=[])
 
 
 def _always_natural(candidate: Candidate, track: object, *_: object) -> tuple[Candidate, object]:
@@ -42,8 +43,8 @@ GATES: dict[str, tuple[str, object]] = {
     "A blur of two neighbours": ("survey.is_a_blur", lambda *_: False),
     "Forced or natural": ("survey.classify", _always_natural),
     "A tone beneath a ringdown": ("survey.interrupted", _without_tones),
-    "Growth that slackens": ("kind._slackens", lambda _: False),
-    "Phases that travel": ("kind.quadrature", lambda *_: 0.0),
+    "A swing that came after the disturbance": ("kind._has_risen", lambda _: False),
+    "Phases that travel": ("tracks.quadrature", lambda *_: 0.0),
     "Modes too close": ("survey.without_rivals", lambda candidates: candidates),
     "A second camp": ("survey.with_dissent", lambda candidates, *_: candidates),
 }

@@ -267,3 +267,68 @@ def test_a_crowd_of_rough_peaks_does_not_oust_a_tone_from_the_history():
 def test_the_range_of_a_ringdown_over_a_tone_reaches_down_to_zero():
     (blend,) = listed(swing(0), *FAULT, rung(2, mhz=40))
     assert blend.damping_range_pct[0] <= 0 and blend.damping_range_pct[1] > 2
+
+
+def kinds_after(before, windows):
+    """The kind of each mode that is published at the swing's frequency."""
+    verdicts = verdicts_of([*before, *windows], HOSTILE)[len(before) :]
+    return [m.kind for v in verdicts for m in v.modes if abs(m.frequency_hz - HZ) < 0.02]
+
+
+def test_a_standing_tone_that_starts_seconds_after_a_fault_is_not_a_mode_that_it_rang():
+    readings = [(-1.7, 4.5, 2.7), (-0.7, 5.2, 2.7), (-0.1, 6.1, 1.2)]
+    readings += [(-0.2, 9.4, 0.58), (-0.12, 10.3, 0.34), (-0.06, 10.7, 0.19)]
+    assert kinds_after(FAULT, [rung(*reading) for reading in readings]) == ["forced"] * 3
+
+
+def test_a_travelling_swing_that_fades_slowly_after_a_fault_is_not_a_mode():
+    fading = [rung(0.8 + 0.06 * step, 20, 0.2, TRAVELLING) for step in range(12)]
+    assert not kinds_after(FAULT, fading)
+    assert told(*FAULT, rung(5, 20, 0.2, TRAVELLING)) == "natural"
+
+
+def test_a_tone_that_fades_away_after_a_fault_has_not_stopped_and_left_a_mode():
+    fading = [rung(0.4 + 0.1 * step, min(30, 54 - 3 * step), 0.05) for step in range(17)]
+    assert not kinds_after([swing(0, 30), *FAULT], fading)
+
+
+def test_a_rough_mode_beside_a_tone_that_may_have_stopped_is_withheld():
+    tone = {area: fit_of([(HZ - 0.08, 0, 0.1)]) for area in range(AREAS)}
+    assert told(tone, *FAULT, rung(3.5, 40, error=1.3)) == "near_forced_tone"
+    assert told(tone, *FAULT, rung(6.3, 40, error=0.6)) == "natural"
+
+
+def test_a_tone_too_faint_to_be_sure_of_widens_the_interval_of_the_ringdown_over_it():
+    ringdown = [*FAULT, rung(6.6, 14, error=0.6)]
+    (alone,), (over,) = listed(*ringdown), listed(swing(0.2, 2.5, error=2), *ringdown)
+    assert over.damping_pct == pytest.approx(alone.damping_pct, abs=0.01)
+    assert alone.damping_interval_pct[1] < 9.3 < over.damping_interval_pct[1]
+
+
+def test_a_tone_is_remembered_when_the_ringdown_over_it_splits_in_two():
+    split = dict.fromkeys(
+        range(AREAS), fit_of([(HZ - 0.03, 6, 0.5, 40), (HZ, 0.3, 0.3), OTHER_MODE])
+    )
+    blend = dict.fromkeys(range(AREAS), fit_of([(HZ - 0.03, 3, 0.5, 40), OTHER_MODE]))
+    assert told(swing(0), *FAULT, blend, split) == "near_forced_tone"
+
+
+def growing(rates_per_s):
+    return [swing(-100 * rate / (2 * np.pi * HZ), error=0.05) for rate in rates_per_s]
+
+
+def test_a_mode_that_grew_at_one_rate_is_still_natural_as_a_limit_cycle():
+    windows = growing(0.08 / (1 + np.exp(0.16 * (np.arange(0, 100, 2) - 50))))
+    assert kinds_after([QUIET], windows)[-40:] == ["natural"] * 40
+
+
+@pytest.mark.parametrize("power", [1, 2])
+@pytest.mark.parametrize("first_seen_s", [10, 30])
+def test_a_tone_that_is_turned_up_for_minutes_is_given_no_kind(power, first_seen_s):
+    windows = growing([*power / np.arange(first_seen_s, 150, 2), 0, 0, 0])
+    assert not kinds_after([QUIET], windows)
+
+
+def test_a_mode_is_judged_by_its_sharpest_reading_while_later_ones_agree():
+    wobble = [rung(pct, error=0.15, lag_rad=0.3) for pct in (0.1, 0.02, 0.08)]
+    assert kinds_after(FAULT, [rung(0.25, lag_rad=0.3), *wobble]) == ["natural"] * 4

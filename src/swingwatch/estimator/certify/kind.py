@@ -1,29 +1,46 @@
 """Question 5: is a swing a natural mode, or forced?
 
-A natural mode begins when a disturbance rings it, keeps one rate of decay, and tends to be a
-standing wave. A forced swing levels off, and travels from its source.
+One window shows only how fast a swing decays, so its track keeps an origin:
+
+| From            | If                                                   | To       |
+|-----------------|------------------------------------------------------|----------|
+| unknown         | a disturbance set it ringing                         | rung     |
+| rung            | it is far larger than its damping explains           | unknown  |
+| unknown or rung | it has doubled, at a steadier rate than a ramp gives | unstable |
+| unstable        | it decays again                                      | rung     |
+| any other       | it has grown by half, and lost half its rate         | swelling |
+| unknown or rung | it is steady, and nothing speaks for a mode          | driven   |
+
+An unstable swing is natural, even once it has levelled off. A rung one is natural while its
+damping and its phases together rule out a tone. A swelling one may be a limit cycle or a tone that
+is turned up slowly, so it is never given a kind.
 """
 
-import math
 from dataclasses import replace
+from statistics import median
 from typing import Literal
 
-import numpy as np
 from msgspec import structs
 
-from swingwatch.arrays import STEP_S
-from swingwatch.estimator.certify.candidate import Candidate
-from swingwatch.estimator.certify.shape import amplitude_mhz, quadrature
-from swingwatch.estimator.certify.tracks import READINGS, RESOLUTION_HZ, sharpest_decay
-from swingwatch.estimator.certify.witness import TOLERANCE_PCT
-from swingwatch.estimator.consensus.memory import SwingTrack
+from swingwatch.arrays import WINDOW_S
+from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate
+from swingwatch.estimator.certify.errors import margins_pct
+from swingwatch.estimator.certify.tones import RESOLUTION_HZ, is_over_a_tone, with_tones
+from swingwatch.estimator.certify.tracks import READINGS, best_reading, decays, remaining
+from swingwatch.estimator.consensus.memory import (
+    Origin,
+    Reading,
+    SwingTrack,
+    Tone,
+)
 from swingwatch.estimator.tuning.certify import (
     CLEAN_ERRORS,
-    CLEAR_ERRORS,
-    COMPANION_SHARE,
+    QUADRATURE_PER_ERROR,
+    RAMP_POWER,
+    RISEN,
     SHARP_ERROR_PCT,
+    SLOW_SHARE,
     STANDING,
-    STEADY_ERRORS,
     STEADY_PCT,
     TRAVELLING,
 )
@@ -32,122 +49,113 @@ Kind = Literal["natural", "forced"] | None  # None where the evidence leaves it 
 
 
 def classify(
-    candidate: Candidate, track: SwingTrack, others: list[Candidate], struck: bool, hostile: int
+    candidate: Candidate,
+    track: SwingTrack,
+    tones: list[Tone],
+    others: list[Candidate],
+    struck: bool,
 ) -> tuple[Candidate, SwingTrack]:
     """Gives a candidate its kind or an objection. `struck`: it follows a disturbance."""
-    # From 0 for a mode's usual phases to 1 for a tone's.
-    travel = (quadrature(candidate.peak, hostile) - STANDING) / (TRAVELLING - STANDING)
-    driven = track.driven or _slackens(track)
-    is_new = len(track.readings_pct) < 3
-    rung = track.rung or (
-        (struck or is_new) and _is_rung(candidate, others, struck, travel, hostile)
-    )
-    ran_away = track.ran_away or _runs_away(track)
-    track = structs.replace(track, rung=rung and not driven, driven=driven, ran_away=ran_away)
-    kind = _kind(track, travel)
-    if kind == "forced" and struck and is_new and not driven:
-        kind = None  # the other modes still blur its phases
+    is_rung = _is_rung(track, others, struck) and not is_over_a_tone(track, tones)
+    track = structs.replace(track, origin=_origin(track, is_rung))
+    kind = _kind(track)
     if kind == "forced":
-        track = structs.replace(track, rung=False, driven=True)
-    objection = _objection(candidate, kind, track)
-    return replace(candidate, objection=objection, forced=kind == "forced"), track
-
-
-def _is_rung(
-    candidate: Candidate, others: list[Candidate], struck: bool, travel: float, hostile: int
-) -> bool:
-    """Whether a disturbance set it ringing. A tone that switches on is a disturbance too."""
-    in_company = _has_company(candidate, others, hostile)
-    if struck:
-        is_building_up = candidate.peak.median_pct < -candidate.error_pct
-        return (
-            in_company
-            or (travel < 1 and _decays(candidate))
-            or (travel < 0.5 and not is_building_up)
-        )
-    # Where nobody saw one, as when a recording opens on a ringdown, it could be a fading tone.
-    is_standing = travel < 0 and (in_company or _decays(candidate, 2 * CLEAR_ERRORS))
-    return is_standing or _decays(candidate, CLEAN_ERRORS)
-
-
-def _kind(track: SwingTrack, travel: float) -> Kind:
-    pct, error_pct = track.readings_pct[-1]
-    earlier = structs.replace(track, readings_pct=track.readings_pct[:-1])
-    if error_pct > TOLERANCE_PCT and travel > 2 and not sharpest_decay(earlier):
-        return None  # in its first seconds, a new tone and the modes beside it blur into a decay
-    if abs(pct) > CLEAR_ERRORS * error_pct:
-        # A tone that has just switched on beside a mode builds up, and may have rung others.
-        rings = track.rung and (pct > 0 or travel < 1)
-        return "natural" if rings or (_has_held(track) and not track.driven) else None
-    if error_pct > SHARP_ERROR_PCT:
-        # A reading this rough rules a tone out more easily if a sharper one already has.
-        needed = 1 if sharpest_decay(track) else 1.5
-        return "natural" if track.rung and pct > needed * error_pct else None
-    if track.rung:
-        # The more its phases travel, the further from zero it must be.
-        readings_pct, errors_pct = np.array(track.readings_pct).T
-        mean_pct = np.average(readings_pct, weights=errors_pct**-2)
-        least_pct = max(1.25 * travel, STEADY_ERRORS) * errors_pct.min()
-        # A tone that came with the disturbance may build up too gently for `_slackens` to be sure.
-        is_levelling_off = np.median(readings_pct) < min(2 * pct, 0) - error_pct
-        if travel < 1 and not is_levelling_off and min(abs(mean_pct), 2 * abs(pct)) > least_pct:
-            return "natural"
-        is_steady = math.hypot(mean_pct, STEADY_ERRORS * errors_pct.min()) < STEADY_PCT
-        if travel < 1 and not (is_steady and len(readings_pct) > READINGS / 2):
-            return None
-    return "forced" if abs(pct) < error_pct and not track.ran_away else None
-
-
-def _objection(candidate: Candidate, kind: Kind, track: SwingTrack) -> str | None:
-    if track.driven and candidate.objection == "second_camp":
-        return "near_forced_tone"  # some honest areas vote for the tone, and others for its mode
+        track = structs.replace(track, origin="driven")
+    if kind != "forced" or candidate.objection:
+        candidate = with_tones(candidate, track, tones)
     if kind or candidate.objection:
-        return candidate.objection
-    if track.tone_mhz:
-        return "near_forced_tone"
-    rough = candidate.error_pct > SHARP_ERROR_PCT and candidate.peak.median_pct > 0
-    return "too_uncertain" if rough and not track.driven else "forced_or_undamped"
+        return replace(candidate, forced=kind == "forced"), track
+    is_rough = candidate.error_pct > SHARP_ERROR_PCT and candidate.peak.median_pct > 0
+    reason = "too_uncertain" if is_rough and track.origin != "driven" else "forced_or_undamped"
+    return replace(candidate, objection=reason), track
 
 
-def _decays(candidate: Candidate, errors: float = CLEAR_ERRORS) -> bool:
-    return candidate.peak.median_pct > errors * candidate.error_pct
+def _origin(track: SwingTrack, is_rung: bool) -> Origin:
+    origin, last = track.origin, track.readings[-1]
+    if origin == "unstable":
+        return "rung" if decays(last) else origin
+    if track.growing_pct and track.growth > 1.5 and last.damping_pct > track.growing_pct[0] / 2:
+        return "swelling"
+    if origin in ("swelling", "driven"):
+        return origin
+    if _has_outgrown_a_ramp(track):
+        return "unstable"
+    return "rung" if (origin == "rung" or is_rung) and not _has_risen(track) else "unknown"
 
 
-def _has_company(own: Candidate, others: list[Candidate], hostile: int) -> bool:
-    """Whether a separate mode of like size is ringing down."""
-    least_mhz = COMPANION_SHARE * amplitude_mhz(own.peak, hostile)
-    return any(
-        abs(other.peak.hz - own.peak.hz) > 1.5 * RESOLUTION_HZ
-        and _decays(other)
-        and amplitude_mhz(other.peak, hostile) > least_mhz
+def _kind(track: SwingTrack) -> Kind:
+    if track.origin in ("unstable", "swelling"):
+        return "natural" if track.origin == "unstable" else None
+    last, best = track.readings[-1], best_reading(track)
+    is_rough, is_level = last.error_pct > SHARP_ERROR_PCT, abs(last.damping_pct) < last.error_pct
+    if track.origin == "rung":
+        steady_windows = _steady_windows(track)
+        is_borne_out = not is_rough or (not is_level and last.damping_pct * best.damping_pct > 0)
+        if not steady_windows and _rules_out_a_tone(best, track.frequency_hz):
+            return "natural" if is_borne_out and not _levels_off(track) else None
+        if _travel(best) < 1.5 and steady_windows < READINGS / 2:
+            return None
+    return "forced" if is_level and not is_rough else None
+
+
+def _steady_windows(track: SwingTrack) -> int:
+    """How many sharp readings it has, if all are nearer zero than load noise leaves a mode."""
+    sharp_pct = [abs(r.damping_pct) for r in track.readings if r.error_pct <= SHARP_ERROR_PCT]
+    return len(sharp_pct) if max(sharp_pct, default=0) < STEADY_PCT else 0
+
+
+def _levels_off(track: SwingTrack) -> bool:
+    """As a tone does that came with the disturbance, even if no one reading surely grew."""
+    last = track.readings[-1]
+    usual_pct = median(each.damping_pct for each in track.readings)
+    return usual_pct < min(2 * last.damping_pct, 0) - last.error_pct
+
+
+def _travel(reading: Reading) -> float:
+    """From 0 for a mode's usual phases to 1 for a tone's, allowing for the noise in them."""
+    quadrature = reading.quadrature - QUADRATURE_PER_ERROR * reading.error_pct
+    return (quadrature - STANDING) / (TRAVELLING - STANDING)
+
+
+def _rules_out_a_tone(reading: Reading, hz: float) -> bool:
+    """The more its phases travel, the more of its interval must lie to one side of zero."""
+    pct, travel = reading.damping_pct, _travel(reading)
+    if travel > 1 and remaining(hz, pct, WINDOW_S) > SLOW_SHARE:
+        return False  # a tone may fade or swell this slowly
+    share = max(travel, 1 if reading.error_pct > SHARP_ERROR_PCT else 0)
+    below_pct, above_pct = margins_pct(reading.error_pct)
+    return not -share * above_pct < pct < share * below_pct
+
+
+def _is_rung(track: SwingTrack, others: list[Candidate], struck: bool) -> bool:
+    """Whether a disturbance set it ringing. A tone that switches on is a disturbance too."""
+    last = track.readings[-1]
+    errors, travel = last.damping_pct / last.error_pct, _travel(last)
+    another_rings = any(
+        abs(other.peak.hz - track.frequency_hz) > 1.5 * RESOLUTION_HZ
+        and other.peak.median_pct > ERRORS_IN_95 * other.error_pct
         for other in others
     )
+    if struck:
+        return another_rings or (travel < 1 and errors > -1)
+    # Where nobody saw one, as when a recording opens on a ringdown, it could be a fading tone.
+    is_standing = travel < 0 and (another_rings or errors > 2 * ERRORS_IN_95)
+    return len(track.readings) < 3 and (is_standing or errors > CLEAN_ERRORS)
 
 
-def _has_held(track: SwingTrack) -> bool:
-    """It has kept one rate, since a window that shares no sample with this one."""
-    readings_pct = np.array(track.readings_pct)[:, 0]
-    return len(readings_pct) == READINGS and np.ptp(readings_pct) < abs(readings_pct[-1]) / 2
-
-
-def _slackens(track: SwingTrack) -> bool:
-    """It was surely growing, and is now surely growing less, or not at all."""
-    pct, error_pct = track.readings_pct[-1]
-    return any(
-        min(pct, 0) - then_pct > CLEAR_ERRORS * math.hypot(error_pct * (pct < 0), then_error_pct)
-        for then_pct, then_error_pct in track.readings_pct[:-1]
+def _has_risen(track: SwingTrack) -> bool:
+    """It hardly decays, and is far larger than its rate explains, so it came later."""
+    last, hz = track.readings[-1], track.frequency_hz
+    pct = min(last.damping_pct, 0)
+    return not decays(last) and any(
+        last.start_mhz > RISEN * then.start_mhz * remaining(hz, pct, last.start_s - then.start_s)
+        for then in track.readings
     )
 
 
-def _runs_away(track: SwingTrack) -> bool:
-    """It has grown by half, and kept over half its rate of growth, as an unstable mode does.
-
-    If it then levels off, it may be a limit cycle or a tone that was turned up slowly.
-    """
-    pct, error_pct = track.readings_pct[-1]
-    growth = 1.0
-    for then_pct, _ in reversed(track.readings_pct[:-1]):
-        if not 2 * pct < then_pct < 0:
-            break
-        growth *= math.exp(-2 * math.pi * track.frequency_hz * then_pct / 100 * STEP_S)
-    return growth > 1.5 and pct < -CLEAR_ERRORS * error_pct
+def _has_outgrown_a_ramp(track: SwingTrack) -> bool:
+    """A tone that is turned up as t to the power n grows by k^n while its rate falls k times."""
+    if not track.growing_pct or len(track.readings) < READINGS / 2:
+        return False
+    least_pct, most_pct = track.growing_pct
+    return bool(track.growth > max(2, (least_pct / most_pct) ** RAMP_POWER))

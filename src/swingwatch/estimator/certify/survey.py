@@ -4,7 +4,6 @@ import math
 from dataclasses import replace
 
 import numpy as np
-from msgspec import structs
 
 from swingwatch.arrays import STEP_S, WINDOW_S, Flags
 from swingwatch.estimator.certify.candidate import (
@@ -22,6 +21,7 @@ from swingwatch.estimator.certify.tracks import (
     FIRST_SPAN_S,
     bears_out,
     carried_on,
+    died_away,
     extended,
     interrupted,
     is_a_blur,
@@ -109,22 +109,14 @@ def _follow(
         if failed_share(peak, hostile) > MOST_FAILED and not bears_out(track, candidate):
             candidate = replace(candidate, objection=candidate.objection or "model_fails")
         struck = history.span_s < WINDOW_S or _most_witnesses(estimates.after_onset, peak, hostile)
-        track = extended(track, candidate, history.span_s, hostile)
-        candidate, track = classify(candidate, track, measured, struck, hostile)
+        track = extended(track, candidate, history, hostile)
+        candidate, track = classify(candidate, track, history.tones, measured, struck)
     if has_died_away:
-        track = structs.replace(track, rung=False)  # so what lives on there is something else
+        track = died_away(track)  # so what lives on there is something else
     elif error_pct > own_error_pct:
         candidate = _widened(candidate, error_pct / own_error_pct)
-    if candidate.objection:
-        candidate = replace(candidate, margins_pct=_range_margins_pct(candidate, track))
     is_listed = _is_worth_listing(candidate, has_died_away, estimates, hostile)
     return replace(candidate, is_listed=is_listed), track if is_measured else None
-
-
-def _range_margins_pct(candidate: Candidate, track: SwingTrack) -> tuple[float, float]:
-    """Of a withheld mode. Over a tone, the range reaches down to the tone's zero."""
-    below_pct, above_pct = candidate.margins_pct
-    return max(below_pct, candidate.peak.median_pct if track.tone_mhz else 0), above_pct
 
 
 def _is_worth_listing(

@@ -2,7 +2,7 @@
 
 Only candidates with a quorum are read into a track. Each reading is then a median that lies among
 honest votes, so liars can neither start a track nor bend one. A track only ever decides what is
-withheld, and never moves a figure.
+withheld and how wide an interval is, and never moves a figure.
 """
 
 import math
@@ -11,39 +11,38 @@ from itertools import pairwise
 from msgspec import structs
 
 from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.estimator.certify.candidate import Candidate
-from swingwatch.estimator.certify.shape import amplitude_mhz
+from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate
+from swingwatch.estimator.certify.shape import amplitude_mhz, quadrature
+from swingwatch.estimator.certify.tones import RESOLUTION_HZ, aged, tones_at_a_disturbance
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
-from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
-from swingwatch.estimator.tuning.certify import (
-    CLEAR_ERRORS,
-    FADED_SHARE,
-    FADING_ERRORS,
-    MAX_ERROR_PCT,
-)
+from swingwatch.estimator.consensus.memory import Reading, SwingHistory, SwingTrack
+from swingwatch.estimator.tuning.certify import FADING_ERRORS, MAX_ERROR_PCT
 from swingwatch.swing import same_swing
 
 READINGS = WINDOW_S // STEP_S + 1  # so the oldest and the newest share no sample
 FIRST_SPAN_S = 6  # of the first fit after a disturbance
-RESOLUTION_HZ = 1 / WINDOW_S
+MOST_UNSEEN = READINGS // 2  # windows by which a track or a tone outlives its swing
 MAX_TRACKS = 16
+MAX_GROWTH = 1e12  # keeps a factor finite
+
+
+def remaining(hz: float, pct: float, seconds: float) -> float:
+    """The share of its amplitude that a free swing has left after this long."""
+    return math.exp(min(-2 * math.pi * hz * pct / 100 * seconds, math.log(MAX_GROWTH)))
 
 
 def interrupted(history: SwingHistory) -> SwingHistory:
     """A disturbance has come. What was not dying away is presumed to go on beneath it."""
-    kept = []
+    tracks, sounding = [], []
     for track in history.tracks:
-        undamped = any(pct < error < MAX_ERROR_PCT / 2 for pct, error in track.readings_pct[-1:])
-        if track.driven or (undamped and not track.rung):
-            tone_mhz = track.tone_mhz or track.amplitude_mhz
-            kept.append(
-                SwingTrack(
-                    track.frequency_hz, driven=True, tone_mhz=tone_mhz, ran_away=track.ran_away
-                )
-            )
-        elif track.rung and (undamped or not track.readings_pct):
-            kept.append(SwingTrack(track.frequency_hz, rung=True))
-    return SwingHistory(kept, FIRST_SPAN_S)
+        undamped = any(r.damping_pct < r.error_pct < MAX_ERROR_PCT for r in track.readings[-1:])
+        is_natural = track.origin in ("rung", "unstable")
+        if track.origin == "driven" or (undamped and not is_natural):
+            sounding.append(track)
+        if (is_natural or track.origin == "swelling") and (undamped or not track.readings):
+            tracks.append(SwingTrack(track.frequency_hz, track.origin))
+    tones = tones_at_a_disturbance(sounding, history.tones)
+    return SwingHistory(tracks, FIRST_SPAN_S, tones[:MAX_TRACKS])
 
 
 def track_of(history: SwingHistory, hz: float, rivals_hz: list[float]) -> SwingTrack:
@@ -52,28 +51,48 @@ def track_of(history: SwingHistory, hz: float, rivals_hz: list[float]) -> SwingT
     track = min(near, key=lambda track: abs(track.frequency_hz - hz), default=SwingTrack(hz))
     if all(abs(track.frequency_hz - hz) <= abs(track.frequency_hz - other) for other in rivals_hz):
         return track
-    if same_swing(track.frequency_hz, hz):
-        return structs.replace(track, frequency_hz=hz, readings_pct=())
-    return SwingTrack(hz)
+    return SwingTrack(hz, track.origin if same_swing(track.frequency_hz, hz) else "unknown")
 
 
-def extended(track: SwingTrack, candidate: Candidate, span_s: int, hostile: int) -> SwingTrack:
+def extended(
+    track: SwingTrack, candidate: Candidate, history: SwingHistory, hostile: int
+) -> SwingTrack:
     """With this window's reading. A fading swing keeps the frequency of its sharper readings."""
-    peak, error_pct = candidate.peak, candidate.error_pct
-    start_mhz = amplitude_mhz(peak, hostile)
-    end_mhz = start_mhz * math.exp(-2 * math.pi * peak.hz * peak.median_pct / 100 * span_s)
-    # What the fit took for noise could be the tone, and the error tells how large that is.
-    noise_mhz = start_mhz * error_pct / max(peak.median_pct, 1e-9)
-    if not candidate.objection and end_mhz + noise_mhz < FADED_SHARE * track.tone_mhz:
-        track = SwingTrack(peak.hz, track.readings_pct)  # the tone has stopped
-    reading = round(peak.median_pct, 3), max(round(error_pct, 3), 0.001)
+    peak = candidate.peak
+    reading = Reading(
+        damping_pct=round(peak.median_pct, 3),
+        error_pct=max(round(candidate.error_pct, 3), 0.001),
+        start_s=history.free_s - history.span_s,
+        start_mhz=amplitude_mhz(peak, hostile),
+        quadrature=round(quadrature(peak, hostile), 3),
+    )
+    if reading.damping_pct < -ERRORS_IN_95 * reading.error_pct:
+        track = _grown(track, reading.damping_pct)
     return structs.replace(
         track,
         frequency_hz=track.frequency_hz if strayed_pct(track, candidate) else peak.hz,
-        readings_pct=(*track.readings_pct, reading)[-READINGS:],
-        amplitude_mhz=end_mhz,
+        readings=(*track.readings, reading)[-READINGS:],
+        end_mhz=reading.start_mhz * remaining(peak.hz, peak.median_pct, history.span_s),
         windows_unseen=0,
     )
+
+
+def _grown(track: SwingTrack, pct: float) -> SwingTrack:
+    if not track.growing_pct:
+        return structs.replace(track, growing_pct=(pct, pct))
+    least_pct, most_pct = track.growing_pct
+    growth = min(track.growth * remaining(track.frequency_hz, pct, STEP_S), MAX_GROWTH)
+    return structs.replace(
+        track, growth=growth, growing_pct=(min(least_pct, pct), max(most_pct, pct))
+    )
+
+
+def decays(reading: Reading) -> bool:
+    return reading.damping_pct > ERRORS_IN_95 * reading.error_pct
+
+
+def died_away(track: SwingTrack) -> SwingTrack:
+    return structs.replace(track, origin="unknown") if track.origin == "rung" else track
 
 
 def strayed_pct(track: SwingTrack, candidate: Candidate) -> float:
@@ -85,11 +104,10 @@ def strayed_pct(track: SwingTrack, candidate: Candidate) -> float:
     """
     if not (sharpest := sharpest_decay(track)):
         return 0.0
-    pct, error_pct = sharpest
-    if candidate.error_pct <= max(TOLERANCE_PCT, FADING_ERRORS * error_pct):
+    if candidate.error_pct <= max(TOLERANCE_PCT, FADING_ERRORS * sharpest.error_pct):
         return 0.0
     sideways_pct = 100 * (track.frequency_hz / candidate.peak.hz - 1)
-    return math.hypot(candidate.peak.median_pct - pct, sideways_pct)
+    return math.hypot(candidate.peak.median_pct - sharpest.damping_pct, sideways_pct)
 
 
 def is_a_blur(history: SwingHistory, track: SwingTrack, candidate: Candidate) -> bool:
@@ -105,24 +123,34 @@ def is_a_blur(history: SwingHistory, track: SwingTrack, candidate: Candidate) ->
 
 def bears_out(track: SwingTrack, candidate: Candidate) -> bool:
     """Whether a ringdown's damping has hardly moved in each of the last three windows."""
-    latest_pct = [*(pct for pct, _ in track.readings_pct[-3:]), candidate.peak.median_pct]
+    latest_pct = [*(each.damping_pct for each in track.readings[-3:]), candidate.peak.median_pct]
     steps_pct = [abs(later - earlier) for earlier, later in pairwise(latest_pct)]
-    return track.rung and len(steps_pct) == 3 and max(steps_pct) < TOLERANCE_PCT / 2
+    return track.origin == "rung" and len(steps_pct) == 3 and max(steps_pct) < TOLERANCE_PCT / 2
 
 
-def sharpest_decay(track: SwingTrack) -> tuple[float, float] | None:
+def sharpest_decay(track: SwingTrack) -> Reading | None:
     """Of its readings that clearly show it ringing down."""
-    decays = [(pct, error) for pct, error in track.readings_pct if pct > CLEAR_ERRORS * error]
-    return min(decays, key=lambda reading: reading[1], default=None)
+    return min(filter(decays, track.readings), key=lambda reading: reading.error_pct, default=None)
+
+
+def best_reading(track: SwingTrack) -> Reading:
+    """The sharpest one that the latest agrees with."""
+    last = track.readings[-1]
+
+    def agrees(each: Reading) -> bool:
+        margin_pct = ERRORS_IN_95 * math.hypot(each.error_pct, last.error_pct)
+        return abs(each.damping_pct - last.damping_pct) <= margin_pct
+
+    return min(filter(agrees, reversed(track.readings)), key=lambda each: each.error_pct)
 
 
 def carried_on(history: SwingHistory, seen: list[SwingTrack]) -> SwingHistory:
-    """A track outlives its swing by half a window."""
     tracks = seen + [
         structs.replace(track, windows_unseen=track.windows_unseen + 1)
         for track in history.tracks
-        if track.windows_unseen < READINGS // 2
+        if track.windows_unseen < MOST_UNSEEN
         and not any(same_swing(track.frequency_hz, other.frequency_hz) for other in seen)
     ]
-    tracks.sort(key=lambda track: not track.driven)  # so that no crowd of rough peaks ousts a tone
-    return SwingHistory(tracks[:MAX_TRACKS], min(history.span_s + STEP_S, WINDOW_S))
+    tracks.sort(key=lambda track: track.origin != "driven")  # so that no crowd ousts a tone
+    tones = [tone for tone in aged(history.tones, seen) if tone.windows_unseen <= MOST_UNSEEN]
+    return SwingHistory(tracks[:MAX_TRACKS], history.free_s + STEP_S, tones)

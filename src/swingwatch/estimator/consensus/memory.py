@@ -1,31 +1,57 @@
 """What one window's solve hands to the next. It can cost a mode or an area its place, no more."""
 
+from typing import Literal, NamedTuple
+
 import msgspec
 from msgspec import Struct, field
 
 from swingwatch.arrays import WINDOW_S
 
-MEMORY_FORMAT = 6
+MEMORY_FORMAT = 7
 MOST_REPEATS = 3  # windows in a row for which an honest area may repeat one fit's votes
+
+
+# What keeps a swing going, as far as its history shows. `certify/kind.py` has the transitions.
+Origin = Literal["unknown", "rung", "unstable", "driven", "swelling"]
+
+
+class Reading(NamedTuple):
+    damping_pct: float
+    error_pct: float
+    start_s: int  # of its span, from that of the first span after the last disturbance
+    start_mhz: float
+    quadrature: float
 
 
 class SwingTrack(Struct, array_like=True, frozen=True):
     """One swing, followed from window to window."""
 
     frequency_hz: float
-    # Its damping and standard error in the latest windows since the last disturbance, oldest first.
-    readings_pct: tuple[tuple[float, float], ...] = ()
-    amplitude_mhz: float = 0.0  # at the end of the last window that saw it
-    rung: bool = False  # it began in a ringdown of other modes
-    driven: bool = False  # it has been steady, or has grown ever more slowly
-    tone_mhz: float = 0.0  # its amplitude when a disturbance came, if it was driven then
+    origin: Origin = "unknown"
+    readings: tuple[Reading, ...] = ()  # the latest since the last disturbance, oldest first
+    end_mhz: float = 0.0  # at the end of the last window that saw it
+    growth: float = 1.0  # the factor by which it has grown since the last disturbance
+    growing_pct: tuple[float, float] | None = None  # its least and most damping while it grew
     windows_unseen: int = 0
-    ran_away: bool = False  # it has grown as an unstable mode does, so it may be a limit cycle
+
+
+class Tone(Struct, array_like=True, frozen=True):
+    """A swing that was not dying away when a disturbance came, and may go on beneath it."""
+
+    frequency_hz: float
+    mhz: float
+    is_sure: bool  # or else it may have been load noise
+    windows_unseen: int = 0
 
 
 class SwingHistory(Struct, array_like=True, frozen=True):
     tracks: list[SwingTrack] = []
-    span_s: int = WINDOW_S  # that the next window has free of disturbance
+    free_s: int = WINDOW_S  # for which the next window's end has been free of disturbance
+    tones: list[Tone] = []
+
+    @property
+    def span_s(self) -> int:
+        return min(self.free_s, WINDOW_S)
 
 
 class Memory(Struct, array_like=True):

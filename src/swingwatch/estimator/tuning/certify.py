@@ -24,14 +24,16 @@ LEAST_PENALTY = 0.02  # in the areas' greatest curvature
 BEST_ERROR_PCT = 0.4  # no area counts as more precise than this
 
 # A swing's history. Set as the gates were: journal/swing-history.md.
-CLEAR_ERRORS = 2.1  # standard errors that tell a rate of decay from zero, or from another
 CLEAN_ERRORS = 20  # no tone that swells and fades has read as so clean a decay
 SHARP_ERROR_PCT = 0.6  # a rougher reading shows neither a tone nor a nearly undamped mode
 FADING_ERRORS = 1.4  # times a swing's least error: beyond it, its ringdown is leaving the window
-STANDING, TRAVELLING = 0.06, 0.25  # the usual quadratures of a mode and of a tone
-COMPANION_SHARE = 0.25  # of a swing's amplitude, that the same disturbance gave another mode
-STEADY_ERRORS = 0.4  # of its least error: a tone's mean reading stays this near zero
-STEADY_PCT = 0.055  # a swing that is surely this near zero for 10 s is a tone, however it began
+STANDING, TRAVELLING = 0.06, 0.19  # the usual quadrature of a mode, and the most
+QUADRATURE_PER_ERROR = 0.08  # that noise adds, for each point of a damping's error
+STEADY_PCT = 0.055  # a swing that stays this near zero for 10 s is a tone, however it began
+SLOW_SHARE = 0.25  # of its amplitude: a swing that keeps this for a window may be a fading tone
+RISEN = 1.75  # times an earlier amplitude: more than a rough reading or the liars' share explains
+RAMP_POWER = 2.5  # no tone has been turned up as a higher power of time, once a mode smooths it
+TONE_BIAS = 1.5  # the share by which a tone of a ringdown's own size would move its damping
 FADED_SHARE = 0.4  # of a tone's amplitude: a swing that surely ends below it has no tone beneath it
 
 # Pulls, in points times a curvature from 0 to 1. Set on `bench attacks`: journal/reputation.md.

@@ -1,6 +1,6 @@
 # When a window is solved again
 
-*The last section has the present design, in which one area's late swing is grounds for a revision too.*
+*One area's late swing is now grounds for a revision too, and [the turns are kept until they are needed](outages.md).*
 
 ## The problem
 

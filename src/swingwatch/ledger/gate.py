@@ -18,7 +18,7 @@ class StartPlan(Struct, frozen=True):
     """Which keepers start etcd on the disk as it is. The others rejoin once those answer."""
 
     kind: Literal["found", "restart", "recover"]
-    starters: dict[str, str]  # each one's stay, so that a plan is never used twice
+    starters: dict[str, str]  # each one's stay, so that a plan is never used twice. Best log first
 
 
 class Outlook(Struct, frozen=True):
@@ -51,7 +51,7 @@ def decide(
     """
     if busy := sorted(name for name, report in reports.items() if report.phase != "waiting"):
         return f"waiting for a quorum, or for {' and '.join(busy)} to stop"
-    stays = {name: report.stay for name, report in reports.items()}
+    stays = {name: report.stay for name, report in sorted(reports.items())}
     everyone_is_here = len(reports) == size
     if everyone_is_here and not any(report.has_history for report in reports.values()):
         return StartPlan("found", stays)

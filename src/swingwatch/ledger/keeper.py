@@ -10,6 +10,7 @@ import hashlib
 import logging
 import secrets
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -20,13 +21,14 @@ from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
+from swingwatch.ledger.etcd import Header
 from swingwatch.ledger.gate import SIZES, Report, StartPlan, decide, is_stranded, plan_for
 from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
 from swingwatch.ledger.upkeep import Upkeep
-from swingwatch.ledger.wal import commit_whole_log
+from swingwatch.ledger.wal import commit_whole_log, read_log_end, read_member_id
 
 log = logging.getLogger(__name__)
 
@@ -38,6 +40,7 @@ HUNG_S = 10.0  # of silence, before a running etcd is killed and started again
 DEADLOCK_S = 60.0  # without a quorum, before giving way to a waiting keeper whoever else runs
 FAILED_STARTS = 3  # in a row, before a disk counts as damaged
 ELECTING_S = 1.2  # without a leader, before anything is suspected
+UNLOGGED_TERMS = 100  # elections that were lost leave no entry, but raise the members' terms
 STEADY_S = 30.0  # an etcd that ran this long did not fail to start
 
 
@@ -55,6 +58,7 @@ class Keeper:
         self._upkeep = Upkeep(context, ledger)
         self._order = Order()
         self._failed_starts = 0
+        self._stands_first = False
         self._seen_index = 0  # the last that this etcd called committed
 
     async def run(self) -> None:
@@ -147,6 +151,7 @@ class Keeper:
 
     def _start_under(self, plan: StartPlan) -> None:
         self.report = Report(phase="running", plan=plan)
+        self._stands_first = self.node.name == next(iter(plan.starters))
         if plan.kind == "recover":
             log.warning("%s: starting a cluster from this disk alone", self.node.name)
             self.disk.restored.unlink(missing_ok=True)
@@ -222,6 +227,8 @@ class Keeper:
         has_answered = False  # etcd answers nothing until it has seen a quorum
         while True:
             await asyncio.sleep(PROBE_S)
+            if self._stands_first:
+                await self._call_first_election()
             status = await self.leadership.look()
             now_s = time.monotonic()
             has_answered |= status is not None
@@ -239,6 +246,14 @@ class Keeper:
             elif await self._should_give_way(now_s - quorum_at_s):
                 log.warning("%s: no quorum can form; stopping to compare disks", self.node.name)
                 return False
+
+    async def _call_first_election(self) -> None:
+        """etcd gives no status before its first leader, and its own timer would take seconds."""
+        self._stands_first = False
+        with suppress(OSError, IndexError):  # the log has gone, which `_supervise` notices
+            if end := await asyncio.to_thread(read_log_end, self.disk.etcd):
+                own = Header(cluster_id=end.cluster, member_id=read_member_id(self.disk.etcd))
+                await members.stand(self.etcd, self.node, own, end.term + UNLOGGED_TERMS)
 
     async def _should_give_way(self, leaderless_s: float) -> bool:
         self.report.stay = self.report.stay or secrets.token_hex(8)

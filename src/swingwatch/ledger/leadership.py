@@ -65,8 +65,8 @@ class Leadership:
 
     async def look(self) -> members.Status | None:
         """Asks this member's etcd who leads."""
-        before, status = self._status, await members.status_of(self._etcd, self._node)
-        self._status = status or before
+        status = await members.status_of(self._etcd, self._node)
+        before, self._status = self._status, status or self._status
         if status and status.leader and (not before or before.leader != status.leader):
             self._leader_heard_at = self._tick
             leader = "this member" if status.is_leader else f"member {status.leader:x}"
@@ -142,8 +142,8 @@ class Leadership:
                 names = sorted([self._node.name, *self._followers()])
                 if names[turn % len(names)] == self._node.name:
                     log.warning("%s: a majority misses the leader; standing", self._node.name)
-                    with suppress(Unavailable):
-                        await members.stand(self._etcd, self._node, self._status, turn)
+                    term = self._status.raft_term + 2 * (turn + 1)  # above those of earlier turns
+                    await members.stand(self._etcd, self._node, self._status.header, term)
 
     async def _place(self) -> None:
         while True:

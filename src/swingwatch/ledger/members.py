@@ -2,11 +2,12 @@
 
 import asyncio
 from collections.abc import Iterable
+from contextlib import suppress
 
 from msgspec import Struct, field
 
 from swingwatch.config import Node, NodeContext
-from swingwatch.ledger import keys
+from swingwatch.ledger import keys, release
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd, Header, Json
 from swingwatch.ledger.process import peer_url
@@ -61,17 +62,15 @@ async def has_quorum(etcd: Etcd, node: Node) -> bool:
     return True
 
 
-async def stand(etcd: Etcd, node: Node, status: Status, turn: int) -> None:
-    """Has `node` call an election, in a term above those of earlier turns.
+async def stand(etcd: Etcd, node: Node, own: Header, term: int) -> None:
+    """Has `node` call an election, if it answers and its own term is not above `term`.
 
     A candidate would ignore the message, but a higher term first makes it a follower again.
     """
-    own_id, term = status.header.member_id, status.raft_term + 2 * (turn + 1)
-    headers = {
-        "X-Etcd-Cluster-ID": f"{status.header.cluster_id:x}",
-        "X-Server-Version": status.version,
-    }
-    await etcd.tell_raft(node, protobuf(TIMEOUT_NOW, own_id, own_id, term), headers)
+    message = protobuf(TIMEOUT_NOW, own.member_id, own.member_id, term)
+    headers = {"X-Etcd-Cluster-ID": f"{own.cluster_id:x}", "X-Server-Version": release.VERSION}
+    with suppress(Unavailable):
+        await etcd.tell_raft(node, message, headers)
 
 
 async def transfer_lead(etcd: Etcd, leader: Node, member_id: int) -> None:

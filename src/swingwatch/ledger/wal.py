@@ -16,6 +16,7 @@ from msgspec import Struct
 METADATA, ENTRY, STATE, SNAPSHOT = 1, 2, 3, 5
 LENGTH_BYTES = 8
 PADDING_SHIFT = 56
+HEAD_BYTES = 256
 CHECKED_FRAMES = 64  # a power cut tears only the tail, and this CRC is slow
 CHECKED_BYTES = 256 << 10
 
@@ -60,6 +61,13 @@ def read_log_end(folder: Path) -> LogEnd | None:
                 elif numbers[1] > index:
                     term, index = numbers[2], numbers[1]
     return None if cluster is None else LogEnd(term, index, cluster)
+
+
+def read_member_id(folder: Path) -> int:
+    """From the start of the newest file, or 0."""
+    with log_files(folder)[-1].open("rb") as file:
+        frames = _unchecked_frames(memoryview(file.read(HEAD_BYTES)))
+    return next((_parse(f.data).numbers[1] for f in frames if f.kind == METADATA), 0)
 
 
 def commit_whole_log(folder: Path) -> None:

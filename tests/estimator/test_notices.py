@@ -230,13 +230,16 @@ def test_a_shift_of_the_angles_is_no_split(means_hz):
 
 
 @pytest.mark.parametrize(
-    ("areas", "change_hz", "is_split"), [(2, 0.0085, False), (2, 0.002, True), (11, 0.008, True)]
+    ("areas", "stray_hz", "is_split"), [(2, 0.0003, False), (2, 0.001, True), (11, 0, True)]
 )
+@pytest.mark.parametrize("change_hz", [0, 0.008])
 def test_a_few_areas_that_follow_the_grid_at_an_offset_have_wrong_clocks(
-    areas, change_hz, is_split
+    areas, stray_hz, is_split, change_hz
 ):
-    fits = dict.fromkeys(range(AREAS), replace(swinging(), means_hz=(60, 60.008)))
-    fits |= dict.fromkeys(range(areas), replace(swinging(), means_hz=(59.97, 59.97 + change_hz)))
+    later_hz = 60 + change_hz + np.random.default_rng(0).uniform(-0.0003, 0.0003, AREAS)
+    fits = {area: replace(swinging(), means_hz=(60, hz)) for area, hz in enumerate(later_hz)}
+    shifted = replace(swinging(), means_hz=(59.97, 59.97 + change_hz + stray_hz))
+    fits |= dict.fromkeys(range(areas), shifted)
     assert [notice.kind for notice in verdict(fits).notices] == ["split"] * is_split
 
 

@@ -8,7 +8,7 @@ from swingwatch.arrays import Floats, Ints
 from swingwatch.estimator.certify.backing import backed, backed_median
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.detection import SPLIT_HZ
-from swingwatch.estimator.tuning.warnings import FOLLOWS_WITHIN
+from swingwatch.estimator.tuning.warnings import ISLAND_OVER_USUAL
 from swingwatch.record import Notice
 
 MAX_PARTS = 8
@@ -51,16 +51,17 @@ def split_notices(
     notices = [
         _notice(estimates, rows, roster, hostile)
         for rows in islands(estimates)
-        if len(rows) > hostile or not _follow_the_grid(estimates, rows)
+        if len(rows) > hostile or not _follow_the_grid(estimates, rows, hostile)
     ]
     return [notice for notice in notices if not named.issuperset(notice.areas)]
 
 
-def _follow_the_grid(estimates: LocalEstimates, rows: Ints) -> bool:
+def _follow_the_grid(estimates: LocalEstimates, rows: Ints, hostile: int) -> bool:
     """A wrong clock shifts an area's frequency, which still rises and falls with the grid's."""
     changes_hz = np.diff(estimates.means_hz)[:, 0]
-    grid_hz = np.nanmedian(changes_hz)
-    return bool((abs(changes_hz[rows] - grid_hz) < FOLLOWS_WITHIN * abs(grid_hz)).all())
+    strays_hz = abs(changes_hz - np.nanmedian(changes_hz))
+    usual_hz = backed(strays_hz[_offsets_hz(estimates) == 0], hostile)
+    return bool((strays_hz[rows] < ISLAND_OVER_USUAL * usual_hz).all())
 
 
 def _notice(estimates: LocalEstimates, rows: Ints, roster: list[int], hostile: int) -> Notice:

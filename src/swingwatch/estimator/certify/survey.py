@@ -123,13 +123,13 @@ def _is_worth_listing(
     candidate: Candidate, has_died_away: bool, estimates: LocalEstimates, hostile: int
 ) -> bool:
     """If it is withheld. Load noise that happens to swell fits as a rough, poorly damped mode."""
-    peak, swings_hz = candidate.peak, estimates.swings["hz"]
-    if _disturbed(estimates, hostile) == 1 and candidate.objection != "disturbance_in_progress":
+    peak, objection, swings_hz = candidate.peak, candidate.objection, estimates.swings["hz"]
+    if _disturbed(estimates, hostile) == 1 and objection != "disturbance_in_progress":
         return False  # a better reading is seconds away
     same = np.maximum(swings_hz, peak.hz) <= same_swing_up_to_hz(np.minimum(swings_hz, peak.hz))
     if np.count_nonzero(same.any(1)) > hostile:
         return True  # it swings above the ambient level
-    if has_died_away:
+    if has_died_away or (candidate.may_be_poorly_damped and objection == "too_few_witnesses"):
         return False
     is_rough = candidate.error_pct > TOLERANCE_PCT and candidate.objection != "second_camp"
     is_likely_low = peak.median_pct + candidate.error_pct < WELL_DAMPED_PCT

@@ -35,10 +35,15 @@ def test_two_plants_with_modes_at_one_frequency_do_not_refuse_the_window():
     ]
 
 
-def test_no_area_answers_for_its_votes_in_the_first_seconds_after_a_disturbance():
+CALMING = fit_of([(hz, pct + 3 * (hz > 0.8), 0.2) for hz, pct in MODES])
+
+
+def test_an_area_that_calms_a_mode_is_named_by_its_second_fit_after_a_fault():
     fault = dict.fromkeys(range(AREAS), LocalFit("disturbance_in_progress"))
-    calming = FITS | {0: fit_of([(hz, pct + 3 * (hz > 0.8), 0.2) for hz, pct in MODES])}
-    named = [
-        bool(verdict.excluded) for verdict in verdicts_of([fault, fault, *[calming] * 6], HOSTILE)
-    ]
-    assert named == [False] * 6 + [True] * 2
+    verdicts = verdicts_of([fault, fault, *[FITS | {0: CALMING}] * 3], HOSTILE)
+    assert [[each.area for each in own.excluded] for own in verdicts] == [[]] * 3 + [[0]] * 2
+
+
+def test_one_odd_fit_names_no_area_however_often_its_vote_is_repeated():
+    odd = [FITS | {0: replace(CALMING, repeated=number > 0)} for number in range(4)]
+    assert not any(verdict.excluded for verdict in verdicts_of([*odd, FITS, FITS], HOSTILE))

@@ -239,7 +239,7 @@ class Solve:
         self._judged = self._estimates.valid & ~in_islands(self._estimates)
         self._judged &= self._survey.judges_areas
         self._repeats = standing.repeats_in_a_row(self._memory.repeats, self._estimates.repeated)
-        fresh = standing.are_fresh(self._repeats) & self._survey.is_settled
+        fresh = standing.are_fresh(self._repeats)
         self._suspicion = standing.after_votes(
             suspicion, self._constraints.certified, self._judged, fresh
         )

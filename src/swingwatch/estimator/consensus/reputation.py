@@ -1,6 +1,6 @@
 """Suspicion of each area, carried from window to window.
 
-It is a cumulative sum: a vote that calms a mode adds to it, any other vote takes away from it, and
+A window in which an area's votes calm the modes adds to it, any other votes take away from it, and
 time wears it down. An area that reports less damping than the rest may be in an island or beside a
 failing plant, so that is never held against it. Suspicion moves weights only: every estimate still
 counts as a witness.
@@ -12,18 +12,11 @@ from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify.candidate import Candidate
 from swingwatch.estimator.consensus.memory import MOST_REPEATS
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ, model_holds
-from swingwatch.estimator.tuning.certify import (
-    LEAST_DEVIATION_PCT,
-    LEAST_DEVIATION_SHARE,
-    SIDEWAYS_SHARE,
-    SUSPICION_CHANGE,
-    SUSPICION_GAIN,
-    USUAL_SUM,
-    USUAL_WORST,
-    VOTE_ERROR_FACTOR,
-)
+from swingwatch.estimator.tuning.reputation import CALMS_ALL_MODES, CALMS_ONE_MODE, FREQUENCY_EXCUSE
 
-EXCLUDED, MOST = 100, 200  # it wears down by 1 in a window with no vote
+EXCLUDED, MOST = 100, 200
+# What a window adds. Exclusion takes two fits, and lying in every other one adds up.
+CALMING, AGREEING, UNJUDGED = 70, -50, -1
 DEVIATIONS_IN_MEDIAN = 1.48
 
 
@@ -55,19 +48,20 @@ def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags, fresh:
     votes, total, worst = np.zeros((3, len(suspicion)))
     for mode in modes:
         if not mode.forced:
-            areas, scores = mode.peak.areas, _calming_scores(mode)
+            areas, deviations = mode.peak.areas, _deviations_above(mode)
             votes[areas] += 1
-            total[areas] += scores.clip(-USUAL_WORST, USUAL_WORST)
-            worst[areas] = np.maximum(worst[areas], scores)
-    excess = np.maximum(worst - USUAL_WORST, total / np.sqrt(votes.clip(1)) - USUAL_SUM)
-    change = np.where((votes > 0) & judged, (SUSPICION_GAIN * excess).clip(*SUSPICION_CHANGE), -1)
-    change = np.where(fresh, change, change.clip(max=-1))
-    return np.asarray(np.rint(suspicion + change).clip(0, MOST))
+            total[areas] += deviations
+            worst[areas] = np.maximum(worst[areas], deviations)
+    calms = (worst > CALMS_ONE_MODE) | (total > CALMS_ALL_MODES * np.sqrt(votes))
+    change = np.select(
+        [(votes == 0) | ~judged, ~calms, fresh], [UNJUDGED, AGREEING, CALMING], UNJUDGED
+    )
+    return np.asarray(suspicion + change).clip(0, MOST)
 
 
 def after_offences(suspicion: Floats, offenders: Flags, outlying: Flags) -> Floats:
     """Breaking the protocol is no accident of noise. A false pull may be, unless it is repeated."""
-    return np.where(offenders, MOST, suspicion + SUSPICION_CHANGE[1] * outlying)
+    return np.where(offenders, MOST, suspicion + CALMING * outlying)
 
 
 def trust(suspicion: Floats) -> Floats:
@@ -75,16 +69,15 @@ def trust(suspicion: Floats) -> Floats:
     return (2 - 2 * suspicion / EXCLUDED).clip(0, 1)
 
 
-def _calming_scores(mode: Candidate) -> Floats:
+def _deviations_above(mode: Candidate) -> Floats:
     """How far each vote is above the median, with the claimed errors scaled to the real scatter.
 
     An honest area that blurs two modes errs in frequency too, which excuses it in part. One
-    whose model check failed has given no damping.
+    whose model check failed has given no damping. A median that is itself rough judges less finely.
     """
     peak = mode.peak
     above, claimed = peak.votes[:, DAMPING_PCT] - peak.median_pct, peak.votes[:, ERROR_PCT] + 1e-6
-    scale = VOTE_ERROR_FACTOR * max(DEVIATIONS_IN_MEDIAN * np.median(abs(above) / claimed), 0.5)
-    sideways_pct = SIDEWAYS_SHARE * 100 * (peak.votes[:, HZ] / peak.hz - 1)
-    least_pct = max(LEAST_DEVIATION_PCT, LEAST_DEVIATION_SHARE * peak.median_pct)
-    variances = (scale * claimed) ** 2 + sideways_pct**2 + least_pct**2
+    scale = max(DEVIATIONS_IN_MEDIAN * np.median(abs(above) / claimed), 1)
+    excuse_pct = FREQUENCY_EXCUSE * 100 * (peak.votes[:, HZ] / peak.hz - 1)
+    variances = (scale * claimed) ** 2 + excuse_pct**2 + (mode.error_pct / 2) ** 2
     return np.asarray(above / np.sqrt(variances) * model_holds(peak.votes))

@@ -43,13 +43,6 @@ LONGEST_REACH_PCT = 1.5  # of a weighted proposal, so a tenth of the areas moves
 NAMED_PULL = 3.0  # towards more damping; the furthest honest ones are about 2
 NAMED_EXCESS_PULL, NAMED_UNVOTED_PULL = 0.7, 1.2  # beyond the area's own vote, and with no vote
 
-# Votes, in the standard deviations of honest ones. Set by a search: journal/reputation.md.
-VOTE_ERROR_FACTOR, SIDEWAYS_SHARE = 2.0, 0.8  # on its claimed error, and on its error in frequency
-LEAST_DEVIATION_PCT, LEAST_DEVIATION_SHARE = 0.15, 0.08  # or of the damping: broad modes blur
-USUAL_WORST, USUAL_SUM = 2.0, 1.25  # of an area's votes: neither adds suspicion nor takes any away
-SUSPICION_GAIN = 90  # for each deviation beyond those, where 100 excludes
-SUSPICION_CHANGE = (-50, 70)  # in a window: exclusion takes two, and lying in every other adds up
-
 # A second group of votes. Set against honest blurs and forgers: journal/second-camp.md.
 GROUP_WIDTH_PCT = 1.5
 APART_PCT, APART_ERRORS = 2.0, 3.5  # from the first group: in points, and in each vote's errors

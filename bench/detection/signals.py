@@ -14,6 +14,13 @@ SENSORS = 3
 Shape = Callable[[Floats, float, np.random.Generator], Floats]
 
 
+def rung_by_noise_mhz(seconds: int, hz: float, pct: float, rng: np.random.Generator) -> Floats:
+    """A mode of that damping under load noise, with an rms of 1."""
+    step = np.exp(2 * np.pi * hz * (1j - pct / 100) / RATE_HZ)
+    mode = lfilter([1], [1, -step], rng.normal(size=seconds * RATE_HZ)).real
+    return np.asarray(mode / mode.std())
+
+
 def ambient_mhz(
     seconds: int, rng: np.random.Generator, loudness: float = 1.0, noise_mhz: float | None = None
 ) -> Floats:
@@ -22,9 +29,8 @@ def ambient_mhz(
     wander = lfilter([1], [1, -np.exp(-1 / (30 * RATE_HZ))], rng.normal(size=count)) * 0.15
     grid = np.tile(wander, (SENSORS, 1))
     for low_hz, high_hz in ((0.2, 0.3), (0.35, 0.55), (0.6, 1.0)):
-        pole = 2 * np.pi * rng.uniform(low_hz, high_hz) * (1j - rng.uniform(0.03, 0.12))
-        mode = lfilter([1], [1, -np.exp(pole / RATE_HZ)], rng.normal(size=count)).real
-        grid += rng.uniform(0.2, 0.6) * rng.normal(1, 0.1, (SENSORS, 1)) * mode / mode.std()
+        mode = rung_by_noise_mhz(seconds, rng.uniform(low_hz, high_hz), rng.uniform(3, 12), rng)
+        grid += rng.uniform(0.2, 0.6) * rng.normal(1, 0.1, (SENSORS, 1)) * mode
     noise_mhz = rng.uniform(0.3, 2) if noise_mhz is None else noise_mhz
     return np.asarray(loudness * (grid + noise_mhz * rng.normal(size=grid.shape)))
 

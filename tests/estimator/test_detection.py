@@ -67,6 +67,13 @@ def test_five_millihertz_is_named_in_a_recordings_first_window():
     assert len(near(fit, 0.7)) == 1
 
 
+@pytest.mark.parametrize("hz", [0.05, 0.07])
+def test_a_slow_swing_stirs_a_new_area_before_it_can_be_named(hz):
+    mhz, time_s = day(50, loudness=0.5)
+    fits = dict(watch(mhz + 5 * tone(time_s, hz), Monitor()))
+    assert all(fit.stirred for end, fit in fits.items() if end >= 1.5 / hz)
+
+
 @pytest.mark.parametrize("loudness", [0.1, 1, 3])
 def test_load_noise_is_no_swing(loudness):
     mhz, _ = day(1200, seed=5, loudness=loudness)

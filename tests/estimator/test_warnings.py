@@ -6,47 +6,83 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
+from swingwatch.arrays import RATE_HZ
 from swingwatch.estimator.area.detection.envelope import UNKNOWN, EnvelopeTrend
 from swingwatch.estimator.area.detection.kinds import Classifier
-from swingwatch.estimator.model import SWING_KINDS, no_modes
+from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.model import SWING_KINDS, LocalFit, no_modes
 
 STEADY, DECAYING = EnvelopeTrend(0.0, 0.01, 8.0), EnvelopeTrend(-0.5, 0.01, 8.0)
 
 
-def swing(over_ambient, trend=STEADY, hz=1.2):
-    sizes = {"mhz": over_ambient, "mw": math.nan, "mvar": math.nan, "over_ambient": over_ambient}
-    return SimpleNamespace(hz=hz, width_hz=0.05, trend=trend, **sizes)
+def swing(mhz, trend=STEADY):
+    sizes = {"mhz": mhz, "mw": math.nan, "mvar": math.nan, "over_ambient": mhz}
+    return SimpleNamespace(hz=1.2, width_hz=0.05, trend=trend, **sizes)
 
 
-def kinds(areas, swings, modes=None):
+def kinds(areas, swings, modes=None, state="ringdown"):
     """Of one swing in consecutive windows."""
-    classifier, modes = Classifier(areas), no_modes() if modes is None else np.array(modes)
-    found = (classifier.swings(2 * number, [each], modes) for number, each in enumerate(swings))
+    classifier, fit = Classifier(areas), LocalFit(state, np.array(modes or no_modes()))
+    found = (classifier.swings(2 * number, [each], fit) for number, each in enumerate(swings))
     return [SWING_KINDS[own["kind"][0]] for own in found]
 
 
-@pytest.mark.parametrize(
-    ("areas", "over_ambient", "hz", "first_window"),
-    [(1, 4, 1.2, 0), (40, 6, 1.2, 5), (400, 6, 1.2, 24), (400, 6, 0.3, 0), (1000, 20, 1.2, 0)],
-)
-def test_a_faint_local_swing_must_last_longer_among_many_areas(
-    areas, over_ambient, hz, first_window
-):
-    told = kinds(areas, [swing(over_ambient, hz=hz)] * 30)
-    assert told == ["oscillating"] * first_window + ["sustained"] * (30 - first_window)
+def warnings(mhz, areas):
+    """The window's end and the frequency of each."""
+    fits = watch(mhz, Monitor(areas=areas))
+    return [(end, own["hz"]) for end, fit in fits for own in fit.swings if own["kind"]]
 
 
-def test_a_chance_warning_is_not_handed_on_to_the_ringdown_that_follows():
-    assert set(kinds(400, [swing(5), *[swing(300, UNKNOWN)] * 5])) == {"oscillating"}
+def test_a_rough_trend_is_a_warning_among_few_areas_but_not_among_many():
+    rough = swing(30, EnvelopeTrend(0.0, 0.07, 8.0))
+    assert kinds(4, [rough]) + kinds(1000, [rough]) == ["sustained", "oscillating"]
 
 
-def test_a_warning_outlasts_a_disturbance_and_a_dip_but_not_a_sure_decay():
-    trends = [swing(30), swing(60, UNKNOWN), swing(10, UNKNOWN), swing(30, UNKNOWN)]
-    told = kinds(400, [*trends, swing(30, DECAYING), swing(30, UNKNOWN)])
-    assert [kind == "sustained" for kind in told] == [True, True, False, True, False, False]
+@pytest.mark.parametrize("hz", [1.2, 2.3])
+def test_a_faint_tone_is_a_warning_within_12_s_among_1000_areas(hz):
+    mhz = ambient_mhz(80, np.random.default_rng(0), noise_mhz=0.5)
+    mhz[:, 60 * RATE_HZ :] += 6 * np.sin(2 * np.pi * hz * np.arange(20 * RATE_HZ) / RATE_HZ)
+    assert [end for end, _ in warnings(mhz, 1000)][-5:] == [72, 74, 76, 78, 80]
+
+
+@pytest.mark.parametrize("hz", [0.5, 1.2])
+def test_a_healthy_mode_that_loud_load_noise_keeps_ringing_is_seldom_a_warning(hz):
+    rng = np.random.default_rng(0)
+    mhz = ambient_mhz(1200, rng) + 12 * rung_by_noise_mhz(1200, hz, 6, rng)
+    assert len(warnings(mhz, 40)) < 0.05 * 600
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_ringdown_after_a_tone_stops_is_no_warning(seed):
+    rng, time_s = np.random.default_rng(seed), np.arange(130 * RATE_HZ) / RATE_HZ
+    mhz = ambient_mhz(130, rng, loudness=0.5)
+    mhz += 25 * np.sin(2 * np.pi * 0.262 * time_s) * (time_s < 100)
+    for hz, pct in (0.178, 10.5), (0.345, 6.3):
+        turns = 2 * np.pi * hz * np.maximum(time_s - 100, 0)
+        mhz += 35 * np.exp(-pct / 100 * turns) * np.sin(turns + rng.uniform(0, 7)) * (turns > 0)
+    told = warnings(mhz, 1000)
+    assert len(told) > 30
+    assert all(abs(hz - 0.262) < 0.04 and end < 112 for end, hz in told)
+
+
+def test_a_warning_outlasts_a_disturbance_but_not_a_sure_decay():
+    trends = [swing(30), swing(60, UNKNOWN), swing(30, DECAYING), swing(30, UNKNOWN)]
+    assert kinds(400, trends) == ["sustained", "sustained", "oscillating", "oscillating"]
+
+
+def test_a_swing_that_has_halved_hands_no_warning_on_to_the_next_ringdown():
+    trends = [swing(30), swing(10, UNKNOWN), swing(300, UNKNOWN)]
+    assert kinds(400, trends) == ["sustained", "oscillating", "oscillating"]
 
 
 def test_a_healthy_fit_overrules_the_envelope_unless_a_poor_mode_lies_beside_it():
     healthy, poor_and_failed = (1.21, 8, 0.5, 10, 0, 1), (1.2, 0, 0.2, 30, 0, 0.3)
     assert kinds(40, [swing(30)], [healthy]) == ["oscillating"]
     assert kinds(40, [swing(30)], [poor_and_failed, healthy]) == ["sustained"]
+
+
+def test_a_fit_of_the_first_seconds_after_a_disturbance_is_no_warning():
+    unknown, poor = [swing(30, UNKNOWN)], [(1.2, 1, 0.2, 30, 0, 1)]
+    assert kinds(40, unknown, poor) == ["poorly_damped"]
+    assert kinds(40, unknown, poor, "disturbance_in_progress") == ["oscillating"]

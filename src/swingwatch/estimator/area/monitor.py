@@ -70,7 +70,7 @@ class Monitor:
         is_due = end % CALM_FIT_S == 0 or end <= self._moved_end + CALM_FIT_S
         if moves or (is_due and _is_whole(chosen()) and len(fitted().modes)):
             found, self._moved_end = fitted(), max(self._moved_end, end)
-        swings = self._classifier.swings(end, seen_swings, found.modes)
+        swings = self._classifier.swings(end, seen_swings, found)
         # Only a swing that something drives has a source.
         driven = (swings["kind"] >= SUSTAINED) | ~(swings["growth_per_s"] < 0)
         flows = energy_flows(terminals, swings["hz"][driven].tolist()) if len(swings) else []

@@ -25,9 +25,7 @@ YOUNG_DECAY = 0.25  # over two cycles: a young peak that dies faster waits to be
 
 # An envelope may stray from one exponential by this much of itself, and of the ambient amplitude.
 ENVELOPE_SHARE, ENVELOPE_AMBIENTS = 0.12, 2.0
-JUMP_OVER_USUAL = 6.0  # a phasor's bend at a disturbance; the traps' rough forcing stays under it
-# Less than this lets repeated ringdowns of a 0.2 Hz mode pass for one growing swing.
-LEAST_TREND_S, LEAST_TREND_CYCLES = 8.0, 4
+LEAST_TREND_S = 8.0  # a healthy local mode often holds its size for less
 
 SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz
 MEAN_S = 12  # each stretch. A swing leaves under 3% of itself in so long a mean

@@ -35,13 +35,11 @@ from swingwatch.estimator.area.mending import Mended
 from swingwatch.estimator.model import MAX_SWINGS
 from swingwatch.estimator.tuning.detection import (
     BLENDED_S,
-    LEAST_TREND_CYCLES,
     STIRRED_OVER_AMBIENT,
     SWING_OVER_AMBIENT,
 )
 from swingwatch.swing import same_swing
 
-SLOW_TOP_HZ = 0.4  # the slow view's filter passes up to here
 FINE_EVERY_S = 10  # a fine spectrum takes about so long to show a new swing
 HISTORY_S = SAMPLES * SLOWER // RATE_HZ
 
@@ -159,30 +157,14 @@ class _Search:
                 is_blend = not self._calm_s and _may_be_a_blend(changes, rate_hz, peak, ambient)
                 if has_ended or is_blend:
                     continue
-            envelope = self._envelope(view, row, hz)
+            envelope = SwingEnvelope(changes, known, peak.turns, rate_hz)
             if peak.is_old and envelope.is_over(STIRRED_OVER_AMBIENT * ambient):
                 continue
-            trend = self._trend(view, row, hz, envelope, ambient)
+            # Each disturbance dips the frequency, and a train of dips looks like a slow swing.
+            trend = envelope.trend(ambient, self._calm_s if view == SLOW else HISTORY_S)
             over_ambient = float(sizes[row]) / self._reading.usual_at(view, row, hz)
             mhz, mw, mvar = self._loudest(sizes, row, self._reading.noise_at(view, hz))
             self._found.append(SeenSwing(hz, width_hz, mhz, mw, mvar, over_ambient, trend, row))
-
-    def _envelope(self, view: int, row: int, hz: float) -> SwingEnvelope:
-        changes, known = self._signals.changes[view, row], self._signals.known[view, row]
-        return SwingEnvelope(changes, known, hz / RATES_HZ[view], RATES_HZ[view])
-
-    def _trend(
-        self, view: int, row: int, hz: float, envelope: SwingEnvelope, ambient: float
-    ) -> EnvelopeTrend:
-        if view == SLOW:
-            # Each disturbance dips the frequency, and a train of dips looks like a swing.
-            return envelope.trend(ambient, least_cycles=0, most_s=self._calm_s)
-        # One that fills the fast view, or has too few cycles there, is followed into the slow one.
-        trend = envelope.trend(ambient, LEAST_TREND_CYCLES)
-        if hz > SLOW_TOP_HZ or 0 < trend.span_s < WINDOW_S - 1 / hz:
-            return trend
-        longer = self._envelope(SLOW, row, hz).trend(ambient, LEAST_TREND_CYCLES)
-        return max(trend, longer, key=lambda found: found.span_s)
 
     def _loudest(self, sizes: Floats, row: int, noise_mhz: Floats) -> tuple[float, float, float]:
         """In mHz, MW and Mvar, from each row's size. NaN for what is not metered."""

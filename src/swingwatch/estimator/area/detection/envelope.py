@@ -6,22 +6,24 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Complexes, Flags, Floats, hann
+from swingwatch.arrays import Complexes, Flags, Floats, Ints, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, gain
 from swingwatch.estimator.area.detection.signals import Singles
 from swingwatch.estimator.tuning.detection import (
     ENVELOPE_AMBIENTS,
     ENVELOPE_SHARE,
-    JUMP_OVER_USUAL,
     LEAST_AMPLITUDE_S,
     LEAST_FRAME_S,
     LEAST_TREND_S,
     YOUNG_DECAY,
 )
+from swingwatch.swing import same_swing
 
 MOST_FRAMES = 28
 # Each is longer than the last, and so deafer to neighbouring swings and blinder to a jump.
 SMOOTHINGS = [hann(length) * 2 / (length + 1) for length in (1, 3, 7)]
+LAGS = 2, 3, 5  # for each smoothing, the hops after which a frame has mostly new samples
+KEPT_VARIANCE = 2 / 3  # of a random walk's step over one frame, after the frames' averaging
 
 
 class EnvelopeTrend(NamedTuple):
@@ -69,7 +71,7 @@ class SwingEnvelope:
         taps = hann(round(0.25 / turns))
         smooth = np.convolve(changes, taps / taps.sum())[: len(changes)]
         frame = math.ceil(LEAST_FRAME_S * rate_hz * turns) / turns
-        self._hop_s = frame / 2 / rate_hz
+        self._hz, self._hop_s = turns * rate_hz, frame / 2 / rate_hz
         length = min(len(changes) - int(known.argmax()), math.ceil(MOST_FRAMES * frame))
         edges, time = np.arange(0, length + 1e-9, frame / 2), np.arange(length + 1)
         turned = np.full(length + 1, cmath.exp(2j * math.pi * turns)).cumprod()
@@ -87,42 +89,35 @@ class SwingEnvelope:
             abs(np.convolve(recent, SMOOTHINGS[1], "valid")).max() < least
         )
 
-    def trend(self, ambient: float, least_cycles: int, most_s: float = 1e9) -> EnvelopeTrend:
+    def trend(self, ambient: float, most_s: float) -> EnvelopeTrend:
         """A stretch must be two of its frames long, so that a jump within it shows in full."""
-        phasors = self._since_jump(ambient)[: max(int(most_s / self._hop_s) - 1, 0)]
-        for smoothing in SMOOTHINGS:
-            hops = len(smoothing) + 1
-            least = max(2 * hops, 2 * least_cycles, round(LEAST_TREND_S / self._hop_s))
+        hop_s, trends = self._hop_s, [UNKNOWN]
+        phasors = self._phasors[: max(int(most_s / hop_s) - 1, 0)]
+        for smoothing, lag in zip(SMOOTHINGS, LAGS, strict=True):
+            least = max(2 * len(smoothing) + 2, round(LEAST_TREND_S / hop_s))
             if len(phasors) < least + len(smoothing):
                 break
-            sizes = np.abs(np.convolve(phasors, smoothing, "valid")).astype(np.float64)
-            if trend := _longest_exponential(sizes, ambient, least, max(hops, CYCLES)):
-                growth, error, span = trend
-                return EnvelopeTrend(growth / self._hop_s, error / self._hop_s, span * self._hop_s)
-        return UNKNOWN
-
-    def _since_jump(self, ambient: float) -> Complexes:
-        """A disturbance bends the phasor's path far more than is usual for it."""
-        bends = abs(np.diff(self._phasors, 2))
-        if not len(bends):
-            return self._phasors
-        usual = np.sort(bends)[len(bends) // 4]
-        allowed = ENVELOPE_AMBIENTS * ambient + ENVELOPE_SHARE * abs(self._phasors[1:-1])
-        jumps = bends > JUMP_OVER_USUAL * usual + allowed
-        return self._phasors[: jumps.argmax() + 2] if jumps.any() else self._phasors
+            smooth = np.convolve(phasors, smoothing, "valid")
+            spans, growths = _exponentials(np.abs(smooth).astype(np.float64), ambient, least)
+            if len(spans):
+                turns, errors = _turns_and_errors(smooth, spans, lag)
+                best = int(errors.argmin())
+                # Frames are short, so they also hear a louder swing at another frequency.
+                if same_swing(self._hz, self._hz + turns[best] / hop_s):
+                    rates = float(growths[best]) / hop_s, float(errors[best]) / hop_s
+                    trends.append(EnvelopeTrend(*rates, float(spans[best]) * hop_s))
+        return min(trends, key=lambda trend: trend.error_per_s)
 
 
-def _longest_exponential(
-    sizes: Floats, ambient: float, least: int, alike: int
-) -> EnvelopeTrend | None:
-    """In hops. Each stretch back from the newest frame gets a weighted line through the logs.
+def _exponentials(sizes: Floats, ambient: float, least: int) -> tuple[Ints, Floats]:
+    """The spans over which the sizes are one exponential, and its growth over each. In hops.
 
-    The errors of `alike` neighbouring frames count as one.
+    Each stretch back from the newest frame gets a weighted line through the logs.
     """
     ago = np.flatnonzero(sizes > 0)  # a gap's frames are NaN
     sizes = sizes[ago]
     if len(ago) <= least or sizes[: least + 1].min() < ENVELOPE_AMBIENTS * ambient:
-        return None
+        return ago[:0], sizes[:0]
     logs, weights = np.log(sizes), 1 / ((ambient / sizes) ** 2 / 2 + (ENVELOPE_SHARE / 4) ** 2)
     terms = weights * np.array([ago**0, ago, ago**2, logs, ago * logs])
     total, by_time, by_square, by_log, by_both = terms.cumsum(1)[:, least:]
@@ -134,9 +129,22 @@ def _longest_exponential(
     strays |= sizes < ENVELOPE_AMBIENTS * ambient
     first_strays = np.where(strays.any(1), strays.argmax(1), len(ago))
     holding = np.flatnonzero(first_strays > least + np.arange(len(slopes)))
-    if not len(holding):
-        return None
-    best, count = int(holding[-1]), least + int(holding[-1]) + 1
-    misfit = weights[:count] @ (logs - lines[best])[:count] ** 2 / (count - 2)
-    error = math.sqrt(alike * max(misfit, 1) / spreads[best])
-    return EnvelopeTrend(-float(slopes[best]), error, float(ago[count - 1]))
+    return ago[least + holding], -slopes[holding]
+
+
+def _turns_and_errors(phasors: Complexes, spans: Ints, lag: int) -> tuple[Floats, Floats]:
+    """For each span, the phasor's turns in a hop, and the standard error of its growth in a hop.
+
+    Load noise moves a mode's phase as much as the log of its amplitude, each in a random walk.
+    The scatter of their steps over `lag` hops says how far that walk may have tilted the trend.
+    """
+    with np.errstate(invalid="ignore", divide="ignore"):  # a gap's frames are NaN, frozen ones 0
+        hops = np.log(phasors[: spans[-1]] / phasors[1 : spans[-1] + 1])
+    steps = np.convolve(hops, np.ones(lag), "valid")
+    known = np.isfinite(steps)
+    steps[~known] = 0
+    counts, totals, squares = (own.cumsum()[spans - lag] for own in (known, steps, abs(steps) ** 2))
+    means = totals / counts.clip(1)
+    scatters = (squares - abs(means * totals)).clip(0) / counts.clip(1)
+    errors = np.sqrt(scatters / (2 * KEPT_VARIANCE * lag * (counts - 1).clip(1)))
+    return means.imag / (2 * np.pi * lag), np.where(counts > 1, errors, np.inf)

@@ -58,7 +58,8 @@ class BankReading:
         strays = powers[FAST, :, _OCTAVE:].max(1) * (1 - coverage[FAST, :, 0]) ** 2
         self._ambient[SLOW] += strays[:, None]
         readable = (coverage > LEAST_COVERAGE) & ~level.lacks_floor[:, channels, None]
-        self._ratios = powers / self._ambient * readable
+        # A filter that lacks samples, as a slow one does after a restart, reads that much less.
+        self._ratios = powers / (self._ambient * coverage.clip(LEAST_COVERAGE) ** 2) * readable
         self._stirred = (self._ratios > STIRRED_OVER_AMBIENT**2) & _IN_BAND
         self.is_stirred: list[bool] = self._stirred.any((1, 2)).tolist()  # in each view
 

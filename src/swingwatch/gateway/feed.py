@@ -2,11 +2,10 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import AsyncIterator
 from contextlib import suppress
 from functools import partial
 from itertools import islice, takewhile
-from typing import TypeVar
 
 from swingwatch.arrays import STEP_S
 from swingwatch.gateway.clock import ClusterClock
@@ -33,16 +32,12 @@ KEPT_RECORDS = 256  # about seven minutes. A client that is further behind reads
 KEPT_LATE_WINDOWS = 10_000
 PAGE_RECORDS = 64
 CACHED_RECORDS = 2048  # of older ones, shared by all the clients that are catching up
-READ_TIMEOUT_S = 1.0  # outlasts a ledger election
 PATIENCE_S = 15.0
 RECORDS_OUT_S = 0.4  # after a window's end, by when its record has usually been sent
 FIRST_LOOK_S = 0.5
 HEARTBEAT_PHASE_S = 1.0  # after a window's end, when its record has usually gone out
 BULK_READS = 4
 SPARE_VERSIONS = 16  # more than a window ever has
-
-
-Result = TypeVar("Result")
 
 
 class Feed:
@@ -63,7 +58,7 @@ class Feed:
         self._older_is_in_use = self._has_looked = False
         self._grew = asyncio.Event()
         self._deadlines = Deadlines()
-        self._read_head = SharedRead(lambda: ledger.head(timeout_s=READ_TIMEOUT_S))
+        self.head = SharedRead(ledger.head)  # never from memory, so it raises Unavailable
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -104,10 +99,6 @@ class Feed:
         age_s = round(self._late_arrivals_s[end] + self.clock.offset_s() - end, 3)
         return age_s if age_s >= OVERDUE_AFTER_S else None
 
-    async def head(self) -> Head:
-        """The ledger's head, as it is now and not from memory. Raises Unavailable."""
-        return await _within(READ_TIMEOUT_S, self._read_head())
-
     def remembered(self, series: Series, end: int, version: int | None) -> Entry | None:
         """That version, or by default the highest, if it is among the records in memory."""
         for slot, entry in reversed(self._recent):
@@ -119,7 +110,7 @@ class Feed:
         """The answer is at least as new as `head`. Raises Unavailable."""
         if self.sequence >= head.sequence and (entry := self.remembered(series, end, version)):
             return entry
-        return await self.ledger.get(series, end, version, timeout_s=READ_TIMEOUT_S)
+        return await self.ledger.get(series, end, version)
 
     async def page(self, after_sequence: int) -> list[Entry]:
         """The next few records, of those that this gateway has. It waits out an outage."""
@@ -168,7 +159,10 @@ class Feed:
             if next_from is None:
                 return
             read = partial(self.history, series, next_from, to_end, PAGE_RECORDS)
-            entries, next_from = await _within(PATIENCE_S, insist(read))
+            try:
+                entries, next_from = await asyncio.wait_for(insist(read), PATIENCE_S)
+            except TimeoutError:
+                raise Unavailable("the ledger did not answer in time") from None
 
     async def pages(self, after_sequence: int) -> AsyncIterator[list[Entry]]:
         """Yields all later records for ever, each only after the stream's clients have had it."""
@@ -236,10 +230,3 @@ class Feed:
                 if not self._older_is_in_use:
                     self._older.clear()
                 self._older_is_in_use = False
-
-
-async def _within(timeout_s: float, read: Awaitable[Result]) -> Result:
-    try:
-        return await asyncio.wait_for(read, timeout_s)
-    except TimeoutError:
-        raise Unavailable("the ledger did not answer in time") from None

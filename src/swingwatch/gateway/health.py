@@ -7,10 +7,11 @@ import time
 from swingwatch.archive.client import Archive, ArchiveHealth
 from swingwatch.config import Node, NodeContext
 from swingwatch.gateway.coordinators import Coordinators
-from swingwatch.gateway.feed import READ_TIMEOUT_S, Feed
+from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.history.database import Database, DiskTrouble
 from swingwatch.gateway.history.node_changes import NodeChange, NodeState, NodeWatch, save_changes
 from swingwatch.ledger.client import Unavailable
+from swingwatch.ledger.etcd import TIMEOUT_S
 from swingwatch.ledger.members import status_of
 from swingwatch.ledger.presence import Heartbeat, exchange_heartbeats
 
@@ -92,7 +93,7 @@ class ClusterHealth:
             return
         try:
             own = Heartbeat(now_s, self._started_at)
-            beats = await exchange_heartbeats(self._feed.ledger.etcd, name, own, READ_TIMEOUT_S)
+            beats = await exchange_heartbeats(self._feed.ledger.etcd, name, own, TIMEOUT_S)
         except Unavailable:
             self.gateways, self._exchanging_since_s = {}, None
             return

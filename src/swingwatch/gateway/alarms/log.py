@@ -20,8 +20,6 @@ log = logging.getLogger(__name__)
 LOG_FORMAT = 1
 KEY_PREFIX = "alarms/"
 SNAPSHOT_EVERY = 256  # so that the log's oldest entries can be dropped
-TIMEOUT_S = 1.5
-
 
 Proposal = Callable[[Book], Change | None]
 
@@ -70,11 +68,11 @@ class AlarmLog:
                 if number % SNAPSHOT_EVERY == 0:
                     page.packed_book_before = zlib.compress(msgspec.json.encode(self.book))
                 content = msgspec.json.encode(page)
-                await self._events.add(f"{KEY_PREFIX}{number}", content, timeout_s=TIMEOUT_S)
+                await self._events.add(f"{KEY_PREFIX}{number}", content)
                 await self.refresh()
 
     async def _refresh(self) -> None:
-        for event in await self._events.after(self._position, timeout_s=TIMEOUT_S):
+        for event in await self._events.after(self._position):
             self._read(event)
 
     def _read(self, event: LoggedEvent) -> None:

@@ -1,5 +1,6 @@
 """Records, by window."""
 
+import asyncio
 from typing import Annotated
 
 from msgspec import Meta, Raw
@@ -22,6 +23,7 @@ from swingwatch.record import Record, Series
 
 routes = Routes()
 
+CONFIRM_WITHIN_S = 1.0  # it outlasts an election in the ledger, and leaves time to keep P3
 PAGE = {"records": [Record], "next_from": int | None, "late": dict[str, float]}
 Version = Annotated[int, Meta(ge=1, le=LARGEST_NUMBER)]
 
@@ -34,10 +36,11 @@ async def latest(gateway: Gateway, series: Series = "window") -> object:
     if due := feed.overdue():
         return due
     try:
-        head = await feed.head()
-        end = head.last_window_end if series == "window" else head.last_ambient_end
-        entry = None if end is None else await feed.find(head, series, end, None)
-    except Unavailable:
+        async with asyncio.timeout(CONFIRM_WITHIN_S):
+            head = await feed.head()
+            end = head.last_window_end if series == "window" else head.last_ambient_end
+            entry = None if end is None else await feed.find(head, series, end, None)
+    except (Unavailable, TimeoutError):
         return feed.overdue() or overdue(latest_end(feed.clock.now_s()), "ledger_unreachable")
     if due := feed.overdue():
         return due

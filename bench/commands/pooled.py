@@ -18,7 +18,7 @@ from swingwatch.arrays import Complexes, Floats
 from swingwatch.errors import UserError
 from swingwatch.estimator.model import hz_and_pct
 from swingwatch.estimator.pooled import fit_pooled
-from swingwatch.offline.pooled import pool
+from swingwatch.offline.pooled import ERRORS_IN_INTERVAL, pool
 from swingwatch.phasor.recording import open_recording
 from swingwatch.simulator.grid import BAND_HZ
 
@@ -111,6 +111,18 @@ def score(fit: Callable[[Case], Complexes], cases: list[Case], each: bool = Fals
     )
 
 
+def coverage(cases: list[Case]) -> str:
+    """Each reported mode is set against the eigenvalue that is nearest to it."""
+    held = []
+    for case in cases:
+        fit = fit_pooled(case.signals_mhz)
+        for hz, pct, error_pct in zip(*hz_and_pct(fit.poles), fit.errors_pct, strict=True):
+            off = np.abs(case.eigenvalues - [hz, pct])
+            nearest = (off / [WRONG_HZ, WRONG_PCT]).max(axis=1).argmin()
+            held += [off[nearest, 1] <= ERRORS_IN_INTERVAL * error_pct] * bool(hz < BAND_HZ[1])
+    return f"{sum(held)} of {len(held)}"
+
+
 def run(options: argparse.Namespace) -> None:
     logging.disable(logging.INFO)  # PyDMD logs each fit
     cases = [case for folder in options.folders for case in cases_in(folder, options.noise_mhz)]
@@ -120,3 +132,4 @@ def run(options: argparse.Namespace) -> None:
     print("|---|---|---|---|---|")
     for name, fit in METHODS.items():
         print(f"| {name} | {score(fit, cases, options.each)} |")
+    print(f"\nThe intervals of `analyze --pooled` that hold the true damping: {coverage(cases)}")

@@ -24,6 +24,7 @@ LEAST_PRESENT = 0.8  # of a sensor's samples in the span
 LONGEST_GAP_S = 0.5  # that a straight line may bridge
 SCANNED_AREAS, SCANNED_S = 40, 300
 CYCLES = 8  # by then a mode at 5% has fallen to a tenth
+ERRORS_IN_INTERVAL = 3  # for 95%. Two hold only 75% where modes are close: `bench pooled`
 SETTLING_S = 0.5  # after the steepest change, for a brake or a fault to clear
 
 
@@ -78,7 +79,7 @@ class Pooled:
 def pool(
     recording: Recording, roster: Sequence[int], start_s: float | None, end_s: float | None
 ) -> Pooled:
-    """By default from just after the steepest change, for a window or for CYCLES if longer."""
+    """By default, the span begins after the steepest change, and lasts a window or CYCLES."""
     if start_s is None:
         start_s = _after_steepest_change(recording, roster, end_s or recording.end_s)
     start_s = max(start_s, recording.start_s)
@@ -160,32 +161,22 @@ def _after_steepest_change(recording: Recording, roster: Sequence[int], until_s:
 
 def _modes(fit: PooledFit, sensors: list[tuple[int, str]]) -> list[PooledMode]:
     modes = []
-    for hz, pct, error_pct, shape, energy in zip(
-        *hz_and_pct(fit.poles), fit.errors_pct, fit.shapes, fit.energy_shares, strict=True
-    ):
+    rows = np.c_[*hz_and_pct(fit.poles), fit.errors_pct, fit.energy_shares].tolist()
+    for (hz, pct, error_pct, energy), shape in zip(rows, fit.shapes, strict=True):
         sizes = np.abs(shape)
         phases_deg = np.degrees(np.angle(shape * shape[sizes.argmax()].conj()))
-        modes.append(
-            PooledMode(
-                frequency_hz=round(float(hz), 4),
-                damping_pct=round(float(pct), 2),
-                damping_interval_pct=(
-                    round(float(pct - 2 * error_pct), 2),
-                    round(float(pct + 2 * error_pct), 2),
-                ),
-                standard_error_pct=round(float(error_pct), 3),
-                amplitude_mhz=round(float(np.quantile(sizes, 0.75)), 3),
-                witnesses=len({area for area, _ in sensors}),
-                energy_share=round(float(energy), 3),
-                shares=[
-                    Share(
-                        sensors[at][0],
-                        sensors[at][1],
-                        round(float(sizes[at]), 3),
-                        round(float(phases_deg[at]), 1),
-                    )
-                    for at in np.argsort(-sizes).tolist()
-                ],
-            )
+        figures = zip(sensors, sizes.round(3).tolist(), phases_deg.round(1).tolist(), strict=True)
+        shares = [Share(area, station, mhz, deg) for (area, station), mhz, deg in figures]
+        margin_pct = ERRORS_IN_INTERVAL * error_pct
+        mode = PooledMode(
+            frequency_hz=round(hz, 4),
+            damping_pct=round(pct, 2),
+            damping_interval_pct=(round(pct - margin_pct, 2), round(pct + margin_pct, 2)),
+            standard_error_pct=round(error_pct, 3),
+            amplitude_mhz=round(float(np.quantile(sizes, 0.75)), 3),
+            witnesses=len({area for area, _ in sensors}),
+            energy_share=round(energy, 3),
+            shares=[shares[at] for at in np.argsort(-sizes)],
         )
+        modes.append(mode)
     return modes

@@ -6,7 +6,7 @@ from typing import Literal, TypeVar, get_args
 from msgspec import Struct
 
 from swingwatch.record import Claim, Mode, Notice, Record, Source, Withheld
-from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
+from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT, same_swing
 
 # From the mildest to the gravest.
 Kind = Literal[
@@ -45,6 +45,17 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     areas: list[int] = []  # those that report it, largest first
     source_areas: list[int] = []
     source: Source | None = None
+
+    @property
+    def place_hz(self) -> float | None:
+        return None if self.kind == "split" else self.frequency_hz
+
+
+def same_place(one_hz: float | None, other_hz: float | None) -> bool:
+    """A swing's place is its frequency. A split has none: it is one event, at any frequency."""
+    if one_hz is None or other_hz is None:
+        return one_hz is other_hz
+    return same_swing(one_hz, other_hz)
 
 
 def is_blind(record: Record) -> bool:

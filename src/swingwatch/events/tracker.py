@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events.event import WINDOWS_TO_COUNT, Event, Totals
-from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, sightings_in
+from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place, sightings_in
 from swingwatch.record import Record, Series
 from swingwatch.swing import same_swing
 
@@ -43,16 +43,9 @@ class Swing(Struct, kw_only=True, eq=False):
         is_near = self.start - GAP_S[self.series] <= end <= self.last + GAP_S[self.series]
         return is_near and (self.struck_at is None or end < self.struck_at)
 
-    def fits(self, sighting: Sighting) -> bool:
-        """A split is one event, whatever its island swings at."""
-        if self.is_split or sighting.kind == "split":
-            return self.is_split == (sighting.kind == "split")
-        return same_swing(self.frequency_hz, sighting.frequency_hz)
-
-    def is_like(self, other: "Swing") -> bool:
-        if self.is_split or other.is_split:
-            return self.is_split == other.is_split
-        return same_swing(self.frequency_hz, other.frequency_hz)
+    @property
+    def place_hz(self) -> float | None:
+        return None if self.is_split else self.frequency_hz
 
     def is_event(self) -> bool:
         if self.series == "ambient":  # each record already spans minutes
@@ -66,7 +59,7 @@ class Swing(Struct, kw_only=True, eq=False):
         return event
 
     def source_at(self, end: int) -> Sighting | None:
-        """What names its source: most of the few windows up to that one must agree."""
+        """The sighting that names its source, if most of the last few windows name the same."""
         ends = range(end - STEP_S * (WINDOWS_TO_COUNT - 1), end + 1, STEP_S)
         said = [
             {each.source_areas[0]: each for each in self.recent.get(at, ()) if each.source_areas}
@@ -77,7 +70,7 @@ class Swing(Struct, kw_only=True, eq=False):
         return next(agreed, None)
 
     def take(self, end: int, sightings: list[Sighting]) -> None:
-        """What the standing version of one window says of it, which may be nothing."""
+        """Takes what the highest version of one window says of it, which may be nothing."""
         is_newest = all(end > known for known in self.recent)
         self.recent[end] = sightings
         if not is_newest:
@@ -92,7 +85,7 @@ class Swing(Struct, kw_only=True, eq=False):
             if all(same_swing(hz, each.frequency_hz) for each in sightings):
                 self.frequency_hz = hz
 
-    def is_struck_again(self, end: int, sightings: list[Sighting]) -> bool:
+    def is_disturbed_again(self, end: int, sightings: list[Sighting]) -> bool:
         peak, before = self.totals.peak, self.recent.get(self.last)
         if self.series == "ambient" or end <= self.last or not (peak and before):
             return False
@@ -129,7 +122,7 @@ class Tracker(Struct):
             and not any(s.covers(each.frequency_hz, GRAVITY[each.kind]) for s in confirmed)
         ]
         self._follow(series, end, doubted, confirmed=False)
-        self._join_early_words(confirmed, end)
+        self._join_early_reports(confirmed, end)
         for swing in own if not is_blind(record) else ():
             swing.seen_gone |= end > swing.last
         return self._settle()
@@ -138,12 +131,13 @@ class Tracker(Struct):
         return [swing for swing in self.swings if swing.lasts_at(self._now(swing.series))]
 
     def swing_of(self, sighting: Sighting) -> Swing | None:
-        """For a sighting in a record that has been added."""
+        """The sighting must be in a record that has been added."""
         return next((s for s in self.swings if sighting in s.recent.get(sighting.end, ())), None)
 
     def swing_near(self, claim: Sighting) -> Swing | None:
-        """The live swing that an area's own word belongs to, or else a confirmed one beside it."""
-        near = (swing for swing in self.live() if swing.series == "window" and swing.fits(claim))
+        """The live swing that an area's own claim belongs to, or else a confirmed one beside it."""
+        near = (swing for swing in self.live() if same_place(swing.place_hz, claim.place_hz))
+        near = (swing for swing in near if swing.series == "window")
         return min(near, key=lambda swing: swing.confirmed, default=None)
 
     def unsettled(self, no_more_records: bool = False) -> list[Event]:
@@ -162,13 +156,13 @@ class Tracker(Struct):
     def _follow(self, series: Series, end: int, sightings: list[Sighting], confirmed: bool) -> None:
         own = [s for s in self.swings if (s.series, s.confirmed) == (series, confirmed)]
         seen: dict[Swing, list[Sighting]] = {swing: [] for swing in own if end in swing.recent}
-        own = sorted((swing for swing in own if swing.lasts_at(end)), key=_place_hz)
+        own = sorted((swing for swing in own if swing.lasts_at(end)), key=_order)
         for each in sightings:
             if (swing := _nearest(own, each)) is None:
-                insort(own, swing := self._begin(series, end, each), key=_place_hz)
+                insort(own, swing := self._begin(series, end, each), key=_order)
             seen.setdefault(swing, []).append(each)
         for swing, said in seen.items():
-            if said and swing.is_struck_again(end, said):
+            if said and swing.is_disturbed_again(end, said):
                 swing.struck_at, swing.seen_gone = end, True
                 self._begin(series, end, said[0]).take(end, said)
             else:
@@ -192,17 +186,19 @@ class Tracker(Struct):
         self.swings.append(swing)
         return swing
 
-    def _join_early_words(self, confirmed: list[Swing], end: int) -> None:
-        """The first words of a swing may be a minority's. It is one event from the first of them,
-        with the figures of its confirmed successor."""
-        heirs = [swing for swing in confirmed if swing.series == "window" and swing.last == end]
+    def _join_early_reports(self, confirmed: list[Swing], end: int) -> None:
+        """A few areas may report a swing before it is confirmed. Its event then starts with their
+        first report, and has the confirmed figures."""
+        current = [swing for swing in confirmed if swing.series == "window" and swing.last == end]
         for early in [s for s in self.swings if not s.confirmed and s.lasts_at(end)]:
             gravity = max(GRAVITY[kind] for kind in early.totals.kinds)
-            heir = next((each for each in heirs if each.covers(early.frequency_hz, gravity)), None)
-            if heir is not None and end - early.start <= EARLY_WORD_S:
+            later = next(
+                (each for each in current if each.covers(early.frequency_hz, gravity)), None
+            )
+            if later is not None and end - early.start <= EARLY_WORD_S:
                 self.swings.remove(early)
-                if early.start < heir.start:
-                    heir.id, heir.start = early.id, early.start
+                if early.start < later.start:
+                    later.id, later.start = early.id, early.start
 
     def _settle(self) -> list[Event]:
         final = []
@@ -216,15 +212,14 @@ class Tracker(Struct):
         return [swing.as_event(has_ended=True) for swing in final if swing.is_event()]
 
 
-def _place_hz(swing: Swing) -> float:
-    return -1.0 if swing.is_split else swing.frequency_hz
+def _order(each: Swing | Sighting) -> float:
+    return -1.0 if (hz := each.place_hz) is None else hz
 
 
 def _nearest(swings: list[Swing], sighting: Sighting) -> Swing | None:
-    """`swings` are in the order of `_place_hz`, as liars can send hundreds of sightings."""
-    hz = sighting.frequency_hz
-    at = bisect_left(swings, -1.0 if sighting.kind == "split" else hz, key=_place_hz)
-    near = (swing for swing in swings[max(0, at - 2) : at + 2] if swing.fits(sighting))
+    """`swings` are in the order of `_order`, as liars can send hundreds of sightings."""
+    hz, at = sighting.frequency_hz, bisect_left(swings, _order(sighting), key=_order)
+    near = (s for s in swings[max(0, at - 2) : at + 2] if same_place(s.place_hz, sighting.place_hz))
     return min(near, key=lambda s: (s.start > sighting.end, abs(s.frequency_hz - hz)), default=None)
 
 
@@ -235,7 +230,7 @@ def _is_followed(sighting: Sighting, series: Series) -> bool:
 
 
 def find_events(records: Iterable[Record]) -> list[Event]:
-    """In order of their starts. One that the last record still names has no end."""
+    """Lists them in order of their starts. One that the last record still names has no end."""
     tracker = Tracker()
     events = [event for record in records for event in tracker.add(record)]
     return sorted(events + tracker.unsettled(no_more_records=True), key=in_order)

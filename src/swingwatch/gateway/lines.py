@@ -103,13 +103,16 @@ def moment(end: int) -> str:
     return f"{end:5d} s"
 
 
+def damping_of(mode: Mode) -> str:
+    return "{:.1f}% ({:.1f} to {:.1f})".format(mode.damping_pct, *mode.damping_interval_pct)
+
+
 def _mode(mode: Mode) -> str:
     if mode.kind == "forced":
         source = f" near area {mode.source_areas[0]}" if mode.source_areas else ""
         return f"{mode.frequency_hz:.3f} Hz FORCED {mode.amplitude_mhz:.1f} mHz{source}"
-    low, high = mode.damping_interval_pct
-    growing = " GROWING" if high < 0 else ""
-    return f"{mode.frequency_hz:.3f} Hz {mode.damping_pct:.1f}% ({low:.1f} to {high:.1f}){growing}"
+    growing = " GROWING" if mode.damping_interval_pct[1] < 0 else ""
+    return f"{mode.frequency_hz:.3f} Hz {damping_of(mode)}{growing}"
 
 
 def _withheld(mode: Withheld) -> str:

@@ -28,20 +28,32 @@ SHAPE_AREAS = 16
 
 
 @dataclass
+class Traces:
+    """An area's stations or its lines. MOST_TRACES of them are kept, from the place `first` on."""
+
+    first: int
+    samples: int
+    places: dict[str, int] = field(default_factory=dict)  # of all, kept or not
+    kept: dict[str, Floats] = field(default_factory=dict)
+
+    def put(self, names: Sequence[str], rows: Floats, span: slice) -> None:
+        counts = Counter(names)
+        for number, (name, row) in enumerate(zip(names, rows, strict=True), 1):
+            name = name if name and counts[name] == 1 else f"{name} #{number}"
+            if 0 <= self.places.setdefault(name, len(self.places)) - self.first < MOST_TRACES:
+                self.kept.setdefault(name, np.full(self.samples, np.nan))[span] = row
+
+
+@dataclass
 class Waveforms:
     """Every array is at RATE_HZ from `start_s`, and NaN where there is no good sample."""
 
     area: int
     start_s: int
     frequency_hz: Floats  # the median of all its stations
-    stations_hz: dict[str, Floats] = field(default_factory=dict)
-    lines_mw: dict[str, Floats] = field(default_factory=dict)
+    stations_hz: Traces
+    lines_mw: Traces
     is_whole: bool = True  # false if acknowledged samples could not be had
-    # All that the area has, each with its place. MOST_TRACES are kept, from the first asked for.
-    station_places: dict[str, int] = field(default_factory=dict)
-    line_places: dict[str, int] = field(default_factory=dict)
-    first_station: int = 0
-    first_line: int = 0
 
 
 class WaveformReader:
@@ -52,13 +64,17 @@ class WaveformReader:
         self, area: int, from_s: int, to_s: int, first_station: int = 0, first_line: int = 0
     ) -> Waveforms:
         """Raises ArchiveUnavailable, or UserError if its frames cannot be drawn."""
-        read = Waveforms(area, from_s, np.full((to_s - from_s) * RATE_HZ, np.nan))
-        read.first_station, read.first_line = first_station, first_line
-        for start_s in range(from_s, to_s, PIECE_S):
-            end_s = min(to_s, start_s + PIECE_S)
-            async with self._turns:
-                runs = await self._runs(read, start_s - EDGE_S, end_s + EDGE_S)
-                await asyncio.to_thread(_decode_into, read, runs, start_s, end_s)
+        samples = (to_s - from_s) * RATE_HZ
+        traces = Traces(first_station, samples), Traces(first_line, samples)
+        read = Waveforms(area, from_s, np.full(samples, np.nan), *traces)
+        try:
+            for start_s in range(from_s, to_s, PIECE_S):
+                end_s = min(to_s, start_s + PIECE_S)
+                async with self._turns:
+                    runs = await self._runs(read, start_s - EDGE_S, end_s + EDGE_S)
+                    await asyncio.to_thread(_decode_into, read, runs, start_s, end_s)
+        except FrameError as error:
+            raise UserError(f"area {area}'s frames cannot be read: {error}") from None
         return read
 
     async def _runs(self, read: Waveforms, from_s: int, to_s: int) -> list[RawRun]:
@@ -76,12 +92,10 @@ class WaveformReader:
                         raise UserError(f"area {read.area} sends too much to draw")
         except MissingSpans:
             read.is_whole = False
-        except FrameError as error:
-            raise UserError(f"area {read.area}'s frames cannot be read: {error}") from None
         return runs
 
     async def read_all(self, areas: Iterable[int], from_s: int, to_s: int) -> list[Waveforms]:
-        """Those that can be had."""
+        """Leaves out the areas whose samples cannot be had."""
         read = []
         for area in areas:
             try:
@@ -114,37 +128,15 @@ def _bytes_a_second(run: RawRun) -> int:
 
 def _decode_into(read: Waveforms, runs: list[RawRun], from_s: int, to_s: int) -> None:
     buffer, padded = SampleBuffer(keep_s=PIECE_S + 3 * EDGE_S), (from_s - EDGE_S, to_s + EDGE_S)
-    try:
-        for run in runs:
-            buffer.add(run)
-    except FrameError as error:
-        raise UserError(f"area {read.area}'s frames cannot be read: {error}") from None
+    for run in runs:
+        buffer.add(run)
     names, samples_hz = buffer.named_samples(*padded)
     if not names:
         return
-    inner = slice(EDGE_S * RATE_HZ, -EDGE_S * RATE_HZ)
-    place = slice((from_s - read.start_s) * RATE_HZ, (to_s - read.start_s) * RATE_HZ)
-
-    def put(
-        traces: dict[str, Floats],
-        places: dict[str, int],
-        first: int,
-        named: Sequence[str],
-        rows: Floats,
-    ) -> None:
-        for name, row in zip(_distinct(named), rows, strict=True):
-            if first <= places.setdefault(name, len(places)) < first + MOST_TRACES:
-                if name not in traces:
-                    traces[name] = np.full(len(read.frequency_hz), np.nan)
-                traces[name][place] = row[inner]
-
-    known = np.isfinite(samples_hz[:, inner]).any(axis=0)
-    read.frequency_hz[place][known] = np.nanmedian(samples_hz[:, inner][:, known], axis=0)
-    put(read.stations_hz, read.station_places, read.first_station, names, samples_hz)
+    inner = np.s_[:, EDGE_S * RATE_HZ : -EDGE_S * RATE_HZ]
+    span = slice((from_s - read.start_s) * RATE_HZ, (to_s - read.start_s) * RATE_HZ)
+    known = np.isfinite(samples_hz[inner]).any(axis=0)
+    read.frequency_hz[span][known] = np.nanmedian(samples_hz[inner][:, known], axis=0)
+    read.stations_hz.put(names, samples_hz[inner], span)
     if terminals := buffer.terminals(*padded):
-        put(read.lines_mw, read.line_places, read.first_line, terminals.names, terminals.mw)
-
-
-def _distinct(names: Sequence[str]) -> list[str]:
-    counts = Counter(names)
-    return [n if n and counts[n] == 1 else f"{n} #{at}" for at, n in enumerate(names, 1)]
+        read.lines_mw.put(terminals.names, terminals.mw[inner], span)

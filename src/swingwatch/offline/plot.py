@@ -181,21 +181,20 @@ def _ringdown_start(signals: Floats) -> int:
 
 
 def _draw_trend(axes: Axes, trend: Trend, origin_s: int) -> None:
-    lines = sorted(trend.lines, key=lambda line: line.points[0].frequency_hz)
-    named = sorted(lines, key=lambda line: -len(line.points))[:MODES_NAMED]
-    for number, line in enumerate(lines):
-        readings = [(end_s - origin_s, *damping) for end_s, _, *damping in line.points]
-        hz = np.median([point.frequency_hz for point in line.points])
-        notes = [word for word in (line.series, line.kind) if word not in ("window", "natural")]
+    lines = [(series, line) for (_, series), line in trend.lines.items()]
+    lines.sort(key=lambda each: next(iter(each[1].values())).frequency_hz)
+    named = sorted(lines, key=lambda each: -len(each[1]))[:MODES_NAMED]
+    for number, (series, line) in enumerate(lines):
+        hz, kind = np.median([mode.frequency_hz for mode in line.values()]), line[min(line)].kind
+        notes = [word for word in (series, kind) if word not in ("window", "natural")]
         charts.draw_damping(
             axes,
-            readings,
-            marker="o" if line.series == "window" else "s",
+            {end - origin_s: mode for end, mode in line.items()},
+            marker="o" if series == "window" else "s",
             color=f"C{(number + AREAS_DRAWN) % 10}",
-            label=" ".join([f"{hz:.2f} Hz", *notes]) if line in named else None,
+            label=" ".join([f"{hz:.2f} Hz", *notes]) if (series, line) in named else None,
         )
-    if trend.refused:
-        ends_s = [window.end - origin_s for window in trend.refused]
+    if ends_s := [end - origin_s for end in trend.refused_ends]:
         [marks] = axes.plot(ends_s, [0.02] * len(ends_s), "x", transform=axes.get_xaxis_transform())
         marks.set(color="grey", label="no trustworthy estimate")
     axes.set_title("Damping at each window's end, with its 95% interval")

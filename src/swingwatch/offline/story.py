@@ -11,9 +11,10 @@ from swingwatch.events.tracker import in_order
 from swingwatch.events.words import area_names, describe_event, moment
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.alarms.judge import UnattendedAlarms
+from swingwatch.gateway.lines import damping_of
 from swingwatch.offline.pooled import PooledMode, PooledRecord
-from swingwatch.offline.trend import Trend, TrendLine
-from swingwatch.record import Record
+from swingwatch.offline.trend import Trend
+from swingwatch.record import Mode, Record
 
 MOST_EVENTS, MOST_MODES, MOST_ALARMS = 10, 6, 5
 POOR_FIT_PCT = 50
@@ -40,9 +41,8 @@ class Story:
         self._outcomes[(record.reason or "certified").replace("_", " ")] += 1
         self._excluded.update(exclusion.area for exclusion in record.excluded)
         self._silent.update(record.silent)
-        self._disturbed_ends += [record.window.end] * (
-            record.reason not in ("quiet", "too_few_areas")
-        )
+        if record.reason not in ("quiet", "too_few_areas"):
+            self._disturbed_ends.append(record.window.end)
 
     def events(self) -> list[Event]:
         unsettled = self._gateway.judge.evidence.tracker.unsettled(no_more_records=True)
@@ -50,14 +50,13 @@ class Story:
 
     def lines(self) -> list[str]:
         outcomes = ", ".join(f"{count} {word}" for word, count in self._outcomes.most_common())
-        certified = [line for line in self.trend.lines if line.series == "window"]
-        certified.sort(key=lambda line: line.hz)
+        certified = [line for (_, series), line in self.trend.lines.items() if series == "window"]
+        certified.sort(key=lambda line: line[max(line)].frequency_hz)
+        commonest = _most(certified, MOST_MODES, len)
         events = _most(self.events(), MOST_EVENTS, lambda event: event.peak_mhz)
         smaller = len(self.events()) - len(events)
         # Each alarm, as it stood when it last rose.
-        rises = {
-            each.alarm.id: each for each in self.alarms if each.event in ("raised", "escalated")
-        }
+        rises = {e.alarm.id: e for e in self.alarms if e.event in ("raised", "escalated")}
         alarms = _most(list(rises.values()), MOST_ALARMS, lambda each: each.alarm.rank)
         sections = {
             "Alarms": [*map(describe_alarm, alarms)]
@@ -66,9 +65,7 @@ class Story:
             "Events": [describe_event(event, self._names) for event in events]
             + [f"and {smaller} smaller ones: --events lists all"] * bool(smaller)
             or [self._no_event()],
-            "Each mode's most precise estimate": [
-                _certified(line) for line in _most(certified, MOST_MODES, lambda x: len(x.points))
-            ],
+            "Each mode's most precise estimate": [*map(_certified, commonest)],
             "Ambient modes": _ambient(self._ambient) if self._ambient else [],
             "Areas": self._troubles("excluded", self._excluded)
             + self._troubles("silent", self._silent),
@@ -123,7 +120,7 @@ def _pooled(mode: PooledMode) -> str:
 
 
 def _most(items: list[Item], count: int, size: Callable[[Item], float]) -> list[Item]:
-    """The largest, in their own order."""
+    """Keeps the largest few, in the order that they had."""
     kept = set(map(id, sorted(items, key=size, reverse=True)[:count]))
     return [item for item in items if id(item) in kept]
 
@@ -132,22 +129,15 @@ def _windows(count: int) -> str:
     return f"{count} window{'s' * (count > 1)}"
 
 
-def _certified(line: TrendLine) -> str:
-    best = min(line.points, key=lambda point: point.high_pct - point.low_pct)
-    damping = f"{best.damping_pct:.1f}% ({best.low_pct:.1f} to {best.high_pct:.1f})"
-    return (
-        f"{best.frequency_hz:.3f} Hz  {'forced' if line.kind == 'forced' else damping}"
-        f" at {moment(best.end_s)}; in {_windows(len(line.points))}"
-    )
+def _certified(line: dict[int, Mode]) -> str:
+    widths = {end: m.damping_interval_pct[1] - m.damping_interval_pct[0] for end, m in line.items()}
+    best = line[end := min(widths, key=widths.__getitem__)]
+    damping = "forced" if best.kind == "forced" else damping_of(best)
+    return f"{best.frequency_hz:.3f} Hz  {damping} at {moment(end)}; in {_windows(len(line))}"
 
 
 def _ambient(record: Record) -> list[str]:
-    found = [
-        f"{mode.frequency_hz:.3f} Hz {mode.damping_pct:.1f}% ({{:.1f}} to {{:.1f}})".format(
-            *mode.damping_interval_pct
-        )
-        for mode in record.modes
-    ]
+    found = [f"{mode.frequency_hz:.3f} Hz {damping_of(mode)}" for mode in record.modes]
     doubted = [
         f"{mode.frequency_hz:.3f} Hz {{:.1f}} to {{:.1f}}%".format(*mode.damping_range_pct)
         for mode in record.withheld

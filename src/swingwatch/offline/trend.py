@@ -1,62 +1,32 @@
-"""The few numbers of each record that the picture and the story of a recording need."""
+"""Each mode's estimates through a recording, for its picture and its summary."""
 
-from dataclasses import dataclass, field
-from typing import NamedTuple
+from collections import defaultdict
+
+from msgspec.structs import replace
 
 from swingwatch.gateway.identity import Tracks
-from swingwatch.record import Record, Series, Window
-
-
-class TrendPoint(NamedTuple):
-    end_s: int
-    frequency_hz: float
-    damping_pct: float
-    low_pct: float
-    high_pct: float
-
-
-@dataclass
-class TrendLine:
-    """One mode in one series."""
-
-    series: Series
-    kind: str
-    points: list[TrendPoint] = field(default_factory=list)
-
-    @property
-    def hz(self) -> float:
-        return self.points[-1].frequency_hz
+from swingwatch.record import Mode, Record, Series
 
 
 class Trend:
     def __init__(self) -> None:
         self._tracks = Tracks()
-        self._lines: dict[tuple[int | None, Series], TrendLine] = {}
-        self.refused: list[Window] = []
+        # For each mode and series, its estimates by their windows' ends.
+        self.lines: dict[tuple[int | None, Series], dict[int, Mode]] = defaultdict(dict)
+        self.refused_ends: list[int] = []
         self.clearest: Record | None = None  # the window with the largest certified swing
 
-    @property
-    def lines(self) -> list[TrendLine]:
-        return list(self._lines.values())
-
     def add(self, record: Record) -> None:
-        """Modes keep their identities as they do in a gateway."""
-        end, series = record.window.end, record.series
-        while fix := self._tracks.next_fix(record.modes, end):
+        """Modes keep their numbers as they do in a gateway."""
+        end, modes = record.window.end, record.modes
+        while fix := self._tracks.next_fix(modes, end):
             self._tracks.apply(fix)
-        for mode, mode_id in zip(
-            record.modes, self._tracks.identify(record.modes, end), strict=True
-        ):
-            point = TrendPoint(end, mode.frequency_hz, mode.damping_pct, *mode.damping_interval_pct)
-            self._lines.setdefault((mode_id, series), TrendLine(series, mode.kind)).points.append(
-                point
-            )
-        if record.series != "window":
-            return
-        if not record.modes:
-            self.refused.append(record.window)
-        elif self.clearest is None or _swing_mhz(record) > _swing_mhz(self.clearest):
-            self.clearest = record
+        for mode, mode_id in zip(modes, self._tracks.identify(modes, end), strict=True):
+            self.lines[mode_id, record.series][end] = replace(mode, shape=b"")
+        if record.series == "window" and modes:
+            self.clearest = max(self.clearest or record, record, key=_swing_mhz)
+        elif record.series == "window":
+            self.refused_ends.append(end)
 
 
 def _swing_mhz(record: Record) -> float:

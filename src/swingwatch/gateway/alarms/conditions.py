@@ -7,24 +7,25 @@ from typing import NamedTuple
 
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, uncertainty
-from swingwatch.events.sightings import Sighting, gravest
+from swingwatch.events.sightings import Sighting, gravest, same_place
 from swingwatch.events.tracker import Swing
 from swingwatch.events.words import Names, area_names, size_words, source_words
 from swingwatch.gateway.alarms.alarm import Statement
-from swingwatch.gateway.alarms.evidence import Evidence, Finding, Look
+from swingwatch.gateway.alarms.evidence import Evidence, Look
 from swingwatch.gateway.alarms.rules import (
     AMBIENT_LASTS_S,
     HOLD_S,
     RECORDS_TO_CLEAR,
     RULES,
     SWING_KINDS,
+    Finding,
     Kind,
     Level,
 )
 from swingwatch.record import REFUSALS, Series
 from swingwatch.swing import same_swing
 
-WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # the newest that word an alarm, and how many must agree
+WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # that give an alarm's text, and that must agree
 DISPUTED_FACTOR = 4.0  # a swing's loudest area is seldom this far above its confirmed size
 TESTS_OF_AREAS = HOLD_S // STEP_S
 
@@ -45,7 +46,8 @@ class Conditions:
             for each in look.findings:
                 if each.holds and each.swing is not None:
                     # Liars can make a swing seem to die and start again. Its windows still add up.
-                    swing = next((s for s in by_swing if s.is_like(each.swing)), each.swing)
+                    alike = (s for s in by_swing if same_place(s.place_hz, each.swing.place_hz))
+                    swing = next(alike, each.swing)
                     by_swing.setdefault(swing, {}).setdefault(look.window.end, []).append(each)
         swings = (self._of_swing(list(said.values())) for said in by_swing.values())
         return [*swings, *self._of_new_dampings(), *self._of_monitor(), *self._of_exclusions()]
@@ -86,7 +88,7 @@ class Conditions:
                     yield look, each
 
     def _of_swing(self, windows: list[list[Finding]]) -> Condition:
-        """`windows` has the newest first. Only findings that bear out its level word it."""
+        """`windows` has the newest first. Only findings that support its level give its text."""
         raises = persistent_level(windows)
         holds = max(each.holds for said in windows for each in said)
         level = min(raises or holds, max(each.holds for each in windows[0]))

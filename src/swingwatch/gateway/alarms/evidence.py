@@ -9,9 +9,8 @@ from typing import NamedTuple
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event, Tracker
 from swingwatch.events.sightings import Sighting, claims_in, is_blind, sightings_in
-from swingwatch.events.tracker import Swing
 from swingwatch.gateway.alarms import rules
-from swingwatch.gateway.alarms.rules import RULES, UNCONFIRMED_HOLD_S, Kind, Level, settings_at
+from swingwatch.gateway.alarms.rules import RULES, UNCONFIRMED_HOLD_S, Finding, Kind, Level
 from swingwatch.gateway.identity import band_at
 from swingwatch.record import Record, Series, Window
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
@@ -19,16 +18,6 @@ from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 REMEMBERED_RECORDS = 1200
 # Of the loudest ambient mode's usual amplitude: for any mode, and for one that was well damped.
 MAIN_MODE_SHARE, FALLEN_MODE_SHARE = 0.75, 0.5
-
-
-class Finding(NamedTuple):
-    kind: Kind
-    raises: Level  # enough to raise an alarm of this level
-    holds: Level  # enough to keep one up
-    windows: int
-    sighting: Sighting
-    swing: Swing | None = None
-    mode_name: str = ""
 
 
 class Look(NamedTuple):
@@ -39,10 +28,10 @@ class Look(NamedTuple):
     version: int
     hostile_budget: int
     findings: list[Finding]  # confirmed
-    claims: dict[int, list[Finding]]  # each area's own word
+    claims: dict[int, list[Finding]]  # by area
     troubles: list[Kind]  # of the monitor, the gravest first
     reason: str | None
-    sees_grid: bool  # whatever swings is named
+    sees_grid: bool  # so any swing would be in the record
     areas: int
     loudest_mhz: float  # of its modes
     silent: frozenset[int]
@@ -83,7 +72,7 @@ class Evidence:
         return (look for look in self.newest_first("ambient") if look.loudest_mhz)
 
     def windows(self, within_s: int) -> list[Look]:
-        """The newest first."""
+        """The windows of those last seconds, the newest first."""
         since = self.now - within_s
         return list(takewhile(lambda each: each.window.end > since, self.newest_first("window")))
 
@@ -116,17 +105,15 @@ class Evidence:
     def _findings(self, record: Record) -> Iterator[Finding]:
         sightings = [each for each in sightings_in(record) if each.confirmed]
         for each in sightings:
-            settings = settings_at(each.frequency_hz, self._settings)
+            settings = rules.settings_at(each.frequency_hz, self._settings)
             band = band_at(each.frequency_hz, settings.modes)
-            if record.series == "window":
-                grade = rules.grade_in_window(each, settings)
-            else:
-                grade = rules.grade_in_ambient(each, settings)
-                if grade and grade.raises and not (band or self._is_main_mode(each, sightings)):
-                    grade = grade._replace(raises=Level.NONE)
-            if grade is not None:
-                swing = self.tracker.swing_of(each)
-                yield Finding(*grade, each, swing, band.name if band else "")
+            is_window = record.series == "window"
+            judge = rules.finding_in_window if is_window else rules.finding_in_ambient
+            if found := judge(each, settings):
+                if found.raises and not (is_window or band or self._is_main_mode(each, sightings)):
+                    found = found._replace(raises=Level.NONE)
+                name = band.name if band else ""
+                yield found._replace(swing=self.tracker.swing_of(each), mode_name=name)
 
     def _is_main_mode(self, mode: Sighting, beside: list[Sighting]) -> bool:
         """An ordinary day holds faint, narrow peaks that come and go. A main mode is about as
@@ -146,17 +133,17 @@ class Evidence:
         return is_comparable and mode.size.mhz >= MAIN_MODE_SHARE * loudest_mhz
 
     def _claims(self, record: Record) -> dict[int, list[Finding]]:
-        """An area's own word is one level below what it would be if confirmed, and no quicker."""
+        """An area's own claim is one level below what it would be if confirmed, and no quicker."""
         claims: dict[int, list[Finding]] = {}
         for notice in record.notices:
             if (kind := notice.kind) == "oscillating":
                 continue
             windows = max(RULES[kind].windows, RULES["unconfirmed"].windows)
             for own in claims_in(notice, record):
-                settings = settings_at(own.frequency_hz, self._settings)
+                settings = rules.settings_at(own.frequency_hz, self._settings)
                 if level := rules.level_by_size(kind, own.frequency_hz, own.size, settings):
                     lower = Level(level - 1)
-                    found = Finding(kind, lower, lower, windows, own)
+                    found = Finding(own, kind, lower, lower, windows)
                     claims.setdefault(own.areas[0], []).append(found)
         return claims
 

@@ -1,5 +1,5 @@
-"""Records in, changes to the alarms out. A decision depends only on recent records and the alarms
-that are up, so every gateway reaches the same one, whenever it started."""
+"""Decides how each record changes the alarms. A decision depends only on recent records and the
+active alarms, so every gateway reaches the same one, whenever it started."""
 
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain
@@ -53,7 +53,7 @@ class Judge:
         return self.evidence.add(record)
 
     def next_event(self, book: Book) -> AlarmEvent | None:
-        """A change that the last record calls for, the confirmed first. Apply it and ask again."""
+        """Gives a change that the last record calls for. Apply it to the book, and ask again."""
         self._proposals += 1
         if (seen := self.evidence.last_added) is None or self._proposals > MOST_CHANGES_A_RECORD:
             return None
@@ -89,7 +89,7 @@ class Judge:
                     yield raised(said, level, now, book.alarms)
 
     def _paired(self, book: Book) -> list[tuple[Alarm | None, Condition | None]]:
-        """Each confirmed alarm with all that bears on it, and then the other conditions."""
+        """Pairs each confirmed alarm with its condition. Conditions with no alarm come last."""
         if self._current is None:
             self._current = sorted(self._conditions.current(), key=_pressure, reverse=True)
         alarms = [a for a in book.active() if a.confirmed and a.kind != "no_records"]
@@ -131,7 +131,7 @@ class Judge:
         return restated("updated", alarm, said, alarm.rank, now) if _is_news(said, alarm) else None
 
     def _end(self, alarm: Alarm) -> AlarmEvent | None:
-        """Nothing bears it out any more, but silence is no all clear."""
+        """No recent window supports the alarm. But it is not cleared while its areas are silent."""
         now = self.evidence.now
         since, witnesses = self._since_last_seen(alarm)
         newest = since[:RECORDS_TO_CLEAR]
@@ -177,7 +177,7 @@ def _gravity(said: Statement) -> int:
 
 
 def _joined(conditions: Sequence[Condition], alarm: Alarm) -> Condition | None:
-    """In the words of the gravest that has lasted, and bears out the alarm's level."""
+    """Joins them. The gravest that has lasted and supports the alarm's level gives the text."""
     if not conditions:
         return None
     raises, holds = max(each.raises for each in conditions), max(each.holds for each in conditions)
@@ -194,7 +194,7 @@ def _is_about(alarm: Alarm, kind: Kind, frequency_hz: float) -> bool:
 
 
 def _is_new_danger(said: Statement, alarm: Alarm) -> bool:
-    """It starts to grow, or is not the swing or source that the operator acknowledged."""
+    """Whether it starts to grow, or is not the swing or source that the operator saw."""
     named = alarm.sources_named
     is_new_source = bool(named and said.source_areas and said.source_areas[0] not in named)
     is_graver = _gravity(said) > _gravity(alarm)

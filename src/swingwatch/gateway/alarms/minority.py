@@ -1,20 +1,21 @@
 """Alarms for unconfirmed claims, which may be real and may be lies.
 
-Each area is judged on its own word, and has room of its own. So liars can neither touch an honest
+Each area is judged by its own claims, and has room of its own. So liars can neither touch an honest
 area's alarm, nor keep more than a few alarms each up."""
 
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from swingwatch.arrays import WINDOW_S
 from swingwatch.config import GatewaySettings
+from swingwatch.events.sightings import same_place
 from swingwatch.events.words import Names, area_names
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
 from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.conditions import DISPUTED_FACTOR, is_beside, statement_of
-from swingwatch.gateway.alarms.evidence import Evidence, Finding, Look
+from swingwatch.gateway.alarms.evidence import Evidence, Look
 from swingwatch.gateway.alarms.rules import (
     LAPSE_WINDOWS,
     RECORDS_TO_CLEAR,
@@ -22,6 +23,7 @@ from swingwatch.gateway.alarms.rules import (
     RULES,
     SWING_KINDS,
     UNCONFIRMED_HOLD_S,
+    Finding,
     Level,
 )
 from swingwatch.swing import same_swing
@@ -69,15 +71,15 @@ class Minority:
                 yield fall
 
     def current(self, alarm: Alarm, areas: Sequence[int]) -> Statement | None:
-        """In the newest words of the first of these areas that still has any."""
+        """States the alarm by the newest claim of the first of these areas that still has one."""
         looks = self._evidence.windows(UNCONFIRMED_HOLD_S)
-        said = (_last_word(area, alarm, looks) for area in areas)
+        said = (_last_claim(area, alarm, looks) for area in areas)
         claim = next(filter(None, said), None)
         return claim and replace(self._stated(claim, areas), frequency_hz=alarm.frequency_hz)
 
     def _rise(self, heard: list[tuple[int, Finding]], up: list[Alarm], book: Book) -> AlarmEvent:
-        """For the gravest claim, with all that are about the same swing. Areas that join an alarm
-        must be acknowledged too. It keeps its frequency, so that no liar can lead it away."""
+        """Raises the gravest claim, with the others about that swing, or adds them to its alarm.
+        That alarm keeps its frequency, so that no liar can lead it away."""
         now = self._evidence.now
         heard.sort(key=lambda each: (each[1].raises, each[1].sighting.size.mhz), reverse=True)
         claim = heard[0][1]
@@ -103,7 +105,7 @@ class Minority:
         if now - alarm.raised_at < UNCONFIRMED_HOLD_S:
             return None
         looks = self._evidence.windows(UNCONFIRMED_HOLD_S)
-        stopped = [area for area in areas if not _last_word(area, alarm, looks)]
+        stopped = [area for area in areas if not _last_claim(area, alarm, looks)]
         unheard = [area for area in stopped if self._is_unheard(area, RECORDS_TO_CLEAR)]
         lost = [area for area in unheard if self._is_unheard(area, LAPSE_WINDOWS, all_of=True)]
         still = [a for a in areas if a not in stopped or (a in unheard and a not in lost)]
@@ -121,7 +123,7 @@ class Minority:
         return event
 
     def _is_unheard(self, area: int, windows: int, all_of: bool = False) -> bool:
-        """In any of the newest few windows or, for a lapse, in all of many that saw the grid."""
+        """Whether it is silent in any of the newest windows, or in all that saw the grid."""
         looks = self._evidence.newest_first("window")
         if all_of:
             seeing = islice((look for look in looks if look.sees_grid), windows)
@@ -132,18 +134,11 @@ class Minority:
         swing = self._evidence.tracker.swing_near(claim.sighting)
         naming = swing.source_at(self._evidence.now) if swing else None
         said = statement_of(claim.kind, claim.sighting, naming, self._names)
-        return Statement(
-            kind="unconfirmed",
-            text=f"Unconfirmed, from {area_names(areas, self._names)} alone. {said.text}",
-            event=swing.id if swing and swing.is_event() else None,
-            seen_at=said.seen_at,
-            frequency_hz=None if claim.kind == "split" else said.frequency_hz,
-            amplitude_mhz=said.amplitude_mhz,
-            amplitude_mw=said.amplitude_mw,
-            areas=list(areas),
-            source_areas=said.source_areas,
-            source=said.source,
-        )
+        said.kind, said.areas = "unconfirmed", list(areas)
+        said.text = f"Unconfirmed, from {area_names(areas, self._names)} alone. {said.text}"
+        said.event = swing.id if swing and swing.is_event() else None
+        said.frequency_hz = claim.sighting.place_hz
+        return Statement(**asdict(said))  # with the title of its new kind
 
 
 def covers(confirmed: Statement, its_level: Level, claimed: Statement, level: Level) -> bool:
@@ -161,8 +156,8 @@ def covers(confirmed: Statement, its_level: Level, claimed: Statement, level: Le
 
 
 def _is_harmonic(area: int, claim: Finding, look: Look) -> bool:
-    """A mere advisory, at twice or three times the frequency of a larger swing that this very area
-    helps to confirm as an emergency."""
+    """Whether it is only an advisory, at twice or three times the frequency of a larger swing that
+    this area helps to confirm as an emergency."""
     hz, mhz = claim.sighting.frequency_hz, claim.sighting.size.mhz
     emergencies = (each.sighting for each in look.findings if each.raises == Level.EMERGENCY)
     return claim.raises == Level.ADVISORY and any(
@@ -174,25 +169,25 @@ def _is_harmonic(area: int, claim: Finding, look: Look) -> bool:
 
 def _persistent_level(area: int, claim: Finding, windows: Iterable[Look]) -> Level:
     """A window that confirms the swing counts too, as liars can make that come and go."""
-    hz, levels = claim.sighting.frequency_hz, []
+    hz, levels = claim.sighting.place_hz, []
     for look in windows:
         own = [(each, each.raises) for each in look.claims.get(area, ())]
         own += [
             (f, Level(f.raises - 1)) for f in look.findings if f.raises and area in f.sighting.areas
         ]
-        alike = (level for each, level in own if _is_alike(each, claim.kind == "split", hz))
+        alike = (level for each, level in own if same_place(each.sighting.place_hz, hz))
         levels.append(max(alike, default=0))
     reached = sorted(levels, reverse=True)[claim.windows - 1 :]
     return min(Level(reached[0]), claim.raises) if reached else Level.NONE
 
 
-def _last_word(area: int, alarm: Alarm, looks: Iterable[Look]) -> Finding | None:
+def _last_claim(area: int, alarm: Alarm, looks: Iterable[Look]) -> Finding | None:
     claims = (claim for look in looks for claim in look.claims.get(area, ()))
     return next((claim for claim in claims if _is_about(alarm, claim)), None)
 
 
 def _has_room(area: int, claim: Finding, level: Level, own: Sequence[Alarm]) -> bool:
-    """For a swing of which it has not been heard at that level."""
+    """Whether the area has room at that level, and no alarm as high for this swing yet."""
     as_high = [alarm for alarm in own if _level_of(area, alarm) >= level]
     return len(as_high) < ROOM_OF_AN_AREA and not any(_is_about(each, claim) for each in as_high)
 
@@ -203,10 +198,4 @@ def _level_of(area: int, alarm: Alarm) -> Level:
 
 def _is_about(alarm: Statement, claim: Finding) -> bool:
     """The alarm for a split has no frequency."""
-    return _is_alike(claim, alarm.frequency_hz is None, alarm.frequency_hz or 0)
-
-
-def _is_alike(finding: Finding, is_split: bool, frequency_hz: float) -> bool:
-    if is_split or finding.kind == "split":
-        return is_split == (finding.kind == "split")
-    return same_swing(finding.sighting.frequency_hz, frequency_hz)
+    return same_place(alarm.frequency_hz, claim.sighting.place_hz)

@@ -18,6 +18,7 @@ from msgspec.structs import asdict, replace
 from swingwatch.arrays import STEP_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import STANDS_OUT, Sighting, Size
+from swingwatch.events.tracker import Swing
 from swingwatch.gateway.identity import band_at
 from swingwatch.record import Notice, Record
 
@@ -150,15 +151,20 @@ RULES: dict[Kind, Rule] = {
 }
 
 
-class Grade(NamedTuple):
+class Finding(NamedTuple):
+    """What one sighting of a swing calls for."""
+
+    sighting: Sighting
     kind: Kind
     raises: Level  # enough to raise an alarm of this level
     holds: Level  # enough to keep one up
     windows: int  # with such a finding, for it to rise
+    swing: Swing | None = None
+    mode_name: str = ""
 
 
 def settings_at(frequency_hz: float, settings: GatewaySettings) -> GatewaySettings:
-    """With the thresholds of the named mode whose band holds that frequency."""
+    """Returns the settings with the thresholds of the named mode at that frequency, if any."""
     if (band := band_at(frequency_hz, settings.modes)) is None:
         return settings
     own = {k: v for k, v in asdict(band).items() if v is not None and hasattr(settings, k)}
@@ -208,8 +214,8 @@ def level_by_damping(damping_pct: float, settings: GatewaySettings) -> Level:
     return ALERT if damping_pct < settings.alert_below_pct else NONE
 
 
-def grade_in_window(seen: Sighting, settings: GatewaySettings) -> Grade | None:
-    """Of a confirmed sighting. A damping that is good has a grade too, as evidence against."""
+def finding_in_window(seen: Sighting, settings: GatewaySettings) -> Finding | None:
+    """The sighting is a confirmed one. A good damping is a finding too, as it clears alarms."""
     kind, judged_pct = cast(Kind, seen.kind), None
     if seen.listed_as != "notice" and seen.damping_range_pct:
         # A swing gets the benefit of the doubt, but a large one with a certified figure gets less.
@@ -227,11 +233,12 @@ def grade_in_window(seen: Sighting, settings: GatewaySettings) -> Grade | None:
     if if_small and not raises and is_worth_an_alarm(hz, size, settings):
         raises, holds, windows = ALERT, max(holds, ALERT), if_small
     if judged_pct is None:
-        return Grade(kind, raises, holds, windows)
+        return Finding(seen, kind, raises, holds, windows)
     if seen.damping_pct is not None:
         holds = EMERGENCY  # a faint reading raises nothing, but is no sign of a better damping
     held_pct = (judged_pct if seen.damping_pct is None else seen.damping_pct) - MARGIN_PCT
-    return Grade(
+    return Finding(
+        seen,
         "growing" if judged_pct < 0 else kind,
         min(raises, level_by_damping(judged_pct, settings)),
         min(holds, level_by_damping(held_pct, settings)),
@@ -239,7 +246,7 @@ def grade_in_window(seen: Sighting, settings: GatewaySettings) -> Grade | None:
     )
 
 
-def grade_in_ambient(seen: Sighting, settings: GatewaySettings) -> Grade | None:
+def finding_in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | None:
     """Ambient swings are always faint, so size plays no part. A range that spans the
     threshold says nothing either way, unless the record warns of a fall."""
     if seen.damping_range_pct is None:
@@ -252,7 +259,7 @@ def grade_in_ambient(seen: Sighting, settings: GatewaySettings) -> Grade | None:
         raises = max(raises, min(holds, ALERT))
     if holds and not raises and seen.damping_pct is None:
         return None
-    return Grade("low_damping", raises, holds, RULES["low_damping"].windows)
+    return Finding(seen, "low_damping", raises, holds, RULES["low_damping"].windows)
 
 
 def is_partly_unseen(record: Record, settings: GatewaySettings) -> bool:

@@ -93,7 +93,8 @@ async def waveforms(
     if not 0 < to - from_ <= LONGEST_SPAN_S:
         raise Problem(400, f"to must be from 1 to {LONGEST_SPAN_S} s after from")
     read = await gateway.waveforms.read(area, from_, to, first_station, first_line)
-    stations_hz, lines_mw = [*read.stations_hz.items()][:stations], [*read.lines_mw.items()][:lines]
+    stations_hz = list(read.stations_hz.kept.items())[:stations]
+    lines_mw = list(read.lines_mw.kept.items())[:lines]
     return {
         "start": from_,
         "rate_hz": RATE_HZ,
@@ -101,8 +102,8 @@ async def waveforms(
         "frequency_hz": _listed(read.frequency_hz, HZ_DECIMALS),
         "stations": [{"name": n, "frequency_hz": _listed(v, HZ_DECIMALS)} for n, v in stations_hz],
         "lines": [{"name": n, "mw": _listed(v, MW_DECIMALS)} for n, v in lines_mw],
-        "station_names": list(read.station_places),
-        "line_names": list(read.line_places),
+        "station_names": list(read.stations_hz.places),
+        "line_names": list(read.lines_mw.places),
     }
 
 

@@ -43,7 +43,7 @@ async def sensors(gateway: Gateway, area: Whole) -> object:
     # The area names only its faulty sensors. The others' names are in its newest samples.
     ailing, names, now_s = dict(status.ailing), {}, int(gateway.clock.now_s())
     with suppress(ArchiveUnavailable):
-        names = (await gateway.waveforms.read(area, now_s - NAMES_FROM_S, now_s)).station_places
+        names = (await gateway.waveforms.read(area, now_s - NAMES_FROM_S, now_s)).stations_hz.places
     is_whole = len(status.ailing) >= status.sensors - status.usable_sensors
     words = cast(dict[str, str], STATE_WORDS)
     rows = [{"name": n, "usable": False, "state": words.get(s, s)} for n, s in ailing.items()]

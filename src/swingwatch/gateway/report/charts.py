@@ -1,17 +1,17 @@
 """The kinds of chart that an event's report and `analyze` both draw, in one style."""
 
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
 from matplotlib import rc_context
 from matplotlib.axes import Axes
-from numpy.typing import ArrayLike
 
 from swingwatch.arrays import Complexes, Floats
 from swingwatch.config import GatewaySettings
+from swingwatch.record import Mode
 
 STYLE: dict[Any, Any] = {
     "text.parse_math": False,
@@ -51,10 +51,10 @@ def make_room_for(axes: Axes, extremes: Sequence[float]) -> None:
         axes.set_ylim(min(extremes) - margin, max(extremes) + margin)
 
 
-def draw_damping(axes: Axes, readings: ArrayLike, **look: Any) -> None:
-    """Each reading is a time, a damping, and the two ends of its interval."""
-    at_s, pct, low, high = np.transpose(readings)
-    axes.errorbar(at_s, pct, np.abs([pct - low, high - pct]), linestyle="", **look)
+def draw_damping(axes: Axes, by_time_s: Mapping[int, Mode], **look: Any) -> None:
+    figures = [(mode.damping_pct, *mode.damping_interval_pct) for mode in by_time_s.values()]
+    pct, low, high = np.transpose(figures)
+    axes.errorbar(list(by_time_s), pct, np.abs([pct - low, high - pct]), linestyle="", **look)
 
 
 def draw_thresholds(axes: Axes, settings: GatewaySettings) -> None:

@@ -11,7 +11,7 @@ from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.events.words import area_names, moment
 from swingwatch.gateway import signals
 from swingwatch.gateway.report import charts
-from swingwatch.gateway.report.material import Material, most_precise_mode, shape_of
+from swingwatch.gateway.report.material import Material
 from swingwatch.gateway.waveforms import Waveforms
 
 WIDTH_IN = 8.2
@@ -20,6 +20,8 @@ SLOWLY_CHANGING = ("growing", "sustained", "forced")
 LEAST_SHARE = 0.1  # of the peak: below it, an envelope is mostly noise
 AREAS_NAMED = 16
 LONGEST_NAME = 32
+FITTED_UNIT = "as a share, by the areas' own fits"
+SAMPLED_UNIT = "mHz, from raw samples in the 20 s of the peak"
 
 
 def waveform_figure(material: Material) -> bytes | None:
@@ -76,14 +78,9 @@ def spectrum_figure(material: Material) -> bytes | None:
 def damping_figure(material: Material) -> bytes | None:
     figure = Figure((WIDTH_IN, 2.3))
     axes, start = figure.subplots(), material.event.start
-    modes = [(r.end - start, r.mode) for r in material.readings if r.mode]
-    natural = [
-        (at, m.damping_pct, *m.damping_interval_pct) for at, m in modes if m.kind == "natural"
-    ]
-    if natural:
+    if natural := {end - start: m for end, m in material.modes.items() if m.kind == "natural"}:
         charts.draw_damping(axes, natural, marker="o", label="Certified, with 95% interval")
-    held = [(r.end - start, r.withheld.damping_range_pct) for r in material.readings if r.withheld]
-    if ranges := [(at, *backed) for at, backed in held if backed]:
+    if ranges := [(end - start, *backed) for end, backed in material.ranges_pct.items()]:
         axes.vlines(
             *np.transpose(ranges), color="C4", linewidth=3, alpha=0.4, label="Withheld: range"
         )
@@ -105,7 +102,7 @@ def damping_figure(material: Material) -> bytes | None:
 
 
 def shape_figure(material: Material) -> bytes | None:
-    phasors, unit = _shape(material)
+    phasors, unit = material.shape, FITTED_UNIT if material.is_shape_fitted else SAMPLED_UNIT
     ranked = sorted(phasors, key=lambda area: -abs(phasors[area]))
     if len(ranked) < 2 or not phasors[ranked[0]]:
         return None
@@ -124,15 +121,6 @@ def shape_figure(material: Material) -> bytes | None:
     return _svg(figure)
 
 
-def _shape(material: Material) -> tuple[dict[int, complex], str]:
-    mode = most_precise_mode(material.readings)
-    if mode and len(mode.shape) == 2 * len(material.area_ids):
-        phasors = shape_of(mode)
-        seen = {area: each for area, each in zip(material.area_ids, phasors, strict=True) if each}
-        return seen, "as a share, by the areas' own fits"
-    return material.at_peak, "mHz, from raw samples in the 20 s of the peak"
-
-
 def _usable(waveforms: list[Waveforms]) -> list[Waveforms]:
     return [each for each in waveforms if signals.has_samples(each.frequency_hz)]
 
@@ -143,7 +131,7 @@ def _lines(material: Material) -> list[tuple[str, Floats]]:
     lines = [
         (name[:LONGEST_NAME], mw)
         for each in material.waveforms
-        for name, mw in each.lines_mw.items()
+        for name, mw in each.lines_mw.kept.items()
         if signals.has_samples(mw)
     ]
     return sorted(lines, key=lambda line: -np.nan_to_num(signals.envelope(line[1], hz)).max())

@@ -1,26 +1,18 @@
 """What a report is made from, and which span and areas of an event it covers."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Complexes
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, Waveforms, spread_over
-from swingwatch.record import Mode, Withheld
+from swingwatch.record import Mode
 
 BEFORE_S, AFTER_S = 50, 20
 STORED_WITHIN_S = 2
-
-
-class WindowReading(NamedTuple):
-    end: int
-    mode: Mode | None
-    withheld: Withheld | None
 
 
 @dataclass
@@ -28,19 +20,20 @@ class Material:
     event: Event
     from_s: int
     to_s: int
-    readings: list[WindowReading]
+    modes: dict[int, Mode]  # what each window's highest version says of it, by the window's end
+    ranges_pct: dict[int, tuple[float, float]]  # the same, where it was withheld
+    shape: dict[int, complex]  # by area
+    is_shape_fitted: bool  # or else it comes from the raw samples at its peak
     waveforms: list[Waveforms]  # of the first few areas, over the whole span
-    at_peak: dict[int, complex]  # the shape from raw samples, if no window certified one
     alarms: list[AlarmEvent]
     names: dict[int, str]
-    area_ids: list[int]
     settings: GatewaySettings  # with the thresholds of its own band
     gateway: str
     made_at: float
 
 
 def span_shown(event: Event, now_s: float) -> tuple[int, int]:
-    """The whole event or, of a long one, the part around its peak."""
+    """A report shows the whole event or, of a long one, the part around its peak."""
     to_s = int(now_s) - STORED_WITHIN_S
     to_s = max(event.peak_at, to_s if event.end is None else min(to_s, event.end + AFTER_S))
     around_peak_s = min(event.peak_at - LONGEST_SPAN_S // 2, to_s - LONGEST_SPAN_S)
@@ -48,23 +41,18 @@ def span_shown(event: Event, now_s: float) -> tuple[int, int]:
     return from_s, min(to_s, from_s + LONGEST_SPAN_S)
 
 
-def most_precise_mode(readings: Sequence[WindowReading]) -> Mode | None:
-    modes = (each.mode for each in readings if each.mode and each.mode.shape)
-    return min(modes, key=lambda mode: mode.standard_error_pct, default=None)
-
-
-def shape_of(mode: Mode) -> Complexes:
+def fitted_shape(modes: Iterable[Mode], roster: list[int]) -> dict[int, complex]:
+    """Each area's phasor in the most precise of these estimates. It is empty if none has one."""
+    shaped = (mode for mode in modes if len(mode.shape) == 2 * len(roster))
+    if (mode := min(shaped, key=lambda mode: mode.standard_error_pct, default=None)) is None:
+        return {}
     size, phase = np.frombuffer(mode.shape, np.uint8).reshape(-1, 2).T
-    return np.asarray(size / 255 * np.exp(2j * np.pi * phase / 256))
+    phasors = size / 255 * np.exp(2j * np.pi * phase / 256)
+    return {area: each for area, each in zip(roster, phasors.tolist(), strict=True) if each}
 
 
-def areas_of_interest(
-    event: Event, readings: Sequence[WindowReading], roster: list[int]
-) -> list[int]:
+def areas_of_interest(event: Event, shape: dict[int, complex], roster: list[int]) -> list[int]:
     """Its source, the two ends of its mode, where it is largest, and a spread of the rest."""
-    ends: list[int] = []
-    if (mode := most_precise_mode(readings)) and len(mode.shape) == 2 * len(roster):
-        phasors = shape_of(mode)
-        along = (phasors * phasors[np.abs(phasors).argmax()].conjugate()).real
-        ends = [roster[along.argmax()], roster[along.argmin()]]
-    return spread_over(roster, [*event.source_areas[:1], *ends, *event.areas])
+    largest = max(shape.values(), key=abs, default=1)
+    along = sorted(shape, key=lambda area: (shape[area] / largest).real)
+    return spread_over(roster, [*event.source_areas[:1], *along[-1:], *along[:1], *event.areas])

@@ -10,14 +10,9 @@ from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.alarms.rules import settings_at
 from swingwatch.gateway.feed import Feed
-from swingwatch.gateway.report.material import (
-    Material,
-    WindowReading,
-    areas_of_interest,
-    most_precise_mode,
-    span_shown,
-)
+from swingwatch.gateway.report.material import Material, areas_of_interest, fitted_shape, span_shown
 from swingwatch.gateway.waveforms import WaveformReader
+from swingwatch.record import Mode
 from swingwatch.swing import same_swing
 
 MOST_WAITING = 4
@@ -35,7 +30,7 @@ class Reporter:
         self._turn, self._waiting = asyncio.Lock(), 0
 
     async def report(self, event: Event, alarms: list[AlarmEvent]) -> bytes:
-        """HTML. Raises Busy or Unavailable. It says so if the raw samples cannot be had."""
+        """Returns its HTML, even without raw samples. Raises Busy or Unavailable."""
         if self._waiting >= MOST_WAITING:
             raise Busy("too many reports are being drawn")
         self._waiting += 1
@@ -48,36 +43,34 @@ class Reporter:
     async def _gather(self, event: Event, alarms: list[AlarmEvent]) -> Material:
         config, now_s = self._context.config, self._feed.clock.now_s()
         from_s, to_s = span_shown(event, now_s)
-        readings = await self._readings(event, from_s, to_s)
-        areas = areas_of_interest(event, readings, config.area_ids())
-        unfitted = [] if most_precise_mode(readings) else areas
+        hz, last = event.frequency_hz, min(to_s, event.end or to_s)
+        modes: dict[int, Mode] = {}
+        ranges_pct: dict[int, tuple[float, float]] = {}
+        async for page in self._feed.standing(event.series, max(from_s, event.start), last):
+            for record in page:
+                near = (each for each in record.modes if same_swing(each.frequency_hz, hz))
+                if mode := next(near, None):
+                    modes[record.window.end] = mode
+                held = [each for each in record.withheld if same_swing(each.frequency_hz, hz)]
+                if held and (range_pct := held[0].damping_range_pct):
+                    ranges_pct[record.window.end] = range_pct
+        fitted = fitted_shape(modes.values(), config.area_ids())
+        areas = areas_of_interest(event, fitted, config.area_ids())
         return Material(
             event=event,
             from_s=from_s,
             to_s=to_s,
-            readings=readings,
+            modes=modes,
+            ranges_pct=ranges_pct,
+            shape=fitted or await self._waveforms.shape(areas, hz, event.peak_at),
+            is_shape_fitted=bool(fitted),
             waveforms=await self._waveforms.read_all(areas[:AREAS_DRAWN], from_s, to_s),
-            at_peak=await self._waveforms.shape(unfitted, event.frequency_hz, event.peak_at),
             alarms=alarms,
             names={node.number: node.label for node in config.with_role("area")},
-            area_ids=config.area_ids(),
-            settings=settings_at(event.frequency_hz, config.gateway),
+            settings=settings_at(hz, config.gateway),
             gateway=self._context.name,
             made_at=now_s,
         )
-
-    async def _readings(self, event: Event, from_s: int, to_s: int) -> list[WindowReading]:
-        """What each window's standing version says of that swing."""
-        hz, last = event.frequency_hz, to_s if event.end is None else min(to_s, event.end)
-        return [
-            WindowReading(
-                record.window.end,
-                next((m for m in record.modes if same_swing(m.frequency_hz, hz)), None),
-                next((w for w in record.withheld if same_swing(w.frequency_hz, hz)), None),
-            )
-            async for page in self._feed.standing(event.series, max(from_s, event.start), last)
-            for record in page
-        ]
 
 
 async def _drawn(material: Material) -> bytes:

@@ -53,6 +53,13 @@ def test_a_healthy_mode_that_loud_load_noise_keeps_ringing_is_seldom_a_warning(h
     assert len(warnings(mhz, 40)) < 0.05 * 600
 
 
+def test_a_burst_of_broadband_noise_is_no_warning():
+    rng = np.random.default_rng(0)
+    mhz = ambient_mhz(400, rng, noise_mhz=0.5)[:1]
+    mhz[:, 200 * RATE_HZ :] += rng.normal(0, 10, 200 * RATE_HZ)
+    assert warnings(mhz, 1) == []
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_the_ringdown_after_a_tone_stops_is_no_warning(seed):
     rng, time_s = np.random.default_rng(seed), np.arange(130 * RATE_HZ) / RATE_HZ

@@ -17,12 +17,14 @@ from swingwatch.estimator.tuning.detection import (
     LEAST_TREND_S,
     YOUNG_DECAY,
 )
-from swingwatch.swing import same_swing
+from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 MOST_FRAMES = 28
 # Each is longer than the last, and so deafer to neighbouring swings and blinder to a jump.
 SMOOTHINGS = [hann(length) * 2 / (length + 1) for length in (1, 3, 7)]
 LAGS = 2, 3, 5  # for each smoothing, the hops after which a frame has mostly new samples
+# A well-damped mode falls to 1/e in so many. Smoothed over more, any noise looks poorly damped.
+DECAY_CYCLES = 100 / (2 * math.pi * WELL_DAMPED_PCT)
 KEPT_VARIANCE = 2 / 3  # of a random walk's step over one frame, after the frames' averaging
 
 
@@ -95,7 +97,8 @@ class SwingEnvelope:
         phasors = self._phasors[: max(int(most_s / hop_s) - 1, 0)]
         for smoothing, lag in zip(SMOOTHINGS, LAGS, strict=True):
             least = max(2 * len(smoothing) + 2, round(LEAST_TREND_S / hop_s))
-            if len(phasors) < least + len(smoothing):
+            is_too_smooth = len(smoothing) > 1 and self._hz * lag * hop_s > DECAY_CYCLES
+            if is_too_smooth or len(phasors) < least + len(smoothing):
                 break
             smooth = np.convolve(phasors, smoothing, "valid")
             spans, growths = _exponentials(np.abs(smooth).astype(np.float64), ambient, least)

@@ -131,6 +131,16 @@ async def test_history_gives_its_age_and_latest_never_serves_it_even_after_a_res
     assert (await rig.get("/v1/windows/latest")).body == entry.body
 
 
+async def test_an_estimate_that_a_new_gateway_finds_within_the_deadline_is_not_late(rig):
+    rig.publish()
+    entry = land(rig, 3.73, mode())
+    await rig.start(0)
+    async with collected(read_stream(rig.session, rig.urls[0], 1)) as events:
+        await until(lambda: any(event.id for event in events))
+    assert names(events) == ["record"]
+    assert (await rig.get("/v1/windows/latest")).body == entry.body
+
+
 async def test_a_restart_during_an_outage_marks_no_timely_estimate_as_late(rig):
     rig.publish(mode())
     rig.now_s += 30

@@ -57,8 +57,8 @@ class Deadlines:
         return end if end > self._recorded_end else None
 
     def found_recorded(self, end: int, now_s: float) -> None:
-        """For a record that was there at the start. If it is old enough, it may have come late."""
-        self._announced_end = max(self._announced_end, min(end, self.overdue_end(now_s) or 0))
+        """Its record was there at the start. If the deadline has passed, it may have come late."""
+        self._announced_end = max(self._announced_end, min(end, latest_end(now_s - DEADLINE_S)))
         self.recorded(end)
 
     def was_overdue(self, end: int) -> bool:

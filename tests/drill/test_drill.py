@@ -76,7 +76,7 @@ def test_a_revision_is_judged_without_the_samples_that_a_restart_cost(version, m
     world = SimpleNamespace(samples=lambda _, start, end: np.zeros((1, 30 * (end - start))))
     record = SimpleNamespace(window=Window(80, 100), version=version, decided_at=110.0, solver=None)
     held = {0: [(0.0, 95.999), (105.0, 120.0)]}
-    samples = _samples(Mock(world=world, origin_s=0, areas=1), held, 0, record)
+    samples = _samples(Mock(world=world, origin_s=0, areas=1), held, 0, record, 100)
     assert np.isnan(samples).sum() == 30 * missing_s
 
 

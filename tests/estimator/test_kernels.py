@@ -103,9 +103,10 @@ def test_rows_that_cannot_be_solved_for_are_refused(flaw):
 
 def test_bends_are_second_differences():
     signals = np.random.default_rng(1).normal(size=(5, 101))[:, ::-1]
-    sizes, sums, largest = bends(signals)
+    signals[2, 10:20] = 1
+    sizes, sums, largest, zeros = bends(signals)
     assert (sizes == abs(np.diff(signals, 2))).all() and (largest == sizes.max(1)).all()
-    assert np.allclose(sums, sizes.sum(1))
+    assert np.allclose(sums, sizes.sum(1)) and zeros.tolist() == [0, 0, 8, 0, 0]
 
 
 def test_tapered_sums_are_their_sums():

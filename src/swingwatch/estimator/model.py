@@ -69,6 +69,7 @@ class LocalFit:
     after_onset: bool = False  # it saw the disturbance that its votes ring down from
     repeated: bool = False  # the votes are the last window's, which this one bore out
     unwatched: int = 0  # sensors that gave too few usable samples to show a swing
+    free_s: float = np.inf  # since the onset, if that is too recent for any estimate
 
 
 def model_holds(estimates: Floats) -> Flags:

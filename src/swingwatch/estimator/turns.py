@@ -13,7 +13,7 @@ from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, STEP_S, WINDOW_S, Floats
 from swingwatch.estimator.area.channels import STEP_HZ
 from swingwatch.estimator.area.conditioning import Conditioned, condition
 from swingwatch.estimator.area.estimates import worth_a_vote
-from swingwatch.estimator.area.local import SETTLED, fit_conditioned, fit_window
+from swingwatch.estimator.area.local import SETTLED, SHORTEST, fit_conditioned, fit_window
 from swingwatch.estimator.area.prony import PronyProblem
 from swingwatch.estimator.consensus.memory import MOST_REPEATS
 from swingwatch.estimator.model import (
@@ -54,6 +54,7 @@ class Turns:
         """Whether a ringdown is under way, and its last fit will not do for this window."""
         last, age_s = self._last, self._age_s(end)
         is_under_way = last.state == "disturbance_in_progress" or _can_forecast(last)
+        is_under_way &= last.free_s + age_s - AHEAD_S >= SHORTEST / STEP_HZ
         is_recent = 0 < end - self._fitted_end <= TURNS * STEP_S
         is_due = self._is_due(end) or not _may_repeat(last, age_s)
         return self._takes_turns and is_under_way and is_recent and is_due

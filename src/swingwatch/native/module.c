@@ -112,7 +112,7 @@ static PyObject *py_bends(PyObject *self, PyObject *arguments) {
     int rows, count;
     if (!PyArg_ParseTuple(arguments, "(ii)y*w*w*", &rows, &count, a, a + 1, a + 2)) return NULL;
     long r = rows;
-    if (sized(count >= 2, COUNT(a), a, (long[]){r * count, r * (count - 2L), 2 * r}))
+    if (sized(count >= 2, COUNT(a), a, (long[]){r * count, r * (count - 2L), 3 * r}))
         bends(rows, count, a[0].buf, a[1].buf, a[2].buf);
     return released(COUNT(a), a);
 }

@@ -6,13 +6,13 @@
 WIDE void bends(int rows, int count, const double *signals, double *restrict sizes,
                 double *totals) {
     EACH(row, rows) {
-        double sum = 0, most = 0;
-#pragma omp simd reduction(+ : sum) reduction(max : most)
+        double sum = 0, most = 0, flat = 0;
+#pragma omp simd reduction(+ : sum, flat) reduction(max : most)
         EACH(k, count - 2) {
             double size = fabs((signals[k + 2] - signals[k + 1]) - (signals[k + 1] - signals[k]));
-            sizes[k] = size, sum += size, most = size > most ? size : most;
+            sizes[k] = size, sum += size, flat += size == 0, most = size > most ? size : most;
         }
-        totals[row] = sum, totals[rows + row] = most;
+        totals[row] = sum, totals[rows + row] = most, totals[2 * rows + row] = flat;
         signals += count, sizes += count - 2;
     }
 }

@@ -6,13 +6,13 @@ from dataclasses import replace
 from functools import partial
 
 from swingwatch.archive.shipper import Shipper
-from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S, Floats
+from swingwatch.arrays import GOLDEN_RATIO, LEAD_S, STEP_S, WINDOW_S, Floats
 from swingwatch.config import NodeContext
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
-from swingwatch.estimator.turns import AHEAD_S, Turns
+from swingwatch.estimator.turns import AHEAD_S, TURNS, Turns
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_late import LateWatch
 from swingwatch.nodes.area_levels import LevelsFile
@@ -33,6 +33,7 @@ from swingwatch.protocol.timing import REVISABLE_S
 
 FIT_SPAN_S = LEAD_S + WINDOW_S
 ASSESS_EVERY_S = 9.5
+DRAFTS_SPREAD_S = 0.28  # areas that all work at once slow each other down by a third
 SHORTEST_WAIT_S = 0.005  # less is the rounding of a frame's time
 
 
@@ -54,6 +55,7 @@ class AreaSamples:
         self._respondent = respondent
         self._fitted_until_s = self._collected_at_s = self._assessed_at_s = 0.0
         self._draft_end: int | None = None
+        self._draft_delay_s = context.node.number * GOLDEN_RATIO * TURNS % 1 * DRAFTS_SPREAD_S
         self._health = Health()
         self._all_decoded = False  # true just after a fit, when assessing the sensors costs least
         self._late_span_s: tuple[float, float] | None = None
@@ -118,7 +120,7 @@ class AreaSamples:
         """Drafts the next window's fit once its samples are in. Returns the time to wait."""
         if (end := self._draft_end) is None:
             return math.inf
-        if (wait_s := end - AHEAD_S - now_s) > 0:
+        if (wait_s := end - AHEAD_S + self._draft_delay_s - now_s) > SHORTEST_WAIT_S:
             return wait_s
         self._collect(now_s)
         if (wait_s := end - AHEAD_S - self._buffer.settled_until_s()) > SHORTEST_WAIT_S:

@@ -49,6 +49,7 @@ class _Share:
         samples, terminals = self._recording.samples(*span), self._recording.terminals(*span)
         in_turn = partial(self._turns[area].fit, window.end, samples)
         fit = self._monitors[area].observe(window.end, samples, terminals, in_turn)
+        self._monitors[area].detector.learn()  # or every area would keep its window's signals
         self._ahead.append((area, Participant(fit) if fit else None))
         return True
 

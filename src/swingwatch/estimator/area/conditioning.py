@@ -4,15 +4,15 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Ints, bridged
+from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, WINDOW_S, Flags, Floats, Ints, bridged
 from swingwatch.estimator.area.algebra import lower_median
-from swingwatch.estimator.area.mending import Mended, bends_of, mend
+from swingwatch.estimator.area.kernels import Bends, bends
+from swingwatch.estimator.area.mending import Mended, mend
 from swingwatch.estimator.model import AMPLITUDE_MHZ
 from swingwatch.estimator.tuning import fit as tuning
 
 WINDOW = WINDOW_S * RATE_HZ
 MAX_SENSORS = 64  # more add cost, and nothing to a few channels
-GOLDEN_RATIO = 1.618034
 MAX_GAP_PATTERNS = 12  # each costs a linear solve
 MAX_BRIDGED = 15  # samples; a longer gap is a hole
 MIN_KNOWN = 10 * RATE_HZ
@@ -40,21 +40,22 @@ def condition(samples: Floats) -> Conditioned | None:
 
 
 def choose(mended: Mended) -> Conditioned | None:
-    deviations, known, bends = mended.deviations_hz, mended.known, mended.bends_hz
-    rough, holes = mended.rough, np.zeros(known.shape[1], np.bool_)
+    deviations, known = mended.deviations_hz, mended.known
     if not known.size:
         return None
-    bridged_share = 0.0
-    if len(known) > MAX_SENSORS or not known.all():
+    holes, bridged_share = np.zeros(known.shape[1], np.bool_), 0.0
+    if not known.all():
         rows = _best_covered(known)
         usable, holes = _coverage(known[rows])
         if (~holes[-WINDOW:]).sum() < MIN_KNOWN:
             return None
         rows, deviations = _bridged(deviations, known, rows[usable], holes)
-        bends, rough = bends_of(deviations), rough[rows]
         bridged_share = float((~(known[rows] | holes)).mean())
-    sound = _sound(bends, np.flatnonzero(rough))
-    noise_hz = bends.mean(1)[sound] + RESOLUTION_HZ
+    elif len(known) > MAX_SENSORS:
+        deviations = deviations[_best_covered(known)]
+    own = bends(deviations)
+    sound = _sound(own)
+    noise_hz = own.sums[sound] / own.sizes.shape[1] + RESOLUTION_HZ
     weights = np.minimum(1, lower_median(noise_hz) / noise_hz)
     kept = deviations if sound.all() else deviations[sound]
     return Conditioned(kept, weights, holes, bridged_share)
@@ -120,23 +121,23 @@ def _curve(lines: Floats, gaps: Ints) -> Floats:
     return np.linalg.solve(BRIDGE_KERNEL[np.abs(gaps[:, None] - gaps)], pull.T).T
 
 
-def _sound(bends: Floats, spiky: Ints) -> Flags:
+def _sound(own: Bends) -> Flags:
     """Leaves out sensors that froze, or leapt, while the others did not."""
-    flat = np.count_nonzero(bends == 0, axis=1)
-    sound: Flags = flat <= 2 * flat.min() + FROZEN
-    rough = bends[spiky]
-    rows, at = np.nonzero(rough > tuning.SPIKE * rough.mean(1, keepdims=True))
-    if len(at):
-        moments = np.unique(at)
-        around = (moments[:, None] + np.arange(-3, 4)).clip(0, bends.shape[1] - 1)
-        others = np.sort(bends[sound][:, around].max(2), axis=0)[(sound.sum() - 1) // 2]
-        leaps = rough[rows, at] > tuning.LEAP * others[moments.searchsorted(at)]
-        # A leap is over at once. A swing that starts sharply at one plant goes on bending.
-        after = (at[:, None] + np.arange(3, RATE_HZ)).clip(0, bends.shape[1] - 1)
-        usual = np.median(bends[sound].mean(1))
-        leaps &= np.median(rough[rows[:, None], after], axis=1) < tuning.LEAP * usual
-        steady = sound.copy()
-        steady[spiky[rows[leaps]]] = False
-        if steady.any():
-            return steady
-    return sound
+    sound: Flags = own.zeros <= 2 * own.zeros.min() + FROZEN
+    sizes, last = own.sizes, own.sizes.shape[1] - 1
+    means = own.sums / (last + 1)
+    if not (own.largest > tuning.SPIKE * means).any():
+        return sound
+    rows, at = np.divmod((sizes > tuning.SPIKE * means[:, None]).ravel().nonzero()[0], last + 1)
+    moments = np.bincount(at).nonzero()[0]
+    around = sizes[:, (moments[:, None] + np.arange(-3, 4)).clip(0, last)][sound]
+    others = np.sort(around.max(2), axis=0)[(len(around) - 1) // 2]
+    leaps = sizes[rows, at] > tuning.LEAP * others[moments.searchsorted(at)]
+    if not leaps.any():
+        return sound
+    # A leap is over at once. A swing that starts sharply at one plant goes on bending.
+    rows, after = rows[leaps], (at[leaps, None] + np.arange(3, RATE_HZ)).clip(0, last)
+    is_over = np.median(sizes[rows[:, None], after], axis=1) < tuning.LEAP * np.median(means[sound])
+    steady = sound.copy()
+    steady[rows[is_over]] = False
+    return steady if steady.any() else sound

@@ -4,6 +4,8 @@ A whitening W is [channel in, channel out, bin], and zero where the channel in i
 Bin b lies at s = 2πj (b + 1) / span. A row or a residual is [channel out, bin], flattened.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from swingwatch.arrays import Complexes, Floats
@@ -94,12 +96,18 @@ def regression(
     )
 
 
-def bends(signals: Floats) -> tuple[Floats, Floats, Floats]:
-    """The sizes of the second differences [row, sample], and each row's sum and largest."""
+class Bends(NamedTuple):
+    sizes: Floats  # [row, sample], of the second differences
+    sums: Floats  # [row]
+    largest: Floats
+    zeros: Floats  # how many
+
+
+def bends(signals: Floats) -> Bends:
     rows, count = signals.shape
-    sizes, totals = np.empty((rows, count - 2)), np.empty((2, rows))
+    sizes, totals = np.empty((rows, count - 2)), np.empty((3, rows))
     _kernels.bends(signals.shape, np.ascontiguousarray(signals, float), sizes, totals)
-    return sizes, totals[0], totals[1]
+    return Bends(sizes, totals[0], totals[1], totals[2])
 
 
 def tapered_sums(signals: Floats, lengths: Floats, turns: Floats) -> Complexes:

@@ -48,7 +48,8 @@ def _fit(signals: Signals, has_time: bool) -> LocalFit:
     first_onset = max((onset for onset in onsets if onset is not None), default=None)
     span = _span_after(signals, first_onset, SHORTEST)
     if span is None:
-        return LocalFit("disturbance_in_progress")
+        free = signals.end - (first_onset or 0) - tuning.AFTER_ONSET
+        return LocalFit("disturbance_in_progress", free_s=free / STEP_HZ)
     found = _fit_span(signals, span, first_onset) if has_time else LocalFit("overloaded")
     is_early = has_time and not _span_after(signals, first_onset, SETTLED)
     return replace(found, state="disturbance_in_progress") if is_early else found

@@ -19,7 +19,6 @@ class Mended:
     last_hz: Floats  # [sensor]
     known: Flags
     bends_hz: Floats  # twice each inner sample's distance from the line between its neighbours
-    rough: Flags  # [sensor]: it had a bend far above its usual one
 
 
 def mend(samples: Floats) -> Mended:
@@ -27,16 +26,16 @@ def mend(samples: Floats) -> Mended:
     if not known.all():
         samples = bridged(samples, known)
     deviations = samples - samples[:, -1:]
-    bends, sums, largest = kernels.bends(deviations)
+    bends, sums, largest, _ = kernels.bends(deviations)
     rough = largest > tuning.SPIKE / bends.shape[1] * sums
     if rough.any():
         deviations[rough] = _without_spikes(deviations[rough], bends[rough], known[rough])
         bends[rough] = bends_of(deviations[rough])
-    return Mended(deviations, samples[:, -1], known, bends, rough)
+    return Mended(deviations, samples[:, -1], known, bends)
 
 
 def bends_of(deviations: Floats) -> Floats:
-    return kernels.bends(deviations)[0]
+    return kernels.bends(deviations).sizes
 
 
 def _without_spikes(deviations: Floats, bends: Floats, known: Flags) -> Floats:

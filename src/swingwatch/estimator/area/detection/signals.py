@@ -103,7 +103,7 @@ class SlowHistory:
         changes[SLOW, :, -FRESH:] = _decimated(changes[FAST])
         known[SLOW, :, -FRESH:] = known[FAST, :, -FRESH * SLOWER :: SLOWER]
         if is_new:
-            self._changes, self._known, self._end = changes[SLOW], known[SLOW], end
+            self._changes, self._known, self._end = changes[SLOW].copy(), known[SLOW].copy(), end
         stretches_mhz = _noise_mhz(mended.bends_hz[:sensors])
         noise_mhz = stretches_mhz.max(1)
         watched = noise_mhz > STILL_MHZ

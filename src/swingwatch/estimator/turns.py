@@ -13,6 +13,7 @@ from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, STEP_S, WINDOW_S, Floats
 from swingwatch.estimator.area.channels import STEP_HZ
 from swingwatch.estimator.area.conditioning import Conditioned, condition
 from swingwatch.estimator.area.estimates import worth_a_vote
+from swingwatch.estimator.area.kernels import inverse_root
 from swingwatch.estimator.area.local import SETTLED, SHORTEST, fit_conditioned, fit_window
 from swingwatch.estimator.area.prony import PronyProblem
 from swingwatch.estimator.consensus.memory import MOST_REPEATS
@@ -37,6 +38,7 @@ LATEST_IN_TURN_S, LATEST_OUT_OF_TURN_S = 1.5, 1.0
 
 BLOCK_HZ = 5  # the forecast is of block means, since no mode is over 2 Hz
 LEARNT_S = 12
+RIDGE = 1e-5  # poles that lie close together are nearly dependent
 WORST_FORECAST = 2.0  # its error, over the error on the samples that the fit has seen
 
 
@@ -106,7 +108,8 @@ class Turns:
     def _is_due(self, end: int) -> bool:
         if self._is_its_turn(end) or not self._takes_turns or _is_poorly_damped(self._last):
             return True
-        return self._age_s(end) > SPAN_GROWTH * _span_s(self._last)
+        span_s = _span_s(self._last)
+        return span_s < LEARNT_S or self._age_s(end) > SPAN_GROWTH * span_s
 
 
 def replay(
@@ -170,14 +173,17 @@ def predicts(fit: LocalFit, age_s: float, conditioned: Conditioned) -> bool:
     changes = blocks[1:] - blocks[:-1]  # the frequency's slow wander would hide the swings
     times_s = np.arange(len(changes)) / BLOCK_HZ
     waves = np.exp(times_s[:, None] * np.append(ringdown.modes.poles, 0)).view(np.float64)
-    gram = waves[:seen].T @ waves[:seen]
-    gram.flat[:: len(gram) + 1] = gram.diagonal() * (1 + 1e-3) + 1e-9
-    errors = changes - waves @ np.linalg.solve(gram, changes[:seen] @ waves[:seen])
-    old, new = errors[:seen], errors[seen:]
-    spare = seen - len(gram)
-    usual = WORST_FORECAST**2 * (old @ old) / max(spare, 1)
-    # Two errors scatter far more than a window's ten do, so a draft is allowed as much in all.
-    return spare > 0 and bool(new @ new / max(len(new), STEP_S * BLOCK_HZ) < usual)
+    old, whole = _misfit(waves[:seen], changes[:seen]), _misfit(waves, changes)
+    spare = seen - waves.shape[1]
+    # Chow's test. A draft's two new errors scatter far more than a window's ten, so count as ten.
+    new = (whole - old) / max(len(changes) - seen, STEP_S * BLOCK_HZ)
+    return spare > 0 and new < WORST_FORECAST**2 * old / spare
+
+
+def _misfit(waves: Floats, changes: Floats) -> float:
+    gram = waves.T @ waves
+    explained = inverse_root(gram, RIDGE * gram.diagonal() + 1e-9) @ (changes @ waves)
+    return float(changes @ changes - explained @ explained)
 
 
 def repeated(fit: LocalFit, age_s: float) -> LocalFit:

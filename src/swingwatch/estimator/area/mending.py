@@ -6,6 +6,7 @@ import numpy as np
 
 from swingwatch.arrays import Flags, Floats, bridged
 from swingwatch.estimator.area import kernels
+from swingwatch.estimator.area.channels import frames
 from swingwatch.estimator.tuning import fit as tuning
 
 PLAUSIBLE_HZ = (40.0, 70.0)  # a dead sensor often reads 0
@@ -41,20 +42,24 @@ def bends_of(deviations: Floats) -> Floats:
 def _without_spikes(deviations: Floats, bends: Floats, known: Flags) -> Floats:
     """A spike stands out from its own second, which the fast swings after a fault do not."""
     rank = bends.shape[1] * 3 // 4
-    usual = np.partition(bends, rank, axis=1)[:, rank]
-    rows, at = np.nonzero(bends > 3 * usual[:, None])
+    usual = np.partition(bends, rank, axis=1)[:, rank].copy()
+    rows, at = np.divmod((bends > 3 * usual[:, None]).ravel().nonzero()[0], bends.shape[1])
     at += 1
-    around = rows[:, None], (at[:, None] + np.arange(-8, 9)).clip(0, bends.shape[1] + 1)
-    near = deviations[around]
-    expected = np.sort(near[:, 7:4:-1] + near[:, 9:12], axis=1)[:, 1] / 2
-    nearby = np.maximum(np.sort(bends_of(near), axis=1)[:, 5], usual[rows] / 2)
-    spike = 2 * np.abs(near[:, 8] - expected) > tuning.SPIKE * nearby
+    # A ringdown has thousands of these, so each is gathered only as far as it is needed.
+    padded = deviations.take(np.arange(-8, deviations.shape[1] + 8), axis=1, mode="clip")
+    nearby = frames(bends_of(padded), 15)[rows, at]
+    nearby.sort()
+    nearby = np.maximum(nearby[:, 5], usual[rows] / 2)
+    near = frames(padded, 7)[rows, at + 5]
+    expected = np.sort(near[:, 2::-1] + near[:, 4:], axis=1)[:, 1] / 2
+    far = 2 * np.abs(near[:, 3] - expected) > tuning.SPIKE * nearby
+    rows, at, near, expected = rows[far], at[far], near[far], expected[far]
     # The two samples at a leap also stand out, but the levels on each side of them differ more.
-    before, after = np.sort(near[:, 5:8])[:, 1], np.sort(near[:, 9:12])[:, 1]
-    spike &= np.abs(near[:, 8] - expected) > 0.75 * np.abs(after - before)
+    before, after = np.sort(near[:, :3])[:, 1], np.sort(near[:, 4:])[:, 1]
+    spike = np.abs(near[:, 3] - expected) > 0.75 * np.abs(after - before)
     if not known.all():  # so does the corner where the line across a gap begins
-        beside = known[around]
-        spike &= beside[:, 5:8].any(1) & beside[:, 9:12].any(1)
+        beside = known[rows[:, None], (at[:, None] + np.arange(-3, 4)).clip(0, bends.shape[1] + 1)]
+        spike &= beside[:, :3].any(1) & beside[:, 4:].any(1)
     deviations[rows[spike], at[spike]] = expected[spike]
     for end, inward in ((0, 1), (-1, -1)):
         wild = bends[:, end] > tuning.SPIKE * np.maximum(bends[:, end + inward], usual)

@@ -62,6 +62,11 @@ def keep_freed_memory() -> None:
             _libc.mallopt(threshold, KEPT_FREE_BYTES)
 
 
+def return_freed_memory() -> None:
+    with suppress(AttributeError):  # another C library
+        _libc.malloc_trim(0)
+
+
 def adopt_orphans() -> None:
     """Makes this process the one that waits for its children's children."""
     system_call("prctl", _PR_SET_CHILD_SUBREAPER, 1)

@@ -37,7 +37,7 @@ FEWEST_AREAS = 16  # fewer cost little, and each one's vote counts for more
 LATEST_IN_TURN_S, LATEST_OUT_OF_TURN_S = 1.5, 1.0
 
 BLOCK_HZ = 5  # the forecast is of block means, since no mode is over 2 Hz
-LEARNT_S = 12
+LEARNT_S = 12  # a fit to a shorter span seldom forecasts a whole window
 RIDGE = 1e-5  # poles that lie close together are nearly dependent
 WORST_FORECAST = 2.0  # its error, over the error on the samples that the fit has seen
 
@@ -177,7 +177,7 @@ def predicts(fit: LocalFit, age_s: float, conditioned: Conditioned) -> bool:
     spare = seen - waves.shape[1]
     # Chow's test. A draft's two new errors scatter far more than a window's ten, so count as ten.
     new = (whole - old) / max(len(changes) - seen, STEP_S * BLOCK_HZ)
-    return spare > 0 and new < WORST_FORECAST**2 * old / spare
+    return spare > 0 and bool(new < WORST_FORECAST**2 * old / spare)
 
 
 def _misfit(waves: Floats, changes: Floats) -> float:

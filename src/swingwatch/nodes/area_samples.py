@@ -13,6 +13,7 @@ from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.estimator.turns import AHEAD_S, TURNS, Turns
+from swingwatch.linux import return_freed_memory
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_late import LateWatch
 from swingwatch.nodes.area_levels import LevelsFile
@@ -33,6 +34,7 @@ from swingwatch.protocol.timing import REVISABLE_S
 
 FIT_SPAN_S = LEAD_S + WINDOW_S
 ASSESS_EVERY_S = 9.5
+TRIM_EVERY_S = 60  # freed memory is kept, but what a rare window needed should not be for ever
 DRAFTS_SPREAD_S = 0.28  # areas that all work at once slow each other down by a third
 SHORTEST_WAIT_S = 0.005  # less is the rounding of a frame's time
 
@@ -55,7 +57,8 @@ class AreaSamples:
         self._respondent = respondent
         self._fitted_until_s = self._collected_at_s = self._assessed_at_s = 0.0
         self._draft_end: int | None = None
-        self._draft_delay_s = context.node.number * GOLDEN_RATIO * TURNS % 1 * DRAFTS_SPREAD_S
+        self._number = context.node.number
+        self._draft_delay_s = self._number * GOLDEN_RATIO * TURNS % 1 * DRAFTS_SPREAD_S
         self._health = Health()
         self._all_decoded = False  # true just after a fit, when assessing the sensors costs least
         self._late_span_s: tuple[float, float] | None = None
@@ -70,6 +73,8 @@ class AreaSamples:
         self.ambient.tend(now_s)
         self._monitor.detector.learn()
         self._levels.tend(now_s, self._monitor.detector.stored_levels)
+        if (now_s + self._number) % TRIM_EVERY_S < STEP_S:
+            return_freed_memory()
 
     def _collect(self, now_s: float) -> None:
         if now_s < self._collected_at_s - AGREEMENT_S:  # its clock was ahead, and is put right

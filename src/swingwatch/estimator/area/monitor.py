@@ -13,13 +13,14 @@ from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.mending import mend
-from swingwatch.estimator.model import SUSTAINED, LocalFit
+from swingwatch.estimator.model import DAMPING_PCT, SUSTAINED, LocalFit, Swings
 from swingwatch.estimator.tuning.detection import (
     DEFAULT_AMBIENT_MHZ,
     FULL_COVERAGE,
     MEAN_S,
     SWING_OVER_AMBIENT,
 )
+from swingwatch.swing import POORLY_DAMPED_PCT
 
 MEAN_TAPER = hann(MEAN_S) / hann(MEAN_S).sum()
 SECOND_TAPS = np.full(RATE_HZ, 1 / RATE_HZ)
@@ -71,9 +72,7 @@ class Monitor:
         if moves or (is_due and _is_whole(chosen()) and len(fitted().modes)):
             found, self._moved_end = fitted(), max(self._moved_end, end)
         swings = self._classifier.swings(end, seen_swings, found)
-        # Only a swing that something drives has a source.
-        driven = (swings["kind"] >= SUSTAINED) | ~(swings["growth_per_s"] < 0)
-        flows = energy_flows(terminals, swings["hz"][driven].tolist()) if len(swings) else []
+        flows = energy_flows(terminals, _driven_hz(swings, found)) if len(swings) else []
         return replace(
             found,
             swings=swings,
@@ -82,6 +81,18 @@ class Monitor:
             flows=flows,
             unwatched=unwatched,
         )
+
+
+def _driven_hz(swings: Swings, fit: LocalFit) -> list[float]:
+    """Only a swing that something drives has a source.
+
+    One with no trend may be driven, unless a disturbance has rung it and no mode is poorly damped.
+    """
+    is_rung = fit.after_onset or fit.state == "disturbance_in_progress"
+    is_ringdown = is_rung and not (fit.modes[:, DAMPING_PCT] < POORLY_DAMPED_PCT).any()
+    growths = swings["growth_per_s"]
+    may_grow = growths >= 0 if is_ringdown else ~(growths < 0)
+    return list(map(float, swings["hz"][may_grow | (swings["kind"] >= SUSTAINED)]))
 
 
 def _is_whole(conditioned: Conditioned | None) -> bool:

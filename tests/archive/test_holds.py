@@ -94,7 +94,7 @@ async def test_a_crash_between_the_two_files_of_a_trim_loses_nothing(rig, monkey
 
 
 async def test_a_hold_needs_two_machines(rig, monkeypatch):
-    monkeypatch.setattr("swingwatch.archive.client.ANSWER_S", 0.3)
+    monkeypatch.setattr("swingwatch.archive.links.ANSWER_S", 0.3)
     rig.start("store-0")
     with pytest.raises(ArchiveUnavailable, match="fewer than two"):
         await retain(rig, "event", 3, 5)

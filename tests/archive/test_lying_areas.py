@@ -79,7 +79,7 @@ async def test_an_area_cannot_take_more_than_its_share(rig, liar, monkeypatch):
 async def test_a_second_batch_for_the_same_time_replaces_nothing(rig, liar):
     first, second = junk(rig, 1), junk(rig, 1)
     for batch in (first, second):
-        await liar.ask_all(messages.Put(batch.blob), messages.Done, 10)
+        await liar.ask_all(messages.Put(batch.blob), messages.Done, timeout_s=10)
     assert rig.stores["store-0"].disk.samples.get(first.name) == first
 
 
@@ -92,7 +92,7 @@ async def test_a_batch_that_unpacks_to_gigabytes_is_reported_missing_unread(rig,
         messages.Put(b"\x01" + batches.digest_of(body) + body),
         messages.Promise(1, claims),
     ):
-        assert len(await liar.ask_all(request, messages.Done, 10)) == 4
+        assert len(await liar.ask_all(request, messages.Done, timeout_s=10)) == 4
     with pytest.raises(MissingSpans):
         await rig.replayed(0, 1, area=1)
 

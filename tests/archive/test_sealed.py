@@ -23,7 +23,7 @@ async def test_a_sealed_file_is_immutable_and_outlives_two_disks(rig):
 
 
 async def test_two_copies_are_too_few_to_seal(rig, monkeypatch):
-    monkeypatch.setattr("swingwatch.archive.client.SEALED_S", 0.3)
+    monkeypatch.setattr("swingwatch.archive.links.SEALED_S", 0.3)
     rig.start("store-0", "store-1")
     with pytest.raises(ArchiveUnavailable, match="of 3 copies"):
         await rig.archive.put_sealed("records-1", b"content")

@@ -132,7 +132,7 @@ async def test_an_area_that_returns_before_its_stores_still_reloads_its_window(r
 
     async def read_in_vain_once(reader, *arguments):
         with monkeypatch.context() as patch:
-            patch.setattr("swingwatch.archive.reader.FIND_S", 0.01)
+            patch.setattr("swingwatch.archive.links.ANSWER_S", 0.01)
             await read(reader, *arguments)
         monkeypatch.setattr(PageReader, "read", read)
         rig.start()

@@ -22,7 +22,7 @@ def in_sites(sites):
 
 @pytest.fixture
 async def rig(tmp_path, monkeypatch):
-    monkeypatch.setattr("swingwatch.archive.client.ANSWER_S", 0.5)
+    monkeypatch.setattr("swingwatch.archive.links.ANSWER_S", 0.5)
     async with open_rig(tmp_path, monkeypatch) as rig:
         rig.config = in_sites(SITES)
         certify_all(tmp_path, rig.config)

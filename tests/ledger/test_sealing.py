@@ -17,7 +17,7 @@ AREAS = 1000  # makes a record of 4 kB
 @pytest.fixture
 async def stores(tmp_path, monkeypatch):
     monkeypatch.setattr(upkeep, "ROUND_S", 0.02)
-    monkeypatch.setattr("swingwatch.archive.client.SEALED_S", 2.0)
+    monkeypatch.setattr("swingwatch.archive.links.SEALED_S", 2.0)
     async with open_rig(tmp_path, monkeypatch) as rig:
         rig.config.ledger.quota_mib = QUOTA_MIB
         yield rig

@@ -41,9 +41,7 @@ from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.phasor.raw import RawRun
 
-ANSWER_S = 2.0
-HEALTH_S = 1.0
-SEALED_S = 20.0
+HEALTH_S = 2.5  # a store that is down costs all of it
 PAGE_MS = 60_000
 
 
@@ -150,7 +148,7 @@ class Archive:
         """Those that start in that slot, as they are stored, and each once."""
         request = messages.Find(area, (slot * SLOT_MS, (slot + 1) * SLOT_MS))
         listings = await self._links.ask_all(
-            request, messages.Found, ANSWER_S, lambda found: found.keys() >= self._links.up.keys()
+            request, messages.Found, lambda found: found.keys() >= self._links.up.keys()
         )
         had: set[BatchName] = set()
         for store, found in listings.items():
@@ -161,7 +159,7 @@ class Archive:
                     yield batches
 
     async def health(self) -> ArchiveHealth:
-        replies = await self._links.ask_all(messages.GetStatus(), StoreStatus, HEALTH_S)
+        replies = await self._links.ask_all(messages.GetStatus(), StoreStatus, timeout_s=HEALTH_S)
         stores = [replies[name] for name in self._links.stores if name in replies]
         unreachable = [name for name in self._links.stores if name not in replies]
         writable = {node.name for node in writable_stores(self._config)}
@@ -197,16 +195,14 @@ class Archive:
         msgspec.convert(name, messages.SealedName)
         named = None if areas is None else sorted(self._areas.intersection(areas))
         hold = messages.Hold(name, *_span_of(from_s, to_s), named, rank)
-        done = await self._links.ask_all(
-            messages.PutHold(hold), Done, ANSWER_S, self._links.are_independent
-        )
+        done = await self._links.ask_all(messages.PutHold(hold), Done, self._links.are_independent)
         if not self._links.are_independent(done):
             raise ArchiveUnavailable(f"fewer than two machines have recorded the hold of {name}")
 
     async def holds(self) -> list[messages.Hold]:
         """As each store lists them, so with repeats. Raises ArchiveUnavailable."""
         listings = await self._links.ask_all(
-            messages.ListHolds(), messages.Held, ANSWER_S, self._links.are_independent
+            messages.ListHolds(), messages.Held, self._links.are_independent
         )
         if not listings:
             raise ArchiveUnavailable("no store says which samples are held")
@@ -227,7 +223,7 @@ class Archive:
 
         request = messages.PutSealed(name, content)
         replies = await self._links.ask_all(
-            request, messages.StoreMessage, SEALED_S, lambda replies: copies(replies) >= needed
+            request, messages.StoreMessage, lambda replies: copies(replies) >= needed
         )
         if any(isinstance(r, Refused) and r.reason == "conflict" for r in replies.values()):
             raise UserError(f"{name} is already sealed, with other content")
@@ -241,11 +237,10 @@ class Archive:
         listings = await self._links.ask_all(
             messages.ListSealed(only=name),
             messages.SealedNames,
-            ANSWER_S,
             lambda listings: any(name in listing.names for listing in listings.values()),
         )
         for store in (store for store, listing in listings.items() if name in listing.names):
-            reply = await self._links.ask(store, messages.GetSealed(name), SEALED_S)
+            reply = await self._links.ask(store, messages.GetSealed(name))
             if isinstance(reply, messages.Sealed) and digest_of(reply.content) == reply.digest:
                 return reply.content
         raise ArchiveUnavailable(f"none of the {len(listings)} stores that answer can give {name}")
@@ -256,7 +251,7 @@ class Archive:
         for attempt in range(5):  # stores that have just started are current within moments
             await asyncio.sleep(0.1 * attempt)
             descriptions = await self._links.ask_all(
-                messages.Describe(area, span), Described, ANSWER_S, lambda r: not self._doubt(r)
+                messages.Describe(area, span), Described, lambda r: not self._doubt(r)
             )
             if not self._doubt(descriptions) or self._links.stores.keys() - descriptions.keys():
                 break
@@ -287,7 +282,7 @@ class Archive:
         lacking = merged(span for held in known.values() for span in without(spans, held))
         for first in range(0, len(lacking), MAX_CLAIMS):
             claims = [(AREA_LANE, *span) for span in lacking[first : first + MAX_CLAIMS]]
-            done = await self._links.ask_all(messages.Promise(area, claims), Done, ANSWER_S, enough)
+            done = await self._links.ask_all(messages.Promise(area, claims), Done, enough)
             if not enough(done):
                 raise ArchiveUnavailable(f"area {area}'s ranges are recorded on only one machine")
 

@@ -9,11 +9,13 @@ from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 from swingwatch.archive import messages
-from swingwatch.archive.messages import Reply, Request
+from swingwatch.archive.messages import GetSealed, PutSealed, Reply, Request
 from swingwatch.archive.placement import COPIES_TO_ACKNOWLEDGE, failure_domains
 from swingwatch.config import Node, NodeContext
 from swingwatch.net.links import Limits, Link, keep_linked
 
+ANSWER_S = 4.0  # a store answers nothing while it syncs, which on a slow disk takes about 2 s
+SEALED_S = 20.0
 GRACE_S = 0.05  # how long the remaining stores are waited for, once enough have answered
 HANDSHAKES_PER_S = 100  # that a returning store gets from areas that can do without it
 LOOK_AGAIN_S = 1.0
@@ -60,11 +62,13 @@ class StoreLinks:
     def tell(self, store: str, payload: bytes) -> bool:
         return store in self.up and self.up[store].send(payload)
 
-    async def ask(self, store: str, request: Request, timeout_s: float) -> Reply | None:
+    async def ask(
+        self, store: str, request: Request, timeout_s: float | None = None
+    ) -> Reply | None:
         """None if there is no answer in time. Waits for a link that is being dialled."""
-        number = next(self.ids)
+        number, is_large = next(self.ids), isinstance(request, PutSealed | GetSealed)
         try:
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(timeout_s or (SEALED_S if is_large else ANSWER_S)):
                 while store in self._dialling and store not in self.up:
                     await self._linked.wait()
                 if (link := self.up.get(store)) is None:
@@ -84,8 +88,8 @@ class StoreLinks:
         self,
         request: Request,
         kind: type[R],
-        timeout_s: float,
         enough: Callable[[dict[str, R]], bool] = lambda replies: False,
+        timeout_s: float | None = None,
     ) -> dict[str, R]:
         """The replies of that kind, in the order in which they came. It dials if nobody has."""
         if not self._dialling:

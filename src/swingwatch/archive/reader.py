@@ -15,8 +15,6 @@ from swingwatch.phasor.raw import RawRun
 
 log = logging.getLogger(__name__)
 
-FIND_S = 2.0
-FETCH_S = 3.0
 PAGE_BYTES = 96 << 20  # of frames; an area within its rate stays far below
 
 
@@ -25,7 +23,7 @@ async def fetch(
 ) -> AsyncGenerator[list[Batch]]:
     """Leaves out those that the store has lost. Raises OSError if it stops answering."""
     while names:
-        reply = await links.ask(store, Fetch(names), FETCH_S)
+        reply = await links.ask(store, Fetch(names))
         if not isinstance(reply, Fetched) or not reply.blobs:
             raise OSError(f"{store} gave no samples")
         batches = []
@@ -47,7 +45,7 @@ class PageReader:
 
     async def read(self, span: Span, enough: Callable[[dict[str, Found]], bool]) -> None:
         """Adds to `batches`. A store that is slower than `enough` others is not waited for."""
-        listings = await self._links.ask_all(Find(self._area, span), Found, FIND_S, enough)
+        listings = await self._links.ask_all(Find(self._area, span), Found, enough)
         self.heard = set(listings)
         for store, found in listings.items():
             wanted = [name for name in found.names if name not in self.batches]

@@ -45,7 +45,7 @@ class EtcdProcess:
     """Always ended by SIGKILL: etcd must survive that anyway, and its clean stop takes seconds."""
 
     def __init__(self, context: NodeContext, binary: Path, folder: Path) -> None:
-        self._context, self._binary, self._folder = context, binary, folder
+        self._context, self._binary, self.folder = context, binary, folder
         self._pid_file = context.data_dir.with_name(f"{context.name}.pid")
         self.log_file = context.root.resolve() / "logs" / f"{context.name}.etcd.log"
         self._child: subprocess.Popen[bytes] | None = None
@@ -70,7 +70,7 @@ class EtcdProcess:
     def start(self, more_flags: Mapping[str, object]) -> None:
         self.stop()
         self._check_ports()
-        self._folder.parent.mkdir(parents=True, exist_ok=True)
+        self.folder.parent.mkdir(parents=True, exist_ok=True)
         flags = self._flags() | dict(more_flags)
         inherited = {key: value for key, value in os.environ.items() if _may_inherit(key)}
         self._child = subprocess.Popen(
@@ -116,7 +116,7 @@ class EtcdProcess:
         address = str(socket.getaddrinfo(node.host, None)[0][4][0])  # etcd binds no host name
         flags: dict[str, object] = {
             "name": node.name,
-            "data-dir": self._folder,
+            "data-dir": self.folder,
             "listen-client-urls": https_url(address, node.port),
             "advertise-client-urls": https_url(node.host, node.port),
             "listen-peer-urls": https_url(address, node.peer_port),
@@ -141,7 +141,7 @@ class EtcdProcess:
             "log-rotation-config-json": '{"maxsize": 2, "maxbackups": 1}',
         }
         if revoked := self._context.config.revoked:
-            listing = self._folder.with_name("revoked.crl")
+            listing = self.folder.with_name("revoked.crl")
             write_durably(listing, _revocation_list(revoked))
             flags |= {"client-crl-file": listing, "peer-crl-file": listing}
         for side in ("", "peer-"):

@@ -13,7 +13,6 @@ from swingwatch.config import Node, NodeContext
 log = logging.getLogger(__name__)
 
 POLL_S = 1.0
-ANSWER_S = 3.0
 
 
 @dataclass
@@ -59,7 +58,7 @@ class StorePeers:
             poll = PeerPoll("", 0)
             if last and peer.merged_into == ours:
                 poll = PeerPoll(last.incarnation, last.last_change)
-            reply = await self.links.ask(peer.node.name, poll, ANSWER_S)
+            reply = await self.links.ask(peer.node.name, poll)
             if not isinstance(reply, Polled):
                 peer.settled = None
                 await asyncio.sleep(POLL_S / 10)

@@ -21,8 +21,6 @@ from swingwatch.config import NodeContext
 
 log = logging.getLogger(__name__)
 
-ANSWER_S = 3.0
-SEALED_S = 20.0
 TURN_S = 10.0  # with one store, so that a long repair still sees to new samples and new placements
 FEWEST_A_FETCH = 128
 FETCHES_AT_ONCE = 3  # the peer reads some while we write others
@@ -141,16 +139,14 @@ class Repairer:
             return True
         listing = await self._ask(peer, messages.ListSealed(), messages.SealedNames)
         for name in sorted(set(listing.names) - sealed.names):
-            reply = await self._ask(peer, messages.GetSealed(name), messages.Sealed, SEALED_S)
+            reply = await self._ask(peer, messages.GetSealed(name), messages.Sealed)
             if digest_of(reply.content) == reply.digest:
                 sealed.put(name, reply.content)
         return sealed.names.issuperset(listing.names)
 
-    async def _ask(
-        self, peer: Peer, request: messages.Request, kind: type[R], timeout_s: float = ANSWER_S
-    ) -> R:
+    async def _ask(self, peer: Peer, request: messages.Request, kind: type[R]) -> R:
         name, links = peer.node.name, self._peers.links
-        reply = await links.ask(name, request, timeout_s) if name in links.up else None
+        reply = await links.ask(name, request) if name in links.up else None
         if not isinstance(reply, kind):
             raise OSError(f"repair got no answer from {name}")
         return reply

@@ -15,22 +15,23 @@ from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
-from swingwatch.estimator.turns import Turns
+from swingwatch.estimator.turns import Turns, age_of
+from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.offline.audit import Estimate, audit_record, compare
 from swingwatch.phasor.buffer import SampleBuffer
+from swingwatch.protocol.messages import Subject
 from swingwatch.record import Window
 
 AREAS = 6
-SENSORS = pmu.configuration(stations=4)
 
 
-def ringdown(rig, area, start_s, end_s, damping=0.04):
-    times_s = np.arange(start_s * 30, end_s * 30) / 30
+def ringdown(rig, area, start_s, end_s, damping=0.04, rate=30):
+    times_s, sensors = np.arange(start_s * rate, end_s * rate) / rate, pmu.configuration(4, rate)
     turn = 2 * np.pi * 0.4 * times_s
     noise = np.random.default_rng([area, start_s]).normal(0, 1e-4, (4, len(times_s)))
     hz = 60 + 0.1 * np.exp(-damping * turn) * np.cos(turn + area) + noise
-    frames = pmu.frames(SENSORS, start_s, end_s, rig.origin_s, frequency_hz=hz)
-    return pmu.run_of(SENSORS, frames)
+    frames = pmu.frames(sensors, start_s, end_s, rig.origin_s, frequency_hz=hz)
+    return pmu.run_of(sensors, frames)
 
 
 async def publish(rig, old_areas=0):
@@ -88,7 +89,7 @@ async def test_repeated_votes_and_fits_left_out_are_recomputed_exactly(tmp_path,
             for end in (rig.origin_s + 28, rig.origin_s + 30):
                 samples = buffer.samples(end - 28, end)
                 fits[area] = turns.fit(end, samples, condition(samples), late_s)
-                shipper.mark(end, 1, run.arrival_s, ESTIMATOR, turns.age_s(end, fits[area]))
+                shipper.mark(end, 1, run.arrival_s, ESTIMATOR, age_of(fits[area]))
             await rig.deliver(area)
             await eventually(lambda area=area: rig.ranges(area))
         assert fits[0].state == "overloaded" and 2 < sum(f.repeated for f in fits.values()) < 5
@@ -97,6 +98,44 @@ async def test_repeated_votes_and_fits_left_out_are_recomputed_exactly(tmp_path,
         audit = await audit_record(rig.archive, verdict.as_record(Window(end - 20, end)))
         assert audit.areas_replayed == AREAS and audit.modes
         assert [m.recomputed for m in audit.modes] == [m.published for m in audit.modes]
+
+
+@pytest.mark.parametrize("rate", [30, 50])
+async def test_live_areas_fit_ahead_and_refit_as_their_window_did(tmp_path, monkeypatch, rate):
+    monkeypatch.setattr("swingwatch.estimator.turns.FEWEST_AREAS", AREAS)
+    async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
+        rig.origin_s -= rig.origin_s % 8
+        rig.start()
+        await rig.settled()
+        fits, ends = {1: {}, 2: {}}, range(rig.origin_s + 28, rig.origin_s + 33, 2)
+        for number in range(AREAS):
+            area = AreaSamples(rig.context(f"area-{number}"), lambda fit: fit)
+            area.shipper, inbox = rig.shipper(number), []
+            area.reader.drain = lambda at_s, inbox=inbox: [replace(inbox.pop(), arrival_s=at_s)]
+            run, from_s = ringdown(rig, number, 0, 32, rate=rate), 0
+            for end in ends:
+                inbox.append(run.between(from_s, from_s := end - 0.11))
+                area.fit_ahead(end - 0.11)
+                inbox[:] = [run.between(inbox[0].times_s[0] if inbox else from_s, end)]
+                assert area.complete_until(end, end)
+                from_s = end
+                with monkeypatch.context() as at_the_close:
+                    at_the_close.delattr("swingwatch.estimator.turns.fit_window")
+                    fits[1][number] = area.fit(Subject("window", end), end, float).respondent
+            inbox.append(replace(ringdown(rig, number, 0, 32, 0.042), stream="b"))
+            area.complete_until(end, end + 5)
+            fits[2][number] = area.fit(Subject("window", end, 2), end + 5, float).respondent
+            await rig.deliver(number)
+            await eventually(lambda number=number: rig.ranges(number))
+        first, second = ([fit.age_s for fit in own.values()] for own in fits.values())
+        assert first == second and {0.4, 2.4} <= set(first)
+        for version, own in fits.items():
+            respondents = {area: Participant(fit) for area, fit in own.items()}
+            verdict = solve_in_process("window", range(AREAS), 1, respondents)
+            record = replace(verdict.as_record(Window(end - 20, end)), version=version)
+            audit = await audit_record(rig.archive, record)
+            assert audit.areas_replayed == AREAS and audit.modes
+            assert [m.recomputed for m in audit.modes] == [m.published for m in audit.modes]
 
 
 async def test_areas_that_were_quiet_are_given_no_votes_afterwards(tmp_path, monkeypatch):

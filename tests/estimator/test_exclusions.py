@@ -45,5 +45,5 @@ def test_an_area_that_calms_a_mode_is_named_by_its_second_fit_after_a_fault():
 
 
 def test_one_odd_fit_names_no_area_however_often_its_vote_is_repeated():
-    odd = [FITS | {0: replace(CALMING, repeated=number > 0)} for number in range(4)]
+    odd = [FITS | {0: replace(CALMING, age_s=2 * number)} for number in range(4)]
     assert not any(verdict.excluded for verdict in verdicts_of([*odd, FITS, FITS], HOSTILE))

@@ -8,7 +8,7 @@ from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus import reputation
 from swingwatch.estimator.model import AMPLITUDE_MHZ, ERROR_PCT, HZ, PHASE_RAD
-from swingwatch.estimator.turns import AHEAD_S, Turns, predicts, repeated, replay
+from swingwatch.estimator.turns import AHEAD_S, Turns, age_of, predicts, repeated, replay
 
 TIMES_S = np.arange(70 * 30) / 30
 ENDS = range(30, 46, 2)
@@ -62,7 +62,7 @@ def test_a_draft_made_ahead_gives_the_votes_that_the_samples_alone_give(late_sam
             so_far[:, -12:] = so_far[:2, -12 - late_samples :] = np.nan
             live.draft(so_far)
         ours, theirs = (turns.fit(end, samples, condition(samples)) for turns in (live, offline))
-        ages_s.append(live.age_s(end, ours))
+        ages_s.append(age_of(ours))
         replayed = replay(partial(window, ringdown()), end, ages_s[-1])
         assert len(ours.modes) and ours.repeated == replayed.repeated
         assert ours.modes.tolist() == theirs.modes.tolist() == replayed.modes.tolist()
@@ -73,7 +73,7 @@ def test_a_draft_is_dropped_if_a_disturbance_comes_after_it():
     turns, swing = Turns(0, 40), ringdown() + ringdown(from_s=31.7)
     for end in (30, 32):
         fit = turns.fit(end, window(swing, end), condition(window(swing, end)))
-    assert turns.age_s(32, fit) == 0
+    assert age_of(fit) == 0
 
 
 @pytest.mark.parametrize("age_s", [8, 6 + 2 * AHEAD_S, -2, np.nan])
@@ -111,7 +111,7 @@ def test_a_late_area_fits_only_in_its_turn_and_a_later_one_only_detects():
     assert [fit.repeated for fit in others] == [False, True, True, True, False, True, True]
     turns, samples = Turns(0, 40), window(ringdown(damping_pct=1), 30)
     fit = Monitor().observe(30, samples, None, partial(turns.fit, 30, samples, late_s=lambda: 2.0))
-    assert (fit.state, len(fit.modes), turns.age_s(30, fit)) == ("overloaded", 0, None)
+    assert (fit.state, len(fit.modes), age_of(fit)) == ("overloaded", 0, None)
     assert fit.swings["hz"] == pytest.approx([0.5], abs=0.03)
 
 

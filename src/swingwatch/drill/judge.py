@@ -92,8 +92,9 @@ def _held(history: Sequence[Observation]) -> Held:
 
 
 def _fit_ages(repeats: Sequence[Repeats], record: Record) -> FitAges:
-    end = record.window.end
-    return {own.area: own.ages_s.get(end, 0) for own in repeats if _fits_version(record) == 1}
+    """A refit votes as its window did, but always has the time."""
+    ages_s = {own.area: own.ages_s.get(record.window.end, 0) for own in repeats}
+    return ages_s if _fits_version(record) == 1 else {a: s or 0 for a, s in ages_s.items()}
 
 
 def _fits_version(record: Record) -> int:

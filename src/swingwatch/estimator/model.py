@@ -6,7 +6,7 @@ from typing import Literal, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from swingwatch.arrays import Complexes, Flags, Floats
+from swingwatch.arrays import STEP_S, Complexes, Flags, Floats
 from swingwatch.estimator.flows import SwingFlows
 from swingwatch.record import NoticeKind
 
@@ -67,9 +67,14 @@ class LocalFit:
     means_hz: tuple[float, float] = (np.nan, np.nan)  # its frequency in two stretches, for islands
     flows: list[SwingFlows] = field(default_factory=list)  # of energy, at the swings' frequencies
     after_onset: bool = False  # it saw the disturbance that its votes ring down from
-    repeated: bool = False  # the votes are the last window's, which this one bore out
+    age_s: float = 0.0  # its votes are from a fit that ended so much earlier, and was borne out
     unwatched: int = 0  # sensors that gave too few usable samples to show a swing
     free_s: float = np.inf  # since the onset, if that is too recent for any estimate
+
+    @property
+    def repeated(self) -> bool:
+        """Whether an earlier window had these votes already."""
+        return self.age_s >= STEP_S
 
 
 def model_holds(estimates: Floats) -> Flags:

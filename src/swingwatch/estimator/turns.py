@@ -74,11 +74,9 @@ class Turns:
         samples: Floats,
         conditioned: Conditioned,
         late_s: Callable[[], float] = lambda: 0.0,
-        *,
-        afresh: bool = False,
     ) -> LocalFit:
-        """`late_s` tells how long ago this window's work was due. A revision fits `afresh`."""
-        if afresh or end <= self._fitted_end:
+        """`late_s` tells how long ago this window's work was due."""
+        if end <= self._fitted_end:
             return fit_conditioned(conditioned)
         has_time = late_s() < (LATEST_IN_TURN_S if self._is_its_turn(end) else LATEST_OUT_OF_TURN_S)
         is_due = self._is_due(end) and (has_time or self._draft is not None)
@@ -93,12 +91,6 @@ class Turns:
         self._last, self._ahead_s = fit_conditioned(conditioned, has_time=has_time), 0.0
         return self._last
 
-    def age_s(self, end: int, fit: LocalFit | None) -> float | None:
-        """Of the fit behind this window's votes, for `replay`. None if it had no time for one."""
-        if fit and fit.state == "overloaded":
-            return None
-        return self._age_s(end) if fit and fit.problem and fit.problem is self._last.problem else 0
-
     def _age_s(self, end: int) -> float:
         return end - self._fitted_end + self._ahead_s
 
@@ -110,6 +102,11 @@ class Turns:
             return True
         span_s = _span_s(self._last)
         return span_s < LEARNT_S or self._age_s(end) > SPAN_GROWTH * span_s
+
+
+def age_of(fit: LocalFit | None) -> float | None:
+    """What `replay` needs to be told. None if the area had no time to fit."""
+    return 0.0 if fit is None else None if fit.state == "overloaded" else fit.age_s
 
 
 def replay(
@@ -198,7 +195,7 @@ def repeated(fit: LocalFit, age_s: float) -> LocalFit:
     modes[:, AMPLITUDE_MHZ] *= remaining
     modes[:, ERROR_PCT] /= remaining.clip(max=1)
     modes[:, PHASE_RAD] = (modes[:, PHASE_RAD] + poles.imag * age_s + np.pi) % (2 * np.pi) - np.pi
-    return replace(fit, modes=modes[worth_a_vote(modes)], repeated=age_s >= STEP_S)
+    return replace(fit, modes=modes[worth_a_vote(modes)], age_s=age_s)
 
 
 def _span_s(fit: LocalFit) -> float:

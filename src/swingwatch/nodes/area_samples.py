@@ -1,6 +1,7 @@
 """An area's samples: from its sensors to its window, its fits and the stores."""
 
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -9,10 +10,11 @@ from swingwatch.archive.shipper import Shipper
 from swingwatch.arrays import GOLDEN_RATIO, LEAD_S, STEP_S, WINDOW_S, Floats
 from swingwatch.config import NodeContext
 from swingwatch.estimator.area.conditioning import Conditioned
+from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
-from swingwatch.estimator.turns import AHEAD_S, TURNS, Turns
+from swingwatch.estimator.turns import AHEAD_S, OLDEST_FIT_S, TURNS, Turns, age_of, replay
 from swingwatch.linux import return_freed_memory
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_late import LateWatch
@@ -42,7 +44,7 @@ SHORTEST_WAIT_S = 0.005  # less is the rounding of a frame's time
 class AreaSamples:
     def __init__(self, context: NodeContext, respondent: Callable[[LocalFit], Respondent]) -> None:
         self.reader, self.shipper = AreaStreams(context), Shipper(context)
-        self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S)
+        self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S + OLDEST_FIT_S)
         self._configured = {line.terminal for line in context.node.lines}
         self.ambient = AreaAmbient(
             context.node.number,
@@ -56,6 +58,7 @@ class AreaSamples:
         self._late = LateWatch(self._look_again, self._buffer.is_whole_until)
         self._respondent = respondent
         self._fitted_until_s = self._collected_at_s = self._assessed_at_s = 0.0
+        self._ages_s: deque[tuple[int, float | None]] = deque(maxlen=REVISABLE_S // STEP_S + 1)
         self._draft_end: int | None = None
         self._number = context.node.number
         self._draft_delay_s = self._number * GOLDEN_RATIO * TURNS % 1 * DRAFTS_SPREAD_S
@@ -102,22 +105,24 @@ class AreaSamples:
             return self._fit_ambient(subject.end)
         self._fitted_until_s = max(self._fitted_until_s, subject.end - 1e-3)
         self._all_decoded = True
+        is_first = subject.version == 1
         fit = self._observe(
-            subject.end, partial(self._turns.fit, late_s=late_s, afresh=subject.version > 1)
+            subject.end, partial(self._turns.fit, late_s=late_s) if is_first else self._refit
         )
-        age_s = self._turns.age_s(subject.end, fit)
+        age_s = age_of(fit)
         was_quiet = fit is not None and fit.state == "quiet" and not len(fit.modes)
         self.shipper.mark(
             subject.end, subject.version, self._collected_at_s, ESTIMATOR, age_s, was_quiet
         )
-        if subject.version == 1:
+        if is_first:
+            self._ages_s.append((subject.end, age_s))
             self._late.closed(subject.end, fit)
             next_end = subject.end + STEP_S
             self._draft_end = next_end if self._turns.wants_draft(next_end) else None
         span = subject.end - FIT_SPAN_S, subject.end
         if fit and (absent := self._buffer.absent_sensors(self.reader.meters, *span)):
             fit = replace(fit, unwatched=fit.unwatched + absent)
-        if fit and not len(fit.modes) and subject.version == 1:  # no rounds will wait for it
+        if fit and not len(fit.modes) and is_first:  # no rounds will wait for it
             self.shipper.ship_early()
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S, age_s is None)
 
@@ -131,15 +136,23 @@ class AreaSamples:
         if (wait_s := end - AHEAD_S - self._buffer.settled_until_s()) > SHORTEST_WAIT_S:
             return wait_s
         self._draft_end = None
-        self._turns.draft(self._buffer.samples(end - FIT_SPAN_S, end))
+        self._turns.draft(self._samples_until(end))
         return math.inf
 
     def _observe(
         self, end: int, fit: Callable[[int, Floats, Conditioned], LocalFit]
     ) -> LocalFit | None:
-        span = end - FIT_SPAN_S, end
-        samples, terminals = self._buffer.samples(*span), self._buffer.terminals(*span)
+        samples, terminals = self._samples_until(end), self._buffer.terminals(end - FIT_SPAN_S, end)
         return self._monitor.observe(end, samples, terminals, partial(fit, end, samples))
+
+    def _refit(self, end: int, _: Floats, conditioned: Conditioned) -> LocalFit:
+        """It votes as its window did, so that versions differ only by the samples that came."""
+        age_s = dict(self._ages_s).get(end)
+        as_before = replay(self._samples_until, end, age_s) if age_s else None
+        return as_before or fit_conditioned(conditioned)
+
+    def _samples_until(self, end: int) -> Floats:
+        return self._buffer.samples(end - FIT_SPAN_S, end)
 
     def _look_again(self, end: int) -> LocalFit | None:
         return self._observe(end, lambda *_: LocalFit("too_uncertain"))

@@ -139,7 +139,9 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
 
     @cache
     def samples_until(end_s: int) -> Floats:
-        return _samples(stored, gaps, end_s, version if end_s == end else 1)
+        # A refit reads the earlier window again, with whatever has come since.
+        is_as_now = end_s == end or _mark(stored, end, version).version > 1
+        return _samples(stored, gaps, end_s, (end, version) if is_as_now else (end_s, 1))
 
     samples_until(end)  # even a quiet area's must be there
     mark = _mark(stored, end, version)
@@ -165,13 +167,13 @@ def _mark(stored: Contents, end_s: int, version: int) -> Mark:
 
 
 def _samples(
-    stored: Contents, gaps: Sequence[tuple[float, float]], end_s: int, version: int
+    stored: Contents, gaps: Sequence[tuple[float, float]], end_s: int, report: tuple[int, int]
 ) -> Floats:
-    """Those that had arrived when the area reported on that version of the window."""
+    """Those that had arrived when the area made the report with that end and version."""
     start_s = end_s - WINDOW_S - LEAD_S
     if any(from_s < end_s - MARK_S and to_s > start_s for from_s, to_s in gaps):
         raise Unrepeatable("some of its samples are missing from the stores")
-    cutoff_s = _mark(stored, end_s, version).arrival_cutoff_s
+    cutoff_s = _mark(stored, *report).arrival_cutoff_s
     arrived = [run for run in stored.runs if run.arrival_s <= cutoff_s]
     buffer = SampleBuffer(keep_s=2 * (end_s - start_s))
     try:

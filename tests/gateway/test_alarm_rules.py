@@ -328,6 +328,20 @@ def test_losing_nearly_every_area_alarms_no_later_than_losing_a_third(shift):
     assert shift.windows(6, reason="too_few_areas", **lost) == ["raised unseen alert"]
 
 
+@pytest.mark.parametrize("reason", ["missed_deadline", "solver_failed"])
+def test_a_window_that_was_not_solved_does_not_blame_the_areas_links(shift, reason):
+    unsolved = {"reason": reason, "contributing": [], "silent": list(range(40))}
+    assert shift.windows(20, **unsolved) == ["raised blind alert"]
+
+
+def test_excluded_areas_that_come_and_go_are_told_every_two_minutes(shift):
+    said = []
+    for first in range(30):
+        excluded = [Exclusion(area % 12, "poor_reputation") for area in range(first, first + 10)]
+        said += shift.windows(12, mode(), excluded=excluded)
+    assert said == ["raised areas_excluded alert", *["updated areas_excluded alert"] * 5]
+
+
 def test_a_quiet_grid_alarms_when_a_third_of_it_is_unseen(shift):
     assert shift.windows(30, contributing=list(range(36)), silent=list(range(36, 40))) == []
     a_third = {"contributing": list(range(26)), "silent": list(range(26, 40))}
@@ -548,6 +562,8 @@ def test_the_exclusion_alarm_names_those_who_are_excluded_again_and_again(shift)
     shift.windows(1, mode(), **excluding(1, 8, 9))
     assert shift.book.active()[0].areas == [1]
     shift.windows(20, mode(), **excluding(2, 3))
+    assert [said.areas for said in shift.judge.statements(shift.book).values()] == [[2, 3]]
+    shift.windows(60, mode(), **excluding(2, 3))
     assert shift.book.active()[0].areas == [2, 3]
 
 

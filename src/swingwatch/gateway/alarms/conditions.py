@@ -154,11 +154,11 @@ class Conditions:
         looks = self._evidence.newest_first("window")
         tests = (each.excluded for each in looks if each.excluded is not None)
         counts = Counter(area for excluded in islice(tests, TESTS_OF_AREAS) for area in excluded)
-        needed = RULES["areas_excluded"].windows
+        needed, now = RULES["areas_excluded"].windows, self._evidence.now
         if areas := sorted(area for area, count in counts.items() if 2 * count >= needed):
             text = f"Excluded from the estimate ({len(areas)}): {area_names(areas, self._names)}."
             raises = Level.ALERT if max(counts.values()) >= needed else Level.NONE
-            said = Statement(kind="areas_excluded", text=text, areas=areas)
+            said = Statement(kind="areas_excluded", text=text, areas=areas, seen_at=now)
             yield Condition(raises, Level.ALERT, said)
 
     def _stated(self, kind: Kind, said: Sequence[Finding], look: Look | None = None) -> Statement:

@@ -31,6 +31,7 @@ from swingwatch.record import Record
 from swingwatch.swing import SAME_SWING_HZ, same_swing
 
 RESTATE_EVERY_S = 6
+RENAME_AREAS_EVERY_S = 120  # the excluded areas change all the time during an attack
 UNRESOLVED = "withheld", "poorly_damped", "sustained"  # placed too roughly to alarm beside an alarm
 MOST_CHANGES_A_RECORD = 100  # the rest wait for the next, so that its confirmed swings do not
 NEWS_FACTOR = 2  # an alarm is restated when its swing has grown this much
@@ -128,7 +129,8 @@ class Judge:
             return None
         if holds < alarm.rank:
             return restated("eased", alarm, said, holds, now)
-        return restated("updated", alarm, said, alarm.rank, now) if _is_news(said, alarm) else None
+        is_news = _is_news(said, alarm, now)
+        return restated("updated", alarm, said, alarm.rank, now) if is_news else None
 
     def _end(self, alarm: Alarm) -> AlarmEvent | None:
         """No recent window supports the alarm. But it is not cleared while its areas are silent."""
@@ -202,10 +204,11 @@ def _is_new_danger(said: Statement, alarm: Alarm) -> bool:
     return (is_graver and said.kind == "growing") or (is_other and bool(alarm.acknowledged_at))
 
 
-def _is_news(said: Statement, alarm: Alarm) -> bool:
+def _is_news(said: Statement, alarm: Alarm, now: int) -> bool:
     if said.kind not in SWING_KINDS:
-        changed = set(said.areas) ^ set(alarm.areas)
-        return len(changed) >= (1 if said.kind == "areas_excluded" else max(1, len(alarm.areas)))
+        changed = len(set(said.areas) ^ set(alarm.areas))
+        is_due = said.kind == "areas_excluded" and now - alarm.changed_at >= RENAME_AREAS_EVERY_S
+        return changed >= (1 if is_due else max(1, len(alarm.areas)))
     has_grown = (said.amplitude_mhz or 0.0) > NEWS_FACTOR * (alarm.amplitude_mhz or 0.0)
     # It follows a wandering swing before that is out of reach.
     has_moved = abs((said.frequency_hz or 0.0) - (alarm.frequency_hz or 0.0)) > SAME_SWING_HZ / 2

@@ -263,6 +263,8 @@ def finding_in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | N
 
 
 def is_partly_unseen(record: Record, settings: GatewaySettings) -> bool:
+    if record.reason in ("missed_deadline", "solver_failed"):
+        return False  # such a record calls every area silent, whatever the areas sent
     areas = len(record.contributing) + len(record.excluded) + len(record.silent)
     return 100 * len(record.silent) > settings.unseen_above_pct * areas
 

@@ -73,6 +73,7 @@ async def test_the_fullest_book_fits_an_entry_of_the_log():
     class Events(list):
         async def add(self, key, value, **_):
             self.append(LoggedEvent(len(self) + 1, key, value))
+            return self[-1]
 
         async def after(self, position, **_):
             return self[position:]
@@ -85,6 +86,8 @@ async def test_the_fullest_book_fits_an_entry_of_the_log():
         change = raised(said, Level.ALERT, number, ())
         change.alarm.area_levels = dict.fromkeys(areas, "alert")
         changes = [ended("cleared", change.alarm, number) if number > 200 else change]
+        if number == 2 * log.SNAPSHOT_EVERY:  # this entry has both the book and the most changes
+            changes = [ended("cleared", change.alarm, number + n) for n in range(log.MOST_CHANGES)]
         await alarms.commit(lambda _: changes.pop() if changes else None)  # noqa: B023
     assert len(msgspec.json.encode(alarms.book)) > MAX_EVENT_BYTES
     assert max(len(event.value) for event in events) < MAX_EVENT_BYTES

@@ -129,6 +129,15 @@ async def test_a_ringdown_while_no_gateway_ran_still_raises_its_alarm(rig):
     assert await happenings(rig) == [("raised", "low_damping")]
 
 
+async def test_the_changes_of_one_record_share_an_entry_of_the_log(rig):
+    await rig.start(0, 1)
+    claims = [notice(hz=0.3 * n, amplitude=30, areas=[n], confirmed=False) for n in range(1, 13)]
+    rig.publish(*claims, count=4)
+    await until(lambda: len(book(rig, 0).active()) == len(book(rig, 1).active()) == 12)
+    assert await happenings(rig, 0) == await happenings(rig, 1) == [("raised", "unconfirmed")] * 12
+    assert len(rig.shared.events) == 2
+
+
 async def test_the_book_survives_the_loss_of_the_logs_oldest_entries(rig, monkeypatch):
     monkeypatch.setattr(log, "SNAPSHOT_EVERY", 4)
     await rig.start(0)

@@ -93,6 +93,7 @@ class LedgerLink:
         if all(event.key != key for event in events):
             events.append(LoggedEvent(events[-1].position + 1 if events else 1, key, value))
         await self._travel()
+        return next(event for event in events if event.key == key)
 
     async def _after(self, position, timeout_s=None):
         await self._travel()

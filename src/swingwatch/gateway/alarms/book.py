@@ -61,6 +61,12 @@ class Book(Struct):
     bands: list[ShelvedBand] = []
     judged_sequence: int = 0  # the newest record that led to a change
 
+    def copy(self) -> "Book":
+        """Changes can be tried on it. They replace alarms and lists, and never alter them."""
+        tracks = Tracks(dict(self.tracks.fixes), self.tracks.last_id)
+        alarms, owed, shelved = dict(self.alarms), dict(self.owed), dict(self.shelved)
+        return Book(alarms, owed, tracks, shelved, self.bands, self.judged_sequence)
+
     def active(self) -> list[Alarm]:
         return [alarm for alarm in self.alarms.values() if alarm.ended_at is None]
 

@@ -19,6 +19,7 @@ log = logging.getLogger(__name__)
 
 LOG_FORMAT = 1
 KEY_PREFIX = "alarms/"
+MOST_CHANGES = 10  # in one entry
 SNAPSHOT_EVERY = 256  # so that the log's oldest entries can be dropped
 
 Proposal = Callable[[Book], Change | None]
@@ -33,6 +34,7 @@ class Page(Struct, kw_only=True):
     for_webhook: bool
     book_before: Book | None = None  # as releases before 0.4.0 stored it
     packed_book_before: bytes | None = None  # compressed, so that the fullest book fits an entry
+    further_changes: list[Change] = []
 
 
 class AlarmLog:
@@ -55,34 +57,43 @@ class AlarmLog:
         Raises Unavailable, after which the same call is safe."""
         async with self._writing:
             await self.refresh()
-            while (change := propose(self.book)) is not None:
-                number = self._next_number
+            while changes := self._proposed(propose):
                 page = Page(
                     format=LOG_FORMAT,
-                    number=number,
-                    change=change,
+                    number=self._next_number,
+                    change=changes[0],
+                    further_changes=changes[1:],
                     gateway=self._gateway,
                     judged_sequence=max(sequence, self.book.judged_sequence),
                     for_webhook=self._has_webhook,
                 )
-                if number % SNAPSHOT_EVERY == 0:
+                if page.number % SNAPSHOT_EVERY == 0:
                     page.packed_book_before = zlib.compress(msgspec.json.encode(self.book))
-                content = msgspec.json.encode(page)
-                await self._events.add(f"{KEY_PREFIX}{number}", content)
-                await self.refresh()
+                # The ledger answers with the entry that has the place, which may be another's.
+                key, content = f"{KEY_PREFIX}{page.number}", msgspec.json.encode(page)
+                self._take(await self._events.add(key, content))
+
+    def _proposed(self, propose: Proposal) -> list[Change]:
+        """Changes share an entry, since a write can take seconds on slow disks."""
+        changes: list[Change] = []
+        book = self.book.copy()
+        while len(changes) < MOST_CHANGES and (change := propose(book)) and change not in changes:
+            changes.append(change)
+            book.apply(change)
+        return changes
 
     async def _refresh(self) -> None:
         for event in await self._events.after(self._position):
             self._read(event)
 
     def _read(self, event: LoggedEvent) -> None:
-        if event.position <= self._position:
-            return
-        self._position = event.position
-        if not event.key.startswith(KEY_PREFIX):
-            return
+        self._position = max(self._position, event.position)
+        if event.key.startswith(KEY_PREFIX):
+            self._take(event)
+
+    def _take(self, event: LoggedEvent) -> None:
         number = int(event.key.removeprefix(KEY_PREFIX))
-        if number < self._next_number:  # from a gateway that slept until the place was free again
+        if number < self._next_number:  # it is known, or a gateway slept until its place was free
             return
         self._next_number = number + 1
         try:
@@ -98,8 +109,9 @@ class AlarmLog:
         if page.book_before is not None:
             self.book = page.book_before
         self.book.judged_sequence = page.judged_sequence
-        self.book.apply(page.change)
-        if isinstance(page.change, AlarmEvent):
-            self.history.append(page.change)
-            if page.for_webhook:
-                self.book.owe(page.change, page.gateway)
+        for change in page.change, *page.further_changes:
+            self.book.apply(change)
+            if isinstance(change, AlarmEvent):
+                self.history.append(change)
+                if page.for_webhook:
+                    self.book.owe(change, page.gateway)

@@ -110,7 +110,7 @@ class AlarmService:
         """One that lasts for no time puts its areas or its band back in service."""
 
         def propose(book: Book) -> Change | None:
-            after = replace(book, shelved=dict(book.shelved))
+            after = book.copy()
             after.apply(change)
             return None if after == book else change
 

@@ -49,7 +49,7 @@ def test_the_shape_shows_who_swings_against_whom_whatever_a_few_areas_claim():
     fits |= everyone(fit_of([(0.4, 5, 0.2, 9000, 1.0 + np.pi / 2)]), HOSTILE)
     (mode,) = verdict_of(fits, HOSTILE).modes
     shape = np.frombuffer(mode.shape, np.uint8).reshape(AREAS, 2).tolist()
-    assert shape[HOSTILE:] == [[21, 0]] * 25 + [[10, 128]] * 19 + [[0, 0]]
+    assert shape[HOSTILE:] == [[32, 0]] * 25 + [[16, 128]] * 19 + [[0, 0]]
 
 
 def test_the_shape_ranks_the_loudest_areas():

@@ -20,11 +20,11 @@ def amplitude_mhz(peak: Peak, hostile: int) -> float:
 def encode_shape(peak: Peak, roster_size: int, hostile: int) -> bytes:
     """Full scale is the loudest area, and phase 0 is the larger side.
 
-    Outsize amplitudes are on a log scale: they keep their order, and no liar flattens the rest.
+    Outsize amplitudes keep their order, but take at most half the scale, whatever a liar claims.
     """
     amplitudes = peak.votes[:, AMPLITUDE_MHZ]
     sizes = amplitudes / max(LINEAR_UP_TO * float(backed(amplitudes, hostile)), 1e-9)
-    sizes = np.minimum(sizes, 1) + np.log10(np.maximum(sizes, 1))
+    sizes = np.where(sizes < 1, sizes, 2 - 1 / np.maximum(sizes, 1))
     phasors = np.exp(1j * peak.votes[:, PHASE_RAD])
     phasors *= np.exp(-0.5j * np.angle((phasors**2).sum()))
     if phasors.real.sum() < 0:

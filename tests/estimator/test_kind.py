@@ -332,3 +332,13 @@ def test_a_tone_that_is_turned_up_for_minutes_is_given_no_kind(power, first_seen
 def test_a_mode_is_judged_by_its_sharpest_reading_while_later_ones_agree():
     wobble = [rung(pct, error=0.15, lag_rad=0.3) for pct in (0.1, 0.02, 0.08)]
     assert kinds_after(FAULT, [rung(0.25, lag_rad=0.3), *wobble]) == ["natural"] * 4
+
+
+def test_a_faint_rough_mode_is_withheld_since_load_noise_may_sustain_it():
+    assert not kinds_after(FAULT, [rung(5.6, mhz=2.8, error=1.3)])
+    assert told(*FAULT, rung(5.6, mhz=2.8, error=0.5)) == "natural"
+    assert told(*FAULT, rung(5.6, mhz=8, error=1.3), rung(5.6, mhz=2.8, error=1.3)) == "natural"
+
+
+def test_the_noise_in_a_rough_readings_phases_does_not_vouch_for_a_tone_that_a_file_opens_on():
+    assert not kinds_after([], [swing(5.5, error=1.1, lag_rad=0.3)] * 3)

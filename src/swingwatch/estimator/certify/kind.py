@@ -26,7 +26,8 @@ from swingwatch.arrays import WINDOW_S
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate
 from swingwatch.estimator.certify.errors import margins_pct
 from swingwatch.estimator.certify.tones import RESOLUTION_HZ, is_over_a_tone, with_tones
-from swingwatch.estimator.certify.tracks import READINGS, best_reading, decays, remaining
+from swingwatch.estimator.certify.tracks import READINGS, best_reading, decays, grows, remaining
+from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import (
     Origin,
     Reading,
@@ -35,6 +36,7 @@ from swingwatch.estimator.consensus.memory import (
 )
 from swingwatch.estimator.tuning.certify import (
     CLEAN_ERRORS,
+    FAINT_MHZ,
     QUADRATURE_PER_ERROR,
     RAMP_POWER,
     RISEN,
@@ -130,16 +132,18 @@ def _rules_out_a_tone(reading: Reading, hz: float) -> bool:
 def _is_rung(track: SwingTrack, others: list[Candidate], struck: bool) -> bool:
     """Whether a disturbance set it ringing. A tone that switches on is a disturbance too."""
     last = track.readings[-1]
-    errors, travel = last.damping_pct / last.error_pct, _travel(last)
+    if last.start_mhz < FAINT_MHZ and last.error_pct > TOLERANCE_PCT:
+        return False  # load noise sustains such a mode as much as the disturbance does
+    errors = last.damping_pct / last.error_pct
     another_rings = any(
         abs(other.peak.hz - track.frequency_hz) > 1.5 * RESOLUTION_HZ
         and other.peak.median_pct > ERRORS_IN_95 * other.error_pct
         for other in others
     )
     if struck:
-        return another_rings or (travel < 1 and errors > -1)
+        return another_rings or (_travel(last) < 1 and errors > -1)
     # Where nobody saw one, as when a recording opens on a ringdown, it could be a fading tone.
-    is_standing = travel < 0 and (another_rings or errors > 2 * ERRORS_IN_95)
+    is_standing = last.quadrature < STANDING and (another_rings or errors > 2 * ERRORS_IN_95)
     return len(track.readings) < 3 and (is_standing or errors > CLEAN_ERRORS)
 
 
@@ -155,7 +159,7 @@ def _has_risen(track: SwingTrack) -> bool:
 
 def _has_outgrown_a_ramp(track: SwingTrack) -> bool:
     """A tone that is turned up as t to the power n grows by k^n while its rate falls k times."""
-    if not track.growing_pct or len(track.readings) < READINGS / 2:
+    if not track.growing_pct or sum(map(grows, track.readings)) < 0.7 * READINGS:
         return False
     least_pct, most_pct = track.growing_pct
     return bool(track.growth > max(2, (least_pct / most_pct) ** RAMP_POWER))

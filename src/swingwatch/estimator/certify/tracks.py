@@ -66,7 +66,7 @@ def extended(
         start_mhz=amplitude_mhz(peak, hostile),
         quadrature=round(quadrature(peak, hostile), 3),
     )
-    if reading.damping_pct < -ERRORS_IN_95 * reading.error_pct:
+    if grows(reading):
         track = _grown(track, reading.damping_pct)
     return structs.replace(
         track,
@@ -85,6 +85,10 @@ def _grown(track: SwingTrack, pct: float) -> SwingTrack:
     return structs.replace(
         track, growth=growth, growing_pct=(min(least_pct, pct), max(most_pct, pct))
     )
+
+
+def grows(reading: Reading) -> bool:
+    return reading.damping_pct < -ERRORS_IN_95 * reading.error_pct
 
 
 def decays(reading: Reading) -> bool:

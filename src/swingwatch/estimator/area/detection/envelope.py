@@ -100,25 +100,24 @@ class SwingEnvelope:
             is_too_smooth = len(smoothing) > 1 and self._hz * lag * hop_s > DECAY_CYCLES
             if is_too_smooth or len(phasors) < least + len(smoothing):
                 break
-            smooth = np.convolve(phasors, smoothing, "valid")
-            spans, growths = _exponentials(np.abs(smooth).astype(np.float64), ambient, least)
-            if len(spans):
-                turns, errors = _turns_and_errors(smooth, spans, lag)
+            smooth: Complexes = np.convolve(phasors, smoothing, "valid")
+            ago = np.flatnonzero(np.abs(smooth) > 0)  # a gap's frames are NaN
+            firsts, growths = _exponentials(ago, np.abs(smooth[ago]), ambient, least)
+            if len(firsts):
+                turns, errors = _turns_and_errors(ago, smooth[ago], firsts, lag)
                 best = int(errors.argmin())
                 # Frames are short, so they also hear a louder swing at another frequency.
                 if same_swing(self._hz, self._hz + turns[best] / hop_s):
                     rates = float(growths[best]) / hop_s, float(errors[best]) / hop_s
-                    trends.append(EnvelopeTrend(*rates, float(spans[best]) * hop_s))
+                    trends.append(EnvelopeTrend(*rates, float(ago[firsts[best]]) * hop_s))
         return min(trends, key=lambda trend: trend.error_per_s)
 
 
-def _exponentials(sizes: Floats, ambient: float, least: int) -> tuple[Ints, Floats]:
-    """The spans over which the sizes are one exponential, and its growth over each. In hops.
+def _exponentials(ago: Ints, sizes: Floats, ambient: float, least: int) -> tuple[Ints, Floats]:
+    """The frames since which the sizes are one exponential, and its growth in a hop since each.
 
     Each stretch back from the newest frame gets a weighted line through the logs.
     """
-    ago = np.flatnonzero(sizes > 0)  # a gap's frames are NaN
-    sizes = sizes[ago]
     if len(ago) <= least or sizes[: least + 1].min() < ENVELOPE_AMBIENTS * ambient:
         return ago[:0], sizes[:0]
     logs, weights = np.log(sizes), 1 / ((ambient / sizes) ** 2 / 2 + (ENVELOPE_SHARE / 4) ** 2)
@@ -132,22 +131,19 @@ def _exponentials(sizes: Floats, ambient: float, least: int) -> tuple[Ints, Floa
     strays |= sizes < ENVELOPE_AMBIENTS * ambient
     first_strays = np.where(strays.any(1), strays.argmax(1), len(ago))
     holding = np.flatnonzero(first_strays > least + np.arange(len(slopes)))
-    return ago[least + holding], -slopes[holding]
+    return least + holding, -slopes[holding]
 
 
-def _turns_and_errors(phasors: Complexes, spans: Ints, lag: int) -> tuple[Floats, Floats]:
-    """For each span, the phasor's turns in a hop, and the standard error of its growth in a hop.
+def _turns_and_errors(
+    ago: Ints, phasors: Complexes, firsts: Ints, lag: int
+) -> tuple[Floats, Floats]:
+    """Since each of those frames: the phasor's turns, and the error of its growth, in a hop.
 
     Load noise moves a mode's phase as much as the log of its amplitude, each in a random walk.
-    The scatter of their steps over `lag` hops says how far that walk may have tilted the trend.
+    The scatter of their steps over `lag` frames says how far that walk may have tilted the trend.
     """
-    with np.errstate(invalid="ignore", divide="ignore"):  # a gap's frames are NaN, frozen ones 0
-        hops = np.log(phasors[: spans[-1]] / phasors[1 : spans[-1] + 1])
-    steps = np.convolve(hops, np.ones(lag), "valid")
-    known = np.isfinite(steps)
-    steps[~known] = 0
-    counts, totals, squares = (own.cumsum()[spans - lag] for own in (known, steps, abs(steps) ** 2))
-    means = totals / counts.clip(1)
-    scatters = (squares - abs(means * totals)).clip(0) / counts.clip(1)
-    errors = np.sqrt(scatters / (2 * KEPT_VARIANCE * lag * (counts - 1).clip(1)))
-    return means.imag / (2 * np.pi * lag), np.where(counts > 1, errors, np.inf)
+    steps = np.convolve(np.log(phasors[:-1] / phasors[1:]), np.ones(lag), "valid")
+    hops, lasts = ago[lag:] - ago[:-lag], firsts - lag
+    moved, taken, squares = (own.cumsum()[lasts] for own in (steps, hops, abs(steps) ** 2 / hops))
+    walks = (squares - abs(moved) ** 2 / taken).clip(0) / (2 * KEPT_VARIANCE * (lasts + 1))
+    return moved.imag / (2 * np.pi * taken), np.sqrt(walks * firsts / (lasts * ago[firsts]))

@@ -110,3 +110,27 @@ over 3. Of the honest pulls with no vote behind them, three in four asked for le
 other direction counts. That also ended the sparing of a tone's likeliest sources, and the scaling of
 pulls by their median. The price: a forger who makes modes look worse, or sends a loud sawtooth, is
 outvoted and gets an unconfirmed notice, but is never named.
+
+## When areas take turns
+
+Once areas took turns to fit, a forger who adds 2 points was named within five windows 18% of the time, where it had been 61%. Two guards did that:
+only a fresh vote adds suspicion, and none did for 12 s after a disturbance. Yet the `damping_step` trap excluded honest areas 126 times, where it had been 16.
+As a mode's damping recovers, fresh votes run ahead of the repeated ones.
+
+We stored the certified votes of 102 grids and 11 traps, with and without forgers, and replayed about 2,500 settings. The table leaves out the test of pulls.
+
+| Setting | Honest excluded | `damping_step` | +2 named in 5 | +10 |
+|---|---|---|---|---|
+| As before | 0.024% | 42 | 27% | 36% |
+| Judging repeated votes too | 0.19% | 173 | 58% | 77% |
+| No wait of 12 s | 0.038% | 43 | 50% | 65% |
+| **No wait, and no error scaled below what the area states** | 0.019% | 10 | 49% | 65% |
+| Every vote judged, on the sum over modes alone, three windows running | 0.020% | 14 | 48% | 67% |
+
+The fault was the scale. Areas share most of a ringdown's error, so their scatter is often half of what they state, and the scale followed it down. The first area to
+see a change was then many deviations out. With the scale held at 1 or more, suspicion could be a plain count, and three constants do the work of eight.
+
+The last row is simpler still, as it needs no count of repeats. But it misses a forger who calms one mode of three, or who lies in every other window.
+With both cases covered, it excluded 0.05 to 0.08% of honest areas. Comparing fresh votes only with fresh ones gained nothing.
+
+The naming of 0.3.0 was not won back in full. It came with 0.15% of honest areas excluded, and no setting here reached it under 0.05%.

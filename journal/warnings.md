@@ -1,6 +1,8 @@
 # When a swing is a warning
 
-## The problem
+There were two designs. The first counted evidence against the ambient level. [The second](#a-test-on-the-swings-own-scatter) replaced it.
+
+## The first problem
 
 In 0.3.0, 7 to 12% of a healthy event's windows had a groundless warning at 40 areas, and a quarter or more at 400.
 Listing them showed three causes.
@@ -69,3 +71,67 @@ All six were of `lone_plant`, one area's mode near 0.8 Hz that grows from about 
 falls with the fourth power of the frequency, where the table has the square. On that seed `lone_plant` then had 25
 masked windows, against 28 with the square, 24 with no threshold at all, and 27 in 0.3.0. In the replay it cost 4 and 2
 more groundless windows of 864. The alarm on the ISO New England event did not move.
+
+## A test on the swing's own scatter
+
+The evidence rule left a groundless warning in 5% of windows at 40 areas and 11% at 400, and at 1,000 areas it raised a false emergency
+after a tone stopped. We stored each area's signals and fits for 102 grids and about 20 traps, and listed every false warning. There were four kinds.
+
+| Cause | What showed it |
+|---|---|
+| A tone at another frequency | A frame of one cycle hears a tone 0.1 Hz away. A blend at 0.217 Hz was given the level envelope of a tone at 0.262 Hz, over 69 s. The phasor turned all the while, but only its size was read. |
+| Load noise, or two modes that beat | The trend's error assumed that frames err independently. Noise moves a mode in a random walk, and the ambient level is capped far below a local mode's real motion. |
+| A fit of the first seconds after a fault | Close modes blend into one that is poorly damped, and the memory kept it for 30 s. |
+| Wrong clocks | A fifth of the grid's change is nothing while the grid is steady. |
+
+Load noise moves a mode's phase as much as the log of its size. So the scatter of both measures the random walk, and needs no ambient level.
+These are the windows in which some area's envelope gave a warning, on 84 recordings.
+
+| Rule | Groundless | Right |
+|---|---|---|
+| Under 3% by 2.5 of the old errors | 81 | 857 |
+| And the phasor does not turn | 32 | 856 |
+| Under 5% by 5 of the old errors; by 10 | 32; 20 | 842; 768 |
+| Under 5% by 4 errors from the scatter; by 5; by 6 | 12; 6; 1 | 831; 815; 780 |
+
+The first design had found that more standard errors did nothing. That was true only of the wrong errors. The new ones worked at
+every frequency, so the evidence rule and its fourth power went. Taking the stretch with the least error, in place of the longest, won back most of the right windows.
+
+Three older mechanisms then cost more than they gave.
+
+| Taken out | False warnings | Dangers with no warning |
+|---|---|---|
+| The cut at a jump of the phasor | 4 more at 400 areas, until the limit on smoothing below | `lone_plant`: 3, from 10 |
+| Four cycles of trend | 1 more | Simulated grids: 10, from 19 |
+| Following a swing into the slow view | The same | 2 more |
+| Keeping a warning through a dip | 3 fewer | 1 more |
+
+**Smoothing makes noise look like a swing.** Real mains with a switching load still gave 473 windows with a warning, at 2 to 5 Hz. A smoothed
+frame of 4 s passes a narrower band than a 5% mode has there, so no noise can fail the test. Smoothing now stops at such a mode's decay time, which
+is 3.2 cycles. That left 103 windows, and none from the envelope at 400 areas. That grid's 17 alarms fell to 6, and its 4 emergencies to none. It was tuned on.
+
+### What lost
+
+- **No exponential at all.** We chose the stretch by its scatter alone, which needs three fewer constants. `lone_plant` had 3 masked windows, but smoothing turns
+  an onset into a clean growth. False warnings rose from 12 to 63 of 1,320. The median step, and giving growth no credit, brought them only to 41.
+- **Student's correction.** It is the honest way to treat an error from three cycles, and it cut the false warnings of a loud, noise-driven mode from 70 to 18.
+  But a swing at 0.06 Hz waited one more cycle, and 34 windows had no warning in place of 20. So the false rate below 1 Hz is measured, and is far above the nominal one.
+- **Waiting for a second fit.** False warnings fell from 23 to 11, and 8 more dangerous windows had none. The goal was met without it.
+- **A memory only as long as the warning had stood.** False warnings fell from 23 to 16, but 58 more dangerous windows had no confirmed warning.
+
+### Clocks, again
+
+An area now follows the grid if it strays from the grid's change no further than other areas do, times a factor. Their figure is the one that more than f of them reach.
+
+| Factor | Wrong clocks told, of 132 windows | A true island told, of 150 |
+|---|---|---|
+| A fifth of the grid's change, as before | 37 | 136 |
+| 1 | 63 | 139 |
+| **2** | 5 | 131 |
+| 3 | 1 | 114 |
+
+### Doubts
+
+Of 127 windows that doubted a well-damped mode, half had a peak of barely f + 1 votes, at a frequency where no swing was seen. That is load noise
+on local modes. Such a peak is no longer listed, which left 62, and cost one of 410 doubts about real dangers. Asking also that the votes be half an error under 5% left 24, but
+cost 54 of those. It was not taken.

@@ -1,5 +1,8 @@
 # Short gaps between etcd's leaders
 
+The keepers now call every election: see [the last section](#the-keepers-call-the-elections). The sections before it describe the design that it replaced,
+and the faults that any design must handle.
+
 ## The problem
 
 Across three sites, a ledger leader that lost its inbound packets cost 1.65 and 1.76 s, against a goal of 1 s
@@ -91,3 +94,41 @@ under a deaf leader had a median of 0.36 s and a worst of 0.59 s, against 0.35 a
   too short, as a read can queue behind another's. It waits two.
 - A claim compared only the epoch. So after a ledger stall, a standby deposed a healthy coordinator even when the
   awaited append landed first. It compares the head's hash too.
+
+## The keepers call the elections
+
+At 20 IOPS a sync takes 0.4 to 0.5 s, and nearly every window was missed. `bench slow_disks` repeats this on any machine, by having strace hold
+each sync back. It delays each sync alone, so it does not show syncs that queue behind one another on a real disk. There were three causes.
+
+- Requests gave up after 1 s, though a write takes up to 1.7 s on such disks and a read up to 2.8 s.
+- Each request was repeated every 100 ms, and each repeat of a write cost another sync.
+- etcd's timer cannot serve. A candidate waits 0.2 to 0.4 s for votes, and a voter must sync before it answers, so no election can end. etcd takes its timer only
+  at its start, and a start takes 12 s on such disks.
+
+| Design | Outcome |
+|---|---|
+| A fixed long timer | Every loss of the leader would cost 3 to 6 s. |
+| Restart etcd with a longer timer when disks slow down | Tried above. It missed 42 of 45 windows. |
+| **A long timer, and the keepers call elections** | Chosen. A keeper gives its own etcd Raft's message `MsgTimeoutNow`, on the peers' port. |
+
+The keepers' rule replaced the tie-breaker, the restart for longer round trips, the successor that was chosen ahead, and the pausing of a deaf leader.
+Its price is a second dependence on etcd's internals, after the log's format. If a later etcd ignored the message, elections would take 3 to 6 s, and a test would fail.
+Safety does not rest on it, since Raft allows an election at any time. A keeper sees its etcd waiting for the disk in `/proc`, which costs no write.
+
+| Step, with syncs of 0.4 to 0.5 s | Windows missed | Delay: median, worst |
+|---|---|---|
+| 0.4.0 | 17 of 18 | |
+| The keepers' elections, and requests that wait 4 s | 0 of 19 | 1.64, 3.24 s |
+| Repeats are spaced out while answers are slow | 1 of 40 | 1.2, 3.31 s |
+| **The leader's read before an append races a read through the log** | 0 of 78 | 1.5, 3.11 s |
+
+We had taken reads for the cheap part. On slow disks a read by etcd's read index took longer than a write, up to 2.8 s, and the one before an append lost the window in which the disks slowed down.
+
+What went wrong on the way:
+
+- The term in etcd's status is that of the last applied entry. After a lost election it is too low, and a message with that term was ignored, which cost 1.8 s.
+  A candidate ignores the message too. Each turn now names a higher term, which makes the member a follower first.
+- etcd gives no status until it has had a leader, so after a restart of all members nobody called the election, and writes waited 5 to 6 s. The first member of the start plan now stands, with the ids from its log.
+- etcd's own time limit for a request is 5 s plus twice its timer. A learner whose announcement arrives inside its copy of the ledger waits that long, in about one join of four.
+  That had grown from 5 to 11 s, so the keeper restarts such a learner once.
+- The keepers' questions cost 0.07 cores in all. etcd's heartbeats no longer time anything, so their default went from 20 to 100 ms.

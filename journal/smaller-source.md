@@ -36,6 +36,35 @@ faster than about 2 Hz, and that a report drew the general thresholds for a mode
 - **Sharing the archive's span arithmetic and the gateway's deadline with the drill.** The drill keeps its own, so that a
   fault in the product cannot hide itself from the check.
 
+## A second pass, for mechanisms
+
+The ledger, the stores, the cluster, the readers, the simulator, the commands and the drill have about 17,000 lines. Each was read whole, with the aim of
+removing 2,500 by redesign. **That was missed by far too.** About 130 lines went, and fixes of faults added as many.
+
+| What went | In its place |
+|---|---|
+| Four ways to shorten elections: a tie-breaker, restarts with a longer timer, a successor chosen ahead, and pausing a deaf leader | [One rule](ledger-elections.md#the-keepers-call-the-elections), which also serves slow disks. It is about as long. |
+| A protocol and an adapter between the ledger and the stores, which had one implementation | The archive's client, which dials when it is first asked |
+| Three loops that fetched batches, for replay, backup and repair | One |
+| Two loops that walked a slot, and a check of names that each caller had to remember | One walk, and the check where the index is read |
+| Seven waits for a store's answer | Two: one for sealed files, and one for the rest |
+| A runner for each planted fault | A table of which method is broken, and how |
+| A backup's own copy of a store's folder | The store's |
+
+| Considered | Would save | Why it stays |
+|---|---|---|
+| The `comtrade` library's reader of data | About 45 lines | It is as fast as ours on binary data, but loads the whole file, and fills a short one with zeros without a word. |
+| `pandas.to_datetime(format="mixed")` for whole timestamps | About 45 | It took 2.6 s for 60,000 stamps, against 0.3 s. It also read the last second of 12/01/2024 as December, and the next, of 13/01/2024, as January. |
+| `csv.Sniffer` for the delimiter | 2 | It agreed on all 33 exports that we tried, but needs a fallback for a file of one column. |
+| Turning workbooks, MATLAB files and Parquet into CSV first | About 35 | Every number would be printed and parsed again, and known column names would be guessed. |
+| A rotating log handler, or a library that supervises processes | About 100 | The first misses etcd's output. The second cannot fork from one prepared image, which [saves a fifth of an area's memory](area-memory.md). |
+| etcd's snapshots as the ledger's backup | About 60 | Backups that 0.4.0 wrote must still be restored. |
+| Sealing in one transaction | About 40 | It must work when etcd's quota is full, and then nothing can be put until something has been deleted. |
+| Moving the benchmarks' scorers and `drill/live.py` to `bench` | About 250 of `src` | It removes nothing. |
+
+The first three were measured, and the others only reasoned about. The readers are unchanged: their libraries already do the parsing, and what is left are the rules that
+`docs/recordings.md` lists, at 3 to 12 lines each.
+
 ## Where the lines are
 
 Of about 44,300 lines, 27,400 are Python statements, 7,100 are blank, 4,100 are imports and 2,600 are comments and

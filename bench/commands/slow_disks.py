@@ -28,7 +28,8 @@ SYNCS = "fsync,fdatasync"
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("--areas", type=int, default=10)
+    add("--areas", type=int, default=40)
+    add("--scenario", default="hostile")
     add("--sync-s", type=float, nargs="+", default=[0.45, 0.5, 0.4], help="for each member in turn")
     add("--duration", type=float, default=60)
     add("--port", type=int)
@@ -38,7 +39,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(options: argparse.Namespace) -> int:
     with tempfile.TemporaryDirectory(prefix="swingwatch-") as scratch:
         root = options.dir or Path(scratch)
-        with LiveCluster(root, options.areas, port=options.port) as cluster:
+        with LiveCluster(
+            root, options.areas, scenario=options.scenario, port=options.port
+        ) as cluster:
             asyncio.run(_measure(cluster, options))
     return 0
 

@@ -20,7 +20,7 @@ from swingwatch.ledger.keys import NOTHING
 MAX_STEPS = 4096  # in one transaction
 TIMEOUT_S: float = DEADLINE_S  # a shorter wait would give up on an answer that is still of use
 HEDGE_S = 0.1
-HEDGE_RATIO = 1.5  # to the quickest recent answer, as each repeat loads a slow disk further
+HEDGE_RATIO = 2  # slow answers space the repeats out, as each would load a slow disk further
 TIMES_KEPT = 3
 EAGER_HEDGES = 15  # enough to span an election; later ones are spaced out
 LATE_HEDGE_S = 0.5
@@ -203,7 +203,8 @@ class Etcd:
         problem, first, size = "no member answered", self._preferred, len(self.members)
         now_s = asyncio.get_running_loop().time
         started_s, next_s, turn = now_s(), 0.0, 0
-        deadline_s, usual_s = started_s + timeout_s, HEDGE_RATIO * min(self._took_s[path])
+        deadline_s = started_s + timeout_s
+        slow_disks_s = HEDGE_RATIO * (min(self._took_s[path]) - HEDGE_S)
         try:
             while now_s() < deadline_s:
                 if now_s() >= next_s:
@@ -212,7 +213,7 @@ class Etcd:
                     if index not in attempts.values() or not self._connections.is_dialling(member):
                         attempts[self._connections.send(member, path, payload, timeout_s)] = index
                     turn += 1
-                    pause_s = max(usual_s, HEDGE_S if turn < EAGER_HEDGES else LATE_HEDGE_S)
+                    pause_s = max(slow_disks_s, HEDGE_S if turn < EAGER_HEDGES else LATE_HEDGE_S)
                     next_s = now_s() + pause_s + len(payload) / SLOWEST_BYTES_PER_S
                 for task in await _first_done(list(attempts), min(next_s, deadline_s) - now_s()):
                     index, answer = attempts.pop(task), task.result()

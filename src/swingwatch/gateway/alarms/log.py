@@ -3,6 +3,7 @@ thought over again, so gateways cannot disagree, and none has to lead."""
 
 import asyncio
 import logging
+import time
 import zlib
 from collections import deque
 from collections.abc import Callable
@@ -19,6 +20,7 @@ log = logging.getLogger(__name__)
 
 LOG_FORMAT = 1
 KEY_PREFIX = "alarms/"
+TRUSTED_S = 60  # after a read, the next place cannot have been both taken and dropped so soon
 MOST_CHANGES = 10  # in one entry
 SNAPSHOT_EVERY = 256  # so that the log's oldest entries can be dropped
 
@@ -45,6 +47,7 @@ class AlarmLog:
         self._events, self._gateway, self._has_webhook = events, gateway, has_webhook
         self._position = 0
         self._next_number = 0
+        self._trusted_until_s = 0.0
         self._writing = asyncio.Lock()
 
     async def run(self) -> None:
@@ -52,11 +55,11 @@ class AlarmLog:
             self._read(event)
 
     async def commit(self, propose: Proposal, sequence: int = 0) -> None:
-        """Writes what `propose` asks of the current book until it asks nothing more.
-
-        Raises Unavailable, after which the same call is safe."""
+        """Writes what `propose` asks of the book until it asks nothing more. The book may lag
+        behind the log if nothing is written. After Unavailable, the same call is safe."""
         async with self._writing:
-            await self.refresh()
+            if time.monotonic() > self._trusted_until_s:
+                await self.refresh()
             while changes := self._proposed(propose):
                 page = Page(
                     format=LOG_FORMAT,
@@ -83,8 +86,10 @@ class AlarmLog:
         return changes
 
     async def _refresh(self) -> None:
+        asked_s = time.monotonic()
         for event in await self._events.after(self._position):
             self._read(event)
+        self._trusted_until_s = asked_s + TRUSTED_S
 
     def _read(self, event: LoggedEvent) -> None:
         self._position = max(self._position, event.position)

@@ -95,6 +95,7 @@ class AlarmService:
             seen = replace(alarm, acknowledged_at=now_s, acknowledged_by=operator)
             return alarm_event("acknowledged", now_s, seen)
 
+        await self.log.refresh()
         await self.log.commit(propose)
         logged = (event.alarm for event in reversed(self.log.history))
         return self.log.book.alarms.get(alarm_id) or next(
@@ -114,6 +115,7 @@ class AlarmService:
             after.apply(change)
             return None if after == book else change
 
+        await self.log.refresh()
         await self.log.commit(propose)
 
     async def _read_records(self) -> None:
@@ -142,7 +144,7 @@ class AlarmService:
         def unless_overtaken(book: Book) -> Change | None:
             return propose(book) if sequence >= book.judged_sequence else None
 
-        if unless_overtaken(self.log.book) is not None:
+        if unless_overtaken(self.log.book) is not None:  # or else it need not wait for its turn
             await insist(partial(self.log.commit, unless_overtaken, sequence))
 
 

@@ -130,9 +130,8 @@ class Webhook:
     async def _keep_noting(self) -> None:
         while True:
             await asyncio.sleep(TICK_S)
-            if self._next_note(self._log.book):
-                with suppress(Unavailable):
-                    await self._log.commit(self._next_note)
+            with suppress(Unavailable):
+                await self._log.commit(self._next_note)
 
     def _next_note(self, book: Book) -> Delivered | None:
         done = {key for key, each in self._deliveries.items() if each.is_done}

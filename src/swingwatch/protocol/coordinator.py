@@ -112,6 +112,7 @@ class Term:
     end: int  # of the window that it works on
     background: Background
     attempt: Attempt | None = None
+    idle_at_s: float = -inf  # when it last had nothing to append between windows
     weights: dict[int, float] = field(default_factory=dict)  # of the last window's solve
 
     def attempts(self) -> list[Attempt]:
@@ -241,8 +242,9 @@ class Coordinator:
             self._ready.to_areas += [(area, ask) for area in self._roster.linked]
         if (attempt := background.attempt) and now_s >= attempt.reports.quorum.closes_at_s:
             self._step(attempt, now_s)
-        is_ready = background.has_results(now_s) and self._may_append(now_s)
-        if is_ready and (records := background.take_results(now_s)):
+        if not background.has_results(now_s):
+            term.idle_at_s = now_s
+        elif self._may_append(now_s) and (records := background.take_results(now_s)):
             self._append(term, records, term.head.state, now_s)
         return min(background.due_at_s, term.end - EARLY_S)
 
@@ -272,8 +274,9 @@ class Coordinator:
             return term.end
         if not self._may_append(now_s):
             return inf
-        # A leader that is always behind never waits, so late swings go with its windows too.
-        attempt, late = term.attempt, term.background.late_swings(now_s)
+        # Late swings delay the record, but a leader that is behind has no other time for them.
+        attempt, is_behind = term.attempt, now_s - term.idle_at_s > STEP_S / 2
+        late = term.background.late_swings(now_s) if is_behind else []
         if attempt and attempt.record and now_s < term.end + LAST_APPEND_S:
             term.weights = attempt.weights
             self._append(term, [attempt.record, *late], attempt.reputation, now_s)

@@ -8,7 +8,7 @@ from itertools import compress
 from swingwatch.arrays import STEP_S
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.model import HZ
-from swingwatch.estimator.report import LocalEstimates
+from swingwatch.estimator.report import LocalEstimates, has_report_size
 from swingwatch.estimator.solve import notices_beside
 from swingwatch.protocol.timing import REVISABLE_S, UNRECORDED_KEPT_S
 from swingwatch.record import Notice, Record
@@ -35,7 +35,8 @@ class Heard:
         self._recorded_end = 0
 
     def add(self, area: int, end: int, is_first: bool, report: bytes, now_s: float) -> None:
-        if report and end % STEP_S == 0 and self.wanted_since_s(now_s) < end < now_s + 1:
+        is_wanted = end % STEP_S == 0 and self.wanted_since_s(now_s) < end < now_s + 1
+        if is_wanted and has_report_size(report):
             window = self._windows.get(end) or self._windows.setdefault(end, _Window())
             (window.first if is_first else window.late).setdefault(area, report)
 

@@ -143,7 +143,8 @@ class StreamLink(Inbox):
                 self._port.read()
         except OSError as error:
             self._failure = error
-        if self._failure or (was_configured and self._decoder.wants_configuration):
+        is_silent = not self._outage and time.monotonic() - self._heard_at > SILENCE_S
+        if self._failure or is_silent or (was_configured and self._decoder.wants_configuration):
             self._attention.set()
 
     def problems(self) -> list[str]:
@@ -181,7 +182,8 @@ class StreamLink(Inbox):
             await self._fetch_components()
             self._send(Command.START)
             while not self._decoder.wants_configuration:
-                await self._wait(POLL_S if self._port or self._outage else SILENCE_S / 2)
+                # Each wake costs, and `read` notices a silence for as long as anyone drains.
+                await self._wait(POLL_S if self._port or self._outage else 4 * SILENCE_S)
 
     async def _fetch_configuration(self) -> None:
         """Never asks for the header frame, which some devices do not answer."""
@@ -220,7 +222,7 @@ class StreamLink(Inbox):
         timer = asyncio.get_running_loop().call_later(longest_s, self._attention.set)
         await self._attention.wait()
         timer.cancel()
-        if self._port or time.monotonic() - self._heard_at > longest_s:
+        if self._port or time.monotonic() - self._heard_at > min(longest_s, SILENCE_S):
             self.read()
         self._attention.clear()
         if self._failure:

@@ -48,12 +48,14 @@ class Track:
         self._clashed = array("B", [False]) * self._slots  # different frames claim this time
         self._leap_flag = array("B", [False]) * self._slots
         self._undecoded: dict[int, bytes] = {}  # by slot
+        self._last_read: tuple[tuple[float, float], Flags] | None = None  # and what was usable
         self._modified = np.zeros((len(self.keys), self._slots), np.bool_)
         self._values = np.zeros((2, len(self.keys), self._slots), np.float32)  # Hz, and rad
         self._power = np.zeros((4, len(layout.terminal_names), self._slots), np.float32)
 
     def add(self, frames: bytes) -> None:
         size, times_s = self.layout.frame_bytes, self.layout.stamps_s(frames)
+        self._last_read = None
         for at, time_s in zip(range(0, len(frames), size), times_s, strict=True):
             self._claim(frames[at : at + size], time_s)
         if times_s[-1] >= self.newest_s:
@@ -106,21 +108,25 @@ class Track:
         """The whole seconds that cover the span, NaN outside it and where no frame can be used."""
         self._decode()
         span = range(math.floor(start_s) * self.rate, math.ceil(end_s) * self.rate)
-        usable = _along(np.frombuffer(self._index, np.int64), span) == np.arange(
-            span.start, span.stop
-        )
-        usable[: max(first_index(start_s, self.rate) - span.start, 0)] = False
-        usable[first_index(end_s, self.rate) - span.start :] = False
-        clashed = usable & _along(np.frombuffer(self._clashed, np.bool_), span)
-        usable ^= clashed
-        usable[: self._continuous_from(span, usable, clashed)] = False
-        values = _along(ring, span)
+        if self._last_read is None or self._last_read[0] != (start_s, end_s):
+            self._last_read = (start_s, end_s), self._usable(span, start_s, end_s)
+        usable, values = self._last_read[1], _along(ring, span)
         if np.count_nonzero(usable) < len(span):
             values[..., ~usable] = np.nan
         if self._modified_at_s >= start_s:
             present = usable & np.isfinite(_along(self._values[0], span))
             values[..., filled_in(_along(self._modified, span), present)[stations]] = np.nan
         return values
+
+    def _usable(self, span: range, start_s: float, end_s: float) -> Flags:
+        indexes = _along(np.frombuffer(self._index, np.int64), span)
+        usable: Flags = indexes == np.arange(span.start, span.stop)
+        usable[: max(first_index(start_s, self.rate) - span.start, 0)] = False
+        usable[first_index(end_s, self.rate) - span.start :] = False
+        clashed = usable & _along(np.frombuffer(self._clashed, np.bool_), span)
+        usable ^= clashed
+        usable[: self._continuous_from(span, usable, clashed)] = False
+        return usable
 
     def _claim(self, frame: bytes, time_s: float) -> None:
         """Gives the frame its slot, unless one as new has it."""
@@ -140,20 +146,17 @@ class Track:
             return
         layout, frames = self.layout, b"".join(self._undecoded.values())
         measured = layout.decode(frames)
-        deviation_hz, angle_rad = (
-            measured.frequency_hz - layout.nominal_hz[:, None],
-            measured.angle_rad,
-        )
-        faulty, slots = (
-            faults(measured, layout.time_quality(frames)) != 0,
-            np.array([*self._undecoded]),
-        )
-        deviation_hz[faulty] = measured.magnitude_v[faulty] = np.nan
+        deviation_hz = measured.frequency_hz - layout.nominal_hz[:, None]
+        angle_rad = measured.angle_rad
+        slots = np.array([*self._undecoded])
+        if np.count_nonzero(found := faults(measured, layout.time_quality(frames))):
+            deviation_hz[found != 0] = measured.magnitude_v[found != 0] = np.nan
         angle_rad[np.isinf(angle_rad)] = np.nan
         self._values[:, :, slots] = deviation_hz, angle_rad
-        self._modified[:, slots] = modified = measured.status & STAT_MODIFIED != 0
-        if modified.any():
+        if np.count_nonzero(modified := measured.status & STAT_MODIFIED):
             self._modified_at_s = self.newest_s
+        if self._modified_at_s > -math.inf:
+            self._modified[:, slots] = modified
         if len(own := layout.terminal_stations):
             self._power[:, :, slots] = power_of(
                 measured.magnitude_v[own], angle_rad[own], measured.current_a, measured.current_rad

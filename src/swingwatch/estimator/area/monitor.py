@@ -1,8 +1,8 @@
 """All that an area says about one window: questions 1 to 3, asked in turn."""
 
 from collections.abc import Callable
-from dataclasses import replace
-from functools import cache
+from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 
@@ -12,7 +12,7 @@ from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import fit_conditioned
-from swingwatch.estimator.area.mending import mend
+from swingwatch.estimator.area.mending import Mended, mend
 from swingwatch.estimator.model import DAMPING_PCT, SUSTAINED, LocalFit, Swings
 from swingwatch.estimator.tuning.detection import (
     DEFAULT_AMBIENT_MHZ,
@@ -26,6 +26,22 @@ MEAN_TAPER = hann(MEAN_S) / hann(MEAN_S).sum()
 SECOND_TAPS = np.full(RATE_HZ, 1 / RATE_HZ)
 MOVED_MHZ = 2 * SWING_OVER_AMBIENT * DEFAULT_AMBIENT_MHZ  # a swing's, from peak to peak
 CALM_FIT_S = 10  # all areas fit the same calm windows, so that their votes can certify a mode
+
+
+@dataclass
+class _Fitting:
+    """Neither step is taken until it is needed."""
+
+    mended: Mended
+    fit: Callable[[Conditioned], LocalFit]
+
+    @cached_property
+    def conditioned(self) -> Conditioned | None:
+        return choose(self.mended)
+
+    @cached_property
+    def fitted(self) -> LocalFit:
+        return self.fit(self.conditioned) if self.conditioned else LocalFit("too_uncertain")
 
 
 class Monitor:
@@ -51,15 +67,9 @@ class Monitor:
         if not samples.size:
             return None
         mended = mend(samples)
-        chosen = cache(lambda: choose(mended))
-
-        @cache
-        def fitted() -> LocalFit:
-            conditioned = chosen()
-            return fit(conditioned) if conditioned else LocalFit("too_uncertain")
-
+        window = _Fitting(mended, fit)
         seen_swings, stirred, unwatched = self.detector.look(
-            end, mended, terminals, lambda: fitted().state == "disturbance_in_progress"
+            end, mended, terminals, lambda: window.fitted.state == "disturbance_in_progress"
         )
         seconds_hz = _by_second(mended.deviations_hz) + mended.last_hz[:, None]
         known = _by_second(mended.known)
@@ -69,8 +79,8 @@ class Monitor:
         moves = stirred or seen_swings or _has_moved(seconds_hz, known)
         # A fit can find a fainter mode than detection does. Around holes it invents them, too.
         is_due = end % CALM_FIT_S == 0 or end <= self._moved_end + CALM_FIT_S
-        if moves or (is_due and _is_whole(chosen()) and len(fitted().modes)):
-            found, self._moved_end = fitted(), max(self._moved_end, end)
+        if moves or (is_due and _is_whole(window.conditioned) and len(window.fitted.modes)):
+            found, self._moved_end = window.fitted, max(self._moved_end, end)
         swings = self._classifier.swings(end, seen_swings, found)
         flows = energy_flows(terminals, _driven_hz(swings, found)) if len(swings) else []
         return replace(

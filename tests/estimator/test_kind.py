@@ -340,5 +340,9 @@ def test_a_faint_rough_mode_is_withheld_since_load_noise_may_sustain_it():
     assert told(*FAULT, rung(5.6, mhz=8, error=1.3), rung(5.6, mhz=2.8, error=1.3)) == "natural"
 
 
+def test_a_burst_that_grows_out_of_nothing_after_a_fault_is_not_a_mode_that_it_rang():
+    assert not kinds_after(FAULT, [rung(-5.6, mhz=0.01, error=0.4)])
+
+
 def test_the_noise_in_a_rough_readings_phases_does_not_vouch_for_a_tone_that_a_file_opens_on():
     assert not kinds_after([], [swing(5.5, error=1.1, lag_rad=0.3)] * 3)

@@ -132,8 +132,8 @@ def _rules_out_a_tone(reading: Reading, hz: float) -> bool:
 def _is_rung(track: SwingTrack, others: list[Candidate], struck: bool) -> bool:
     """Whether a disturbance set it ringing. A tone that switches on is a disturbance too."""
     last = track.readings[-1]
-    if last.start_mhz < FAINT_MHZ and last.error_pct > TOLERANCE_PCT:
-        return False  # load noise sustains such a mode as much as the disturbance does
+    if last.start_mhz < FAINT_MHZ and (last.error_pct > TOLERANCE_PCT or grows(last)):
+        return False  # load noise sustains it as much as the disturbance does, or it began later
     errors = last.damping_pct / last.error_pct
     another_rings = any(
         abs(other.peak.hz - track.frequency_hz) > 1.5 * RESOLUTION_HZ

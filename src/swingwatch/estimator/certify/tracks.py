@@ -16,7 +16,7 @@ from swingwatch.estimator.certify.shape import amplitude_mhz, quadrature
 from swingwatch.estimator.certify.tones import RESOLUTION_HZ, aged, tones_at_a_disturbance
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Reading, SwingHistory, SwingTrack
-from swingwatch.estimator.tuning.certify import FADING_ERRORS, MAX_ERROR_PCT
+from swingwatch.estimator.tuning.certify import MAX_ERROR_PCT
 from swingwatch.swing import same_swing
 
 READINGS = WINDOW_S // STEP_S + 1  # so the oldest and the newest share no sample
@@ -108,7 +108,7 @@ def strayed_pct(track: SwingTrack, candidate: Candidate) -> float:
     """
     if not (sharpest := sharpest_decay(track)):
         return 0.0
-    if candidate.error_pct <= max(TOLERANCE_PCT, FADING_ERRORS * sharpest.error_pct):
+    if candidate.error_pct <= max(TOLERANCE_PCT, sharpest.error_pct):
         return 0.0
     sideways_pct = 100 * (track.frequency_hz / candidate.peak.hz - 1)
     return math.hypot(candidate.peak.median_pct - sharpest.damping_pct, sideways_pct)

@@ -27,7 +27,6 @@ BEST_ERROR_PCT = 0.4  # no area counts as more precise than this
 CLEAN_ERRORS = 20  # no tone that swells and fades has read as so clean a decay
 FAINT_MHZ = 4.0  # rough modes that never reached this read a whole error too low, in the median
 SHARP_ERROR_PCT = 0.6  # a rougher reading shows neither a tone nor a nearly undamped mode
-FADING_ERRORS = 1.4  # times a swing's least error: beyond it, its ringdown is leaving the window
 STANDING, TRAVELLING = 0.06, 0.19  # the usual quadrature of a mode, and the most
 QUADRATURE_PER_ERROR = 0.08  # that noise adds, for each point of a damping's error
 STEADY_PCT = 0.055  # a swing that stays this near zero for 10 s is a tone, however it began

@@ -49,7 +49,7 @@ class Leadership:
         self._links = KeeperLinks(context, self._others, self._heard)
         self._status: members.Status | None = None  # the last from the etcd that now runs
         self._outlooks: dict[str, tuple[Outlook, int]] = {}  # each with the tick of its arrival
-        self._tick = self._leader_heard_at = self._disk_was_free_at = 0
+        self._tick = self._leader_heard_at = self._disk_was_free_at = self._voting_at = 0
         self._disk_waits_s = deque([0.0], REMEMBERED_TICKS)
 
     async def run(self) -> None:
@@ -67,6 +67,8 @@ class Leadership:
         """Asks this member's etcd who leads."""
         status = await members.status_of(self._etcd, self._node)
         before, self._status = self._status, status or self._status
+        if status and before and before.leader and not status.leader:  # it was asked for its vote
+            self._voting_at = self._tick
         if status and status.leader and (not before or before.leader != status.leader):
             self._leader_heard_at = self._tick
             leader = "this member" if status.is_leader else f"member {status.leader:x}"
@@ -128,7 +130,7 @@ class Leadership:
 
     async def _call_elections(self) -> None:
         """A member with a shorter log than another's loses, and the next one has its turn."""
-        turn = busy_at = -1
+        turn = -1
         while True:
             await asyncio.sleep(TICK_S / 2 if self._misses_leader() else TICK_S)
             if self._misses_leader() and self._process.is_running():
@@ -136,9 +138,9 @@ class Leadership:
             if not self._is_election_due() or self._status is None:
                 turn = -1
             elif turn >= 0 and self._is_any_disk_busy():  # each vote waits for syncs
-                busy_at = self._tick
-            elif turn < 0 or not self._is_recent(busy_at):
-                turn, busy_at = turn + 1, self._tick
+                self._voting_at = self._tick
+            elif turn < 0 or not self._is_recent(self._voting_at):
+                turn, self._voting_at = turn + 1, self._tick
                 names = sorted([self._node.name, *self._followers()])
                 if names[turn % len(names)] == self._node.name:
                     log.warning("%s: a majority misses the leader; standing", self._node.name)

@@ -16,7 +16,7 @@ from swingwatch.ledger.chain import Unavailable
 from swingwatch.net.addresses import https_url
 from swingwatch.net.tls import tls_context
 
-LINGER_S = 6.0
+LINGER_S = 12.0  # etcd gives up on a request after 5 s and twice its own election timer
 MAX_ABANDONED = 48
 SILENT_STREAM_S = 6.0
 
@@ -65,7 +65,7 @@ class Connections:
 
     async def stream(self, member: Node, path: str, payload: bytes) -> AsyncGenerator[bytearray]:
         """Lines of any length. Raises OSError or aiohttp.ClientError if it breaks or stalls."""
-        patience = aiohttp.ClientTimeout(sock_connect=LINGER_S, sock_read=SILENT_STREAM_S)
+        patience = aiohttp.ClientTimeout(sock_connect=SILENT_STREAM_S, sock_read=SILENT_STREAM_S)
         async with self._request(member, path, payload, timeout=patience) as response:
             unread = bytearray()
             async for chunk in response.content.iter_any():

@@ -82,3 +82,19 @@ acknowledged again.
 On new seeds, the searching adversary delayed an emergency by 20 s (seed 3025). Where a window lacks the honest notice, a faint listing of
 the swing makes the tracker take the notice's return for a new disturbance, and windows were counted for each disturbance apart. They are now
 counted by frequency.
+
+## Grid H was a switching load
+
+Its 17 alarms were no swings of the grid. The voltage in those files dips by 5 to 10% in pulses, several times a second, as beside a welder. Each pulse moves the
+phase, so the frequency's noise jumps fourfold at once, with peaks at the pulses' rate. Detection compared those peaks with the usual noise, and they seemed to stand 4 to 15 times above it.
+
+No alarm rule could tell this from the record, which has neither the voltage nor the present noise. So the remedy is in detection.
+
+| Detection, on grid H | Alarms | Of which emergencies |
+|---|---|---|
+| 0.4.0 | 17 | 4 |
+| With a trend judged against the noise of its own window | 7 | 0 |
+| A trend's error is taken from its own scatter | 17 | 0 |
+| With that, a peak above 1 Hz must be 4 times the noise of its own window | 1 | 0 |
+| The same, but not within 20 s of a disturbance, to save time | 5 | 0 |
+| With that, only a warning needs it, so no swing is dropped and ringdowns cost no more | 1 | 0 |

@@ -88,3 +88,17 @@ silence, room and wording, which the old code got wrong in fewer lines. Mode ide
 agree on them for months.
 
 Judging a healthy record takes 0.3 ms, where it took 0.1. With 100 liars sending 400 claims in each window it takes 21 ms, where it took 2.
+
+## Alarms that rest on votes alone
+
+Liars can have a marginal mode withheld. A small one then raised no alarm, although its range usually stayed low. So a range that is all under 5% is now an alert at any size that a
+certified damping would alarm at. We tried 928 attacks on modes of 2 and 4% that 21 to 90 of 100 areas see, with no warning in any notice.
+
+| A range under 5% is | Alarm kept | Lowered | Hidden | Other effects, on 266 recorded runs |
+|---|---|---|---|---|
+| an alert if noticeable (0.4.0) | 814 | 9 | 105 | |
+| **an alert if small** | 814 | 34 | 80 | No new alarm on a healthy grid. Small forced swings are confirmed up to 26 s sooner. |
+| also an emergency if noticeable and under 3% | | | | Forced swings of 8 and 11 mHz became emergencies. |
+
+P6 cannot cover the rest. In 23 of the 80, the mode was still certified, and liars moved its interval's end just over 5%, which P4 allows. The others had at most 31 witnesses, and liars widened the range. To rule that out, an
+alarm would have to rise when f + 1 votes are low, since no more is known of a low median. But f liars and the lowest honest vote on a healthy mode give the same.

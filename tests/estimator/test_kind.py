@@ -346,3 +346,9 @@ def test_a_burst_that_grows_out_of_nothing_after_a_fault_is_not_a_mode_that_it_r
 
 def test_the_noise_in_a_rough_readings_phases_does_not_vouch_for_a_tone_that_a_file_opens_on():
     assert not kinds_after([], [swing(5.5, error=1.1, lag_rad=0.3)] * 3)
+
+
+def test_once_a_tone_that_was_turned_up_has_stopped_its_mode_is_published_again():
+    turned_up = growing([*1 / np.arange(10, 60, 2), 0, 0, 0])
+    assert told(QUIET, *turned_up, *FAULT, rung(2, mhz=40)) == "near_forced_tone"
+    assert told(QUIET, *turned_up, *FAULT, *[rung(6)] * 3) == "natural"

@@ -5,7 +5,7 @@ import pytest
 from swingwatch.arrays import RATE_HZ, Terminals
 from swingwatch.config import Line
 from swingwatch.estimator.area.energy_flow import energy_flows
-from swingwatch.estimator.certify.sources import find_source
+from swingwatch.estimator.certify.sources import find_source, name_sources
 from swingwatch.estimator.flows import (
     MAX_FLOW_BYTES,
     MAX_FLOWS,
@@ -17,6 +17,7 @@ from swingwatch.estimator.flows import (
 from swingwatch.estimator.model import GROWING, OSCILLATING, SWING, LocalFit
 from swingwatch.estimator.report import encode_report
 from swingwatch.estimator.solve import Solve
+from swingwatch.record import Mode, Notice
 from swingwatch.simulator.scenario import Forced, GridSettings, LimitCycle, Scenario
 from swingwatch.simulator.world import World
 
@@ -97,6 +98,25 @@ def test_a_source_reaches_the_record_unless_the_swing_dies_away(tail, named, kin
     verdict = Solve("window", range(10), 1, reports).conclude()
     assert verdict.notices[0].source_areas == (named if kind == GROWING else [])
     assert verdict.excluded == []
+
+
+@pytest.mark.parametrize(("pct", "named"), [(0.05, [3]), (6.0, [])])
+def test_a_limit_cycle_shares_the_source_of_its_notice_and_a_ringdown_does_not(pct, named):
+    mode = Mode(
+        frequency_hz=HZ,
+        damping_pct=pct,
+        damping_interval_pct=(pct - 0.2, pct + 0.2),
+        standard_error_pct=0.1,
+        amplitude_mhz=10,
+        kind="natural",
+        witnesses=10,
+    )
+    notice = Notice(
+        kind="sustained", frequency_hz=HZ, amplitude_mhz=10, confirmed=True, witnesses=5, areas=[3]
+    )
+    flows = {3: encode_flows([SwingFlows(HZ, (Flow("unit", 1.0, False),))])}
+    name_sources([mode], [], [notice], flows, {})
+    assert mode.source_areas == named
 
 
 def plants(*flows, draws_power=False):

@@ -9,6 +9,7 @@ One window shows only how fast a swing decays, so its track keeps an origin:
 | unknown or rung | it has doubled, at a steadier rate than a ramp gives | unstable |
 | unstable        | it decays again                                      | rung     |
 | any other       | it has grown by half, and lost half its rate         | swelling |
+| swelling        | it has stopped, and a disturbance rang the mode      | rung     |
 | unknown or rung | it is steady, and nothing speaks for a mode          | driven   |
 
 An unstable swing is natural, even once it has levelled off. A rung one is natural while its
@@ -28,12 +29,7 @@ from swingwatch.estimator.certify.errors import margins_pct
 from swingwatch.estimator.certify.tones import RESOLUTION_HZ, is_over_a_tone, with_tones
 from swingwatch.estimator.certify.tracks import READINGS, best_reading, decays, grows, remaining
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
-from swingwatch.estimator.consensus.memory import (
-    Origin,
-    Reading,
-    SwingTrack,
-    Tone,
-)
+from swingwatch.estimator.consensus.memory import Origin, Reading, SwingTrack, Tone
 from swingwatch.estimator.tuning.certify import (
     CLEAN_ERRORS,
     FAINT_MHZ,
@@ -78,7 +74,7 @@ def _origin(track: SwingTrack, is_rung: bool) -> Origin:
         return "rung" if decays(last) else origin
     if track.growing_pct and track.growth > 1.5 and last.damping_pct > track.growing_pct[0] / 2:
         return "swelling"
-    if origin in ("swelling", "driven"):
+    if origin == "driven" or (origin == "swelling" and (track.growing_pct or not is_rung)):
         return origin
     if _has_outgrown_a_ramp(track):
         return "unstable"

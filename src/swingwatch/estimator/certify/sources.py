@@ -79,9 +79,10 @@ def name_sources(
         return
     swings = {area: decode_flows(content)[:MAX_SWINGS] for area, content in reported.items()}
     found: dict[float, Source | None] = {}
-    for swing in [*driven, *withheld]:
+    level = [m for m in modes if m.damping_interval_pct[0] < 0 <= m.damping_pct]  # limit cycles
+    for number, swing in enumerate([*driven, *withheld, *level]):
         hz = next((hz for hz in found if same_swing(hz, swing.frequency_hz)), swing.frequency_hz)
-        if hz not in found and len(found) < MAX_SOUGHT and not isinstance(swing, Withheld):
+        if hz not in found and len(found) < MAX_SOUGHT and number < len(driven):
             found[hz] = find_source({area: _at(own, hz) for area, own in swings.items()}, lines)
         if source := found.get(hz):
             swing.source, swing.source_areas = source, [source.area]

@@ -189,6 +189,22 @@ def test_a_loud_swing_at_one_sensor_is_not_taken_for_its_noise(hz, size_mhz):
     assert swing["mhz"] == pytest.approx(size_mhz, rel=0.1)
 
 
+@pytest.mark.parametrize("hz", [0.12, 0.5, 1.1, 2.3])
+def test_the_side_lobes_of_a_loud_swing_are_no_swings(hz):
+    mhz, time_s = day(130)
+    mhz += 300 * tone(time_s, hz, from_s=40) * (time_s < 100)
+    found = np.concatenate(list(sightings(Detector(), mhz, range(28, 130, 2))))
+    assert len(found) > 15 and abs(found - hz).max() < 0.05
+
+
+def test_a_noisy_sensor_does_not_swell_the_size_of_a_swing_at_another():
+    mhz, time_s = day(60, loudness=0.5)
+    mhz[0] += 100 * np.random.default_rng(1).normal(size=len(time_s))
+    mhz[1] += 6 * tone(time_s, 1.2)
+    sizes_mhz = [near(fit, 1.2)["mhz"][0] for _, fit in watch(mhz, Monitor(), 40)]
+    assert sizes_mhz == pytest.approx([6] * 11, rel=0.15)
+
+
 def test_one_noisy_sensor_is_no_swing():
     mhz, time_s = day(200)
     mhz[0] += 30 * np.random.default_rng(1).normal(size=len(time_s)) * (time_s > 60)

@@ -30,13 +30,12 @@ LEAST_TREND_S = 8.0  # a healthy local mode often holds its size for less
 SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz
 MEAN_S = 12  # each stretch. A swing leaves under 3% of itself in so long a mean
 
-# The rest are first choices: the journal has no trial of other values.
-NOISY_OVER_USUAL = 2.0  # a sensor's noise over most sensors', beyond which its own level rises
+# The rest are first choices: the journal shows only that each is needed.
 LAG_COST = 0.25  # of passing over a new sample to avoid a gap, where a missing sample costs 1
 LEAST_COVERAGE, FULL_COVERAGE = 0.5, 0.95  # of a filter's samples: to read it, and to learn from it
 BAND_MARGIN = 1.1  # a ratio of frequencies: the two views overlap, so no swing falls between them
 FLOOR_QUANTILE = 0.3  # of the bins around a filter, which is taken for the spectrum's floor
 FLOOR_BINS = 8  # at least, to each side; a tone fills four
-LEAST_MEMORY_LOOKS, DEFAULT_LOOKS = 30, 2  # a filter's lengths: its memory, and a default's worth
+DEFAULT_LOOKS = 2  # a default level is worth so many of a filter's lengths
 LEAST_AMPLITUDE_S, LEAST_FRAME_S = 4.0, 1.0  # to measure a swing over, and for an envelope's frame
 WIDTH_SHARE = 0.8  # a swing of a few cycles is placed no better than this of its peak's width

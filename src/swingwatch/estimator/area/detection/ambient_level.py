@@ -18,7 +18,6 @@ from swingwatch.estimator.tuning.detection import (
     DEFAULT_LOOKS,
     LEAST_AMBIENT_MHZ,
     LEAST_AMBIENT_MW,
-    LEAST_MEMORY_LOOKS,
     MOST_AMBIENT_OVER_FLOOR,
     WANDER_HZ,
 )
@@ -31,7 +30,7 @@ MOST_FLOOR_LOOKS = AMBIENT_MEMORY_S / FLOOR_EVERY_S
 # These are [view, 1, filter]. A look is one filter's length of new samples.
 FILTERS_HZ = np.reshape(RATES_HZ, (-1, 1, 1)) * TURNS
 _LOOKS_A_WINDOW = np.minimum(STEP_S * np.reshape(RATES_HZ, (-1, 1, 1)) / LENGTHS, 1)
-_MOST_LOOKS = np.maximum(_LOOKS_A_WINDOW * AMBIENT_MEMORY_S / STEP_S, LEAST_MEMORY_LOOKS)
+_MOST_LOOKS = _LOOKS_A_WINDOW * AMBIENT_MEMORY_S / STEP_S
 _WANDER = np.maximum(WANDER_HZ / FILTERS_HZ, 1)
 # A real grid's ambient falls so steeply past its main modes that they tower over the floor.
 _USUAL_POWERS = (DEFAULT_AMBIENT_MHZ * np.minimum(WANDER_HZ / FILTERS_HZ, 1)) ** 2
@@ -70,14 +69,9 @@ class AmbientLevel:
         np.minimum(looks + new, _MOST_LOOKS, out=looks)
         mean += (powers - mean) * new / (looks + 1e-12)
 
-    def learn_floor(
-        self, view: int, floors: Floats, noise: Floats, seen: Flags, calm: bool
-    ) -> None:
-        """A disturbance has a floor of its own, so in one the floor rises only slowly."""
+    def learn_floor(self, view: int, floors: Floats, noise: Floats, seen: Flags) -> None:
         log_floor, looks = self._table[LOG_FLOOR, view], self._table[FLOOR_LOOKS, view]
         rises = np.log(floors + 1e-12) - log_floor
-        if not calm:
-            rises = np.where(looks > 0, np.minimum(rises, 1), rises)
         looks[seen] = np.minimum(looks[seen] + 1, MOST_FLOOR_LOOKS)
         log_floor[seen] += rises[seen] / looks[seen]
         self._noise_powers[view] = noise

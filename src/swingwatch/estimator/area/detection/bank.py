@@ -74,22 +74,19 @@ def floor_powers(changes: Singles, known: Flags, sensors: Ints, first_terminal: 
     """[channel, filter]: what each would read if the spectrum had no peaks.
 
     Each octave of a grid's ambient holds about the same power, so bins are compared on that basis.
-    Frequency goes by the mean of these `sensors`, or by the noisiest where that is more.
+    Frequency goes by the mean of these `sensors`.
     """
     rows = np.r_[sensors, first_terminal : len(changes)]
     known = known[rows, -REACH:]
     length = REACH - int(known.any(0).argmax())
     squares = _spectrum_weights(length)[0] ** 2
     density = spectra(changes[rows], length) / (4 * known[:, -length:] @ squares + 1e-12)[:, None]
-    own, terminals = density[: len(sensors)], density[len(sensors) :]
-    noisiest = np.log(own[:, own.shape[1] // 4 : own.shape[1] * 2 // 3] + 1e-12).sum(1).argmax()
-    density = np.vstack([own[noisiest], own.mean(0), terminals])
+    density = np.vstack([density[: len(sensors)].mean(0), density[len(sensors) :]])
     density *= np.arange(1, length // 4) / length
     near, ranks = _neighbourhoods(length)
     ordered = np.sort(np.c_[density, np.full(len(density), np.inf, np.float32)][:, near])
     floors = ordered[:, np.arange(len(TURNS)), ranks] * (WHITE_POWERS / TURNS * MEAN_OVER_QUANTILE)
-    floors[1] = np.maximum(floors[1], floors[0] / MEAN_OVER_QUANTILE)  # as picked, it reads high
-    return np.asarray(floors[1:])
+    return np.asarray(floors)
 
 
 @lru_cache(maxsize=4)

@@ -149,19 +149,17 @@ class _Search:
             ):
                 continue
             ambient = float(np.interp(peak.turns, TURNS, levels))
-            # A swing younger than three cycles is measured over its own life.
-            most = min(round(1.5 / peak.width), SAMPLES - int(known.argmax()))
-            sizes = amplitudes(self._signals.changes[view], peak.turns, rate_hz, most)
-            if not any(same_swing(hz, other.hz) for other in self._followed):
-                has_ended = sizes[row] < STIRRED_OVER_AMBIENT * ambient / 2
-                is_blend = not self._calm_s and _may_be_a_blend(changes, rate_hz, peak, ambient)
-                if has_ended or is_blend:
-                    continue
+            is_new = not any(same_swing(hz, other.hz) for other in self._followed)
+            if is_new and not self._calm_s and _may_be_a_blend(changes, rate_hz, peak, ambient):
+                continue
             envelope = SwingEnvelope(changes, known, peak.turns, rate_hz)
             if peak.is_old and envelope.is_over(STIRRED_OVER_AMBIENT * ambient):
                 continue
             # Each disturbance dips the frequency, and a train of dips looks like a slow swing.
             trend = envelope.trend(ambient, self._calm_s if view == SLOW else HISTORY_S)
+            # A swing younger than three cycles is measured over its own life.
+            most = min(round(1.5 / peak.width), SAMPLES - int(known.argmax()))
+            sizes = amplitudes(self._signals.changes[view], peak.turns, rate_hz, most)
             over_ambient = float(sizes[row]) / self._reading.usual_at(view, row, hz)
             mhz, mw, mvar = self._loudest(sizes, row, self._reading.noise_at(view, hz))
             self._found.append(SeenSwing(hz, width_hz, mhz, mw, mvar, over_ambient, trend, row))

@@ -101,8 +101,9 @@ class SwingEnvelope:
             if is_too_smooth or len(phasors) < least + len(smoothing):
                 break
             smooth: Complexes = np.convolve(phasors, smoothing, "valid")
-            ago = np.flatnonzero(np.abs(smooth) > 0)  # a gap's frames are NaN
-            firsts, growths = _exponentials(ago, np.abs(smooth[ago]), ambient, least)
+            sizes = np.abs(smooth)
+            ago = np.flatnonzero(sizes > 0)  # a gap's frames are NaN
+            firsts, growths = _exponentials(ago, sizes[ago], ambient, least)
             if len(firsts):
                 turns, errors = _turns_and_errors(ago, smooth[ago], firsts, lag)
                 best = int(errors.argmin())
@@ -118,7 +119,9 @@ def _exponentials(ago: Ints, sizes: Floats, ambient: float, least: int) -> tuple
 
     Each stretch back from the newest frame gets a weighted line through the logs.
     """
-    if len(ago) <= least or sizes[: least + 1].min() < ENVELOPE_AMBIENTS * ambient:
+    if len(faint := np.flatnonzero(sizes < ENVELOPE_AMBIENTS * ambient)):
+        ago, sizes = ago[: faint[0]], sizes[: faint[0]]
+    if len(ago) <= least:
         return ago[:0], sizes[:0]
     logs, weights = np.log(sizes), 1 / ((ambient / sizes) ** 2 / 2 + (ENVELOPE_SHARE / 4) ** 2)
     terms = weights * np.array([ago**0, ago, ago**2, logs, ago * logs])
@@ -128,7 +131,6 @@ def _exponentials(ago: Ints, sizes: Floats, ambient: float, least: int) -> tuple
     lines = ((by_log - slopes * by_time) / total)[:, None] + slopes[:, None] * ago
     fitted = np.exp(np.minimum(lines, 30))
     strays = abs(sizes - fitted) > ENVELOPE_AMBIENTS * ambient + ENVELOPE_SHARE * fitted
-    strays |= sizes < ENVELOPE_AMBIENTS * ambient
     first_strays = np.where(strays.any(1), strays.argmax(1), len(ago))
     holding = np.flatnonzero(first_strays > least + np.arange(len(slopes)))
     return least + holding, -slopes[holding]

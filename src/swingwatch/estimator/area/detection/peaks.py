@@ -55,6 +55,8 @@ def find_peaks(
     if (reach := SAMPLES - int(known.argmax())) < SAMPLES:
         spans = np.r_[reach, SPANS[0.85 * reach > SPANS]]
         tapers = _tapers(spans)
+    count = np.count_nonzero(2 * band[1] * spans > LEAST_HALF_CYCLES)  # shorter ones hold no swing
+    spans, tapers = spans[:count], tapers[:count]
     centred = changes - (tapers @ changes)[:, None]
     sizes = np.abs(fft.rfft(tapers * centred, PADDED)[:, : len(BINS)])
     usual = _HALF_GAINS * np.interp(BINS, TURNS, ambient)  # of these sizes
@@ -84,7 +86,7 @@ def find_peaks(
 
 
 def _loudest_first(sizes: Singles, tops: Flags, first: int) -> Iterator[tuple[int, int]]:
-    places, bins = np.nonzero(tops)
+    places, bins = np.divmod(np.flatnonzero(tops), tops.shape[1])
     order = np.lexsort((-sizes[places, bins], places))
     return zip(places[order].tolist(), (bins[order] + first).tolist(), strict=True)
 

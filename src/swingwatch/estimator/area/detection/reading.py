@@ -48,7 +48,7 @@ class BankReading:
         self._own = signals.excess_noise[:, None] * _NOISE_POWERS
         self._own += (signals.leaps_mhz[:, None] / STIRRED_OVER_AMBIENT) ** 2
         if (lacking := level.lacks_floor).any():
-            self._learn_floors(lacking, calm=False)
+            self._learn_floors(lacking)
         self._usual = level.powers()
         channels = np.arange(1 - sensors, len(level.names)).clip(0)
         self._ambient = self._usual[:, channels]
@@ -122,9 +122,9 @@ class BankReading:
             usable &= (hz > 2 * FILTERS_HZ) | (2 * hz < FILTERS_HZ)
         self._level.learn_mean(ratios * self._usual, usable)
         if floor_is_due:
-            self._learn_floors(np.ones_like(self._level.lacks_floor), calm=not swings_hz)
+            self._learn_floors(np.ones_like(self._level.lacks_floor))
 
-    def _learn_floors(self, wanted: Flags, calm: bool) -> None:
+    def _learn_floors(self, wanted: Flags) -> None:
         signals = self.signals
         # A few seconds give a floor far below that of a real grid's slow ambient swings.
         is_old = signals.by_channel(signals.known[FAST, :, : 1 - bank.REACH // 2]).any(1)
@@ -136,8 +136,7 @@ class BankReading:
                 sensors = np.flatnonzero(typical) if typical.any() else np.arange(signals.sensors)
                 floors = bank.floor_powers(changes, known, sensors, signals.sensors)
                 noise = bank.noise_powers(changes[sensors])
-                is_calm = calm and not self.is_stirred[view]
-                self._level.learn_floor(view, floors, noise, wanted[view], is_calm)
+                self._level.learn_floor(view, floors, noise, wanted[view])
 
 
 def _peaks(ratios: Floats | Singles) -> list[tuple[int, int]]:

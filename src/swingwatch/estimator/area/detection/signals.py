@@ -27,7 +27,6 @@ from swingwatch.estimator.tuning.detection import (
     LAG_COST,
     LEAST_AMPLITUDE_S,
     LEAST_COVERAGE,
-    NOISY_OVER_USUAL,
 )
 
 SAMPLES = (LEAD_S + WINDOW_S) * RATE_HZ
@@ -112,7 +111,7 @@ class SlowHistory:
             changes, known = _brought_forward(changes, known)
             watched &= known[FAST, :sensors, -STRETCH:].mean(1) > LEAST_COVERAGE
         usual_mhz = lower_median(noise_mhz[watched]) if watched.any() else 0.0
-        excess = np.maximum(noise_mhz**2 - (NOISY_OVER_USUAL * usual_mhz) ** 2, 0)
+        excess = np.maximum(noise_mhz**2 - usual_mhz**2, 0)
         unwatched = beyond + sensors - int(watched.sum())
         return Signals(changes, known, sensors, excess, leaps_mhz, unwatched)
 

@@ -128,7 +128,6 @@ def _be_areas(context: NodeContext, fits: list[Participant], numbers: range, sit
                 own = NodeContext(context.root, context.config, f"area-{number}")
                 for node in context.config.with_role("coordinator"):
                     tasks.create_task(keep_linked(own, node, area, COORDINATOR_LIMITS))
-                await asyncio.sleep(0.02)  # or the handshakes would time out
             while True:
                 end = latest_end(time.time() + 1) + STEP_S
                 await asyncio.sleep(end - time.time())

@@ -19,6 +19,7 @@ class MemoryLedger:
         self.head = Head()
         self.written: list[tuple[float, Entry]] = []
         self.no_quorum_until_s = -inf
+        self.slow_s = 0.0  # added to a write, and half of it to a read
         self._network, self._fencing = network, fencing
         self._slots: dict[Slot, Entry] = {}
 
@@ -46,7 +47,8 @@ class MemoryLedger:
 
         network.after(TIMEOUT_S, lambda: answer(None))
         if not network.is_cut(caller, NAME):
-            network.after(network.delay_s(), arrive)
+            slow_s = self.slow_s / (1 if isinstance(request, Claim | AppendRecords) else 2)
+            network.after(slow_s + network.delay_s(), arrive)
 
     def _perform(self, caller: str, request: LedgerRequest) -> LedgerAnswer:
         if isinstance(request, ReadHead):

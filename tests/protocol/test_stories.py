@@ -1,5 +1,7 @@
 """One situation a test, on the simulated network."""
 
+from collections import defaultdict
+
 import numpy as np
 import pytest
 
@@ -82,6 +84,17 @@ def test_a_stalled_ledger_deposes_nobody(cluster, for_s):
         faults.lose_quorum(cluster, cluster.leader(), for_s)
         wait(cluster, for_s + 2)
     assert cluster.ledger.head.epoch == epoch
+
+
+@pytest.mark.parametrize("slow_s", [0.5, 0.8, 1.4])
+def test_a_slow_ledger_deposes_nobody(cluster, slow_s, monkeypatch):
+    monkeypatch.setattr("bench.protocol.ledger.TIMEOUT_S", 4)
+    epoch = cluster.ledger.head.epoch
+    for _ in range(600):
+        cluster.ledger.slow_s = slow_s * cluster.network.chance.uniform(0.3, 1.7)
+        wait(cluster, 0.1)
+    assert cluster.ledger.head.epoch == epoch
+    assert versions(cluster, latest_end(cluster.network.now_s - 4))[0].modes
 
 
 def test_a_leader_that_alone_cannot_reach_the_ledger_is_replaced_in_time(cluster):
@@ -251,3 +264,23 @@ def test_an_area_that_equivocates_tells_each_coordinator_something_else(cluster)
     area.poll(10.5, 10.5)
     sent = area.poll(12.5, 12.5).to_coordinators
     assert len({said.report for _, said in sent}) == 3
+
+
+def test_areas_beyond_the_first_rounds_limit_join_in_the_second(cluster, monkeypatch):
+    monkeypatch.setattr("swingwatch.protocol.rounds.MOST_IN_FIRST_ROUND", 5)
+    asked, reply = defaultdict(set), Area._reply
+
+    def noted(area, target):
+        asked[target.subject.end, target.round].add(area)
+        return reply(area, target)
+
+    monkeypatch.setattr(Area, "_reply", noted)
+    first = latest_end(cluster.network.now_s) + 2
+    wait(cluster, 4)
+    for end in (first, first + 2):
+        assert (len(asked[end, 0]), len(asked[end, 1])) == (5, 10)
+        usual = fits()[cluster.window_number(end)][1]
+        assert [m.damping_pct for m in versions(cluster, end)[0].modes] == pytest.approx(
+            [m.damping_pct for m in usual.modes], abs=0.1
+        )
+    assert asked[first, 0].isdisjoint(asked[first + 2, 0])

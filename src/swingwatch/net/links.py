@@ -22,6 +22,9 @@ HEADER_BYTES = 4
 BURST_S = 4.0  # a peer may spend this many seconds of its allowance at once
 MESSAGE_COST_BYTES = 256  # so that a flood of tiny messages runs out of allowance too
 DIAL_TIMEOUT_S = 5.0
+# Links that wait for their handshake, which takes 5 ms. With more, each would have given up
+# before its turn, and none would ever open. TCP makes the rest try again.
+BACKLOG = 256
 REDIAL_S = (0.1, 1.0)
 DEAD_PEER_MS = 3000
 OFFENDER_PAUSE_S = 5.0
@@ -250,7 +253,7 @@ async def serve(
     gate = Gate(context, limits_by_role, only)
     tls = tls_context(context.credentials(), server=True)
     return await asyncio.get_running_loop().create_server(
-        lambda: Link(gate, handler, Session(tls, None)), context.node.host, port, backlog=2048
+        lambda: Link(gate, handler, Session(tls, None)), context.node.host, port, backlog=BACKLOG
     )
 
 

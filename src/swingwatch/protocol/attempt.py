@@ -98,8 +98,10 @@ class Attempt:
             step = Step()
             self._conclude(solve)
         else:
-            targets, shares = rounds.targets(now_s, is_relayed=relays > 0), relays + 1
-            relayed = [Relay(dict(targets[share::shares])) for share in range(1, shares)]
+            # A standby takes two shares to the leader's one, as the leader must also solve.
+            targets, shares = rounds.targets(now_s, is_relayed=relays > 0), 2 * relays + 1
+            pairs = (targets[n::shares] + targets[n + 1 :: shares] for n in range(1, shares, 2))
+            relayed = [Relay(dict(pair)) for pair in pairs]
             step = Step(targets[::shares], relayed)
         # A solve with no deadline, or with no rounds, is simply done again.
         if (self.subject.attempt, self.version) == (None, 1) and (solve.round or not solve.done):

@@ -20,7 +20,7 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
 6. A leader that is new, or that is unheard but still appends, gets WHOLE_SOLVE_S. Otherwise two
    that cannot hear each other would depose one another for ever.
 7. A leader that waits only for the ledger is deposed only once the ledger has worked for the
-   standby for LEDGER_GRACE_S. A stalled ledger is no leader's fault.
+   standby for LEDGER_GRACE_S, or longer if reads are slow. The ledger is no leader's fault.
 8. While live areas' votes are missing, the leader may wait for them until LAST_CALL_S. Then, or at
    once if more than f areas are short of processor time, it publishes what the votes certify.
 9. On each new link, an area hands over its recent reports of swings. They go into the records of
@@ -67,6 +67,7 @@ from swingwatch.protocol.timing import (
     LAST_CALL_S,
     LAST_RESORT_S,
     LEDGER_GRACE_S,
+    READS_AN_APPEND,
     REVISABLE_S,
     ROUND_PACE,
     WHOLE_SOLVE_S,
@@ -213,14 +214,15 @@ class Coordinator:
             quorum = self._roster.reports_of(end, now_s).quorum
             lacked_until_s = end + LAST_CALL_S if quorum.is_lacking else quorum.lacked_until_s
             stalled_s = max(stalled_s, lacked_until_s)
+        append_s = min(READS_AN_APPEND * self._ledger.read_s, STEP_S)
         due_s = max(begin_at_s, min(stalled_s, peers.leader_heard_at_s) + silence_s)
         if peers.leader_appends_unheard:
             due_s = stalled_s + WHOLE_SOLVE_S
         elif peers.leader_waits_for_ledger and now_s >= stalled_s + silence_s - LEDGER_GRACE_S:
             works_since_s = self._ledger.probe(stalled_s + silence_s - LEDGER_GRACE_S, now_s)
             silent_at_s = peers.leader_heard_at_s + silence_s
-            due_s = max(due_s, min(works_since_s + LEDGER_GRACE_S, silent_at_s))
-        return max(due_s, peers.epoch_since_s + WHOLE_SOLVE_S)
+            due_s = max(due_s, min(works_since_s + max(LEDGER_GRACE_S, append_s), silent_at_s))
+        return max(due_s, peers.epoch_since_s + max(WHOLE_SOLVE_S, append_s))
 
     def _begin_at_s(self, end: int, now_s: float) -> float:
         if now_s >= end + LAST_RESORT_S:

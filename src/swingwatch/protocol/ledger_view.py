@@ -11,10 +11,11 @@ RETRY_S = 0.02
 class LedgerView:
     def __init__(self) -> None:
         self.reachable = False
+        self.read_s = 0.0  # how long the last read took that was answered
         self._head: Head | None = None
         self._pending: LedgerRequest | None = None
         self._unsent: LedgerRequest | None = None
-        self._confirmed_at_s = self._retry_at_s = self._works_since_s = -inf
+        self._confirmed_at_s = self._retry_at_s = self._works_since_s = self._read_at_s = -inf
 
     def confirm(self, since_s: float, now_s: float) -> Head | None:
         """The head, if a quorum has vouched for it since then. If not, this asks."""
@@ -24,6 +25,7 @@ class LedgerView:
             return self._head
         if now_s >= self._retry_at_s:
             self.request(ReadHead())
+            self._read_at_s = now_s
         return None
 
     def probe(self, since_s: float, now_s: float) -> float:
@@ -46,6 +48,7 @@ class LedgerView:
         assert request is not None
         if isinstance(request, ReadHead):
             self.reachable = answer is not None
+            self.read_s = now_s - self._read_at_s if self.reachable else self.read_s
         if answer is None:
             self._confirmed_at_s = self._works_since_s = -inf
             self._retry_at_s = now_s + RETRY_S

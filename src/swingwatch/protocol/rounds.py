@@ -2,14 +2,16 @@
 
 from collections.abc import Iterable
 from itertools import islice
-from math import inf
+from math import ceil, inf
 
+from swingwatch.arrays import STEP_S
 from swingwatch.estimator.solve import Solve
 from swingwatch.protocol.messages import Reply, Subject, Target
 from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.roster import Reports, Roster
 from swingwatch.protocol.timing import Pace
 
+MOST_IN_FIRST_ROUND = 1000  # more areas take turns, and the others join in the second
 REPEAT_S = 0.5  # a link that broke and came back has lost its target
 REPEAT_RELAYED_S = 0.1
 LULL_S = 0.05  # while replies keep coming, the rest are only queued behind them
@@ -71,7 +73,9 @@ class Rounds:
             self._close_round(self._quorum)
         self._admit_late_reports()
         if not self.solve.done:
-            self._unanswered = dict(self.solve.targets())
+            targets = list(self.solve.targets().items())
+            turns = 1 if self.solve.round else ceil(len(targets) / MOST_IN_FIRST_ROUND) or 1
+            self._unanswered = dict(targets[self.subject.end // STEP_S % turns :: turns])
             expected = (self._unanswered.keys() & self._roster.linked.keys()) - self._mute
             slack = self._roster.hostile_budget
             self._quorum = Quorum(len(self._unanswered), expected, slack, self._pace)

@@ -9,6 +9,7 @@ BEAT_S = 0.1
 SILENCE_S = 0.35  # after which a peer's word on what it hears is too old to count
 WHOLE_SOLVE_S = 1.0
 LEDGER_GRACE_S = 0.25  # for a leader to send its append again, and have it committed
+READS_AN_APPEND = 4  # in time: a slow ledger must answer a read first, and a write takes longer
 HEAD_LASTS_S = 0.5
 LAST_REPORTS_S = 0.08  # how much longer a solve with no rounds waits for every live area
 # Measured from a window's end.
@@ -40,7 +41,7 @@ def report_pace(sample_wait_s: float) -> Pace:
 
 def relink_s(areas: int) -> float:
     """How long the areas may take to find a coordinator that has just started."""
-    return 3.0 + 0.002 * areas
+    return 3.0 + 0.005 * areas  # a handshake costs it that
 
 
 def latest_end(time_s: float) -> int:

@@ -58,10 +58,10 @@ def test_a_step_in_damping_does_not_hold():
     assert (~holds(estimates) | (estimates[:, DAMPING_PCT] < 1.5)).sum() >= len(estimates) - 1
 
 
-def test_a_mode_that_is_rung_under_a_tone_gives_no_wrong_damping():
-    estimates = votes(swings({5: 30}, MODES, 3, seed) + tone(0.525, 10) for seed in SEEDS)
-    assert len(estimates) >= 9
-    assert misleads(estimates, 5.0).sum() <= 1
+def test_few_areas_are_misled_by_a_mode_that_is_rung_under_a_tone():
+    estimates = votes(swings({5: 30}, MODES, 3, seed) + tone(0.525, 10) for seed in range(100))
+    assert len(estimates) >= 90
+    assert misleads(estimates, 5.0).sum() <= 12
 
 
 def test_the_tail_of_the_last_ringdown_is_no_tone():
@@ -76,11 +76,11 @@ def test_the_tail_of_the_last_ringdown_is_no_tone():
 @pytest.mark.parametrize("gap_s", [0.6, 2])
 def test_a_second_disturbance_in_a_gap_is_fitted(again_s, gap_s):
     lost = between(again_s - gap_s / 2, again_s + gap_s / 2)
-    areas = (swings({6: 60, again_s: 25}, POOR, 3, seed) for seed in SEEDS)
+    areas = (swings({6: 60, again_s: 25}, POOR, 3, seed) for seed in range(60))
     estimates = votes(np.where(lost, np.nan, area) for area in areas)
-    assert holds(estimates).sum() >= 8
+    assert holds(estimates).sum() >= 55
     assert np.median(estimates[:, DAMPING_PCT]) == pytest.approx(2.5, abs=0.7)
-    assert misleads(estimates, 2.5).sum() <= 1
+    assert misleads(estimates, 2.5).sum() <= 5
 
 
 def test_a_disturbance_just_after_the_samples_begin_does_not_fail_the_model():

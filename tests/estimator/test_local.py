@@ -6,6 +6,7 @@ import pytest
 from support.swings import MODES, TIMES_S, assert_finds, between, estimate_near, swings, tone
 
 from swingwatch.estimator.area.channels import to_steps
+from swingwatch.estimator.area.jumps import last_jump_end
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.onsets import last_onset
 from swingwatch.estimator.model import (
@@ -48,6 +49,28 @@ def test_a_smooth_disturbance_under_a_loud_tone_is_found():
     samples = swings({5: 25}, far, ambient_mhz=0.1) + tone(0.7, 40)
     assert fit_window(samples).problem.ringdown.spectrum.span_s == pytest.approx(15, abs=1)
     assert last_onset(to_steps(samples), np.zeros(280, bool)) == pytest.approx(130, abs=10)
+
+
+@pytest.mark.parametrize("sensors", [1, 30])
+def test_the_span_begins_at_a_sharp_disturbance(sensors):
+    for onset_s in np.linspace(5, 5.1, 4):
+        fit = fit_window(swings({onset_s: 80}, sensors=sensors))
+        assert fit.problem.ringdown.spectrum.span_s == pytest.approx(20 - onset_s, abs=0.15)
+
+
+def test_the_span_begins_before_a_far_disturbance_is_seen():
+    """Its modes cancel at first, so for half a second the area hardly moves."""
+    since_s = np.maximum(TIMES_S - 5, 0)
+    far_hz = 0.1 * np.exp(-0.15 * since_s) * np.sin(1.2 * since_s) ** 6
+    onsets = [
+        last_onset(to_steps(swings({}, seed=s) + far_hz), np.zeros(280, bool)) for s in range(9)
+    ]
+    assert np.median(onsets) == pytest.approx(130, abs=2)
+
+
+def test_a_trips_fall_is_no_jump_of_the_angle():
+    fall_hz = np.interp(TIMES_S, (5, 6.2), (0, -0.3))
+    assert last_jump_end(to_steps(swings({5: 5}) + fall_hz), np.zeros(280, bool)) is None
 
 
 def test_a_large_excursion_does_not_bias_the_modes():
@@ -178,7 +201,8 @@ def test_an_early_estimate_comes_while_the_disturbance_is_still_in_progress():
     fit = fit_window(swings({13: 40}))
     assert (fit.state, fit.after_onset) == ("disturbance_in_progress", True)
     for hz, pct in MODES:
-        assert estimate_near(fit.modes, hz)[DAMPING_PCT] == pytest.approx(pct, abs=1.5)
+        estimate = estimate_near(fit.modes, hz)
+        assert abs(estimate[DAMPING_PCT] - pct) < min(1.5, 3 * estimate[ERROR_PCT])
 
 
 def test_a_broad_faint_pair_is_not_claimed_precisely():

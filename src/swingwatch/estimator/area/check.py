@@ -15,6 +15,7 @@ from scipy.special import fdtrc
 from swingwatch.arrays import Complexes, Floats
 from swingwatch.estimator.area import priors
 from swingwatch.estimator.area.algebra import squared
+from swingwatch.estimator.area.estimates import MAX_DAMPING_PCT
 from swingwatch.estimator.area.modes import MOMENTS
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.model import hz_and_pct
@@ -49,7 +50,6 @@ def same_disturbance(ringdown: Ringdown) -> Suspect:
     if line is None:
         return NO_SUSPECT
     back = np.exp(-modes.poles * line.ago_s) * priors.struck(modes.poles)
-    back /= np.maximum(np.abs(back) / tuning.MOST_FADE, 1)
     back[0] = 1
     rows = _endless(ringdown, modes.starts * back[:, None])
     return _likeliest_moment(ringdown, np.concatenate([rows[:, 1:].sum(1), rows[:, 0]]))
@@ -86,8 +86,11 @@ def _doubted(ringdown: Ringdown, evidence: Floats) -> Floats:
     return 1 / (1 + tuning.LEAST_FLAW * evidence / ringdown.variance)
 
 
-def drift_misfits(ringdown: Ringdown) -> Floats:
-    """Lets each pole move along a parabola in time, which adds t² and t³ to its amplitude."""
+def drifts(ringdown: Ringdown) -> tuple[Floats, Floats]:
+    """Each mode's misfit, and how many points its pole moves if it may follow a parabola in time.
+
+    That adds t² and t³ to its amplitude.
+    """
     modes = ringdown.modes
     rows = np.concatenate([ringdown.rows(modes.poles, modes.starts, power) for power in (2, 3)])
     rows = np.ascontiguousarray(rows.transpose(1, 0, 2))
@@ -104,5 +107,5 @@ def drift_misfits(ringdown: Ringdown) -> Floats:
     moves -= np.vecdot(weights, moves)[:, None]
     drifts_pct = 100 * np.sqrt(np.abs(np.vecdot(weights, squared(moves)))) / np.abs(modes.poles)
     harmless_pct = np.maximum(tuning.DRIFT_PCT, tuning.DRIFT_SHARE * hz_and_pct(modes.poles)[1])
-    misfits = np.minimum(scores / tuning.NEEDED_DRIFT, drifts_pct / harmless_pct)
-    return np.asarray(np.fmin(misfits, 1e3).clip(0))
+    misfits = np.minimum(scores / tuning.NEEDED, drifts_pct / harmless_pct)
+    return np.fmin(misfits, 1e3).clip(0), np.fmin(drifts_pct, MAX_DAMPING_PCT)

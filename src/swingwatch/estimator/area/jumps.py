@@ -24,7 +24,9 @@ def last_jump_end(steps: Floats, holes: Flags) -> int | None:
     ranges = highs - lows
     # Each step is set against the stretch after its tail, and one before its burst can have begun.
     inner, after = typical[REACH + CALM : -REACH], np.s_[2 * REACH + 1 :]
-    excess = np.maximum(inner - highs[after], lows[after] - inner)
+    before = stretches[: len(inner), CALM // 2]  # a trip's fall stays between the two levels
+    top, foot = np.maximum(highs[after], before), np.minimum(lows[after], before)
+    excess = np.maximum(inner - top, foot - inner)
     if holes.any():
         excess[np.convolve(holes, np.ones(CALM), "valid")[after] > 0] = 0
     # The earlier one may hold another burst. A coarse sensor's stretches count if they move at all.

@@ -66,10 +66,10 @@ def _fit_span(signals: Signals, span: slice, onset: int | None) -> LocalFit:
         return LocalFit("quiet")
     if not voting.any():
         return LocalFit("too_uncertain")
-    # A mode that the model does not describe is uncertain in proportion.
-    misfits = check.drift_misfits(fitted.ringdown)
+    # A mode that the model does not describe is uncertain by as much as its pole moves.
+    misfits, drifts_pct = check.drifts(fitted.ringdown)
     estimates[:, MODEL_HOLDS] = 1 / (1 + misfits)
-    estimates[:, ERROR_PCT] *= misfits.clip(1, 10)
+    estimates[:, ERROR_PCT] = np.fmax(estimates[:, ERROR_PCT], drifts_pct * (misfits >= 1))
     votes = estimates[voting]
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]
     problem = PronyProblem(fitted.ringdown)

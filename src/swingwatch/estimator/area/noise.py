@@ -19,23 +19,21 @@ class Noise:
     """`whitening` is [channel in, channel out, bin], and gives each real part unit variance."""
 
     def __init__(self, spectrum: SpanSpectrum) -> None:
-        """Until something is learnt, the slow bins count for less."""
         channels, omega = len(spectrum.values), spectrum.s.imag
         own = np.eye(channels, dtype=complex)
         self._squares, self._span_s = omega**2, spectrum.span_s
         self._floor_directions = np.concatenate([own, own])
         self._floor_profiles = np.array([omega**0, (omega / omega[-1]) ** 6]).repeat(channels, 0)
         self.floor_powers = np.zeros(0)
-        weights = omega / np.hypot(omega, tuning.FIRST_CORNER_RAD_S)
-        self.whitening: Complexes = np.asarray(own[..., None] * weights)
+        self.whitening: Complexes = own[..., None].repeat(len(omega), 2)
 
     def begin(self, modes: Modes, fit: Regression) -> None:
         """The first residual goes evenly to the modes, and a share to each floor."""
-        left = squared(fit.residual).reshape(len(self.whitening), -1) @ self.first_channel()
+        left = squared(fit.residual).reshape(len(self.whitening), -1).sum(1)
         levels = left * len(left) / fit.spare + 1e-30
         peaks = self._resonances(modes.poles).sum() / len(self._squares)
         modes.noise_powers = 1 / (peaks * (squared(modes.shapes()) @ (1 / levels) + 1e-300))
-        self.floor_powers = np.outer(tuning.FIRST_FLOOR_SHARES, levels).ravel()
+        self.floor_powers = tuning.FIRST_FLOOR_SHARE * np.concatenate([levels, levels])
         self.assume(modes)
 
     def assume(self, modes: Modes) -> None:
@@ -47,7 +45,7 @@ class Noise:
         directions, profiles, powers = self._parts(modes)
         scores = noise_scores(self.whitening, directions, profiles, fit.residual, fit.freedoms)
         found, expected = powers * scores
-        powers *= (found + tuning.NOISE_INERTIA * fit.variance) / (expected + tuning.NOISE_INERTIA)
+        powers *= (found + fit.variance) / (expected + 1)  # the last value counts as one datum
         count = len(modes.poles)
         modes.noise_powers, self.floor_powers = powers[:count], powers[count:]
         self._whiten(directions, profiles, powers)

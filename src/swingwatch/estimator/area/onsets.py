@@ -19,7 +19,7 @@ SWING_GUARD, BEND_GUARD, CORNER_GUARD, SURPRISE_GUARD = 3, 1, 3, 1
 NOTHING_HZ = 1e-6
 
 # Forecasts, as the steps that they use and the steps that they look ahead.
-FAR_FORECAST, NEAR_FORECAST = (tuning.FAR_LAGS, STEP_HZ), (tuning.NEAR_LAGS, 1)
+FAR_FORECAST, NEAR_FORECAST = (tuning.LAGS, STEP_HZ), (tuning.LAGS, 1)
 OUTLYING_TAPS = np.ones(9) / 9 / 2**2  # twice the usual error quarters a row's weight
 SURPRISE_TAPS = np.ones(6) / 6
 TIMED_WITHIN = PAUSE + 2
@@ -31,18 +31,21 @@ def last_onset(steps: Floats, holes: Flags) -> int | None:
     swing = np.abs(np.convolve(slopes.cumsum(), SLOPE_TAPS, "valid"))
     bends = np.diff(slopes)
     rough = max(
-        _last_jump(swing, holes, tuning.SWING_JUMP, SWING_GUARD),
-        _last_jump(np.abs(bends), holes, tuning.CLUTTER_JUMP, BEND_GUARD),
+        _last_jump(swing, holes, SWING_GUARD),
+        _last_jump(np.abs(bends), holes, BEND_GUARD),
         # A large swing has bends of its own, but no corners.
-        _last_jump(np.abs(np.diff(bends, 2)), holes, tuning.CLUTTER_JUMP, CORNER_GUARD),
+        _last_jump(np.abs(np.diff(bends, 2)), holes, CORNER_GUARD),
     ) or _last_surprise(slopes, holes)
-    return _timed(rough, slopes, holes) - tuning.ONSET_LAG if rough else None
+    if not rough:
+        return None
+    seen = _timed(rough, slopes, holes)
+    return seen - _travel(seen, slopes)
 
 
 def _last_surprise(slopes: Floats, holes: Flags) -> int:
     squares = _forecast_errors(slopes, holes, *FAR_FORECAST) ** 2
-    sizes = np.sqrt(np.convolve(squares, SURPRISE_TAPS, "valid")).clip(tuning.USUAL_SURPRISE)
-    return _last_jump(sizes, holes, tuning.SURPRISE_JUMP, sum(FAR_FORECAST) + SURPRISE_GUARD)
+    sizes = np.sqrt(np.convolve(squares, SURPRISE_TAPS, "valid")).clip(tuning.SURPRISE)
+    return _last_jump(sizes, holes, sum(FAR_FORECAST) + SURPRISE_GUARD)
 
 
 def _timed(rough: int, slopes: Floats, holes: Flags) -> int:
@@ -53,8 +56,18 @@ def _timed(rough: int, slopes: Floats, holes: Flags) -> int:
     errors = errors[first : max(rough + TIMED_WITHIN - length, 0)]
     if errors.max(initial=0) < tuning.SURE_SURPRISE:
         return rough
-    spoilt = errors > max(tuning.FIRST_SHARE * errors.max(), tuning.FIRST_SURPRISE)
-    return first + int(spoilt.argmax()) + length
+    return first + int(np.argmax(errors > tuning.SURPRISE)) + length
+
+
+def _travel(seen: int, slopes: Floats) -> int:
+    """The steps that a disturbance took to arrive. The further it comes, the smoother it is.
+
+    A span that began before a sharp one would fit across it. Before a smooth one nothing moves, and
+    that is evidence too: there the modes cancel.
+    """
+    arriving = slopes[max(seen - PAUSE // 2, 0) : seen + 2 * PAUSE]
+    rise = np.abs(arriving).max() / (np.abs(np.diff(arriving)).max() + NOTHING_HZ)
+    return int(np.clip(round(tuning.TRAVEL * rise), 1, PAUSE))
 
 
 def _forecast_errors(slopes: Floats, holes: Flags, lags: int, ahead: int) -> Floats:
@@ -74,7 +87,7 @@ def _forecast_errors(slopes: Floats, holes: Flags, lags: int, ahead: int) -> Flo
     return errors
 
 
-def _last_jump(sizes: Floats, holes: Flags, factor: float, guard: int) -> int:
+def _last_jump(sizes: Floats, holes: Flags, guard: int) -> int:
     known = np.arange(len(sizes))
     if holes.any():
         known = known[np.convolve(holes, np.ones(len(holes) - len(sizes) + 1), "valid") == 0]
@@ -85,10 +98,9 @@ def _last_jump(sizes: Floats, holes: Flags, factor: float, guard: int) -> int:
     # A short memory may hold only the flat part of a swing.
     past[: tuning.MEMORY // 2] *= 4
     first = PAUSE // 2
-    jumps = np.flatnonzero(sizes[first + PAUSE :] > factor * past[first:-PAUSE] + NOTHING_HZ)
+    jumps = np.flatnonzero(sizes[first + PAUSE :] > tuning.JUMP * past[first:-PAUSE] + NOTHING_HZ)
     if not len(jumps):
         return 0
     apart = np.flatnonzero(np.diff(jumps) > PAUSE)
     begins = first + PAUSE + int(jumps[apart[-1] + 1] if len(apart) else jumps[0])
-    rising = sizes[begins : begins + STEP_HZ]
-    return int(known[begins + np.argmax(rising >= tuning.ARRIVED * rising.max())]) + guard
+    return int(known[begins]) + guard

@@ -29,16 +29,14 @@ def pruned(modes: Modes, variance: float, needed: float) -> Modes:
     apart = np.where(evidence[:, None] > evidence, np.abs(poles[:, None] - poles), np.inf)
     nearest = apart.min(1)  # of the weaker poles
     kept = (evidence > needed * variance) | (nearest < tuning.NEIGHBOURS_RAD_S)
-    overlapping = nearest < np.maximum(tuning.TWINS_RAD_S, -tuning.TWINS_DECAYS * poles.real)
-    if np.count_nonzero(overlapping):
-        strong = np.where(overlapping, nearest, np.inf).argmin()
-        weak = apart[strong].argmin()
-        doubt = variance * (modes.decay_variances[strong] + modes.decay_variances[weak])
-        if kept[weak] and nearest[strong] ** 2 < tuning.NEEDED_FREE * doubt:
-            share = evidence[weak] / (evidence[weak] + evidence[strong])
-            poles[strong] += share * (poles[weak] - poles[strong])
-            modes.starts[strong] += modes.starts[weak]
-            kept[weak] = False
+    strong = nearest.argmin()
+    weak = apart[strong].argmin()
+    doubt = variance * (modes.decay_variances[strong] + modes.decay_variances[weak])
+    if kept[weak] and nearest[strong] ** 2 < min(tuning.TWINS_RAD_S**2, tuning.NEEDED * doubt):
+        share = evidence[weak] / (evidence[weak] + evidence[strong])
+        poles[strong] += share * (poles[weak] - poles[strong])
+        modes.starts[strong] += modes.starts[weak]
+        kept[weak] = False
     return modes if np.count_nonzero(kept) == len(kept) else modes[kept]
 
 
@@ -57,7 +55,7 @@ def missing_mode(ringdown: Ringdown) -> Modes | None:
     trials = ringdown.rows_by_channel(poles, phases)[0].reshape(len(poles), channels, -1)
     scores, sizes = fit.try_rows(trials, fit.variance / squared(modes.starts[hit]).max(0))
     best = scores.argmax()
-    if not scores[best] > tuning.NEEDED_FREE:
+    if not scores[best] > tuning.NEEDED:
         return None
     born = Modes.at(poles[best, None], channels, len(ringdown.restarts_s))
     born.starts[:] = sizes[best] * phases[best]

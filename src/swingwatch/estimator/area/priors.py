@@ -59,7 +59,7 @@ def find_line(modes: Modes, start_variances: Floats, seen_ago_s: float) -> Phase
     if np.count_nonzero(hit) < 2:
         return None
     starts = modes.starts * (1j / np.sign(modes.poles))[:, None]
-    doubts = start_variances + tuning.ROUGH_PHASE_RAD**2 * squared(starts) + 1e-300
+    doubts = start_variances + tuning.PHASE_SPREAD_RAD**2 * squared(starts) + 1e-300
     doubled = (starts * starts / doubts).sum(1) * hit  # twice each phase, times its precision
     agos_s = seen_ago_s + ONSET_DOUBTS * tuning.ONSET_DOUBT_S
     sums = np.exp(-2j * agos_s[:, None] * (modes.poles.imag - PIVOT_RAD_S)) @ doubled

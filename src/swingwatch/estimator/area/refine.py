@@ -18,7 +18,7 @@ def refine(spectrum: SpanSpectrum, guesses: Complexes, onset_ago_s: float | None
     ringdown.step()
     if onset_ago_s is not None and tuning.PHASE_SPREAD_RAD:
         for _ in range(tuning.FREE_PASSES):
-            _pass(ringdown, tuning.NEEDED_FREE)
+            _pass(ringdown, tuning.NEEDED)
         _find_line(ringdown, onset_ago_s)
     if ringdown.line:
         _seek_modes(ringdown)
@@ -27,7 +27,7 @@ def refine(spectrum: SpanSpectrum, guesses: Complexes, onset_ago_s: float | None
 
 
 def settle(ringdown: Ringdown, least_passes: int) -> None:
-    """Prunes strictly: by now a weak pole is more likely to be taking up a neighbour's noise."""
+    """Passes until no pole goes or moves, and no pair is left that cannot be told apart."""
     while True:
         due = least_passes
         for _ in range(tuning.FINAL_PASSES):

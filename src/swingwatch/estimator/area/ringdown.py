@@ -138,7 +138,7 @@ class Ringdown:
         modes, line, count = self.modes, self.line, len(self.modes.poles)
         steps = changes[-2 * count : -count] + 1j * changes[-count:]
         sizes = np.abs(steps)
-        moving = sizes * sizes > tuning.SETTLED**2 * modes.decay_variances
+        moving = sizes * sizes > modes.decay_variances  # by over a standard error
         self.settled = not np.count_nonzero(moving & priors.swings(modes.poles))
         steps /= np.maximum(sizes / tuning.STEP_RAD_S, 1)
         if line:

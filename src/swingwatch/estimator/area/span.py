@@ -79,7 +79,6 @@ class Signals:
         guesses = pencil_poles(blends @ self.steps[:, steps], self.spoilt[steps], onset is not None)
         if not len(guesses):
             return None
-        blends, typical = blends[: tuning.FIT_CHANNELS], typical[: tuning.FIT_CHANNELS]
         ago_s = None if onset is None else (span.start - onset) / STEP_HZ
         ringdown = refine(self._spectrum(span, blends), np.r_[tuning.SLOW_POLE, guesses], ago_s)
         middle_s = (self.end - span.start) / STEP_HZ - WINDOW_S / 2 + 0.5 / RATE_HZ

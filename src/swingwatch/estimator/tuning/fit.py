@@ -8,7 +8,7 @@ the main parts out one at a time: journal/python-fit.md and journal/model-check.
 LEAST_SWING_MHZ = 1.5  # over 6 s. Under a third of the faintest real ringdown; loses no answer
 AMBIENT_RANGE = 5.0  # load noise seldom varies more than this in size, over a window
 TOP_HZ = 2.15  # above the band, so that what lies just beyond it is modelled
-CHANNELS, FIT_CHANNELS = 3, 2  # blends of the sensors: for the guesses, and for the fit
+CHANNELS = 2  # blends of the sensors
 STRAY_SENSOR = 6.0  # times the usual sensor's distance from the others
 
 # Bad samples, set on the simulator's sensor faults.
@@ -16,11 +16,11 @@ SPIKE, LEAP = 8.0, 5.0  # times a sensor's usual bend, and times the other senso
 
 # Onsets: journal/onsets.md. Times are steps of 0.1 s.
 MEMORY = 50  # a size is compared with the largest over so many steps, which ended a second before
-SWING_JUMP, CLUTTER_JUMP, SURPRISE_JUMP = 2.5, 3.0, 2.0  # times that
-FAR_LAGS, NEAR_LAGS = 24, 14  # of the forecasts that find an onset and that time it
-USUAL_SURPRISE, FIRST_SURPRISE, SURE_SURPRISE = 2.5, 4.0, 8.0  # times a forecast's median error
-ARRIVED, FIRST_SHARE = 0.3, 0.15  # of the largest size, and of the largest error, near the onset
-ONSET_LAG, AFTER_ONSET = 3, 2  # from a disturbance to its sighting, and to free motion
+JUMP = 2.5  # times that
+LAGS = 24  # of the forecasts that find an onset and that time it
+SURPRISE, SURE_SURPRISE = 4.0, 8.0  # times a forecast's median error
+TRAVEL = 1.8  # from a disturbance to its sighting, in rise times of what is seen
+AFTER_ONSET = 3  # from a disturbance to free motion
 
 # The first guesses.
 PENCIL_ORDER, PENCIL_LAGS = 26, 48  # at 5 samples a second
@@ -30,22 +30,20 @@ SLOW_POLE = -0.15 + 0.25j  # rad/s: the whole grid's common motion, under its go
 # The passes.
 STEP_RAD_S = 0.3  # the prior on one step of a pole, and its longest
 FASTEST_DECAY_PER_S = 2.5
-SETTLED = 0.9  # standard errors that a last step may be
 FREE_PASSES, SEEKING_PASSES, FINAL_PASSES = 3, 20, 8  # the last two are limits
 BIRTHS = 4  # modes that may be added to the guesses
 
-# The model's order. The chi-squared that a pole needs: with free phases or to be born, while
-# modes are sought, and in the end. The last was set on the ANDES and TOPS cases too.
-NEEDED_FREE, NEEDED_SOUGHT, NEEDED_FINAL = 9, 5, 13
+# The model's order.
+NEEDED = 10  # the chi-squared that keeps a pole, parts two, or shows that one drifts
+NEEDED_FINAL = 13  # in the end, when a weak pole is more likely to be a neighbour's noise
+NEEDED_SOUGHT = 5  # while modes are sought: in a crowd, a true one gains its evidence slowly
 NEIGHBOURS_RAD_S = 0.75  # poles this near can stand in for each other
-TWINS_RAD_S, TWINS_DECAYS = 0.2, 0.7  # and within either of these they may be one
+TWINS_RAD_S = 0.2  # and this near, they may be one
 RESOLVED_BINS = 1.5  # nearer in frequency, two poles need more to tell them apart
 NEEDED_UNSHAPED = 300  # and in one channel, a chi-squared that load noise does not reach
 
 # The noise.
-FIRST_CORNER_RAD_S = 1.5  # before anything is learnt, slower bins count for less
-FIRST_FLOOR_SHARES = (0.08, 0.3)  # of the first residual: the flat floor, and the rising one
-NOISE_INERTIA = 1.2  # degrees of freedom that a power's last value is worth
+FIRST_FLOOR_SHARE = 0.15  # of the first residual
 COHERENCE = 0.95  # the share of a channel's noise that another can cancel
 
 # The priors: journal/disturbance-phases.md.
@@ -53,7 +51,7 @@ SWING_RAD_S = (0.8, 7.0)  # of inter-area modes
 LEAST_DECAY_PER_S = 0.03  # of a mode that a disturbance rang, and of the usual rate
 PHASE_SPREAD_RAD = 0.04  # about the line; 0 leaves the phases free
 ONSET_DOUBT_S = 0.2
-ROUGH_PHASE_RAD, ROUGH_DECAY_PER_S = 0.12, 0.1  # no mode counts as better known, for a prior
+ROUGH_DECAY_PER_S = 0.1  # no mode counts as better known, for the usual rate
 LIKENESS = 0.22  # the spread of decay rates about their trend, as a share
 TREND_RAD_S = 3.7  # where the usual decay rate has doubled
 
@@ -63,14 +61,13 @@ WEAKNESS, WEAKNESS_STRUCK = 0.7, 0.2  # and multiplies it; less if a disturbance
 RESIDUAL_RAD_S = 1.5  # how far around a pole the residual tells its faintness
 LEAST_ERROR_PCT = 0.08  # no grid is exactly linear, or has only the modes that can be resolved
 MAX_ERROR_PCT, MAX_ERROR_HZ = 4.5, 0.04  # of a vote
+ROUGH_SHARE = 0.8  # of its interval: the range of a mode that is too uncertain to publish
 RINGING = 1 / 13  # 1/s: with no onset, a mode that is no fainter stands out from the ambient
 
 # The check, set on the traps' seeds 11 and 12.
 SUSPECTED, SUSPECTED_AGAIN = 9.0, 6.0  # a hidden disturbance's surprise: any, and at the same place
 SOONEST_RESTART_S = 1.5  # sooner, it is the first disturbance that was timed badly
-MOST_FADE = 5.0  # no mode is taken to have been more times larger at the onset
 LEAST_FLAW = 1e-5  # of a mode's energy: no smaller misfit is significant. Set on ANDES ringdowns
 QUIETER = 2.5  # the fit after it is taken if its noise is this much lower
 KICK_RIDGE = 1e-4  # the share of a kick that the fit is never taken to cover
-NEEDED_DRIFT = 10.0  # chi-squared, of four degrees of freedom
 DRIFT_PCT, DRIFT_SHARE = 0.4, 0.08  # a pole may wander by so many points, or this share of its own

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from support.estimates import MODES, fit_of, honest_fits, swinging, verdict_of
+from support.estimates import MODES, fit_of, honest_fits, swinging, verdict_of, verdicts_of
 
 from swingwatch.estimator.model import LocalFit
 
@@ -146,6 +146,20 @@ def test_a_mode_too_rough_to_place_in_frequency_is_withheld():
     assert [mode.reason for mode in verdict.withheld] == ["too_uncertain"]
 
 
+def test_only_the_error_that_the_areas_share_makes_a_frequency_too_rough():
+    assert not verdict_of(everyone(fit_of([(0.8, 6, 1.4)])), HOSTILE).modes
+    scattered = {area: fit_of([(1.4, 9 + area / 7, 0.6)]) for area in range(AREAS)}
+    (mode,) = verdict_of(scattered, HOSTILE).modes
+    assert mode.standard_error_pct / 100 * mode.frequency_hz > 0.02
+
+
+def test_the_interval_is_wider_until_the_span_could_show_a_second_disturbance():
+    fault = [everyone(LocalFit("disturbance_in_progress"))] * 3
+    verdicts = verdicts_of([*fault, *[honest_fits(AREAS)] * 6], HOSTILE)[3:]
+    errors = np.array([verdict.modes[0].standard_error_pct for verdict in verdicts])
+    assert errors / errors[-1] == pytest.approx([1.5, 1.33, 1.17, 1, 1, 1], abs=0.02)
+
+
 @pytest.mark.parametrize(("failing", "published"), [(HOSTILE, True), (AREAS // 2, False)])
 def test_a_mode_whose_model_fails_is_withheld_but_liars_alone_cannot_fail_it(failing, published):
     fits = everyone(fit_of([(0.4, 4, 0.2, 30)])) | everyone(
@@ -153,6 +167,7 @@ def test_a_mode_whose_model_fails_is_withheld_but_liars_alone_cannot_fail_it(fai
     )
     verdict = verdict_of(fits, HOSTILE)
     listed = [(w.reason, w.frequency_hz, w.amplitude_mhz) for w in verdict.withheld]
-    assert all(w.damping_range_pct[0] < 4 < w.damping_range_pct[1] for w in verdict.withheld)
+    for low, high in (withheld.damping_range_pct for withheld in verdict.withheld):
+        assert 3.3 < low < 4 < high < 4.8
     assert len(verdict.modes) == published
     assert listed == ([] if published else [("model_fails", 0.4, 30)])

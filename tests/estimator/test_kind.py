@@ -195,11 +195,15 @@ def failing(fits):
     return odd
 
 
-@pytest.mark.parametrize("pct", [-1, 6])
-def test_a_ringdown_that_reads_as_before_passes_though_the_check_fails(pct):
+@pytest.mark.parametrize("pct", [-1, 2])
+def test_a_slow_ringdown_that_reads_as_before_passes_though_the_check_fails(pct):
     assert told(*FAULT, *[rung(pct)] * 3, failing(rung(pct))) == "natural"
     assert told(*FAULT, *[rung(pct)] * 3, failing(rung(pct + 0.6))) == "model_fails"
     assert told(*FAULT, failing(rung(pct))) == "model_fails"
+
+
+def test_a_fast_ringdown_that_reads_as_before_may_have_lost_its_damping_since():
+    assert told(*FAULT, *[rung(10)] * 3, failing(rung(10))) == "model_fails"
 
 
 def listed(*windows):
@@ -209,8 +213,8 @@ def listed(*windows):
 
 def test_a_tail_that_load_noise_sustains_leaves_the_record():
     ringdown = *FAULT, *[rung(10, error=0.8)] * 6
-    assert not listed(*ringdown, rung(5, mhz=2, error=1.9))
-    assert told(*ringdown, rung(9.5, mhz=2, error=1.9)) == "natural"
+    assert not listed(*ringdown, rung(5, mhz=2, error=1.4))
+    assert told(*ringdown, rung(9.5, mhz=2, error=1.4)) == "natural"
 
 
 def test_a_tail_that_strays_a_little_has_an_interval_that_reaches_back():

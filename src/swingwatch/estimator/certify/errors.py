@@ -9,9 +9,15 @@ import math
 import numpy as np
 
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, ERRORS_IN_QUARTILES
-from swingwatch.estimator.certify.witness import TOLERANCE_PCT, Peak
+from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Peak
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, model_holds
-from swingwatch.estimator.tuning.certify import BROAD_ERROR_PCT, SHARED_SCATTER, SKEW, UNSEEN_FACTOR
+from swingwatch.estimator.tuning.certify import (
+    BROAD_ERROR_PCT,
+    MAX_ERROR_PCT,
+    SHARED_SCATTER,
+    SKEW,
+    UNSEEN_FACTOR,
+)
 
 
 def standard_error_pct(peak: Peak, roster_size: int, hostile: int) -> float:
@@ -21,12 +27,20 @@ def standard_error_pct(peak: Peak, roster_size: int, hostile: int) -> float:
     A broad peak overlaps its neighbours, which all areas then misread alike.
     """
     honest = _surely_honest(peak, hostile)
-    rank = min(hostile + 3 * honest // 10, honest - 1)
-    shared = np.sort(peak.votes[:, ERROR_PCT])[rank]
     scatter = _scatter_pct(peak, hostile) * math.sqrt(1 / honest + SHARED_SCATTER**2)
     unseen = 1 - (len(peak.areas) - hostile) / (roster_size - hostile)
     broad = BROAD_ERROR_PCT * (peak.median_pct / 10) ** 2
-    return math.hypot(shared, scatter, broad) * (1 + UNSEEN_FACTOR * unseen)
+    return math.hypot(_shared_pct(peak, hostile), scatter, broad) * (1 + UNSEEN_FACTOR * unseen)
+
+
+def is_too_uncertain(peak: Peak, error_pct: float, hostile: int) -> bool:
+    """A frequency has no interval, so it must be within the tolerance 95 times in 100.
+
+    The load noise moves a pole as far in frequency as in decay. The areas' scatter does not count:
+    in frequency it averages out.
+    """
+    margin_hz = ERRORS_IN_95 * _shared_pct(peak, hostile) / 100 * peak.hz
+    return error_pct > MAX_ERROR_PCT or margin_hz > TOLERANCE_HZ
 
 
 def margins_pct(error_pct: float) -> tuple[float, float]:
@@ -47,6 +61,12 @@ def failed_share(peak: Peak, hostile: int) -> float:
 def _surely_honest(peak: Peak, hostile: int) -> int:
     """At a peak that the honest areas alone would list too, they are the majority."""
     return max(len(peak.areas) - hostile, len(peak.areas) // 2 + 1)
+
+
+def _shared_pct(peak: Peak, hostile: int) -> float:
+    """The error of the sharper votes, which is mostly the load noise that all areas share."""
+    honest = _surely_honest(peak, hostile)
+    return float(np.sort(peak.votes[:, ERROR_PCT])[min(hostile + 3 * honest // 10, honest - 1)])
 
 
 def _scatter_pct(peak: Peak, hostile: int) -> float:

@@ -15,7 +15,12 @@ from swingwatch.estimator.certify.candidate import (
     without_rivals,
 )
 from swingwatch.estimator.certify.dissent import in_islands, with_dissent, with_islands
-from swingwatch.estimator.certify.errors import failed_share, margins_pct, standard_error_pct
+from swingwatch.estimator.certify.errors import (
+    failed_share,
+    is_too_uncertain,
+    margins_pct,
+    standard_error_pct,
+)
 from swingwatch.estimator.certify.kind import classify
 from swingwatch.estimator.certify.tracks import (
     FIRST_SPAN_S,
@@ -33,7 +38,8 @@ from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
 from swingwatch.estimator.model import HZ
 from swingwatch.estimator.report import STATES, LocalEstimates
 from swingwatch.estimator.tuning.certify import MAX_ERROR_PCT, MOST_FAILED
-from swingwatch.swing import WELL_DAMPED_PCT, same_swing_up_to_hz
+from swingwatch.estimator.tuning.fit import ROUGH_SHARE
+from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT, same_swing_up_to_hz
 
 SETTLED_S = 12  # after a disturbance, before areas answer for their votes
 UNMEASURED = ("too_few_witnesses", "disturbance_in_progress")  # their votes are no reading
@@ -41,12 +47,14 @@ UNMEASURED = ("too_few_witnesses", "disturbance_in_progress")  # their votes are
 
 def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory) -> Survey:
     """Examines every peak that the hostile areas could not have made alone."""
-    poll = Poll(estimates.modes)
-    examined = [_examine(poll, peak, estimates, hostile) for peak in poll.peaks(hostile)]
+    poll, disturbed = Poll(estimates.modes), _disturbed(estimates, hostile)
+    # Areas that missed an onset fit across it, and a short span can hide a second one.
+    shortness = (SETTLED_S - history.span_s) / (SETTLED_S - FIRST_SPAN_S)
+    widening = 1 + max(disturbed, shortness) / 2
+    examined = [_examine(poll, peak, estimates, hostile, widening) for peak in poll.peaks(hostile)]
     islanded = in_islands(estimates)
     examined = [with_islands(candidate, islanded, hostile) for candidate in examined]
     examined = without_rivals(with_dissent(examined, len(estimates.valid), hostile))
-    disturbed = _disturbed(estimates, hostile)
     measured = [candidate for candidate in examined if candidate.objection not in UNMEASURED]
     # The first estimates after a disturbance come while it is still in progress.
     is_first = bool(measured) and history.span_s <= FIRST_SPAN_S + STEP_S
@@ -58,9 +66,7 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
         history = carried_on(history, [track for _, track in followed if track])
     return Survey(
         poll=poll,
-        candidates=[
-            _widened(candidate, _widening(estimates, hostile)) for candidate, _ in followed
-        ],
+        candidates=[_widened(candidate, widening) for candidate, _ in followed],
         hostile=hostile,
         silent=estimates.unknown(hostile),
         is_settled=is_settled,
@@ -68,7 +74,9 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
     )
 
 
-def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) -> Candidate:
+def _examine(
+    poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int, widening: float
+) -> Candidate:
     """By this window's votes alone."""
     certificate, objection = apply_witness_rule(poll, peak, estimates, hostile)
     error_pct = standard_error_pct(peak, len(estimates.valid), hostile)
@@ -77,14 +85,14 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
     if objection != "too_few_witnesses":
         if too_early >= quorum(len(early), hostile) and not _most_witnesses(early, peak, hostile):
             objection = "disturbance_in_progress"
-        elif _widening(estimates, hostile) * error_pct > _useful_error_pct(peak):
+        elif is_too_uncertain(peak, widening * error_pct, hostile):
             objection = "too_uncertain"
     return Candidate(
         peak=peak,
         certificate=certificate,
         objection=objection,
         error_pct=error_pct,
-        margins_pct=margins_pct(error_pct),
+        margins_pct=margins_pct(error_pct * (ROUGH_SHARE if objection == "too_uncertain" else 1)),
         may_be_poorly_damped=may_be_poorly_damped(peak, hostile),
     )
 
@@ -100,13 +108,17 @@ def _follow(
     peak, own_error_pct = candidate.peak, candidate.error_pct
     track = track_of(history, peak.hz, [other.peak.hz for other in measured])
     # The distance is in damping and in frequency together, and the error is in either.
-    error_pct = math.hypot(own_error_pct, strayed_pct(track, candidate) / math.sqrt(2))
-    has_strayed = error_pct > max(own_error_pct, _useful_error_pct(peak))
+    distance_pct = strayed_pct(track, candidate)
+    error_pct = math.hypot(own_error_pct, distance_pct / math.sqrt(2))
+    useful_pct = min(MAX_ERROR_PCT, 100 * TOLERANCE_HZ / peak.hz)
+    has_strayed = distance_pct > own_error_pct and error_pct > useful_pct
     has_died_away = has_strayed or is_a_blur(history, track, candidate)
     if has_died_away:
         candidate = replace(candidate, objection=candidate.objection or "too_uncertain")
     if is_measured := candidate.objection not in UNMEASURED:
-        if failed_share(peak, hostile) > MOST_FAILED and not bears_out(track, candidate):
+        # A fast decay is read from its first seconds, so it reads the same after its damping falls.
+        is_borne_out = peak.median_pct < POORLY_DAMPED_PCT and bears_out(track, candidate)
+        if failed_share(peak, hostile) > MOST_FAILED and not is_borne_out:
             candidate = replace(candidate, objection=candidate.objection or "model_fails")
         struck = history.span_s < WINDOW_S or _most_witnesses(estimates.after_onset, peak, hostile)
         track = extended(track, candidate, history, hostile)
@@ -145,16 +157,6 @@ def _widened(candidate: Candidate, factor: float) -> Candidate:
 def _most_witnesses(flags: Flags, peak: Peak, hostile: int) -> bool:
     """Whether most of the honest ones have the flag. Liars alone can neither grant nor deny it."""
     return int(flags[peak.areas].sum()) > max(0.75 * (len(peak.areas) - hostile), hostile)
-
-
-def _useful_error_pct(peak: Peak) -> float:
-    """A pole is about as uncertain in frequency as in decay, and a frequency has no interval."""
-    return min(MAX_ERROR_PCT, 100 * TOLERANCE_HZ / peak.hz)
-
-
-def _widening(estimates: LocalEstimates, hostile: int) -> float:
-    """Areas that missed an onset fit across it, and a short span can hide a second one."""
-    return 1 + _disturbed(estimates, hostile) / 2
 
 
 def _disturbed(estimates: LocalEstimates, hostile: int) -> float:

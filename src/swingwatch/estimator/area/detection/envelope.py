@@ -111,6 +111,8 @@ class SwingEnvelope:
                 if same_swing(self._hz, self._hz + turns[best] / hop_s):
                     rates = float(growths[best]) / hop_s, float(errors[best]) / hop_s
                     trends.append(EnvelopeTrend(*rates, float(ago[firsts[best]]) * hop_s))
+            if trends[-1].growth_per_s < -self._hz / DECAY_CYCLES:
+                break  # it is well damped, and needs no finer reading
         return min(trends, key=lambda trend: trend.error_per_s)
 
 
@@ -147,5 +149,5 @@ def _turns_and_errors(
     steps = np.convolve(np.log(phasors[:-1] / phasors[1:]), np.ones(lag), "valid")
     hops, lasts = ago[lag:] - ago[:-lag], firsts - lag
     moved, taken, squares = (own.cumsum()[lasts] for own in (steps, hops, abs(steps) ** 2 / hops))
-    walks = (squares - abs(moved) ** 2 / taken).clip(0) / (2 * KEPT_VARIANCE * (lasts + 1))
-    return moved.imag / (2 * np.pi * taken), np.sqrt(walks * firsts / (lasts * ago[firsts]))
+    walks = (squares - abs(moved) ** 2 / taken) / (2 * KEPT_VARIANCE * (lasts + 1))
+    return moved.imag / (2 * np.pi * taken), np.sqrt(abs(walks) * firsts / (lasts * ago[firsts]))

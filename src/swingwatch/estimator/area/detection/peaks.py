@@ -53,8 +53,9 @@ def find_peaks(
     are already `told`, are in cycles a sample."""
     spans, tapers = SPANS, _TAPERS
     if (reach := SAMPLES - int(known.argmax())) < SAMPLES:
-        spans = np.r_[reach, SPANS[0.85 * reach > SPANS]]
-        tapers = _tapers(spans)
+        shorter = 0.85 * reach > SPANS
+        spans = np.append(reach, SPANS[shorter])
+        tapers = np.vstack([_tapers(spans[:1]), _TAPERS[shorter]])
     count = np.count_nonzero(2 * band[1] * spans > LEAST_HALF_CYCLES)  # shorter ones hold no swing
     spans, tapers = spans[:count], tapers[:count]
     centred = changes - (tapers @ changes)[:, None]
@@ -73,7 +74,7 @@ def find_peaks(
         span, size = int(spans[place]), sizes[place]
         if any(abs(at / PADDED - turns) < MAIN_LOBE / span for turns in taken):
             continue
-        if _stands_out(size[: at + SIDE_LOBES * PADDED // span].tolist(), at, PADDED / span):
+        if _stands_out(size, at, PADDED / span):
             below, top, above = size[at - 1 : at + 2].tolist()
             turns = (at + (above - below) / (2 * (2 * top - below - above))) / PADDED
             if (half_cycles := _half_cycles(centred[place, -span:], turns)) > LEAST_HALF_CYCLES:
@@ -91,12 +92,14 @@ def _loudest_first(sizes: Singles, tops: Flags, first: int) -> Iterator[tuple[in
     return zip(places[order].tolist(), (bins[order] + first).tolist(), strict=True)
 
 
-def _stands_out(sizes: list[float], at: int, bins_a_cycle: float) -> bool:
+def _stands_out(sizes: Singles, at: int, bins_a_cycle: float) -> bool:
     lobe, lobes = round(MAIN_LOBE * bins_a_cycle), round(SIDE_LOBES * bins_a_cycle)
-    if sizes[at] < LEAKAGE_SHARE * max(sizes[max(at - lobes, 0) :]):
-        return False
-    valley = max(min(sizes[max(at - lobe, 1) : at + 1]), min(sizes[at : at + lobe + 1]))
-    return valley < PEAK_VALLEY_SHARE * sizes[at]
+    top = float(sizes[at])
+    return bool(
+        sizes[max(at - lobe, 1) : at + 1].min() < PEAK_VALLEY_SHARE * top
+        and sizes[at : at + lobe + 1].min() < PEAK_VALLEY_SHARE * top
+        and LEAKAGE_SHARE * sizes[max(at - lobes, 0) : at + lobes].max() <= top
+    )
 
 
 def _half_cycles(changes: Singles, turns: float) -> float:

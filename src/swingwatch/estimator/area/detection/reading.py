@@ -41,16 +41,15 @@ class BankReading:
 
     def __init__(self, signals: Signals, level: AmbientLevel) -> None:
         self.signals, self._level, sensors = signals, level, signals.sensors
-        coverage = bank.coverage(signals.known)
+        coverage = self._coverage = bank.coverage(signals.known)
         self._seen = coverage[..., -1] > LEAST_COVERAGE
-        self._coverage = signals.by_channel(coverage)
         # A poor sensor is watched too, but a swing there must stand out from its noise and leaps.
         self._own = signals.excess_noise[:, None] * _NOISE_POWERS
         self._own += (signals.leaps_mhz[:, None] / STIRRED_OVER_AMBIENT) ** 2
         if (lacking := level.lacks_floor).any():
             self._learn_floors(lacking)
         self._usual = level.powers()
-        channels = np.arange(1 - sensors, len(level.names)).clip(0)
+        channels = np.maximum(np.arange(1 - sensors, len(level.names)), 0)
         self._ambient = self._usual[:, channels]
         self._ambient[:, :sensors] += self._own
         powers = bank.powers(signals.changes)
@@ -59,7 +58,9 @@ class BankReading:
         self._ambient[SLOW] += strays[:, None]
         readable = (coverage > LEAST_COVERAGE) & ~level.lacks_floor[:, channels, None]
         # A filter that lacks samples, as a slow one does after a restart, reads that much less.
-        self._ratios = powers / (self._ambient * coverage.clip(LEAST_COVERAGE) ** 2) * readable
+        self._ratios = (
+            powers / (self._ambient * np.maximum(coverage, LEAST_COVERAGE) ** 2) * readable
+        )
         self._stirred = (self._ratios > STIRRED_OVER_AMBIENT**2) & _IN_BAND
         self.is_stirred: list[bool] = self._stirred.any((1, 2)).tolist()  # in each view
 
@@ -115,9 +116,8 @@ class BankReading:
 
     def teach(self, swings_hz: list[float], floor_is_due: bool) -> None:
         ratios = self.signals.by_channel(self._ratios)
-        usable = (
-            (self._coverage > FULL_COVERAGE) & (ratios > 0) & (ratios < STIRRED_OVER_AMBIENT**2)
-        )
+        usable = self.signals.by_channel(self._coverage) > FULL_COVERAGE
+        usable &= (ratios > 0) & (ratios < STIRRED_OVER_AMBIENT**2)
         for hz in swings_hz:
             usable &= (hz > 2 * FILTERS_HZ) | (2 * hz < FILTERS_HZ)
         self._level.learn_mean(ratios * self._usual, usable)
@@ -128,7 +128,7 @@ class BankReading:
         signals = self.signals
         # A few seconds give a floor far below that of a real grid's slow ambient swings.
         is_old = signals.by_channel(signals.known[FAST, :, : 1 - bank.REACH // 2]).any(1)
-        wanted = wanted & is_old & (self._coverage[..., -1] > LEAST_COVERAGE)
+        wanted = wanted & is_old & signals.by_channel(self._seen[..., None]).any(2)
         for view in FAST, SLOW:
             if wanted[view].any():
                 changes, known = signals.changes[view], signals.known[view]

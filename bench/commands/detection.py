@@ -1,19 +1,24 @@
-"""How soon one area names a swing, how often it names one on a quiet night, and whether poor
-streams hide a swing or invent one."""
+"""How soon one area names a swing, how often it names one on a quiet night or warns of a healthy
+mode, and whether poor streams hide a swing or invent one."""
 
 import argparse
 from concurrent.futures import ProcessPoolExecutor
 from itertools import product
+from unittest.mock import patch
 
 import numpy as np
 
-from bench.detection.signals import SHAPES, ambient_mhz, level_mhz, watch
+from bench.detection.scatter_only import ScatterOnlyEnvelope
+from bench.detection.signals import SHAPES, ambient_mhz, level_mhz, rung_by_noise_mhz, watch
 from bench.detection.streams import SWING_MHZ, Case, is_calm
 from swingwatch.arrays import RATE_HZ
+from swingwatch.estimator.area.detection import detector
+from swingwatch.estimator.area.detection.envelope import SwingEnvelope
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import OSCILLATING, LocalFit
 
 FREQUENCIES_HZ = (0.025, 0.06, 0.12, 0.25, 0.5, 1.1, 2.3, 4.7)
+WARNINGS_HZ = (0.25, 0.5, 1.2, 2.4)
 LEARNT_S, NIGHT_S = 300, 3600
 
 
@@ -22,6 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--trials", type=int, default=4, help="of each shape and frequency")
     parser.add_argument("--hours", type=int, default=24, help="of quiet, each in another area")
     parser.add_argument("--streams", type=int, default=200, help="random mixes of poor streams")
+    parser.add_argument("--scatter-only", action="store_true", help="with that rejected trend")
     parser.add_argument("--jobs", type=int, default=4)
 
 
@@ -52,6 +58,22 @@ def quiet_hour(seed: int) -> tuple[int, int, int]:
     )
 
 
+def first_warning(hz: float, seed: int) -> float:
+    """Seconds from the start of a tone of 6 times ambient to its warning, among 1,000 areas."""
+    mhz = ambient_mhz(LEARNT_S + 120, np.random.default_rng([seed, round(1000 * hz)]))
+    tone = np.sin(2 * np.pi * hz * np.arange(120 * RATE_HZ) / RATE_HZ)
+    mhz[:, LEARNT_S * RATE_HZ :] += 6 * level_mhz(mhz, hz) * tone
+    warned = (end for end, fit in watch(mhz, Monitor(areas=1000)) if fit.swings["kind"].any())
+    return next(warned, np.inf) - LEARNT_S
+
+
+def false_warnings(hz: float, seed: int) -> float:
+    """The share of windows with one, while load noise holds a mode of 6% at 12 mHz rms."""
+    rng = np.random.default_rng([seed, round(1000 * hz)])
+    mhz = ambient_mhz(600, rng) + 12 * rung_by_noise_mhz(600, hz, 6, rng)
+    return float(np.mean([fit.swings["kind"].any() for _, fit in watch(mhz, Monitor(areas=40))]))
+
+
 def poor_streams(seed: int) -> tuple[bool, bool, bool]:
     """Whether the swing was always named, had no false one beside it, and a calm stayed calm."""
     case = Case.draw(seed)
@@ -70,7 +92,11 @@ def poor_streams(seed: int) -> tuple[bool, bool, bool]:
 
 def run(options: argparse.Namespace) -> None:
     seeds = range(options.seed, options.seed + options.trials)
-    with ProcessPoolExecutor(options.jobs) as pool:
+    envelope = ScatterOnlyEnvelope if options.scatter_only else SwingEnvelope
+    with (
+        patch.object(detector, "SwingEnvelope", envelope),
+        ProcessPoolExecutor(options.jobs) as pool,
+    ):
         print("| Times ambient | Shape | Named in 2 cycles + 2 s | In 4 cycles + 2 s | Ever |")
         print("|---|---|---|---|---|")
         for times, shape in product((5, 8, 30), SHAPES):
@@ -79,6 +105,11 @@ def run(options: argparse.Namespace) -> None:
             cycles_s = np.array([2 / case[1] for case in cases])
             counts = (late_s <= 2).sum(), (late_s <= 2 + cycles_s).sum(), np.isfinite(late_s).sum()
             print(f"| {times} | {shape} |", " | ".join(f"{n} of {len(cases)}" for n in counts), "|")
+        print("\n| Hz | A faint tone's warning, median | False warnings |\n|---|---|---|")
+        for hz in WARNINGS_HZ:
+            after_s = np.median(list(pool.map(first_warning, [hz] * len(seeds), seeds)))
+            share = np.mean(list(pool.map(false_warnings, [hz] * len(seeds), seeds)))
+            print(f"| {hz} | {after_s:.0f} s | {share:.1%} |")
         hours = pool.map(quiet_hour, range(options.seed, options.seed + options.hours))
         windows, swings, warnings = np.sum(list(hours), axis=0)
         mixes = pool.map(poor_streams, range(options.seed, options.seed + options.streams))

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
+from bench.detection.signals import ambient_mhz, level_mhz, rung_by_noise_mhz, watch
 from swingwatch.arrays import RATE_HZ
 from swingwatch.estimator.area.detection.envelope import UNKNOWN, EnvelopeTrend
 from swingwatch.estimator.area.detection.kinds import Classifier
@@ -44,6 +44,13 @@ def test_a_faint_tone_is_a_warning_within_12_s_among_1000_areas(hz):
     mhz = ambient_mhz(80, np.random.default_rng(0), noise_mhz=0.5)
     mhz[:, 60 * RATE_HZ :] += 6 * np.sin(2 * np.pi * hz * np.arange(20 * RATE_HZ) / RATE_HZ)
     assert [end for end, _ in warnings(mhz, 1000)][-5:] == [72, 74, 76, 78, 80]
+
+
+def test_a_faint_slow_tone_is_a_warning_once_it_has_lasted():
+    mhz = ambient_mhz(220, np.random.default_rng(2))
+    time_s = np.arange(220 * RATE_HZ) / RATE_HZ
+    mhz += 6 * level_mhz(mhz, 0.2) * np.sin(2 * np.pi * 0.2 * time_s) * (time_s > 80)
+    assert {end for end, _ in warnings(mhz, 400)} >= set(range(160, 220, 2))
 
 
 @pytest.mark.parametrize("hz", [0.5, 1.2])

@@ -40,6 +40,7 @@ from swingwatch.estimator.tuning.detection import (
 )
 from swingwatch.swing import same_swing
 
+SLOW_TOP_HZ = 0.4  # the slow view's filter passes up to here
 FINE_EVERY_S = 10  # a fine spectrum takes about so long to show a new swing
 HISTORY_S = SAMPLES * SLOWER // RATE_HZ
 
@@ -155,14 +156,25 @@ class _Search:
             envelope = SwingEnvelope(changes, known, peak.turns, rate_hz)
             if peak.is_old and envelope.is_over(STIRRED_OVER_AMBIENT * ambient):
                 continue
-            # Each disturbance dips the frequency, and a train of dips looks like a slow swing.
-            trend = envelope.trend(ambient, self._calm_s if view == SLOW else HISTORY_S)
+            trend = self._trend(view, row, hz, envelope, ambient)
             # A swing younger than three cycles is measured over its own life.
             most = min(round(1.5 / peak.width), SAMPLES - int(known.argmax()))
             sizes = amplitudes(self._signals.changes[view], peak.turns, rate_hz, most)
             over_ambient = float(sizes[row]) / self._reading.usual_at(view, row, hz)
             mhz, mw, mvar = self._loudest(sizes, row, self._reading.noise_at(view, hz))
             self._found.append(SeenSwing(hz, width_hz, mhz, mw, mvar, over_ambient, trend, row))
+
+    def _trend(
+        self, view: int, row: int, hz: float, envelope: SwingEnvelope, ambient: float
+    ) -> EnvelopeTrend:
+        # Each disturbance dips the frequency, and a train of dips looks like a slow swing.
+        trend = envelope.trend(ambient, self._calm_s if view == SLOW else HISTORY_S)
+        if view == SLOW or hz > SLOW_TOP_HZ or self._calm_s < SAMPLES / RATE_HZ:
+            return trend
+        # A faint swing needs more cycles than the fast view holds.
+        changes, known = self._signals.changes[SLOW, row], self._signals.known[SLOW, row]
+        slow = SwingEnvelope(changes, known, hz / RATES_HZ[SLOW], RATES_HZ[SLOW])
+        return min(trend, slow.trend(ambient, self._calm_s), key=lambda own: own.error_per_s)
 
     def _loudest(self, sizes: Floats, row: int, noise_mhz: Floats) -> tuple[float, float, float]:
         """In mHz, MW and Mvar, from each row's size. NaN for what is not metered."""

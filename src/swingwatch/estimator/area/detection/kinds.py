@@ -107,8 +107,8 @@ class Classifier:
         if self._is_poor(_Damping(seen.pct + wander_pct, seen.error_pct)):
             if seen.is_under(0) and change > STEADY_CHANGE:
                 return _Judgement(GROWING, seen.pct)
-            is_steady = seen.pct < STEADY_PCT and change > -STEADY_CHANGE
-            return _Judgement(SUSTAINED if is_steady else POORLY_DAMPED, seen.pct)
+            decays = seen.is_over(0) and (seen.pct > STEADY_PCT or change < -STEADY_CHANGE)
+            return _Judgement(POORLY_DAMPED if decays else SUSTAINED, seen.pct)
         # A fit across a second disturbance can read as growth, so that needs the envelope's word.
         if fitted and self._is_poor(fitted) and fitted.pct > -STEADY_PCT:
             return _Judgement(POORLY_DAMPED, fitted.pct)

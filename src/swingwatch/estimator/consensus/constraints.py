@@ -8,7 +8,7 @@ from swingwatch.estimator.certify.witness import TOLERANCE_HZ
 from swingwatch.estimator.consensus.plan import MAX_MODES, Plan
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, hz_and_pct, poles_of
 from swingwatch.estimator.report import LocalEstimates
-from swingwatch.estimator.tuning.certify import BEST_ERROR_PCT, LEAST_PENALTY
+from swingwatch.estimator.tuning.certify import BEST_ERROR_PCT
 
 INSET = 2e-5  # in Hz and in points: rounding must not carry a root out of its box
 
@@ -86,4 +86,4 @@ def _over_budget(candidates: list[Candidate]) -> bool:
 def _penalty(candidate: Candidate, heard: int) -> float:
     """The areas' mean curvature, which makes ADMM fastest. No area can claim more than 1."""
     curvatures = 1 / (1 + (candidate.peak.votes[:, ERROR_PCT] / BEST_ERROR_PCT) ** 2)
-    return max(float(curvatures.sum()) / heard, LEAST_PENALTY)
+    return float(curvatures.sum()) / heard

@@ -20,7 +20,6 @@ MOST_FAILED = 0.25  # of the witnesses' checks: loud areas fail on flaws too sma
 RELAXATION = 1.5
 SETTLED_PCT = 0.03  # a round that moves no root further ends the solve
 MAX_ROUNDS = 8
-LEAST_PENALTY = 0.02  # in the areas' greatest curvature
 BEST_ERROR_PCT = 0.4  # no area counts as more precise than this
 
 # A swing's history. Set as the gates were: journal/swing-history.md.

@@ -109,7 +109,9 @@ class _Area:
 
     def received(self, link: Link, payload: bytes) -> None:
         said = _decode(payload)
-        if isinstance(said, Target) and (reply := self._answer(said.plan, said.target, said.probe)):
+        if isinstance(said, Target) and (
+            reply := self._answer(said.plan, said.target, said.probes)
+        ):
             _send(link, Reply(said.epoch, said.subject, said.round, reply), self._round_trip_s)
 
 

@@ -58,9 +58,9 @@ def asking(rounds: int, *, with_probe: bool) -> type[Consensus]:
     class Asking(Consensus):
         asked_rounds = rounds
 
-        def take_probes(self, areas: Ints, replies: Floats) -> None:
+        def take_probes(self, number: int, areas: Ints, replies: Floats) -> None:
             if with_probe:
-                super().take_probes(areas, replies)
+                super().take_probes(number, areas, replies)
 
     return Asking
 

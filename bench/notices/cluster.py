@@ -146,7 +146,7 @@ class _Cluster:
             report = respondent.report if respondent and subject.series == "window" else b""
             self._send(area, Reported(subject, report, WINDOW_S), now_s + conduct.refit_delay_s)
         elif respondent and (
-            reply := answer(respondent, message.plan, message.target, message.probe)
+            reply := answer(respondent, message.plan, message.target, message.probes)
         ):
             self._send(area, Reply(message.epoch, subject, message.round, reply), now_s + PROMPT_S)
 

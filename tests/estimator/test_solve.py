@@ -77,7 +77,7 @@ def test_a_resumed_solve_ends_exactly_as_an_unbroken_one():
     while not solve.done:
         played.append(
             {
-                a: answer(respondents[a], solve.plan, t, solve.probe)
+                a: answer(respondents[a], solve.plan, t, solve.probes)
                 for a, t in solve.targets().items()
             }
         )
@@ -150,7 +150,7 @@ def test_an_area_of_the_last_release_answers_no_probe_and_counts_all_the_same():
     solve = start(respondents)
     while not solve.done:
         for area, target in solve.targets().items():
-            probe = solve.probe if area % 2 else b""
+            probe = solve.probes if area % 2 and not solve.round else b""
             solve.accept(area, solve.round, answer(respondents[area], solve.plan, target, probe))
         solve.advance()
     mixed, usual = solve.conclude(), finish(start(respondents), respondents)
@@ -158,6 +158,21 @@ def test_an_area_of_the_last_release_answers_no_probe_and_counts_all_the_same():
     assert [m.damping_pct for m in mixed.modes] == pytest.approx(
         [m.damping_pct for m in usual.modes], abs=0.01
     )
+
+
+def test_a_faint_poisoner_that_joins_in_the_second_round_is_named_all_the_same():
+    fits = honest_fits(40)
+    respondents = participants(fits) | {3: make_liar("slow_poisoning", 0.001, 3, [3], 0)(fits[3])}
+    solve = start(respondents)
+    for joining in (range(10, 40), range(10)):
+        for area, target in solve.targets().items():
+            if solve.round or area in joining:
+                probes = solve.probes if area in joining else b""
+                solve.accept(
+                    area, solve.round, answer(respondents[area], solve.plan, target, probes)
+                )
+        solve.advance()
+    assert [(e.area, e.reason) for e in solve.conclude().excluded] == [(3, "inconsistent_updates")]
 
 
 def test_working_ahead_changes_no_verdict():

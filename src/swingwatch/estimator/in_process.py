@@ -25,7 +25,7 @@ def solve_in_process(
 
 
 def play_round(solve: Solve, respondents: Mapping[int, Respondent]) -> None:
-    probe = b"" if solve.round else solve.probe
+    probe = b"" if solve.round else solve.probes
     for area, target in solve.targets().items():
         reply = answer(respondents[area], solve.plan, target, probe)
         if reply is not None:

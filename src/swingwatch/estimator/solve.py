@@ -71,7 +71,7 @@ class Solve:
         self._constraints = self.constraints_type(self._survey.candidates, self._estimates)
         self._consensus = consensus = self.consensus_type(len(self._roster), self._constraints)
         self.plan = self._constraints.plan.encode()
-        self.probe = self.plan and encode_targets(consensus.probe[None], consensus.penalty)[0]
+        self._probes = encode_targets(consensus.probes, consensus.penalty) if self.plan else []
         self._exchange = Exchange(self.plan, self._rows, self._reports)
         self._open_round()
 
@@ -106,6 +106,11 @@ class Solve:
         objections = {candidate.objection for candidate in self._survey.candidates}
         return "too_few_areas" in objections or 2 * len(self._reports) <= len(self._roster)
 
+    @property
+    def probes(self) -> bytes:
+        """For an area that has not replied yet."""
+        return b"".join(self._probes[: self.round + 1])
+
     def targets(self) -> dict[int, bytes]:
         return {} if self.done else self._exchange.targets()
 
@@ -138,13 +143,13 @@ class Solve:
         self.prepare()
         replies = self._exchange.close_round()
         self._events.append(Closed(replies))
-        for round_, rows, vectors in self._exchange.decode(replies):
+        for round_, probe, rows, vectors in self._exchange.decode(replies):
             sound = (abs(vectors) <= LARGEST_REPLY).all(1)
             self._garbled[rows[~sound]] = True
-            if round_ is None:
-                self._consensus.take_probes(rows[sound], vectors[sound])
-            else:
+            if probe is None:
                 self._consensus.take(round_, rows[sound], vectors[sound])
+            else:
+                self._consensus.take_probes(probe, rows[sound], vectors[sound])
         trust = standing.trust(self._suspicion) * (self._estimates.valid & ~self._garbled)
         self._consensus.advance(trust)
         self._open_round()

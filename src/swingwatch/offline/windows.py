@@ -108,7 +108,7 @@ def _solve(
 ) -> Verdict:
     solve = Solve("window", roster, hostile_budget, ask(None), reputation)
     while not solve.done:
-        probe = b"" if solve.round else solve.probe
+        probe = b"" if solve.round else solve.probes
         for area, reply in ask((solve.plan, solve.targets(), probe)).items():
             solve.accept(area, solve.round, reply)
         solve.advance()

@@ -155,5 +155,7 @@ class Area:
     def _reply(self, target: Target) -> Reply | None:
         asked = self._asked.get(target.subject)
         respondent = asked.respondent if asked else self._windows.get(target.subject)
-        reply = answer(respondent, target.plan, target.target, target.probe) if respondent else None
+        reply = (
+            answer(respondent, target.plan, target.target, target.probes) if respondent else None
+        )
         return None if reply is None else Reply(target.epoch, target.subject, target.round, reply)

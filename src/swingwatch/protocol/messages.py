@@ -83,7 +83,7 @@ class Target(Message):
     round: int
     plan: bytes
     target: bytes
-    probe: bytes = b""  # a second target, whose reply is to follow the first one's
+    probes: bytes = b""  # further targets, whose replies are to follow the first one's
 
 
 class Reply(Message):

@@ -93,8 +93,9 @@ class Rounds:
         """For those that have not replied. They are due again if they still have not."""
         self._repeat_after_s = now_s + (REPEAT_RELAYED_S if is_relayed else REPEAT_S)
         common = self._epoch, self.subject, self.solve.round, self.solve.plan
+        probes = self.solve.probes
         return [
-            (area, Target(*common, target, b"" if area in self._probed else self.solve.probe))
+            (area, Target(*common, target, b"" if area in self._probed else probes))
             for area, target in self._unanswered.items()
         ]
 

@@ -11,19 +11,21 @@ from swingwatch.estimator.consensus.constraints import Constraints
 from swingwatch.estimator.consensus.resilience import Reciprocity, pulls_falsely, restrain
 from swingwatch.estimator.tuning.certify import MAX_ROUNDS, RELAXATION, SETTLED_PCT
 
-PROBE_PCT = 1.0  # in every coordinate of a target that each area answers along with its first
+# Probes are targets that an area answers along with its first one, so that it gives three replies
+# in all, as reciprocity needs. The second stands in for the first round, if the area missed that.
+PROBES_PCT = (1.0, 0.0)  # in every coordinate
 
 
 class Consensus:
     """The state of the iteration, with one row for each area of the roster."""
 
     relaxation = RELAXATION
-    asked_rounds = 2  # with the probe they give three replies, which reciprocity needs
+    asked_rounds = 2
 
     def __init__(self, areas: int, constraints: Constraints) -> None:
         self.penalty = constraints.penalty
         self.vector = np.zeros(len(self.penalty))
-        self.probe = np.full_like(self.vector, PROBE_PCT)
+        self.probes = np.outer(PROBES_PCT, np.ones_like(self.vector))
         self.weights = np.zeros(areas)
         self.inconsistent, self.outlying, self.contrary = np.zeros((3, areas), dtype=bool)
         self.moved_pct = np.inf
@@ -46,10 +48,10 @@ class Consensus:
     def targets(self, round_: int) -> Floats:
         return self._vectors[round_] - self._duals[round_]
 
-    def take_probes(self, areas: Ints, replies: Floats) -> None:
+    def take_probes(self, number: int, areas: Ints, replies: Floats) -> None:
         """They show each area's curvature, and propose nothing."""
         first = self._answered[areas] < 0
-        self._check(areas[first], self.probe, replies[first])
+        self._check(areas[first], self.probes[number], replies[first])
 
     def take(self, round_: int, areas: Ints, replies: Floats) -> None:
         """Replies to one round, which may be an earlier one."""

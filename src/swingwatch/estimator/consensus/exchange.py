@@ -8,6 +8,7 @@ import numpy as np
 from swingwatch.arrays import Floats, Ints
 from swingwatch.estimator.consensus.plan import TAG_BYTES, encode_targets, tag_seed
 
+MAX_PROBES = 2
 Replies = dict[int, dict[int, bytes]]  # by round, then by area
 
 
@@ -18,7 +19,7 @@ class Exchange:
         """`reports` may grow. `rows` gives each area's place in the roster."""
         self._plan, self._rows, self._reports = plan, rows, reports
         self._targets: list[list[bytes]] = []  # by round, then by row
-        self._sizes = TAG_BYTES + len(plan), 2 * (TAG_BYTES + len(plan))  # with a probe's reply
+        self._sizes = [(1 + probes) * (TAG_BYTES + len(plan)) for probes in range(MAX_PROBES + 1)]
         self._seeds: dict[int, int] = {}
         self._pending: Replies = {}
 
@@ -48,16 +49,18 @@ class Exchange:
         replies, self._pending = self._pending, {}
         return replies
 
-    def decode(self, replies: Replies) -> Iterator[tuple[int | None, Ints, Floats]]:
-        """Each round's number, the rows that replied, and their vectors.
+    def decode(self, replies: Replies) -> Iterator[tuple[int, int | None, Ints, Floats]]:
+        """A round's number, a probe's, the rows that replied, and their vectors.
 
-        The replies to the probe that came with a round go before it, with None for a number.
+        The replies to a round's targets come after those to its probes, and have None for a probe.
         """
         layout = np.dtype([("tag", f"V{TAG_BYTES}"), ("vector", "<f8", (len(self._plan) // 8,))])
         for round_, by_area in sorted(replies.items()):
             rows = np.array([self._rows[area] for area in by_area])
             counts = np.array([len(reply) for reply in by_area.values()]) // layout.itemsize
             vectors = np.frombuffer(b"".join(by_area.values()), layout)["vector"]
-            firsts, has_probe = counts.cumsum() - counts, counts > 1
-            yield None, rows[has_probe], vectors[firsts[has_probe] + 1]
-            yield round_, rows, vectors[firsts]
+            firsts = counts.cumsum() - counts
+            for probe in range(counts.max() - 1):
+                has_it = counts > probe + 1
+                yield round_, probe, rows[has_it], vectors[firsts[has_it] + probe + 1]
+            yield round_, None, rows, vectors[firsts]

@@ -20,10 +20,12 @@ class Respondent(Protocol):
     def respond(self, plan: bytes, target: bytes) -> bytes | None: ...
 
 
-def answer(respondent: Respondent, plan: bytes, target: bytes, probe: bytes) -> bytes | None:
-    """The reply to the target, and then that to the probe if there is one."""
-    reply = respondent.respond(plan, target)
-    return reply + (respondent.respond(plan, probe) or b"") if reply and probe else reply
+def answer(respondent: Respondent, plan: bytes, target: bytes, probes: bytes) -> bytes | None:
+    """The reply to the target, and then one to each probe. Those are targets too."""
+    if reply := respondent.respond(plan, target):
+        for start in range(0, len(probes), len(target)):
+            reply += respondent.respond(plan, probes[start : start + len(target)]) or b""
+    return reply
 
 
 def capped_quadratic(fit: LocalFit, plan: Plan) -> tuple[Floats, Floats]:

@@ -130,7 +130,7 @@ async def test_the_export_has_the_standing_version_and_keeps_names_as_text(rig):
     rig.config.gateway.modes = [NamedMode(name='=1+1,"N-S"', from_hz=0.2, to_hz=0.3)]
     await rig.start(0)
     first_end = rig.end + 2
-    rig.publish(count=150)
+    rig.publish(count=2 * feed.READ_RECORDS)
     rig.shared.append(record(first_end, mode(damping=-1.5), version=2))
     rig.publish(withheld=[Withheld(frequency_hz=0.6, reason="too_uncertain")])
     await rig.settled()
@@ -178,7 +178,7 @@ async def test_the_example_alert_rules_use_only_metrics_that_exist(rig):
 
 async def test_an_export_that_fails_part_way_never_looks_complete(rig, monkeypatch):
     monkeypatch.setattr(feed, "PATIENCE_S", 0.05)
-    rig.publish(count=200)
+    rig.publish(count=3 * feed.READ_RECORDS)
     await rig.start(0)
     link, between = rig.links[0], rig.links[0].between
 
@@ -189,4 +189,4 @@ async def test_an_export_that_fails_part_way_never_looks_complete(rig, monkeypat
 
     link.between = once
     with pytest.raises(aiohttp.ClientError):
-        await rig.get(f"/v1/export.csv?from={rig.end - 400}&to={rig.end}")
+        await rig.get(f"/v1/export.csv?from={rig.end - 6 * feed.READ_RECORDS}&to={rig.end}")

@@ -31,6 +31,7 @@ from swingwatch.record import Record, Series
 KEPT_RECORDS = 256  # about seven minutes. A client that is further behind reads the ledger
 KEPT_LATE_WINDOWS = 10_000
 PAGE_RECORDS = 64
+READ_RECORDS = 240  # of a span at once, since each read costs several trips to the ledger
 CACHED_RECORDS = 2048  # of older ones, shared by all the clients that are catching up
 PATIENCE_S = 15.0
 RECORDS_OUT_S = 0.4  # after a window's end, by when its record has usually been sent
@@ -152,13 +153,15 @@ class Feed:
     ) -> AsyncIterator[list[Record]]:
         """Yields the highest version of each window, page by page. Raises Unavailable, but once
         it has begun, it waits out a brief outage of the ledger."""
-        entries, next_from = await self.history(series, from_end, to_end, PAGE_RECORDS)
+        entries, next_from = await self.history(series, from_end, to_end, READ_RECORDS)
         while True:
-            records = (decode_record(entry.body) for entry in entries)
-            yield list({record.window.end: record for record in records}.values())
+            highest = list({entry.slot.end: entry for entry in entries}.values())
+            for at in range(0, max(1, len(highest)), PAGE_RECORDS):
+                yield [decode_record(entry.body) for entry in highest[at : at + PAGE_RECORDS]]
+                await asyncio.sleep(0)  # history must not hold up the stream
             if next_from is None:
                 return
-            read = partial(self.history, series, next_from, to_end, PAGE_RECORDS)
+            read = partial(self.history, series, next_from, to_end, READ_RECORDS)
             try:
                 entries, next_from = await asyncio.wait_for(insist(read), PATIENCE_S)
             except TimeoutError:

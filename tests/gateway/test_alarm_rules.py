@@ -342,6 +342,11 @@ def test_excluded_areas_that_come_and_go_are_told_every_two_minutes(shift):
     assert said == ["raised areas_excluded alert", *["updated areas_excluded alert"] * 5]
 
 
+@pytest.mark.parametrize(("mhz", "level"), [(21, "alert"), (39, "alert"), (40, "emergency")])
+def test_a_swing_below_the_modes_is_an_emergency_from_twice_the_large_size(shift, mhz, level):
+    assert shift.windows(5, notice("growing", 0.03, mhz)) == [f"raised growing {level}"]
+
+
 def test_a_quiet_grid_alarms_when_a_third_of_it_is_unseen(shift):
     assert shift.windows(30, contributing=list(range(36)), silent=list(range(36, 40))) == []
     a_third = {"contributing": list(range(26)), "silent": list(range(26, 40))}

@@ -199,8 +199,11 @@ def level_by_size(
     kind: Kind, frequency_hz: float, size: Size, settings: GatewaySettings, factor: float = 1
 ) -> Level:
     small, standing_out, noticeable, large = RULES[kind].levels
-    if kind == "split" or is_large(size, settings, factor):
+    if kind == "split":
         return large
+    if is_large(size, settings, factor):
+        may_be_wander = frequency_hz < SLOWEST_HZ and not is_large(size, settings, factor / 2)
+        return ALERT if may_be_wander else large
     if not is_worth_an_alarm(frequency_hz, size, settings, factor):
         return NONE
     if is_noticeable(size, settings, factor):

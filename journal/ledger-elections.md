@@ -131,4 +131,6 @@ What went wrong on the way:
 - etcd gives no status until it has had a leader, so after a restart of all members nobody called the election, and writes waited 5 to 6 s. The first member of the start plan now stands, with the ids from its log.
 - etcd's own time limit for a request is 5 s plus twice its timer. A learner whose announcement arrives inside its copy of the ledger waits that long, in about one join of four.
   That had grown from 5 to 11 s, so the keeper restarts such a learner once.
-- The keepers' questions cost 0.07 cores in all. etcd's heartbeats no longer time anything, so their default went from 20 to 100 ms.
+- When each keeper asked both others twenty times a second, three idle keepers took 0.09 cores, where 0.4.0's took 0.025. Asking only the leader until it is late brought that to 0.05.
+  etcd's heartbeats no longer time anything, so their default went from 20 to 100 ms, and three idle etcds from 0.08 to 0.03 cores.
+- A request that nobody waited for was cancelled after 6 s, which used to be just after etcd gave up on it. Now that closed connections, and hedges after a cut needed new handshakes.

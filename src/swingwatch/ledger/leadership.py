@@ -3,7 +3,7 @@
 etcd sends no heartbeat while it syncs, so its own timer cannot tell a slow disk from a dead leader.
 That timer is therefore long, and the keepers call the elections. Raft is safe whenever one is held.
 
-1. Each keeper asks all the others for their reports, twenty times a second.
+1. Each keeper asks the leader's for its report twenty times a second, and all once that is late.
 2. It misses the leader after a short time with no good report from it. A report is good if that
    etcd runs, and has not been waiting for its disk much longer than this member's etcd does.
 3. Once a majority misses the leader, they stand in turn, so that the vote is not split.
@@ -31,6 +31,7 @@ log = logging.getLogger(__name__)
 
 # Times are counted in ticks, so a keeper that was itself held up blames nobody for that.
 TICK_S = 0.05
+LATE_TICKS = 2
 ROUND_TRIPS_AN_ELECTION = 3
 SLOW_DISK_RATIO = 4  # of the leader's wait for its disk, to the longest recent one here
 REMEMBERED_TICKS = 600  # of this member's own disk
@@ -50,6 +51,8 @@ class Leadership:
         self._status: members.Status | None = None  # the last from the etcd that now runs
         self._outlooks: dict[str, tuple[Outlook, int]] = {}  # each with the tick of its arrival
         self._tick = self._leader_heard_at = self._disk_was_free_at = self._voting_at = 0
+        self._leader_name, self._round_trip_s, self._is_running = "", 0.0, False
+        self._missed = asyncio.Event()
         self._disk_waits_s = deque([0.0], REMEMBERED_TICKS)
 
     async def run(self) -> None:
@@ -59,7 +62,7 @@ class Leadership:
 
     def outlook(self) -> Outlook | None:
         """None unless this member could vote now."""
-        if self._status is None or self._status.is_learner or not self._process.is_running():
+        if self._status is None or self._status.is_learner or not self._is_running:
             return None
         return Outlook(self._status.header.member_id, self._misses_leader(), self._disk_waits_s[-1])
 
@@ -85,21 +88,28 @@ class Leadership:
                 self._disk_was_free_at = self._tick + 1
             self._disk_waits_s.append(max(0, self._tick - self._disk_was_free_at) * TICK_S)
             self._tick += 1
-            self._links.ask_all()
+            self._is_running = self._process.is_running()
+            self._links.ask(self._whom_to_ask())
+            if self._misses_leader():
+                self._missed.set()
+
+    def _whom_to_ask(self) -> list[str]:
+        if self._leads() and self._tick % 2:  # it only needs to know where it could hand over
+            return []
+        if not self._leads() and self._tick - self._leader_heard_at < LATE_TICKS:
+            return [self._leader_name]
+        return [node.name for node in self._others]
 
     def _heard(self, name: str, outlook: Outlook) -> None:
         self._outlooks[name] = outlook, self._tick
         is_leader = self._status is not None and self._status.leader == outlook.member_id
-        longest_s = SLOW_DISK_RATIO * max(self._disk_waits_s)
+        longest_s = outlook.disk_wait_s and SLOW_DISK_RATIO * max(self._disk_waits_s)
         if is_leader and not outlook.misses_leader and outlook.disk_wait_s <= longest_s:
-            self._leader_heard_at = self._tick
+            self._leader_name, self._leader_heard_at = name, self._tick
 
     def _patience_s(self) -> float:
         least_s = self._config.ledger.election_ms / 1000
-        return max(least_s, ROUND_TRIPS_AN_ELECTION * self._round_trip_s())
-
-    def _round_trip_s(self) -> float:
-        return max(filter(isfinite, self._links.round_trips_s().values()), default=0.0)
+        return max(least_s, ROUND_TRIPS_AN_ELECTION * self._round_trip_s)
 
     def _is_recent(self, tick: int) -> bool:
         return (self._tick - tick) * TICK_S < self._patience_s()
@@ -132,8 +142,13 @@ class Leadership:
         """A member with a shorter log than another's loses, and the next one has its turn."""
         turn = -1
         while True:
-            await asyncio.sleep(TICK_S / 2 if self._misses_leader() else TICK_S)
-            if self._misses_leader() and self._process.is_running():
+            if self._misses_leader():
+                await asyncio.sleep(TICK_S / 2)
+            else:
+                turn = -1
+                self._missed.clear()
+                await self._missed.wait()
+            if self._is_running:
                 await self.look()
             if not self._is_election_due() or self._status is None:
                 turn = -1
@@ -150,7 +165,9 @@ class Leadership:
     async def _place(self) -> None:
         while True:
             await asyncio.sleep(PLACE_EVERY_S)
-            if self._leads() and self._round_trip_s() > DISTANT_S:
+            trips_s = self._links.round_trips_s().values()
+            self._round_trip_s = max(filter(isfinite, trips_s), default=0.0)
+            if self._leads() and self._round_trip_s > DISTANT_S:
                 with suppress(Unavailable):
                     await self._leave_the_coordinator()
 

@@ -1,7 +1,7 @@
 """How keepers and operators ask a keeper for its report."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 
 import msgspec
 from msgspec import Struct
@@ -71,9 +71,10 @@ class KeeperLinks:
     async def run(self) -> None:
         await asyncio.gather(*(keep_linked(self._context, n, self, LIMITS) for n in self._nodes))
 
-    def ask_all(self) -> None:
+    def ask(self, names: Container[str]) -> None:
         for link in self._open:
-            link.send(msgspec.msgpack.encode(Order()))
+            if link.peer in names:
+                link.send(msgspec.msgpack.encode(Order()))
 
     def round_trips_s(self) -> dict[str, float]:
         return {link.peer: link.round_trip_s() for link in self._open}

@@ -133,4 +133,5 @@ What went wrong on the way:
   That had grown from 5 to 11 s, so the keeper restarts such a learner once.
 - When each keeper asked both others twenty times a second, three idle keepers took 0.09 cores, where 0.4.0's took 0.025. Asking only the leader until it is late brought that to 0.05.
   etcd's heartbeats no longer time anything, so their default went from 20 to 100 ms, and three idle etcds from 0.08 to 0.03 cores.
+- etcd takes no write during a hand-over, for as long as its timer. Handing the lead back to a member whose cut had just healed cost up to 1.5 s, so a read through that member must succeed first.
 - A request that nobody waited for was cancelled after 6 s, which used to be just after etcd gave up on it. Now that closed connections, and hedges after a cut needed new handshakes.

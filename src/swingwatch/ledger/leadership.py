@@ -177,14 +177,23 @@ class Leadership:
             n.name == coordinator and n.machine == self._node.machine for n in self._config.nodes
         ):
             await asyncio.sleep((LULL_S - time.time()) % STEP_S)
-            if len(self._followers()) == len(self._others) and not self._is_any_disk_busy():
+            if len(self._followers()) < len(self._others) or self._is_any_disk_busy():
+                return
+            # etcd takes no write until the successor has caught up, so it must have already.
+            if await members.has_quorum(self._etcd, self._config.named(self._successor())):
                 await self.hand_over("the leading coordinator is on this machine")
 
-    async def hand_over(self, why: str) -> None:
-        """To the nearest follower whose disk is free. Does nothing unless this member leads."""
+    def _successor(self) -> str:
+        """The nearest follower whose disk is free."""
         followers, trips_s = self._followers(), self._links.round_trips_s()
-        if self._leads() and followers:
-            name = min(followers, key=lambda n: (followers[n].disk_wait_s, trips_s.get(n, inf)))
+        return min(
+            followers, key=lambda name: (followers[name].disk_wait_s, trips_s.get(name, inf))
+        )
+
+    async def hand_over(self, why: str) -> None:
+        """Does nothing unless this member leads."""
+        if self._leads() and (followers := self._followers()):
+            name = self._successor()
             log.info("%s: handing the lead to %s: %s", self._node.name, name, why)
             with suppress(Unavailable):
                 await members.transfer_lead(self._etcd, self._node, followers[name].member_id)

@@ -1,5 +1,7 @@
 # Rounds that the leader works out by itself
 
+*The areas are now asked [only twice](two-trips.md).*
+
 ## The problem
 
 A solve took 3 to 8 rounds, at 15 ms each for 400 areas and 37 ms for 1,000. In `bench delay

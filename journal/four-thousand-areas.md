@@ -1,5 +1,7 @@
 # Where one leader stops
 
+*[Later work](two-trips.md) has cut these times.*
+
 4,000 areas do not fit on one machine: they need about 60 cores. So we first timed the leader alone, over real links to areas that answer from memory
 (`./run bench rounds --windows 10`, on a busy machine, with no standby to relay). Milliseconds of its CPU:
 

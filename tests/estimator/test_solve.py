@@ -6,7 +6,7 @@ from support.estimates import MODES, honest_fits, participants, verdict_of
 
 from bench.consensus.rivals import AlwaysAsking, fixed_rounds, scalar_penalty, solving_with
 from bench.notices.forgery import odd_fit
-from swingwatch.drill.liars import make_liar
+from swingwatch.drill.liars import make_liar, with_modes_shifted
 from swingwatch.estimator.consensus.admm import Consensus
 from swingwatch.estimator.consensus.participant import answer
 from swingwatch.estimator.consensus.plan import Plan, reply_tag
@@ -188,6 +188,19 @@ def test_working_ahead_changes_no_verdict():
 
     respondents = participants(honest_fits(40))
     assert solved(True) == solved(False) and len(solved(True).modes) == len(MODES)
+
+
+def test_a_solve_that_runs_out_of_time_follows_the_boxes_that_late_reports_have_moved():
+    fits = honest_fits(40, MODES[:1], 0.05)
+    for area in range(19, 40):
+        fits[area] = with_modes_shifted(fits[area], 0.6)
+    respondents = participants(fits)
+    solve = start({area: respondents[area] for area in range(30)}, roster=range(40), hostile=1)
+    play_round(solve, respondents)
+    for area in range(30, 40):
+        solve.admit(area, respondents[area].report)
+    verdict = solve.conclude(out_of_time=True)
+    assert (len(verdict.modes), verdict.silent) == (1, [])
 
 
 def test_nothing_is_published_without_replies():

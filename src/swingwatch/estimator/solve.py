@@ -171,8 +171,9 @@ class Solve:
         survey = self._survey
         backed = bool(np.count_nonzero(self._consensus.weights) > hostile)
         vector = self._consensus.vector
-        if out_of_time and self.plan and not self.round:  # the votes' medians, in their boxes
-            backed, vector = True, self._constraints.constrain(vector)
+        if out_of_time and self.plan:  # late reports may have moved the boxes since the last round
+            vector = self._constraints.constrain(vector)
+            backed |= not self.round  # it is then the votes' medians
         roots = self._constraints.publishable(vector) if backed else []
         modes = [findings.describe_mode(root, len(roster), survey.hostile) for root in roots]
         swinging = self._series == "ambient" or bool(

@@ -82,7 +82,7 @@ have modes at one frequency. There it now withholds that mode alone.
 - **Remembering rough tones,** with errors up to 3 points, removed 4 of 9 misleading modes beside tones, and cost 1.3 points of the answers there.
 - **Removing the areas' check altogether,** once the misfit widens the error, is nearly free: 22 wrong traps for 19, and 3 field readings for 2. Wrong answers come first.
 
-## Not done
+## Not done in 0.4.0
 
 A limit cycle is no longer called forced if its growth was read, but it is not certified either. The simulator's is a tone whose size follows a
 logistic curve, and its phases travel like any tone's, so nothing at the coordinator can part the two once it is level. It is most of what is still
@@ -106,3 +106,85 @@ It was first cut to three quarters of the 95% interval, so that more ranges woul
 `damped` and `faint` grids, those ranges held the truth 88.9 times in 100, against the 95 that a record promises. With the whole
 interval they hold it 91.4 times, and the share under 10 points wide falls from 36 to 25%. We kept the whole interval, which
 also needs no constant. The rest of the shortfall is all on `damped` grids.
+
+## Origins in place of flags
+
+### The problem
+
+Release 0.4.0 kept three flags and a list of dampings for each swing, and had four known wrong answers. A tone that started after a fault
+was natural for a few windows. One that faded after a fault read about 2%. A mode beside a tone that had stopped read too low. A faint tone on a mode caused
+most wrong trap readings. No limit cycle was certified. `bench/traps/tones.py` has five traps for these. The figures here are from replaying
+the coordinator on stored votes: 457 simulated grids of 40 areas with a tenth calming or silent, 420 trap recordings of 30 areas, and the field cases.
+
+### The two designs
+
+The first is `certify/kind.py` at cdabcc8. The second gives a track one origin, keeps each reading's amplitude and phases, and remembers tones apart from tracks.
+Both ran on the same votes. The second was designed on about 70% of them. The rest was then run once, and led to two more changes, so the last
+column is a tuning figure too.
+
+| | Unseen: flags | Unseen: origins | All: flags | All: origins, final |
+|---|---|---|---|---|
+| Answered: every family; `near_zero` | 87.1; 86.7% | 89.2; 98.0% | 86.8; 88.2% | 89.4; 96.0% |
+| Answered: core | 95.0% | 95.0% | 95.3% | 95.3% |
+| Answered: `limit_cycle` story; `limit-cycle` scenario | 0%; not run | 0%; not run | 0; 22% | 4; 75% |
+| Misleading on the grids | 15 | 16 | 25 | 23 |
+| Shared traps: wrong (too safe) of those published | 20 (0) of 3,033 | 20 (4) of 3,041 | 72 (11) of 10,006 | 37 (6) of 9,861 |
+| `model_check` traps | 17 (5) | 0 | 26 (6) | 1 (1) |
+| `tones` traps | 80 (58) | 1 (0) | 269 (214) | 59 (47) |
+| Controls answered | 96.1% | 96.3% | 95.7% | 95.5% |
+| Field: wrong of those published | not run | not run | 3 of 157 | 3 of 130 |
+
+The second is kept. It is not smaller: it has about 150 more lines and two more named constants, though several bare numbers of the first got names.
+
+### What each part earns
+
+Each was taken out in turn, on all the votes.
+
+| Part | Without it |
+|---|---|
+| A travelling swing that fades slowly is no mode | 130 more wrong on the `tones` traps |
+| A doubtful tone widens the interval over it | 22 more wrong on the traps. Withholding instead cost answers in 0.4.0. |
+| A rough mode under 4 mHz was not rung | 16 more wrong on the traps, and 17 more right field readings. Such modes read a whole error too low in the median. |
+| A swing that outgrows its own damping came later | 7 more wrong, and 170 fewer tones named |
+| Allowing for noise in the phases | 1.6 points less of `near_zero`, and 2.8% fewer trap readings, but 18 fewer wrong fading tones |
+| A steady swing is a tone however it began | 16 more misleading modes |
+| A rough mode beside a tone is withheld | No change in wrong readings, as the low ones stay within three errors. It is for the ringdown after a tone stops, which read 2.6 to 4.5% for 6.3. |
+
+Judging a rung swing by its sharpest agreeing reading replaced three special cases for rough ones. The old mean of all readings was a fault in itself: while
+the span still grows, each reading holds all the samples of the earlier ones, so the mean only brought back their blur.
+
+Four constants changed nothing that mattered, and went: the size of the companion mode, the steady mean's share of an error, 2.1 errors in place of 1.96, and the factor
+on a fading swing's error. The rule for growth that slackens went too. `CLEAN_ERRORS` changes no result here, but only because no case opens on a ringdown with
+travelling phases, as a user's trimmed file can.
+
+### Limit cycles
+
+A ramp as the power n of time grows by k^n while its rate falls k times, and an unstable mode has no such limit. So growth is natural once it has doubled
+and outgrown n = 2.5. That is all that the votes show. From a quarter of its final size on, a limit cycle's rate fell as 1, 0.70 and 0.28 at 25, 50 and 90% of that size.
+A tone turned up along half a cosine gave 1, 0.70 and 0.31. Looser rules buy the one with the other:
+
+| Rule | `limit_cycle` answered | Further wrong tones |
+|---|---|---|
+| **Power 2.5** | 4% | 0 |
+| Power 3, allowing each rate a quarter of its error | 17% | 195 |
+| Power 3, allowing half | 41% | 795 |
+| Power 6, allowing a whole error | 50% | 1,298 |
+
+The margin is thin: power 2 let one slow ramp through for 58 windows, and asking for four growing readings and not eight gave 116 wrong ones. The benchmark's limit cycles
+are mostly past half their size when its first window ends, so they stay its largest miss. The scenario's is seen from the noise up, and is certified.
+Slow growth now waits until it has doubled, so the `above_band` trap publishes 72 readings, not 95. The ISO New England swing, which doubles every 6 s, is
+now natural in three windows. The rule cannot tell a mode that a machine undamps from a drive that grows at one rate.
+
+### What failed
+
+- **Fitting the amplitude history itself.** A vote's amplitude belongs to the start of its span, so it is nearly constant for 20 s after a fault, and it moves by a third
+  as witnesses come and go. It can show a swing that came late, and no more. A ringdown that falls to a level shows in the damping, which drifts down as
+  the span grows. Over a tone of 1.6 mHz that drift was 1.2 points, against an error of 1.4.
+- **Dropping the companion mode** as evidence of a fault: 2 more misleading modes on the grids and 3 on the field cases, or else 1.9 points of the core.
+- **Forgetting a tone sooner,** by the fit's noise alone. That gained half a point at best on the grids with tones, as the noise is what binds.
+- **Averaging the agreeing readings** changed 3 wrong readings in 100, and was dropped.
+- **Refusing every swing that is first seen late** called 12 more windows of a true mode forced.
+- **Allowing for noise in the phases where no onset was seen** published a modulated tone four times in a recording's first windows.
+
+Still wrong: a tone that starts with a fault, stands like a mode and fades (47 of the 59 above); a tone that starts on a ringing mode, for two or three
+windows; and a tone on a mode that is too faint for a quorum to see.

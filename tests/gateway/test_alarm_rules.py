@@ -217,7 +217,7 @@ def test_refusals_that_describe_the_grid_raise_nothing(shift, reason):
         notice("poorly_damped", 0.25, 200),
         notice("sustained", 0.25, 2, amplitude_mw=80),
         notice("growing", 0.25, 6),
-        notice("growing", 0.04, 25),
+        notice("growing", 0.04, 45),
         notice("sustained", 4.3, 35),
         notice("split", 0.0, 300),
     ],

@@ -168,6 +168,6 @@ def test_a_mode_whose_model_fails_is_withheld_but_liars_alone_cannot_fail_it(fai
     verdict = verdict_of(fits, HOSTILE)
     listed = [(w.reason, w.frequency_hz, w.amplitude_mhz) for w in verdict.withheld]
     for low, high in (withheld.damping_range_pct for withheld in verdict.withheld):
-        assert 3.3 < low < 4 < high < 4.8
+        assert low == 0 and 4 < high < 4.8
     assert len(verdict.modes) == published
     assert listed == ([] if published else [("model_fails", 0.4, 30)])

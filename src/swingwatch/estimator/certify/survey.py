@@ -119,7 +119,10 @@ def _follow(
         # A fast decay is read from its first seconds, so it reads the same after its damping falls.
         is_borne_out = peak.median_pct < POORLY_DAMPED_PCT and bears_out(track, candidate)
         if failed_share(peak, hostile) > MOST_FAILED and not is_borne_out:
-            candidate = replace(candidate, objection=candidate.objection or "model_fails")
+            below_pct, above_pct = candidate.margins_pct
+            margins = max(below_pct, peak.median_pct), above_pct  # it may have no damping left
+            objection = candidate.objection or "model_fails"
+            candidate = replace(candidate, objection=objection, margins_pct=margins)
         struck = history.span_s < WINDOW_S or _most_witnesses(estimates.after_onset, peak, hostile)
         track = extended(track, candidate, history, hostile)
         candidate, track = classify(candidate, track, history.tones, measured, struck)

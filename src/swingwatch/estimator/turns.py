@@ -35,6 +35,7 @@ SPAN_GROWTH = 1 / 3  # a fit is worth renewing once it could be this much longer
 FEWEST_AREAS = 16  # fewer cost little, and each one's vote counts for more
 # How late an area may begin a fit: in its turn, and out of turn, when all the others may too.
 LATEST_IN_TURN_S, LATEST_OUT_OF_TURN_S = 1.5, 1.0
+PROMPT_S = 0.6  # a later area makes no draft, and leaves the time to those that have no fit at all
 
 BLOCK_HZ = 5  # the forecast is of block means, since no mode is over 2 Hz
 LEARNT_S = 12  # a fit to a shorter span seldom forecasts a whole window
@@ -78,11 +79,13 @@ class Turns:
         """`late_s` tells how long ago this window's work was due."""
         if end <= self._fitted_end:
             return fit_conditioned(conditioned)
-        has_time = late_s() < (LATEST_IN_TURN_S if self._is_its_turn(end) else LATEST_OUT_OF_TURN_S)
-        is_due = self._is_due(end) and (has_time or self._draft is not None)
+        is_its_turn, so_late_s = self._is_its_turn(end), late_s()
+        has_time = so_late_s < (LATEST_IN_TURN_S if is_its_turn else LATEST_OUT_OF_TURN_S)
+        can_spare = so_late_s < PROMPT_S or self._draft is not None
+        is_due = self._is_due(end) and (can_spare or (is_its_turn and has_time))
         if not is_due and (votes := confirmed(self._last, self._age_s(end), conditioned)):
             return votes
-        may_draft = self.wants_draft(end) and (has_time or self._draft is not None)
+        may_draft = can_spare and self.wants_draft(end)
         draft, self._draft = self.draft(samples) if may_draft else None, None
         self._fitted_end = end
         if draft and (votes := confirmed(draft, AHEAD_S, conditioned)):

@@ -14,7 +14,15 @@ from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
-from swingwatch.estimator.turns import AHEAD_S, OLDEST_FIT_S, TURNS, Turns, age_of, replay
+from swingwatch.estimator.turns import (
+    AHEAD_S,
+    OLDEST_FIT_S,
+    PROMPT_S,
+    TURNS,
+    Turns,
+    age_of,
+    replay,
+)
 from swingwatch.linux import return_freed_memory
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_late import LateWatch
@@ -118,7 +126,9 @@ class AreaSamples:
             self._ages_s.append((subject.end, age_s))
             self._late.closed(subject.end, fit)
             next_end = subject.end + STEP_S
-            self._draft_end = next_end if self._turns.wants_draft(next_end) else None
+            # Where cores are short, a draft would hold up the next window's detection.
+            may_draft = self._turns.wants_draft(next_end) and late_s() < PROMPT_S
+            self._draft_end = next_end if may_draft else None
         span = subject.end - FIT_SPAN_S, subject.end
         if fit and (absent := self._buffer.absent_sensors(self.reader.meters, *span)):
             fit = replace(fit, unwatched=fit.unwatched + absent)

@@ -11,7 +11,7 @@ from multiprocessing.connection import Connection
 from typing import TypeVar
 
 from swingwatch.errors import UserError
-from swingwatch.linux import keep_freed_memory
+from swingwatch.linux import keep_freed_memory, return_freed_memory
 
 Job = TypeVar("Job")
 Result = TypeVar("Result")
@@ -63,7 +63,9 @@ def in_turn(
 
     def work(share: Sequence[Job], pipe: Connection) -> None:
         for job in share:
-            pipe.send(prepare(job)(pipe.recv_bytes()))
+            finish = prepare(job)
+            return_freed_memory()  # it may wait for long
+            pipe.send(finish(pipe.recv_bytes()))
 
     with forked([partial(work, jobs[at::processes]) for at in range(processes)]) as pipes:
         turns = cycle(pipes)

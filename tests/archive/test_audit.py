@@ -122,13 +122,14 @@ async def test_live_areas_fit_ahead_and_refit_as_their_window_did(tmp_path, monk
                 with monkeypatch.context() as at_the_close:
                     at_the_close.delattr("swingwatch.estimator.turns.fit_window")
                     fits[1][number] = area.fit(Subject("window", end), end, float).respondent
-            inbox.append(replace(ringdown(rig, number, 0, 32, 0.042), stream="b"))
+            inbox.append(replace(ringdown(rig, number, 0, 32, rate=60), stream="b"))
             area.complete_until(end, end + 5)
             fits[2][number] = area.fit(Subject("window", end, 2), end + 5, float).respondent
             await rig.deliver(number)
             await eventually(lambda number=number: rig.ranges(number))
         first, second = ([fit.age_s for fit in own.values()] for own in fits.values())
         assert first == second and {0.4, 2.4} <= set(first)
+        assert all(fits[1][a].modes.tolist() != fits[2][a].modes.tolist() for a in range(AREAS))
         for version, own in fits.items():
             respondents = {area: Participant(fit) for area, fit in own.items()}
             verdict = solve_in_process("window", range(AREAS), 1, respondents)

@@ -186,5 +186,10 @@ now natural in three windows. The rule cannot tell a mode that a machine undamps
 - **Refusing every swing that is first seen late** called 12 more windows of a true mode forced.
 - **Allowing for noise in the phases where no onset was seen** published a modulated tone four times in a recording's first windows.
 
+Three faults were found on other data afterwards, and mended. One PMU's phasor always lies on a line, so a load's tone in a mains recording
+counted as standing, and was natural. Phases from under three areas now count for nothing. A standing tone that a recording opened on counted as rung, because load
+noise had rung another mode; it must now decay by one error. And a tone of 13 mHz at 0.18 Hz was read too roughly to be remembered; any swing over 4 mHz that
+was not decaying now is, which removed 4 misleading modes and 17 right ones.
+
 Still wrong: a tone that starts with a fault, stands like a mode and fades (47 of the 59 above); a tone that starts on a ringing mode, for two or three
 windows; and a tone on a mode that is too faint for a quorum to see.

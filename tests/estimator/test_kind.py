@@ -114,7 +114,7 @@ def test_nor_is_one_that_fades_ever_faster():
 
 
 def test_a_recording_that_opens_on_a_ringdown_needs_no_history():
-    assert told(rung(0.1)) == told(swing(1, lag_rad=STANDING)) == "natural"
+    assert told(rung(0.2)) == told(swing(1, lag_rad=STANDING)) == "natural"
     assert told(swing(4, lag_rad=TRAVELLING)) == "natural"
 
 
@@ -356,3 +356,19 @@ def test_once_a_tone_that_was_turned_up_has_stopped_its_mode_is_published_again(
     turned_up = growing([*1 / np.arange(10, 60, 2), 0, 0, 0])
     assert told(QUIET, *turned_up, *FAULT, rung(2, mhz=40)) == "near_forced_tone"
     assert told(QUIET, *turned_up, *FAULT, *[rung(6)] * 3) == "natural"
+
+
+def test_one_areas_phasor_is_no_evidence_of_a_standing_wave():
+    def kinds(pct):
+        windows = [{0: fits[0]} for fits in [*FAULT, rung(pct, error=0.4)]]
+        return [m.kind for m in verdicts_of(windows, 0)[-1].modes if m.frequency_hz > 0.5]
+
+    assert (kinds(-0.2), kinds(2)) == ([], ["natural"])
+
+
+def test_a_standing_tone_that_a_recording_opens_on_was_not_rung_by_the_mode_beside_it():
+    assert kinds_after([], [rung(0.07, error=0.17)] * 3) == ["forced"] * 3
+
+
+def test_a_large_slow_tone_is_remembered_though_it_was_read_roughly():
+    assert told(swing(-0.3, 13, error=3.5), *FAULT, rung(6.5, 33, error=0.9)) == "near_forced_tone"

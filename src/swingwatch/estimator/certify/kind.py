@@ -110,7 +110,9 @@ def _levels_off(track: SwingTrack) -> bool:
 
 
 def _travel(reading: Reading) -> float:
-    """From 0 for a mode's usual phases to 1 for a tone's, allowing for the noise in them."""
+    """From 0 for a mode's usual phases, less their noise, to 1 for a tone's or unknown ones."""
+    if reading.quadrature is None:
+        return 1
     quadrature = reading.quadrature - QUADRATURE_PER_ERROR * reading.error_pct
     return (quadrature - STANDING) / (TRAVELLING - STANDING)
 
@@ -137,10 +139,11 @@ def _is_rung(track: SwingTrack, others: list[Candidate], struck: bool) -> bool:
         for other in others
     )
     if struck:
-        return another_rings or (_travel(last) < 1 and errors > -1)
+        return another_rings or (_travel(last) <= 1 and errors > -1)
     # Where nobody saw one, as when a recording opens on a ringdown, it could be a fading tone.
-    is_standing = last.quadrature < STANDING and (another_rings or errors > 2 * ERRORS_IN_95)
-    return len(track.readings) < 3 and (is_standing or errors > CLEAN_ERRORS)
+    is_standing = (last.quadrature or 0) < STANDING
+    needed = (1 if another_rings else 2 * ERRORS_IN_95) if is_standing else CLEAN_ERRORS
+    return len(track.readings) < 3 and errors > needed
 
 
 def _has_risen(track: SwingTrack) -> bool:

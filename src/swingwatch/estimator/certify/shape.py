@@ -35,11 +35,13 @@ def encode_shape(peak: Peak, roster_size: int, hostile: int) -> bytes:
     return shape.tobytes()
 
 
-def quadrature(peak: Peak, hostile: int) -> float:
+def quadrature(peak: Peak, hostile: int) -> float | None:
     """How far the phasors lie from one line, as a share of the amplitude: 0 for a standing wave.
 
     The furthest `hostile` and a tenth of the rest are left out, so liars cannot raise it at will.
     """
+    if len(peak.areas) - hostile < 3:
+        return None  # so few lie near one line whatever the swing is
     amplitudes, phases = peak.votes[:, AMPLITUDE_MHZ], peak.votes[:, PHASE_RAD]
     off_mhz = _NORMALS @ (amplitudes * np.array([np.sin(phases), np.cos(phases)]))
     np.abs(off_mhz, out=off_mhz)
@@ -49,4 +51,4 @@ def quadrature(peak: Peak, hostile: int) -> float:
     bound_mhz = np.partition(off_mhz[::10], rank)[:, rank].min()
     within = np.bitwise_count(np.packbits(off_mhz <= bound_mhz, axis=1)).sum(1)
     least_mhz = float(np.partition(off_mhz[within > rank], rank)[:, rank].min())
-    return least_mhz / max(amplitude_mhz(peak, hostile), 1e-9)
+    return round(least_mhz / max(amplitude_mhz(peak, hostile), 1e-9), 3)

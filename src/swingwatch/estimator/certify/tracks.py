@@ -16,7 +16,7 @@ from swingwatch.estimator.certify.shape import amplitude_mhz, quadrature
 from swingwatch.estimator.certify.tones import RESOLUTION_HZ, aged, tones_at_a_disturbance
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Reading, SwingHistory, SwingTrack
-from swingwatch.estimator.tuning.certify import MAX_ERROR_PCT
+from swingwatch.estimator.tuning.certify import FAINT_MHZ, MAX_ERROR_PCT
 from swingwatch.swing import same_swing
 
 READINGS = WINDOW_S // STEP_S + 1  # so the oldest and the newest share no sample
@@ -37,7 +37,8 @@ def interrupted(history: SwingHistory) -> SwingHistory:
     for track in history.tracks:
         undamped = any(r.damping_pct < r.error_pct < MAX_ERROR_PCT for r in track.readings[-1:])
         is_natural = track.origin in ("rung", "unstable")
-        if track.origin == "driven" or (undamped and not is_natural):
+        swells = track.end_mhz > FAINT_MHZ and any(r.damping_pct < 0 for r in track.readings[-1:])
+        if track.origin == "driven" or ((undamped or swells) and not is_natural):
             sounding.append(track)
         if (is_natural or track.origin == "swelling") and (undamped or not track.readings):
             tracks.append(SwingTrack(track.frequency_hz, track.origin))
@@ -64,7 +65,7 @@ def extended(
         error_pct=max(round(candidate.error_pct, 3), 0.001),
         start_s=history.free_s - history.span_s,
         start_mhz=amplitude_mhz(peak, hostile),
-        quadrature=round(quadrature(peak, hostile), 3),
+        quadrature=quadrature(peak, hostile),
     )
     if grows(reading):
         track = _grown(track, reading.damping_pct)

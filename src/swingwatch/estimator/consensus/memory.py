@@ -20,7 +20,7 @@ class Reading(NamedTuple):
     error_pct: float
     start_s: int  # of its span, from that of the first span after the last disturbance
     start_mhz: float
-    quadrature: float
+    quadrature: float | None  # None if too few areas see it to show its phases
 
 
 class SwingTrack(Struct, array_like=True, frozen=True):

@@ -71,6 +71,16 @@ async def test_an_offender_is_dropped_and_kept_out_while_others_carry_on(scene, 
     assert accepted < len(payloads) / 2
 
 
+async def test_an_areas_allowance_recovers_while_it_has_no_link(scene):
+    for _ in range(2):
+        link, served = await scene.dial("area-0"), await scene.inbox.links.get()
+        for _ in range(3):
+            link.send(bytes(1000))
+            await asyncio.wait_for(scene.inbox.messages.get(), 10)
+        link.close()
+        served.charged_at_s -= 4
+
+
 async def test_a_peer_that_never_reads_costs_bounded_memory(scene):
     deaf = await scene.dial("area-0")
     deaf._transport.pause_reading()

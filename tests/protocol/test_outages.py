@@ -1,5 +1,7 @@
 """A swing that is reported while no record can be written still reaches its window's record."""
 
+from dataclasses import replace
+
 import pytest
 
 from bench.notices.cluster import QUIET, fit_of
@@ -7,7 +9,10 @@ from bench.protocol import faults
 from bench.protocol.trial import warmed_up
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING
-from swingwatch.protocol.timing import latest_end
+from swingwatch.protocol.attempt import refusal
+from swingwatch.protocol.messages import Subject
+from swingwatch.protocol.roster import Roster
+from swingwatch.protocol.timing import latest_end, report_pace
 
 SWINGING = Participant(fit_of([(1.13, 200, GROWING)]))
 
@@ -78,3 +83,14 @@ def test_witnesses_that_link_again_one_by_one_confirm_their_swing(for_s):
 
     for record in records_of_a_swing_during(fault, for_s, {2, 3}):
         assert (record.notices[-1].confirmed_mhz, record.notices[-1].witnesses) == (200, 2)
+
+
+def test_the_few_areas_that_hand_over_do_not_make_the_main_grid_an_island():
+    def swinging_at(mean_hz):
+        return Participant(replace(fit_of([(0.5, 50, GROWING)]), means_hz=(mean_hz, mean_hz)))
+
+    roster = Roster(list(range(10)), 1, report_pace(0.5))
+    for area, mean_hz in enumerate([60.2, 60.2, 60.2, 60.0]):
+        roster.heard.add(area, 100, True, swinging_at(mean_hz).report, 130)
+    record = refusal(Subject("window", 100), "missed_deadline", roster)
+    assert [notice.kind for notice in record.notices] == ["growing"]

@@ -9,12 +9,14 @@ from swingwatch.protocol.timing import Pace
 class Quorum:
     """Never closes on a minority of `asked`: whoever hears so few should give way."""
 
-    def __init__(self, asked: int, expected: Iterable[int], slack: int, pace: Pace) -> None:
+    def __init__(
+        self, asked: int, expected: Iterable[int], hostile_budget: int, pace: Pace
+    ) -> None:
         self.missing = set(expected)
         self.closes_at_s = inf
         self.lacked_until_s = -inf
         self._until_majority = asked // 2 + 1
-        self._slack, self._pace = slack, pace
+        self._hostile_budget, self._pace = hostile_budget, pace
 
     def heard(self, area: int, now_s: float) -> bool:
         """Call this once an area. Both return whether the wait has changed."""
@@ -32,7 +34,7 @@ class Quorum:
 
     @property
     def is_lacking(self) -> bool:
-        return len(self.missing) > self._slack
+        return len(self.missing) > self._hostile_budget
 
     def _wait_s(self) -> float:
         if not self.missing:

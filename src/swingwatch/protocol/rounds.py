@@ -77,8 +77,8 @@ class Rounds:
             turns = 1 if self.solve.round else ceil(len(targets) / MOST_IN_FIRST_ROUND) or 1
             self._unanswered = dict(targets[self.subject.end // STEP_S % turns :: turns])
             expected = (self._unanswered.keys() & self._roster.linked.keys()) - self._mute
-            slack = self._roster.hostile_budget
-            self._quorum = Quorum(len(self._unanswered), expected, slack, self._pace)
+            hostile = self._roster.hostile_budget
+            self._quorum = Quorum(len(self._unanswered), expected, hostile, self._pace)
             self._is_prepared = False
         return True
 

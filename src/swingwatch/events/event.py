@@ -53,7 +53,7 @@ class Totals(Struct):
     sources: dict[int, Source] = {}  # for each area that was named, its clearest evidence
 
     def add(self, sightings: Sequence[Sighting]) -> None:
-        """All that one window says of the swing."""
+        """Adds one window's sightings of the swing."""
         kinds = dict.fromkeys(each.kind for each in sightings)
         self.windows += 1
         self.windows_standing_out += any(each.stands_out for each in sightings)
@@ -71,7 +71,7 @@ class Totals(Struct):
             self.sources[source.area] = max(known, source, key=lambda each: each.margin)
 
     def kind(self) -> Kind:
-        """The gravest that applied. A forced swing looks like a growing one while it builds up."""
+        """It is the most serious kind that lasted. A forced swing grows too while it builds up."""
         kind = gravest(self.kinds, WINDOWS_TO_COUNT, list(GRAVITY))
         if kind == "growing" and self.kinds.get("forced", 0) > self.kinds[kind]:
             return "forced"
@@ -92,7 +92,7 @@ class Totals(Struct):
         return self.windows_standing_out > 0 or (confirmed and self.windows >= FAINT_WINDOWS)
 
     def as_event(self, event_id: str, start: int, confirmed: bool) -> Event:
-        """One that has not ended. A tone has no damping, whatever was read as it began."""
+        """The event has no end yet. A tone has no damping, whatever was read as it began."""
         kind = self.kind()
         peak = (self.forced_peak if kind == "forced" else None) or self.peak
         assert peak is not None, "a swing is seen before it is told"

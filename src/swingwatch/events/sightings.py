@@ -87,7 +87,7 @@ def claims_in(notice: Notice, record: Record) -> list[Sighting]:
 
 
 def gravest(windows: Mapping[AnyKind, int], lasting: int, order: Sequence[AnyKind]) -> AnyKind:
-    """Of the kinds that applied in at least `lasting` windows, or else the commonest."""
+    """Returns the most serious kind among the commonest and those seen in `lasting` windows."""
     commonest = max(windows, key=lambda kind: (windows[kind], order.index(kind)))
     lasted = (kind for kind, count in windows.items() if count >= lasting)
     return max([commonest, *lasted], key=order.index)

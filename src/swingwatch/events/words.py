@@ -35,7 +35,7 @@ def size_words(amplitude_mhz: float, amplitude_mw: float | None) -> str:
 
 
 def source_words(source_areas: Sequence[int], source: Source | None, names: Names) -> str:
-    """Empty if nobody is named."""
+    """Returns an empty text if no source is named."""
     if source is None:
         return area_names(source_areas, names)
     name = area_names([source.area], names)

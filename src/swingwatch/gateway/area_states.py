@@ -20,7 +20,7 @@ class AreaStates:
         self._last_excluded: dict[int, int] = {}
 
     def add(self, record: Record) -> None:
-        """The newest window."""
+        """The record must be that of the newest window."""
         end = record.window.end
         self._first_end = self._first_end or end
         self._silent_since = {area: self._silent_since.get(area, end) for area in record.silent}
@@ -32,7 +32,7 @@ class AreaStates:
             self._last_excluded[each.area] = end
 
     def of(self, record: Record) -> dict[int, dict[str, object]]:
-        """For the window that was added last."""
+        """The record must be the one that was added last."""
         states: dict[int, dict[str, object]] = {
             area: {"state": "contributing"} for area in record.contributing
         }

@@ -30,12 +30,12 @@ class Coordinators:
                 tasks.create_task(keep_linked(self._context, node, self, _LIMITS))
 
     def statuses(self) -> dict[str, CoordinatorStatus]:
-        """Of those that are being heard."""
+        """Returns the status of each coordinator that is being heard."""
         since_s = time.monotonic() - STATUS_LIFETIME_S
         return {name: status for name, (at_s, status) in self._statuses.items() if at_s > since_s}
 
     def areas(self) -> dict[int, AreaStatus]:
-        """Empty once the leader's last report is stale."""
+        """Returns no area once the leader's last report is stale."""
         heard_s, areas = self._areas
         fresh = time.monotonic() - heard_s < AREAS_LIFETIME_S
         return {status.area: status for status in areas} if fresh else {}

@@ -189,11 +189,11 @@ class _Merger:
         return can_be_late(record) and not is_history
 
     def _first_end(self, now_s: float) -> int:
-        """Of the first window to close since we began."""
+        """Returns the end of the first window to close since this client started."""
         return latest_end(now_s - (time.monotonic() - self._started_s)) + STEP_S
 
     async def announce_overdue_windows(self) -> None:
-        """By its own count: one gateway's `overdue` may only mean that that gateway is cut off."""
+        """It keeps its own deadlines, as a gateway's `overdue` may mean only that it is cut off."""
         while True:
             await tick(self._clock)
             await self._room()

@@ -38,7 +38,7 @@ class Tracks(Struct):
             del self.fixes[next(iter(self.fixes))]
 
     def identify(self, modes: Sequence[Mode], end: int) -> list[int | None]:
-        """The closest pairs first, and no identity twice."""
+        """Numbers the modes. The closest pairs are matched first, and no number is used twice."""
         fixes = [self._fix_at(mode_id, end) for mode_id in self.fixes]
         pairs = sorted(
             (abs(mode.frequency_hz - fix.frequency_hz), fix.mode_id, index)
@@ -59,7 +59,7 @@ class Tracks(Struct):
         return min(near, key=lambda f: abs(f.frequency_hz - frequency_hz)).mode_id if near else None
 
     def next_fix(self, modes: Sequence[Mode], end: int) -> Fix | None:
-        """What these modes add: one that is new, or one that has drifted."""
+        """Returns a fix for the first of these modes that is new, or that has drifted."""
         for mode, mode_id in zip(modes, self.identify(modes, end), strict=True):
             if mode_id is None:
                 return Fix(self.last_id + 1, mode.kind, mode.frequency_hz, end)

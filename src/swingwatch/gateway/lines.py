@@ -75,7 +75,7 @@ def gist(record: Record) -> tuple[object, ...]:
 
 
 def _warnings(record: Record) -> list[Notice]:
-    """One for each confirmed swing that is more than `oscillating`. Notices come gravest first."""
+    """Keeps the first warning of each confirmed swing, which is the most serious."""
     warnings: list[Notice] = []
     forced_hz = [mode.frequency_hz for mode in record.modes if mode.kind == "forced"]
     for notice in record.notices:
@@ -123,7 +123,7 @@ def _withheld(mode: Withheld) -> str:
 
 
 def _span(mode: Mode | Withheld, record: Record) -> str:
-    """Said only where it is much shorter than the record's."""
+    """A mode's span is given only if it is much shorter than the record's."""
     if mode.span_s is None or 2 * mode.span_s > record.window.end - record.window.start:
         return ""
     return f", last {mode.span_s / 60:.0f} min"

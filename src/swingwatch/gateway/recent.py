@@ -67,7 +67,7 @@ class Recent:
         self._rows: dict[tuple[Series, int], Row] = {}
 
     def add(self, record: Record, mode_ids: Sequence[int | None]) -> None:
-        """In ledger order. A revision takes the place of the version before it."""
+        """Records come in the ledger's order. A revision replaces the version before it."""
         series, end = record.series, record.window.end
         if series not in self.newest or end >= self.newest[series].window.end:
             self.newest[series] = record
@@ -116,7 +116,7 @@ class Recent:
             self.most_precise[mode_id] = reading
 
     def readings(self) -> dict[int, dict[Series, PublishedMode]]:
-        """By mode, in order of frequency."""
+        """Returns each mode's newest estimate in each series, in order of frequency."""
         by_mode: dict[int, dict[Series, PublishedMode]] = {}
         ordered = sorted(self._readings.items(), key=lambda item: item[1].mode.frequency_hz)
         for (mode_id, series), reading in ordered:

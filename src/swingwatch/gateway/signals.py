@@ -13,7 +13,7 @@ def has_samples(values: Floats) -> bool:
 
 
 def centred(values: Floats) -> Floats:
-    """Less its median, with gaps bridged."""
+    """Bridges the gaps, and subtracts the median."""
     whole = bridged(values, np.isfinite(values))
     return np.asarray(whole - np.median(whole))
 

@@ -173,7 +173,7 @@ def _draw_fit(
 
 
 def _ringdown_start(signals: Floats) -> int:
-    """Just after the last sharp jolt, if there is one."""
+    """Returns the sample just after the last sharp change, or 0 if there is none."""
     jolts = np.nan_to_num(np.abs(np.diff(signals, 2))).max(axis=0)
     jolts = jolts[: (WINDOW_S - SHORTEST_FIT_S) * RATE_HZ]
     sharp = np.flatnonzero(jolts > max(10 * np.median(jolts), 0.3 * jolts.max()))

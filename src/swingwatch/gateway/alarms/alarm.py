@@ -110,6 +110,6 @@ def upgraded(stored: bytes) -> bytes:
 
 
 def most_pressing_first(alarm: Alarm) -> tuple[bool, bool, int, bool, float]:
-    """What liars can invent comes after all that they cannot."""
+    """Unconfirmed alarms come after confirmed ones, since liars can invent them."""
     has_ended, is_acknowledged = alarm.ended_at is not None, alarm.acknowledged_at is not None
     return has_ended, not alarm.confirmed, -alarm.rank, is_acknowledged, -alarm.raised_at

@@ -66,7 +66,7 @@ class Judge:
         return event
 
     def statements(self, book: Book) -> dict[str, Statement]:
-        """What the alarms that are up would say now, by id. The log has only what is news."""
+        """Gives each active alarm's newest figures, by id. The log has only large changes."""
         said = {alarm.id: now.statement for alarm, now in self._paired(book) if alarm and now}
         for alarm in book.active():
             if not alarm.confirmed and (own := self._minority.current(alarm, alarm.areas)):
@@ -217,7 +217,7 @@ def _is_news(said: Statement, alarm: Alarm, now: int) -> bool:
 
 
 class UnattendedAlarms:
-    """What a gateway would log, with nobody at the console."""
+    """It gives the changes that a gateway would log if nobody acknowledged anything."""
 
     def __init__(self, settings: GatewaySettings, area_names: Names) -> None:
         self.judge, self.book = Judge(settings, area_names), Book()

@@ -84,7 +84,7 @@ class AlarmService:
     async def acknowledge(
         self, alarm_id: str, operator: str, escalations: int | None
     ) -> Alarm | None:
-        """The first acknowledgement stands. None if there is no such alarm. Raises HasEscalated."""
+        """The first one counts. Returns None for an unknown alarm, and raises HasEscalated."""
 
         def propose(book: Book) -> AlarmEvent | None:
             alarm, now_s = book.alarms.get(alarm_id), round(self._feed.clock.now_s(), 3)
@@ -108,7 +108,7 @@ class AlarmService:
         return {"shelved": areas, "shelved_bands": book.bands_at(now_s)}
 
     async def shelve(self, change: Shelving | ShelvedBand) -> None:
-        """One that lasts for no time puts its areas or its band back in service."""
+        """A shelving of no length puts its areas or its band back in service."""
 
         def propose(book: Book) -> Change | None:
             after = book.copy()

@@ -30,7 +30,7 @@ class AlarmCopy:
             self._newest_id = new[-1].id
 
     async def of(self, event: Event, alarm_log: AlarmLog, now_s: float) -> list[AlarmEvent]:
-        """All that happened to that swing's alarms, in order, until a later swing took one over."""
+        """Lists the changes of that swing's alarms, until a later swing took one over."""
         with suppress(Unavailable):
             await alarm_log.refresh()
         up_since_s = min((alarm.raised_at for alarm in alarm_log.book.active()), default=now_s)

@@ -81,7 +81,7 @@ async def read_baselines(
 def baselines(
     readings: Readings, named: Sequence[NamedMode], from_s: int, step_s: int
 ) -> list[Baseline]:
-    """In order of frequency. `readings` are the whole month's, whatever span is asked for."""
+    """Lists the modes by frequency. `readings` are the whole month's, whatever the span."""
     modes: list[tuple[str | None, Readings]] = []
     for band in named:
         hz = readings["frequency_hz"]

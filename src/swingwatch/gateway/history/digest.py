@@ -170,7 +170,7 @@ def _spells_of(briefs: Iterable[_Brief]) -> dict[tuple[int, str], Spell]:
 
 
 def _joined(spells: list[Spell]) -> list[Spell]:
-    """Only windows with something to fit exclude, so a pause shorter than a period is no end."""
+    """Joins spells that are less than a period apart, since quiet windows exclude no area."""
     joined: list[Spell] = []
     for spell in sorted(spells, key=lambda spell: (spell.reason, spell.first)):
         before = joined[-1] if joined else None

@@ -170,7 +170,7 @@ class EventIndex:
 
 
 def _stored(connection: Connection, event_id: str) -> Event | None:
-    """One that an earlier release listed stays as that release told it."""
+    """An event that an earlier release listed is returned as that release stored it."""
     select = """SELECT body FROM earlier_events WHERE id = ?1
         UNION ALL SELECT body FROM events WHERE id = ?1"""
     row = connection.execute(select, (event_id,)).fetchone()

@@ -40,7 +40,7 @@ def is_worth_holding(event: Event, alert_below_pct: float) -> bool:
 
 
 def holds_of(event: Event, now_s: float) -> Iterator[WantedHold]:
-    """Its first half hour and, if that misses it, its peak."""
+    """An event's first half hour is kept, and so is its peak if that comes later."""
     areas = None if event.confirmed else tuple(event.areas)
     rank = (2 if event.kind in DANGEROUS else 1) if event.confirmed else 0
     from_s = event.start - BEFORE_S

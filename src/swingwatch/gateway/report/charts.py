@@ -40,7 +40,7 @@ def styled(font_pt: float) -> Iterator[None]:
 
 
 def extremes_of(signal: Floats) -> list[float]:
-    """Without a fault's spike, which would flatten the swing and may run off the chart."""
+    """It leaves out a fault's spike, which would flatten the swing on the chart."""
     known = signal[np.isfinite(signal)]
     return list(np.percentile(known, (SPIKE_PCT, 100 - SPIKE_PCT))) if len(known) else []
 

@@ -126,7 +126,7 @@ def _usable(waveforms: list[Waveforms]) -> list[Waveforms]:
 
 
 def _lines(material: Material) -> list[tuple[str, Floats]]:
-    """Those that swing most come first."""
+    """The lines that swing most come first."""
     hz = material.event.frequency_hz
     lines = [
         (name[:LONGEST_NAME], mw)

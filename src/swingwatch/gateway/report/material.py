@@ -52,7 +52,7 @@ def fitted_shape(modes: Iterable[Mode], roster: list[int]) -> dict[int, complex]
 
 
 def areas_of_interest(event: Event, shape: dict[int, complex], roster: list[int]) -> list[int]:
-    """Its source, the two ends of its mode, where it is largest, and a spread of the rest."""
+    """Its source comes first, then its mode's two ends, where it is largest, and other areas."""
     largest = max(shape.values(), key=abs, default=1)
     along = sorted(shape, key=lambda area: (shape[area] / largest).real)
     return spread_over(roster, [*event.source_areas[:1], *along[-1:], *along[:1], *event.areas])

@@ -7,6 +7,7 @@ import time
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from types import SimpleNamespace
 
+import aiohttp
 from support import pmu
 from support.records import AREAS, mode, record
 
@@ -15,6 +16,7 @@ from swingwatch.cluster.local import certify_all, lay_out
 from swingwatch.config import NodeContext
 from swingwatch.gateway.api.app import serve
 from swingwatch.gateway.follow import open_session
+from swingwatch.gateway.report.reporter import DRAW_S
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.chain import Head, Unavailable, plan_append
 from swingwatch.ledger.etcd import Pair
@@ -199,7 +201,9 @@ class Rig:
                 await until(lambda: has_read(gateway))  # noqa: B023
 
     async def get(self, path, number=0, **options):
-        async with self.session.get(self.urls[number] + path, **options) as response:
+        """It waits longer than a stream's client does, as a report takes seconds to draw."""
+        url, patience = self.urls[number] + path, aiohttp.ClientTimeout(total=DRAW_S + PATIENCE_S)
+        async with self.session.get(url, timeout=patience, **options) as response:
             is_json = response.content_type == "application/json"
             body = await response.read()
             content = await response.json() if is_json else None

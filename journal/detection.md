@@ -91,3 +91,21 @@ The first rule was 10 mHz over a tapered 16 s. It called 28 of 32 simulated trip
 mean over the window with a limit of 150 degrees still failed 16, as the linear simulator's angles move
 further than a real grid's could. What an island does and a trip does not is to go on slipping, so an
 area must now be off in two stretches running. That costs about 12 s.
+
+## Each part taken out in turn
+
+We took out 36 constants and special cases, one at a time. Each variant ran the unit tests, 96 starts of a swing, 90 quiet minutes, poor streams, and about 130 areas' ringdowns.
+
+| Taken out | Result |
+|---|---|
+| A sensor's allowance of twice the usual noise | No worse, so it went. Any noise beyond the median sensor's now counts. |
+| The floor of the noisiest sensor; the floor's slow rise in a disturbance; the least memory of a slow filter; dropping a new peak that has ended | No change worth keeping, so they went. |
+| The count of half cycles; holding back blends; their test of one swing; a peak's valleys | 406, 86, 56 and 43 swings off any mode, from 15 |
+| The share of a neighbour's leakage | No change, until we tried a tone of 300 mHz: 42 side lobes were named. It stays, and has a test now. |
+| Leads from the last window; not learning within an octave of a swing | A sixth and an eighth of the ringdowns' swings lost |
+| Measuring a young swing over its own life | 76 of 96 named in time, from 83 |
+| A spectrum of 1,024 points, for 2,048 | Twice the error in frequency, and no measurable saving |
+| The views' overlap, the floor's bins, a young peak's decay, the strays across gaps, bridging a single sample, half the sensors for a slow stir | Little or no change here. Each guards a case that these runs hardly reach, so they stay. |
+
+**`quiet` at a start.** A swing of 5 mHz at 0.05 Hz was `quiet` for three windows, 30 s after an area started. Its filter had only half of its samples, and read half of the size.
+A filter's reading is now divided by the share of samples that it has. That stirs the area, although the swing is named no sooner. In 90 quiet minutes of new areas, 22 windows were stirred in place of 5.

@@ -103,8 +103,10 @@ Three older mechanisms then cost more than they gave.
 |---|---|---|
 | The cut at a jump of the phasor | 4 more at 400 areas, until the limit on smoothing below | `lone_plant`: 3, from 10 |
 | Four cycles of trend | 1 more | Simulated grids: 10, from 19 |
-| Following a swing into the slow view | The same | 2 more |
 | Keeping a warning through a dip | 3 fewer | 1 more |
+
+We also took out the slow view's trend for swings under 0.4 Hz, as no trap or grid missed it. That was a mistake: a steady tone of 6 times ambient at 0.2 Hz then
+had a warning in only 73 of 240 windows. It is back, for the time since the last disturbance alone, and that tone has 239.
 
 **Smoothing makes noise look like a swing.** Real mains with a switching load still gave 473 windows with a warning, at 2 to 5 Hz. A smoothed
 frame of 4 s passes a narrower band than a 5% mode has there, so no noise can fail the test. Smoothing now stops at such a mode's decay time, which
@@ -114,7 +116,8 @@ is 3.2 cycles. That left 103 windows, and none from the envelope at 400 areas. T
 
 - **No exponential at all.** We chose the stretch by its scatter alone, which needs three fewer constants. `lone_plant` had 3 masked windows, but smoothing turns
   an onset into a clean growth. False warnings rose from 12 to 63 of 1,320. The median step, and giving growth no credit, brought them only to 41.
-- **Student's correction.** It is the honest way to treat an error from three cycles, and it cut the false warnings of a loud, noise-driven mode from 70 to 18.
+  `bench detection --scatter-only` runs it.
+- **Student's correction.** It is the honest way to treat an error from three cycles, and it cut the false warnings of a loud, noise-driven mode from 70 windows to 18.
   But a swing at 0.06 Hz waited one more cycle, and 34 windows had no warning in place of 20. So the false rate below 1 Hz is measured, and is far above the nominal one.
 - **Waiting for a second fit.** False warnings fell from 23 to 11, and 8 more dangerous windows had none. The goal was met without it.
 - **A memory only as long as the warning had stood.** False warnings fell from 23 to 16, but 58 more dangerous windows had no confirmed warning.

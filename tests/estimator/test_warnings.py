@@ -8,7 +8,7 @@ import pytest
 
 from bench.detection.signals import ambient_mhz, level_mhz, rung_by_noise_mhz, watch
 from swingwatch.arrays import RATE_HZ
-from swingwatch.estimator.area.detection.envelope import UNKNOWN, EnvelopeTrend
+from swingwatch.estimator.area.detection.envelope import UNKNOWN, EnvelopeTrend, SwingEnvelope
 from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import SWING_KINDS, LocalFit, no_modes
@@ -44,6 +44,13 @@ def test_a_faint_tone_is_a_warning_within_12_s_among_1000_areas(hz):
     mhz = ambient_mhz(80, np.random.default_rng(0), noise_mhz=0.5)
     mhz[:, 60 * RATE_HZ :] += 6 * np.sin(2 * np.pi * hz * np.arange(20 * RATE_HZ) / RATE_HZ)
     assert [end for end, _ in warnings(mhz, 1000)][-5:] == [72, 74, 76, 78, 80]
+
+
+def test_a_tone_that_is_placed_roughly_gets_the_frequency_of_its_phase():
+    changes = np.diff(20 * np.sin(2 * np.pi * 2.0 * np.arange(841) / RATE_HZ)).astype(np.float32)
+    rough, far = (SwingEnvelope(changes, changes < 99, hz / RATE_HZ, RATE_HZ) for hz in (1.95, 1.8))
+    assert rough.trend(1, 28).hz == pytest.approx(2.0, abs=0.002)
+    assert far.trend(1, 28) is UNKNOWN
 
 
 def test_a_faint_slow_tone_is_a_warning_once_it_has_lasted():

@@ -162,6 +162,8 @@ class _Search:
             sizes = amplitudes(self._signals.changes[view], peak.turns, rate_hz, most)
             over_ambient = float(sizes[row]) / self._reading.usual_at(view, row, hz)
             mhz, mw, mvar = self._loudest(sizes, row, self._reading.noise_at(view, hz))
+            if trend.span_s > 1 / width_hz:  # the peak comes from a shorter span
+                hz = trend.hz
             self._found.append(SeenSwing(hz, width_hz, mhz, mw, mvar, over_ambient, trend, row))
 
     def _trend(

@@ -29,11 +29,12 @@ KEPT_VARIANCE = 2 / 3  # of a random walk's step over one frame, after the frame
 
 
 class EnvelopeTrend(NamedTuple):
-    """The longest recent stretch over which the envelope is one exponential."""
+    """Over a recent stretch in which the envelope is one exponential."""
 
     growth_per_s: float
     error_per_s: float
     span_s: float
+    hz: float = math.nan  # by its phase
 
 
 UNKNOWN = EnvelopeTrend(math.nan, math.inf, 0.0)
@@ -108,9 +109,9 @@ class SwingEnvelope:
                 turns, errors = _turns_and_errors(ago, smooth[ago], firsts, lag)
                 best = int(errors.argmin())
                 # Frames are short, so they also hear a louder swing at another frequency.
-                if same_swing(self._hz, self._hz + turns[best] / hop_s):
+                if same_swing(self._hz, hz := self._hz + float(turns[best]) / hop_s):
                     rates = float(growths[best]) / hop_s, float(errors[best]) / hop_s
-                    trends.append(EnvelopeTrend(*rates, float(ago[firsts[best]]) * hop_s))
+                    trends.append(EnvelopeTrend(*rates, float(ago[firsts[best]]) * hop_s, hz))
             if trends[-1].growth_per_s < -self._hz / DECAY_CYCLES:
                 break  # it is well damped, and needs no finer reading
         return min(trends, key=lambda trend: trend.error_per_s)

@@ -133,4 +133,7 @@ see a change was then many deviations out. With the scale held at 1 or more, sus
 The last row is simpler still, as it needs no count of repeats. But it misses a forger who calms one mode of three, or who lies in every other window.
 With both cases covered, it excluded 0.05 to 0.08% of honest areas. Comparing fresh votes only with fresh ones gained nothing.
 
+That setting was too tight. Areas had meanwhile begun to refit every short span, so more votes were fresh, and on new seeds 0.10% of honest areas were excluded, a quarter of them for their pulls.
+Votes stored afresh gave 0.033% for it, and 0.009% with a wider limit on the sum and more allowance for a rough median. That cost 6 points of the mild forgers named.
+
 The naming of 0.3.0 was not won back in full. It came with 0.15% of honest areas excluded, and no setting here reached it under 0.05%.

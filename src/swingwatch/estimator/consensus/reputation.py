@@ -79,5 +79,5 @@ def _deviations_above(mode: Candidate) -> Floats:
     above, claimed = peak.votes[:, DAMPING_PCT] - peak.median_pct, peak.votes[:, ERROR_PCT] + 1e-6
     scale = max(DEVIATIONS_IN_MEDIAN * np.median(abs(above) / claimed), 1)
     excuse_pct = FREQUENCY_EXCUSE * 100 * (peak.votes[:, HZ] / peak.hz - 1)
-    variances = (scale * claimed) ** 2 + excuse_pct**2 + (mode.error_pct / 2) ** 2
+    variances = (scale * claimed) ** 2 + excuse_pct**2 + mode.error_pct**2 / 2
     return np.asarray(above / np.sqrt(variances) * model_holds(peak.votes))

@@ -24,6 +24,9 @@ The first plan was to revise for ten minutes. But gateways treat a window as fin
 digests. A gap's records are version 1 and come in order, so they can be of any age. The price is that a coordinator which finds a long gap must
 let the areas link before it fills the gap. It needs them for its first answer anyway.
 
+A full drill then began such an outage just as an overload ended, and lost five swings whose revisions were still owed. So a window now ages with the
+ledger, and not with the clock. The leader appends a long gap's first nine windows one at a time, each with some of the revisions.
+
 That leaves one case open. An area that is cut off for over 57 s, while records are written without it, loses its older swings.
 
 ## What came with it
@@ -33,6 +36,8 @@ That leaves one case open. An area that is cut off for over 57 s, while records 
 - **A minority of the reports shows no island.** Only areas with swings hand over, so their median may lie in the island, and the main grid
   would be named in its place.
 - **A gap is filled 16 windows with notices at a time.** By our estimate, 256 windows of liars' notices would pass the size of an append.
+- **A leader looks at four windows at a time.** A new leader looked at a whole minute's at once. In an overload drill it then answered
+  its peers up to 0.7 s late, and each window had a new leader.
 - **An area's allowance recovers while it has no link.** It did not, so two large messages in a row could have had it dropped again on each new link.
 
 ## The check

@@ -40,14 +40,14 @@ def no_ledger_and_then_no_coordinator(cluster, for_s):
     cluster.network.after(for_s - 5, lambda: no_coordinator(cluster, 6))
 
 
-def records_of_a_swing_during(fault, for_s, swinging, seed=1):
+def records_of_a_swing_during(fault, for_s, swinging, then_s=62):
     """The standing records of the outage's windows. The swing is over before the outage is."""
-    cluster = warmed_up(seed)
+    cluster = warmed_up(seed=1)
     network = cluster.network
     ends = range(latest_end(network.now_s) + 2, int(network.now_s + for_s), 2)
     cluster.respondent = lambda area, end: SWINGING if area in swinging and end in ends else QUIET
     fault(cluster, for_s)
-    network.run_until(network.now_s + for_s + 62)
+    network.run_until(network.now_s + for_s + then_s)
     records = [entry.record() for _, entry in cluster.ledger.written]
     standing = {r.window.end: r for r in records if r.series == "window"}
     return [standing[end] for end in ends]
@@ -94,3 +94,14 @@ def test_the_few_areas_that_hand_over_do_not_make_the_main_grid_an_island():
         roster.heard.add(area, 100, True, swinging_at(mean_hz).report, 130)
     record = refusal(Subject("window", 100), "missed_deadline", roster)
     assert [notice.kind for notice in record.notices] == ["growing"]
+
+
+@pytest.mark.parametrize("for_s", [20, 50, 200])
+def test_revisions_that_were_owed_when_the_coordinators_failed_are_written(for_s):
+    def fault(cluster, cut_for_s):
+        area_cut_off(cluster, cut_for_s + 1)
+        cluster.network.after(cut_for_s, lambda: no_coordinator(cluster, for_s))
+
+    cut_for_s = 30
+    for record in records_of_a_swing_during(fault, cut_for_s, {3}, then_s=for_s + 10):
+        assert [notice.areas for notice in record.notices] == [[3]]

@@ -7,6 +7,8 @@ from bench.notices import cluster
 from bench.notices.cluster import QUIET, START, Conduct, fit_of
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, OSCILLATING, LocalFit
+from swingwatch.protocol.attempt import refusal
+from swingwatch.protocol.messages import Subject
 from swingwatch.protocol.revisions import Revisions
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import report_pace
@@ -37,6 +39,19 @@ def test_a_swing_that_comes_while_a_revision_is_being_written_goes_into_the_next
     revisions.published(being_written)
     [standing] = revisions.with_late_swings(START + 3.0)
     assert (standing.version, [notice.areas for notice in standing.notices]) == (3, [[0], [1]])
+
+
+def test_a_new_leader_works_through_a_minute_of_late_swings_a_few_at_a_time():
+    roster, ends = Roster(list(range(AREAS)), HOSTILE, report_pace(0.5)), range(100, 150, 2)
+    records = [refusal(Subject("window", end), "missed_deadline", roster) for end in ends]
+    for end in ends:
+        roster.heard.add(0, end, True, Participant(fit_of([(0.5, 200, GROWING)])).report, 150)
+    revisions, revised = Revisions(roster, records), []
+    while offered := revisions.with_late_swings(150):
+        assert len(offered) <= 4
+        revisions.published(offered[0])
+        revised.append(offered[0].window.end)
+    assert revised == list(ends)
 
 
 class Failover(cluster._Cluster):

@@ -57,6 +57,7 @@ from swingwatch.protocol.messages import (
 )
 from swingwatch.protocol.peers import Peers
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, Ready
+from swingwatch.protocol.revisions import MAX_LOOKS
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.status import CoordinatorStatus
 from swingwatch.protocol.timing import (
@@ -102,6 +103,8 @@ TRANSITIONS = {
     State.RECORDING: {State.STANDBY, State.WAITING},
 }
 MAX_MISSED_WITH_NOTICES = 16  # in one append, which liars' notices must not make too long or large
+# A long gap's first windows are appended one by one, with the revisions that were owed before it.
+SINGLE_APPENDS = REVISABLE_S // STEP_S // MAX_LOOKS + 2
 AGAIN = -inf  # as a time to poll at: the state has changed, and the new one has yet to run
 
 
@@ -113,6 +116,7 @@ class Term:
     end: int  # of the window that it works on
     background: Background
     attempt: Attempt | None = None
+    single_appends: int = 0
     idle_at_s: float = -inf  # when it last had nothing to append between windows
     weights: dict[int, float] = field(default_factory=dict)  # of the last window's solve
 
@@ -280,10 +284,12 @@ class Coordinator:
         attempt, is_behind = term.attempt, now_s - term.idle_at_s > STEP_S / 2
         late = term.background.late_swings(now_s) if is_behind else []
         if attempt and attempt.record and now_s < term.end + LAST_APPEND_S:
-            term.weights = attempt.weights
+            term.weights, term.single_appends = attempt.weights, 0
             self._append(term, [attempt.record, *late], attempt.reputation, now_s)
         else:
-            missed = self._missed(term.end, MAX_APPEND - len(late), now_s)
+            is_single = now_s - term.end > REVISABLE_S / 2 and term.single_appends < SINGLE_APPENDS
+            term.single_appends += is_single
+            missed = self._missed(term.end, 1 if is_single else MAX_APPEND - len(late), now_s)
             self._append(term, missed + late, term.head.state, now_s)
         return inf
 

@@ -41,13 +41,13 @@ class Heard:
             (window.first if is_first else window.late).setdefault(area, report)
 
     def wanted_since_s(self, now_s: float) -> float:
-        """Later windows have a turn to come, or no record yet."""
-        return min(now_s - TURNS_S[-1], max(self._recorded_end, now_s - UNRECORDED_KEPT_S))
+        """Later windows have no record yet, or can be revised: an outage does not age them."""
+        return max(min(self._recorded_end, now_s) - REVISABLE_S, now_s - UNRECORDED_KEPT_S)
 
     def forget_old(self, recorded_end: int, now_s: float) -> None:
         self._recorded_end = recorded_end
-        oldest_s = min(self.wanted_since_s(now_s), now_s - REVISABLE_S - STEP_S)
-        self._windows = {end: each for end, each in self._windows.items() if end > oldest_s}
+        oldest_s = self.wanted_since_s(now_s)
+        self._windows = {end: each for end, each in self._windows.items() if end >= oldest_s}
 
     def uncounted(self, record: Record) -> tuple[set[int], int]:
         """The silent areas that have reported after all, and the number of late reports."""

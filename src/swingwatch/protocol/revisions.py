@@ -20,6 +20,7 @@ from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Record
 
 MAX_REFITS = 2
+MAX_LOOKS = 4  # at a time, or a new leader would fall silent while it looked at a minute's windows
 NOTABLE_HZ, NOTABLE_PCT = 0.005, 0.25
 WITHOUT_VOTES = ("quiet", "unmeasured_swing")  # reasons that a report with no vote would not change
 
@@ -58,12 +59,15 @@ class Revisions:
 
     def with_late_swings(self, now_s: float) -> list[Record]:
         """They are offered again until they are published."""
+        looks = sum(window.unwritten is not None for window in self._windows.values())
         for end, window in self._windows.items():
-            if not window.unwritten and window.turns_used < bisect_right(TURNS_S, now_s - end):
+            has_turn = window.turns_used < bisect_right(TURNS_S, now_s - end)
+            if has_turn and not window.unwritten and looks < MAX_LOOKS:
                 old = window.standing
                 if (uncounted := self._roster.heard.uncounted(old)) != window.counted:
                     window.counted, window.turns_used = uncounted, window.turns_used + 1
                     window.unwritten = self._next_version(old, old)
+                    looks += 1
         return [window.unwritten for window in self._windows.values() if window.unwritten]
 
     def next_refit(self, now_s: float) -> Record | None:

@@ -1,5 +1,7 @@
 # The standard error, the gates and the range
 
+*[remaining-misses.md](remaining-misses.md) later changed the gate on frequency, and the error of a mode with few witnesses.*
+
 ## The problem
 
 The witness rule bounds what liars do. It says nothing of whether the honest areas are right. Three sets

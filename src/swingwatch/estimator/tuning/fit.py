@@ -14,7 +14,7 @@ STRAY_SENSOR = 6.0  # times the usual sensor's distance from the others
 # Bad samples, set on the simulator's sensor faults.
 SPIKE, LEAP = 8.0, 5.0  # times a sensor's usual bend, and times the other sensors' at that moment
 
-# Onsets: journal/onsets.md. Times are steps of 0.1 s.
+# Onsets: journal/onsets.md and journal/remaining-misses.md. Times are steps of 0.1 s.
 MEMORY = 50  # a size is compared with the largest over so many steps, which ended a second before
 JUMP = 2.5  # times that
 LAGS = 24  # of the forecasts that find an onset and that time it

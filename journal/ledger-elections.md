@@ -120,7 +120,7 @@ Safety does not rest on it, since Raft allows an election at any time. A keeper 
 | 0.4.0 | 17 of 18 | |
 | The keepers' elections, and requests that wait 4 s | 0 of 19 | 1.64, 3.24 s |
 | Repeats are spaced out while answers are slow | 1 of 40 | 1.2, 3.31 s |
-| **The leader's read before an append races a read through the log** | 0 of 78 | 1.5, 3.11 s |
+| **The leader's read before an append races a read through the log** | 4 of 161, all in one run of four, on an overloaded machine | 1.5, 3.44 s |
 
 We had taken reads for the cheap part. On slow disks a read by etcd's read index took longer than a write, up to 2.8 s, and the one before an append lost the window in which the disks slowed down.
 

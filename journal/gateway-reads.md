@@ -48,3 +48,14 @@ slept could otherwise take a place that had been used.
 
 Writing each change under its own key, in one transaction, would have kept the entries' form. But they would share one position, and a gateway of 0.4.0
 skips all but the first of those too.
+
+Sharing entries brought a fault of its own, which the check on separate machines found. The end of a `no_records` alarm is proposed until the log has it, so it was put into one entry twice, and the
+second copy undid an acknowledgement. An entry now ends before an event's id would repeat.
+
+## Liars who stall a gateway
+
+At 1,000 areas, 100 liars' decoys made `overdue` come after 4 s, which breaks P3. The search for unconfirmed alarms began again for each change that a record
+called for, and each time it scanned the witnesses of every confirmed notice for every claim. Our earlier figure of 20 ms had no large confirmed swing beside the decoys.
+
+Claims are now weighed once for each record, witnesses are sets, and the gateway's other work runs between changes. Replaying those 153 records took 15.3 s of CPU, and takes 1.9 s. The worst record
+took 1.1 s, and takes 0.08 s. The alarms are the same.

@@ -186,6 +186,21 @@ async def test_having_no_records_alarms_without_the_ledger_and_is_logged_later(
     assert [event["event"] for event in hook.taken] == ["raised", "cleared"]
 
 
+async def test_an_acknowledged_alarm_for_no_records_is_cleared_once(rig, monkeypatch):
+    for name in ("RAISE_AFTER_S", "CLEAR_AFTER_S", "TICK_S"):
+        monkeypatch.setattr(silence, name, 0.02)
+    rig.publish()
+    await rig.start(0)
+    rig.now_s += 20
+    (alarm_id,) = await until(lambda: list(book(rig).alarms))
+    await acknowledge(rig, alarm_id, add_token(rig.root, "day", "operator"))
+    rig.publish(count=10)
+    alarms = rig.gateways[0].alarms
+    await until(lambda: len(alarms.log.history) >= 3 and not alarms.silence.unlogged)
+    assert [event for event, _ in await happenings(rig)] == ["raised", "acknowledged", "cleared"]
+    assert not book(rig).alarms
+
+
 async def test_an_alarm_that_has_escalated_is_not_acknowledged_unseen(rig):
     token = add_token(rig.root, "day", "operator")
     await rig.start(0)

@@ -60,29 +60,36 @@ class AlarmLog:
         async with self._writing:
             if time.monotonic() > self._trusted_until_s:
                 await self.refresh()
-            while changes := self._proposed(propose):
+            while True:
+                number, judged_sequence = self._next_number, self.book.judged_sequence
+                if not (changes := await self._proposed(propose)):
+                    return
                 page = Page(
                     format=LOG_FORMAT,
-                    number=self._next_number,
+                    number=number,
                     change=changes[0],
                     further_changes=changes[1:],
                     gateway=self._gateway,
-                    judged_sequence=max(sequence, self.book.judged_sequence),
+                    judged_sequence=max(sequence, judged_sequence),
                     for_webhook=self._has_webhook,
                 )
-                if page.number % SNAPSHOT_EVERY == 0:
+                if number % SNAPSHOT_EVERY == 0:
                     page.packed_book_before = zlib.compress(msgspec.json.encode(self.book))
                 # The ledger answers with the entry that has the place, which may be another's.
-                key, content = f"{KEY_PREFIX}{page.number}", msgspec.json.encode(page)
+                key, content = f"{KEY_PREFIX}{number}", msgspec.json.encode(page)
                 self._take(await self._events.add(key, content))
 
-    def _proposed(self, propose: Proposal) -> list[Change]:
+    async def _proposed(self, propose: Proposal) -> list[Change]:
         """Changes share an entry, since a write can take seconds on slow disks."""
         changes: list[Change] = []
         book = self.book.copy()
-        while len(changes) < MOST_CHANGES and (change := propose(book)) and change not in changes:
+        while len(changes) < MOST_CHANGES and (change := propose(book)):
+            known_ids = (each.id for each in changes if isinstance(each, AlarmEvent))
+            if isinstance(change, AlarmEvent) and change.id in known_ids:
+                break  # it is proposed until it is in the log itself
             changes.append(change)
             book.apply(change)
+            await asyncio.sleep(0)  # records and `overdue` must not wait for the alarms
         return changes
 
     async def _refresh(self) -> None:

@@ -3,10 +3,11 @@
 Each area is judged by its own claims, and has room of its own. So liars can neither touch an honest
 area's alarm, nor keep more than a few alarms each up."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict, astuple, replace
 
 from swingwatch.arrays import WINDOW_S
 from swingwatch.config import GatewaySettings
@@ -28,10 +29,16 @@ from swingwatch.gateway.alarms.rules import (
 )
 from swingwatch.swing import same_swing
 
+# A window's claims by area, and its confirmed findings with their witnesses.
+_Window = tuple[dict[int, list[Finding]], list[tuple[Finding, set[int]]]]
+_Lasting = tuple[int, Finding, Level, Statement]  # an area, its claim, its level and its figures
+
 
 class Minority:
     def __init__(self, evidence: Evidence, settings: GatewaySettings, names: Names) -> None:
         self._evidence, self._settings, self._names = evidence, settings, names
+        # Liars send hundreds of claims, so those of a record are weighed once for all its changes.
+        self._lasting: tuple[Look | None, list[_Lasting]] = None, []
 
     def changes(self, book: Book, seen: Look) -> Iterator[AlarmEvent]:
         """`seen` has just come. It may be the revision of an older window."""
@@ -39,26 +46,20 @@ class Minority:
         unconfirmed = [alarm for alarm in active if not alarm.confirmed]
         confirmed = [alarm for alarm in active if alarm.confirmed]
         shelved = book.shelved_at(now)
-        windows = self._evidence.windows(WINDOW_S + now - seen.window.end)
-        # A confirmed alarm may stand for a claim, and so may one that is about to rise.
-        told: list[tuple[Level, Statement]] = [(alarm.rank, alarm) for alarm in confirmed]
-        told += [
-            (f.raises, statement_of(f.kind, f.sighting, None, {}))
-            for f in seen.findings
-            if f.raises and f.windows == RULES[f.kind].windows
+        own: dict[int, list[Alarm]] = defaultdict(list)
+        for alarm in unconfirmed:
+            for area in alarm.areas:
+                own[area].append(alarm)
+        if self._lasting[0] is not seen:
+            self._lasting = seen, list(self._lasting_claims(seen))
+        heard = [
+            (area, claim._replace(raises=level))
+            for area, claim, level, said in self._lasting[1]
+            if area not in shelved
+            and all(_has_room(area, claim, each, own[area]) for each in {level, claim.raises})
+            and not any(covers(alarm, alarm.rank, said, level) for alarm in confirmed)
+            and not book.shelves(said, now, self._settings)
         ]
-        heard: list[tuple[int, Finding]] = []
-        for area, claims in seen.claims.items():
-            own = [alarm for alarm in unconfirmed if area in alarm.areas]
-            for claim in claims if area not in shelved else ():
-                if not _has_room(area, claim, claim.raises, own) or _is_harmonic(area, claim, seen):
-                    continue
-                level = _persistent_level(area, claim, windows)
-                if level and _has_room(area, claim, level, own):
-                    said = self._stated(claim, [area])
-                    is_told = any(covers(other, rank, said, level) for rank, other in told)
-                    if not is_told and not book.shelves(said, now, self._settings):
-                        heard.append((area, claim._replace(raises=level)))
         if heard:
             yield self._rise(heard, unconfirmed, book)
         for alarm in unconfirmed:
@@ -69,6 +70,28 @@ class Minority:
                 yield ended("cleared", alarm, now)
             elif fall := self._fall(alarm, areas):
                 yield fall
+
+    def _lasting_claims(self, seen: Look) -> Iterator[_Lasting]:
+        """Leaves out those that a confirmed alarm which is about to rise will stand for."""
+        looks = self._evidence.windows(WINDOW_S + self._evidence.now - seen.window.end)
+        windows = [
+            (look.claims, [(f, set(f.sighting.areas)) for f in look.findings if f.raises])
+            for look in (looks if seen.claims else ())
+        ]
+        rising = [
+            (f.raises, statement_of(f.kind, f.sighting, None, {}))
+            for f in seen.findings
+            if f.raises and f.windows == RULES[f.kind].windows
+        ]
+        for area, claims in seen.claims.items():
+            for claim in claims:
+                level = _persistent_level(area, claim, windows)
+                if level and not _is_harmonic(area, claim, seen):
+                    hz, (mhz, mw, _) = claim.sighting.place_hz, astuple(claim.sighting.size)
+                    said = Statement(kind="unconfirmed", text="", areas=[area], frequency_hz=hz)
+                    said.amplitude_mhz, said.amplitude_mw = mhz, mw
+                    if not any(covers(other, rank, said, level) for rank, other in rising):
+                        yield area, claim, level, said
 
     def current(self, alarm: Alarm, areas: Sequence[int]) -> Statement | None:
         """States the alarm by the newest claim of the first of these areas that still has one."""
@@ -167,16 +190,15 @@ def _is_harmonic(area: int, claim: Finding, look: Look) -> bool:
     )
 
 
-def _persistent_level(area: int, claim: Finding, windows: Iterable[Look]) -> Level:
+def _persistent_level(area: int, claim: Finding, windows: Iterable[_Window]) -> Level:
     """A window that confirms the swing counts too, as liars can make that come and go."""
-    hz, levels = claim.sighting.place_hz, []
-    for look in windows:
-        own = [(each, each.raises) for each in look.claims.get(area, ())]
-        own += [
-            (f, Level(f.raises - 1)) for f in look.findings if f.raises and area in f.sighting.areas
-        ]
-        alike = (level for each, level in own if same_place(each.sighting.place_hz, hz))
-        levels.append(max(alike, default=0))
+    hz, levels = claim.sighting.place_hz, list[int]()
+    for claims, confirmed in windows:
+        said = [(each.sighting, int(each.raises)) for each in claims.get(area, ())]
+        said += [(each.sighting, each.raises - 1) for each, areas in confirmed if area in areas]
+        levels.append(max([0, *(level for each, level in said if same_place(each.place_hz, hz))]))
+        if sum(level >= claim.raises for level in levels) == claim.windows:
+            break
     reached = sorted(levels, reverse=True)[claim.windows - 1 :]
     return min(Level(reached[0]), claim.raises) if reached else Level.NONE
 

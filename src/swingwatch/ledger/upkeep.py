@@ -24,6 +24,7 @@ WASTE_ALLOWED = 1 / 4  # of the quota; below that, etcd reuses free pages and ne
 SEGMENT_RECORDS = 512  # a lookup fetches a whole segment
 SEGMENT_BYTES = 16 << 20
 UNSEALED_RECORDS = 64  # always stay in etcd
+REVISABLE_S = 60  # newer windows stay too, as a revision needs the version before it there
 SLOW_TIMEOUT_S = 120.0
 DEFRAGMENT_TURN_S = 10
 
@@ -111,7 +112,8 @@ class Upkeep:
 
     async def _oldest_segment(self) -> list[Entry]:
         """Empty unless there is a whole one, so that every keeper cuts at the same place."""
-        stop = (await self._ledger.peek_head()).sequence - UNSEALED_RECORDS
+        head = await self._ledger.peek_head()
+        stop = head.sequence - UNSEALED_RECORDS
         room_bytes = min(SEGMENT_BYTES, self._quota_bytes * SEALED_ABOVE / 4)
         entries: list[Entry] = []
         wanted = 0
@@ -123,7 +125,8 @@ class Upkeep:
                 entries.append(entry)
                 room_bytes -= len(entry.body)
                 if room_bytes <= 0 or len(entries) == SEGMENT_RECORDS:
-                    return entries
+                    age_s = (head.last_window_end or 0) - max(each.slot.end for each in entries)
+                    return [] if 0 <= age_s <= REVISABLE_S else entries
         return []
 
     async def _compact(self, revision: int) -> None:

@@ -15,8 +15,8 @@ The three replies need not come one after another. `./run bench solver --grids 2
 | **Two rounds, and a probe with the first** | 2 | 95.3% | 0.270 | 0.073 |
 | One round and its probe | 1 | 94.5% | 0.278 | 0.168 |
 
-One round is no longer an iteration with the areas, and it is less accurate. With two, `bench attacks` named as many liars as before
-under every scripted attack, and moved the modes no further.
+One round is no longer an iteration with the areas, and it is less accurate. With two, `bench attacks` at 200 areas moved the modes no further
+than 0.4.0, and named as many poisoners. It named 8% of the searching adversary's liars, where 0.4.0 named 13%.
 
 **The first reply with the report** was the plan that we began with, and we did not build it. An area can only answer for the last window's plan.
 In 279 windows with rounds, on 20 grids, the plan had the same modes as the last in 51%, and no new one in 73%. But that held in only 10 of
@@ -32,6 +32,12 @@ have made each report wait for a reply that is often thrown away.
 
 The second probe also closes an old gap: a liar could avoid the test by reporting late.
 
+## Poisoning costs no answers
+
+The accuracy tables showed 78 to 87% answered under slow, informed and mixed attacks, and about 92% under the others. But each attack falls on
+different grids there. `./run bench accuracy tuning --areas 40 --grids 36 --seed 21000 --attack slow_poisoning informed_poisoning mixed` puts them on the same ones.
+Of 348 answerable modes, 0.4.0 answered 84.5% with no attack and under both kinds of poisoning, and 83.3% under the mixture, which spoils votes too. There was nothing to mend.
+
 ## The leader's own work
 
 | Found | Cure |
@@ -45,6 +51,9 @@ The second probe also closes an old gap: a liar could avoid the test by reportin
 `./run bench rounds --areas 1000 --sites --windows 15 --processes 6` has areas that answer at once, from sites 0, 12 and 40 ms away. In three
 alternating runs on a 32-vCPU machine with a fifth of its cores otherwise busy, the median append came 324, 307 and 339 ms after the window's end with 0.4.0, and 256, 229 and 235 ms
 with two trips. The leader's CPU for a window fell from 274 to 216 ms.
+
+On 21 machines in three sites, 1,000 real areas then had a p50 of 0.25 s and a p99 of 0.44 s to the first gateway, over 54 windows. With the leader paused or
+cut off in a round, the worst was 0.81 s. It was 0.99 s with the leader paused at its append, and 1.02 s with a leader that could send but not hear.
 
 ## A relay on each machine
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from support.estimates import MODES, fit_of, honest_fits, swinging, verdict_of, verdicts_of
 
-from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.model import LocalFit, no_modes
 
 AREAS, HOSTILE = 50, 5
 FITS = honest_fits(AREAS)
@@ -42,6 +42,14 @@ def test_an_area_that_calms_a_mode_is_named_by_its_second_fit_after_a_fault():
     fault = dict.fromkeys(range(AREAS), LocalFit("disturbance_in_progress"))
     verdicts = verdicts_of([fault, fault, *[FITS | {0: CALMING}] * 3], HOSTILE)
     assert [[each.area for each in own.excluded] for own in verdicts] == [[]] * 3 + [[0]] * 2
+
+
+def test_an_area_with_no_vote_is_not_named_for_its_pull_just_after_a_fault():
+    fault = dict.fromkeys(range(AREAS), LocalFit("disturbance_in_progress"))
+    blurred = replace(fit_of([(hz, pct + 4, 0.05) for hz, pct in MODES]), modes=no_modes())
+    verdicts = verdicts_of([fault, fault, *[FITS | {0: blurred}] * 6], HOSTILE)
+    assert verdicts[2].weights[0] == 0 and not verdicts[2].excluded
+    assert [each.area for each in verdicts[-1].excluded] == [0]
 
 
 def test_one_odd_fit_names_no_area_however_often_its_vote_is_repeated():

@@ -256,9 +256,11 @@ class Solve:
 
     def _exclusions(self) -> dict[int, str]:
         """Where several reasons hold, the last stands."""
+        # Just after a disturbance, an honest area may resolve one mode or none, and pull them all.
+        is_clear = self._survey.is_settled | (np.isfinite(self._constraints.votes).sum(1) > 1)
         grounds = {
             "poor_reputation": self._estimates.valid & (standing.trust(self._suspicion) == 0),
-            "outlying_pull": self._judged & self._consensus.contrary,
+            "outlying_pull": self._judged & self._consensus.contrary & is_clear,
             "inconsistent_updates": self._estimates.valid & self._consensus.inconsistent,
             "malformed_reply": self._estimates.valid & self._garbled,
             "malformed_opening": self._estimates.malformed,

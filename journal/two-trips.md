@@ -65,8 +65,12 @@ with both standbys relaying, in one run each on a busy machine:
 | Two trips | 201 | 173 | 152 | 526 |
 | With turns in the first round, and the smaller share | 167 | 56 | 162 | 385 |
 
-That leaves about 0.2 s of the goal of 0.6 s for the areas' own work, the ledger and the gateway. A relay could save perhaps 0.15 s more. But it is a
-node that must not be able to forge its areas' messages, so it needs a key for each area, and a direct path for when it fails. It was not built.
+In one site, that leaves about 0.2 s of the goal of 0.6 s for the areas' own work, the ledger and the gateway. Across sites the standbys are too far away
+to relay. There, 4,000 real areas on 52 machines had a p50 of 0.64 s and a p99 of 0.84 s over 72 windows, with two trips but before the turns. The leader's
+core was full from the close to the verdict, and two thirds of that went on sending and receiving.
+
+So across sites, a relay on each machine is probably what the goal needs. It was not built. It must not be able to forge its areas' messages, so it needs a key
+for each area, a direct path for when it fails, and a place in every deployment. Up to 1,000 areas the goal is met without it.
 
 ## Thousands of areas could not link
 

@@ -191,5 +191,13 @@ counted as standing, and was natural. Phases from under three areas now count fo
 noise had rung another mode; it must now decay by one error. And a tone of 13 mHz at 0.18 Hz was read too roughly to be remembered; any swing over 4 mHz that
 was not decaying now is, which removed 4 misleading modes and 17 right ones.
 
+A second set of new seeds then showed the price of trusting standing phases alone. A tone with a quadrature of 0.04 switched on, rang the modes, and was natural at 0.0%
+for 14 windows. Asking for a companion mode of like size did not help, since it had one. A rung swing must now lie 0.15 of its 95% margin from zero. That took `near_zero` from 96 to 91%,
+against 88% in 0.4.0. Asking ever more of travelling phases had also cost 3 of 39 modes on 24 other field ringdowns, whose true shapes travel. The demand now stays level between
+a travel of 1 and 1.5, and 38 are published, as in 0.4.0. The table above is from before these changes, which add two constants.
+
+Of the other constants in `tuning/certify.py`, each was neutralised in turn, in the replay or in `bench attacks --areas 40 --grids 4 --trials 4`. Three changed no result that mattered, but stay:
+`LEAST_PENALTY` keeps a penalty above zero, `BROAD_ERROR_PCT` removed two wrong readings, and `APART_PCT` is for attacks beyond the budget, which were not run.
+
 Still wrong: a tone that starts with a fault, stands like a mode and fades (47 of the 59 above); a tone that starts on a ringing mode, for two or three
 windows; and a tone on a mode that is too faint for a quorum to see.

@@ -372,3 +372,8 @@ def test_a_standing_tone_that_a_recording_opens_on_was_not_rung_by_the_mode_besi
 
 def test_a_large_slow_tone_is_remembered_though_it_was_read_roughly():
     assert told(swing(-0.3, 13, error=3.5), *FAULT, rung(6.5, 33, error=0.9)) == "near_forced_tone"
+
+
+def test_a_standing_tone_that_switches_on_and_rings_the_modes_reads_too_near_zero_for_a_mode():
+    readings = [(-0.07, 0.49), (-0.08, 0.41), (0, 0.4), (-0.04, 0.3), (0.09, 0.39), (-0.12, 0.31)]
+    assert "natural" not in kinds_after(FAULT, [rung(pct, 17, error) for pct, error in readings])

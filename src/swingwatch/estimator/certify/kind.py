@@ -33,6 +33,8 @@ from swingwatch.estimator.consensus.memory import Origin, Reading, SwingTrack, T
 from swingwatch.estimator.tuning.certify import (
     CLEAN_ERRORS,
     FAINT_MHZ,
+    FAR_TRAVEL,
+    LEAST_MARGIN,
     QUADRATURE_PER_ERROR,
     RAMP_POWER,
     RISEN,
@@ -91,7 +93,7 @@ def _kind(track: SwingTrack) -> Kind:
         is_borne_out = not is_rough or (not is_level and last.damping_pct * best.damping_pct > 0)
         if not steady_windows and _rules_out_a_tone(best, track.frequency_hz):
             return "natural" if is_borne_out and not _levels_off(track) else None
-        if _travel(best) < 1.5 and steady_windows < READINGS / 2:
+        if _travel(best) < FAR_TRAVEL and steady_windows < READINGS / 2:
             return None
     return "forced" if is_level and not is_rough else None
 
@@ -122,7 +124,8 @@ def _rules_out_a_tone(reading: Reading, hz: float) -> bool:
     pct, travel = reading.damping_pct, _travel(reading)
     if travel > 1 and remaining(hz, pct, WINDOW_S) > SLOW_SHARE:
         return False  # a tone may fade or swell this slowly
-    share = max(travel, 1 if reading.error_pct > SHARP_ERROR_PCT else 0)
+    share = 1 if reading.error_pct > SHARP_ERROR_PCT else min(max(travel, LEAST_MARGIN), 1)
+    share = max(share, travel / FAR_TRAVEL)
     below_pct, above_pct = margins_pct(reading.error_pct)
     return not -share * above_pct < pct < share * below_pct
 

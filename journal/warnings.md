@@ -136,5 +136,5 @@ An area now follows the grid if it strays from the grid's change no further than
 ### Doubts
 
 Of 127 windows that doubted a well-damped mode, half had a peak of barely f + 1 votes, at a frequency where no swing was seen. That is load noise
-on local modes. Such a peak is no longer listed, which left 62, and cost one of 410 doubts about real dangers. Asking also that the votes be half an error under 5% left 24, but
-cost 54 of those. It was not taken.
+on local modes. Not listing such a peak left 62, and cost one of 410 doubts about real dangers. But on the outside cases it hid two true modes of 2.3%, which few
+areas see, so it was taken back. Asking also that the votes be half an error under 5% left 24, and cost 54 doubts about real dangers.

@@ -52,6 +52,9 @@ For modes with a quorum, a search over fifteen features found no formula much be
 | 0.75 (**0.8** was taken) | 35% | 97%; 93% | 53 |
 | 0.6, and 0.8 where witnesses are too few | 47% | 94%; 90% | 55 |
 
+Leaving out every doubt that has too few witnesses and no swing behind it took windows with a groundless doubt from 3.4 to 2.5%.
+But it hid 3 of the 59 outside modes that were found, two of them damped by about 2%. Such doubts are listed.
+
 ## A damping that falls
 
 A mode fell from 10% to 0.5% a few seconds into its ringdown, and was published at 10% for 8 s more. Repeated votes were suspected, but most of the votes were fresh,
@@ -88,3 +91,16 @@ The last row gave the first right damping about 0.4 s sooner. Its extra modes we
 - **The noise before the onset,** as a test for a hidden disturbance. The span's was 3 times larger in the median, but so was it in a quarter of the outside ringdowns.
 - **A lower threshold for a hidden disturbance** helped that trap as much as it hurt the other grids.
 - **A larger pencil, a wider band and other shapes of the noise floor** changed nothing.
+
+## On new seeds
+
+`bench accuracy core --areas 40 --attack mixed` gave these, with the other changes of that day to the coordinator. Release 0.4.0 is in brackets.
+
+| Further options | Answered | Ranges that hold | Under 10 points | Misleading |
+|---|---|---|---|---|
+| `--grids 55 --seed 71000` | 94.3% (93.9) | 98.2% (95.8) | 34% (39) | 18 of 4,477 (9) |
+| `--grids 44 --seed 70000 --family damped faint` | 80.9% (79.4) | 97.8% (92.9) | 18% (24) | 0 (0) |
+| `--grids 16 --seed 72000 --story bad_links` | 98.4% (98.0) | 98.7% (94.1) | | 0 (0) |
+
+Eleven of the 18 were one tone that was taken for a mode, and that case has since been read rightly. The others are a blend of two broad modes
+after overlapping disturbances, 0.03 to 0.04 Hz from the truth. Nothing here cures that kind. A fit takes 14.1 Gauss-Newton steps, where it took 16.0.

@@ -121,6 +121,12 @@ def test_one_low_vote_on_a_faint_mode_is_no_warning_but_half_the_honest_ones_are
     assert (withheld.reason, withheld.may_be_poorly_damped) == ("too_few_witnesses", warned)
 
 
+def test_a_poorly_damped_mode_that_few_areas_measure_is_listed_though_it_is_faint():
+    fits = everyone(LocalFit("quiet")) | everyone(fit_of([(0.97, 2.3, 0.5, 2)]), 2 * HOSTILE)
+    (withheld,) = verdict_of(fits, HOSTILE).withheld
+    assert (withheld.reason, withheld.may_be_poorly_damped) == ("too_few_witnesses", True)
+
+
 def test_areas_that_saw_a_disturbance_widen_the_others_interval():
     def error_pct(state):
         fits = honest_fits(AREAS) | everyone(LocalFit(state), 8)

@@ -144,7 +144,7 @@ def _is_worth_listing(
     same = np.maximum(swings_hz, peak.hz) <= same_swing_up_to_hz(np.minimum(swings_hz, peak.hz))
     if np.count_nonzero(same.any(1)) > hostile:
         return True  # it swings above the ambient level
-    if has_died_away or (candidate.may_be_poorly_damped and objection == "too_few_witnesses"):
+    if has_died_away:
         return False
     is_rough = candidate.error_pct > TOLERANCE_PCT and candidate.objection != "second_camp"
     is_likely_low = peak.median_pct + candidate.error_pct < WELL_DAMPED_PCT

@@ -201,3 +201,18 @@ Of the other constants in `tuning/certify.py`, each was neutralised in turn, in 
 
 Still wrong: a tone that starts with a fault, stands like a mode and fades (47 of the 59 above); a tone that starts on a ringing mode, for two or three
 windows; and a tone on a mode that is too faint for a quorum to see.
+
+### The final rules on new seeds
+
+Nothing was changed after this run. It has 64 grids with the harder events and 81 trap recordings. Both coordinators had the same votes, and the newer one also has this release's other gates.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Answered; `near_zero`; `limit_cycle` | 82.8; 94.9; 0% | 84.9; 90.9; 25% |
+| Misleading on the grids | 0 | 0 |
+| Steady tones published as forced; modes called forced | 76%; 33 | 61%; 39 |
+| Shared traps: wrong (too safe) of those published | 20 (2) of 2,786 | 3 (1) of 2,597 |
+| `model_check` traps; `tones` traps | 7 (4); 39 (31) | 1 (1); 1 (0) |
+| Controls answered | 98.2% | 97.8% |
+
+`near_zero` and the share of tones called forced are worse here, though they were better or level on the tuning grids. Each rests on a few grids.

@@ -1,14 +1,14 @@
 # A smaller gateway, by fewer mechanisms
 
 The gateway, the tracker and `analyze` had 12,030 lines. The aim was 1,500 fewer, with every documented behaviour and stored
-format kept. **About 470 went, so the aim was missed.** That count includes the fixes of the same release, which added about 50.
+format kept. **About 430 went, so the aim was missed.** That count includes the fixes of the same release, which added about 80.
 
 Each change to the alarms or the tracker was checked by replaying 462 recorded runs, which include mains recordings and the
 searching adversary's trials. Their 4,301 alarm changes and events stayed the same, byte for byte.
 
 ## What went
 
-| Before | Now | Lines |
+| Before | Now | Lines, roughly |
 |---|---|---|
 | Each handler parsed its parameters by hand, and a table described them again for OpenAPI | A handler's signature is its declaration. msgspec checks a request against it, and gives the schemas. | 230 |
 | Three loops paged through the highest versions of a span, and three followed the ledger | `Feed.standing`, and `Feed.pages`. As generators, they let each caller do its own work between pages, which had been the reason for keeping them apart. | 40 |

@@ -61,3 +61,8 @@ It reads the real trip as 0.215 to 0.221 Hz at 7.5 to 8.4% over four of five spa
 twelve fits give 5.8 to 8.3% on all five. So the blend is wrong less often, and finds a fifth fewer modes. We kept the twelve
 fits because the blend cannot do the rest of an analyst's work. It needs several signals for each mode, so one terminal's
 file gives nothing. It also refuses a damping near zero, so it says nothing of a forced or growing swing.
+
+## A wider interval
+
+Two standard errors held the true damping of 15 of 20 modes, on eight ringdowns from ANDES and TOPS. Three hold 19, so the interval is now three. On 60 ringdowns of our own simulator,
+whose modes lie further apart, two errors had held 90 to 95% of 171 modes. On 20 of its quiet recordings, the fit reported only two modes.

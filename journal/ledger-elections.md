@@ -122,6 +122,8 @@ Safety does not rest on it, since Raft allows an election at any time. A keeper 
 | Repeats are spaced out while answers are slow | 1 of 40 | 1.2, 3.31 s |
 | **The leader's read before an append races a read through the log** | 4 of 161, all in one run of four, on an overloaded machine | 1.5, 3.44 s |
 
+Side by side on a quiet machine, with 40 areas, 0.4.0 missed 48 of 48 windows and the final design none, with a median delay of 0.56 s.
+
 We had taken reads for the cheap part. On slow disks a read by etcd's read index took longer than a write, up to 2.8 s, and the one before an append lost the window in which the disks slowed down.
 
 What went wrong on the way:

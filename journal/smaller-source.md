@@ -39,11 +39,11 @@ faster than about 2 Hz, and that a report drew the general thresholds for a mode
 ## A second pass, for mechanisms
 
 The ledger, the stores, the cluster, the readers, the simulator, the commands and the drill have about 17,000 lines. Each was read whole, with the aim of
-removing 2,500 by redesign. **That was missed by far too.** About 130 lines went, and fixes of faults added as many.
+removing 2,500 by redesign. **That was missed by far too.** About 130 lines went, and fixes of faults added more than that.
 
 | What went | In its place |
 |---|---|
-| Four ways to shorten elections: a tie-breaker, restarts with a longer timer, a successor chosen ahead, and pausing a deaf leader | [One rule](ledger-elections.md#the-keepers-call-the-elections), which also serves slow disks. It is about as long. |
+| Four ways to shorten elections: a tie-breaker, restarts with a longer timer, a successor chosen ahead, and pausing a deaf leader | [One rule](ledger-elections.md#the-keepers-call-the-elections), which also serves slow disks. It is somewhat longer. |
 | A protocol and an adapter between the ledger and the stores, which had one implementation | The archive's client, which dials when it is first asked |
 | Three loops that fetched batches, for replay, backup and repair | One |
 | Two loops that walked a slot, and a check of names that each caller had to remember | One walk, and the check where the index is read |

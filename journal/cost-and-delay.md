@@ -1,5 +1,7 @@
 # What is left of an area's cost, and of the delay
 
+*Figures of 0.4.0. [Drafts](drafts.md) and [kernels](kernels.md) came after them.*
+
 The goal was 0.6 times the cores of 0.3.0, and half its p99. We reached 0.74 under `hostile`, 0.66 when quiet, and 0.88 of the p99.
 [Taking turns](turns.md) and cheaper detection gave most of that.
 

@@ -1,5 +1,7 @@
 # Fitting before the window closes
 
+*This design lost. [A later one](drafts.md), which confirms its draft or drops it, is in use.*
+
 ## The problem
 
 With the fit in Python and a detector beside it, the p99 delay at 400 areas was 0.45, 0.53 and 1.25 s in three runs (the

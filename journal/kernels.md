@@ -47,3 +47,17 @@ It now gathers in two stages, with the same results bit for bit. Returning freed
 
 - That `#pragma omp simd` would make a good dot product. Explicit vectors were a quarter faster.
 - That the cost was the code's. The same areas take 14 ms at 50 to 70 areas and 18.5 at 400, where all 32 vCPUs work at once and share cores and caches.
+
+## Where that leaves us
+
+Beside 0.3.0 on an idle machine, at 400 areas. Other changes to the services are in the cores.
+
+| | 0.3.0 | Now | Goal |
+|---|---|---|---|
+| Cores, `hostile`, one run | 5.96 | 4.02 | 0.6 times |
+| Cores, quiet | 3.01, 2.85, 2.96 | 2.03, 2.20, 2.00 | 0.6 times |
+| MiB an area, `hostile` | 16.1 | 17.3 | 16.5 |
+| `analyze`, times real time | 3.2, 3.0, 2.9 | 4.3, 3.7, 3.4 | 5 |
+| `analyze`, MiB | 572 | 555 | 570 |
+
+Over half of `analyze` is the fit, at 11 steps of some 150 small numpy calls. Only fewer steps, or rules in C, would close that gap.

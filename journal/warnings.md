@@ -133,6 +133,9 @@ An area now follows the grid if it strays from the grid's change no further than
 | **2** | 5 | 131 |
 | 3 | 1 | 114 |
 
+Liars could lift that figure to the one furthest honest area's, and so hide a small island. It is now at most twice what more than 2f areas reach.
+The table was measured before that limit.
+
 ### Doubts
 
 Of 127 windows that doubted a well-damped mode, half had a peak of barely f + 1 votes, at a frequency where no swing was seen. That is load noise

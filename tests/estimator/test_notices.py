@@ -243,6 +243,14 @@ def test_a_few_areas_that_follow_the_grid_at_an_offset_have_wrong_clocks(
     assert [notice.kind for notice in verdict(fits).notices] == ["split"] * is_split
 
 
+def test_liars_who_stray_with_one_honest_area_do_not_pass_an_island_off_as_wrong_clocks():
+    later_hz = 60 + np.random.default_rng(0).uniform(-0.0003, 0.0003, AREAS)
+    later_hz[:HOSTILE], later_hz[50] = 60.01, 60.005
+    fits = {area: replace(swinging(), means_hz=(60, hz)) for area, hz in enumerate(later_hz)}
+    fits |= dict.fromkeys((20, 21), replace(swinging(), means_hz=(59.9, 59.906)))
+    assert [(n.kind, n.areas) for n in verdict(fits).notices] == [("split", [20, 21])]
+
+
 def test_liars_cannot_bridge_an_island_to_the_grid():
     fits = {area: swinging(mean_hz=60 - 0.01 * area) for area in range(HOSTILE)}
     fits |= {area: swinging(mean_hz=59.9) for area in range(20, 25)}

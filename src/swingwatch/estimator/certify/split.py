@@ -60,7 +60,9 @@ def _follow_the_grid(estimates: LocalEstimates, rows: Ints, hostile: int) -> boo
     """A wrong clock shifts an area's frequency, which still rises and falls with the grid's."""
     changes_hz = np.diff(estimates.means_hz)[:, 0]
     strays_hz = abs(changes_hz - np.nanmedian(changes_hz))
-    usual_hz = backed(strays_hz[_offsets_hz(estimates) == 0], hostile)
+    main_hz = strays_hz[_offsets_hz(estimates) == 0]
+    # Liars can lift the first figure to the furthest honest area's, but not the second.
+    usual_hz = np.minimum(backed(main_hz, hostile), 2 * backed(main_hz, 2 * hostile))
     return bool((strays_hz[rows] < ISLAND_OVER_USUAL * usual_hz).all())
 
 

@@ -50,6 +50,14 @@ def test_a_damaged_schema_is_still_damage(samples, good, bad):
         samples.add(SLOT, [])
 
 
+def test_a_name_of_the_wrong_type_is_damage(samples):
+    with closing(sqlite3.connect(samples.path(SLOT))) as db, db:
+        columns = "area, start_ms, end_ms, digest, at, size"
+        db.execute(f"INSERT INTO batches ({columns}) VALUES (0.5, 0, 1, x'00', 0, 0)")
+    with pytest.raises(SlotDamaged), samples.using(SLOT) as file:
+        file.names_after(0, 9, 9)
+
+
 def flip_write_version(path):
     content = bytearray(path.read_bytes())
     content[18] ^= 1

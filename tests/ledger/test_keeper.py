@@ -206,6 +206,18 @@ async def test_the_keepers_replace_a_paused_leader_without_waiting_for_etcd(clus
     assert (await append_refusals(ledger, 1)).sequence == 2
 
 
+async def test_a_leader_that_hears_nobody_is_replaced_though_its_heartbeats_go_on(
+    cluster, ledger, monkeypatch
+):
+    old = await cluster.leader()
+    await append_refusals(ledger, 1)
+    for name in {A, B, C} - {old}:  # their questions no longer reach its keeper
+        links = cluster.keepers[name].leadership._links
+        monkeypatch.setattr(links, "ask", lambda names, ask=links.ask: ask(set(names) - {old}))
+    assert was_told_to_stand(cluster, await until_replaced(cluster, old))
+    assert (await append_refusals(ledger, 1)).sequence == 2
+
+
 async def test_one_keeper_that_misses_the_leader_calls_no_election(cluster, ledger, monkeypatch):
     cluster.config.ledger.election_ms = 1000  # for a busy machine
     before = await reign(cluster, ledger)

@@ -114,7 +114,7 @@ def test_nor_is_one_that_fades_ever_faster():
 
 
 def test_a_recording_that_opens_on_a_ringdown_needs_no_history():
-    assert told(rung(0.2)) == told(swing(1, lag_rad=STANDING)) == "natural"
+    assert told(rung(0.1)) == told(swing(1, lag_rad=STANDING)) == "natural"
     assert told(swing(4, lag_rad=TRAVELLING)) == "natural"
 
 
@@ -214,6 +214,7 @@ def listed(*windows):
 def test_a_tail_that_load_noise_sustains_leaves_the_record():
     ringdown = *FAULT, *[rung(10, error=0.8)] * 6
     assert not listed(*ringdown, rung(5, mhz=2, error=1.4))
+    assert not listed(*ringdown, rung(5, mhz=2, error=1.9))
     assert told(*ringdown, rung(9.5, mhz=2, error=1.4)) == "natural"
 
 

@@ -39,6 +39,11 @@ def test_a_rough_trend_is_a_warning_among_few_areas_but_not_among_many():
     assert kinds(4, [rough]) + kinds(1000, [rough]) == ["sustained", "oscillating"]
 
 
+def test_a_chance_warning_is_not_handed_on_to_the_ringdown_that_follows():
+    rough = swing(5, EnvelopeTrend(0.0, 0.07, 8.0))
+    assert set(kinds(400, [rough, *[swing(300, UNKNOWN)] * 5])) == {"oscillating"}
+
+
 @pytest.mark.parametrize("hz", [1.2, 2.3])
 def test_a_faint_tone_is_a_warning_within_12_s_among_1000_areas(hz):
     mhz = ambient_mhz(80, np.random.default_rng(0), noise_mhz=0.5)

@@ -201,9 +201,9 @@ class Rig:
                 await until(lambda: has_read(gateway))  # noqa: B023
 
     async def get(self, path, number=0, **options):
-        """It waits longer than a stream's client does, as a report takes seconds to draw."""
-        url, patience = self.urls[number] + path, aiohttp.ClientTimeout(total=DRAW_S + PATIENCE_S)
-        async with self.session.get(url, timeout=patience, **options) as response:
+        if path.endswith("/report"):  # it takes seconds to draw, and all else must be prompt
+            options["timeout"] = aiohttp.ClientTimeout(total=DRAW_S + PATIENCE_S)
+        async with self.session.get(self.urls[number] + path, **options) as response:
             is_json = response.content_type == "application/json"
             body = await response.read()
             content = await response.json() if is_json else None

@@ -55,6 +55,16 @@ def test_a_mode_that_a_fault_rang_is_natural_however_slowly_it_dies(pct):
     assert told(QUIET, *FAULT, *[rung(pct)] * 3, *[alone] * 20) == "natural"
 
 
+def test_a_standing_tone_that_rang_a_mode_is_not_natural_for_one_reading_off_zero():
+    wavering = [rung(pct, error=0.3) for pct in (-0.1, 0.05, -0.05)]
+    assert told(*FAULT, *wavering, rung(0.1, error=0.2)) == "forced_or_undamped"
+
+
+def test_a_lone_swing_that_a_disturbance_left_level_is_not_taken_for_a_mode():
+    alone = [swing(pct, error=0.3, lag_rad=STANDING) for pct in (0.2, 0.2, 0.2)]
+    assert told(*FAULT, *alone) != "natural"
+
+
 def test_a_second_fault_does_not_turn_a_slowly_dying_mode_into_a_tone():
     assert told(*FAULT, *[rung(0.2)] * 12, *FAULT, *[rung(0.2, 20)] * 3) == "natural"
 

@@ -18,7 +18,7 @@ is turned up slowly, so it is never given a kind.
 """
 
 from dataclasses import replace
-from statistics import median
+from statistics import fmean, median
 from typing import Literal
 
 from msgspec import structs
@@ -92,7 +92,8 @@ def _kind(track: SwingTrack) -> Kind:
         steady_windows = _steady_windows(track)
         is_borne_out = not is_rough or (not is_level and last.damping_pct * best.damping_pct > 0)
         if not steady_windows and _rules_out_a_tone(best, track.frequency_hz):
-            return "natural" if is_borne_out and not _levels_off(track) else None
+            is_like_a_tone = _levels_off(track) or _wavers_about_zero(track)
+            return "natural" if is_borne_out and not is_like_a_tone else None
         if _travel(best) < FAR_TRAVEL and steady_windows < READINGS / 2:
             return None
     return "forced" if is_level and not is_rough else None
@@ -102,6 +103,15 @@ def _steady_windows(track: SwingTrack) -> int:
     """How many sharp readings it has, if all are nearer zero than load noise leaves a mode."""
     sharp_pct = [abs(r.damping_pct) for r in track.readings if r.error_pct <= SHARP_ERROR_PCT]
     return len(sharp_pct) if max(sharp_pct, default=0) < STEADY_PCT else 0
+
+
+def _wavers_about_zero(track: SwingTrack) -> bool:
+    """Among many readings of a tone, one will lie apart from zero by chance, but not their mean."""
+    sharp = [each for each in track.readings if each.error_pct <= SHARP_ERROR_PCT]
+    if not sharp:
+        return False
+    least_pct = LEAST_MARGIN * ERRORS_IN_95 * min(each.error_pct for each in sharp)
+    return abs(fmean(each.damping_pct for each in sharp)) < least_pct
 
 
 def _levels_off(track: SwingTrack) -> bool:
@@ -142,7 +152,7 @@ def _is_rung(track: SwingTrack, others: list[Candidate], struck: bool) -> bool:
         for other in others
     )
     if struck:
-        return another_rings or (_travel(last) <= 1 and errors > -1)
+        return another_rings or (_travel(last) <= 1 and errors > 1)
     # Where nobody saw one, as when a recording opens on a ringdown, it could be a fading tone.
     is_standing = (last.quadrature or 0) < STANDING
     needed = (1 if another_rings else 2 * ERRORS_IN_95) if is_standing else CLEAN_ERRORS

@@ -77,6 +77,23 @@ async def test_a_resumed_stream_labels_by_age_what_the_gateway_had_in_time(rig):
     assert names(events) == [*["late"] * 9, "record", "record"]
 
 
+async def test_a_resumed_stream_gives_no_estimate_as_current_that_would_arrive_late(rig):
+    await rig.start(0)
+    feed, entry = rig.gateways[0].feed, rig.publish(mode())
+    await until(lambda: feed.sequence == entry.sequence)
+    page = feed.page
+
+    async def page_just_before_the_deadline(after):
+        entries, offset_s = await page(after), rig.end + 3.95 - time.monotonic()
+        feed.clock.now_s = lambda: time.monotonic() + offset_s
+        return entries
+
+    feed.page = page_just_before_the_deadline
+    async with collected(read_stream(rig.session, rig.urls[0], 0)) as events:
+        await until(lambda: any(event.id for event in events))
+    assert [event.name for event in events if event.id] == ["late"]
+
+
 async def test_a_gateway_that_starts_cut_off_holds_no_history(rig):
     rig.publish()
     land(rig, 5, mode())

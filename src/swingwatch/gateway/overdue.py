@@ -13,6 +13,7 @@ from swingwatch.record import Record, Series, Window
 OVERDUE_AFTER_S = 3.5
 STALE_S: dict[Series, float] = {"window": STEP_S + OVERDUE_AFTER_S, "ambient": 30.0}
 TICK_S = 0.1
+MOST_LAG_S = 0.1  # of a gateway's clock, which it learns over a link, and of sending an event
 MOST_ANNOUNCED_AT_ONCE = 30  # after a long pause or a clock step; older windows are history
 
 OverdueReason = Literal["not_recorded", "ledger_unreachable", "no_word_from_gateways", "late"]
@@ -86,3 +87,9 @@ class Deadlines:
 async def tick(clock: ClusterClock) -> None:
     """Waits until the next deadline, or a little."""
     await asyncio.sleep(min(TICK_S, (OVERDUE_AFTER_S - clock.now_s()) % STEP_S))
+
+
+async def past_a_near_deadline(clock: ClusterClock) -> None:
+    """An estimate that is about to turn late could arrive late, and yet be labelled as current."""
+    if (left_s := (DEADLINE_S - clock.now_s()) % STEP_S) < MOST_LAG_S:
+        await asyncio.sleep(left_s)

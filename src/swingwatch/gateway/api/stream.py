@@ -11,6 +11,7 @@ from swingwatch.gateway.api.routes import STALLED_S, Problem, Routes, Whole, par
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
 from swingwatch.gateway.feed import Feed
+from swingwatch.gateway.overdue import past_a_near_deadline
 from swingwatch.gateway.service import Gateway
 from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS, Subscriber
 from swingwatch.ledger.client import BrokenChain, Unavailable
@@ -75,7 +76,9 @@ async def _position(text: str, feed: Feed) -> int | None:
 async def _catch_up(feed: Feed, subscriber: Subscriber, after: int) -> None:
     """Writes what fits, and lets go of the rest, so that a stalled reader holds no page."""
     transport = subscriber.transport
-    for entry in await feed.page(after):
+    entries = await feed.page(after)
+    await past_a_near_deadline(feed.clock)
+    for entry in entries:
         if transport.is_closing():
             raise ConnectionResetError
         is_late = feed.is_late(decode_record(entry.body))

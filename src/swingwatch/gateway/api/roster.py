@@ -55,6 +55,7 @@ async def sensors(gateway: Gateway, area: Whole) -> object:
 async def exclusions(gateway: Gateway, area: Whole) -> object:
     """The newest 200 spells in which an area was excluded in the last 30 days, and the spans that
     this gateway has yet to read."""
+    lacking = await gateway.digest.lacking()  # first, so that no span is missing from both
     spells = (await gateway.digest.exclusions(area))[:MOST_SPELLS]
     rows = [asdict(spell) | {"why": EXCLUSIONS.get(spell.reason)} for spell in spells]
-    return {"exclusions": rows, "lacking": await gateway.digest.lacking()}
+    return {"exclusions": rows, "lacking": lacking}

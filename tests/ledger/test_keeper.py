@@ -234,7 +234,8 @@ async def test_slow_disks_keep_their_leader_and_can_still_elect_one(cluster, led
     cluster.config.ledger.election_ms = 400  # for a busy machine, and still less than a sync
     before = await reign(cluster, ledger)
     with ExitStack() as disks:
-        for name in cluster.names:
+        # The leader comes last, since a leader whose disk alone is slow is rightly replaced.
+        for name in sorted(cluster.names, key=lambda name: name == before[0]):
             disks.enter_context(slow_syncs(cluster.pid(name), 0.7 if name == before[0] else 0.5))
         await asyncio.sleep(0.5)  # until strace has reached every thread
         await append_refusals(ledger, 3, batch=1)

@@ -130,7 +130,7 @@ What went wrong on the way:
 
 - The term in etcd's status is that of the last applied entry. After a lost election it is too low, and a message with that term was ignored, which cost 1.8 s.
   A candidate ignores the message too. Each turn now names a higher term, which makes the member a follower first.
-- etcd gives no status until it has had a leader, so after a restart of all members nobody called the election, and writes waited 5 to 6 s. The first member of the start plan now stands, with the ids from its log.
+- etcd gives no status until it has had a leader, so after a restart of all members nobody called the election, and writes waited 5 to 6 s. The first member of the start plan now stands, with the ids from its log. On a busy machine it then deposed a leader that etcd had just elected by itself, and we first blamed the test that showed it. It now stands only if its log's term has not risen since the start.
 - etcd's own time limit for a request is 5 s plus twice its timer. A learner whose announcement arrives inside its copy of the ledger waits that long, in about one join of four.
   That had grown from 5 to 11 s, so the keeper restarts such a learner once.
 - When each keeper asked both others twenty times a second, three idle keepers took 0.09 cores, where 0.4.0's took 0.025. Asking only the leader until it is late brought that to 0.05.

@@ -229,13 +229,20 @@ async def test_one_keeper_that_misses_the_leader_calls_no_election(cluster, ledg
     assert await reign(cluster, ledger) == before
 
 
+async def test_a_keeper_that_is_late_to_call_the_first_election_deposes_nobody(cluster, ledger):
+    await append_refusals(ledger, 1)
+    before = await reign(cluster, ledger)
+    await cluster.keepers[before[0]]._call_first_election()
+    await append_refusals(ledger, 1)
+    assert await reign(cluster, ledger) == before
+
+
 @pytest.mark.skipif(not shutil.which("strace"), reason="strace makes the disks slow")
 async def test_slow_disks_keep_their_leader_and_can_still_elect_one(cluster, ledger):
     cluster.config.ledger.election_ms = 400  # for a busy machine, and still less than a sync
     before = await reign(cluster, ledger)
     with ExitStack() as disks:
-        # The leader comes last, since a leader whose disk alone is slow is rightly replaced.
-        for name in sorted(cluster.names, key=lambda name: name == before[0]):
+        for name in cluster.names:
             disks.enter_context(slow_syncs(cluster.pid(name), 0.7 if name == before[0] else 0.5))
         await asyncio.sleep(0.5)  # until strace has reached every thread
         await append_refusals(ledger, 3, batch=1)

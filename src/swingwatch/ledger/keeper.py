@@ -58,7 +58,7 @@ class Keeper:
         self._upkeep = Upkeep(context, ledger)
         self._order = Order()
         self._failed_starts = 0
-        self._stands_first = False
+        self._stands_first, self._term_at_start = False, 1
         self._seen_index = 0  # the last that this etcd called committed
 
     async def run(self) -> None:
@@ -150,6 +150,7 @@ class Keeper:
         return [node for node in self.others if node.name != self._order.lost]
 
     def _start_under(self, plan: StartPlan) -> None:
+        self._term_at_start = self.report.log.term if self.report.log else 1
         self.report = Report(phase="running", plan=plan)
         self._stands_first = self.node.name == next(iter(plan.starters))
         if plan.kind == "recover":
@@ -251,7 +252,8 @@ class Keeper:
         """etcd gives no status before its first leader, and its own timer would take seconds."""
         self._stands_first = False
         with suppress(OSError, IndexError):  # the log has gone, which `_supervise` notices
-            if end := await asyncio.to_thread(read_log_end, self.disk.etcd):
+            end = await asyncio.to_thread(read_log_end, self.disk.etcd)
+            if end and end.term <= self._term_at_start:  # or etcd has elected one by itself
                 own = Header(cluster_id=end.cluster, member_id=read_member_id(self.disk.etcd))
                 await members.stand(self.etcd, self.node, own, end.term + UNLOGGED_TERMS)
 

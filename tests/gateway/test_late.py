@@ -84,6 +84,7 @@ async def test_a_resumed_stream_gives_no_estimate_as_current_that_would_arrive_l
     page = feed.page
 
     async def page_just_before_the_deadline(after):
+        feed.page = page  # the clock is set once, whoever reads a page first
         entries, offset_s = await page(after), rig.end + 3.95 - time.monotonic()
         feed.clock.now_s = lambda: time.monotonic() + offset_s
         return entries

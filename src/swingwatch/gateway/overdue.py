@@ -92,4 +92,4 @@ async def tick(clock: ClusterClock) -> None:
 async def past_a_near_deadline(clock: ClusterClock) -> None:
     """An estimate that is about to turn late could arrive late, and yet be labelled as current."""
     if (left_s := (DEADLINE_S - clock.now_s()) % STEP_S) < MOST_LAG_S:
-        await asyncio.sleep(left_s)
+        await asyncio.sleep(left_s + 0.002)  # the event loop rounds to a millisecond

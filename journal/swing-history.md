@@ -216,3 +216,18 @@ Nothing was changed after this run. It has 64 grids with the harder events and 8
 | Controls answered | 98.2% | 97.8% |
 
 `near_zero` and the share of tones called forced are worse here, though they were better or level on the tuning grids. Each rests on a few grids.
+
+## A standing tone, once more
+
+The seeds that were kept for the release's figures held one more such tone, and it was natural at 0.0% for 11 windows. One reading lay 0.3 of an error from zero by chance,
+and stayed the best for as long as the others agreed with it. Those seeds (43000) were then replaced by new ones. These figures replay the stored votes of the cases with tones or low dampings.
+
+| Rule | `near_zero` answered | Other tones published as natural | Modes called forced | That tone, windows |
+|---|---|---|---|---|
+| As it was | 91.0% | 1 | 6 | 11 |
+| A margin of 0.7 in place of 0.15 | 71.8% | 0 | | not run |
+| A lone swing is rung only if it decays | 91.0% | 0 | 6 | still published, as a faint companion came late |
+| And a companion counts only in the first five readings | 91.0% | 0 | 21 | not run |
+| **And, in place of that, the mean of the sharp readings must be apart from zero too** | 89.0% | 0 | 6 | 3 |
+
+A tone that stands like a mode, and a mode with no damping at all, are the same signal. Both raise an alarm, so only the stated cause can be wrong.

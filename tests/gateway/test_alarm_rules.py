@@ -437,6 +437,13 @@ def test_a_notice_that_is_placed_roughly_does_not_alarm_beside_its_mode(shift):
     assert shift.windows(3, mode(0.2, 2), mode(0.24, 4)) == ["raised low_damping alert"]
 
 
+def test_a_forced_swing_whose_notices_stray_in_frequency_keeps_one_alarm(shift):
+    said = shift.windows(5, mode(0.566, 0.0, kind="forced"))
+    for count, hz in (3, 0.585), (1, 0.568), (4, 0.553):
+        said += shift.windows(count, notice("sustained", hz, 10))
+    assert [each for each in said if each.startswith("raised")] == ["raised forced alert"]
+
+
 def test_doubt_about_a_swing_that_has_sunk_into_the_noise_holds_no_alarm_up(shift):
     shift.windows(3, notice(hz=0.25))
     assert shift.windows(20, withheld(amplitude=0.4, backed=(-2, 9))) == ["cleared growing alert"]

@@ -27,6 +27,7 @@ from swingwatch.swing import same_swing
 
 WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # that give an alarm's text, and that must agree
 DISPUTED_FACTOR = 4.0  # a swing's loudest area is seldom this far above its confirmed size
+UNRESOLVED = "withheld", "poorly_damped", "sustained"
 TESTS_OF_AREAS = HOLD_S // STEP_S
 
 
@@ -34,6 +35,7 @@ class Condition(NamedTuple):
     raises: Level
     holds: Level
     statement: Statement
+    is_placed_roughly: bool = False  # in frequency, so it does not alarm beside an alarm
 
 
 class Conditions:
@@ -102,7 +104,9 @@ class Conditions:
             kind, said = "forced", [f for f in bearing[0] if f.kind != "growing"] or said
         else:
             said = [each for each in said if each.kind == kind]
-        return Condition(raises, holds, self._stated(kind, said))
+        is_certified = any(each.sighting.listed_as == "mode" for each in said)
+        is_rough = kind in UNRESOLVED or (kind == "forced" and not is_certified)
+        return Condition(raises, holds, self._stated(kind, said), is_rough)
 
     def _of_new_dampings(self) -> Iterator[Condition]:
         if (seen := self._evidence.last_added) is None:

@@ -32,7 +32,6 @@ from swingwatch.swing import SAME_SWING_HZ, same_swing
 
 RESTATE_EVERY_S = 6
 RENAME_AREAS_EVERY_S = 120  # the excluded areas change all the time during an attack
-UNRESOLVED = "withheld", "poorly_damped", "sustained"  # placed too roughly to alarm beside an alarm
 MOST_CHANGES_A_RECORD = 100  # the rest wait for the next, so that its confirmed swings do not
 NEWS_FACTOR = 2  # an alarm is restated when its swing has grown this much
 
@@ -80,11 +79,11 @@ class Judge:
                 if event := self._change(alarm, condition, book):
                     yield event
             elif condition is not None and condition.raises:
-                level, _, said = condition
+                level, said = condition.raises, condition.statement
                 minor = (each for each in book.active() if not each.confirmed)
                 if early := next((a for a in minor if covers(said, level, a, a.rank)), None):
                     yield restated("escalated", early, said, level, now)
-                elif said.kind not in UNRESOLVED or not any(
+                elif not condition.is_placed_roughly or not any(
                     a.rank >= level and is_beside(a, said) for a in book.active()
                 ):
                     yield raised(said, level, now, book.alarms)
@@ -120,7 +119,7 @@ class Judge:
             return ended("shelved", alarm, now)
         if condition is None:
             return self._end(alarm) if now - alarm.raised_at >= HOLD_S else None
-        raises, holds, said = condition
+        raises, holds, said, _ = condition
         is_fresh = now - (said.seen_at or now) < RESTATE_EVERY_S or said.kind == "low_damping"
         is_new_danger = holds >= alarm.rank and is_fresh and _is_new_danger(said, alarm)
         if raises > alarm.rank or is_new_danger:

@@ -1,5 +1,6 @@
 """Shares the tests among worker processes, so that real clusters do not starve each other."""
 
+import itertools
 import os
 
 import pytest
@@ -31,8 +32,11 @@ def pytest_collection_modifyitems(items):
         return next(ranks, len(CLUSTER_TESTS))
 
     lanes = max(1, CORES // CORES_A_CLUSTER)
+    slow_tests = itertools.count()
     items.sort(key=rank)
     for item in items:
         starts_cluster = rank(item) < len(CLUSTER_TESTS)
         group = f"cluster-{rank(item) % lanes}" if starts_cluster else item.path.stem
+        if item.get_closest_marker("slow"):
+            group = f"slow-{next(slow_tests) % lanes}"
         item.add_marker(pytest.mark.xdist_group(group))

@@ -57,6 +57,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("action", choices=["write", "check"])
     add("archive", type=Path, help="a .tar.xz file")
     add("--old", metavar="PYTHON", help="to write: the old installation's bin/python")
+    add("--backup", type=Path, help="to write: also pack the old release's backup in this file")
     add("--areas", type=int, default=4)
     add("--sensors", type=int, default=2, help="in each area, on average")
     add("--seconds", type=float, default=160, help="the forced swing lasts from 40 to 130 s")
@@ -98,14 +99,22 @@ def _write(scratch: Path, options: argparse.Namespace) -> Served:
     ):
         time.sleep(options.seconds)
         served = _note(f"http://127.0.0.1:{options.port}", options.areas)
-    (root / SERVED_FILE).write_bytes(msgspec.json.encode(served))
-    with tarfile.open(options.archive, "w:xz", preset=9) as archive:
-        # Like files go together, so that the three copies of each take the room of one.
-        for path in sorted(root.rglob("*"), key=lambda path: path.name):
-            inside = path.relative_to(root)
-            if path.is_file() and inside.parts[0] not in LEFT_OUT and path.suffix != ".tmp":
-                archive.add(path, inside)
+        if options.backup:
+            command = ["backup", f"--dir={root}", f"--to={scratch / 'backup'}"]
+            subprocess.run([options.old, "-m", "swingwatch", *command], check=True)
+            _pack(scratch / "backup", served, options.backup)
+    _pack(root, served, options.archive)
     return served
+
+
+def _pack(folder: Path, served: Served, target: Path) -> None:
+    (folder / SERVED_FILE).write_bytes(msgspec.json.encode(served))
+    with tarfile.open(target, "w:xz", preset=9) as archive:
+        # Like files go together, so that the three copies of each take the room of one.
+        for path in sorted(folder.rglob("*"), key=lambda path: path.name):
+            inside = path.relative_to(folder)
+            if path.is_file() and set(LEFT_OUT).isdisjoint(inside.parts) and path.suffix != ".tmp":
+                archive.add(path, inside)
 
 
 def _note(url: str, areas: int) -> Served:
@@ -126,13 +135,25 @@ def _note(url: str, areas: int) -> Served:
 
 
 def unpack(archive: Path, root: Path, port: int) -> Served:
+    served = extract(archive, root)
+    make_runnable(root, port)
+    return served
+
+
+def extract(archive: Path, folder: Path) -> Served:
     with tarfile.open(archive) as files:
-        files.extractall(root, filter="data")
+        files.extractall(folder, filter="data")
+    served = msgspec.json.decode((folder / SERVED_FILE).read_bytes(), type=Served)
+    (folder / SERVED_FILE).unlink()
+    return served
+
+
+def make_runnable(root: Path, port: int) -> None:
+    """Makes the keys that were not packed."""
     config = load_config(root)
     config.with_role("gateway")[0].port = port
     save_config(root, config)
     certify_all(root, config)
-    return msgspec.json.decode((root / SERVED_FILE).read_bytes(), type=Served)
 
 
 @contextmanager

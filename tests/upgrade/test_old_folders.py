@@ -5,11 +5,12 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from bench.commands.old_folders import differences, serving, unpack
+from bench.commands.old_folders import differences, extract, make_runnable, serving, unpack
+from swingwatch.cli.main import dispatch
 from swingwatch.net.addresses import free_port
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def test_records_frames_events_and_alarms_are_served_as_they_were(tmp_path, release):
     served = unpack(Path(__file__).with_name(f"{release}.tar.xz"), tmp_path, free_port())
     assert (len(served.records) > 80, len(served.frames)) == (True, 4)
@@ -24,3 +25,12 @@ def test_records_frames_events_and_alarms_are_served_as_they_were(tmp_path, rele
             alarms=[served.alarms[0] | {"at": 0}],
         )
         assert len(list(differences(other, url))) == 4
+
+
+def test_a_backup_of_an_old_release_restores(tmp_path):
+    backup, root = tmp_path / "backup", tmp_path / "cluster"
+    served = extract(Path(__file__).with_name("0.5.0-backup.tar.xz"), backup)
+    make_runnable(backup / "setup", free_port())
+    assert not dispatch(["restore", str(backup), f"--dir={root}", "--accept-loss"])
+    with serving(root) as url:
+        assert list(differences(served, url)) == []

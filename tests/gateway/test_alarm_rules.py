@@ -4,46 +4,14 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
+from support.alarms import Shift
 from support.records import mode, notice, record, withheld
 
-from swingwatch.config import GatewaySettings, NamedMode
+from swingwatch.config import NamedMode
 from swingwatch.gateway.alarms.alarm import most_pressing_first
-from swingwatch.gateway.alarms.book import Book, ShelvedBand, Shelving
-from swingwatch.gateway.alarms.judge import Judge
+from swingwatch.gateway.alarms.book import ShelvedBand, Shelving
 from swingwatch.gateway.alarms.rules import RULES
 from swingwatch.record import Exclusion, Source
-
-
-class Shift:
-    """Feeds windows to the rules, and keeps what they say."""
-
-    def __init__(self, **settings):
-        self.end, self.book = 10_000, Book()
-        self.judge = Judge(GatewaySettings(**settings), {7: "Hydro North"})
-
-    def windows(self, count, *swings, **fields):
-        said = []
-        for _ in range(count):
-            self.end += 2
-            said += self.see(record(self.end, *swings, **fields))
-        return said
-
-    def ambient(self, count, *swings, every_s=10, **fields):
-        """With the quiet windows between."""
-        said = []
-        for _ in range(count):
-            said += self.windows(every_s // 2)
-            said += self.see(record(self.end, *swings, series="ambient", **fields))
-        return said
-
-    def see(self, seen, age_s=None):
-        self.judge.see(seen, age_s)
-        said = []
-        while event := self.judge.next_event(self.book):
-            self.book.apply(event)
-            said.append(f"{event.event} {event.alarm.kind} {event.alarm.level}")
-            assert len(said) < 500
-        return said
 
 
 def decoy(area, hz=0.7, amplitude=500):

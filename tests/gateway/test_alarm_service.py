@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
+from support.alarms import acknowledge, book, happenings, post
 from support.gateway import until
 from support.records import mode, notice, withheld
 
@@ -37,26 +38,6 @@ async def hook(rig, monkeypatch):
         rig.config.gateway.webhook_url = str(server.make_url("/alarms"))
         rig.config.gateway.webhook_token_file = "hook-token"
         yield state
-
-
-def book(rig, number=0):
-    return rig.gateways[number].alarms.log.book
-
-
-async def happenings(rig, number=0):
-    events = (await rig.get("/v1/alarms/log", number)).json["events"]
-    return [(event["event"], event["alarm"]["kind"]) for event in events]
-
-
-async def acknowledge(rig, alarm_id, token, number=0):
-    return await post(rig, f"/v1/alarms/{alarm_id}/acknowledge", token, number)
-
-
-async def post(rig, path, token, number=0):
-    url = rig.urls[number] + path
-    headers = {"Authorization": f"Bearer {token}"} if token else {}
-    async with rig.session.post(url, headers=headers) as response:
-        return response.status, await response.json()
 
 
 async def test_two_gateways_log_each_event_once_and_the_webhook_gets_it_once(rig, hook):

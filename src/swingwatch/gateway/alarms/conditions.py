@@ -14,6 +14,7 @@ from swingwatch.gateway.alarms.alarm import Statement
 from swingwatch.gateway.alarms.evidence import Evidence, Look
 from swingwatch.gateway.alarms.rules import (
     AMBIENT_LASTS_S,
+    BLIND_WITHIN_S,
     HOLD_S,
     RECORDS_TO_CLEAR,
     RULES,
@@ -112,16 +113,19 @@ class Conditions:
         if (seen := self._evidence.last_added) is None:
             return
         level_of = self._level_in_ambient if seen.series == "ambient" else self._level_in_windows
-        for each in seen.findings:
+        for each in self._evidence.news():
             if each.raises and each.kind == "low_damping" and (level := level_of(each)):
                 yield Condition(level, each.holds, self._stated("low_damping", [each], seen))
 
     def _level_in_windows(self, reading: Finding) -> Level:
-        """The newest readings of a mode count however old they are, as a revision's may be."""
+        """The newest readings of a mode count however old they are, as a revision's may be. A
+        reading that they have overtaken raises nothing."""
         readings = self._dampings(reading.sighting.frequency_hz)
-        levels = (each.raises for look, each in readings if look.series == "window")
-        newest = list(islice(levels, reading.windows))
-        return min(newest) if len(newest) == reading.windows else Level.NONE
+        in_windows = (each for look, each in readings if look.series == "window")
+        newest = list(islice(in_windows, reading.windows))
+        if len(newest) < reading.windows or reading not in newest:
+            return Level.NONE
+        return min(each.raises for each in newest)
 
     def _level_in_ambient(self, reading: Finding) -> Level:
         """Ambient records share nearly all their samples, so their number proves nothing. A low
@@ -140,9 +144,7 @@ class Conditions:
         looks = reversed(self._evidence.windows(HOLD_S))
         troubled = {kind: look for look in looks for kind in look.troubles}
         for kind, look in troubled.items():
-            needed = RULES[kind].windows
-            windows = self._evidence.windows(max(HOLD_S, needed * STEP_S))
-            has_lasted = sum(kind in each.troubles for each in windows) >= needed
+            has_lasted = self._has_lasted(kind)
             silent = sorted(look.silent) if kind == "unseen" else []
             text = f"{RULES[kind].title}. {REFUSALS.get(look.reason or '', look.reason)}"
             if silent:
@@ -152,6 +154,13 @@ class Conditions:
                 )
             statement = Statement(kind=kind, text=text, areas=silent)
             yield Condition(Level.ALERT if has_lasted else Level.NONE, Level.ALERT, statement)
+
+    def _has_lasted(self, trouble: Kind) -> bool:
+        """Overloaded windows count towards `blind`, unless they raise their own alarm."""
+        windows = self._evidence.windows(BLIND_WITHIN_S if trouble == "blind" else HOLD_S)
+        if trouble == "blind" and not self._has_lasted("overloaded"):
+            return sum(not each.sees_grid for each in windows) >= RULES[trouble].windows
+        return sum(trouble in each.troubles for each in windows) >= RULES[trouble].windows
 
     def _of_exclusions(self) -> Iterator[Condition]:
         """It names those that are excluded again and again, which an honest area seldom is."""

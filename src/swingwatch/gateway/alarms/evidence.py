@@ -16,6 +16,7 @@ from swingwatch.record import Record, Series, Window
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 REMEMBERED_RECORDS = 1200
+UNJUDGED = "The alarm rules failed on a record. The gateway has logged why."
 # Of the loudest ambient mode's usual amplitude: for any mode, and for one that was well damped.
 MAIN_MODE_SHARE, FALLEN_MODE_SHARE = 0.75, 0.5
 
@@ -44,21 +45,52 @@ class Evidence:
         self._settings = settings
         self._looks: list[Look] = []  # oldest first
         self.last_added: Look | None = None
+        self.replaced: Look | None = None  # the version before the one that was added last
 
     def add(self, record: Record) -> list[Event]:
         """Returns the events that no later record can change."""
-        place = record.window.end, record.series
-        at = bisect_left(self._looks, place, key=_place)
-        standing = [old for old in self._looks[at : at + 1] if _place(old) == place]
-        if any(old.version >= record.version for old in standing):
+        self.replaced = next(iter(self._looks[self._slot(record)]), None)
+        if self.replaced and self.replaced.version >= record.version:
+            self.last_added = None
             return []
         final = self.tracker.add(record)
         self.last_added = self._look(record)
-        self._looks[at : at + len(standing)] = [self.last_added]
+        self._put(record, self.last_added)
+        return final
+
+    def discard(self, record: Record) -> None:
+        """Takes back a record on which the rules failed. Its earlier version stands again. If it
+        has none, its window counts as one that did not see the grid, so that time goes on."""
+        standing = [*self._looks[self._slot(record)], self.replaced]
+        earlier = (a for a in standing if a and _place(a) == _place(record))
+        if (look := next((a for a in earlier if a.version < record.version), None)) is None:
+            blank = Record(
+                series=record.series,
+                window=record.window,
+                status="no_trustworthy_estimate",
+                reason=UNJUDGED,
+                hostile_budget=record.hostile_budget,
+            )
+            look = self._look(blank)
+        self._put(record, look)
+        self.last_added = None
+
+    def news(self) -> list[Finding]:
+        """The findings of the last record that its window's earlier version lacked."""
+        known = [each.sighting for each in self.replaced.findings] if self.replaced else []
+        found = self.last_added.findings if self.last_added else []
+        return [each for each in found if each.sighting not in known]
+
+    def _slot(self, record: Record) -> slice:
+        at = bisect_left(self._looks, _place(record), key=_place)
+        is_taken = at < len(self._looks) and _place(self._looks[at]) == _place(record)
+        return slice(at, at + is_taken)
+
+    def _put(self, record: Record, look: Look) -> None:
+        self._looks[self._slot(record)] = [look]
         del self._looks[:-REMEMBERED_RECORDS]
         for old in self._looks[-2 * UNCONFIRMED_HOLD_S : -UNCONFIRMED_HOLD_S]:
-            old.claims.clear()  # liars can make hundreds in each window
-        return final
+            old.claims.clear()  # there can be hundreds in each window
 
     @property
     def now(self) -> int:
@@ -148,5 +180,5 @@ class Evidence:
         return claims
 
 
-def _place(look: Look) -> tuple[int, Series]:
+def _place(look: Look | Record) -> tuple[int, Series]:
     return look.window.end, look.series

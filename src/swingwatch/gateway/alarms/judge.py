@@ -17,12 +17,13 @@ from swingwatch.gateway.alarms.conditions import (
     is_beside,
     outlasts_its_swing,
 )
-from swingwatch.gateway.alarms.evidence import Evidence, Look
+from swingwatch.gateway.alarms.evidence import UNJUDGED, Evidence, Look
 from swingwatch.gateway.alarms.minority import Minority, covers
 from swingwatch.gateway.alarms.rules import (
     HOLD_S,
     LAPSE_WINDOWS,
     RECORDS_TO_CLEAR,
+    RULES,
     SWING_KINDS,
     Kind,
     Level,
@@ -63,6 +64,18 @@ class Judge:
             text = f"Known {self._age_s:.0f} s late. {event.alarm.text}"
             event.alarm = replace(event.alarm, text=text, age_s=round(self._age_s, 1))
         return event
+
+    def give_up(self, record: Record) -> None:
+        """The rules have failed on this record, and must not fail on the next for its sake."""
+        self._current = None
+        self.evidence.discard(record)
+
+    def failure_event(self, book: Book) -> AlarmEvent | None:
+        """A record that was not judged may have held a danger. This needs none of the rules."""
+        if any(alarm.kind == "blind" for alarm in book.active()):
+            return None
+        said = Statement(kind="blind", text=f"{RULES['blind'].title}. {UNJUDGED}")
+        return raised(said, Level.ALERT, self.evidence.now, book.alarms)
 
     def statements(self, book: Book) -> dict[str, Statement]:
         """Gives each active alarm's newest figures, by id. The log has only large changes."""

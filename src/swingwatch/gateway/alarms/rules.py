@@ -32,6 +32,7 @@ MONITOR_KINDS: tuple[Kind, ...] = get_args(MonitorKind)
 
 HOLD_S = 30
 UNCONFIRMED_HOLD_S = 120  # long, so that a liar who comes and goes cannot fill the log
+BLIND_WITHIN_S = 60  # a window that sees the grid now and then does not make up for the others
 RECORDS_TO_CLEAR = 3
 LAPSE_WINDOWS = 1800 // STEP_S
 ROOM_OF_AN_AREA = 2

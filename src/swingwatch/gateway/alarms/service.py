@@ -1,6 +1,7 @@
 """Turns records into mode identities and alarms, and takes operators' acknowledgements."""
 
 import asyncio
+import logging
 from functools import partial
 
 from msgspec.structs import replace
@@ -22,10 +23,14 @@ from swingwatch.gateway.alarms.judge import Judge
 from swingwatch.gateway.alarms.log import AlarmLog, Proposal
 from swingwatch.gateway.alarms.silence import SilenceAlarm
 from swingwatch.gateway.alarms.webhook import Webhook
+from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.recent import KEPT_RECORDS, Recent
+from swingwatch.ledger.client import Entry
 from swingwatch.ledger.etcd import insist
 from swingwatch.record import Record
+
+log = logging.getLogger(__name__)
 
 
 class HasEscalated(Exception):
@@ -42,6 +47,7 @@ class AlarmService:
         if url := self._settings.webhook_url:
             token = _webhook_token(context)
             self.webhook = Webhook(url, token, self.log, self.silence.unlogged, context.name)
+        self.is_failing = False  # the rules failed on the newest record
         self._names = {node.number: node.label for node in context.config.with_role("area")}
         self._judge = Judge(self._settings, self._names)
         self._statements: dict[str, Statement] | None = None  # until the next record
@@ -58,7 +64,11 @@ class AlarmService:
         """The active or unacknowledged alarms with their newest figures, most pressing first."""
         known = self.log.book.alarms | {e.alarm.id: e.alarm for e in self.silence.unlogged}
         if self._statements is None:
-            self._statements = self._judge.statements(self.log.book)
+            try:
+                self._statements = self._judge.statements(self.log.book)
+            except Exception:  # the logged figures are older, but the alarms must be shown
+                log.exception("cannot bring the alarms' figures up to date")
+                self._statements = {}
         for alarm_id, said in self._statements.items():
             alarm = known.get(alarm_id)
             if alarm and alarm.ended_at is None and (said.seen_at or 0) > alarm.changed_at:
@@ -124,15 +134,32 @@ class AlarmService:
         await insist(self.log.refresh)
         start = max(0, self._feed.sequence - KEPT_RECORDS)
         informed_from = start + REMEMBERED_RECORDS if start else 0
-        async for sequence, record in self._feed.records(start):
-            if may_decide := sequence >= informed_from:
+        async for page in self._feed.pages(start):
+            for entry in page:
+                await self._take(entry, may_decide=entry.sequence >= informed_from)
+                self._statements = None
+                await asyncio.sleep(0)  # a backlog must not hold up the stream
+
+    async def _take(self, entry: Entry, may_decide: bool) -> None:
+        """A failure costs this record alone: a restart would only meet the same record again."""
+        record, sequence = None, entry.sequence
+        try:
+            record = decode_record(entry.body)
+            if may_decide:
                 await self._decide(partial(_next_fix, record), sequence)
             self.recent.add(record, self.log.book.tracks.identify(record.modes, record.window.end))
             self._judge.see(record, self._age_s(record))
             self._statements = None
             if may_decide:
                 await self._decide(self._judge.next_event, sequence)
-                self._statements = None
+            self.is_failing = False
+        except Exception:
+            log.exception("the alarm rules failed on record %d", sequence)
+            self.is_failing = True
+            if record is not None:
+                self._judge.give_up(record)
+            if may_decide:
+                await self._decide(self._judge.failure_event, sequence)
 
     def _age_s(self, record: Record) -> float | None:
         """The age of a window that came late, was revised, or was recorded while no gateway ran."""

@@ -9,7 +9,7 @@ from support.estimates import verdict_of
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.area.ambient.votes import MeasuredPoles
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED, SWING, LocalFit
-from swingwatch.gateway.alarms import book, log
+from swingwatch.gateway.alarms import log
 from swingwatch.gateway.alarms.alarm import Statement, ended, raised
 from swingwatch.gateway.alarms.judge import UnattendedAlarms
 from swingwatch.gateway.alarms.rules import ROOM_OF_AN_AREA, Level
@@ -80,7 +80,7 @@ async def test_the_fullest_book_fits_an_entry_of_the_log():
 
     chance, events = random.Random(0), Events()
     alarms = log.AlarmLog(events, "gateway-0", has_webhook=True)
-    for number in range(2 * book.MOST_UNDELIVERED + log.SNAPSHOT_EVERY):
+    for number in range(2 * log.OWED_IN_SNAPSHOT + log.SNAPSHOT_EVERY):
         areas = chance.sample(range(1000), 100)
         said = Statement(kind="unconfirmed", text=chance.randbytes(60).hex(), areas=areas)
         change = raised(said, Level.ALERT, number, ())

@@ -1,5 +1,7 @@
 """The alarms and mode identities that gateways agree on: the sum of a log of changes."""
 
+from collections import Counter
+
 import msgspec
 from msgspec import Struct
 
@@ -10,7 +12,6 @@ from swingwatch.gateway.alarms.rules import is_large, settings_at
 from swingwatch.gateway.identity import Fix, Tracks
 
 MOST_ENDED = 100
-MOST_UNDELIVERED = 200
 MOST_SHELVED_BANDS = 50
 
 
@@ -103,8 +104,18 @@ class Book(Struct):
 
     def owe(self, event: AlarmEvent, gateway: str) -> None:
         self.owed[event.id] = Owed(event, gateway)
-        if len(self.owed) > MOST_UNDELIVERED:
-            del self.owed[min(self.owed, key=lambda key: self.owed[key].event.alarm.confirmed)]
+
+    def owe_at_most(self, count: int) -> None:
+        """Keeps the events of confirmed alarms first. Unconfirmed ones are kept area by area in
+        turn, the newest first, so that a liar's events push out only its own."""
+        kept_of_area = Counter[int]()
+        places: dict[str, int] = {}
+        for key, owed in reversed(self.owed.items()):
+            areas = [] if owed.event.alarm.confirmed else owed.event.alarm.areas
+            kept_of_area.update(areas)
+            places[key] = min((kept_of_area[area] for area in areas), default=0)
+        kept = set(sorted(places, key=places.__getitem__)[:count])
+        self.owed = {key: owed for key, owed in self.owed.items() if key in kept}
 
     def _keep(self, change: AlarmEvent) -> None:
         alarm = self.alarms[change.alarm.id] = change.alarm

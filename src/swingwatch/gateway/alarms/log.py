@@ -10,19 +10,24 @@ from collections.abc import Callable
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from swingwatch.gateway.alarms.alarm import AlarmEvent, upgraded
 from swingwatch.gateway.alarms.book import Book, Change
 from swingwatch.gateway.shared_read import SharedRead
-from swingwatch.ledger.events import KEPT_EVENTS, EventLog, LoggedEvent
+from swingwatch.ledger.events import KEPT_EVENTS, MAX_EVENT_BYTES, EventLog, LoggedEvent
 
 log = logging.getLogger(__name__)
 
 LOG_FORMAT = 1
 KEY_PREFIX = "alarms/"
+ENTRY_KEY_BYTES = 256  # room for the key, and for what the ledger adds
 TRUSTED_S = 60  # after a read, the next place cannot have been both taken and dropped so soon
 MOST_CHANGES = 10  # in one entry
 SNAPSHOT_EVERY = 256  # so that the log's oldest entries can be dropped
+# The webhook is owed every event in the log that has no note of its delivery. A snapshot carries a
+# few of them besides, for a gateway that starts after their own entries have been dropped.
+MOST_OWED, OWED_IN_SNAPSHOT = KEPT_EVENTS * MOST_CHANGES, 200
 
 Proposal = Callable[[Book], Change | None]
 
@@ -74,10 +79,21 @@ class AlarmLog:
                     for_webhook=self._has_webhook,
                 )
                 if number % SNAPSHOT_EVERY == 0:
-                    page.packed_book_before = zlib.compress(msgspec.json.encode(self.book))
+                    page = self._with_snapshot(page)
                 # The ledger answers with the entry that has the place, which may be another's.
                 key, content = f"{KEY_PREFIX}{number}", msgspec.json.encode(page)
                 self._take(await self._events.add(key, content))
+
+    def _with_snapshot(self, page: Page) -> Page:
+        """An entry that is too large would be refused for ever, and no later one be written."""
+        book = self.book.copy()
+        for owed in OWED_IN_SNAPSHOT, 0:
+            book.owe_at_most(owed)
+            full = replace(page, packed_book_before=zlib.compress(msgspec.json.encode(book)))
+            if len(msgspec.json.encode(full)) < MAX_EVENT_BYTES - ENTRY_KEY_BYTES:
+                return full
+        log.error("entry %d of the alarm log has no room for a snapshot", page.number)
+        return page
 
     async def _proposed(self, propose: Proposal) -> list[Change]:
         """Changes share an entry, since a write can take seconds on slow disks."""
@@ -119,7 +135,8 @@ class AlarmLog:
 
     def _apply(self, page: Page) -> None:
         if page.book_before is not None:
-            self.book = page.book_before
+            older = {k: v for k, v in page.book_before.owed.items() if k not in self.book.owed}
+            self.book = replace(page.book_before, owed=older | self.book.owed)
         self.book.judged_sequence = page.judged_sequence
         for change in page.change, *page.further_changes:
             self.book.apply(change)
@@ -127,3 +144,6 @@ class AlarmLog:
                 self.history.append(change)
                 if page.for_webhook:
                     self.book.owe(change, page.gateway)
+        if len(self.book.owed) > MOST_OWED:
+            log.error("the webhook is owed more events than the log holds, so some are dropped")
+            self.book.owe_at_most(MOST_OWED - KEPT_EVENTS)

@@ -1,0 +1,108 @@
+"""The webhook gives nothing up because its receiver is down."""
+
+import random
+from contextlib import asynccontextmanager
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+from support.alarms import acknowledge, book
+from support.gateway import LedgerLink, Shared, until
+from support.records import notice
+
+from swingwatch.gateway.alarms import log, webhook
+from swingwatch.gateway.alarms.alarm import Statement, raised
+from swingwatch.gateway.alarms.rules import Level
+from swingwatch.gateway.tokens import add_token
+from swingwatch.ledger.events import MAX_EVENT_BYTES
+
+
+@pytest.fixture(autouse=True)
+def _quick(monkeypatch):
+    monkeypatch.setattr(webhook, "RETRY_S", (0.02, 0.02))
+    monkeypatch.setattr(webhook, "TICK_S", 0.01)
+
+
+@asynccontextmanager
+async def receiver(rig, status_of):
+    """It hangs up if `status_of(event)` is None. Gives the events that it took."""
+    taken = []
+
+    async def answer(request):
+        if (status := status_of(event := await request.json())) is None:
+            request.transport.abort()
+        elif status == 204:
+            taken.append(event)
+        return web.Response(status=status or 500)
+
+    app = web.Application()
+    app.router.add_post("/alarms", answer)
+    async with TestServer(app) as server:
+        rig.config.gateway.webhook_url = str(server.make_url("/alarms"))
+        yield taken
+
+
+async def test_an_event_that_the_receiver_hangs_up_on_holds_up_no_other_alarm(rig):
+    async with receiver(rig, lambda event: event["alarm"]["frequency_hz"] and 204) as taken:
+        await rig.start(0)
+        rig.publish(count=10, contributing=[0, 1], silent=[2, 3])
+        await until(lambda: book(rig).owed)
+        rig.publish(notice(amplitude=50), count=3)
+        assert (await until(lambda: taken))[0]["alarm"]["level"] == "emergency"
+
+
+@pytest.mark.parametrize("status", [503, 429, 500, 404, None])
+async def test_a_receiver_that_comes_back_just_after_a_failed_try_gets_every_event(rig, status):
+    tries, is_back = [], False
+
+    def status_of(event):
+        nonlocal is_back
+        if is_back:
+            return 204
+        tries.append(event["event"])
+        is_back = tries[-1] == "raised" and len(tries) >= 3 and len(book(rig).owed) == 2
+        return status
+
+    async with receiver(rig, status_of) as taken:
+        await rig.start(0)
+        rig.publish(notice(amplitude=50), count=3)
+        (alarm_id,) = await until(lambda: list(book(rig).alarms))
+        await acknowledge(rig, alarm_id, add_token(rig.root, "day", "operator"))
+        await until(lambda: not book(rig).owed)
+    events = [each["event"] for each in taken]
+    assert sorted(events) == ["acknowledged", "raised"]
+    assert events[0] == "raised" or status not in (503, 429)
+
+
+async def write(alarms, areas, at, text=""):
+    changes = [raised(Statement(kind="unconfirmed", text=text, areas=areas), Level.ALERT, at, ())]
+    event_id = changes[0].id
+    await alarms.commit(lambda _: changes.pop() if changes else None)
+    return event_id
+
+
+def alarm_log(shared):
+    return log.AlarmLog(LedgerLink(shared).events, "gateway-0", has_webhook=True)
+
+
+async def test_a_long_outage_loses_no_event_and_a_liar_pushes_out_only_its_own():
+    shared = Shared()
+    writer = alarm_log(shared)
+    written = [await write(writer, [7 if at == 0 else 0], at) for at in range(600)]
+    reader = alarm_log(shared)
+    await reader.refresh()
+    assert list(writer.book.owed) == list(reader.book.owed) == written
+
+    del shared.events[:500]
+    reader = alarm_log(shared)
+    await reader.refresh()
+    assert {written[0], *written[500:]} <= set(reader.book.owed)
+
+
+async def test_a_book_that_outgrows_an_entry_does_not_stop_the_log(monkeypatch):
+    monkeypatch.setattr(log, "SNAPSHOT_EVERY", 4)
+    shared, chance = Shared(), random.Random(0)
+    writer = alarm_log(shared)
+    for at in range(13):
+        await write(writer, [0], at, chance.randbytes(MAX_EVENT_BYTES // 8).hex())
+    assert max(len(event.value) for event in shared.events) < MAX_EVENT_BYTES

@@ -1,5 +1,6 @@
 """What is published for a window. docs/api.md describes each field."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
@@ -98,6 +99,14 @@ class Notice(Struct, kw_only=True):
     claims: list[Claim] = []  # of a warning: those that the confirmed figures do not cover
     source_areas: list[int] = []
     source: Source | None = None
+
+
+def gravest_first(notices: Iterable[Notice]) -> list[Notice]:
+    """Confirmed ones come first. A revision lists its new notices last, however grave they are."""
+    kinds = "growing", "sustained", "poorly_damped", "oscillating", "split"
+    return sorted(
+        notices, key=lambda n: (not n.confirmed, kinds.index(n.kind), -(n.over_ambient or 0))
+    )
 
 
 class Exclusion(Struct, frozen=True):

@@ -23,7 +23,9 @@ async def test_slow_downloads_keep_nobody_out(rig, monkeypatch):
     stalled = []
     for number in range(1, downloads.MOST_DOWNLOADS + 1):
         _, writer = await asyncio.open_connection("127.0.0.1", rig.nodes[0].port)
-        writer.write(b"GET /v1/export.csv?from=%d&to=99 HTTP/1.0\r\n\r\n" % number)
+        writer.write(
+            b"GET /v1/export.csv?from=%d&to=99 HTTP/1.1\r\nHost: localhost\r\n\r\n" % number
+        )
         stalled.append(writer)
         await until(lambda: number in started)  # noqa: B023
         if number == 2:

@@ -217,4 +217,4 @@ async def test_the_client_judges_by_itself_what_a_gateway_sends_as_history(rig):
         rig.now_s = rig.end + 3.6
         await rig.start(0)
         await until(lambda: any(isinstance(item, Late) for item in items))
-    assert [type(item) for item in items[:6]] == [Published] * 5 + [Overdue]
+    assert [type(item) for item in items[:6]] == [Late] * 3 + [Published] * 2 + [Overdue]

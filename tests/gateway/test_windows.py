@@ -182,9 +182,9 @@ async def test_an_export_that_fails_part_way_never_looks_complete(rig, monkeypat
     await rig.start(0)
     link, between = rig.links[0], rig.links[0].between
 
-    async def once(*arguments):
-        entries = await between(*arguments)
-        link.cut = True
+    async def once(series, from_end, to_end, limit):
+        entries = await between(series, from_end, to_end, limit)
+        link.cut |= to_end == rig.end  # the baselines read too, and may come first
         return entries
 
     link.between = once

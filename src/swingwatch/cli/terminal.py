@@ -12,8 +12,8 @@ import msgspec
 
 from swingwatch.gateway.alarms.alarm import Alarm
 from swingwatch.gateway.follow import Late, Published, open_session
-from swingwatch.gateway.lines import COLUMNS, describe, gist, has_samples, moment, outline
-from swingwatch.gateway.overdue import Overdue
+from swingwatch.gateway.lines import COLUMNS, describe, gist, moment, outline
+from swingwatch.gateway.overdue import Overdue, has_samples
 from swingwatch.phasor.readers.source import printable
 from swingwatch.record import Record
 
@@ -54,7 +54,7 @@ class Terminal:
         elif not isinstance(item, Published):
             self._say(describe(item))
         elif item.record.series == "ambient":
-            if self._has_samples:
+            if item.is_current and self._has_samples:
                 self._show_ambient(item)
         elif self._is_news(item.record):
             self._has_samples = has_samples(item.record)

@@ -6,17 +6,20 @@ from collections.abc import AsyncIterator
 from contextlib import suppress
 from functools import partial
 from itertools import islice, takewhile
+from typing import get_args
 
 from swingwatch.arrays import STEP_S
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
+from swingwatch.gateway.history.database import Database
+from swingwatch.gateway.history.late_arrivals import LateArrivals
 from swingwatch.gateway.overdue import (
-    OVERDUE_AFTER_S,
     Deadlines,
     Overdue,
     can_be_late,
     has_deadline,
+    is_window_estimate,
     overdue,
     tick,
 )
@@ -29,20 +32,20 @@ from swingwatch.protocol.timing import latest_end
 from swingwatch.record import Record, Series
 
 KEPT_RECORDS = 256  # about seven minutes. A client that is further behind reads the ledger
-KEPT_LATE_WINDOWS = 10_000
 PAGE_RECORDS = 64
 READ_RECORDS = 240  # of a span at once, since each read costs several trips to the ledger
 CACHED_RECORDS = 2048  # of older ones, shared by all the clients that are catching up
 PATIENCE_S = 15.0
 RECORDS_OUT_S = 0.4  # after a window's end, by when its record has usually been sent
 FIRST_LOOK_S = 0.5
+CONFIRM_WITHIN_S = 1.0  # it outlasts an election in the ledger, and leaves time to keep P3
 HEARTBEAT_PHASE_S = 1.0  # after a window's end, when its record has usually gone out
 BULK_READS = 4
 SPARE_VERSIONS = 16  # more than a window ever has
 
 
 class Feed:
-    def __init__(self, ledger: Ledger, clock: ClusterClock) -> None:
+    def __init__(self, ledger: Ledger, clock: ClusterClock, database: Database) -> None:
         self.ledger, self.clock = ledger, clock
         self.subscribers = Subscribers()
         self.started = asyncio.Event()  # set once the ledger has answered
@@ -50,9 +53,10 @@ class Feed:
         self.last_window_end: int | None = None
         self.last_delay_s: float | None = None
         self.overdue_count = 0
-        # When each late estimate came, by its window's end. It is kept on the monotonic clock, so
-        # that a correction of the cluster's time corrects it too.
-        self._late_arrivals_s: dict[int, float] = {}
+        self.late_arrivals = LateArrivals(clock, database)
+        self.found = Head()  # at this gateway's start
+        self._places: dict[int, int] = {}
+        self._placing = asyncio.Lock()
         self._bulk_reads = asyncio.Semaphore(BULK_READS)  # history must not starve the appends
         self._recent: deque[tuple[Slot, Entry]] = deque(maxlen=KEPT_RECORDS)
         self._older: dict[int, Entry] = {}
@@ -60,17 +64,20 @@ class Feed:
         self._grew = asyncio.Event()
         self._deadlines = Deadlines()
         self.head = SharedRead(ledger.head)  # never from memory, so it raises Unavailable
+        self.newest = {each: SharedRead(partial(self._newest, each)) for each in get_args(Series)}
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow())
             tasks.create_task(self._keep_time())
+            tasks.create_task(self.late_arrivals.run())
 
     async def first_look(self) -> None:
         """Gives the ledger a moment to answer, so that a restart sends no false `overdue`."""
         with suppress(TimeoutError):
             async with asyncio.timeout(FIRST_LOOK_S):
                 await self.started.wait()
+                await self.late_arrivals.loaded.wait()
 
     def overdue(self) -> Overdue | None:
         """Returns the newest overdue window. What one client is told, every stream is told too."""
@@ -83,22 +90,30 @@ class Feed:
 
     def is_late(self, record: Record) -> bool:
         """Whether it would be late for a stream's client that got it now."""
-        now_s = self.clock.now_s()
-        return can_be_late(record) and self._deadlines.is_late(record.window.end, now_s)
+        end = record.window.end
+        return can_be_late(record) and self._deadlines.is_late(end, self.clock.now_s())
 
-    def was_overdue(self, record: Record) -> bool:
-        """Whether it is an estimate that must not stand as the current one."""
-        return can_be_late(record) and self._deadlines.was_overdue(record.window.end)
+    def is_current(self, record: Record) -> bool:
+        return self._deadlines.is_current(record, self.clock.now_s())
+
+    def lapse(self) -> Overdue | None:
+        """Why the newest window has no current record, if it has none."""
+        return self.overdue() or self._deadlines.lapse(self.clock.now_s())
 
     def late_age_s(self, record: Record) -> float | None:
-        """How old it was when it reached this gateway, if it came late since this one started."""
-        return self.late_window_age_s(record.window.end) if can_be_late(record) else None
+        """How old its window was when the first estimate reached this gateway, if that was late."""
+        return self.late_arrivals.age_s(record.window.end) if is_window_estimate(record) else None
 
-    def late_window_age_s(self, end: int) -> float | None:
-        if end not in self._late_arrivals_s:
-            return None
-        age_s = round(self._late_arrivals_s[end] + self.clock.offset_s() - end, 3)
-        return age_s if age_s >= OVERDUE_AFTER_S else None
+    async def place_before(self, end: int) -> int:
+        """Where a stream begins that is owed that window, and was opened before the ledger had
+        answered. It waits out an outage."""
+        await self.started.wait()
+        async with self._placing:  # its clients share a few reads
+            if end not in self._places:
+                last_end = self.found.last_window_end or 0
+                owed = await insist(partial(self.ledger.between, "window", end, last_end, 1))
+                self._places[end] = owed[0].sequence - 1 if owed else self.found.sequence
+        return self._places[end]
 
     def remembered(self, series: Series, end: int, version: int | None) -> Entry | None:
         """That version, or by default the highest, if it is among the records in memory."""
@@ -112,6 +127,12 @@ class Feed:
         if self.sequence >= head.sequence and (entry := self.remembered(series, end, version)):
             return entry
         return await self.ledger.get(series, end, version)
+
+    async def _newest(self, series: Series) -> Entry | None:
+        async with asyncio.timeout(CONFIRM_WITHIN_S):
+            head = await self.head()
+            end = head.last_window_end if series == "window" else head.last_ambient_end
+            return None if end is None else await self.find(head, series, end, None)
 
     async def page(self, after_sequence: int) -> list[Entry]:
         """The next few records, of those that this gateway has. It waits out an outage."""
@@ -187,7 +208,7 @@ class Feed:
         await asyncio.sleep(max(0, RECORDS_OUT_S - self.clock.now_s() % STEP_S))
 
     async def _follow(self) -> None:
-        head = await insist(self.head)
+        head = self.found = await insist(self.head)
         self.sequence, self.last_window_end = head.sequence, head.last_window_end
         if head.last_window_end is not None:
             self._deadlines.found_recorded(head.last_window_end, self.clock.now_s())
@@ -203,17 +224,15 @@ class Feed:
             self.clock.at_least(record.decided_at)
         if can_be_late(record):
             self.overdue()  # after a pause, its record may be read before the timer runs
-        if is_late := self.is_late(record):
-            self._late_arrivals_s[slot.end] = self.clock.now_s() - self.clock.offset_s()
-            if len(self._late_arrivals_s) > KEPT_LATE_WINDOWS:
-                del self._late_arrivals_s[next(iter(self._late_arrivals_s))]
-        event = record_event(entry.sequence, entry.body, is_late=is_late)
-        self.subscribers.publish(entry.sequence, event)
+        if self.is_late(record):
+            self.late_arrivals.add(slot.end)
+        events = [record_event(entry.sequence, entry.body, is_late=late) for late in (False, True)]
+        self.subscribers.publish(entry.sequence, lambda: events[self.is_late(record)])
+        self._deadlines.see(record)
         self.sequence = entry.sequence
         self._recent.append((slot, entry))
         if has_deadline(record):
             self.last_window_end = slot.end
-            self._deadlines.recorded(slot.end)
             self.last_delay_s = self.clock.now_s() - slot.end
         self._grew.set()
         self._grew.clear()

@@ -9,7 +9,7 @@ import logging
 import ssl
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -28,10 +28,10 @@ from swingwatch.gateway.overdue import (
     Overdue,
     OverdueReason,
     can_be_late,
-    has_deadline,
     overdue,
     tick,
 )
+from swingwatch.gateway.stream_time import StreamTime
 from swingwatch.protocol.timing import latest_end
 from swingwatch.record import Record
 
@@ -50,6 +50,7 @@ class Published(NamedTuple):
     sequence: int
     url: str  # the gateway that delivered it first
     received_s: float  # by this machine's wall clock
+    is_current: bool = True  # false for an old revision, refusal or ambient record
 
 
 class Late(Overdue, kw_only=True):
@@ -103,6 +104,7 @@ async def follow(
     merger = _Merger(urls, after_sequence)
     async with open_session(token, authority) as session:
         tasks = [asyncio.create_task(merger.listen(session, url)) for url in merger.urls]
+        tasks += [asyncio.create_task(merger.keep_measuring(session, url)) for url in merger.urls]
         tasks.append(asyncio.create_task(merger.announce_overdue_windows()))
         try:
             while True:
@@ -121,7 +123,8 @@ class _Merger:
         self.urls = list(dict.fromkeys(urls))
         self.unread: asyncio.Queue[Published | Overdue | UserError] = asyncio.Queue()
         self._sequence = after_sequence
-        self._wants_history = after_sequence is not None
+        self._times = {url: StreamTime() for url in self.urls}
+        self._lags = {url: asyncio.Event() for url in self.urls}
         self._clock = ClusterClock()
         self._deadlines = Deadlines()
         self._started_s = time.monotonic()
@@ -152,13 +155,15 @@ class _Merger:
 
     async def _read(self, session: aiohttp.ClientSession, url: str) -> None:
         """Returns if the stream began past our position, and must be asked for the gap."""
+        asked_s: float | None = time.monotonic()
         async with aclosing(read_stream(session, url, self._sequence)) as events:
             async for event in events:
                 self._connected.add(url)
                 self._refusing.discard(url)
                 await self._room()
                 if event.name == "time":
-                    self._clock.report(url, float(event.data))
+                    self._note_time(url, float(event.data), asked_s)
+                    asked_s = None
                 elif event.name in ("record", "late") and event.id is not None:
                     if self._sequence is None or event.id == self._sequence + 1:
                         self._accept(event.id, event.data, url, is_late=event.name == "late")
@@ -166,27 +171,37 @@ class _Merger:
                         return
         raise ConnectionError("the gateway closed it")
 
+    async def keep_measuring(self, session: aiohttp.ClientSession, url: str) -> None:
+        """A new stream begins with a heartbeat, so opening one is a round trip."""
+        while await self._lags[url].wait():
+            asked_s = time.monotonic()
+            with suppress(UserError, StopAsyncIteration, *_FAILURES):  # `listen` reports these
+                async with aclosing(read_stream(session, url)) as events:
+                    self._note_time(url, float((await anext(events)).data), asked_s)
+            self._lags[url].clear()
+
+    def _note_time(self, url: str, time_s: float, asked_s: float | None) -> None:
+        if asked_s is not None:
+            self._times[url].measured(time_s, asked_s)
+        elif self._times[url].heard(time_s):
+            self._lags[url].set()
+        self._clock.report(url, self._times[url].now_s())
+
     def _accept(self, sequence: int, body: bytes, url: str, *, is_late: bool) -> None:
-        """A gateway calls every old estimate late, even the history that our caller asked for."""
         received_s, now_s = time.time(), self._clock.now_s()
         record = decode_record(body)
-        self._sequence, end = sequence, record.window.end
+        self._sequence = sequence
         item = Published(record, body, sequence, url, received_s)
-        is_late |= self._deadlines.is_late(end, now_s)
-        is_late &= self._is_awaited(record, now_s)
-        if has_deadline(record):
-            self._deadlines.recorded(end)
+        is_late |= can_be_late(record) and self._deadlines.is_late(record.window.end, now_s)
+        self._deadlines.see(record)
         self.unread.put_nowait(_late(item, now_s) if is_late else item)
 
     def aged(self, item: Published) -> Published | Late:
         """It may have waited here for a caller that was busy."""
-        now_s = self._clock.now_s()
-        is_old = now_s - item.record.window.end > DEADLINE_S
-        return _late(item, now_s) if is_old and self._is_awaited(item.record, now_s) else item
-
-    def _is_awaited(self, record: Record, now_s: float) -> bool:
-        is_history = self._wants_history and record.window.end < self._first_end(now_s)
-        return can_be_late(record) and not is_history
+        now_s, record = self._clock.now_s(), item.record
+        if can_be_late(record) and now_s - record.window.end > DEADLINE_S:
+            return _late(item, now_s)
+        return item._replace(is_current=self._deadlines.is_current(record, now_s))
 
     def _first_end(self, now_s: float) -> int:
         """Returns the end of the first window to close since this client started."""
@@ -210,4 +225,5 @@ class _Merger:
 
 def _late(item: Published, now_s: float) -> Late:
     window = item.record.window
+    item = item._replace(is_current=False)
     return Late(window=window, age_s=round(now_s - window.end, 3), published=item)

@@ -4,7 +4,7 @@ from datetime import UTC, datetime
 
 from swingwatch.arrays import UNIX_TIMES_S
 from swingwatch.gateway.overdue import Overdue
-from swingwatch.record import REFUSALS, Mode, Notice, Record, Withheld
+from swingwatch.record import REFUSALS, Mode, Notice, Record, Withheld, gravest_first
 from swingwatch.swing import same_swing
 
 COLUMNS = 100
@@ -53,20 +53,15 @@ def outline(record: Record, columns: int) -> str:
     unused = len(record.excluded) + len(record.silent)
     counts = {"withheld": len(record.withheld), f"area{'s' * (unused > 1)} unused": unused}
     tail = ", ".join(f"{count} {name}" for name, count in counts.items() if count)
-    gravest_first = sorted(record.modes, key=lambda mode: (mode.kind != "forced", mode.damping_pct))
+    worst_first = sorted(record.modes, key=lambda mode: (mode.kind != "forced", mode.damping_pct))
     line = tail
     for shown in range(len(parts) + len(record.modes), 0, -1):
-        modes = sorted(gravest_first[: max(0, shown - len(parts))], key=lambda m: m.frequency_hz)
+        modes = sorted(worst_first[: max(0, shown - len(parts))], key=lambda m: m.frequency_hz)
         more = len(parts) + len(record.modes) - shown
         line = " | ".join([*parts[:shown], *map(_figure, modes), *[f"{more} more"] * bool(more)])
         if len(line := f"{line}  ({tail})" if tail else line) <= columns:
             break
     return line
-
-
-def has_samples(window: Record) -> bool:
-    """Ambient records go on for a while after the samples stop, and must not look fresh then."""
-    return window.reason != "too_few_areas"
 
 
 def gist(record: Record) -> tuple[object, ...]:
@@ -78,7 +73,7 @@ def _warnings(record: Record) -> list[Notice]:
     """Keeps the first warning of each confirmed swing, which is the most serious."""
     warnings: list[Notice] = []
     forced_hz = [mode.frequency_hz for mode in record.modes if mode.kind == "forced"]
-    for notice in record.notices:
+    for notice in gravest_first(record.notices):
         said_hz = forced_hz + [each.frequency_hz for each in warnings]
         is_said = any(same_swing(hz, notice.frequency_hz) for hz in said_hz)
         if notice.confirmed and notice.kind != "oscillating" and not is_said:

@@ -37,20 +37,54 @@ def has_deadline(record: Record) -> bool:
     return record.series == "window" and record.version == 1
 
 
-def can_be_late(record: Record) -> bool:
+def is_window_estimate(record: Record) -> bool:
     """A refusal says the same as `overdue` did, whenever it comes."""
-    return has_deadline(record) and record.status == "estimate"
+    return record.series == "window" and record.status == "estimate"
+
+
+def can_be_late(record: Record) -> bool:
+    """On a stream, where a revision is marked as history by its version."""
+    return has_deadline(record) and is_window_estimate(record)
+
+
+def has_samples(window: Record) -> bool:
+    """Ambient records go on for a while after the samples stop, and must not look fresh then."""
+    return window.reason != "too_few_areas"
 
 
 class Deadlines:
-    """Names each overdue window once, and so knows which estimates are no longer current."""
+    """Names each overdue window once, and so knows which records are current."""
 
     def __init__(self) -> None:
         self._recorded_end = 0
         self._announced_end = 0
+        self._newest: Record | None = None  # of the window series, once one has been seen
 
     def recorded(self, end: int) -> None:
         self._recorded_end = max(self._recorded_end, end)
+
+    def see(self, record: Record) -> None:
+        if record.series == "window" and record.window.end >= self._recorded_end:
+            self._recorded_end, self._newest = record.window.end, record
+
+    def is_current(self, record: Record, now_s: float) -> bool:
+        """Whether it may stand for the grid's present state. Every output asks this."""
+        end = record.window.end
+        if now_s - end >= STALE_S[record.series]:
+            return False
+        if record.series == "ambient":
+            return self._newest is None or has_samples(self._newest)
+        return not (is_window_estimate(record) and self.was_overdue(end))
+
+    def lapse(self, now_s: float) -> Overdue | None:
+        """Why the newest window has no current record, if it has none."""
+        if (end := self.overdue_end(now_s)) is not None:
+            return overdue(end)
+        if self._newest is None:
+            is_late = self.was_overdue(self._recorded_end)
+        else:
+            is_late = not self.is_current(self._newest, now_s)
+        return overdue(self._recorded_end, "late") if is_late else None
 
     def overdue_end(self, now_s: float) -> int | None:
         """The newest window that is past its deadline, if it has no record."""

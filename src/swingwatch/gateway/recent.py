@@ -11,7 +11,7 @@ from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import is_confirmed
 from swingwatch.gateway.alarms.rules import is_danger, is_partly_unseen
 from swingwatch.gateway.area_states import AreaStates
-from swingwatch.gateway.lines import has_samples
+from swingwatch.gateway.overdue import has_samples
 from swingwatch.record import Mode, Record, Series, Window
 
 KEPT_RECORDS = 2400

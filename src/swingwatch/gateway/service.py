@@ -21,9 +21,8 @@ from swingwatch.gateway.history.alarm_copy import AlarmCopy
 from swingwatch.gateway.history.baselines import STEP_S_BY_DAYS, read_baselines
 from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.digest import Digest
-from swingwatch.gateway.history.event_index import EventIndex
+from swingwatch.gateway.history.event_index import Behind, EventIndex
 from swingwatch.gateway.history.retention import keep_retaining
-from swingwatch.gateway.overdue import STALE_S
 from swingwatch.gateway.recent import Recent
 from swingwatch.gateway.report.reporter import Reporter
 from swingwatch.gateway.shared_read import SharedRead
@@ -45,10 +44,10 @@ class Gateway:
         self.names = {area: node.label for area, node in self.areas.items()}
         self.clock = ClusterClock()
         self.coordinators = Coordinators(context, self.clock)
-        self.feed = Feed(ledger, self.clock)
+        self.database = Database(context.data_dir / "history.sqlite")
+        self.feed = Feed(ledger, self.clock, self.database)
         self.alarms = AlarmService(context, self.feed)
         self.health = ClusterHealth(context, self.feed, archive, self.coordinators)
-        self.database = Database(context.data_dir / "history.sqlite")
         self.events = EventIndex(self.feed, self.database)
         self.digest = Digest(self.feed, self.database)
         read = partial(read_baselines, self.digest, self.clock, self.settings.modes)
@@ -79,6 +78,9 @@ class Gateway:
                 await run()
             except Exception:
                 log.exception("the %s have failed, and will start again", part)
+            # A task group that fails while it is cancelled raises the failure in its place.
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise asyncio.CancelledError
             self._failures[part] = f"This gateway's {part} have failed. Its log says why."
             await asyncio.sleep(RESTART_AFTER_S)
             del self._failures[part]
@@ -110,6 +112,8 @@ class Gateway:
             await asyncio.sleep(COPY_ALARMS_EVERY_S)
 
     async def alarms_of(self, event: Event) -> list[AlarmEvent]:
+        if not self.knows_alarms():
+            await self.alarms.log.refresh()
         return await self._alarm_copy.of(event, self.alarms.log, self.clock.now_s())
 
     @property
@@ -117,10 +121,21 @@ class Gateway:
         return self.alarms.recent
 
     def current(self, series: Series) -> Record | None:
-        """The newest record that has been judged, unless it came late or its successor is late."""
+        """The newest record that has been judged, if it is current."""
         record = self.recent.newest.get(series)
-        fresh = record is not None and self.clock.now_s() - record.window.end < STALE_S[series]
-        return record if record and fresh and not self.feed.was_overdue(record) else None
+        return record if record and self.feed.is_current(record) else None
+
+    def knows_alarms(self) -> bool:
+        """The alarm log is read before any record is judged."""
+        is_empty = self.feed.started.is_set() and not self.feed.found.sequence
+        return is_empty or bool(self.recent.newest)
+
+    def require_recent(self) -> None:
+        """Raises Behind until the records from before this gateway's start have been read."""
+        newest, found_end = self.recent.newest.get("window"), self.feed.found.last_window_end
+        is_behind = found_end is not None and (newest is None or newest.window.end < found_end)
+        if is_behind or not self.feed.started.is_set():
+            raise Behind("this gateway has not read the last hour's records yet")
 
     def problems(self) -> list[str]:
         """What is wrong with the cluster, in sentences."""
@@ -140,6 +155,8 @@ class Gateway:
         ]
         gateways = self.health.gateways.items()
         problems += [f"{name} is not heard." for name, state in gateways if not state.is_up]
+        if not self.knows_alarms():
+            problems.append("This gateway has not read the alarms yet.")
         problems += self._failures.values()
         if self.alarms.webhook is not None and self.alarms.webhook.is_failing:
             problems.append("The webhook is not taking alarms.")

@@ -3,11 +3,14 @@ encoded once and goes straight to the sockets: no task wakes, and nobody waits f
 
 import asyncio
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cache
 
 MOST_SUBSCRIBERS = 4096
 MOST_UNSENT_BYTES = 256 << 10  # for one client
 MOST_UNSENT_BYTES_IN_ALL = 16 << 20
+NOT_PLACED = -1  # in place of a sequence, until the gateway knows where a new client begins
 
 
 @dataclass(eq=False, slots=True)
@@ -26,8 +29,9 @@ class Subscribers:
         self.dropped = 0
         self.last_fan_out_s = 0.0
 
-    def publish(self, sequence: int, event: bytes) -> None:
-        """Skips those that are still catching up, or that another gateway took further."""
+    def publish(self, sequence: int, event: Callable[[], bytes]) -> None:
+        """Skips those that are still catching up, or that another gateway took further. `event` is
+        asked before each write, as an estimate turns late if the gateway is paused meanwhile."""
         started_s = time.perf_counter()
         ready = [each for each in self._keeping_up() if each.sequence in (None, sequence - 1)]
         for subscriber in ready:
@@ -36,7 +40,7 @@ class Subscribers:
         self.last_fan_out_s = time.perf_counter() - started_s
 
     def announce(self, event: bytes) -> None:
-        _write(self._keeping_up(), event)
+        _write(self._keeping_up(), lambda: event)
 
     def disconnect_all(self) -> None:
         for subscriber in self.all:
@@ -59,10 +63,10 @@ class Subscribers:
         return list(unsent)
 
 
-def _write(subscribers: list[Subscriber], event: bytes) -> None:
-    chunk = _chunk(event)
+def _write(subscribers: list[Subscriber], event: Callable[[], bytes]) -> None:
+    chunk = cache(_chunk)
     for subscriber in subscribers:
-        subscriber.transport.write(chunk if subscriber.chunked else event)
+        subscriber.transport.write(chunk(event()) if subscriber.chunked else event())
 
 
 def _chunk(event: bytes) -> bytes:

@@ -95,13 +95,13 @@ class WaveformReader:
         return runs
 
     async def read_all(self, areas: Iterable[int], from_s: int, to_s: int) -> list[Waveforms]:
-        """Leaves out the areas whose samples cannot be had."""
+        """Leaves out the areas whose frames cannot be drawn. Raises ArchiveUnavailable."""
         read = []
         for area in areas:
             try:
                 read.append(await self.read(area, from_s, to_s))
             except ArchiveUnavailable:
-                break
+                raise
             except UserError:
                 continue
         return read

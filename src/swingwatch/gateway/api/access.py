@@ -3,6 +3,8 @@
 import asyncio
 import logging
 import ssl
+from collections.abc import Iterator
+from contextlib import contextmanager
 from urllib.parse import urlsplit
 
 from aiohttp import web
@@ -17,7 +19,7 @@ log = logging.getLogger(__name__)
 
 OPEN_PATHS = ("/", "/healthz", "/openapi.json")
 CONSOLE_PREFIX = "/console/"
-RECHECK_S = 2.0
+RECHECK_S = 1.0
 
 
 class Access:
@@ -27,24 +29,42 @@ class Access:
         self.tls = _tls_context(context)
         self.host = context.node.host
         self._root = context.root
+        self._running: dict[int, web.Request] = {}
         if not is_loopback(self.host) and not (self.tls and load_holders(context.root)):
             log.warning("listening on loopback, not %s: that needs TLS and a token", self.host)
             self.host = "127.0.0.1"
 
-    def check_read(self, request: web.Request) -> None:
+    def _check_read(self, request: web.Request) -> None:
         if self.tls is None:
             # A page from elsewhere could otherwise read us by pointing its own name at loopback.
             if not is_loopback(_host_named_in(request)):
                 raise Problem(403, "without TLS, the Host must be localhost or a loopback address")
-        elif request.path not in OPEN_PATHS and not request.path.startswith(CONSOLE_PREFIX):
+        elif self.needs_token(request):
             self._holder(request)
 
-    async def while_admitted(self, request: web.Request) -> None:
-        """Never returns. Raises Problem once the request's token has been revoked."""
-        while self.tls is not None:
+    @contextmanager
+    def admitted(self, request: web.Request) -> Iterator[None]:
+        """Raises Problem, or lets the request run for as long as its token is valid."""
+        self._check_read(request)
+        self._running[id(request)] = request
+        try:
+            yield
+        finally:
+            del self._running[id(request)]
+
+    async def keep_ending_revoked(self) -> None:
+        while True:
             await asyncio.sleep(RECHECK_S)
-            self._holder(request)
-        await asyncio.Future()
+            needing = (each for each in self._running.values() if self.needs_token(each))
+            by_token = {each.headers.get("Authorization"): each for each in needing}
+            revoked = {token for token, each in by_token.items() if not self.signed_in(each)}
+            for request in self._running.values() if revoked else ():
+                if request.transport and request.headers.get("Authorization") in revoked:
+                    request.transport.abort()
+
+    def needs_token(self, request: web.Request) -> bool:
+        is_open = request.path in OPEN_PATHS or request.path.startswith(CONSOLE_PREFIX)
+        return self.tls is not None and not is_open
 
     def operator(self, request: web.Request) -> str:
         """Returns the operator's name. Every attempt goes into the gateway's log."""

@@ -1,10 +1,10 @@
 """Routes, headers and errors, and the server that listens."""
 
 import asyncio
-import logging
 from functools import partial
 from pathlib import Path
 
+import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -23,16 +23,15 @@ from swingwatch.gateway.api import (
     windows,
 )
 from swingwatch.gateway.api.access import ACCESS, CONSOLE_PREFIX, Access
+from swingwatch.gateway.api.connections import CONNECTIONS, Connections
 from swingwatch.gateway.api.downloads import DOWNLOADS, Downloads
 from swingwatch.gateway.api.openapi import describe
-from swingwatch.gateway.api.routes import GATEWAY, Problem, answer, handle
+from swingwatch.gateway.api.routes import GATEWAY, Problem, Turns, answer, handle
 from swingwatch.gateway.history.database import DiskTrouble
 from swingwatch.gateway.history.event_index import Behind
 from swingwatch.gateway.report.reporter import Busy
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.client import BrokenChain, Unavailable
-
-log = logging.getLogger(__name__)
 
 CONSOLE = Path(__file__).parent.parent / "console"
 HEADERS = {
@@ -48,20 +47,23 @@ HEADERS = {
 }
 MODULES = stream, windows, areas, roster, overview, alarms, events, baselines, spreadsheets, metrics
 ROUTES = [route for module in MODULES for route in module.routes]
-BACKLOG = 2048
 IDLE_S = 75.0
 SHUTDOWN_S = 0.2
 
 
 def make_app(gateway: Gateway, access: Access) -> web.Application:
-    app = web.Application(middlewares=[_guard], client_max_size=4096)
+    app = web.Application(middlewares=[_guard, _explain], client_max_size=4096)
     app[GATEWAY], app[ACCESS], app[DOWNLOADS] = gateway, access, Downloads()
+    app[CONNECTIONS] = Connections()
     for route in ROUTES:
         # Streams, downloads and reports are too costly to make for a HEAD request.
         is_cheap = route.gives == metrics.CONTENT_TYPE or not isinstance(route.gives, str)
+        turns = Turns(route.at_once) if route.at_once else None
         for method in ("GET", "HEAD") if route.method == "GET" and is_cheap else (route.method,):
-            app.router.add_route(method, route.path, partial(handle, route))
-    app.router.add_get("/openapi.json", partial(_description, describe(ROUTES)))
+            app.router.add_route(method, route.path, partial(handle, route, turns))
+    app.router.add_get(
+        "/openapi.json", partial(_description, msgspec.json.encode(describe(ROUTES)))
+    )
     app.router.add_get("/", _console)
     app.router.add_static(CONSOLE_PREFIX, CONSOLE)
     app.on_response_prepare.append(_add_headers)
@@ -72,28 +74,29 @@ async def serve(gateway: Gateway) -> None:
     """Runs until it is cancelled."""
     access, port = Access(gateway.context), gateway.context.node.port
     runner = web.AppRunner(
-        make_app(gateway, access),
+        app := make_app(gateway, access),
         access_log=None,
         handler_cancellation=True,
         keepalive_timeout=IDLE_S,
         shutdown_timeout=SHUTDOWN_S,
     )
     await runner.setup()
-    working = asyncio.create_task(gateway.run())
+    assert runner.server is not None
+    working = [asyncio.create_task(each) for each in (gateway.run(), access.keep_ending_revoked())]
     try:
         await gateway.feed.first_look()
-        site = web.TCPSite(runner, access.host, port, ssl_context=access.tls, backlog=BACKLOG)
-        await site.start()
-        log.info("serving %s", site.name)
-        await working
+        serving = app[CONNECTIONS].serve(runner.server, access.host, port, access.tls)
+        working.append(asyncio.create_task(serving))
+        await next(asyncio.as_completed(working))
     finally:
-        working.cancel()
+        for task in working:
+            task.cancel()
         gateway.feed.subscribers.disconnect_all()
         await runner.cleanup()
-        await asyncio.wait([working])
+        await asyncio.wait(working)
 
 
-async def _description(description: object, request: web.Request) -> web.Response:
+async def _description(description: bytes, request: web.Request) -> web.Response:
     return answer(description)
 
 
@@ -113,8 +116,25 @@ async def _add_headers(request: web.Request, response: web.StreamResponse) -> No
 
 @web.middleware
 async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """A connection that has shown no right to read gets one answer."""
+    access, connections = request.app[ACCESS], request.app[CONNECTIONS]
     try:
-        request.app[ACCESS].check_read(request)
+        with access.admitted(request):
+            if is_known := access.tls is None or access.signed_in(request) is not None:
+                connections.trust(request)
+            response = await handler(request)
+            if not is_known:
+                response.force_close()
+            return await connections.send(request, response)
+    except Problem as problem:
+        response = answer({"error": str(problem)}, problem.status)
+        response.force_close()
+        return response
+
+
+@web.middleware
+async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
         return await handler(request)
     except Problem as problem:
         return answer({"error": str(problem)}, problem.status)

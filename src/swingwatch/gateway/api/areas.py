@@ -54,7 +54,7 @@ async def acknowledged(gateway: Gateway, area: Whole) -> object:
     return {"ranges": await gateway.archive.acknowledged(area)}
 
 
-@routes.add("/v1/areas/{area}/samples", "application/octet-stream")
+@routes.add("/v1/areas/{area}/samples", "application/octet-stream", at_once=None)
 async def samples(
     gateway: Gateway,
     request: web.Request,
@@ -77,7 +77,7 @@ async def samples(
     return await download(request, name, content_type, whole_or_nothing())
 
 
-@routes.add("/v1/areas/{area}/waveforms", WAVEFORMS)
+@routes.add("/v1/areas/{area}/waveforms", WAVEFORMS, at_once=4)
 async def waveforms(
     gateway: Gateway,
     area: Whole,

@@ -27,7 +27,7 @@ async def as_json(gateway: Gateway, days: Days = 1) -> object:
     return await gateway.baselines[days]()
 
 
-@routes.add("/v1/baselines.csv", "text/csv")
+@routes.add("/v1/baselines.csv", "text/csv", at_once=None)
 async def as_csv(gateway: Gateway, request: web.Request, days: Days = 1) -> object:
     """The baselines, with one row for each mode, series and step. The answer is 404 if there is
     none, and 503 while this gateway lacks part of the span."""

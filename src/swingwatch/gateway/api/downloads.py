@@ -2,21 +2,29 @@
 
 import asyncio
 import logging
+import tempfile
 import time
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from dataclasses import dataclass, field
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 
 from swingwatch.errors import UserError
-from swingwatch.gateway.api.routes import STALLED_S, Problem
+from swingwatch.gateway.api.routes import Problem
+from swingwatch.gateway.delivery import STALLED_S
 from swingwatch.ledger.client import BrokenChain, Unavailable
 
 log = logging.getLogger(__name__)
 
 MOST_DOWNLOADS = 8  # each holds a thread and two minutes of an area's samples
 LONGEST_WAIT_S = 1.0  # for its reader to take one chunk, before a newcomer may have its place
+MOST_SPOOLED_BYTES = 64 << 20
+CHUNK_BYTES = 64 << 10
+NEEDS_HTTP_1_1 = (
+    "over HTTP/1.0, a download this large could be cut short and still look whole: use HTTP/1.1"
+    " (in nginx, set `proxy_http_version 1.1`), or ask for a shorter span"
+)
 
 
 @dataclass(eq=False)
@@ -67,6 +75,8 @@ async def download(
     if request.transport is None:
         raise ConnectionResetError
     this = downloads.admit(request.transport)
+    if request.version < HttpVersion11:
+        chunks = _of_known_length(chunks, response)
     try:
         async with aclosing(chunks):
             first = await anext(chunks, b"")
@@ -81,3 +91,19 @@ async def download(
     finally:
         downloads.running.discard(this)
     return response
+
+
+async def _of_known_length(
+    chunks: AsyncGenerator[bytes], response: web.StreamResponse
+) -> AsyncGenerator[bytes]:
+    """Over HTTP/1.0, only its length tells a whole answer from one whose connection broke."""
+    with tempfile.TemporaryFile() as spool:
+        async with aclosing(chunks):
+            async for chunk in chunks:
+                if spool.tell() + len(chunk) > MOST_SPOOLED_BYTES:
+                    raise Problem(505, NEEDS_HTTP_1_1)
+                await asyncio.to_thread(spool.write, chunk)
+        response.content_length = spool.tell()
+        await asyncio.to_thread(spool.seek, 0)
+        while chunk := await asyncio.to_thread(spool.read, CHUNK_BYTES):
+            yield chunk

@@ -53,7 +53,8 @@ def _gauges(name: str, meaning: str, values: Mapping[Any, float], *labels: str) 
 def _feed(gateway: Gateway) -> Iterator[Metric]:
     feed, subscribers = gateway.feed, gateway.feed.subscribers
     yield _gauge("overdue", "1 while the newest window is late.", feed.overdue() is not None)
-    yield _gauge("ledger_sequence", "The newest record's number.", feed.sequence)
+    sequence = feed.sequence if feed.started.is_set() else None
+    yield _gauge("ledger_sequence", "The newest record's number.", sequence)
     yield _gauge("delay_seconds", "The last window's end to its record here.", feed.last_delay_s)
     yield _gauge("subscribers", "Clients of the stream.", len(subscribers.all))
     yield _gauge("fan_out_seconds", "Writing the last record.", subscribers.last_fan_out_s)
@@ -81,6 +82,8 @@ def _grid(gateway: Gateway) -> Iterator[Metric]:
     for field, meaning in MODE_FIELDS.items():
         values = {labels: getattr(mode, field) for labels, mode in modes.items()}
         yield _gauges(f"mode_{field}", meaning, values, "mode", "name", "series", "kind")
+    if not gateway.knows_alarms():
+        return
     active = Counter((a.kind, a.level) for a in alarms.listed() if a.ended_at is None)
     counts = {labels: active[labels] for labels in product(get_args(Kind), get_args(LevelName))}
     yield _gauges("alarms", "Active alarms.", counts, "kind", "level")

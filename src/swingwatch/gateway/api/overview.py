@@ -13,7 +13,7 @@ from swingwatch.gateway.alarms.rules import RULES, LevelName, is_partly_unseen, 
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.routes import Routes
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, NodeChange, newest_changes
-from swingwatch.gateway.lines import GRID_WORDS, has_samples
+from swingwatch.gateway.lines import GRID_WORDS
 from swingwatch.gateway.recent import KEPT_S, PublishedMode, Row
 from swingwatch.gateway.service import Gateway
 from swingwatch.record import REFUSALS, Record, Series
@@ -42,6 +42,7 @@ async def overview(gateway: Gateway, request: web.Request) -> object:
         ],
         "modes": _modes(gateway),
         "alarms": [asdict(each) | {"advice": RULES[each.kind].advice} for each in alarms],
+        "knows_alarms": gateway.knows_alarms(),
         **gateway.alarms.shelved(),
         "late_age_s": newest and gateway.feed.late_age_s(newest),
         "problems": gateway.problems(),
@@ -55,14 +56,18 @@ async def overview(gateway: Gateway, request: web.Request) -> object:
 @routes.add("/v1/modes", {"modes": [dict]})
 async def modes(gateway: Gateway) -> object:
     """Each mode of the last hour, with its number, its name and its newest estimates."""
-    return gateway.feed.overdue() or {"modes": _modes(gateway)}
+    if due := gateway.feed.overdue():
+        return due
+    gateway.require_recent()
+    return {"modes": _modes(gateway)}
 
 
 @routes.add("/v1/trend", {"rows": [Row], "late": [int]})
 async def trend(gateway: Gateway, seconds: Annotated[int, Meta(ge=1, le=KEPT_S)] = 600) -> object:
     """The recent windows in brief, with each mode's number."""
+    gateway.require_recent()
     after_end = gateway.clock.now_s() - seconds
-    rows, age_of = list(gateway.recent.rows(after_end)), gateway.feed.late_window_age_s
+    rows, age_of = list(gateway.recent.rows(after_end)), gateway.feed.late_arrivals.age_s
     late_ends = [row.end for row in rows if row.series == "window" and age_of(row.end)]
     return {"rows": rows, "late": late_ends, "alarmed": _alarmed(gateway, after_end)}
 
@@ -107,7 +112,7 @@ async def node_changes(
 @routes.add("/healthz", dict)
 async def healthz(gateway: Gateway) -> object:
     """Whether this gateway is serving current records. It is meant for a load balancer."""
-    return gateway.feed.overdue() or {"status": "ok"}
+    return gateway.feed.lapse() or {"status": "ok"}
 
 
 def _summary(gateway: Gateway, record: Record | None) -> dict[str, object] | None:
@@ -141,8 +146,8 @@ def _reading(
 
 
 def _is_current(gateway: Gateway, series: Series, end: float) -> bool:
-    record, window = gateway.current(series), gateway.current("window")
-    return bool(record and record.window.end == end and window and has_samples(window))
+    record = gateway.current(series)
+    return bool(record and record.window.end == end and gateway.current("window"))
 
 
 def _limits(settings: GatewaySettings) -> dict[str, float]:

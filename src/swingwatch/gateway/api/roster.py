@@ -16,6 +16,7 @@ routes = Routes()
 
 NAMES_FROM_S = 4
 MOST_SPELLS = 200
+SENSORS = {"sensors": [{"name": str, "usable": bool, "state": str}], "whole": bool}
 
 
 @routes.add("/v1/areas", {"window": Window | None, "areas": [dict]})
@@ -34,9 +35,10 @@ async def areas(gateway: Gateway) -> object:
     return {"window": record.window if record else None, "areas": rows}
 
 
-@routes.add("/v1/areas/{area}/sensors", {"sensors": [{"name": str, "usable": bool, "state": str}]})
+@routes.add("/v1/areas/{area}/sensors", SENSORS)
 async def sensors(gateway: Gateway, area: Whole) -> object:
-    """Each sensor's state, as the area itself reports it. The faulty ones come first."""
+    """Each sensor's state, as the area itself reports it. The faulty ones come first. `whole` is
+    false if some are not listed, as while the stores cannot give their names."""
     status = gateway.coordinators.areas().get(area)
     if status is None or not status.connected:
         raise Problem(503, "the area is not reporting")
@@ -48,7 +50,8 @@ async def sensors(gateway: Gateway, area: Whole) -> object:
     words = cast(dict[str, str], STATE_WORDS)
     rows = [{"name": n, "usable": False, "state": words.get(s, s)} for n, s in ailing.items()]
     rest = {"usable": is_whole, "state": "usable" if is_whole else "unknown"}
-    return {"sensors": rows + [{"name": name} | rest for name in names if name not in ailing]}
+    rows += [{"name": name} | rest for name in names if name not in ailing]
+    return {"sensors": rows, "whole": len(rows) >= status.sensors}
 
 
 @routes.add("/v1/areas/{area}/exclusions", {"exclusions": [dict], "lacking": [[int]]})

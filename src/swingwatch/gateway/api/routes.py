@@ -2,8 +2,10 @@
 and its docstring says what it gives. The checks of a request and /openapi.json follow from those.
 """
 
+import asyncio
 import inspect
 from collections.abc import Awaitable, Callable, Iterable
+from contextlib import nullcontext
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
@@ -15,7 +17,8 @@ from swingwatch.gateway.overdue import Overdue
 from swingwatch.gateway.service import Gateway
 
 GATEWAY = web.AppKey("gateway", Gateway)
-STALLED_S = 30.0  # a client that takes nothing for this long is dropped
+AT_ONCE = 8  # requests to one route, so that no crowd of clients can hold up the stream
+LONGEST_WAIT_S = 10.0  # for a turn
 LARGEST_NUMBER = 10**11 - 1
 
 Whole = Annotated[int, Meta(ge=0, le=LARGEST_NUMBER)]
@@ -42,10 +45,13 @@ class Route(NamedTuple):
     # A content type, or the shape of the JSON: a type, a list that holds a shape, or a dict of
     # shapes. A handler that returns an Overdue in its place answers 503.
     gives: object
+    at_once: int | None  # None for a route that has its own bound
 
 
 class Routes(list[Route]):
-    def add(self, path: str, gives: object, method: str = "GET") -> Callable[[Handler], Handler]:
+    def add(
+        self, path: str, gives: object, method: str = "GET", at_once: int | None = AT_ONCE
+    ) -> Callable[[Handler], Handler]:
         """A handler takes the gateway, the request if it needs that, and then its parameters."""
 
         def register(handler: Handler) -> Handler:
@@ -56,23 +62,42 @@ class Routes(list[Route]):
             ]
             rename = {"from_": "from"}
             parameters = msgspec.defstruct("Parameters", fields, kw_only=True, rename=rename)
-            self.append(Route(method, path, handler, parameters, gives))
+            self.append(Route(method, path, handler, parameters, gives, at_once))
             return handler
 
         return register
 
 
-async def handle(route: Route, request: web.Request) -> web.StreamResponse:
+class Turns:
+    """One route's queue. The limit on connections bounds its length."""
+
+    def __init__(self, at_once: int) -> None:
+        self._free = asyncio.Semaphore(at_once)
+
+    async def __aenter__(self) -> None:
+        try:
+            async with asyncio.timeout(LONGEST_WAIT_S):
+                await self._free.acquire()
+        except TimeoutError:
+            raise Problem(503, "too many such requests are waiting") from None
+
+    async def __aexit__(self, *_: object) -> None:
+        # Not at once: a handler that never waits would let the whole queue run before the stream.
+        asyncio.get_running_loop().call_soon(self._free.release)
+
+
+async def handle(route: Route, turns: Turns | None, request: web.Request) -> web.StreamResponse:
     gateway = request.app[GATEWAY]
     given = asdict(parsed({**request.query, **request.match_info}, route.parameters))
     if "area" in given:
         known_areas(gateway, [given["area"]])
     if "request" in route.handler.__annotations__:
         given["request"] = request
-    result = await route.handler(gateway, **given)
-    if isinstance(result, web.StreamResponse):
-        return result
-    return answer(result, 503 if isinstance(result, Overdue) else 200)
+    async with turns or nullcontext():
+        result = await route.handler(gateway, **given)
+        if isinstance(result, web.StreamResponse):
+            return result
+        return answer(result, 503 if isinstance(result, Overdue) else 200)
 
 
 def parsed(text: object, wanted: Any) -> Any:

@@ -28,7 +28,7 @@ ALARM_FIELDS = ("id", "kind", "level", "text", "acknowledged_by")
 ALARM_COLUMNS = ("time_utc", "event", "alarm", *ALARM_FIELDS[1:])
 
 
-@routes.add("/v1/export.csv", "text/csv")
+@routes.add("/v1/export.csv", "text/csv", at_once=None)
 async def export_records(
     gateway: Gateway, request: web.Request, from_: Second, to: Second, series: Series = "window"
 ) -> object:
@@ -39,7 +39,7 @@ async def export_records(
     return await download(request, f"{series}-{from_}-{to}.csv", "text/csv", chunks)
 
 
-@routes.add("/v1/alarms/log.csv", "text/csv")
+@routes.add("/v1/alarms/log.csv", "text/csv", at_once=None)
 async def export_alarms(gateway: Gateway, request: web.Request) -> object:
     """The whole alarm log."""
     return await download(request, "alarms.csv", "text/csv", _alarm_chunks(gateway))

@@ -1,30 +1,31 @@
 """The event stream."""
 
 import asyncio
-import socket
 from contextlib import suppress
+from socket import IPPROTO_TCP
 
 from aiohttp import HttpVersion11, web
 
-from swingwatch.gateway.api.access import ACCESS
-from swingwatch.gateway.api.routes import STALLED_S, Problem, Routes, Whole, parsed
+from swingwatch.gateway.api.routes import Problem, Routes, Whole, parsed
 from swingwatch.gateway.decoding import decode_record
+from swingwatch.gateway.delivery import STALLED_S, UNDELIVERED_S, drop_if_undelivered
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
 from swingwatch.gateway.feed import Feed
-from swingwatch.gateway.overdue import past_a_near_deadline
+from swingwatch.gateway.overdue import OVERDUE_AFTER_S, can_be_late, past_a_near_deadline
 from swingwatch.gateway.service import Gateway
-from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS, Subscriber
+from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS, NOT_PLACED, Subscriber
 from swingwatch.ledger.client import BrokenChain, Unavailable
+from swingwatch.ledger.etcd import insist
 from swingwatch.linux import TCP_NOTSENT_LOWAT
+from swingwatch.protocol.timing import latest_end
 
 routes = Routes()
 
 QUEUED_BYTES = 16 << 10  # in the kernel and again in our own buffer, before catching up waits
-UNDELIVERED_MS = 3000  # then TCP gives up, rather than deliver an old record once a cut heals
 CHECK_POSITION_S = 0.25
 
 
-@routes.add("/v1/stream", "text/event-stream")
+@routes.add("/v1/stream", "text/event-stream", at_once=None)
 async def stream(gateway: Gateway, request: web.Request, after: str = "") -> object:
     """Server-sent events: `record` (a Record, with its sequence as id), `late` (the same, for an
     estimate that is not current) and `overdue` (an Overdue). To resume after a record, give its id
@@ -32,8 +33,12 @@ async def stream(gateway: Gateway, request: web.Request, after: str = "") -> obj
     feed, transport = gateway.feed, request.transport
     if transport is None or transport.is_closing():
         raise ConnectionResetError
-    connection = transport.get_extra_info("socket")
-    position = await _position(request.headers.get("Last-Event-ID") or after, feed)
+    transport.get_extra_info("socket").setsockopt(IPPROTO_TCP, TCP_NOTSENT_LOWAT, QUEUED_BYTES)
+    given = request.headers.get("Last-Event-ID") or after
+    position: int | None = parsed(given, Whole) if given else None
+    with suppress(Unavailable, TimeoutError):  # it is checked again once the stream has begun
+        async with asyncio.timeout(CHECK_POSITION_S):
+            await _check_position(feed, position)
     if len(feed.subscribers.all) >= MOST_SUBSCRIBERS:
         raise Problem(503, f"this gateway has its limit of {MOST_SUBSCRIBERS} subscribers")
     headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
@@ -41,19 +46,22 @@ async def stream(gateway: Gateway, request: web.Request, after: str = "") -> obj
     await response.prepare(request)
     subscriber = Subscriber(transport, request.version >= HttpVersion11, position)
     try:
-        connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, QUEUED_BYTES)
         transport.set_write_buffer_limits(QUEUED_BYTES)
-        due = feed.overdue()
+        owed_end, due = latest_end(feed.clock.now_s() - OVERDUE_AFTER_S), feed.overdue()
         await response.write(heartbeat(feed.clock.now_s()) + (overdue_event(due) if due else b""))
         feed.subscribers.all[subscriber] = None
+        if position is None and not feed.started.is_set():
+            subscriber.sequence = NOT_PLACED  # the ledger may be well ahead once it answers
+            subscriber.sequence = await feed.place_before(owed_end)
         await feed.started.wait()
         while subscriber.sequence is not None and subscriber.sequence < feed.sequence:
             await _catch_up(feed, subscriber, subscriber.sequence)
             async with asyncio.timeout(STALLED_S):
                 await request.writer.drain()
             await asyncio.sleep(0)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNDELIVERED_MS)
-        await request.app[ACCESS].while_admitted(request)  # from here on the feed writes to it
+        drop_if_undelivered(transport, UNDELIVERED_S)
+        await insist(lambda: _check_position(feed, position))
+        await asyncio.Future()  # from here on the feed writes to it
     except (OSError, Problem, BrokenChain):
         transport.abort()
     finally:
@@ -61,16 +69,10 @@ async def stream(gateway: Gateway, request: web.Request, after: str = "") -> obj
     return response
 
 
-async def _position(text: str, feed: Feed) -> int | None:
-    if not text:
-        return None
-    after: int = parsed(text, Whole)
-    if after > feed.sequence:  # either we lag, or the client followed another cluster
-        with suppress(Unavailable, TimeoutError):
-            async with asyncio.timeout(CHECK_POSITION_S):
-                if after > (await feed.head()).sequence:
-                    raise Problem(409, f"the ledger has no record {after}")
-    return after
+async def _check_position(feed: Feed, after: int | None) -> None:
+    """Either this gateway lags, or the client followed another ledger."""
+    if after is not None and after > feed.sequence and after > (await feed.head()).sequence:
+        raise Problem(409, f"the ledger has no record {after}")
 
 
 async def _catch_up(feed: Feed, subscriber: Subscriber, after: int) -> None:
@@ -81,7 +83,9 @@ async def _catch_up(feed: Feed, subscriber: Subscriber, after: int) -> None:
     for entry in entries:
         if transport.is_closing():
             raise ConnectionResetError
-        is_late = feed.is_late(decode_record(entry.body))
+        is_late = feed.is_late(record := decode_record(entry.body))
+        if can_be_late(record) and not is_late:
+            drop_if_undelivered(transport, UNDELIVERED_S)
         subscriber.sequence = entry.sequence
         subscriber.write(record_event(entry.sequence, entry.body, is_late=is_late))
         if transport.get_write_buffer_size() > QUEUED_BYTES:

@@ -15,7 +15,8 @@ from swingwatch.gateway.api.routes import (
     check_span,
 )
 from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.overdue import OVERDUE_AFTER_S, STALE_S, overdue
+from swingwatch.gateway.feed import CONFIRM_WITHIN_S
+from swingwatch.gateway.overdue import OVERDUE_AFTER_S, is_window_estimate, overdue
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.client import Unavailable
 from swingwatch.protocol.timing import latest_end
@@ -23,12 +24,11 @@ from swingwatch.record import Record, Series
 
 routes = Routes()
 
-CONFIRM_WITHIN_S = 1.0  # it outlasts an election in the ledger, and leaves time to keep P3
 PAGE = {"records": [Record], "next_from": int | None, "late": dict[str, float]}
 Version = Annotated[int, Meta(ge=1, le=LARGEST_NUMBER)]
 
 
-@routes.add("/v1/windows/latest", Record)
+@routes.add("/v1/windows/latest", Record, at_once=None)
 async def latest(gateway: Gateway, series: Series = "window") -> object:
     """The newest window's record. It is confirmed with the ledger each time, since a gateway that
     is cut off cannot tell that it lags."""
@@ -37,16 +37,16 @@ async def latest(gateway: Gateway, series: Series = "window") -> object:
         return due
     try:
         async with asyncio.timeout(CONFIRM_WITHIN_S):
-            head = await feed.head()
-            end = head.last_window_end if series == "window" else head.last_ambient_end
-            entry = None if end is None else await feed.find(head, series, end, None)
+            entry = await feed.newest[series]()
     except (Unavailable, TimeoutError):
         return feed.overdue() or overdue(latest_end(feed.clock.now_s()), "ledger_unreachable")
     if due := feed.overdue():
         return due
-    if entry is None or end is None or feed.clock.now_s() - end > STALE_S[series]:
-        raise Problem(503, f"the {series} series has no current record")
-    return overdue(end, "late") if feed.was_overdue(decode_record(entry.body)) else entry.body
+    if entry is not None and feed.is_current(record := decode_record(entry.body)):
+        return entry.body
+    if entry is not None and is_window_estimate(record):
+        return overdue(record.window.end, "late")
+    raise Problem(503, f"the {series} series has no current record")
 
 
 @routes.add("/v1/windows/{end}", Record)

@@ -15,7 +15,7 @@ from swingwatch.config import C37Output, NamedMode
 from swingwatch.gateway.alarms.alarm import Alarm
 from swingwatch.phasor.codec.configuration import Configuration, Station
 from swingwatch.phasor.codec.framing import Kind, encode_frame
-from swingwatch.record import Record
+from swingwatch.record import Record, gravest_first
 
 STAT_ABSENT = 0x8000  # "absent data tags have been inserted: do not use values"
 ALARM_ANALOGS = ("ALARM_LEVEL", "AGE_S")
@@ -89,11 +89,10 @@ def _alarm_bits(now: Snapshot) -> int:
 
 
 def _swing(record: Record | None) -> Values:
-    """A record lists its confirmed notices first, and of those the gravest."""
     notices = [notice for notice in record.notices if notice.kind != "split"] if record else []
     if not notices:
         return None
-    first = notices[0]
+    first = gravest_first(notices)[0]
     source = first.source_areas[0] if first.source_areas else None
     size = first.amplitude_mhz, first.amplitude_mw
     if first.confirmed_mhz is not None:  # one liar can inflate the largest reported size

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 
 from swingwatch.config import C37Output, NamedMode
 from swingwatch.gateway.c37.frames import ResultFrames, Snapshot
+from swingwatch.gateway.delivery import UNDELIVERED_S, drop_if_undelivered
 from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.codec.framing import Command, Kind, encode_frame
 from swingwatch.phasor.server import CONFIGURATION_KINDS, StreamClient
@@ -16,6 +17,7 @@ log = logging.getLogger(__name__)
 
 LOOPBACK = ipaddress.ip_network("127.0.0.0/8"), ipaddress.ip_network("::1")
 MAX_CLIENTS = 16
+LONGEST_HELD_S = 0.1  # of a frame that is made, as the gateway may be paused between two receivers
 HEADER_TEXT = b"swingwatch: oscillation modes and alarms. The values are in the analog channels."
 
 
@@ -26,6 +28,7 @@ class _Client(StreamClient):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
+        drop_if_undelivered(transport, UNDELIVERED_S)
         self._server.admit(self)
 
     def connection_lost(self, error: Exception | None) -> None:
@@ -89,7 +92,8 @@ class ResultServer:
                 if started and tick != sent:  # after a stall there is a gap, and nothing made up
                     sent, frame = tick, self.frames.frame(tick, self._snapshot())
                     for client in started:
-                        client.send(frame)
+                        if self.now_s() - (tick + 1) / rate < LONGEST_HELD_S:
+                            client.send(frame)
         finally:
             listener.close()
             for client in list(self.clients):

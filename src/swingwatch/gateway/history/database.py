@@ -30,6 +30,7 @@ CREATE TABLE IF NOT EXISTS alarm_events (
 CREATE INDEX IF NOT EXISTS alarm_events_by_rise ON alarm_events (raised_at);
 CREATE INDEX IF NOT EXISTS alarm_events_by_length ON alarm_events (ended_at - raised_at);
 CREATE TABLE IF NOT EXISTS node_changes (body BLOB);
+CREATE TABLE IF NOT EXISTS late_arrivals (end INTEGER UNIQUE, age_s REAL);
 CREATE TABLE IF NOT EXISTS periods (start INTEGER PRIMARY KEY, readings BLOB);
 CREATE TABLE IF NOT EXISTS exclusions (
     area INTEGER, reason TEXT, first INTEGER, last INTEGER, windows INTEGER);

@@ -60,6 +60,7 @@ class Digest:
         self._feed, self._database = feed, database
         self._first_start: int | None = None  # of the ledger's first period
         self._unsettled: dict[tuple[Series, int], _Brief] = {}
+        self._read_sequence = 0
 
     async def run(self) -> None:
         await self._feed.started.wait()
@@ -81,9 +82,15 @@ class Digest:
         return sorted(_joined(spells), key=lambda spell: -spell.last)
 
     async def lacking(self) -> list[tuple[int, int]]:
-        """The spans that the ledger holds and this gateway has yet to read. Raises DiskTrouble."""
+        """The spans that this gateway has yet to read. Raises DiskTrouble."""
+        feed = self._feed
         spans: list[tuple[int, int]] = []
-        for start in await self._due():
+        if feed.started.is_set() and self._read_sequence >= feed.found.sequence:
+            starts = await self._due()
+        else:  # it has only what it stored before its start
+            now_s = int(feed.clock.now_s())
+            starts = await self._unstored(now_s, now_s + 1)
+        for start in starts:
             from_s = spans.pop()[0] if spans and spans[-1][1] == start else start
             spans.append((from_s, start + PERIOD_S))
         return spans
@@ -94,7 +101,9 @@ class Digest:
         return [(start, list(group)) for start, group in periods if start not in stored]
 
     async def _follow(self) -> None:
-        async for _, record in self._feed.records(max(0, self._feed.sequence - UNSETTLED_RECORDS)):
+        after_sequence = max(0, self._feed.sequence - UNSETTLED_RECORDS)
+        async for sequence, record in self._feed.records(after_sequence):
+            self._read_sequence = sequence
             self._unsettled[record.series, record.window.end] = _brief(record)
             if len(self._unsettled) > UNSETTLED_RECORDS:
                 del self._unsettled[next(iter(self._unsettled))]
@@ -104,9 +113,12 @@ class Digest:
         newest_end = self._feed.last_window_end
         if newest_end is None:
             return []
+        return await self._unstored(newest_end, start_of(newest_end - REVISED_WITHIN_S))
+
+    async def _unstored(self, newest_end: int, before_s: int) -> list[int]:
         first = max(start_of(newest_end - KEPT_S), self._first_start or 0)
-        settled = range(first, start_of(newest_end - REVISED_WITHIN_S), PERIOD_S)
-        return sorted(set(settled) - await self._database.run(_stored_starts))
+        starts = range(first, before_s, PERIOD_S)
+        return sorted(set(starts) - await self._database.run(_stored_starts))
 
     async def _keep_storing(self) -> None:
         _, first = await anext(self._feed.records(0))

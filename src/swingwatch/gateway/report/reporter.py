@@ -4,7 +4,9 @@
 import asyncio
 import pickle
 import sys
+from contextlib import suppress
 
+from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.config import NodeContext
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent
@@ -56,15 +58,19 @@ class Reporter:
                     ranges_pct[record.window.end] = range_pct
         fitted = fitted_shape(modes.values(), config.area_ids())
         areas = areas_of_interest(event, fitted, config.area_ids())
+        shape, waveforms = fitted, []
+        with suppress(ArchiveUnavailable):  # the page then says that it has no samples
+            shape = fitted or await self._waveforms.shape(areas, hz, event.peak_at)
+            waveforms = await self._waveforms.read_all(areas[:AREAS_DRAWN], from_s, to_s)
         return Material(
             event=event,
             from_s=from_s,
             to_s=to_s,
             modes=modes,
             ranges_pct=ranges_pct,
-            shape=fitted or await self._waveforms.shape(areas, hz, event.peak_at),
+            shape=shape,
             is_shape_fitted=bool(fitted),
-            waveforms=await self._waveforms.read_all(areas[:AREAS_DRAWN], from_s, to_s),
+            waveforms=waveforms,
             alarms=alarms,
             names={node.number: node.label for node in config.with_role("area")},
             settings=settings_at(hz, config.gateway),

@@ -89,13 +89,14 @@ function alarmRow(alarm, index, roster) {
 }
 
 // Alarms that have ended wait for their acknowledgement in the Alarms view only.
-export function showAlarmBanner({ overview: { alarms }, roster, view }) {
+export function showAlarmBanner({ overview: { alarms, knows_alarms: isKnown }, roster, view }) {
   const isWhole = view === "alarms";
   const listed = alarms.filter((alarm) => isWhole || !isEnded(alarm)).sort(inSteadyOrder);
   const folded = isWhole ? [] : listed.filter(isUnconfirmed).slice(UNCONFIRMED_SHOWN);
   const shown = listed.filter((alarm) => !folded.includes(alarm));
   notePlaces(shown);
   const more = folded.length > 0 && el("a", { href: href("alarms") }, `and ${counted(folded.length, "more unconfirmed alarm")}`);
-  patch(byId("active-alarms"), shown.map((alarm, index) => alarmRow(alarm, index, roster)), more);
+  const unknown = !isKnown && el("p", { key: "unknown" }, "This gateway has not read the alarms yet, so some may be missing here.");
+  patch(byId("active-alarms"), unknown, shown.map((alarm, index) => alarmRow(alarm, index, roster)), more);
   setText("alarm-count", alarms.filter((alarm) => alarm.acknowledged_at == null).length || "");
 }

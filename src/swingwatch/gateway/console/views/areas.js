@@ -36,10 +36,11 @@ function areaTable(roster, filter, chosen) {
   return rows.length ? table(["Area", "State", "Since", "Usable sensors", "Why"], rows) : empty("No area matches.");
 }
 
-function sensorTable({ sensors: listed }) {
+function sensorTable({ sensors: listed, whole }) {
   const ailingFirst = listed.toSorted((a, b) => a.usable - b.usable);
   const rows = ailingFirst.map(({ name, state, usable }) => ({ key: name, class: usable ? null : "notable", cells: [name, state] }));
-  return rows.length ? table(["Sensor", "State"], rows) : empty("No sensor of it is known.");
+  if (!rows.length) return empty("No sensor of it is known.");
+  return [table(["Sensor", "State"], rows), !whole && empty("The names of its other sensors cannot be read just now.")];
 }
 
 function streamTable(streams) {

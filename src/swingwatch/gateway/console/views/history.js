@@ -12,7 +12,9 @@ const REVISED_WITHIN_S = 120;
 const [list, detail] = [new Remote(), new Remote()];
 
 const highestFirst = (versions) => versions.toSorted((a, b) => b.version - a.version);
-const lateOf = (record, late) => record.version === 1 && record.status === "estimate" && late?.[record.window.end];
+const KINDS = ["growing", "sustained", "poorly_damped", "oscillating", "split"];
+const gravest = (notices) => notices.toSorted((a, b) => b.confirmed - a.confirmed || KINDS.indexOf(a.kind) - KINDS.indexOf(b.kind))[0];
+const lateOf = (record, late) => record.status === "estimate" && late?.[record.window.end];
 
 function summary(record) {
   const modes = record.modes.map((mode) => `${hertz(mode.frequency_hz)} ${mode.kind === "forced" ? "forced" : percent(mode.damping_pct)}`);
@@ -74,7 +76,7 @@ function windowDetail({ records, late }, page) {
   const { start, end } = records[0].window;
   return [
     el("h3", {}, `${dateTime(start)} to ${clockTime(end)} UTC`),
-    el("p", {}, el("a", { href: href("waveforms", records[0].notices[0]?.areas[0], { until: end + 20 }) }, "Waveforms")),
+    el("p", {}, el("a", { href: href("waveforms", gravest(highestFirst(records)[0].notices)?.areas[0], { until: end + 20 }) }, "Waveforms")),
     highestFirst(records).map((record, index) => versionDetail(record, index === 0, late, page)),
   ];
 }

@@ -72,7 +72,7 @@ def sightings_in(record: Record) -> list[Sighting]:
     """The ambient series is minutes old on average, so it speaks of damping alone."""
     end = record.window.end
     modes = [_of_mode(each, end) for each in record.modes]
-    modes += [_of_withheld(each, record) for each in record.withheld]
+    modes += [_of_withheld(each, record) for each in record.withheld if _is_shown(each, record)]
     if record.series == "window":
         return modes + [_of_notice(each, record) for each in record.notices]
     for each in modes:
@@ -108,6 +108,15 @@ def _of_mode(mode: Mode, end: int) -> Sighting:
         source_areas=mode.source_areas,
         source=mode.source,
     )
+
+
+def _is_shown(mode: Withheld, record: Record) -> bool:
+    """Liars and one area's fit to noise make a peak of few witnesses. It is a swing only if enough
+    areas see one there. The ambient series lists no swings."""
+    if mode.reason != "too_few_witnesses" or record.series == "ambient":
+        return True
+    confirmed = (each for each in record.notices if is_confirmed(each, record))
+    return any(same_swing(each.frequency_hz, mode.frequency_hz) for each in confirmed)
 
 
 def _of_withheld(mode: Withheld, record: Record) -> Sighting:

@@ -18,7 +18,7 @@ from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place,
 from swingwatch.record import Record, Series
 from swingwatch.swing import same_swing
 
-TRACKER_VERSION = 2  # raise it when the same records would give other events
+TRACKER_VERSION = 3  # raise it when the same records would give other events
 GAP_S: dict[Series, int] = {"window": WINDOW_S, "ambient": 180}  # unseen for longer, it has ended
 REVISABLE_S = 90  # coordinators revise only the last minute
 EARLY_WORD_S = 60  # how long before its confirmation a minority may have seen a swing

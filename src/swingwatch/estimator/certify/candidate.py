@@ -6,9 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from swingwatch.estimator.certify.backing import backed
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Certificate, Peak, Poll
 from swingwatch.estimator.consensus.memory import SwingHistory
-from swingwatch.estimator.model import DAMPING_PCT
+from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, model_holds
 from swingwatch.estimator.report import MAX_DAMPING_PCT, LocalEstimates
 from swingwatch.swing import WELL_DAMPED_PCT
 
@@ -55,8 +56,17 @@ class Survey:
         median = candidate.peak.median_pct
         below, above = candidate.margins_pct
         low = max(min(low, median - below), -MAX_DAMPING_PCT)
-        high = min(max(high, median + above), MAX_DAMPING_PCT)
+        high = min(max(high, median + above, self._backed_top_pct(candidate)), MAX_DAMPING_PCT)
         return math.floor(100 * low) / 100, math.ceil(100 * high) / 100
+
+    def _backed_top_pct(self, candidate: Candidate) -> float:
+        """Alarms go by a range's top, so an honest vote's own interval must lie below it (P7).
+        Among few witnesses, liars set the median and its error, and nothing checks the model."""
+        votes = candidate.peak.votes
+        tops_pct = votes[:, DAMPING_PCT] + ERRORS_IN_95 * votes[:, ERROR_PCT]
+        if self.judges_areas and candidate.objection == "too_few_witnesses":
+            tops_pct[~model_holds(votes)] = MAX_DAMPING_PCT
+        return -float(backed(-tops_pct, self.hostile))
 
 
 def quorum(roster_size: int, hostile: int) -> int:

@@ -97,12 +97,12 @@ def test_the_reference_repeats_no_fit_that_is_too_old_or_that_misses_new_samples
 
 
 def test_a_revision_may_miss_a_disturbance_that_no_area_recorded_but_may_not_be_wrong(monkeypatch):
-    disturbances = [ShortCircuit(at_s=at_s, size_mhz=100) for at_s in (29, 47)]
+    disturbances = [ShortCircuit(at_s=at_s, size_mhz=100) for at_s in (29, 48.2)]
     world = World(Scenario(events=disturbances), 10, 0)
     simulation = Mock(world=world, origin_s=0, areas=10)
     monkeypatch.setattr("swingwatch.drill.judge._simulation", lambda _: simulation)
-    window, held = Window(30, 50), {area: [(0, 46), (55, 70)] for area in range(10)}
-    lost = np.where(np.arange(22 * 30, 50 * 30) < 46 * 30, 0, np.nan)
+    window, held = Window(30, 50), {area: [(0, 48), (55, 70)] for area in range(10)}
+    lost = np.where(np.arange(22 * 30, 50 * 30) < 48 * 30, 0, np.nan)
     fits = {area: fit_window(world.samples(area, 22, 50) + lost) for area in range(10)}
     record = verdict_of(fits, 1).as_record(window)
     record.version, record.decided_at = 2, 60.0

@@ -50,7 +50,7 @@ def test_a_fault_of_every_sensor_is_repaired(fault, sensors):
 
 @pytest.mark.parametrize("sensors", [1, 30])
 @pytest.mark.parametrize(
-    "hole_s", [(-8, 0), (-3, 2), (3, 3.4), (3, 5), (6, 11), (12, 17), (16, 20), (19.9, 20)]
+    "hole_s", [(-8, 0), (-3, 2), (3, 3.4), (3, 5), (6, 11), (12, 17), (18, 20), (19.9, 20)]
 )
 def test_the_fit_goes_around_an_outage(hole_s, sensors):
     samples = swings({-4: 120}, sensors=sensors)

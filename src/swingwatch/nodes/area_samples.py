@@ -9,6 +9,7 @@ from functools import partial
 from swingwatch.archive.shipper import Shipper
 from swingwatch.arrays import GOLDEN_RATIO, LEAD_S, STEP_S, WINDOW_S, Floats
 from swingwatch.config import NodeContext
+from swingwatch.estimator.area.ambient.trace import is_measuring
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.monitor import Monitor
@@ -171,10 +172,10 @@ class AreaSamples:
         return self._late.take_reports()
 
     def _fit_ambient(self, end: int) -> Fitted | None:
-        if fitted := self.ambient.fit(end):
-            return Fitted(self._respondent(fitted[0]), fitted[1])
-        just_begun = self._buffer.frames_in(end - WINDOW_S, end) > 0
-        return Fitted(self._respondent(LocalFit("too_uncertain")), WINDOW_S) if just_begun else None
+        if not is_measuring(self._buffer.samples, end):
+            return None
+        fit, span_s = self.ambient.fit(end) or (LocalFit("too_uncertain"), WINDOW_S)
+        return Fitted(self._respondent(fit), span_s)
 
     def newest_s(self) -> float | None:
         return self._buffer.newest_s

@@ -11,6 +11,7 @@ from swingwatch.config import EstimatorSettings
 from swingwatch.estimator.area.ambient.estimate import fit_traces
 from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.pairs import partners
+from swingwatch.estimator.area.ambient.trace import is_measuring
 from swingwatch.estimator.area.ambient.votes import with_phases
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
@@ -42,6 +43,8 @@ def ambient_solver(
         pair = [area, pairs[area]] if pairs else [area]
         if not present.issuperset(pair):
             return LocalFit("too_uncertain")
+        if not is_measuring(partial(recording.samples, area), span.end):
+            return None
         traces = [
             histories[a].trace(
                 histories[a].extend(partial(recording.samples, a), span.start, span.end)

@@ -1,15 +1,18 @@
-"""Every sensor's frequency as a whole signal: gaps are bridged, and spikes are removed."""
+"""Every sensor's frequency as a whole signal: gaps and held values are bridged, spikes removed."""
 
 from dataclasses import dataclass
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats, bridged
+from swingwatch.arrays import RATE_HZ, Flags, Floats, bridged
 from swingwatch.estimator.area import kernels
 from swingwatch.estimator.area.channels import frames
 from swingwatch.estimator.tuning import fit as tuning
 
 PLAUSIBLE_HZ = (40.0, 70.0)  # a dead sensor often reads 0
+SAME_HZ = 1e-9  # the rounding of a resampled constant
+HELD_CHANCE = 1e-9  # a sensor that repeats itself for less likely a time has stopped measuring
+LEAST_HELD = 3  # repeats in a row
 
 
 @dataclass(frozen=True)
@@ -21,9 +24,21 @@ class Mended:
     known: Flags
     bends_hz: Floats  # twice each inner sample's distance from the line between its neighbours
 
+    def of(self, sensors: Flags) -> "Mended":
+        return Mended(*(part[sensors] for part in vars(self).values()))
+
+    def live_s(self, last_s: int) -> Floats:
+        """[sensor]: the time that it has measured, of the last so many seconds.
+
+        One that has never moved may have frozen before these samples begin, and so has none.
+        """
+        moves = (abs(self.deviations_hz) > SAME_HZ).any(1)
+        return np.asarray(moves * self.known[:, -last_s * RATE_HZ :].sum(1) / RATE_HZ)
+
 
 def mend(samples: Floats) -> Mended:
     known = (samples > PLAUSIBLE_HZ[0]) & (samples < PLAUSIBLE_HZ[1])
+    _drop_held(samples, known)
     if not known.all():
         samples = bridged(samples, known)
     deviations = samples - samples[:, -1:]
@@ -37,6 +52,29 @@ def mend(samples: Floats) -> Mended:
 
 def bends_of(deviations: Floats) -> Floats:
     return kernels.bends(deviations).sizes
+
+
+def _drop_held(samples: Floats, known: Flags) -> None:
+    """Marks as unknown each run of repeats that the sensor's earlier samples make too unlikely.
+
+    A noisy sensor hardly ever repeats a value. A coarse or noiseless one often does.
+    """
+    paired = known[:, 1:] & known[:, :-1]
+    with np.errstate(invalid="ignore", over="ignore"):
+        repeats = paired & (abs(samples[:, 1:] - samples[:, :-1]) < SAME_HZ)
+    for row in np.flatnonzero((repeats[:, 2:] & repeats[:, 1:-1] & repeats[:, :-2]).any(1)):
+        edges = np.flatnonzero(np.diff(repeats[row], prepend=False, append=False)).reshape(-1, 2)
+        changes, pairs, dropped = (paired[row] & ~repeats[row]).cumsum(), paired[row].cumsum(), 0
+        for start, end in edges[edges[:, 1] - edges[:, 0] >= LEAST_HELD].tolist():
+            # The share of its samples that repeat: so far, or in the last second if that is more.
+            before = np.s_[row, max(start - RATE_HZ, 0) : start]
+            lately = np.count_nonzero(repeats[before]) / RATE_HZ
+            share = max(1 - changes[start] / (pairs[start] - dropped), lately)
+            is_unlikely = share ** (end - start) < HELD_CHANCE
+            # One that only flickered between two values has come to rest on one of them.
+            if is_unlikely and len(np.unique(samples[before][known[before]])) > 2:
+                known[row, start + 1 : end + 1] = False
+                dropped += end - start
 
 
 def _without_spikes(deviations: Floats, bends: Floats, known: Flags) -> Floats:

@@ -7,7 +7,13 @@ from functools import cached_property
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Terminals, hann
-from swingwatch.estimator.area.conditioning import MIN_KNOWN, WINDOW, Conditioned, choose
+from swingwatch.estimator.area.conditioning import (
+    MIN_KNOWN,
+    WINDOW,
+    Conditioned,
+    choose_current,
+    is_current,
+)
 from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.energy_flow import energy_flows
@@ -37,7 +43,7 @@ class _Fitting:
 
     @cached_property
     def conditioned(self) -> Conditioned | None:
-        return choose(self.mended)
+        return choose_current(self.mended)
 
     @cached_property
     def fitted(self) -> LocalFit:
@@ -60,7 +66,7 @@ class Monitor:
         terminals: Terminals | None,
         fit: Callable[[Conditioned], LocalFit] = fit_conditioned,
     ) -> LocalFit | None:
-        """Samples and terminals are for the window with its lead. None: too little data.
+        """Samples and terminals are for the window with its lead. None: too few new samples.
 
         `fit` is called once at most, and seldom while the grid is calm.
         """
@@ -73,7 +79,7 @@ class Monitor:
         )
         seconds_hz = _by_second(mended.deviations_hz) + mended.last_hz[:, None]
         known = _by_second(mended.known)
-        if not seen_swings and round(known[:, -WINDOW_S:].sum(1).max() * RATE_HZ) < MIN_KNOWN:
+        if not seen_swings and not _can_tell_quiet(mended):
             return None
         found = LocalFit("quiet")
         moves = stirred or seen_swings or _has_moved(seconds_hz, known)
@@ -91,6 +97,11 @@ class Monitor:
             flows=flows,
             unwatched=unwatched,
         )
+
+
+def _can_tell_quiet(mended: Mended) -> bool:
+    """Having seen no swing counts only if some sensor has watched the window, up to its end."""
+    return bool((is_current(mended) & (mended.live_s(WINDOW_S) >= MIN_KNOWN / RATE_HZ)).any())
 
 
 def _driven_hz(swings: Swings, fit: LocalFit) -> list[float]:

@@ -8,10 +8,11 @@ from collections.abc import Callable
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Floats
+from swingwatch.arrays import LATE_S, LEAD_S, RATE_HZ, WINDOW_S, Floats
 from swingwatch.estimator.area.algebra import middle
 from swingwatch.estimator.area.channels import STEP_HZ, frames, low_pass, to_steps
-from swingwatch.estimator.area.conditioning import condition
+from swingwatch.estimator.area.conditioning import choose
+from swingwatch.estimator.area.mending import mend
 
 TICK_HZ = 10 / 3
 STRIDE = round(STEP_HZ / TICK_HZ)
@@ -28,7 +29,7 @@ Samples = Callable[[float, float], Floats]  # [sensor, sample] in Hz, from one t
 def make_piece(samples: Samples, number: int) -> Floats:
     """The trace from `number * PIECE_S` on, NaN where it is unknown."""
     span = samples(number * PIECE_S - MARGIN_S, (number + 1) * PIECE_S + MARGIN_S)
-    conditioned = condition(span[:, SPARE:-SPARE])
+    conditioned = choose(mend(span[:, SPARE:-SPARE]))
     if conditioned is None:
         return np.full(PIECE_TICKS, np.nan)
     steps = to_steps(conditioned.deviations_hz)[conditioned.weights >= LEAST_WEIGHT]
@@ -37,6 +38,12 @@ def make_piece(samples: Samples, number: int) -> Floats:
         holes = to_steps(conditioned.holes[None].astype(np.float64))
         piece[frames(holes, len(TAPS), STRIDE)[0].any(1)] = np.nan
     return piece
+
+
+def is_measuring(samples: Samples, end_s: float) -> bool:
+    """Whether the area may vote. Without new samples, its trace tells only of the past."""
+    span = samples(end_s - WINDOW_S - LEAD_S, end_s)
+    return bool(span.size and mend(span).live_s(LATE_S).any())
 
 
 def newest_piece(now_s: float) -> int:

@@ -5,10 +5,12 @@ from contextlib import aclosing, suppress
 
 import aiohttp
 import pytest
+import uvloop
 from support.gateway import PATIENCE_S, until
 from support.records import mode
 
 from swingwatch.gateway.api import connections, downloads, spreadsheets
+from swingwatch.gateway.delivery import drop_if_undelivered
 from swingwatch.gateway.follow import open_session, read_stream
 from swingwatch.gateway.tokens import add_token, revoke_token
 from swingwatch.ledger.chain import Unavailable
@@ -195,3 +197,18 @@ async def test_a_gateway_stops_although_a_part_fails_as_it_is_cancelled(rig, mon
     stopping = asyncio.create_task(rig.stop(0))
     await until(lambda: stopping.done() or len(runs) > 1)
     assert len(runs) == 1
+
+
+def test_a_closed_connection_is_given_no_time_limit():
+    """uvloop raises ValueError for an option of a socket that it has closed."""
+
+    async def close_and_limit():
+        async with await asyncio.start_server(lambda *_: None, "127.0.0.1") as server:
+            _, writer = await asyncio.open_connection(*server.sockets[0].getsockname())
+            writer.get_extra_info("socket")
+            writer.close()
+            await writer.wait_closed()
+            drop_if_undelivered(writer.transport, 3)
+            return writer.transport.is_closing()
+
+    assert uvloop.run(close_and_limit())

@@ -211,7 +211,9 @@ async def test_a_stream_beyond_a_slow_ledger_is_ended(rig):
     rig.publish(count=3)
     await rig.start(0)
     rig.links[0].cut = True
-    async with collected(read_stream(rig.session, rig.urls[0], 5000)):
-        await subscribed(rig, 0)
-        rig.links[0].cut = False
-        await until(lambda: not rig.gateways[0].feed.subscribers.all)
+    _, writer = await asyncio.open_connection("127.0.0.1", rig.nodes[0].port)
+    writer.write(b"GET /v1/stream?after=5000 HTTP/1.0\r\n\r\n")
+    await subscribed(rig, 0)
+    rig.links[0].cut = False
+    await until(lambda: not rig.gateways[0].feed.subscribers.all)
+    writer.close()

@@ -1,0 +1,13 @@
+# SS9: many lookups silenced the stream
+
+**Found by** the model that ran the stress test.
+
+**How it showed.** While 3,000 clients looked up old windows, the stream's first word on a window came up to 11 s late.
+
+**Cause.** Each lookup opened its own TLS connection to etcd, with no limit, and the handshakes filled the gateway's one event loop. `latest` did the same whenever the record was not in memory.
+
+**Fix.** Every route serves eight requests at a time, and gives up its turn only on the next pass of the event loop. So a crowd on any route, even one that needs no ledger, leaves room for the stream. Requests for `latest` share one read.
+
+**Test.** `test_a_crowd_of_lookups_makes_few_reads_of_the_ledger_at_once` in `tests/gateway/test_bounds.py`.
+
+**Cost.** A request that has waited 10 s for its turn gets 503.

@@ -1,6 +1,8 @@
 """Three real etcd members under their keepers, which run as tasks in the test's own loop."""
 
 import asyncio
+import mmap
+import re
 import shutil
 import signal
 from contextlib import asynccontextmanager, suppress
@@ -12,6 +14,7 @@ from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext, load_config
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.client import Ledger
+from swingwatch.ledger.etcd import put
 from swingwatch.ledger.keeper import Keeper
 from swingwatch.ledger.members import has_quorum, leading_member
 from swingwatch.record import Record, Window
@@ -124,6 +127,28 @@ async def live_ledger(root, config=None):
         await cluster.stop(*cluster._tasks)
         for name in cluster.names:  # 128 MB each, and pytest keeps old folders
             shutil.rmtree(cluster.context(name).data_dir, ignore_errors=True)
+
+
+def database(cluster, name):
+    return cluster.context(name).data_dir / "etcd" / "member" / "snap" / "db"
+
+
+async def saved(cluster, ledger, name):
+    """Makes etcd save its database, which it does after 256 changes, and returns that."""
+    for _ in range(2):  # the second is applied once the first is no longer served from memory
+        steps = [put(b"filler/%d" % number, b"") for number in range(300)]
+        await ledger.etcd.transact(steps, timeout_s=PATIENCE_S)
+        await eventually(lambda: has_quorum(ledger.etcd, cluster.config.named(name)))
+    return database(cluster, name).read_bytes()
+
+
+def flip(cluster, name, content, offset, bit=1):
+    """Damages `content` wherever that member's database has it."""
+    with database(cluster, name).open("r+b") as file, mmap.mmap(file.fileno(), 0) as stored:
+        places = [found.start() for found in re.finditer(re.escape(content), stored[:])]
+        assert places, "etcd has not saved it"
+        for place in places:
+            stored[place + offset] ^= bit
 
 
 async def append_refusals(ledger, count, batch=50, areas=4):

@@ -13,12 +13,13 @@ from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Entry, Head
-from swingwatch.ledger.client import Ledger, head_writes, record_writes
+from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.etcd import Etcd, Json, put
 from swingwatch.ledger.events import LoggedEvent, event_writes
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.sealed import Summary, catalogue_writes, segments_after
+from swingwatch.ledger.stored import head_writes, leader_mark, record_writes
 from swingwatch.net.addresses import free_port
 
 RECORDS_A_WRITE = 64
@@ -76,8 +77,8 @@ async def make_disk(context: NodeContext, copy: LedgerCopy, binary: Path) -> Non
 
 
 def _writes(copy: LedgerCopy) -> Iterator[list[Json]]:
-    for _ in range(copy.head.epoch):
-        yield [put(keys.LEADER, f"{copy.head.leader} restored".encode())]
+    for epoch in range(1, copy.head.epoch + 1):
+        yield [put(keys.LEADER, leader_mark(copy.head.leader, "restored", epoch))]
     yield from map(catalogue_writes, copy.segments)
     for first in range(0, len(copy.entries), RECORDS_A_WRITE):
         entries = copy.entries[first : first + RECORDS_A_WRITE]

@@ -1,16 +1,11 @@
 """Appending to the ledger, following it, and looking records up."""
 
 import asyncio
-import logging
 import secrets
-from collections.abc import AsyncGenerator, Sequence
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, Callable, Sequence
+from contextlib import aclosing
 from functools import partial
-from itertools import pairwise
 from typing import Self
-
-import msgspec
-from msgspec.structs import replace
 
 from swingwatch.archive.client import Archive
 from swingwatch.config import NodeContext
@@ -31,28 +26,37 @@ from swingwatch.ledger.etcd import (
     TIMEOUT_S,
     Etcd,
     Json,
-    Pair,
+    Outcome,
     Range,
+    exists,
     holds,
     insist,
-    past,
     put,
     read,
     written,
 )
 from swingwatch.ledger.events import EventLog
 from swingwatch.ledger.sealed import SealedRecords
+from swingwatch.ledger.stored import (
+    HEAD_KEYS,
+    READ_HEAD,
+    entries_in,
+    head_in,
+    head_writes,
+    index_in,
+    leader_mark,
+    read_records,
+    record_writes,
+)
 from swingwatch.record import Record, Series
 
 __all__ = ["MAX_APPEND", "BrokenChain", "Entry", "Fenced", "Head", "Ledger", "Unavailable"]
 
-log = logging.getLogger(__name__)
-
 PAGE_RECORDS = 128
 PAGE_SLOTS = 1024
 SLOW_READ_S = 0.25
-HEAD_KEYS = keys.HEADS, past(keys.HEADS)
-READ_HEAD = read(*HEAD_KEYS)
+
+Index = list[tuple[Slot, int]]  # each with its record's sequence
 
 
 class Ledger:
@@ -73,11 +77,12 @@ class Ledger:
 
     async def head(self, *, timeout_s: float = TIMEOUT_S) -> Head:
         """Never stale, and no later lookup is older. It costs each member a write to its disk."""
-        return _head_in(await self.etcd.logged_range(*HEAD_KEYS, timeout_s))
+        return await self.etcd.logged(READ_HEAD, head_in, timeout_s)
 
     async def peek_head(self, *, timeout_s: float = TIMEOUT_S) -> Head:
         """Cheaper, for a writer: if etcd's read index ever gave an old head, it would be fenced."""
-        return _head_in((await self.etcd.range(*HEAD_KEYS, timeout_s)).kvs)
+        body = read(*HEAD_KEYS)["request_range"]
+        return await self.etcd.checked("kv/range", body, Range, lambda r: head_in(r.kvs), timeout_s)
 
     async def soonest_head(self) -> Head:
         """As `peek_head`. On slow disks a read waits for more syncs than a write, so both race."""
@@ -95,15 +100,15 @@ class Ledger:
 
     async def claim(self, head: Head, *, timeout_s: float = TIMEOUT_S) -> Head:
         """Raises the epoch if `head` is still the head. Safe to repeat after Unavailable."""
-        mark = f"{self._name} {self._instance}".encode()
-        outcome = await self.etcd.transact(
-            [put(keys.LEADER, mark), READ_HEAD],
-            _unchanged(head),
-            [READ_HEAD],
-            timeout_s,
-        )
-        claimed = _head_in(outcome.pairs(-1))
-        if claimed.epoch != head.epoch + 1 or outcome.pairs(-1)[0].value != mark:
+        mark = leader_mark(self._name, self._instance, head.epoch + 1)
+        steps = [put(keys.LEADER, mark), READ_HEAD]
+        body = {"compare": _unchanged(head), "success": steps, "failure": [READ_HEAD]}
+
+        def check(outcome: Outcome) -> tuple[Head, bool]:
+            return head_in(outcome.pairs(-1)), any(p.value == mark for p in outcome.pairs(-1))
+
+        claimed, is_ours = await self.etcd.checked("kv/txn", body, Outcome, check, timeout_s)
+        if not is_ours:
             raise Fenced(f"{claimed.leader} holds epoch {claimed.epoch}, at {claimed.sequence}")
         return claimed
 
@@ -115,14 +120,17 @@ class Ledger:
             raise Fenced(f"{self._name} has not claimed epoch {head.epoch}")
         append = plan_append(head, records, state)
         last = append.entries[-1]
-        check = [read(keys.record(last.sequence)), READ_HEAD]
         steps = head_writes(append.after) + record_writes(append.entries, append.slots)
-        outcome = await self.etcd.transact(steps, self.fences(append), check, timeout_s)
-        if outcome.succeeded:
+        body = {"compare": self.fences(append), "success": steps, "failure": [READ_HEAD]}
+
+        def check(outcome: Outcome) -> Head:
+            return append.after if outcome.succeeded else head_in(outcome.pairs(0))
+
+        current = await self.etcd.checked("kv/txn", body, Outcome, check, timeout_s)
+        if current.hash == last.hash:
             return append.after
-        current, stored = _head_in(outcome.pairs(-1)), _entries(outcome.pairs(0))
-        if not stored and current.sequence >= last.sequence:
-            stored = await self._sealed.block_from(last.sequence)
+        is_past = current.sequence > last.sequence
+        stored = await self.page(last.sequence - 1, timeout_s=timeout_s) if is_past else []
         if stored[:1] == [last]:  # an earlier attempt landed
             return append.after
         raise Fenced(
@@ -134,6 +142,9 @@ class Ledger:
         """`Append.is_allowed`, as comparisons. The head vouches for first versions' slots."""
         return [
             *_unchanged(append.before),
+            # A head that 0.5.0 wrote has no checksum, and a wrong sequence must overwrite nothing.
+            *([exists(keys.record(append.before.sequence))] if append.before.sequence else []),
+            written(keys.record(append.before.sequence + 1), 0),
             *(written(keys.slot(slot), 1) for slot in append.revised),
             *(written(keys.slot(slot), 0) for slot in append.slots if slot.version > 1),
         ]
@@ -147,25 +158,13 @@ class Ledger:
         return await self._sealed.block_from(wanted)
 
     async def unsealed(self, first: int, count: int, timeout_s: float = TIMEOUT_S) -> list[Entry]:
-        """etcd does not check what it reads from disk, so the next record must vouch for each."""
-        span, limit = (keys.record(first), past(keys.RECORDS)), count + 1
-        found = await self.etcd.range(*span, timeout_s, limit=limit)
-        if (altered := _first_altered(entries := _entries(found.kvs))) is None:
-            return entries[:count]
-        log.error("record %d or the next is damaged on member %x", altered, found.header.member_id)
-        for member in self.etcd.members:
-            with suppress(Unavailable):
-                body = {"key": span[0], "range_end": span[1], "limit": limit}
-                found = await self.etcd.ask(member, "kv/range", body, Range, timeout_s)
-                if _first_altered(entries := _entries(found.kvs)) is None:
-                    return entries[:count]
-        raise BrokenChain(f"record {altered} does not have the hash that the next one carries")
+        return await read_records(self.etcd, first, count, timeout_s)
 
     async def follow(self, after_sequence: int) -> AsyncGenerator[Entry]:
         """Watches all members at once, so that losing one costs no time."""
         async with aclosing(self.etcd.changes(keys.RECORDS)) as changes:
             async for batch in changes:
-                entries = _entries(batch)
+                entries = entries_in(batch)
                 if not entries or entries[0].sequence > after_sequence + 1:
                     while page := await insist(partial(self.page, after_sequence)):
                         for entry in page:
@@ -180,16 +179,17 @@ class Ledger:
         self, series: Series, end: int, version: int | None = None, *, timeout_s: float = TIMEOUT_S
     ) -> Entry | None:
         """The highest version by default. None only if it is absent, as of `head` or later."""
-        located = await self._locate(series, end, end, 1, timeout_s)
-        found = [at for slot, at in sorted(located.items()) if version in (None, slot.version)]
-        return (await self._fetch(found[-1:], timeout_s))[0] if found else None
+
+        def pick(index: Index) -> Index:
+            return [(slot, at) for slot, at in index if version in (None, slot.version)][-1:]
+
+        return next(iter(await self._look_up(series, end, end, 1, pick, timeout_s)), None)
 
     async def between(
         self, series: Series, from_end: int, to_end: int, limit: int, timeout_s: float = TIMEOUT_S
     ) -> list[Entry]:
         """The first `limit` records with from_end <= end <= to_end, by end and then version."""
-        located = await self._locate(series, from_end, to_end, limit, timeout_s)
-        return await self._fetch([at for _, at in sorted(located.items())[:limit]], timeout_s)
+        return await self._look_up(series, from_end, to_end, limit, lambda i: i[:limit], timeout_s)
 
     async def verify_chain(self) -> Head:
         """Checks every record, sealed or not, up to the head it returns. Raises BrokenChain."""
@@ -209,8 +209,32 @@ class Ledger:
         if checked.hash != head.hash:
             raise BrokenChain(f"record {head.sequence} does not have the hash in the head")
 
+    async def _look_up(
+        self,
+        series: Series,
+        from_end: int,
+        to_end: int,
+        limit: int,
+        pick: Callable[[Index], Index],
+        timeout_s: float,
+    ) -> list[Entry]:
+        """If the records show that the index is damaged, two members must agree on it."""
+
+        async def attempt(*, agreed: bool) -> list[Entry]:
+            located = await self._locate(series, from_end, to_end, limit, timeout_s, agreed)
+            index = pick(_first_windows(located, limit))
+            entries = await self._fetch([at for _, at in index], timeout_s)
+            if [entry.slot for entry in entries] != [slot for slot, _ in index]:
+                raise BrokenChain(f"the index of {series} {from_end} leads to other records")
+            return entries
+
+        try:
+            return await attempt(agreed=False)
+        except BrokenChain:
+            return await attempt(agreed=True)
+
     async def _locate(
-        self, series: Series, from_end: int, to_end: int, limit: int, timeout_s: float
+        self, series: Series, from_end: int, to_end: int, limit: int, timeout_s: float, agreed: bool
     ) -> dict[Slot, int]:
         """The sequence of every version of at least the first `limit` windows."""
         from_end, to_end = max(from_end, 0), min(to_end, keys.LAST_END)
@@ -220,8 +244,12 @@ class Ledger:
         start = keys.slot(Slot(series, from_end, 0))
         stop = keys.slot(Slot(series, to_end + 1, 0))
         while len({slot.end for slot in found}) <= limit:
-            pairs = (await self.etcd.range(start, stop, timeout_s, limit=PAGE_SLOTS)).kvs
-            found |= {keys.slot_of(series, pair.key): int(pair.value) for pair in pairs}
+            if agreed:
+                page = await self.etcd.agreed([read(start, stop, limit=PAGE_SLOTS)], timeout_s)
+                pairs = page.pairs(0)
+            else:
+                pairs = (await self.etcd.range(start, stop, timeout_s, limit=PAGE_SLOTS)).kvs
+            found |= index_in(pairs, series, start, stop)
             if len(pairs) < PAGE_SLOTS:
                 break
             start = pairs[-1].key + b"\0"
@@ -236,8 +264,11 @@ class Ledger:
         for sequence in sorted(sequences):
             if sequence not in found:
                 count = min(PAGE_RECORDS, max(sequences) + 1 - sequence)
-                found |= {e.sequence: e for e in await self.unsealed(sequence, count, timeout_s)}
+                page = await self.unsealed(sequence, count, timeout_s)
+                found |= {each.sequence: each for each in page}
             if sequence not in found:
+                if not page or sequence < 1:
+                    raise BrokenChain(f"the index leads to record {sequence}, which does not exist")
                 found |= {each.sequence: each for each in await self._sealed.block_from(sequence)}
         return [found[sequence] for sequence in sequences]
 
@@ -249,31 +280,11 @@ def _unchanged(head: Head) -> list[Json]:
     ]
 
 
-def head_writes(head: Head) -> list[Json]:
-    return [put(keys.HEAD, msgspec.msgpack.encode(head)), put(keys.HASH, head.hash.encode())]
-
-
-def record_writes(entries: list[Entry], slots: list[Slot]) -> list[Json]:
-    steps = []
-    for entry, slot in zip(entries, slots, strict=True):
-        steps.append(put(keys.record(entry.sequence), entry.body))
-        steps.append(put(keys.slot(slot), b"%d" % entry.sequence))
-    return steps
-
-
-def _head_in(pairs: list[Pair]) -> Head:
-    by_key = {pair.key: pair for pair in pairs}
-    leader, stored = by_key.get(keys.LEADER), by_key.get(keys.HEAD)
-    head = msgspec.msgpack.decode(stored.value, type=Head) if stored else Head()
-    if leader is None:
-        return head
-    return replace(head, epoch=leader.version, leader=leader.value.split()[0].decode())
-
-
-def _first_altered(entries: list[Entry]) -> int | None:
-    pairs = pairwise(entries)
-    return next((one.sequence for one, after in pairs if one.hash.encode() not in after.body), None)
-
-
-def _entries(pairs: list[Pair]) -> list[Entry]:
-    return [Entry(keys.sequence_of(pair.key), pair.value) for pair in pairs]
+def _first_windows(located: dict[Slot, int], limit: int) -> Index:
+    """In order. Raises BrokenChain if a version lacks the one before it."""
+    ends = set(sorted({slot.end for slot in located})[: max(limit, 0)])
+    index = sorted((slot, at) for slot, at in located.items() if slot.end in ends)
+    for slot, _ in index:
+        if slot.version != 1 and slot._replace(version=slot.version - 1) not in located:
+            raise BrokenChain(f"the index lacks the version before {slot}")
+    return index

@@ -1,6 +1,7 @@
 """etcd's JSON gateway: one member, or whichever answers first."""
 
 import asyncio
+import logging
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
@@ -13,9 +14,11 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import Node, NodeContext
-from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.chain import BrokenChain, Unavailable
 from swingwatch.ledger.connections import Attempt, Connections
 from swingwatch.ledger.keys import NOTHING
+
+log = logging.getLogger(__name__)
 
 MAX_STEPS = 4096  # in one transaction
 TIMEOUT_S: float = DEADLINE_S  # a shorter wait would give up on an answer that is still of use
@@ -27,9 +30,11 @@ LATE_HEDGE_S = 0.5
 SLOWEST_BYTES_PER_S = 2e6  # a large request gets this long before it is sent again
 REWATCH_S = 0.2
 WAITING_BATCHES = 8
+COMPARISONS = 3
 
 Json = dict[str, Any]
 Reply = TypeVar("Reply")
+Answer = TypeVar("Answer", "Range", "Outcome")
 
 
 class Pair(Struct):
@@ -83,8 +88,8 @@ def past(prefix: bytes) -> bytes:
     return prefix[:-1] + bytes([prefix[-1] + 1])
 
 
-def read(key: bytes, range_end: bytes = b"") -> Json:
-    return {"request_range": {"key": key, "range_end": range_end}}
+def read(key: bytes, range_end: bytes = b"", **options: object) -> Json:
+    return {"request_range": {"key": key, "range_end": range_end, **options}}
 
 
 def put(key: bytes, value: bytes) -> Json:
@@ -98,6 +103,10 @@ def delete(key: bytes) -> Json:
 def written(key: bytes, times: int) -> Json:
     """Holds if the key was put exactly this often. Zero means absent."""
     return {"key": key, "target": "VERSION", "result": "EQUAL", "version": times}
+
+
+def exists(key: bytes) -> Json:
+    return {"key": key, "target": "VERSION", "result": "GREATER", "version": 0}
 
 
 def holds(key: bytes, value: bytes) -> Json:
@@ -141,22 +150,72 @@ class Etcd:
     async def range(
         self, key: bytes, range_end: bytes = b"", timeout_s: float = TIMEOUT_S, **options: object
     ) -> Range:
-        """Linearizable by etcd's read index, and checked against the last `logged_range`."""
+        """Linearizable by etcd's read index. Nothing checks what it gives."""
         body = {"key": key, "range_end": range_end, **options}
-        least_revision = self._logged_revision
-        found = await self.ask_any("kv/range", body, Range, timeout_s)
-        if found.header.revision < least_revision:
-            raise Unavailable(f"member {found.header.member_id:x} answered from an old revision")
-        return found
+        return await self._current("kv/range", body, Range, timeout_s)
 
-    async def logged_range(
-        self, key: bytes, range_end: bytes, timeout_s: float = TIMEOUT_S
-    ) -> list[Pair]:
+    async def checked(
+        self,
+        path: str,
+        body: Json,
+        reply: type[Answer],
+        check: Callable[[Answer], Reply],
+        timeout_s: float = TIMEOUT_S,
+    ) -> Reply:
+        """What `check` makes of the first answer for which it does not raise BrokenChain."""
+        first, answered = await self._current(path, body, reply, timeout_s), 0
+        try:
+            return check(first)
+        except BrokenChain as error:
+            damage = self._note_damage(first.header, error)
+        async with aclosing(self._answers(path, body, reply, timeout_s)) as answers:
+            async for answer in answers:
+                answered += 1
+                with suppress(BrokenChain):
+                    return check(answer)
+        if answered < len(self.members):
+            raise Unavailable(f"{damage}, and no member with a sound copy answers")
+        raise damage
+
+    async def agreed(
+        self,
+        reads: Sequence[Json],
+        timeout_s: float = TIMEOUT_S,
+        is_proved: Callable[[Outcome], bool] | None = None,
+    ) -> Outcome:
+        """An answer that `is_proved`, or that two members give. That may raise BrokenChain."""
+        body = {"success": reads}
+        if is_proved:
+            first, is_enough = await self.checked(
+                "kv/txn", body, Outcome, lambda each: (each, is_proved(each)), timeout_s
+            )
+            if is_enough:
+                return first
+        for _ in range(COMPARISONS):  # a write may land between two members' answers
+            seen: list[list[list[Pair]]] = []
+            async with aclosing(self._answers("kv/txn", body, Outcome, timeout_s)) as answers:
+                async for answer in answers:
+                    pairs = [each.response_range.kvs for each in answer.responses]
+                    with suppress(BrokenChain):
+                        if (is_proved and is_proved(answer)) or pairs in seen:
+                            return answer
+                        seen.append(pairs)
+            if len(seen) < 2:
+                break
+        raise Unavailable("no two members give the same answer")
+
+    async def logged(
+        self, step: Json, check: Callable[[list[Pair]], Reply], timeout_s: float = TIMEOUT_S
+    ) -> Reply:
         """A read that goes through Raft's log, so it is current even if the read index is not."""
-        steps = [read(key, range_end), delete(NOTHING)]
-        outcome = await self.transact(steps, timeout_s=timeout_s)
-        self._logged_revision = max(self._logged_revision, outcome.header.revision)
-        return outcome.pairs(0)
+
+        def note_revision(outcome: Outcome) -> Reply:
+            result = check(outcome.pairs(0))
+            self._logged_revision = max(self._logged_revision, outcome.header.revision)
+            return result
+
+        body = {"success": [step, delete(NOTHING)]}
+        return await self.checked("kv/txn", body, Outcome, note_revision, timeout_s)
 
     async def transact(
         self,
@@ -184,6 +243,45 @@ class Etcd:
         finally:
             for watch in watches:
                 watch.cancel()
+
+    async def _current(
+        self, path: str, body: Json, reply: type[Answer], timeout_s: float
+    ) -> Answer:
+        """Refuses an answer that is older than the last `logged` read."""
+        least_revision = self._logged_revision
+        answer = await self.ask_any(path, body, reply, timeout_s)
+        if answer.header.revision < least_revision:
+            self._pass_over()
+            raise Unavailable(f"member {answer.header.member_id:x} answered from an old revision")
+        return answer
+
+    async def _answers(
+        self, path: str, body: Json, reply: type[Answer], timeout_s: float
+    ) -> AsyncGenerator[Answer]:
+        """Of all the members that give a current one, as they come."""
+        least_revision = self._logged_revision
+
+        async def ask(member: Node) -> Answer | None:
+            with suppress(Unavailable):
+                return await self.ask(member, path, body, reply, timeout_s)
+            return None
+
+        asks = [asyncio.create_task(ask(member)) for member in self.members]
+        try:
+            for each in asyncio.as_completed(asks):
+                if (answer := await each) and answer.header.revision >= least_revision:
+                    yield answer
+        finally:
+            for task in asks:
+                task.cancel()
+
+    def _note_damage(self, header: Header, error: BrokenChain) -> BrokenChain:
+        log.error("%s, on member %x", error, header.member_id)
+        self._pass_over()
+        return error
+
+    def _pass_over(self) -> None:
+        self._preferred = (self._preferred + 1) % len(self.members)
 
     async def _send(
         self, member: Node, path: str, payload: bytes, timeout_s: float, headers: Json | None = None
@@ -224,6 +322,7 @@ class Etcd:
                     problem = str(answer)
                     if turn % size:  # a refusal passes the turn on at once, but for one lap only
                         next_s = 0.0
+            self._preferred = (first + 1) % size  # there may have been time to ask only that one
             raise Unavailable(f"the ledger gave no answer in {timeout_s:g} s: {problem}")
         finally:
             self._connections.abandon(attempts)

@@ -7,18 +7,9 @@ from functools import partial
 from msgspec import Struct
 
 from swingwatch.ledger import keys
-from swingwatch.ledger.etcd import (
-    TIMEOUT_S,
-    Etcd,
-    Json,
-    Pair,
-    delete,
-    insist,
-    past,
-    put,
-    read,
-    written,
-)
+from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.etcd import TIMEOUT_S, Etcd, Json, Pair, insist, past, put, read, written
+from swingwatch.ledger.summed import read_summed, summed_delete, summed_put
 
 KEPT_EVENTS = 5000
 MAX_EVENT_BYTES = 512 << 10
@@ -39,7 +30,7 @@ def _event(pair: Pair) -> LoggedEvent:
 
 
 def event_writes(key: str, value: bytes) -> list[Json]:
-    return [put(keys.LAST_EVENT, b""), put(keys.EVENTS + key.encode(), value)]
+    return [put(keys.LAST_EVENT, b""), *summed_put(keys.EVENTS + key.encode(), value)]
 
 
 class EventLog:
@@ -55,14 +46,21 @@ class EventLog:
             raise ValueError(f"an event takes at most {MAX_EVENT_BYTES} bytes")
         steps = [*event_writes(key, value), read(place)]
         outcome = await self._etcd.transact(steps, [written(place, 0)], [read(place)], timeout_s)
-        return _event(outcome.pairs(-1)[0])
+        held = outcome.pairs(-1)
+        if [(pair.key, pair.value) for pair in held] != [(place, value)]:
+            held = await read_summed(self._etcd, place, place + b"\0", timeout_s)
+        if not held:
+            raise Unavailable(f"the event {key} was dropped while it was read")
+        return _event(held[0])
 
     async def after(self, position: int = 0, *, timeout_s: float = TIMEOUT_S) -> list[LoggedEvent]:
         last = await self._etcd.range(keys.LAST_EVENT, timeout_s=timeout_s)
         if not any(pair.mod_revision > position for pair in last.kvs):
             return []  # spares etcd a scan of every event
-        found = await self._etcd.range(*ALL_EVENTS, timeout_s, min_create_revision=position + 1)
-        return sorted(map(_event, found.kvs), key=lambda event: event.position)
+        found = await read_summed(
+            self._etcd, *ALL_EVENTS, timeout_s, min_create_revision=position + 1
+        )
+        return sorted(map(_event, found), key=lambda event: event.position)
 
     async def follow(self, position: int = 0) -> AsyncGenerator[LoggedEvent]:
         """Every kept event after `position`, in order, for ever."""
@@ -76,6 +74,6 @@ class EventLog:
 
     async def trim(self, kept: int = KEPT_EVENTS) -> None:
         if (await self._etcd.range(*ALL_EVENTS, count_only=True)).count > kept:
-            pairs = (await self._etcd.range(*ALL_EVENTS, keys_only=True)).kvs
-            oldest = sorted(pairs, key=lambda pair: pair.create_revision)[:-kept]
-            await self._etcd.transact([delete(pair.key) for pair in oldest[:TRIMMED_AT_ONCE]])
+            pairs = (await self._etcd.agreed([read(*ALL_EVENTS, keys_only=True)])).pairs(0)
+            oldest = sorted(pairs, key=lambda pair: pair.create_revision)[:-kept][:TRIMMED_AT_ONCE]
+            await self._etcd.transact([step for pair in oldest for step in summed_delete(pair.key)])

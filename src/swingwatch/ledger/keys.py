@@ -6,12 +6,13 @@ from swingwatch.record import Series
 HEADS = b"1/head/"
 LEADER = HEADS + b"leader"  # the epoch is the number of times that this key was put
 HEAD = HEADS + b"value"
-HASH = b"1/hash"
+HASH = b"1/hash"  # sorts just before HEADS, so one read gives both
 RECORDS = b"1/record/"
 SEGMENTS = b"1/segment/"
 SEALED = b"1/sealed"  # the last sequence in the catalogue
 EVENTS = b"1/event/"
 LAST_EVENT = b"1/last-event"  # put with each event
+SUMS = b"1/sum/"  # followed by the key of an event or of a segment
 NOTHING = b"1/nothing"  # never put
 LAST_END = 10**12 - 2
 

@@ -12,7 +12,9 @@ from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import BrokenChain, Entry, Slot, Unavailable
-from swingwatch.ledger.etcd import Etcd, Json, past, put
+from swingwatch.ledger.etcd import TIMEOUT_S, Etcd, Json, past, put
+from swingwatch.ledger.stored import read_records
+from swingwatch.ledger.summed import read_summed, summed_put
 from swingwatch.record import Series
 
 SEGMENT_FORMAT = 1
@@ -80,7 +82,7 @@ class Segment(Struct, kw_only=True):
 def catalogue_writes(summary: Summary) -> list[Json]:
     return [
         put(keys.SEALED, b"%d" % summary.last_sequence),
-        put(keys.segment(summary.last_sequence), msgspec.msgpack.encode(summary)),
+        *summed_put(keys.segment(summary.last_sequence), msgspec.msgpack.encode(summary)),
     ]
 
 
@@ -100,8 +102,7 @@ async def fetch_segment(store: Archive, name: str) -> Segment:
 
 async def segments_after(sequence: int, etcd: Etcd, store: Archive) -> AsyncIterator[Segment]:
     """Newest first, along the chain from the oldest record in etcd, whether listed or not."""
-    for pair in (await etcd.range(keys.RECORDS, past(keys.RECORDS), limit=1)).kvs:
-        oldest = Entry(keys.sequence_of(pair.key), pair.value)
+    for oldest in await read_records(etcd, 0, 1, TIMEOUT_S):
         last, last_hash = oldest.sequence - 1, oldest.previous_hash
         while last > sequence:
             segment = await fetch_segment(store, segment_name(last, last_hash))
@@ -154,9 +155,8 @@ class SealedRecords:
         async with self._refreshing:
             while True:
                 start = keys.segment(self._sealed_until() + 1)
-                page = (
-                    await self._etcd.range(start, past(keys.SEGMENTS), limit=CATALOGUE_PAGE)
-                ).kvs
+                stop = past(keys.SEGMENTS)
+                page = await read_summed(self._etcd, start, stop, limit=CATALOGUE_PAGE)
                 self._catalogue += [msgspec.msgpack.decode(p.value, type=Summary) for p in page]
                 if len(page) < CATALOGUE_PAGE:
                     return

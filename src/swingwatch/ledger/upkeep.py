@@ -11,9 +11,10 @@ from swingwatch.config import NodeContext
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Entry, Head, Unavailable, check_next
 from swingwatch.ledger.client import PAGE_RECORDS, Ledger
-from swingwatch.ledger.etcd import Json, delete, written
+from swingwatch.ledger.etcd import Json, delete, read, written
 from swingwatch.ledger.members import Status, status_of
 from swingwatch.ledger.sealed import Segment, catalogue_writes, segments_after
+from swingwatch.ledger.summed import mend_sums
 
 log = logging.getLogger(__name__)
 
@@ -75,6 +76,7 @@ class Upkeep:
             await self._compact(status.header.revision)
             if not is_full:
                 await self._ledger.events.trim()
+                await mend_sums(self._etcd, SLOW_TIMEOUT_S)
         if is_full:
             await self._disarm_if_roomy()
         else:
@@ -104,6 +106,8 @@ class Upkeep:
         listed, edits = (int(marks[0].value), marks[0].version) if marks else (0, 0)
         segments = segments_after(listed, self._etcd, self._ledger.archive)
         unlisted = [_listing(segment) async for segment in segments]
+        if unlisted and (await self._etcd.agreed([read(keys.SEALED)])).pairs(0) != marks:
+            return
         # Oldest first: a revision is allowed only while the version before it has its slot.
         for turn, steps in enumerate(reversed(unlisted)):
             done = await self._etcd.transact(steps, [written(keys.SEALED, edits + turn)])

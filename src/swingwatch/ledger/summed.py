@@ -1,0 +1,63 @@
+"""Values that no chain vouches for: the alarm log and the catalogue. Each has a checksum under a
+key of its own, because nodes of 0.5.0 must still read the value during an upgrade."""
+
+from swingwatch.archive.batch import digest_of
+from swingwatch.ledger import keys
+from swingwatch.ledger.chain import BrokenChain
+from swingwatch.ledger.etcd import TIMEOUT_S, Etcd, Json, Outcome, Pair, delete, past, put, read
+
+PREFIXES = keys.EVENTS, keys.SEGMENTS
+MENDED_AT_ONCE = 1000
+
+
+def summed_put(key: bytes, value: bytes) -> list[Json]:
+    return [put(key, value), put(keys.SUMS + key, digest_of(value))]
+
+
+def summed_delete(key: bytes) -> list[Json]:
+    return [delete(key), delete(keys.SUMS + key)]
+
+
+def unmatched(pairs: list[Pair], sums: list[Pair]) -> set[bytes]:
+    """The keys with only a value or only a checksum, as 0.5.0 leaves them. Raises BrokenChain."""
+    digests = {each.key.removeprefix(keys.SUMS): each.value for each in sums}
+    for pair in pairs:
+        is_placed = (pair.version == 1) == (pair.create_revision == pair.mod_revision)
+        if not is_placed or digests.get(pair.key) not in (None, digest_of(pair.value)):
+            raise BrokenChain(f"{pair.key.decode(errors='replace')} is damaged")
+    return {pair.key for pair in pairs} ^ digests.keys()
+
+
+async def read_summed(
+    etcd: Etcd, start: bytes, stop: bytes, timeout_s: float = TIMEOUT_S, **options: object
+) -> list[Pair]:
+    """Where a checksum is lacking, two members must give the same."""
+    return (await _listing(etcd, start, stop, timeout_s, **options)).pairs(0)
+
+
+async def _listing(
+    etcd: Etcd, start: bytes, stop: bytes, timeout_s: float, **options: object
+) -> Outcome:
+    steps = [read(start, stop, **options), read(keys.SUMS + start, keys.SUMS + stop, **options)]
+
+    def is_proved(outcome: Outcome) -> bool:
+        return not unmatched(outcome.pairs(0), outcome.pairs(1))
+
+    return await etcd.agreed(steps, timeout_s, is_proved)
+
+
+async def mend_sums(etcd: Etcd, timeout_s: float) -> None:
+    """Adds the checksums that a node of 0.5.0 left out, and drops those that it left behind."""
+    for prefix in PREFIXES:
+        counts = [read(each, past(each), count_only=True) for each in (prefix, keys.SUMS + prefix)]
+        values, sums = (await etcd.transact(counts)).responses
+        if values.response_range.count == sums.response_range.count:
+            continue
+        listing = await _listing(etcd, prefix, past(prefix), timeout_s)
+        stored = {pair.key: pair.value for pair in listing.pairs(0)}
+        steps = [
+            summed_put(key, stored[key])[1] if key in stored else delete(keys.SUMS + key)
+            for key in sorted(unmatched(listing.pairs(0), listing.pairs(1)))
+        ]
+        for first in range(0, len(steps), MENDED_AT_ONCE):
+            await etcd.transact(steps[first : first + MENDED_AT_ONCE])

@@ -1,10 +1,11 @@
-"""What time a store may take it to be, when any one machine's clock can be wrong."""
+"""What time a store may take it to be, when clocks can be wrong, and all in the same way."""
 
 import time
 from collections import deque
 from collections.abc import Callable
 
 HEARD_FOR_S = 30.0
+SAMPLES_LAG_S = 30.0  # from a sample's timestamp until a store knows that it is acknowledged
 
 
 def _uptime_s() -> float:
@@ -21,19 +22,27 @@ class StoreClock:
     ) -> None:
         self.wall = wall
         self._machine, self._retention_s, self._uptime = machine, retention_s, uptime
+        self._started_s = uptime()
         self._offsets: deque[tuple[float, float]] = deque()  # (seen at, wall - uptime), ascending
+        self._highest_offset_s = wall() - self._started_s
+        self._sampled_s: float | None = None
         self._heard: dict[str, tuple[float, float, float]] = {}  # at, its wall, its trusted
 
+    def sampled(self, newest_s: float) -> None:
+        """The samples have reached that time. A stop cannot be told from a jump of the clock, so
+        the store takes it that it started when the first samples that it knows of ended."""
+        if self._sampled_s is None:
+            self._look()
+            if (offset_s := round(newest_s - self._started_s)) < self._offsets[0][1]:
+                self._offsets.appendleft((self._started_s, offset_s))
+            self._highest_offset_s = max(self._highest_offset_s, newest_s - self._uptime())
+        self._sampled_s = newest_s
+
     def trusted_s(self) -> float:
-        """The wall clock, but a jump ahead counts only once it has lasted a whole retention."""
-        now_s = self._uptime()
-        offset_s = round(self.wall() - now_s)
-        while self._offsets and self._offsets[-1][1] >= offset_s:
-            self._offsets.pop()
-        self._offsets.append((now_s, offset_s))
-        while self._offsets[0][0] < now_s - self._retention_s:
-            self._offsets.popleft()
-        return now_s + self._offsets[0][1] - 1
+        """The wall clock, but a jump ahead counts only once it has lasted a whole retention, and
+        the samples have made it too. With no samples, no time is trusted for one retention."""
+        is_new = self._sampled_s is None and self._uptime() - self._started_s < self._retention_s
+        return 0.0 if is_new else self._lowest_s()
 
     def hear(self, machine: str, wall_s: float, trusted_s: float) -> None:
         if machine != self._machine:
@@ -48,6 +57,30 @@ class StoreClock:
         """The median wall clock, or its own if there are too few to outvote it."""
         times_s = sorted([self.wall(), *(wall_s for wall_s, _ in self._others())])
         return times_s[len(times_s) // 2] if len(times_s) >= 3 else self.wall()
+
+    def possible_s(self) -> tuple[float, float]:
+        """The earliest and the latest time that it could be. An area drops what is refused."""
+        times_s = [self._lowest_s(), self._uptime() + self._highest_offset_s]
+        times_s += [wall_s for wall_s, _ in self._others()]
+        return min(times_s), max(times_s)
+
+    def _lowest_s(self) -> float:
+        return self._look() + self._offsets[0][1] - 1
+
+    def _look(self) -> float:
+        """Reads the wall clock, and returns the uptime."""
+        now_s, offsets = self._uptime(), self._offsets
+        offset_s = round(self.wall() - now_s)
+        self._highest_offset_s = max(self._highest_offset_s, offset_s)
+        while offsets and offsets[-1][1] >= offset_s:
+            offsets.pop()
+        offsets.append((now_s, offset_s))
+        while offsets[0][0] < now_s - self._retention_s and self._confirms(now_s + offsets[1][1]):
+            offsets.popleft()
+        return now_s
+
+    def _confirms(self, time_s: float) -> bool:
+        return self._sampled_s is None or self._sampled_s >= time_s - SAMPLES_LAG_S
 
     def _others(self) -> list[tuple[float, float]]:
         now_s = self._uptime()

@@ -3,6 +3,7 @@
 import fcntl
 import os
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, BatchName
@@ -17,8 +18,9 @@ from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.archive.store.slots import Slots
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
-from swingwatch.files import make_private, open_private, sync_folder
+from swingwatch.files import OWNER_ONLY, make_private, open_private, sync_folder
 
+EXPIRED_PREFIX = "first-slot."  # a file's name, where no flipped bit in the data can reach it
 FUTURE_MS = 1_200_000
 REPAIR_SHARE = 1.25  # repair may exceed an area's share by this much, as stores differ a little
 
@@ -42,6 +44,7 @@ class StoreDisk(StoreFolder):
     def __init__(self, context: NodeContext, clock: StoreClock) -> None:
         self.folder, self.clock, self.settings = context.data_dir, clock, context.config.archive
         self.areas = set(context.config.area_ids())
+        self._hostile_budget = context.config.hostile_budget
         make_private(self.folder)
         self._lock = open(self.folder / "lock", "a", opener=open_private)  # noqa: SIM115
         try:
@@ -53,7 +56,8 @@ class StoreDisk(StoreFolder):
         self.held_usage: Counter[int] = Counter()  # by area, in slots that have expired
         for folder in (self.folder, self.folder.parent, self.folder.parent.parent):
             sync_folder(folder)
-        self.first_slot = 0  # earlier ones have expired
+        marked = (int(each.suffix[1:]) for each in self.folder.glob(f"{EXPIRED_PREFIX}*"))
+        self.first_slot = min(marked, default=0)  # earlier ones have expired
         self.room_bytes, self.share_bytes = 0, 0.0
         self.accepted_ms: Span = (0, 0)
         self.measure()
@@ -66,9 +70,12 @@ class StoreDisk(StoreFolder):
         self.room_bytes = room_bytes(self.folder, self.settings)
         capacity = self.samples.usage.total() - self.held_usage.total() + max(0, self.room_bytes)
         self.share_bytes = capacity * self.settings.largest_share / max(1, len(self.areas))
-        now_ms = round(self.clock.consensus_s() * 1000)
-        earliest_ms = max(now_ms - backlog_ms(self.settings), self.expired_before_ms)
-        self.accepted_ms = (earliest_ms, now_ms + FUTURE_MS)
+        with suppress(OSError):  # the ranges are copied again, and nothing expires early meanwhile
+            if ends_ms := sorted(self.promises.newest_ms(self.areas), reverse=True):
+                self.clock.sampled(ends_ms[: self._hostile_budget + 1][-1] / 1000)
+        first_ms, last_ms = (round(time_s * 1000) for time_s in self.clock.possible_s())
+        earliest_ms = max(first_ms - backlog_ms(self.settings), self.expired_before_ms)
+        self.accepted_ms = (earliest_ms, last_ms + FUTURE_MS)
 
     def check_in_place(self) -> None:
         """Files that are deleted or swapped while open go on taking writes, and lose them."""
@@ -108,9 +115,14 @@ class StoreDisk(StoreFolder):
         if (now_s := self.clock.surely_past_s()) is None:
             return
         keep_ms = 1000 * self.settings.retention_s + backlog_ms(self.settings) + MAX_EXTENT_MS
-        first_slot = (round(now_s * 1000) - keep_ms) // SLOT_MS
-        if first_slot > self.first_slot:
+        first_slot = max(0, (round(now_s * 1000) - keep_ms) // SLOT_MS)
+        was_ahead = self.expired_before_ms > self.clock.consensus_s() * 1000
+        if moves := first_slot > self.first_slot or (was_ahead and first_slot < self.first_slot):
             self.first_slot = first_slot
             self.promises.expire(self.expired_before_ms)
         for slot in [slot for slot in self.samples.slots if not self.keeps(slot)]:
             await self.samples.remove(slot)
+        if moves:  # last, as the disk may have been full
+            for marker in self.folder.glob(f"{EXPIRED_PREFIX}*"):
+                marker.unlink()
+            (self.folder / f"{EXPIRED_PREFIX}{first_slot}").touch(OWNER_ONLY)

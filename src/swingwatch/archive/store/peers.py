@@ -67,7 +67,11 @@ class StorePeers:
             self._disk.clock.hear(peer.node.machine, reply.clock_s, reply.trusted_clock_s)
             try:
                 expired_ms = self._disk.expired_before_ms
-                self._disk.promises.add(row for row in reply.promises if row[3] > expired_ms)
+                self._disk.promises.add(
+                    (area, lane, max(start, expired_ms), end)
+                    for area, lane, start, end in reply.promises
+                    if end > expired_ms
+                )
             except OSError as error:
                 if not failing:
                     log.error("cannot save the ranges that %s sent: %s", peer.node.name, error)

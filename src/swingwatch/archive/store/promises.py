@@ -64,8 +64,24 @@ class Promises:
             rows = _checked(db.execute(query, (change, limit)))
         return [row[1:5] for row in rows], rows[-1][0] if rows else change
 
+    def newest_ms(self, areas: Iterable[int]) -> list[int]:
+        """Where the ranges end, for each of those areas that has any."""
+        query = f"SELECT {COLUMNS} FROM promises WHERE area = ? AND lane = ? ORDER BY to_ms DESC"
+        rows: list[StoredRow] = []
+        with self._using() as db:
+            for key in ((area, AREA_LANE) for area in areas):
+                latest = self._latest.get(key)
+                rows += [latest] if latest else _checked(db.execute(f"{query} LIMIT 1", key))
+        return [row[4] for row in rows]
+
     def expire(self, before_ms: int) -> None:
+        """A range that began earlier is cut, so that no clock or setting can bring it back."""
         with self._using() as db, db:
+            query = f"SELECT {COLUMNS} FROM promises WHERE from_ms < ? AND to_ms > ?"
+            for change, area, lane, _, end, _ in _checked(db.execute(query, (before_ms,) * 2)):
+                crc = _crc((area, lane, before_ms, end))
+                query = "UPDATE promises SET from_ms = ?, crc = ? WHERE change = ?"
+                db.execute(query, (before_ms, crc, change))
             db.execute("DELETE FROM promises WHERE to_ms <= ?", (before_ms,))
         self._forget_what_was_read()
 

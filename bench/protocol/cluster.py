@@ -9,6 +9,7 @@ from bench.protocol.network import Network, Process
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import ClusterConfig
 from swingwatch.estimator.consensus.participant import Respondent
+from swingwatch.phasor.clock import EARLY_S
 from swingwatch.protocol.area import Area, Fitted
 from swingwatch.protocol.coordinator import Coordinator
 from swingwatch.protocol.messages import FromArea, FromPeer, Health, Subject, Target, ToArea
@@ -130,6 +131,7 @@ class SimulatedArea(Process):
         super().__init__(f"area-{number}", cluster.network)
         self._number, self._cluster = number, cluster
         self.held_back_s = (inf, inf)  # samples from the first time on arrive at the second
+        self.stamps_error_s: float | None = 0.0  # of its sensors' clocks; None if they are down
 
     def start(self) -> None:
         wait_s = self._cluster.config.estimator.sample_wait_s
@@ -147,7 +149,9 @@ class SimulatedArea(Process):
             self._send(coordinator, answer)
 
     def complete_until(self, end: int, now_s: float) -> bool:
-        return self.network.now_s >= end - 1 / 30 and self._has_samples(end)
+        if (newest_s := self.newest_s()) is None or newest_s > now_s + EARLY_S:
+            return False
+        return newest_s >= end - 1 / 30 and self._has_samples(end)
 
     def fit(self, subject: Subject, now_s: float, late_s: Callable[[], float]) -> Fitted | None:
         usable = subject.series == "window" and self.complete_until(subject.end, now_s)
@@ -155,7 +159,7 @@ class SimulatedArea(Process):
         return Fitted(respondent, WINDOW_S) if respondent else None
 
     def newest_s(self) -> float | None:
-        return self.network.now_s
+        return None if self.stamps_error_s is None else self.network.now_s + self.stamps_error_s
 
     def take_late_reports(self) -> list[tuple[int, bytes]]:
         return []

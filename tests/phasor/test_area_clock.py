@@ -1,6 +1,13 @@
 from types import SimpleNamespace
 
+import numpy as np
+import pytest
+from support.pmu import ORIGIN_S, configuration, frames, run_of
+
 from swingwatch.nodes.area_samples import AreaSamples
+from swingwatch.phasor.buffer import SampleBuffer
+from swingwatch.phasor.clock import ClockCheck, StreamsClock
+from swingwatch.phasor.codec.configuration import encode_configuration
 
 NOW_S = 1_800_000_000
 
@@ -21,3 +28,40 @@ def test_an_area_whose_clock_was_an_hour_ahead_judges_frames_by_the_corrected_ti
 def test_arrival_times_keep_rising_through_a_small_step_back():
     first, second = arrival_stamps_s([NOW_S, NOW_S - 1])
     assert second > first
+
+
+def received(error_s, wrong_from_s=0):
+    """The runs of 100 s from the area's only stream, whose clock is wrong from that time on."""
+    config, check = configuration(), ClockCheck()
+    for second in range(100):
+        origin_s = ORIGIN_S + error_s * (second >= wrong_from_s)
+        batch = "a", encode_configuration(config), frames(config, second, second + 1, origin_s)
+        yield from check.stamp([batch], ORIGIN_S + second + 1)
+
+
+@pytest.mark.parametrize("wrong_from_s", [0, 5])
+@pytest.mark.parametrize("error_s", [4, 18, 37, 40, -40, 3600, -3600, 172_800, -172_800])
+def test_frames_with_wrong_stamps_are_kept_but_fill_no_current_window(error_s, wrong_from_s):
+    buffer, clock, runs = SampleBuffer(200), StreamsClock(), list(received(error_s, wrong_from_s))
+    for run in runs:
+        buffer.add(run)
+        clock.add(run)
+    assert sum(len(run.times_s) for run in runs) == 3000
+    assert not np.isfinite(buffer.samples(ORIGIN_S + 80, ORIGIN_S + 100)).any()
+    assert clock.time_s(ORIGIN_S + 100) == pytest.approx(ORIGIN_S + 100 + error_s, abs=0.1)
+
+
+def test_frames_that_are_a_second_early_are_used():
+    buffer = SampleBuffer(200)
+    for run in received(1):
+        buffer.add(run)
+    assert np.isfinite(buffer.samples(ORIGIN_S + 80, ORIGIN_S + 100)).all()
+
+
+def test_a_dead_or_frozen_stream_tells_no_time():
+    config, clock = configuration(), StreamsClock()
+    clock.add(run_of(config, frames(config, 0, 1)))
+    assert clock.time_s(ORIGIN_S + 2) and clock.time_s(ORIGIN_S + 5) is None
+    for second in range(2, 8):
+        clock.add(run_of(config, frames(config, 0.9, 1), arrival_s=ORIGIN_S + second))
+    assert clock.time_s(ORIGIN_S + 7) is None

@@ -30,7 +30,7 @@ from swingwatch.nodes.area_late import LateWatch
 from swingwatch.nodes.area_levels import LevelsFile
 from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
-from swingwatch.phasor.clock import AGREEMENT_S
+from swingwatch.phasor.clock import AGREEMENT_S, StreamsClock
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import (
     MAX_AILING,
@@ -65,7 +65,7 @@ class AreaSamples:
         self._monitor = Monitor(self._levels.read(), len(context.config.area_ids()))
         self._turns = Turns(context.node.number, len(context.config.area_ids()))
         self._late = LateWatch(self._look_again, self._buffer.is_whole_until)
-        self._respondent = respondent
+        self._respondent, self._streams_clock = respondent, StreamsClock()
         self._fitted_until_s = self._collected_at_s = self._assessed_at_s = 0.0
         self._ages_s: deque[tuple[int, float | None]] = deque(maxlen=REVISABLE_S // STEP_S + 1)
         self._draft_end: int | None = None
@@ -94,6 +94,7 @@ class AreaSamples:
         # Audit picks runs by arrival time, so that must rise even if the clock steps back.
         self._collected_at_s = max(now_s, self._collected_at_s + 1e-6)
         for run in self.reader.drain(self._collected_at_s):
+            self._streams_clock.add(run)
             self._buffer.add(run)
             self.shipper.add(run)
             if not run.quarantined and min(run.times_s) < self._fitted_until_s:
@@ -178,7 +179,7 @@ class AreaSamples:
         return Fitted(self._respondent(fit), span_s)
 
     def newest_s(self) -> float | None:
-        return self._buffer.newest_s
+        return self._streams_clock.time_s(self._collected_at_s)
 
     def take_late_span_s(self) -> tuple[float, float] | None:
         span_s, self._late_span_s = self._late_span_s, None

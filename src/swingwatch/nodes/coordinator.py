@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Iterable
 
 import msgspec
 
@@ -109,6 +110,7 @@ class CoordinatorNode:
             self._poller.wake()
         elif link.role != "coordinator":
             self._watchers.add(link)
+            self._send_status([link])  # a gateway that starts has no time until it gets one
 
     def link_down(self, link: Link) -> None:
         if link.role == "area":
@@ -150,10 +152,13 @@ class CoordinatorNode:
         while True:
             await asyncio.sleep(STATUS_EVERY_S)
             self._coordinator.nearby_peers = self.nearby_peers()
-            if status := self._coordinator.status(time.monotonic()):
-                status.started_at = self._started_at_s
-                for link in self._watchers:
-                    link.send(_encode(status))
+            self._send_status(self._watchers)
+
+    def _send_status(self, links: Iterable[Link]) -> None:
+        if status := self._coordinator.status(time.monotonic()):
+            status.started_at = self._started_at_s
+            for link in links:
+                link.send(_encode(status))
 
 
 async def _perform(ledger: Ledger, request: LedgerRequest, leads: bool) -> LedgerAnswer:

@@ -9,7 +9,7 @@ from typing import TypeVar
 import numpy as np
 
 from swingwatch.arrays import LATE_S, RATE_HZ, Floats, Terminals
-from swingwatch.phasor.clock import AGREEMENT_S
+from swingwatch.phasor.clock import AGREEMENT_S, EARLY_S
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE, SNAP_TOLERANCE
@@ -57,6 +57,10 @@ class SampleBuffer:
         self._feeds: dict[str, _Feed] = {}
 
     def add(self, run: RawRun) -> None:
+        """A frame that came well before its own stamp is left out. Whichever clock is wrong, it
+        would be old by the time its window closed, and would pass for current."""
+        if run.frames and max(run.times_s) > run.arrival_s + EARLY_S:
+            run = run.between(-math.inf, run.arrival_s + EARLY_S)
         if run.quarantined or not run.frames:
             return
         layout = layout_of(run.configuration)

@@ -11,15 +11,34 @@ from swingwatch.phasor.raw import RawRun
 
 ABSURD_S = 900.0
 AGREEMENT_S = 5.0
+EARLY_S = 2.0  # a frame that comes this long before its stamp enters no window
 MEMORY_S = 60.0
+RUNNING_S = 3.0  # a stream whose stamps have stood still for this long tells no time
+
+
+class StreamsClock:
+    """The time by the streams' stamps, however far that is from the area's own."""
+
+    def __init__(self) -> None:
+        self._newest: dict[str, tuple[float, float]] = {}  # its last stamp, and when that rose
+
+    def add(self, run: RawRun) -> None:
+        stamp_s = run.times_s[-1]
+        before_s, rose_at_s = self._newest.get(run.stream, (run.times_s[0], -math.inf))
+        self._newest[run.stream] = stamp_s, run.arrival_s if stamp_s > before_s else rose_at_s
+
+    def time_s(self, now_s: float) -> float | None:
+        """That of the running stream which is nearest to `now_s`."""
+        running_s = [each for each, at_s in self._newest.values() if abs(now_s - at_s) < RUNNING_S]
+        return min(running_s, key=lambda stamp_s: abs(stamp_s - now_s), default=None)
 
 
 class ClockCheck:
     """Quarantines stamps that are absurd, or in the future of a clock that a stream vouches for.
 
     When no stream agrees with the area's clock, that clock is as likely to be the wrong one, so
-    the frames are used and only the offset is reported. That holds at any offset for a stream
-    whose stamps run on unbroken, since then it is the area's clock that has jumped.
+    the frames are filed by their stamps, and the offset is reported. That holds at any offset for
+    a stream whose stamps run on unbroken, since then it is the area's clock that has jumped.
     """
 
     def __init__(self) -> None:
@@ -57,7 +76,7 @@ class ClockCheck:
             f"{stream}: frames stamped {_describe(offset_s)} this machine's clock"
             + (" are quarantined" if stream in quarantined else "")
             for stream, offset_s in (self._offsets_s | quarantined).items()
-            if abs(offset_s) > AGREEMENT_S
+            if not -AGREEMENT_S <= offset_s <= EARLY_S
         ]
 
     def _runs(

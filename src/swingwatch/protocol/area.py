@@ -51,7 +51,8 @@ class Samples(Protocol):
     def fit(self, subject: Subject, now_s: float, late_s: Callable[[], float]) -> Fitted | None:
         """`late_s` tells how long ago this work was due, so that a fit can be left out."""
 
-    def newest_s(self) -> float | None: ...
+    def newest_s(self) -> float | None:
+        """The time by its streams' stamps, right or wrong. None if they have stopped."""
 
     def take_late_span_s(self) -> tuple[float, float] | None: ...
 
@@ -91,13 +92,13 @@ class Area:
             if not complete and left_s > 0:
                 self._awaited_samples_until_s = now_s
                 return AreaReady([], steady_s + min(left_s, max(LOOK_AGAIN_S, (now_s - end) / 4)))
-            messages = self._close(end, complete, now_s)
+            messages = self._close(end, now_s)
         return AreaReady(messages, steady_s + end + STEP_S - FIRST_LOOK_S - now_s)
 
     def received(self, message: ToArea, steady_s: float, wall_s: float) -> FromArea | None:
         """The answer, for whichever coordinator sent it."""
         if isinstance(message, ClusterTime):
-            self.clock.told(message.time_s, steady_s)
+            self.clock.told(message.time_s, steady_s, wall_s)
             if (since_s := message.hand_over_since_s) is None:
                 return None
             return HandedOver([kept for kept in self._with_swings if kept[0] >= since_s])
@@ -108,7 +109,7 @@ class Area:
             return self._report(message.subject, self.clock.now(steady_s, wall_s))
         return self._reply(message)
 
-    def _close(self, end: int, complete: bool, now_s: float) -> list[tuple[str, FromArea]]:
+    def _close(self, end: int, now_s: float) -> list[tuple[str, FromArea]]:
         self._closed_end, subject, samples = end, Subject("window", end), self._samples
         if subject in self._windows:  # the clock stepped back, and a window has one report
             return []
@@ -117,7 +118,7 @@ class Area:
             self._windows[subject] = fitted.respondent
         if len(self._windows) > KEPT_WINDOWS:
             del self._windows[next(iter(self._windows))]
-        newest_s = samples.newest_s() if complete else None
+        newest_s = samples.newest_s()
         late_span_s, health = samples.take_late_span_s(), samples.health()
         late_reports = samples.take_late_reports()
         wall_s = self._read_wall_s()  # afresh, or the fit's time would read as an offset

@@ -1,12 +1,26 @@
-"""Cluster time: one wrong machine cannot move it. Offsets are from the local monotonic clock."""
+"""Cluster time. It counts only once something independent of the machines' clocks confirms it.
 
+Offsets are from the local monotonic clock, on which a confirmed time runs on.
+"""
+
+import logging
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Sequence
+from dataclasses import dataclass
+from math import inf
 from statistics import median_low
+
+from swingwatch.arrays import LATE_S
+from swingwatch.phasor.clock import EARLY_S
+
+log = logging.getLogger(__name__)
 
 AGREEMENT_S = 1.0
 PEER_VOTE_LASTS_S = 5.0
 MAX_LINK_DELAY_S = 0.3
+STEP_LASTS_S = 5.0  # or it may be a glitch, or messages that waited in a queue
+SAMPLES_WAIT_S = 10.0  # at a start, after which the streams are taken to be down
+SHORT_STOP_S = 30.0
 
 
 class Ratchet:
@@ -20,28 +34,134 @@ class Ratchet:
         self._recent_s.append(offset_s)
         self.offset_s = max(self._recent_s)
 
+    def reset(self, offset_s: float) -> None:
+        self._recent_s.clear()
+        self.add(offset_s)
+
+
+@dataclass(frozen=True)
+class AreaClocks:
+    """What the areas say of the time. A median is None while liars could set it."""
+
+    machines_s: float | None = None
+    samples_s: float | None = None
+    each_samples_s: Sequence[float] = ()  # of every area whose streams run
+
+    def in_step(self, offset_s: float) -> list[float]:
+        """Those that a late stream explains."""
+        return [each for each in self.each_samples_s if -LATE_S <= each - offset_s <= EARLY_S]
+
+
+@dataclass(frozen=True)
+class _Peer:
+    heard_s: float
+    wall_s: float
+    confirmed_s: float | None
+
 
 class VotedClock:
-    """The median of five votes: each coordinator's clock, the areas' clocks, the sample times."""
+    """The median of five votes: each coordinator's clock, the areas' clocks, the sample times.
 
-    def __init__(self) -> None:
-        self._agreed = Ratchet(memory=50)
-        self._peers: dict[str, tuple[float, float]] = {}
+    The machines may all share one wrong clock, so their vote only proposes a time.
+    """
+
+    def __init__(self, coordinators: int, hostile_budget: int, is_one_server: bool) -> None:
+        self.is_confirmed = False  # until then, nothing may be recorded
+        self.is_unanimous = False  # most votes are for it, and no machine is against
+        self.samples_ahead_s: float | None = None  # only while the samples dispute it
+        self._most, self._hostile_budget = (coordinators + 2) // 2 + 1, hostile_budget
+        self._is_one_server = is_one_server
+        self._time = Ratchet(memory=50)
+        self._peers: dict[str, _Peer] = {}
+        self._since_s = self._step_since_s = inf
 
     def now(self, steady_s: float) -> float | None:
-        """None until most votes have agreed once. After that it runs on, even alone."""
-        return None if self._agreed.offset_s is None else steady_s + self._agreed.offset_s
+        """None until most of the votes at hand have agreed. After that it runs on, even alone."""
+        return None if self._time.offset_s is None else steady_s + self._time.offset_s
 
-    def peer_said(self, peer: str, wall_s: float, steady_s: float) -> None:
-        self._peers[peer] = (wall_s - steady_s, steady_s)
+    @property
+    def is_settled(self) -> bool:
+        return self.is_confirmed and self.samples_ahead_s is None and self._step_since_s == inf
 
-    def vote(self, steady_s: float, wall_s: float, area_votes_s: Iterable[float]) -> None:
-        votes_s = [wall_s - steady_s, *area_votes_s]
-        votes_s += [v for v, at_s in self._peers.values() if steady_s - at_s < PEER_VOTE_LASTS_S]
-        middle_s = median_low(votes_s)
-        agreeing = sum(abs(vote_s - middle_s) <= AGREEMENT_S for vote_s in votes_s)
-        if agreeing >= 2 and 2 * agreeing > len(votes_s):
-            self._agreed.add(middle_s)
+    def peer_said(self, peer: str, wall_s: float, time_s: float | None, steady_s: float) -> None:
+        confirmed_s = None if time_s is None else time_s - steady_s
+        self._peers[peer] = _Peer(steady_s, wall_s - steady_s, confirmed_s)
+
+    def vote(self, steady_s: float, wall_s: float, areas: AreaClocks, unrecorded_s: float) -> bool:
+        """True if the time has stepped. `unrecorded_s` is the age of the ledger's last window."""
+        before_s = self._time.offset_s
+        peers = [p for p in self._peers.values() if steady_s - p.heard_s < PEER_VOTE_LASTS_S]
+        machines_s = [wall_s - steady_s, *(peer.wall_s for peer in peers)]
+        machines_s += [] if areas.machines_s is None else [areas.machines_s]
+        voted_s = _agreed_s(machines_s + ([] if areas.samples_s is None else [areas.samples_s]))
+        peers_s = [peer.confirmed_s for peer in peers if peer.confirmed_s is not None]
+        if peers_s and not self.is_confirmed:
+            self._time.reset(max(peers_s))
+            self.is_confirmed = True
+        if voted_s is not None:
+            self._follow(voted_s, steady_s, areas, peers_s)
+        if (offset_s := self._time.offset_s) is None:
+            return False
+        has_stepped = before_s is not None and abs(offset_s - before_s) > AGREEMENT_S
+        in_step = len(areas.in_step(offset_s))
+        is_disputed = in_step <= self._hostile_budget < len(areas.each_samples_s) - in_step
+        self.samples_ahead_s = median_low(areas.each_samples_s) - offset_s if is_disputed else None
+        if not self.is_confirmed:
+            agreeing = _agreeing(machines_s, offset_s)
+            has_most = agreeing + (in_step > self._hostile_budget) >= self._most
+            self.is_unanimous = has_most and agreeing == len(machines_s)
+            self.is_confirmed = has_most and self._has_passed(
+                offset_s, areas, steady_s - self._since_s, inf if has_stepped else unrecorded_s
+            )
+        return has_stepped
+
+    def _follow(
+        self, voted_s: float, steady_s: float, areas: AreaClocks, peers_s: list[float]
+    ) -> None:
+        offset_s = self._time.offset_s
+        if offset_s is not None and abs(voted_s - offset_s) <= AGREEMENT_S:
+            self._time.add(voted_s)
+        elif offset_s is None or not self.is_confirmed:
+            self._time.reset(voted_s)
+            self._since_s = steady_s
+        else:
+            self._step_since_s = min(self._step_since_s, steady_s)
+            has_lasted = steady_s - self._step_since_s >= STEP_LASTS_S
+            if not (has_lasted and self._backs(voted_s, offset_s, areas, peers_s)):
+                return
+            log.warning("the time steps by %.1f s", voted_s - offset_s)
+            self._time.reset(voted_s)
+        self._step_since_s = inf
+
+    def _backs(self, new_s: float, old_s: float, areas: AreaClocks, peers_s: list[float]) -> bool:
+        """Whether the samples are for the step. A peer speaks for those that are not heard here."""
+        ayes = sum(abs(each - new_s) < abs(each - old_s) for each in areas.in_step(new_s))
+        noes = sum(abs(each - new_s) >= abs(each - old_s) for each in areas.in_step(old_s))
+        if max(ayes, noes) > self._hostile_budget:
+            return ayes > noes
+        return _agreeing(peers_s, new_s) > 0
+
+    def _has_passed(
+        self, offset_s: float, areas: AreaClocks, waited_s: float, unrecorded_s: float
+    ) -> bool:
+        """Whether it is safe to record up to that time. Samples that are ahead of it say so too."""
+        behind = sum(each < offset_s - LATE_S for each in areas.each_samples_s)
+        reached, hostile = len(areas.each_samples_s) - behind, self._hostile_budget
+        if max(reached, behind) > hostile:
+            return reached > hostile and reached + hostile >= behind
+        # With no samples, one server cannot tell a long stop from a clock that is ahead.
+        has_witness = reached > behind or unrecorded_s - waited_s <= SHORT_STOP_S
+        has_witness |= self.is_unanimous and not self._is_one_server
+        return has_witness and waited_s >= SAMPLES_WAIT_S
+
+
+def _agreeing(votes_s: Sequence[float], offset_s: float) -> int:
+    return sum(abs(vote_s - offset_s) <= AGREEMENT_S for vote_s in votes_s)
+
+
+def _agreed_s(votes_s: Sequence[float]) -> float | None:
+    agreeing = _agreeing(votes_s, middle_s := median_low(votes_s))
+    return middle_s if agreeing >= 2 and 2 * agreeing > len(votes_s) else None
 
 
 class AreaClock:
@@ -50,8 +170,13 @@ class AreaClock:
     def __init__(self) -> None:
         self._told = Ratchet(memory=6)
 
-    def told(self, time_s: float, steady_s: float) -> None:
-        self._told.add(time_s - steady_s)
+    def told(self, time_s: float, steady_s: float, wall_s: float) -> None:
+        """A time that the machine's clock bears out has not waited in a queue."""
+        is_borne_out = 0 <= wall_s - time_s <= MAX_LINK_DELAY_S
+        if is_borne_out and self.now(steady_s, wall_s) > wall_s + AGREEMENT_S:
+            self._told.reset(time_s - steady_s)
+        else:
+            self._told.add(time_s - steady_s)
 
     def now(self, steady_s: float, wall_s: float) -> float:
         if self._told.offset_s is None:

@@ -25,6 +25,8 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
    once if more than f areas are short of processor time, it publishes what the votes certify.
 9. On each new link, an area hands over its recent reports of swings. They go into the records of
    an outage, or into revisions. If it is too late to revise, the areas get time to link first.
+10. It does not lead until its time is confirmed (`clock.py`). If that time steps, it is STARTING
+   again from any state, as all its waits were by the old time.
 """
 
 import logging
@@ -38,9 +40,10 @@ from msgspec.structs import replace
 from swingwatch.arrays import STEP_S
 from swingwatch.config import ClusterConfig
 from swingwatch.ledger.chain import MAX_APPEND, Head
+from swingwatch.net.addresses import is_loopback
 from swingwatch.protocol.attempt import Attempt, refusal
 from swingwatch.protocol.background import Background
-from swingwatch.protocol.clock import VotedClock
+from swingwatch.protocol.clock import AreaClocks, VotedClock
 from swingwatch.protocol.ledger_view import LedgerView
 from swingwatch.protocol.messages import (
     Beat,
@@ -136,13 +139,16 @@ class Coordinator:
         self._roster.lines = {node.number: node.lines for node in config.with_role("area")}
         self._round_pace = pace or ROUND_PACE
         self._peers = Peers(len(self._roster.ids))
-        self._ledger, self._clock = LedgerView(), VotedClock()
+        hosts = [node.host for node in config.with_role("coordinator")]
+        is_one_server = len(set(hosts)) == 1 or all(map(is_loopback, hosts))
+        self._clock = VotedClock(len(hosts), config.hostile_budget, is_one_server)
+        self._ledger = LedgerView()
         self._term: Term | None = None
         self._ready = Ready()
         self._relaying_for: str | None = None
         self._to_relay: list[tuple[int, Reply]] = []
         self._beat_at_s = self._relinked_at_s = -inf
-        self._area_clock_votes_s: list[float] = []
+        self._area_clocks = AreaClocks()
 
     def poll(self, steady_s: float, wall_s: float) -> Ready:
         if self._term and self._term.head.epoch < self._peers.epoch:
@@ -190,6 +196,10 @@ class Coordinator:
         return AGAIN
 
     def _stand_by(self, now_s: float) -> float:
+        if not self._clock.is_confirmed:
+            self._relinked_at_s = max(self._relinked_at_s, now_s + WHOLE_SOLVE_S)
+            self._ledger.confirm(now_s - STEP_S, now_s)
+            return inf
         last_end = self._peers.last_window_end
         end = latest_end(now_s + EARLY_S) if last_end is None else last_end + STEP_S
         due_s = end - EARLY_S if now_s < end - EARLY_S else self._take_over_at_s(end, now_s)
@@ -311,7 +321,7 @@ class Coordinator:
             self._peers.read(answer, now_s)
             if isinstance(request, Claim | AppendRecords):
                 self._beat_at_s = -inf  # standbys are waiting to hear this
-        if isinstance(request, Claim):
+        if isinstance(request, Claim) and self.state == State.CANDIDATE:
             if isinstance(answer, Head):
                 log.info("leading in epoch %d", answer.epoch)
                 self._term = Term(answer, latest_end(now_s + EARLY_S), Background(self._roster))
@@ -352,29 +362,47 @@ class Coordinator:
 
     def _beat(self, steady_s: float, wall_s: float) -> None:
         self._beat_at_s = steady_s + BEAT_S
-        now_s = self._clock.now(steady_s)
-        if now_s is None or self._roster.is_time_for_clocks(now_s):
-            self._area_clock_votes_s = self._roster.clock_votes_s()
-            if now_s is not None:
-                owed = self._roster.owed_the_time(steady_s, now_s)
-                self._ready.to_areas += [self._roster.tell_time(area, now_s) for area in owed]
-                self._roster.heard.forget_old(self._peers.last_window_end or 0, now_s)
-        self._clock.vote(steady_s, wall_s, self._area_clock_votes_s)
+        self._keep_time(steady_s, wall_s)
         epoch = self._term.head.epoch if self._term else 0
         beat = Beat(wall_s, epoch, self._peers.last_window_end, reach=0)
-        if (now_s := self._clock.now(steady_s)) is not None:
+        if (now_s := self._clock.now(steady_s)) is not None and self._clock.is_confirmed:
+            beat.time_s = now_s
             beat.reach = self._roster.reach(now_s) if self._ledger.reachable else 0
             # One that hears no peer may well be what is cut off.
             hears_peers = bool(self._peers.reaches(now_s))
             beat.waits_for_ledger = self.state == State.RECORDING and hears_peers
         self._ready.to_all_peers.append(beat)
 
+    def _keep_time(self, steady_s: float, wall_s: float) -> None:
+        clock, roster, told_time = self._clock, self._roster, self._tells_time
+        now_s = clock.now(steady_s)
+        is_due = now_s is None or roster.is_time_for_clocks(now_s)
+        if is_due or not clock.is_settled:
+            self._area_clocks = roster.clocks()
+        unrecorded_s = inf if now_s is None else self._ledger.unrecorded_s(now_s)
+        if clock.vote(steady_s, wall_s, self._area_clocks, unrecorded_s):
+            self.state, self._term, self._peers = State.STARTING, None, Peers(len(roster.ids))
+            self._ledger.forget_times()
+            roster.forget_times()
+            is_due = True
+        if (now_s := clock.now(steady_s)) is None:
+            return
+        if self._tells_time and (is_due or not told_time):
+            owed = roster.owed_the_time(steady_s, now_s)
+            self._ready.to_areas += [roster.tell_time(area, now_s) for area in owed]
+        if is_due:
+            roster.heard.forget_old(self._peers.last_window_end or 0, now_s)
+
+    @property
+    def _tells_time(self) -> bool:
+        return self._clock.is_confirmed or self._clock.is_unanimous
+
     # These events only add to what is known. The next `poll` acts on it.
 
     def area_linked(self, area: int, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)
         self._roster.link_up(area, now_s)
-        if now_s is not None:
+        if now_s is not None and self._tells_time:
             self._ready.to_areas.append(self._roster.tell_time(area, now_s))
 
     def area_unlinked(self, area: int, steady_s: float) -> None:
@@ -407,7 +435,7 @@ class Coordinator:
     def from_peer(self, peer: str, message: FromPeer, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)
         if isinstance(message, Beat):
-            self._clock.peer_said(peer, message.wall_s, steady_s)
+            self._clock.peer_said(peer, message.wall_s, message.time_s, steady_s)
         if isinstance(message, Relay):
             self._relaying_for = peer
             self._ready.to_areas += message.targets.items()
@@ -425,6 +453,8 @@ class Coordinator:
             return None
         leading, live = self._term is not None, len(self._roster.live(now_s))
         status = CoordinatorStatus(self.name, leading, self._peers.epoch, now_s, live)
+        status.is_time_confirmed = self._clock.is_confirmed
+        status.samples_ahead_s = self._clock.samples_ahead_s
         if self._term and 1.0 <= now_s % STEP_S < 1.6:  # the long form waits for a lull
             status.areas = self._roster.statuses(self._term.weights, steady_s, now_s)
         return status

@@ -47,7 +47,9 @@ class Heard:
     def forget_old(self, recorded_end: int, now_s: float) -> None:
         self._recorded_end = recorded_end
         oldest_s = self.wanted_since_s(now_s)
-        self._windows = {end: each for end, each in self._windows.items() if end >= oldest_s}
+        self._windows = {
+            end: each for end, each in self._windows.items() if oldest_s <= end < now_s + 2
+        }
 
     def uncounted(self, record: Record) -> tuple[set[int], int]:
         """The silent areas that have reported after all, and the number of late reports."""

@@ -15,7 +15,14 @@ class LedgerView:
         self._head: Head | None = None
         self._pending: LedgerRequest | None = None
         self._unsent: LedgerRequest | None = None
+        self.forget_times()
+
+    def forget_times(self) -> None:
         self._confirmed_at_s = self._retry_at_s = self._works_since_s = self._read_at_s = -inf
+
+    def unrecorded_s(self, now_s: float) -> float:
+        """How long ago the last recorded window ended, as far as is known. 0 in a new ledger."""
+        return now_s - (self._head.last_window_end or now_s) if self._head else inf
 
     def confirm(self, since_s: float, now_s: float) -> Head | None:
         """The head, if a quorum has vouched for it since then. If not, this asks."""
@@ -48,7 +55,8 @@ class LedgerView:
         assert request is not None
         if isinstance(request, ReadHead):
             self.reachable = answer is not None
-            self.read_s = now_s - self._read_at_s if self.reachable else self.read_s
+            if self.reachable and self._read_at_s > -inf:
+                self.read_s = now_s - self._read_at_s
         if answer is None:
             self._confirmed_at_s = self._works_since_s = -inf
             self._retry_at_s = now_s + RETRY_S

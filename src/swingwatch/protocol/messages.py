@@ -106,6 +106,7 @@ class Beat(Message):
     last_window_end: int | None
     reach: int  # areas that it hears; 0 if it cannot reach the ledger
     waits_for_ledger: bool = False  # a leader that has decided, and needs nothing else
+    time_s: float | None = None  # cluster time, once it is confirmed
 
 
 class Checkpoint(Message):

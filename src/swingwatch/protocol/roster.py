@@ -7,7 +7,7 @@ from statistics import median_low
 
 from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.estimator.certify.sources import Lines
-from swingwatch.protocol.clock import Ratchet
+from swingwatch.protocol.clock import AreaClocks, Ratchet
 from swingwatch.protocol.heard import Heard
 from swingwatch.protocol.messages import ClusterTime, HandedOver, Health, WindowClosed
 from swingwatch.protocol.quorum import Quorum
@@ -25,6 +25,7 @@ class LinkedArea:
     told_time_at_s: float = -inf
     has_data: bool = False  # and reports it in time, so that asking it again is worth while
     behind_at_s: float = -inf
+    is_out_of_step: bool = False  # the last window that it closed was not the current one
     health: Health = field(default_factory=Health)
     # These two are from the coordinator's monotonic clock.
     wall: Ratchet = field(default_factory=lambda: Ratchet(memory=5))
@@ -108,15 +109,16 @@ class Roster:
         """True if the wait for its window has changed."""
         presence = self.linked.get(area) or self.linked.setdefault(area, LinkedArea())
         presence.has_data = bool(said.report) and said.end > self._recorded_end
-        presence.health = said.health
+        presence.health, newest_s = said.health, said.newest_sample_s
         presence.wall.add(said.wall_s - steady_s)
-        presence.sample_offset_s = said.newest_sample_s and said.newest_sample_s - steady_s
+        presence.sample_offset_s = None if newest_s is None else newest_s - steady_s
         if now_s is not None:
             self.heard.add(area, said.end, True, said.report, now_s)
             for end, report in said.late_reports:
                 self.heard.add(area, end, False, report, now_s)
             presence.behind_at_s = now_s if said.is_behind else presence.behind_at_s
-        if now_s is None or said.end % STEP_S or not -DEADLINE_S < said.end - now_s < 1:
+        presence.is_out_of_step = now_s is None or not -DEADLINE_S < said.end - now_s < 1
+        if now_s is None or said.end % STEP_S or presence.is_out_of_step:
             return False
         self._hear(area, now_s)
         if said.late_span_s:
@@ -147,12 +149,19 @@ class Roster:
         end, self._clocks_end = self._clocks_end, latest_end(now_s - STEP_S / 2)
         return end != self._clocks_end
 
-    def clock_votes_s(self) -> list[float]:
-        """The median machine clock and the median sample time, where liars cannot set them."""
+    def clocks(self) -> AreaClocks:
         present = self.linked.values()
         walls = [p.wall.offset_s for p in present if p.wall.offset_s is not None]
         samples = [p.sample_offset_s for p in present if p.sample_offset_s is not None]
-        return [median_low(v) for v in (walls, samples) if 2 * len(v) > len(self.ids)]
+        medians = [median_low(v) if 2 * len(v) > len(self.ids) else None for v in (walls, samples)]
+        return AreaClocks(medians[0], medians[1], samples)
+
+    def forget_times(self) -> None:
+        """Cluster time has stepped, so every area must be told, and hand over again."""
+        for presence in self.linked.values():
+            presence.told_time_at_s = presence.behind_at_s = -inf
+        for by_time in (self._windows, self._heard_at_s, self.late_by_end, self._handed_over):
+            by_time.clear()
 
     def owed_the_time(self, steady_s: float, now_s: float) -> list[int]:
         """One whose clock is wrong is told once a window."""
@@ -160,6 +169,7 @@ class Roster:
         for area, presence in self.linked.items():
             offset_s = presence.wall.offset_s
             right = offset_s is not None and abs(steady_s + offset_s - now_s) < WRONG_CLOCK_S
+            right &= not presence.is_out_of_step
             if abs(now_s - presence.told_time_at_s) > (TELL_TIME_EVERY_S if right else 0):
                 owed.append(area)
         return owed

@@ -28,3 +28,5 @@ class CoordinatorStatus(Struct):
     areas_connected: int
     areas: list[AreaStatus] | None = None  # from the leader, once a window
     started_at: float | None = None  # its process, in Unix seconds by its machine's clock
+    is_time_confirmed: bool = True  # until it is, this coordinator records nothing
+    samples_ahead_s: float | None = None  # of cluster time, if no late stream explains them

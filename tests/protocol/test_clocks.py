@@ -1,0 +1,193 @@
+"""The table of wrong clocks in docs/architecture.md, for coordinators and areas."""
+
+from random import Random
+
+import pytest
+
+from bench.protocol import faults
+from bench.protocol.cluster import Cluster
+from bench.protocol.ledger import MemoryLedger
+from bench.protocol.network import Network
+from bench.protocol.trial import AREAS, START_S, fits
+from swingwatch.cluster.local import lay_out
+
+HOUR_S, DAY_S = 3600, 24 * 3600
+ERRORS_S = [sign * size_s for size_s in (40, HOUR_S, 2 * DAY_S) for sign in (1, -1)]
+ONE_SERVER, SEVERAL = "127.0.0", "10.0.0"
+each_error = pytest.mark.parametrize("error_s", ERRORS_S)
+each_moment = pytest.mark.parametrize("at_start", [True, False], ids=["start", "running"])
+
+
+class Site:
+    def __init__(self, hosts, stamps_error_s=0.0):
+        self.network = Network(Random(1), START_S)
+        self.ledger = MemoryLedger(self.network, fencing=True)
+        config, respondents = lay_out(AREAS, hosts, 0), [each for each, _ in fits()]
+        self.cluster = Cluster(config, respondents, self.network, self.ledger)
+        self.coordinators = list(self.cluster.coordinators.values())
+        self.areas = list(self.cluster.areas.values())
+        self.nodes = self.coordinators + self.areas
+        self.set_stamps(stamps_error_s)
+        self.restart(self.nodes, 0)
+        self.wait(6)
+
+    def wait(self, seconds):
+        self.network.run_until(self.network.now_s + seconds)
+
+    def restart(self, processes, after_s):
+        for process in processes:
+            faults.crash(self.cluster, process, after_s)
+        self.wait(after_s)
+
+    def set_clocks(self, processes, error_s):
+        for process in processes:
+            process.clock_error_s = error_s
+
+    def set_stamps(self, error_s):
+        for area in self.areas:
+            area.stamps_error_s = error_s
+
+    def records_of_the_next(self, seconds):
+        """First versions. None of them, or of those before, is early or an old estimate."""
+        already = len(self.ledger.written)
+        self.wait(seconds)
+        found = []
+        for number, (at_s, entry) in enumerate(self.ledger.written):
+            if (entry.slot.series, entry.slot.version) == ("window", 1):
+                record = entry.record()
+                assert at_s > record.window.end - 0.1, "the future is recorded"
+                assert not record.modes or at_s < record.window.end + 4, "an estimate is old"
+                found += [record] * (number >= already)
+        return found
+
+    def answers(self):
+        records = self.records_of_the_next(6)
+        return len(records) == 3 and all(record.modes for record in records)
+
+    def refuses(self):
+        return [record.reason for record in self.records_of_the_next(6)] == ["too_few_areas"] * 3
+
+    def statuses(self):
+        return [each.machine.status(each.steady_s) for each in self.coordinators]
+
+    def says_that_the_samples_are_ahead_by(self, ahead_s):
+        said_s = [status.samples_ahead_s for status in self.statuses()]
+        return said_s == pytest.approx([ahead_s] * 3, abs=1)
+
+
+@each_error
+@pytest.mark.parametrize("hosts", [ONE_SERVER, SEVERAL])
+def test_a_step_of_every_machines_clock_costs_no_window(hosts, error_s):
+    site = Site(hosts)
+    site.set_clocks(site.nodes, error_s)
+    assert all(site.answers() for _ in range(3))
+    site.restart([site.cluster.leader()], 1)  # it takes its time from the others
+    site.wait(3)
+    site.restart([site.cluster.leader()], 1)
+    assert site.answers()
+    site.set_clocks(site.nodes, 0)
+    assert all(site.answers() for _ in range(2))
+
+
+@each_error
+@pytest.mark.parametrize("hosts", [ONE_SERVER, SEVERAL])
+def test_a_start_with_every_clock_wrong_says_so_and_answers_once_they_are_right(hosts, error_s):
+    site = Site(hosts)
+    site.set_clocks(site.nodes, error_s)
+    site.restart(site.nodes, 5)
+    assert not any(record.modes for record in site.records_of_the_next(60))
+    assert site.says_that_the_samples_are_ahead_by(-error_s)
+    site.set_clocks(site.nodes, 0)
+    site.wait(14)
+    assert site.answers()
+    assert site.says_that_the_samples_are_ahead_by(None)
+
+
+@each_error
+@each_moment
+@pytest.mark.parametrize("wrong", [1, 2])
+def test_one_or_two_wrong_coordinators_are_outvoted(wrong, at_start, error_s):
+    site = Site(SEVERAL)
+    site.set_clocks([*site.coordinators[:wrong], *site.areas[:3]], error_s)
+    if at_start:
+        site.restart(site.nodes, 5)
+        site.wait(8)
+    assert all(site.answers() for _ in range(3))
+
+
+@each_error
+@each_moment
+@pytest.mark.parametrize("hosts", [ONE_SERVER, SEVERAL])
+def test_wrong_stamps_give_no_estimate_and_answers_return_with_right_ones(hosts, at_start, error_s):
+    site = Site(hosts)
+    site.set_stamps(error_s)
+    if at_start:
+        site.restart(site.nodes, 5)
+    site.wait(4)
+    assert not any(record.modes for record in site.records_of_the_next(20))
+    assert site.says_that_the_samples_are_ahead_by(error_s)
+    assert site.refuses() or (at_start and error_s < 0)
+    site.set_stamps(0)
+    site.wait(8)
+    assert site.answers()
+
+
+@pytest.mark.parametrize("late_s", [0.3, 3, 9])
+def test_a_late_stream_confirms_the_time_and_does_not_back_a_step(late_s):
+    site = Site(ONE_SERVER, -late_s)
+    assert site.records_of_the_next(6)
+    site.set_clocks(site.nodes, 3)
+    assert len(site.records_of_the_next(20)) == 10
+
+
+@pytest.mark.parametrize("hosts", [ONE_SERVER, SEVERAL])
+def test_a_dead_concentrator_stops_no_refusal_and_lets_no_step_through(hosts):
+    site = Site(hosts, stamps_error_s=None)
+    site.wait(10)
+    assert site.refuses()
+    site.restart(site.nodes, 5)
+    site.wait(16)
+    assert site.refuses()
+    site.set_clocks(site.nodes, HOUR_S)
+    assert all(site.refuses() for _ in range(4))
+
+
+def test_several_machines_that_agree_need_no_samples_after_a_long_stop():
+    site = Site(SEVERAL)
+    site.set_stamps(None)
+    site.restart(site.nodes, 600)
+    site.wait(18)
+    assert site.refuses()
+
+
+@pytest.mark.parametrize("error_s", [40, HOUR_S, 2 * DAY_S])
+def test_one_server_that_is_up_before_its_concentrator_does_not_record_the_future(error_s):
+    site = Site(ONE_SERVER)
+    site.set_stamps(None)
+    site.set_clocks(site.nodes, error_s)
+    site.restart(site.nodes, 5)
+    site.records_of_the_next(60)
+    assert not any(status.is_time_confirmed for status in site.statuses())
+    site.set_clocks(site.nodes, 0)
+    site.set_stamps(0)
+    site.wait(8)
+    assert site.answers()
+
+
+def test_liars_cannot_confirm_a_wrong_clock_or_dispute_a_right_one():
+    site = Site(ONE_SERVER)
+    site.areas[0].stamps_error_s = HOUR_S
+    assert site.answers() and site.says_that_the_samples_are_ahead_by(None)
+    site.set_clocks(site.nodes, HOUR_S)
+    assert all(site.answers() for _ in range(3))
+    site.restart(site.nodes, 5)
+    assert not site.records_of_the_next(30)
+
+
+def test_an_area_that_was_paused_knows_the_time_when_it_wakes():
+    site = Site(SEVERAL)
+    area = site.areas[3]
+    faults.pause(site.cluster, area, 105)
+    site.wait(105 + 6)
+    time_s = area.machine.clock.now(area.steady_s, area.wall_s)
+    assert time_s == pytest.approx(site.network.now_s, abs=0.5)

@@ -1,4 +1,4 @@
-"""Cluster time, carried on the monotonic clock so that one wrong wall clock does no harm."""
+"""Cluster time, carried on the monotonic clock so that a wrong wall clock does no harm."""
 
 import math
 import statistics
@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 REMEMBERED_SECONDS = 4
 SOURCE_LIFETIME_S = 10.0
+GUESS_ERROR_S = 3.0  # a guess may have waited this long to be read
 
 
 @dataclass
@@ -31,29 +32,47 @@ class ClusterClock:
     """The median of the sources. This machine's wall clock breaks ties, and serves until then."""
 
     def __init__(self) -> None:
+        self.samples_ahead_s: float | None = None  # while the samples dispute this time
         self._sources: dict[str, _Source] = {}
-        self._least_offset_s = -math.inf
+        self._guesses_s: dict[str, float] = {}
+        self._least_offset_s = self._least_at_s = -math.inf
+
+    @property
+    def is_known(self) -> bool:
+        """Whether a source or a new record has given the time. Until then it is only a guess."""
+        return bool(self._sources) or self._least_at_s > -math.inf
 
     def report(self, source: str, time_s: float) -> None:
         heard_s = time.monotonic()
         self._sources.setdefault(source, _Source()).add(time_s - heard_s, heard_s)
 
+    def guess(self, node: str, time_s: float) -> None:
+        """Another node's unconfirmed time. Most of these can outvote this machine's clock."""
+        self._guesses_s[node] = time_s - time.monotonic()
+
     def at_least(self, time_s: float) -> None:
-        """A record of any age proves that its moment has passed."""
-        self._least_offset_s = time_s - time.monotonic()
+        """A record of any age proves that its moment has passed, unless the time steps back."""
+        self._least_at_s = time.monotonic()
+        self._least_offset_s = time_s - self._least_at_s
 
     def now_s(self) -> float:
         return time.monotonic() + self.offset_s()
 
     def offset_s(self) -> float:
         """Cluster time less the monotonic clock. It changes only when the time is corrected."""
-        monotonic_s = time.monotonic()
-        newest_s = max((source.heard_s for source in self._sources.values()), default=0.0)
+        own_s = time.time() - time.monotonic()
+        if not self._sources:
+            guessed_s = statistics.median_high(self._guesses_s.values() or [own_s])
+            is_outvoted = abs(guessed_s - own_s) > GUESS_ERROR_S
+            return max(guessed_s if is_outvoted else own_s, self._least_offset_s)
+        newest_s = max(source.heard_s for source in self._sources.values())
         offsets_s = [
             max(source.best_of_each_second)
             for source in self._sources.values()
             if newest_s - source.heard_s < SOURCE_LIFETIME_S
         ]
         if len(offsets_s) % 2 == 0:
-            offsets_s.append(time.time() - monotonic_s)
+            offsets_s.append(own_s)
+        if newest_s - self._least_at_s > REMEMBERED_SECONDS:
+            return statistics.median(offsets_s)
         return max(statistics.median(offsets_s), self._least_offset_s)

@@ -46,14 +46,29 @@ class Coordinators:
         except msgspec.DecodeError as error:
             log.warning("unreadable status from %s: %s", link.peer, error)
             return
-        self._clock.report(link.peer, status.cluster_time_s)
+        note_time = self._clock.report if status.is_time_confirmed else self._clock.guess
+        note_time(link.peer, status.cluster_time_s)
         self._statuses[link.peer] = (time.monotonic(), status)
+        self._note_dispute()
         if status.areas is not None:
             self._areas = (time.monotonic(), status.areas)
+
+    def _note_dispute(self) -> None:
+        """One coordinator that hears only a few areas cannot blind the monitor."""
+        heard = self.statuses().values()
+        judges = [status for status in heard if status.is_time_confirmed] or heard
+        samples_s = [
+            status.cluster_time_s + status.samples_ahead_s
+            for status in judges
+            if status.samples_ahead_s is not None
+        ]
+        is_disputed = bool(samples_s) and 2 * len(samples_s) >= len(judges)
+        self._clock.samples_ahead_s = max(samples_s) - self._clock.now_s() if is_disputed else None
 
     def link_up(self, link: Link) -> None:
         log.info("connected to %s", link.peer)
 
     def link_down(self, link: Link) -> None:
         self._statuses.pop(link.peer, None)
+        self._note_dispute()
         log.info("lost the connection to %s", link.peer)

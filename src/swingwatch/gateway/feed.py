@@ -8,13 +8,17 @@ from functools import partial
 from itertools import islice, takewhile
 from typing import get_args
 
+from msgspec.structs import replace
+
 from swingwatch.arrays import STEP_S
+from swingwatch.events.words import moment
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
 from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.late_arrivals import LateArrivals
 from swingwatch.gateway.overdue import (
+    OVERDUE_AFTER_S,
     Deadlines,
     Overdue,
     can_be_late,
@@ -73,11 +77,26 @@ class Feed:
             tasks.create_task(self.late_arrivals.run())
 
     async def first_look(self) -> None:
-        """Gives the ledger a moment to answer, so that a restart sends no false `overdue`."""
+        """Gives the ledger and the clock a moment, so that a restart sends no false `overdue`."""
         with suppress(TimeoutError):
             async with asyncio.timeout(FIRST_LOOK_S):
                 await self.started.wait()
                 await self.late_arrivals.loaded.wait()
+                while not self.clock.is_known:
+                    await asyncio.sleep(FIRST_LOOK_S / 50)
+
+    def doubt(self) -> str | None:
+        """Why the time cannot be trusted, in which case no record is current."""
+        clock, ahead_end = self.clock, self._deadlines.ahead_end
+        if clock.is_known and clock.samples_ahead_s is None and not ahead_end:
+            return None
+        ours = f"The machines' clocks say {moment(clock.now_s())}, but"
+        if clock.samples_ahead_s is not None:
+            stamp = moment(clock.now_s() + clock.samples_ahead_s)
+            return f"{ours} the samples are stamped {stamp}. One of the two is wrong."
+        if ahead_end:
+            return f"{ours} the ledger has run ahead to {moment(ahead_end)}, and waits until then."
+        return f"{ours} no coordinator has confirmed that yet."
 
     def overdue(self) -> Overdue | None:
         """Returns the newest overdue window. What one client is told, every stream is told too."""
@@ -85,6 +104,10 @@ class Feed:
         for due_end in self._deadlines.newly_overdue(now_s) if self._has_looked else ():
             self.overdue_count += 1
             self.subscribers.announce(overdue_event(overdue(due_end)))
+        if problem := self.doubt():
+            return replace(
+                overdue(latest_end(now_s - OVERDUE_AFTER_S), "time_in_doubt"), problem=problem
+            )
         end = self._deadlines.overdue_end(now_s)
         return None if end is None else overdue(end)
 
@@ -94,7 +117,7 @@ class Feed:
         return can_be_late(record) and self._deadlines.is_late(end, self.clock.now_s())
 
     def is_current(self, record: Record) -> bool:
-        return self._deadlines.is_current(record, self.clock.now_s())
+        return not self.doubt() and self._deadlines.is_current(record, self.clock.now_s())
 
     def lapse(self) -> Overdue | None:
         """Why the newest window has no current record, if it has none."""

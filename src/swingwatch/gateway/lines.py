@@ -20,12 +20,13 @@ OVERDUE_WORDS = {
     "ledger_unreachable": "The gateway cannot reach the ledger.",
     "no_word_from_gateways": "No gateway has reported on this window.",
     "late": "Its estimate came after the deadline.",
+    "time_in_doubt": "The cluster's time cannot be trusted.",
 }
 
 
 def describe(record: Record | Overdue) -> str:
     if isinstance(record, Overdue):
-        words = OVERDUE_WORDS[record.reason]
+        words = record.problem or OVERDUE_WORDS[record.reason]
         return f"{moment(record.window.end)}  OVERDUE, no trustworthy estimate: {words}"
     parts = [moment(record.window.end)]
     if record.series == "ambient":

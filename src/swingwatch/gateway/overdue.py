@@ -15,8 +15,11 @@ STALE_S: dict[Series, float] = {"window": STEP_S + OVERDUE_AFTER_S, "ambient": 3
 TICK_S = 0.1
 MOST_LAG_S = 0.1  # of a gateway's clock, which it learns over a link, and of sending an event
 MOST_ANNOUNCED_AT_ONCE = 30  # after a long pause or a clock step; older windows are history
+AHEAD_S = DEADLINE_S  # a window that ends further in the future was recorded by a wrong clock
 
-OverdueReason = Literal["not_recorded", "ledger_unreachable", "no_word_from_gateways", "late"]
+OverdueReason = Literal[
+    "not_recorded", "ledger_unreachable", "no_word_from_gateways", "late", "time_in_doubt"
+]
 
 
 class Overdue(Struct, kw_only=True):
@@ -26,6 +29,7 @@ class Overdue(Struct, kw_only=True):
     window: Window
     status: Literal["no_trustworthy_estimate"] = "no_trustworthy_estimate"
     reason: OverdueReason = "not_recorded"
+    problem: str | None = None  # of `time_in_doubt`: a sentence, with both times
     recorded: bool = False
 
 
@@ -59,6 +63,21 @@ class Deadlines:
         self._recorded_end = 0
         self._announced_end = 0
         self._newest: Record | None = None  # of the window series, once one has been seen
+        self._ahead_end = 0
+        self._looked_at_s = 0.0
+
+    @property
+    def ahead_end(self) -> int | None:
+        """The last recorded window, if it has been seen in the future. It is never current, and
+        no window up to it will get a true record."""
+        return self._ahead_end if self._ahead_end >= self._recorded_end > 0 else None
+
+    def _is_ahead(self, end: int, now_s: float) -> bool:
+        return end > now_s + AHEAD_S or end <= self._ahead_end
+
+    @property
+    def _answered_end(self) -> int:
+        return 0 if self.ahead_end else self._recorded_end
 
     def recorded(self, end: int) -> None:
         self._recorded_end = max(self._recorded_end, end)
@@ -70,7 +89,7 @@ class Deadlines:
     def is_current(self, record: Record, now_s: float) -> bool:
         """Whether it may stand for the grid's present state. Every output asks this."""
         end = record.window.end
-        if now_s - end >= STALE_S[record.series]:
+        if now_s - end >= STALE_S[record.series] or self._is_ahead(end, now_s):
             return False
         if record.series == "ambient":
             return self._newest is None or has_samples(self._newest)
@@ -89,7 +108,7 @@ class Deadlines:
     def overdue_end(self, now_s: float) -> int | None:
         """The newest window that is past its deadline, if it has no record."""
         end = latest_end(now_s - OVERDUE_AFTER_S)
-        return end if end > self._recorded_end else None
+        return end if end > self._answered_end else None
 
     def found_recorded(self, end: int, now_s: float) -> None:
         """Its record was there at the start. If the deadline has passed, it may have come late."""
@@ -100,15 +119,20 @@ class Deadlines:
         return end <= self._announced_end
 
     def is_late(self, end: int, now_s: float) -> bool:
-        return self.was_overdue(end) or now_s - end > DEADLINE_S
+        return self.was_overdue(end) or now_s - end > DEADLINE_S or self._is_ahead(end, now_s)
 
     def newly_overdue(self, now_s: float, since_end: int = 0) -> range:
         """Overdue windows, from `since_end` on, that no earlier call returned."""
         end = latest_end(now_s - OVERDUE_AFTER_S)
         if self._announced_end > end + STEP_S:  # the clock was corrected backwards
             self._announced_end = end
+        if self._recorded_end > now_s + AHEAD_S:
+            self._ahead_end = self._recorded_end
+        elif now_s - self._looked_at_s > AHEAD_S:  # it was the clock that was behind
+            self._ahead_end = 0
+        self._looked_at_s = now_s
         first = max(
-            self._recorded_end + STEP_S,
+            self._answered_end + STEP_S,
             self._announced_end + STEP_S,
             since_end,
             end - STEP_S * (MOST_ANNOUNCED_AT_ONCE - 1),

@@ -145,7 +145,10 @@ class Gateway:
             for node in self.context.config.with_role("coordinator")
             if node.name not in heard
         ]
-        if heard and not any(status.leading for status in heard.values()):
+        problems += filter(None, [self.feed.doubt()])
+        if heard and not any(status.is_time_confirmed for status in heard.values()):
+            problems.append("The coordinators record nothing until samples confirm their time.")
+        elif heard and not any(status.leading for status in heard.values()):
             problems.append("No coordinator is leading.")
         if not self.health.ledger_reachable:
             problems.append("The ledger has no quorum that this gateway can reach.")

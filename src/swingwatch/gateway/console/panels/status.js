@@ -7,6 +7,7 @@ const STRIP_WINDOWS = 150;
 const STEP_S = 2;
 
 function whyNoRecord({ overdue, late_age_s: lateS }) {
+  if (overdue?.problem) return overdue.problem;
   if (overdue) return `The window ending ${clockTime(overdue.window.end)} is overdue. No record of it has reached this gateway.`;
   return lateS ? `The newest estimate came ${lateS.toFixed(1)} s after its window, so it is history.` : "The gateway is catching up.";
 }

@@ -1,0 +1,141 @@
+"""A gateway serves nothing as current by a time that it cannot trust."""
+
+import asyncio
+import time
+from contextlib import aclosing, asynccontextmanager
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from support.gateway import is_listening, mode, record, until
+
+from swingwatch.config import NodeContext
+from swingwatch.gateway import clock
+from swingwatch.gateway.api.app import serve
+from swingwatch.gateway.follow import Late, follow, read_stream
+from swingwatch.gateway.overdue import Deadlines
+from swingwatch.gateway.service import Gateway
+from swingwatch.protocol.status import CoordinatorStatus
+from swingwatch.protocol.timing import latest_end
+
+HOUR_S, DAY_S = 3600, 24 * 3600
+ERRORS_S = [sign * size_s for size_s in (40, HOUR_S, 2 * DAY_S) for sign in (1, -1)]
+
+
+def set_clock(monkeypatch, error_s):
+    wrong = SimpleNamespace(time=lambda: time.time() + error_s, monotonic=time.monotonic)
+    monkeypatch.setattr(clock, "time", wrong)
+
+
+@asynccontextmanager
+async def started(rig):
+    gateway = Gateway(NodeContext(rig.root, rig.config, "gateway-0"), rig.links[0], rig.stores)
+    task = asyncio.create_task(serve(gateway))
+    try:
+        await until(lambda: is_listening(rig.nodes[0].port) and gateway.recent.newest)
+        yield gateway
+    finally:
+        task.cancel()
+        await asyncio.gather(task, return_exceptions=True)
+
+
+def hear(gateway, name="coordinator-0", time_s=None, **fields):
+    status = CoordinatorStatus(name, True, 1, time_s or time.time(), 10, **fields)
+    gateway.coordinators.received(SimpleNamespace(peer=name), msgspec.msgpack.encode(status))
+
+
+async def why_it_is_blind(rig, gateway):
+    latest, health = await rig.get("/v1/windows/latest"), await rig.get("/healthz")
+    assert (latest.status, health.status, latest.json["reason"]) == (503, 503, "time_in_doubt")
+    assert (await rig.get("/v1/swings")).json.get("state", "blind") == "blind"
+    assert gateway.current("window") is None
+    assert any("machines' clocks say" in problem for problem in gateway.problems())
+    return latest.json["problem"]
+
+
+@pytest.mark.parametrize("error_s", ERRORS_S)
+async def test_one_that_has_heard_no_coordinator_calls_nothing_current(rig, monkeypatch, error_s):
+    rig.shared.append(record(latest_end(time.time() + min(0, error_s)), mode()))
+    set_clock(monkeypatch, error_s)
+    async with started(rig) as gateway:
+        hear(gateway, time_s=time.time() + error_s, is_time_confirmed=False)
+        assert "no coordinator has confirmed" in await why_it_is_blind(rig, gateway)
+        hear(gateway)
+        assert gateway.clock.now_s() == pytest.approx(time.time(), abs=2)
+
+
+@pytest.mark.parametrize("error_s", ERRORS_S)
+def test_a_step_of_its_own_clock_changes_nothing_and_other_machines_outvote_it(
+    monkeypatch, error_s
+):
+    told, guessing = clock.ClusterClock(), clock.ClusterClock()
+    for source in "ab":
+        told.report(source, time.time())
+        guessing.guess(source, time.time())
+    set_clock(monkeypatch, error_s)
+    assert [told.now_s(), guessing.now_s()] == pytest.approx([time.time()] * 2, abs=2)
+    assert told.is_known and not guessing.is_known
+
+
+async def test_it_is_blind_while_most_coordinators_say_that_the_samples_disagree(rig):
+    rig.publish(mode())
+    await rig.start(0)
+    await rig.settled()
+    gateway = rig.gateways[0]
+    for number, ahead_s in enumerate([None, None, 37]):
+        hear(gateway, f"coordinator-{number}", rig.now_s, samples_ahead_s=ahead_s)
+    assert gateway.current("window")
+    hear(gateway, "coordinator-1", rig.now_s, samples_ahead_s=37)
+    assert "the samples are stamped" in await why_it_is_blind(rig, gateway)
+    for number in range(3):
+        hear(gateway, f"coordinator-{number}", rig.now_s)
+    assert (await rig.get("/v1/windows/latest")).status == 200
+
+
+@pytest.mark.parametrize("ahead_s", [40, HOUR_S, 2 * DAY_S])
+async def test_a_ledger_that_has_run_ahead_gives_overdue_and_nothing_current(rig, ahead_s):
+    rig.shared.append(record(latest_end(time.time() + ahead_s), mode()))
+    async with started(rig) as gateway:
+        hear(gateway)
+        await until(lambda: gateway.feed.overdue_count)
+        assert "the ledger has run ahead" in await why_it_is_blind(rig, gateway)
+        async with (
+            asyncio.timeout(20),
+            aclosing(read_stream(rig.session, rig.urls[0], 0)) as events,
+        ):
+            names = [(await anext(events)).name for _ in range(3)]
+        assert names == ["time", "overdue", "late"]
+
+
+@pytest.mark.parametrize("error_s", [40, -HOUR_S, 2 * DAY_S])
+async def test_a_client_with_a_wrong_clock_takes_no_old_estimate_for_current(
+    rig, monkeypatch, error_s
+):
+    rig.publish(mode())
+    rig.now_s += 40
+    await rig.start(0)
+    set_clock(monkeypatch, error_s)
+    async with asyncio.timeout(20), aclosing(follow(rig.urls[:1], 0)) as items:
+        late = await anext(item async for item in items if isinstance(item, Late))
+    assert late.age_s == pytest.approx(40.5, abs=5)
+
+
+def test_a_window_that_was_recorded_ahead_is_not_current_when_its_time_comes():
+    deadlines, ahead = Deadlines(), record(1040, mode())
+    deadlines.see(ahead)
+    named = [end for now_s in range(1000, 1042) for end in deadlines.newly_overdue(now_s, 1000)]
+    assert named == list(range(1000, 1038, 2))
+    assert not deadlines.is_current(ahead, 1041) and deadlines.lapse(1041)
+    deadlines.see(true := record(1042, mode()))
+    assert deadlines.is_current(true, 1042.1) and not deadlines.lapse(1042.1)
+
+
+def test_a_record_from_a_time_that_has_stepped_back_does_not_hold_the_clock(monkeypatch):
+    machine = SimpleNamespace(uptime_s=0.0, time=time.time)
+    machine.monotonic = lambda: machine.uptime_s
+    monkeypatch.setattr(clock, "time", machine)
+    cluster = clock.ClusterClock()
+    cluster.at_least(1000 + HOUR_S)
+    for machine.uptime_s in range(8):
+        cluster.report("a", 1000 + machine.uptime_s)
+    assert cluster.now_s() == 1007

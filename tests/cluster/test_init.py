@@ -12,6 +12,7 @@ from swingwatch.cluster.bundles import bundle_of
 from swingwatch.cluster.local import private_loopback_subnet
 from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
+from swingwatch.gateway.tokens import add_token, holder_of
 from swingwatch.net.links import Limits, dial, serve
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
@@ -187,6 +188,57 @@ async def test_renewal_keeps_old_certificates_working_and_revocation_ends_them_a
     assert await is_admitted(root, bundle_of(root, "coast"), "area-30")
     init(text)  # the id comes back, and its old keys must not
     assert [await is_admitted(root, b, "area-3") for b in copies] == [False] * 3
+
+
+async def test_a_machine_that_is_replaced_under_its_name_loses_its_keys(init, root, tmp_path):
+    text = EXAMPLE.replace("192.0.2", private_loopback_subnet())
+    init(text)
+    former = shutil.copytree(bundle_of(root, "coast"), tmp_path / "former")
+    init(text.replace(COAST, 'host = "198.51.100.77"'))
+    assert not await is_admitted(root, former, "area-3")
+    assert await is_admitted(root, bundle_of(root, "coast"), "area-3")
+
+
+def test_two_stores_cannot_change_their_hosts_at_once(init):
+    text = EXAMPLE.replace(COAST, f'{COAST}, roles = ["store"]')
+    init(text := text.replace(HILLS, f'{HILLS}, roles = ["store"]'))
+    with pytest.raises(UserError, match="lose samples"):
+        init(text.replace("198.51.100.", "198.51.101."))
+
+
+def test_rekeying_the_operator_replaces_the_token_in_its_bundle(init, root):
+    init()
+    token_file, gateway = bundle_of(root, "operator") / "token", bundle_of(root, "north")
+    leaked = token_file.read_text().strip()
+    init(EXAMPLE, "--rekey=operator")
+    assert holder_of(gateway, leaked) is None
+    assert holder_of(gateway, token_file.read_text().strip()).role == "operator"
+
+
+@pytest.mark.parametrize("name", ["desk", "operator"])
+def test_the_operators_bundle_gets_a_token_although_others_were_added_first(init, root, name):
+    init(EXAMPLE.replace('api = "network"', ""))
+    add_token(root, name, "viewer")
+    init()
+    token = (bundle_of(root, "operator") / "token").read_text().strip()
+    assert holder_of(bundle_of(root, "north"), token).role == "operator"
+
+
+def test_a_machine_that_is_no_gateway_any_more_loses_a_gateways_secrets(init, root, tmp_path):
+    root.mkdir()
+    secrets = {"own.key", "own.pem", "hook-token"}
+    for name in secrets:
+        (root / name).write_text("a secret")
+    settings = '\n[gateway]\ntls_certificate = "own.pem"\ntls_key = "own.key"\n'
+    settings += 'webhook_token_file = "hook-token"\n'
+    init(EXAMPLE.replace(COAST, f'{COAST}, roles = ["gateway"]') + settings)
+    installed = shutil.copytree(bundle := bundle_of(root, "coast"), tmp_path / "installed")
+    assert secrets <= {path.name for path in installed.iterdir()}
+    init(EXAMPLE + settings)
+    shutil.copytree(bundle, installed, dirs_exist_ok=True)
+    with pytest.raises(UserError, match=r"198\.51\.100\.1"):  # it is not this machine's address
+        dispatch(["node", f"--dir={installed}"])
+    assert secrets.isdisjoint(path.name for each in (bundle, installed) for path in each.iterdir())
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """What one client, or a crowd of them, can cost a gateway."""
 
 import asyncio
+import ssl
 from contextlib import aclosing, suppress
 
 import aiohttp
@@ -9,6 +10,8 @@ import uvloop
 from support.gateway import PATIENCE_S, until
 from support.records import mode
 
+from swingwatch.cluster.certificates import Authority
+from swingwatch.config import NodeContext
 from swingwatch.gateway.api import connections, downloads, spreadsheets
 from swingwatch.gateway.delivery import drop_if_undelivered
 from swingwatch.gateway.follow import open_session, read_stream
@@ -75,6 +78,25 @@ async def test_a_connection_with_no_token_gets_one_answer(rig, path):
     async with open_session(None, authority) as session, session.get(url + path) as response:
         assert response.headers["Connection"] == "close"
         assert await response.read()
+
+
+async def test_an_areas_certificate_does_not_pass_for_a_gateways(rig):
+    url, authority = use_tls(rig)
+    files = NodeContext(rig.root, rig.config, "area-0").credentials()
+    settings = rig.config.gateway
+    settings.tls_certificate, settings.tls_key = str(files.certificate), str(files.key)
+
+    async def is_refused(session):
+        await rig.start(0)
+        async with session:
+            with pytest.raises(aiohttp.ClientConnectorCertificateError):
+                await session.get(f"{url}/healthz")
+        await rig.stop(0)
+
+    any_client = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=authority))
+    await is_refused(aiohttp.ClientSession(connector=any_client))
+    Authority.open(rig.root, "cluster").issue("area-0", "127.0.0.1", files)  # as 0.5.0 did
+    await is_refused(open_session(None, authority))
 
 
 async def test_a_kept_connection_serves_any_number_of_requests(rig):

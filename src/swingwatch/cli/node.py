@@ -7,8 +7,9 @@ from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+from swingwatch.cluster.bundles import remove_gateways_secrets
 from swingwatch.cluster.certificates import first_expiry, trusts_of
-from swingwatch.cluster.layout import own_machine
+from swingwatch.cluster.layout import MACHINE_FILE, own_machine
 from swingwatch.cluster.preflight import check_machine, claim_folder
 from swingwatch.cluster.supervisor import Runner, Supervisor
 from swingwatch.config import ClusterConfig, Node, NodeContext, load_config
@@ -35,6 +36,8 @@ def run(options: argparse.Namespace) -> int:
         raise UserError(f"the cluster has no node or machine named {name!r}")
     _check_certificates(root, config, nodes)
     claim_folder(root, f"supervisor-of-{name}")
+    if (root / MACHINE_FILE).exists():
+        remove_gateways_secrets(root, config)
     os.sync()  # a bundle that was just copied here would not survive a power cut
     with check_machine(root, config, nodes):
         supervisor = Supervisor(root, config, nodes, _simulated_liars(root, config))

@@ -1,16 +1,16 @@
 """One folder a machine, with the configuration and only the keys that it needs."""
 
-import shutil
 from collections.abc import Collection
 from pathlib import Path
 
 from swingwatch.cluster.certificates import OPERATOR, certify_all, revoke, trusts_of
 from swingwatch.cluster.description import API_CERTIFICATE, API_KEY
-from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, TOKEN_FILE
+from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, TOKEN_FILE, own_machine
+from swingwatch.cluster.placement import leaving
 from swingwatch.config import CONFIG_FILE, ClusterConfig, NodeContext, save_config
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, write_durably
-from swingwatch.gateway.tokens import TOKENS_FILE, add_token
+from swingwatch.gateway.tokens import TOKENS_FILE, add_token, holder_of, load_holders, revoke_token
 from swingwatch.simulator.setup import FOLDER as SIMULATION_FOLDER
 
 
@@ -28,30 +28,58 @@ def deploy(
 ) -> list[str]:
     """Returns the names whose keys were revoked: those in `rekey`, and nodes that left or moved."""
     (root / BUNDLES).mkdir(mode=0o700, parents=True, exist_ok=True)
-    staying = {(node.name, node.machine) for node in config.nodes}
-    gone = [n.name for n in (before.nodes if before else []) if (n.name, n.machine) not in staying]
+    gone = [node.name for node in leaving(before, config)] if before else []
     revoked = sorted({*gone, *rekey})
     config.revoked = sorted({*config.revoked, *revoke(root, config, revoked)})
     certify_all(root, config, renew=renew)
-    if config.gateway.tls_certificate and not (root / TOKENS_FILE).exists():
-        token = add_token(root, OPERATOR, "operator")
-        write_durably(root / TOKEN_FILE, f"{token}\n".encode(), mode=OWNER_ONLY)
+    if OPERATOR in rekey:
+        _revoke_operators_token(root)
+    if config.gateway.tls_certificate and not (root / TOKEN_FILE).exists():
+        _add_operators_token(root)
     save_config(root, config)
     machines = {node.machine for node in config.nodes} | {OPERATOR}
+    secrets = [*_named_files(config), *(_named_files(before) if before else ())]
     for machine in machines:
-        _write_bundle(root, machine, _contents(root, config, machine))
+        _write_bundle(root, machine, _contents(root, config, machine), secrets)
     for left in (root / BUNDLES).iterdir():
-        if left.name not in machines:
-            shutil.rmtree(left / "certificates", ignore_errors=True)
+        if left.is_dir() and left.name not in machines:
+            _remove_secrets(left, secrets, keep=())
     return revoked
 
 
-def gateway_files(root: Path, config: ClusterConfig) -> list[Path]:
-    """Those that the settings name inside the folder. Absolute ones are the operator's to place."""
+def _add_operators_token(root: Path) -> None:
+    is_taken = any(holder.name == OPERATOR for holder in load_holders(root))
+    token = add_token(root, f"{OPERATOR} bundle" if is_taken else OPERATOR, "operator")
+    write_durably(root / TOKEN_FILE, f"{token}\n".encode(), mode=OWNER_ONLY)
+
+
+def _revoke_operators_token(root: Path) -> None:
+    """Whoever has the operator's key has the token that lies beside it."""
+    for path in (root / TOKEN_FILE, bundle_of(root, OPERATOR) / TOKEN_FILE):
+        if path.exists():
+            if holder := holder_of(root, path.read_text().strip()):
+                revoke_token(root, holder.name)
+            path.unlink()
+
+
+def remove_gateways_secrets(bundle: Path, config: ClusterConfig) -> None:
+    """From a machine that has no gateway, as copying a bundle to it deletes nothing."""
+    if all(node.machine != own_machine(bundle) for node in config.with_role("gateway")):
+        for path in _named_files(config):
+            (bundle / path).unlink(missing_ok=True)
+
+
+def _named_files(config: ClusterConfig) -> list[Path]:
+    """Those that a gateway's bundle gets. Absolute ones are the operator's to place."""
     settings = config.gateway
     names = {settings.tls_certificate, settings.tls_key, settings.webhook_token_file}
-    paths = [Path(name) for name in names - {API_CERTIFICATE, API_KEY} if name]
-    for path in (relative := [path for path in paths if not path.is_absolute()]):
+    return [Path(name) for name in names if name and not Path(name).is_absolute()]
+
+
+def gateway_files(root: Path, config: ClusterConfig) -> list[Path]:
+    """Those that the operator has put in the folder, for the gateways' bundles."""
+    made_here = Path(API_CERTIFICATE), Path(API_KEY)
+    for path in (relative := [path for path in _named_files(config) if path not in made_here]):
         if ".." in path.parts or not (root / path).is_file():
             raise UserError(f"[gateway] names {path}, which is not a file inside {root}")
     return relative
@@ -76,7 +104,9 @@ def _contents(root: Path, config: ClusterConfig, machine: str) -> dict[Path, Pat
     return {source.relative_to(root): source for source in sources} | renamed
 
 
-def _write_bundle(root: Path, machine: str, contents: dict[Path, Path]) -> None:
+def _write_bundle(
+    root: Path, machine: str, contents: dict[Path, Path], secrets: list[Path]
+) -> None:
     """Leaves data and logs alone, since nodes may be running from the bundle."""
     bundle = bundle_of(root, machine)
     bundle.mkdir(exist_ok=True)
@@ -86,7 +116,11 @@ def _write_bundle(root: Path, machine: str, contents: dict[Path, Path]) -> None:
         if not target.exists() or target.read_bytes() != content:
             target.parent.mkdir(parents=True, exist_ok=True)
             write_durably(target, content, mode=source.stat().st_mode & 0o777)
-    for path in list((bundle / "certificates").rglob("*.*")):
-        if path.relative_to(bundle) not in contents:
-            path.unlink()
+    _remove_secrets(bundle, secrets, keep=contents)
     write_durably(bundle / MACHINE_FILE, f"{machine}\n".encode())
+
+
+def _remove_secrets(bundle: Path, secrets: list[Path], keep: Collection[Path]) -> None:
+    keys = (path.relative_to(bundle) for path in (bundle / "certificates").rglob("*.*"))
+    for place in {*keys, *secrets}.difference(keep):
+        (bundle / place).unlink(missing_ok=True)

@@ -15,6 +15,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from swingwatch.config import ClusterConfig, Credentials, NodeContext
 from swingwatch.files import OWNER_ONLY, write_durably
+from swingwatch.net.tls import authority_name
 
 Trust = Literal["cluster", "ledger"]
 OPERATOR = "operator"
@@ -23,6 +24,8 @@ CERTIFICATE_LIFE = timedelta(days=2 * 365)
 BACKDATING = timedelta(days=2)  # a machine whose clock is behind must accept a new certificate
 WRITERS = 16  # a file system commits the syncs that wait together as one
 LEDGER_CLIENT_ROLES = {"ledger", "coordinator", "gateway", OPERATOR}
+# Browsers and etcd's peers check a host. Another certificate that named it could pass for theirs.
+KNOWN_BY_HOST: dict[Trust, str] = {"cluster": "gateway", "ledger": "ledger"}
 
 
 def trusts_of(role: str) -> list[Trust]:
@@ -74,8 +77,9 @@ def certify_all(root: Path, config: ClusterConfig, *, renew: bool = False) -> No
         path.parent.mkdir(parents=True, exist_ok=True)
         write_durably(path, _pem(authority.certificate))
 
-    def certify(name: str, role: str, host: str | None) -> None:
+    def certify(name: str, role: str, own_host: str | None) -> None:
         for trust in trusts_of(role):
+            host = own_host if KNOWN_BY_HOST[trust] == role else None
             files = NodeContext(root, config, name).credentials(trust)
             if renew or not _is_for(files.certificate, name, host):
                 _remember_serial(root, name, files.certificate)
@@ -133,7 +137,7 @@ def read_certificate(path: Path) -> x509.Certificate:
 
 
 def _new_authority_pem(trust: Trust) -> bytes:
-    name, key = f"swingwatch {trust} authority", _new_key()
+    name, key = authority_name(trust), _new_key()
     draft = _draft(name, key, AUTHORITY_LIFE, is_authority=True).issuer_name(_subject(name))
     return _key_pem(key) + _pem(draft.sign(key, hashes.SHA256()))
 

@@ -1,6 +1,6 @@
 """Whether a placement survives the loss of any one machine, and what that loss would cost."""
 
-from swingwatch.config import ClusterConfig, Role
+from swingwatch.config import ClusterConfig, Node, Role
 from swingwatch.errors import UserError
 from swingwatch.ledger.gate import SIZES as LEDGER_SIZES
 
@@ -35,18 +35,23 @@ def check_hostile_budget(config: ClusterConfig) -> None:
         )
 
 
+def leaving(before: ClusterConfig, after: ClusterConfig) -> list[Node]:
+    """The nodes that are removed or moved. A machine with a new host may be another machine."""
+    staying = {(node.name, node.machine, node.host) for node in after.nodes}
+    return [node for node in before.nodes if (node.name, node.machine, node.host) not in staying]
+
+
 def check_change(before: ClusterConfig, after: ClusterConfig) -> None:
     """Refuses a change that would cost more than the loss of one machine."""
-    staying = {(node.name, node.machine) for node in after.nodes}
     stores = [
         node.name
-        for node in before.with_role("store")
-        if (node.name, node.machine) not in staying and node.name not in before.archive.retiring
+        for node in leaving(before, after)
+        if node.role == "store" and node.name not in before.archive.retiring
     ]
     if len(stores) > 1:
         raise UserError(
-            f"removing {' and '.join(stores)} together could lose samples: "
-            "give them the role retiring-store first"
+            f"removing or moving {' and '.join(stores)} together could lose samples: "
+            "change one at a time, or give them the role retiring-store first"
         )
     if len(after.with_role("ledger")) < len(before.with_role("ledger")):
         raise UserError("a ledger can grow from 3 members to 5, but cannot shrink")

@@ -6,7 +6,6 @@ dies, hangs or loses the ledger costs no time at all.
 
 import asyncio
 import logging
-import ssl
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import aclosing, suppress
@@ -32,6 +31,7 @@ from swingwatch.gateway.overdue import (
     tick,
 )
 from swingwatch.gateway.stream_time import StreamTime
+from swingwatch.net.tls import gateway_trust
 from swingwatch.protocol.timing import latest_end
 from swingwatch.record import Record
 
@@ -64,7 +64,7 @@ class Late(Overdue, kw_only=True):
 
 def open_session(token: str | None = None, authority: Path | None = None) -> aiohttp.ClientSession:
     """`authority` is a PEM file to trust in place of the system's."""
-    trust = ssl.create_default_context(cafile=authority) if authority else True
+    trust = gateway_trust(authority) if authority else True
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=trust, limit=0),
         headers={"Authorization": f"Bearer {token}"} if token else None,

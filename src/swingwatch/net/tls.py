@@ -3,6 +3,8 @@
 import ssl
 from contextlib import suppress
 from functools import cache
+from itertools import chain
+from pathlib import Path
 from typing import Any
 
 from swingwatch.config import Credentials
@@ -19,6 +21,27 @@ def tls_context(credentials: Credentials, *, server: bool) -> ssl.SSLContext:
     if server:
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.num_tickets = 0  # a resumed session would skip the certificate check
+    return context
+
+
+def authority_name(trust: str) -> str:
+    return f"swingwatch {trust} authority"
+
+
+class _ToGateway(ssl.SSLObject):
+    def do_handshake(self) -> None:
+        """Before 0.6.0, every node's certificate named its host, and those stay valid."""
+        super().do_handshake()
+        peer: Any = self.getpeercert()
+        issuer, subject = (dict(chain(*peer[f])).get("commonName") for f in ("issuer", "subject"))
+        if issuer == authority_name("cluster") and not str(subject).startswith("gateway-"):
+            raise ssl.SSLCertVerificationError(f"the certificate is {subject}'s, and no gateway's")
+
+
+def gateway_trust(authority: Path) -> ssl.SSLContext:
+    """For a client of the API that trusts this PEM file in place of the system's."""
+    context = ssl.create_default_context(cafile=authority)
+    context.sslobject_class = _ToGateway
     return context
 
 

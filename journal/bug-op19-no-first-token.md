@@ -1,0 +1,13 @@
+# OP19: `init` left out the operator's token
+
+**Found by** the model that tested the operator's tools.
+
+**How it showed.** If any token had been added earlier, a change to `api = "network"` wrote no `bundles/operator/token`.
+
+**Cause.** The token was made only if `tokens.json` did not exist.
+
+**Fix.** It is made whenever its own file is missing.
+
+**Test.** `test_the_operators_bundle_gets_a_token_although_others_were_added_first` in `tests/cluster/test_init.py`.
+
+**Cost.** None.

@@ -1,6 +1,5 @@
 """The start gate, on real etcd."""
 
-import argparse
 import asyncio
 import mmap
 import re
@@ -10,10 +9,9 @@ import socket
 from contextlib import ExitStack
 
 import pytest
-from support.ledger import append_refusals, eventually, live_ledger
+from support.ledger import append_refusals, complains, eventually, live_ledger, operate
 
 from bench.commands.slow_disks import slow_syncs
-from swingwatch.cli import ledger as command
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
@@ -54,24 +52,11 @@ def copy_disk(cluster, name):
     return roll_back
 
 
-async def complains(cluster, name, words):
-    async def does():
-        return name in cluster.keepers and words in cluster.keepers[name].report.problem
-
-    await eventually(does)
-
-
 async def identities(cluster, ledger):
     await cluster.voting()
     members = await list_members(ledger.etcd, cluster.config.named(await cluster.leader()))
     assert sorted((m.name, m.is_learner) for m in members) == [(name, False) for name in (A, B, C)]
     return {member.name: member.id for member in members}
-
-
-async def operate(cluster, *arguments):
-    parser = argparse.ArgumentParser()
-    command.add_arguments(parser)
-    return await command.perform(parser.parse_args([*arguments, "--dir", str(cluster.root)]))
 
 
 async def leave_records_on_one_disk(cluster, ledger, fault):

@@ -1,5 +1,6 @@
 """Sealing into real stores, with a quota of a few megabytes."""
 
+import asyncio
 from contextlib import aclosing, suppress
 
 import pytest
@@ -90,3 +91,16 @@ async def test_records_can_be_read_between_leaving_etcd_and_being_catalogued(sto
                 assert await newcomer.verify_chain() == head
             await keeper.catalogue()
             assert await ledger.between(*everything) == before
+
+
+async def test_records_are_sealed_on_two_of_three_stores_and_get_their_third_copy(stores):
+    stores.config.nodes.remove(stores.config.named("store-3"))
+    stores.start("store-0", "store-1")
+    async with live_ledger(stores.root, stores.config) as cluster, cluster.client() as ledger:
+        head = await append_refusals(ledger, 1500, batch=20, areas=AREAS)  # more than the quota
+        assert await ledger.verify_chain() == head
+        sealed = set(stores.stores["store-0"].disk.sealed.names)
+        stores.start("store-2")
+        await eventually(
+            lambda: asyncio.sleep(0, stores.stores["store-2"].disk.sealed.names >= sealed)
+        )

@@ -1,5 +1,6 @@
 """Three real etcd members under their keepers, which run as tasks in the test's own loop."""
 
+import argparse
 import asyncio
 import mmap
 import re
@@ -10,8 +11,10 @@ from contextlib import asynccontextmanager, suppress
 import psutil
 from support.waiting import wait_until
 
+from swingwatch.cli import ledger as command
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext, load_config
+from swingwatch.ledger import keeper
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.etcd import put
@@ -21,6 +24,7 @@ from swingwatch.record import Record, Window
 
 FIRST_END = 1_800_000_000
 PATIENCE_S = 60
+keeper.STORES_S = 0.1  # most tests start no store, and would wait for one before each founding
 
 
 def refusal(number, version=1, series="window", areas=4):
@@ -100,8 +104,8 @@ class LiveLedger:
             async def votes(name):
                 if self._tasks[name].done():
                     self._tasks[name].result()
-                keeper = self.keepers.get(name)
-                is_running = keeper is not None and keeper.report.phase == "running"
+                is_running = name in self.keepers and self.keepers[name].report.phase == "running"
+                is_running = is_running and not self.keepers[name]._stands_first
                 return is_running and await has_quorum(ledger.etcd, self.config.named(name))
 
             for name in names or self.names:
@@ -127,6 +131,20 @@ async def live_ledger(root, config=None):
         await cluster.stop(*cluster._tasks)
         for name in cluster.names:  # 128 MB each, and pytest keeps old folders
             shutil.rmtree(cluster.context(name).data_dir, ignore_errors=True)
+        shutil.rmtree(root / "founded", ignore_errors=True)
+
+
+async def complains(cluster, name, words):
+    async def does():
+        return name in cluster.keepers and words in cluster.keepers[name].report.problem
+
+    await eventually(does)
+
+
+async def operate(cluster, *arguments):
+    parser = argparse.ArgumentParser()
+    command.add_arguments(parser)
+    return await command.perform(parser.parse_args([*arguments, "--dir", str(cluster.root)]))
 
 
 def database(cluster, name):

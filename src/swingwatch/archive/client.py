@@ -208,13 +208,15 @@ class Archive:
             raise ArchiveUnavailable("no store says which samples are held")
         return [hold for listing in listings.values() for hold in listing.holds]
 
-    async def put_sealed(self, name: str, content: bytes) -> None:
-        """Returns once three machines have synced it and read it back. Safe to repeat."""
+    async def put_sealed(self, name: str, content: bytes, *, is_urgent: bool = False) -> None:
+        """Returns once three machines have synced it and read it back, or two independent ones
+        if it is urgent. Safe to repeat."""
         msgspec.convert(name, messages.SealedName)
         if len(content) > messages.MAX_SEALED_BYTES:
             raise ValueError(f"{name} is over {messages.MAX_SEALED_BYTES} bytes")
         machines = {node.name: node.machine for node in writable_stores(self._config)}
         needed = max(COPIES_TO_ACKNOWLEDGE, min(COPIES, len(set(machines.values()))))
+        needed = COPIES_TO_ACKNOWLEDGE if is_urgent else needed
 
         def copies(replies: Mapping[str, messages.StoreMessage]) -> int:
             done = {store for store, reply in replies.items() if isinstance(reply, Done)}
@@ -231,6 +233,13 @@ class Archive:
             raise ArchiveUnavailable(
                 f"only {copies(replies)} of {needed} copies of {name} were made"
             )
+
+    async def has_sealed(self, timeout_s: float) -> bool:
+        """Whether any store that answers in that time holds sealed records."""
+        listings = await self._links.ask_all(
+            messages.ListSealed(), messages.SealedNames, timeout_s=timeout_s
+        )
+        return any(listing.names for listing in listings.values())
 
     async def get_sealed(self, name: str) -> bytes:
         msgspec.convert(name, messages.SealedName)

@@ -15,7 +15,7 @@ from swingwatch.config import Node, NodeContext, load_config
 from swingwatch.errors import UserError
 from swingwatch.ledger import binary, release
 from swingwatch.ledger.etcd import Etcd
-from swingwatch.ledger.gate import StartPlan, decide
+from swingwatch.ledger.gate import Report, StartPlan, decide
 from swingwatch.ledger.members import has_quorum, status_of
 from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers
 
@@ -29,6 +29,10 @@ RECOVER = (
     "Starts the ledger again from the only disk that still holds it. All keepers must be "
     "running. Records that only the lost disks held are gone, and their windows will be "
     "recorded afresh under the same version."
+)
+FOUND = (
+    "Starts an empty ledger in place of one that is gone from every disk and has no backup. All "
+    "keepers must be running. Sequence numbers start from 1 again, and no earlier record is served."
 )
 DOWNLOAD = (
     "Saves etcd for a ledger machine that has no network, and prints the command that installs "
@@ -46,7 +50,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     show.add_argument("--json", action="store_true")
     lost = actions.add_parser("lost", help="stop waiting for a member", description=LOST)
     recover = actions.add_parser("recover", help="start from the last disk", description=RECOVER)
-    recover.add_argument("--accept-loss", action="store_true", help="required")
+    found = actions.add_parser("found", help="start an empty ledger", description=FOUND)
+    for action in (recover, found):
+        action.add_argument("--accept-loss", action="store_true", help="required")
     download = actions.add_parser("download", help="save etcd to a file", description=DOWNLOAD)
     download.add_argument("archive", type=Path, help="the file to write")
     download.add_argument("--processor", choices=release.UPSTREAM_SHA256, help="default: as here")
@@ -56,7 +62,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     install.add_argument("--sha256", help="of the archive, as `ledger download` printed it")
     for action in (lost, recover):
         action.add_argument("member", help="such as ledger-2")
-    for action in (show, lost, recover):
+    for action in (show, lost, recover, found):
         action.add_argument("--dir", type=Path, required=True, help="the cluster's folder")
 
 
@@ -91,12 +97,14 @@ async def perform(options: argparse.Namespace) -> int:
     async with Etcd(context) as etcd:
         if options.action == "status":
             return await _show(context, etcd, as_json=options.json)
-        member = context.config.named(options.member)
-        if member.role != "ledger":
+        member = None if options.action == "found" else context.config.named(options.member)
+        if member and member.role != "ledger":
             raise UserError(f"{member.name} is not a ledger member")
         if await _any_quorum(etcd):
             raise UserError("the ledger has a quorum; a replacement member joins it by itself")
-        if options.action == "lost":
+        if member is None:
+            await _found(context, etcd, accept_loss=options.accept_loss)
+        elif options.action == "lost":
             await _declare_lost(context, etcd, member)
         else:
             await _recover(context, etcd, member, accept_loss=options.accept_loss)
@@ -105,14 +113,16 @@ async def perform(options: argparse.Namespace) -> int:
 
 
 async def _show(context: NodeContext, etcd: Etcd, *, as_json: bool) -> int:
-    reports, has_any, statuses = await asyncio.gather(
+    reports, quorums, statuses = await asyncio.gather(
         ask_keepers(context, etcd.members),
-        _any_quorum(etcd),
+        asyncio.gather(*(has_quorum(etcd, node) for node in etcd.members)),
         asyncio.gather(*(status_of(etcd, node) for node in etcd.members)),
     )
+    has_any = any(quorums)
     rows: list[dict[str, object]] = []
     for node, status in zip(etcd.members, statuses, strict=True):
         report = reports.get(node.name)
+        log = report and (report.log or report.set_aside)
         problems = [report.problem if report else "", *(status.errors if status else [])]
         rows.append(
             {
@@ -120,9 +130,7 @@ async def _show(context: NodeContext, etcd: Etcd, *, as_json: bool) -> int:
                 "keeper": report.phase if report else "unreachable",
                 "leader": bool(status and status.is_leader),
                 "etcd": status and status.version,
-                "index": status.raft_index
-                if status
-                else report and report.log and report.log.index,
+                "index": status.raft_index if status else log and log.index,
                 "size_mib": status and round(status.db_size / 2**20, 1),
                 "problem": "; ".join(filter(None, problems)),
             }
@@ -134,8 +142,9 @@ async def _show(context: NodeContext, etcd: Etcd, *, as_json: bool) -> int:
         for cells in table:
             print("".join(f"{_cell(cell):13}" for cell in cells).rstrip())
         print("The ledger has a quorum." if has_any else "The ledger has no quorum.")
-    all_vote = all(row["keeper"] == "running" and row["etcd"] for row in rows)
-    return 0 if has_any and all_vote else 1
+    is_damaged = any(each.outlook and each.outlook.is_damaged for each in reports.values())
+    all_run = all(row["keeper"] == "running" and row["etcd"] for row in rows)
+    return 0 if all_run and all(quorums) and not is_damaged else 1
 
 
 def _cell(value: object) -> str:
@@ -154,10 +163,24 @@ async def _declare_lost(context: NodeContext, etcd: Etcd, member: Node) -> None:
     await _order_until_quorum(context, etcd, others, Order(lost=member.name))
 
 
-async def _recover(context: NodeContext, etcd: Etcd, member: Node, *, accept_loss: bool) -> None:
+async def _all_reports(context: NodeContext, etcd: Etcd) -> dict[str, Report]:
     reports = await ask_keepers(context, etcd.members)
     if absent := [node.name for node in etcd.members if node.name not in reports]:
         raise UserError(f"first start the keeper of {' and '.join(absent)}, even on an empty disk")
+    return reports
+
+
+async def _found(context: NodeContext, etcd: Etcd, *, accept_loss: bool) -> None:
+    reports = await _all_reports(context, etcd)
+    if holders := [name for name, report in reports.items() if not report.is_empty]:
+        raise UserError(f"the disk of {' and '.join(holders)} may still hold the ledger")
+    if not accept_loss:
+        raise UserError("all earlier records would be lost; add --accept-loss")
+    await _order_until_quorum(context, etcd, etcd.members[:1], Order(found=True))
+
+
+async def _recover(context: NodeContext, etcd: Etcd, member: Node, *, accept_loss: bool) -> None:
+    reports = await _all_reports(context, etcd)
     plan = decide(reports, len(etcd.members), recover_from=member.name)
     if not isinstance(plan, StartPlan):
         raise UserError(f"cannot recover from {member.name}: {plan}")

@@ -18,7 +18,7 @@ from swingwatch.config import CONFIG_FILE, NodeContext, load_config
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, make_private, write_durably
 from swingwatch.gateway.tokens import TOKENS_FILE
-from swingwatch.ledger.backup import LedgerCopy, copy_ledger, make_disk
+from swingwatch.ledger.backup import LedgerCopy, copy_ledger, expect_restore, make_disk
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Head
 from swingwatch.ledger.client import Ledger
@@ -57,7 +57,7 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
 
 
 async def restore(folder: Path, root: Path) -> Head:
-    """Fills this machine's stores and, if the first ledger member is here, that member's disk."""
+    """Fills this machine's stores and its first ledger member's disk."""
     records = _read_ledger(folder)
     claim_folder(root)
     if not (root / CONFIG_FILE).exists() and (folder / SETUP_FOLDER).exists():
@@ -69,11 +69,13 @@ async def restore(folder: Path, root: Path) -> Head:
     here = [NodeContext(root, config, n.name) for n in config.nodes if machine in (None, n.machine)]
     for context in here:
         _check_is_free(context)
+    expect_restore(here)
+    first_member = next((context for context in here if context.node.role == "ledger"), None)
     with closing(ArchiveCopy(folder / ARCHIVE_FOLDER, config.archive.retention_s)) as copy:
         if lost := [each.name for each in records.segments if copy.sealed.get(each.name) is None]:
             raise UserError(f"the backup's sealed records {lost[0]} are missing or damaged")
         for context in here:
-            if context.node == config.with_role("ledger")[0]:  # two would found two ledgers
+            if context is first_member:  # the others copy it
                 log.info("restoring %s", context.name)
                 await make_disk(context, records, find_etcd())
             elif context.node.role == "store":

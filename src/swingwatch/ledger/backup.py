@@ -1,7 +1,7 @@
 """A copy of the ledger that does not depend on etcd's files, and a member's disk made from one."""
 
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -57,9 +57,16 @@ async def copy_ledger(ledger: Ledger, before: LedgerCopy, sealed: SealedFiles) -
     return copy
 
 
+def expect_restore(machine: Sequence[NodeContext]) -> None:
+    """Before anything is restored, so that a restore that is cut short leads to no empty ledger."""
+    for context in machine:
+        if context.node.role == "ledger":
+            Disk(context).note_founded()
+
+
 async def make_disk(context: NodeContext, copy: LedgerCopy, binary: Path) -> None:
     """Runs etcd alone on spare loopback ports, where no node of the cluster can reach it."""
-    node, disk = context.node, Disk(context.data_dir)
+    node, disk = context.node, Disk(context)
     apart = replace(node, host="127.0.0.1", port=free_port(), peer_port=free_port())
     alone = replace(context.config, nodes=[apart])
     context = NodeContext(context.root, alone, context.name)
@@ -73,7 +80,7 @@ async def make_disk(context: NodeContext, copy: LedgerCopy, binary: Path) -> Non
                 await etcd.ask(apart, "kv/txn", {"success": steps}, Json, PATIENCE_S)
     finally:
         process.stop()
-    disk.finish_restore()
+    disk.finish_restore(copy.head.newest)
 
 
 def _writes(copy: LedgerCopy) -> Iterator[list[Json]]:

@@ -28,6 +28,13 @@ class BrokenChain(Exception):
     """A record is missing, out of place or altered."""
 
 
+class Mark(NamedTuple):
+    """A record's hash stands for the whole ledger up to that record."""
+
+    sequence: int
+    hash: str
+
+
 class Head(Struct, frozen=True, kw_only=True):
     epoch: int = 0
     leader: str = ""
@@ -36,6 +43,10 @@ class Head(Struct, frozen=True, kw_only=True):
     last_window_end: int | None = None
     last_ambient_end: int | None = None
     state: bytes = b""
+
+    @property
+    def newest(self) -> Mark:
+        return Mark(self.sequence, self.hash)
 
 
 class Slot(NamedTuple):
@@ -68,6 +79,11 @@ class Entry(Struct, frozen=True):
     @property
     def previous_hash(self) -> str:
         return _decode_link(self.body).previous_hash
+
+    @property
+    def mark(self) -> Mark:
+        """By the sequence that the body gives, which its hash covers."""
+        return Mark(_decode_link(self.body).sequence, self.hash)
 
     @property
     def slot(self) -> Slot:

@@ -17,6 +17,7 @@ from swingwatch.ledger.chain import (
     Entry,
     Fenced,
     Head,
+    Mark,
     Slot,
     Unavailable,
     check_next,
@@ -156,6 +157,15 @@ class Ledger:
         if not entries or entries[0].sequence == wanted:  # the newest records are never sealed
             return entries
         return await self._sealed.block_from(wanted)
+
+    async def holds(self, mark: Mark, *, timeout_s: float = TIMEOUT_S) -> bool:
+        """False if this is another ledger, or one that has lost that record."""
+        if not mark.sequence:
+            return True
+        found = await self.unsealed(mark.sequence, 1, timeout_s)
+        if found and found[0].sequence != mark.sequence:
+            found = await self._sealed.block_from(mark.sequence)
+        return bool(found) and found[0].hash == mark.hash
 
     async def unsealed(self, first: int, count: int, timeout_s: float = TIMEOUT_S) -> list[Entry]:
         return await read_records(self.etcd, first, count, timeout_s)

@@ -1,23 +1,41 @@
 """One member's folder."""
 
 import shutil
+from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
-from swingwatch.files import sync_folder, write_durably
-from swingwatch.ledger.wal import LogEnd, log_files, read_log_end
+import msgspec
+
+from swingwatch.archive.batch import checked, digest_of, with_checksum
+from swingwatch.config import NodeContext
+from swingwatch.files import read_at_most, sync_folder, write_durably
+from swingwatch.ledger.chain import Mark
+from swingwatch.ledger.wal import LogEnd, log_files, read_log_end, read_newest
 
 ROOM_BYTES = 160 << 20  # etcd allocates two log files of 64 MB as it starts
 FOUNDING_TERM = 1  # entries of this term are written at the first start, before any election
+NEWEST_FILE = "newest"  # a record that the copy was made with, as its log may show none
+NEWEST_BYTES = 256
+
+
+class Holdings(NamedTuple):
+    """What a copy holds, as far as can be told without starting etcd on it."""
+
+    cluster: int | None = None  # None if it has never had a leader
+    newest: Mark | None = None
 
 
 class Disk:
-    def __init__(self, folder: Path) -> None:
-        self.folder = folder
+    def __init__(self, context: NodeContext) -> None:
+        self.folder = folder = context.data_dir
         self.etcd = folder / "etcd"
         self._set_aside = folder / "set-aside"
         self._joining = folder / "joining"
         self._draft = folder / ".restoring"
         self.restored = self.etcd / "restored"  # marks a disk made from a backup, until it starts
+        # It is outside the data, so that it outlasts a volume that is lost or not mounted.
+        self.founded = context.root / "founded" / context.name
 
     def inspect(self) -> tuple[LogEnd | None, bool]:
         """The end of a voter's log, and whether the disk shows that there has been a leader."""
@@ -31,6 +49,39 @@ class Disk:
             return None, self._set_aside.exists() or (self.etcd / "member" / "wal").exists()
         return log, log.term > FOUNDING_TERM
 
+    def is_mid_join(self) -> bool:
+        return self._joining.exists() or (self._set_aside.exists() and not self.etcd.exists())
+
+    def set_aside_log(self) -> LogEnd | None:
+        with suppress(OSError):
+            return read_log_end(self._set_aside) if self.is_mid_join() else None
+        return None
+
+    def holdings(self) -> Holdings:
+        """Of the copy that last voted. One that cannot be read holds nothing."""
+        folder = self._set_aside if self.is_mid_join() else self.etcd
+        noted, log, logged = _noted(folder), None, None
+        with suppress(OSError):
+            log, logged = read_log_end(folder), read_newest(folder)
+        newest = max(filter(None, (noted, logged)), default=None)
+        if newest and not newest.sequence and not (folder / self.restored.name).exists():
+            newest = None  # its log may hold a first append
+        return Holdings(log.cluster if log and log.term > FOUNDING_TERM else None, newest)
+
+    def restored_sequence(self) -> int:
+        return noted.sequence if self.restored.exists() and (noted := _noted(self.etcd)) else 0
+
+    def note_newest(self, newest: Mark, folder: Path | None = None) -> None:
+        content = with_checksum(msgspec.msgpack.encode(newest))
+        write_durably((folder or self.etcd) / NEWEST_FILE, content)
+
+    def note_founded(self) -> None:
+        """From now on, this member founds no ledger unless an operator orders it."""
+        if not self.founded.exists():
+            self.founded.parent.mkdir(exist_ok=True)
+            write_durably(self.founded, b"")
+            sync_folder(self.founded.parent.parent)
+
     def identity(self) -> int | None:
         """Changes when the log's folder is removed or replaced under a running etcd."""
         try:
@@ -43,38 +94,74 @@ class Disk:
         stats = [path.stat() for path in log_files(self.etcd)]
         return [(stat.st_ino, stat.st_size, stat.st_ctime_ns) for stat in stats]
 
-    def has_room(self) -> bool:
+    def has_room(self, database_bytes: int = 0, *, counting_copies: bool = False) -> bool:
         nearest = next(path for path in (self.folder, *self.folder.parents) if path.exists())
-        return shutil.disk_usage(nearest).free >= ROOM_BYTES
+        room_bytes = shutil.disk_usage(nearest).free
+        for folder in (self.etcd, self._set_aside) if counting_copies else ():
+            room_bytes += sum(path.stat().st_blocks * 512 for path in folder.rglob("*"))
+        return room_bytes >= ROOM_BYTES + database_bytes
+
+    def lack_of_room(self) -> str:
+        return f"the disk that holds {self.folder} is full"
 
     def clear(self) -> None:
         _remove(self.etcd)
 
     def begin_join(self) -> None:
-        """Keeps the last voter's folder until the join is complete, if there is room for both."""
+        """Keeps the last voter's folder until the join is complete."""
         self.folder.mkdir(parents=True, exist_ok=True)
         if not self._joining.exists() and self.etcd.exists():
             _remove(self._set_aside)
             self.etcd.rename(self._set_aside)
         self.clear()
-        if not self.has_room():
-            _remove(self._set_aside)
+
+    def begin_copy(self) -> None:
         write_durably(self._joining, b"")
 
     def finish_join(self) -> None:
         self._joining.unlink(missing_ok=True)
         sync_folder(self.folder)
+        self.drop_set_aside()
+
+    def drop_set_aside(self) -> None:
         _remove(self._set_aside)
+
+    def keep_set_aside(self, damage: str) -> Path | None:
+        """For good, but only one copy for each damage."""
+        kept = self.folder / f"kept-{digest_of(damage.encode()).hex()[:8]}"
+        if kept.exists() or not self._set_aside.exists():
+            return None
+        return self._set_aside.rename(kept)
+
+    def undo_join(self) -> None:
+        if self.is_mid_join():
+            self.clear()
+            self._joining.unlink(missing_ok=True)
+            self._set_aside.rename(self.etcd)
+            sync_folder(self.folder)
+
+    def is_only_restored(self) -> bool:
+        """True if `restore` wrote all that is here, and so may write it again."""
+        return self.restored.exists() and list(self.folder.glob("[!.]*/")) == [self.etcd]
 
     def begin_restore(self) -> Path:
         """Gives the folder for etcd to fill. Until it is complete, the keeper does not see it."""
         _remove(self._draft)
+        if self.is_only_restored():
+            self.etcd.rename(self._draft)
+            _remove(self._draft)
         return self._draft
 
-    def finish_restore(self) -> None:
+    def finish_restore(self, newest: Mark) -> None:
+        self.note_newest(newest, self._draft)
         write_durably(self._draft / self.restored.name, b"")
         self._draft.rename(self.etcd)
         sync_folder(self.folder)
+
+
+def _noted(folder: Path) -> Mark | None:
+    content = checked(read_at_most(folder / NEWEST_FILE, NEWEST_BYTES))
+    return msgspec.msgpack.decode(content, type=Mark) if content else None
 
 
 def _remove(folder: Path) -> None:

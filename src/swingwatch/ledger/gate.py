@@ -27,6 +27,7 @@ class Outlook(Struct, frozen=True):
     member_id: int
     misses_leader: bool
     disk_wait_s: float  # how long its etcd has now been waiting for the disk
+    is_damaged: bool = False
 
 
 class Report(Struct, kw_only=True):
@@ -35,15 +36,23 @@ class Report(Struct, kw_only=True):
     phase: Literal["starting", "waiting", "joining", "running"] = "starting"
     stay: str = ""  # random, and new each time that it comes to the gate with etcd stopped
     log: LogEnd | None = None  # as of this stay; None if empty, damaged or half-way through a join
-    has_history: bool = False  # the disk shows that the cluster has had a leader
+    set_aside: LogEnd | None = None  # of the copy that last voted, if it is half-way through a join
+    is_failing: bool = False  # the disk has a copy, but that cannot be read or etcd cannot start
+    has_history: bool = False  # the disk, its mark or the stores show that there has been a ledger
+    is_empty: bool = False  # the disk itself does not
     is_restored: bool = False  # from a backup, by an operator who accepted the loss
+    restored_sequence: int = 0
     plan: StartPlan | None = None  # that it started under
     problem: str = ""
     outlook: Outlook | None = None
 
 
 def decide(
-    reports: Mapping[str, Report], size: int, *, recover_from: str | None = None
+    reports: Mapping[str, Report],
+    size: int,
+    *,
+    recover_from: str | None = None,
+    found: bool = False,
 ) -> StartPlan | str:
     """A plan, or why there is none.
 
@@ -53,19 +62,32 @@ def decide(
         return f"waiting for a quorum, or for {' and '.join(busy)} to stop"
     stays = {name: report.stay for name, report in sorted(reports.items())}
     everyone_is_here = len(reports) == size
-    if everyone_is_here and not any(report.has_history for report in reports.values()):
+    is_new = all(not each.has_history or (found and each.is_empty) for each in reports.values())
+    if everyone_is_here and is_new:
         return StartPlan("found", stays)
     logs = {name: report.log for name, report in sorted(reports.items()) if report.log}
     quorum = size // 2 + 1
     if starters := _most_advanced(logs, quorum):
         return StartPlan("restart", {name: stays[name] for name in starters})
-    if len(logs) == 1 and reports[min(logs)].is_restored:  # no other disk could be newer
-        recover_from = min(logs)
-    if everyone_is_here and recover_from in logs:
+    failing = [name for name in stays if reports[name].is_failing]
+    holders = [name for name in stays if reports[name].log or reports[name].set_aside]
+    if not failing and all(reports[name].is_restored for name in holders):  # nothing is newer
+        recover_from = max(holders, key=lambda name: reports[name].restored_sequence, default=None)
+    if everyone_is_here and recover_from in holders:
         return StartPlan("recover", {recover_from: stays[recover_from]})
+    if failing:
+        return (
+            f"etcd cannot start on {' and '.join(failing)}, and is tried again. If a disk is "
+            "beyond repair, move that member's folder away"
+        )
+    too_few = f"fewer than {quorum} disks hold the ledger ({', '.join(holders) or 'none'})"
+    if len(holders) >= quorum:
+        too_few = f"{' and '.join(holders)} hold different ledgers, or have not finished a rejoin"
+    if holders:
+        return f"{too_few}: bring a disk back, or see `swingwatch ledger recover --help`"
     return (
-        f"fewer than {quorum} disks hold the ledger ({', '.join(logs) or 'none'}), so records may "
-        "be lost: bring a disk back, or see `swingwatch ledger recover --help`"
+        f"{too_few}, but there has been one: bring the disks back, restore a backup, or see "
+        "`swingwatch ledger found --help`"
     )
 
 

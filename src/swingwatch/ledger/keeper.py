@@ -2,14 +2,17 @@
 
 etcd trusts any disk, and an old one looks intact. So a keeper starts etcd on the disk as it is only
 if it saw etcd leave the disk that way, or under a plan made with every member stopped. Otherwise
-the member gets a new identity and copies the ledger as a learner before it votes or answers.
+the member gets a new identity and copies the ledger as a learner before it votes or answers. So
+does a member whose copy is damaged.
 """
 
 import asyncio
 import hashlib
 import logging
+import random
 import secrets
 import time
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -20,13 +23,15 @@ from swingwatch.errors import UserError
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
-from swingwatch.ledger.disk import Disk
+from swingwatch.ledger.disk import FOUNDING_TERM, Disk, Holdings
 from swingwatch.ledger.etcd import Header
 from swingwatch.ledger.gate import SIZES, Report, StartPlan, decide, is_stranded, plan_for
 from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
+from swingwatch.ledger.replacement import Replacement
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
+from swingwatch.ledger.scrub import Scrub
 from swingwatch.ledger.upkeep import Upkeep
 from swingwatch.ledger.wal import commit_whole_log, read_log_end, read_member_id
 
@@ -39,6 +44,8 @@ UNWATCHED_S = 2.0  # a keeper that was held up this long did not see etcd's exit
 HUNG_S = 10.0  # of silence, before a running etcd is killed and started again
 DEADLOCK_S = 60.0  # without a quorum, before giving way to a waiting keeper whoever else runs
 FAILED_STARTS = 3  # in a row, before a disk counts as damaged
+RETRY_S = 3.0  # with every keeper at the gate and no plan, before such a disk is tried again
+STORES_S = 1.0  # for the stores to say that they hold sealed records, before a ledger is founded
 ELECTING_S = 1.2  # without a leader, before anything is suspected
 UNLOGGED_TERMS = 100  # elections that were lost leave no entry, but raise the members' terms
 STEADY_S = 30.0  # an etcd that ran this long did not fail to start
@@ -51,10 +58,12 @@ class Keeper:
             raise UserError(f"the ledger needs 3 or 5 members, not {self._size}")
         self.context, self.node, self.etcd = context, context.node, ledger.etcd
         self.others = [node for node in self.etcd.members if node.name != context.name]
-        self.disk = Disk(context.data_dir)
+        self.disk = Disk(context)
         self.process = EtcdProcess(context, binary, self.disk.etcd)
         self.report = Report()
-        self.leadership = Leadership(context, ledger, self.process)
+        self._archive, self._scrub = ledger.archive, Scrub(self.etcd, self.node)
+        self._replacement = Replacement(context, ledger, self.disk)
+        self.leadership = Leadership(context, ledger, self.process, self._scrub)
         self._upkeep = Upkeep(context, ledger)
         self._order = Order()
         self._failed_starts = 0
@@ -62,7 +71,7 @@ class Keeper:
         self._seen_index = 0  # the last that this etcd called committed
 
     async def run(self) -> None:
-        server = await serve_reports(self.context, self._own_report, self._obey)
+        server = await serve_reports(self.context, self._own_report, self._obey, self._scrub.hurry)
         try:
             await self.process.wait_for_ports()
             async with asyncio.TaskGroup() as tasks:
@@ -77,7 +86,9 @@ class Keeper:
             server.close()
 
     def _own_report(self) -> Report:
-        return replace(self.report, outlook=self.leadership.outlook())
+        damage = self._scrub.damage and f"its copy is damaged: {self._scrub.damage}"
+        problem = "; ".join(filter(None, [self.report.problem, damage, self._upkeep.problem]))
+        return replace(self.report, outlook=self.leadership.outlook(), problem=problem)
 
     async def _admit_and_supervise(self) -> None:
         try:
@@ -87,58 +98,94 @@ class Keeper:
                 self.start_in_place()
         except (Unavailable, OSError) as error:
             self.process.stop()
+            self.report = Report(problem=self.report.problem)
             self._note_problem(str(error))
-            await asyncio.sleep(PROBE_S)
+            await asyncio.sleep(PROBE_S * random.uniform(0.5, 1.5))  # two may want the same turn
         self.process.stop()
 
     async def admit(self) -> None:
         """The start gate. Returns with etcd started as a voter."""
         self.report = Report(problem=self.report.problem)
         fingerprint = self.disk.fingerprint()
+        self.report, self._seen_index, self._order = await self._report_at_gate(), 0, Order()
+        holdings: Holdings | None = None
+        hopeful_at_s = time.monotonic()
+        while True:
+            reports = await ask_keepers(self.context, self._expected())
+            plan = await self._plan(reports)
+            if self.disk.fingerprint() != fingerprint:
+                raise OSError(f"{self.disk.etcd} changed while etcd was stopped")
+            if isinstance(plan, StartPlan) and self.node.name in plan.starters:
+                return self._start_under(plan)
+            if sponsor := await self._sponsor():
+                holdings = holdings or await asyncio.to_thread(self.disk.holdings)
+                if await self._may_join(sponsor, holdings, reports):
+                    return await self._join(sponsor)
+            elif isinstance(plan, str):
+                self._note_problem(plan)
+            if not isinstance(plan, str) or not self._all_wait(reports):
+                hopeful_at_s = time.monotonic()
+            elif self.report.is_failing and time.monotonic() - hopeful_at_s > RETRY_S:
+                self._failed_starts = 0
+                raise Unavailable(plan)
+            await asyncio.sleep(POLL_S)
+
+    async def _report_at_gate(self) -> Report:
         log_end, has_history = await asyncio.to_thread(self.disk.inspect)
-        if self._failed_starts >= FAILED_STARTS:
-            log.error("%s: etcd cannot start on %s", self.node.name, self.disk.etcd)
-            log_end = None
-        self._seen_index = 0
-        self.report = replace(
+        is_failing = has_history and not log_end and not self.disk.is_mid_join()
+        if log_end and self._failed_starts >= FAILED_STARTS:
+            words = self.process.last_words()
+            log.error("%s: etcd cannot start on %s: %s", self.node.name, self.disk.etcd, words)
+            log_end, is_failing = None, True
+        return replace(
             self.report,
             phase="waiting",
             stay=secrets.token_hex(8),
             log=log_end,
-            has_history=has_history,
+            set_aside=await asyncio.to_thread(self.disk.set_aside_log),
+            is_failing=is_failing,
+            has_history=has_history
+            or self.disk.founded.exists()
+            or await self._archive.has_sealed(STORES_S),
+            is_empty=not has_history,
             is_restored=self.disk.restored.exists(),
+            restored_sequence=self.disk.restored_sequence(),
         )
-        self._order = Order()
-        while True:
-            plan = await self._plan()
-            if self.disk.fingerprint() != fingerprint:
-                raise OSError(f"{self.disk.etcd} changed while etcd was stopped")
-            if plan and self.node.name in plan.starters:
-                return self._start_under(plan)
-            if sponsor := await self._sponsor():
-                return await self._join(sponsor)
-            await asyncio.sleep(POLL_S)
+
+    def _all_wait(self, reports: Mapping[str, Report]) -> bool:
+        return [each.phase for each in reports.values()] == ["waiting"] * len(self._expected())
+
+    async def _may_join(self, sponsor: Node, old: Holdings, reports: Mapping[str, Report]) -> bool:
+        try:
+            await self._replacement.check_may_begin(sponsor, old)
+            await self._replacement.check_turn(sponsor, reports)
+        except Unavailable as error:
+            self._note_problem(str(error))
+            await asyncio.sleep(PROBE_S)
+            return False
+        return True
 
     async def _sponsor(self) -> Node | None:
         """A member of a quorum that does without this one."""
         answers = await asyncio.gather(*(members.has_quorum(self.etcd, n) for n in self.others))
         return next((node for node, ok in zip(self.others, answers, strict=True) if ok), None)
 
-    async def _plan(self) -> StartPlan | None:
+    async def _plan(self, reports: Mapping[str, Report]) -> StartPlan | str | None:
+        """Or why there is none."""
         expected = self._expected()
-        reports = await ask_keepers(self.context, expected)
         if plan := plan_for(self.node.name, self.report.stay, reports):
             return plan
         if absent := [node.name for node in expected if node.name not in reports]:
-            self._note_problem(f"waiting for a quorum, or for the keeper of {' and '.join(absent)}")
-            return None
+            return f"waiting for a quorum, or for the keeper of {' and '.join(absent)}"
         recover_from = self.node.name if self._order.recover else None
         decision = decide(
-            {**reports, self.node.name: self.report}, self._size, recover_from=recover_from
+            {**reports, self.node.name: self.report},
+            self._size,
+            recover_from=recover_from,
+            found=self._order.found,
         )
         if isinstance(decision, str):
-            self._note_problem(decision)
-            return None
+            return decision
         # Unchanged stays show that all were stopped at one instant, between the two questions.
         again = await ask_keepers(self.context, expected)
         stays = {name: report.stay for name, report in again.items() if report.phase == "waiting"}
@@ -150,18 +197,20 @@ class Keeper:
         return [node for node in self.others if node.name != self._order.lost]
 
     def _start_under(self, plan: StartPlan) -> None:
-        self._term_at_start = self.report.log.term if self.report.log else 1
+        end = self.report.log or self.report.set_aside
+        self._term_at_start = end.term if end else 1
         self.report = Report(phase="running", plan=plan)
         self._stands_first = self.node.name == next(iter(plan.starters))
         if plan.kind == "recover":
             log.warning("%s: starting a cluster from this disk alone", self.node.name)
+            self.disk.undo_join()
             self.disk.restored.unlink(missing_ok=True)
             commit_whole_log(self.disk.etcd)
             return self.process.start({"force-new-cluster": "true"})
         if plan.kind == "restart":
             log.info("%s: restarting with %s", self.node.name, ", ".join(plan.starters))
             return self.start_in_place()
-        log.info("%s: no member has ever held a record; founding the ledger", self.node.name)
+        log.info("%s: no member holds a ledger; founding the ledger", self.node.name)
         self.disk.clear()
         token = hashlib.sha256("".join(sorted(plan.starters.values())).encode()).hexdigest()
         peers = {node.name: peer_url(node) for node in self.etcd.members}
@@ -174,15 +223,18 @@ class Keeper:
     async def _join(self, sponsor: Node) -> None:
         self.report = Report(phase="joining", has_history=True, problem=self.report.problem)
         reports = await ask_keepers(self.context, self.others)
+        await self._replacement.check_turn(sponsor, reports)  # now that the others see this phase
         alive = [node for node in self.others if node.name in reports]
         await members.remove_identities(self.etcd, sponsor, self.node, alive)
         await asyncio.to_thread(self.disk.begin_join)
-        if not self.disk.has_room():
-            raise OSError("no room for a copy of the ledger")
+        await self._replacement.make_room(sponsor)
+        self.disk.begin_copy()
         log.info("%s: copying the ledger from %s as a learner", self.node.name, sponsor.name)
         member_id, peers = await members.add_learner(self.etcd, sponsor, self.node)
         self.process.start(joining_flags(peers))
-        await catch_up(self.etcd, self.process, sponsor, self.node, member_id)
+        await catch_up(
+            self.etcd, self.process, sponsor, self.node, member_id, self._replacement.prove
+        )
         await asyncio.to_thread(self.disk.finish_join)
         self.report, self._failed_starts = Report(phase="running"), 0
         log.info("%s: caught up, and voting", self.node.name)
@@ -192,8 +244,11 @@ class Keeper:
         started_s = alive_at_s = time.monotonic()
         identity = self.disk.identity()
         health = asyncio.create_task(self._until_it_must_stop())
+        scrub = asyncio.create_task(self._scrub.run())
         try:
             while self.process.is_alive() and not health.done():
+                if scrub.done():
+                    scrub.result()
                 alive_at_s, identity = time.monotonic(), identity or self.disk.identity()
                 if self.disk.identity() != identity:
                     log.warning("%s: the log was replaced under etcd", self.node.name)
@@ -204,6 +259,7 @@ class Keeper:
                 return False
         finally:
             health.cancel()
+            scrub.cancel()
             self.leadership.note_stopped()
             failed = self.process.failed_by_itself() and time.monotonic() - started_s < STEADY_S
             self.process.stop()
@@ -223,13 +279,14 @@ class Keeper:
         )
 
     async def _until_it_must_stop(self) -> bool:
-        """True if etcd needs a restart. False if it must stop, for all keepers to make a plan."""
+        """True if etcd needs a restart. False if it must stop, to rejoin or for a new plan."""
         heard_at_s = quorum_at_s = time.monotonic()
         has_answered = False  # etcd answers nothing until it has seen a quorum
         while True:
             await asyncio.sleep(PROBE_S)
             if self._stands_first:
                 await self._call_first_election()
+                self._stands_first = False
             status = await self.leadership.look()
             now_s = time.monotonic()
             has_answered |= status is not None
@@ -242,15 +299,37 @@ class Keeper:
             if status and status.leader:
                 self._seen_index, quorum_at_s = status.raft_index, now_s
                 self._order, self.report = Order(), Report(phase="running", plan=self.report.plan)
+                if status.raft_term > FOUNDING_TERM:
+                    self._note_founded()
+                if self._scrub.damage and not status.is_leader and await self._can_be_spared():
+                    log.warning("%s: rejoining, to replace the damaged copy", self.node.name)
+                    return False
             elif now_s - quorum_at_s < ELECTING_S:
                 continue  # asking a keeper that is down would hold up the news of a leader
             elif await self._should_give_way(now_s - quorum_at_s):
                 log.warning("%s: no quorum can form; stopping to compare disks", self.node.name)
                 return False
 
+    def _note_founded(self) -> None:
+        try:
+            self.disk.note_founded()
+        except OSError as error:
+            self.report.problem = f"{self.disk.founded} cannot be written: {error.strerror}"
+
+    async def _can_be_spared(self) -> bool:
+        """The others must be a quorum with a sound copy. Damaged members go in turn, by name."""
+        reports = await ask_keepers(self.context, self.others)
+        voters = {
+            name: report.outlook
+            for name, report in reports.items()
+            if report.phase == "running" and report.outlook and not report.outlook.misses_leader
+        }
+        damaged = [name for name, outlook in voters.items() if outlook.is_damaged]
+        is_first = all(name > self.node.name for name in damaged)
+        return is_first and len(voters) > max(self._size // 2, len(damaged))
+
     async def _call_first_election(self) -> None:
         """etcd gives no status before its first leader, and its own timer would take seconds."""
-        self._stands_first = False
         with suppress(OSError, IndexError):  # the log has gone, which `_supervise` notices
             end = await asyncio.to_thread(read_log_end, self.disk.etcd)
             if end and end.term <= self._term_at_start:  # or etcd has elected one by itself
@@ -277,7 +356,9 @@ class Keeper:
 
     def _note_problem(self, problem: str) -> None:
         if not self.disk.has_room():  # the likely cause of any other
-            problem = f"the disk that holds {self.disk.folder} is full"
+            problem = self.disk.lack_of_room()
+        elif self.report.is_failing and (words := self.process.last_words()):
+            problem += f". etcd last said: {words}"
         if problem != self.report.problem:
             log.info("%s: %s", self.node.name, problem)
         self.report.problem = problem

@@ -9,6 +9,7 @@ That timer is therefore long, and the keepers call the elections. Raft is safe w
 3. Once a majority misses the leader, they stand in turn, so that the vote is not split.
 4. A member does not lead beside the leading coordinator, or the loss of that one machine would
    cost an election and then a takeover.
+5. Nor does a member whose copy is damaged, since a learner copies the leader's.
 """
 
 import asyncio
@@ -26,6 +27,7 @@ from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.gate import Outlook
 from swingwatch.ledger.process import EtcdProcess
 from swingwatch.ledger.reports import KeeperLinks
+from swingwatch.ledger.scrub import Scrub
 
 log = logging.getLogger(__name__)
 
@@ -43,9 +45,12 @@ LULL_S = 1.4  # after a window's end, when its records are in
 class Leadership:
     """What one keeper knows of who leads."""
 
-    def __init__(self, context: NodeContext, ledger: Ledger, process: EtcdProcess) -> None:
+    def __init__(
+        self, context: NodeContext, ledger: Ledger, process: EtcdProcess, scrub: Scrub
+    ) -> None:
         self._config, self._node = context.config, context.node
         self._ledger, self._etcd, self._process = ledger, ledger.etcd, process
+        self._scrub = scrub
         self._others = [member for member in self._etcd.members if member != self._node]
         self._links = KeeperLinks(context, self._others, self._heard)
         self._status: members.Status | None = None  # the last from the etcd that now runs
@@ -64,7 +69,12 @@ class Leadership:
         """None unless this member could vote now."""
         if self._status is None or self._status.is_learner or not self._is_running:
             return None
-        return Outlook(self._status.header.member_id, self._misses_leader(), self._disk_waits_s[-1])
+        return Outlook(
+            self._status.header.member_id,
+            self._misses_leader(),
+            self._disk_waits_s[-1],
+            is_damaged=bool(self._scrub.damage),
+        )
 
     async def look(self) -> members.Status | None:
         """Asks this member's etcd who leads."""
@@ -167,7 +177,9 @@ class Leadership:
             await asyncio.sleep(PLACE_EVERY_S)
             trips_s = self._links.round_trips_s().values()
             self._round_trip_s = max(filter(isfinite, trips_s), default=0.0)
-            if self._leads() and self._round_trip_s > DISTANT_S:
+            if self._scrub.damage and not all(o.is_damaged for o in self._followers().values()):
+                await self.hand_over("this copy is damaged")
+            elif self._leads() and self._round_trip_s > DISTANT_S:
                 with suppress(Unavailable):
                     await self._leave_the_coordinator()
 
@@ -184,10 +196,15 @@ class Leadership:
                 await self.hand_over("the leading coordinator is on this machine")
 
     def _successor(self) -> str:
-        """The nearest follower whose disk is free."""
+        """The nearest follower whose copy is sound and whose disk is free."""
         followers, trips_s = self._followers(), self._links.round_trips_s()
         return min(
-            followers, key=lambda name: (followers[name].disk_wait_s, trips_s.get(name, inf))
+            followers,
+            key=lambda name: (
+                followers[name].is_damaged,
+                followers[name].disk_wait_s,
+                trips_s.get(name, inf),
+            ),
         )
 
     async def hand_over(self, why: str) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from swingwatch.config import Node
@@ -17,15 +18,23 @@ PAUSED_S = 10.0  # likewise, for a learner that is stopped
 
 
 async def catch_up(
-    etcd: Etcd, process: EtcdProcess, sponsor: Node, node: Node, member_id: int
+    etcd: Etcd,
+    process: EtcdProcess,
+    sponsor: Node,
+    node: Node,
+    member_id: int,
+    prove: Callable[[], Awaitable[None]],
 ) -> None:
-    """etcd alone would promote a learner that has nine tenths of the log."""
+    """etcd alone would promote a learner that has nine tenths of the log, in whatever state."""
     goal = await members.status_of(etcd, sponsor)
     quorum_at_s = heard_at_s = time.monotonic()
-    may_restart = True
+    may_restart, is_proved = True, False
     while goal and process.is_alive():
         status = await members.status_of(etcd, node)
         if status and status.raft_index >= goal.raft_index:
+            if not is_proved:
+                await prove()
+                is_proved, quorum_at_s = True, time.monotonic()
             with suppress(Unavailable):
                 return await members.promote(etcd, sponsor, node, member_id)
         if status is None and may_restart and await _is_stuck(process, goal.raft_index):

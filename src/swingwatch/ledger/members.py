@@ -40,6 +40,9 @@ class Member(Struct):
     peer_urls: list[str] = field(name="peerURLs", default_factory=list)
     is_learner: bool = field(name="isLearner", default=False)
 
+    def is_of(self, node: Node) -> bool:
+        return self.name == node.name or peer_url(node) in self.peer_urls
+
 
 class _Members(Struct):
     members: list[Member] = []
@@ -53,10 +56,10 @@ async def status_of(etcd: Etcd, node: Node) -> Status | None:
         return None
 
 
-async def has_quorum(etcd: Etcd, node: Node) -> bool:
+async def has_quorum(etcd: Etcd, node: Node, timeout_s: float = PROBE_TIMEOUT_S) -> bool:
     """Whether it answers a linearizable read, and so has applied all that was committed."""
     try:
-        await etcd.ask(node, "kv/range", {"key": keys.NOTHING}, Json, PROBE_TIMEOUT_S)
+        await etcd.ask(node, "kv/range", {"key": keys.NOTHING}, Json, timeout_s)
     except Unavailable:
         return False
     return True
@@ -101,7 +104,7 @@ async def remove_identities(etcd: Etcd, sponsor: Node, node: Node, alive: Iterab
     expected = {peer_url(member) for member in alive}
     for member in await list_members(etcd, sponsor):
         is_orphan = member.is_learner and expected.isdisjoint(member.peer_urls)
-        if member.name == node.name or peer_url(node) in member.peer_urls or is_orphan:
+        if member.is_of(node) or is_orphan:
             await etcd.ask(sponsor, "cluster/member/remove", {"ID": str(member.id)}, _Members)
 
 

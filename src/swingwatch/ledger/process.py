@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 
+import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -102,6 +103,13 @@ class EtcdProcess:
         """False if it runs, or a signal ended it."""
         status = self._child.poll() if self._child else None
         return status is not None and status >= 0
+
+    def last_words(self) -> str:
+        """The last message in etcd's own log."""
+        with suppress(OSError, IndexError, msgspec.DecodeError):
+            line = msgspec.json.decode(self.log_file.read_bytes().splitlines()[-1], type=dict)
+            return ": ".join(str(line[key]) for key in ("msg", "error") if key in line)[:300]
+        return ""
 
     def stop(self) -> None:
         if self._child is not None:

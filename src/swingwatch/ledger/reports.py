@@ -16,15 +16,20 @@ ASK_TIMEOUT_S = 2.0  # a question takes three round trips
 
 
 class Order(Struct, kw_only=True):
-    """Empty for a plain question. Only an operator's order has any effect."""
+    """Empty for a plain question. Only an operator's order has any effect on the gate."""
 
     stay: str = ""  # of the keeper that it is for: an order never outlives that wait
     lost: str = ""  # do not wait for this member
     recover: bool = False  # start a cluster from this disk alone
+    found: bool = False  # start an empty ledger, although there has been one
+    scrub: bool = False  # look for damage now. Another keeper may ask for this too
 
 
 async def serve_reports(
-    context: NodeContext, report: Callable[[], Report], obey: Callable[[Order], None]
+    context: NodeContext,
+    report: Callable[[], Report],
+    obey: Callable[[Order], None],
+    scrub: Callable[[], None],
 ) -> asyncio.Server:
     def answer(link: Link, payload: bytes) -> None:
         try:
@@ -34,6 +39,8 @@ async def serve_reports(
             return
         if link.role == "operator" and order.stay:
             obey(order)
+        if order.scrub:
+            scrub()
         link.send(msgspec.msgpack.encode(report()))
 
     roles = {"ledger": LIMITS, "operator": LIMITS}

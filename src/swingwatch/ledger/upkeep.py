@@ -21,6 +21,8 @@ log = logging.getLogger(__name__)
 ROUND_S = 1.0
 COMPACT_AFTER_REVISIONS = 256  # about a minute. Each compaction costs every disk several syncs
 SEALED_ABOVE = 1 / 16  # of the quota
+URGENT_ABOVE = 1 / 4  # of the quota: two copies do, and the stores make the third when they can
+SEALING_S = 30.0  # between two compactions, each of which goes through the whole database
 WASTE_ALLOWED = 1 / 4  # of the quota; below that, etcd reuses free pages and needs no defragmenting
 SEGMENT_RECORDS = 512  # a lookup fetches a whole segment
 SEGMENT_BYTES = 16 << 20
@@ -46,23 +48,19 @@ class Upkeep:
         self._node, self._ledger, self._etcd = context.node, ledger, ledger.etcd
         self._quota_bytes = context.config.ledger.quota_mib << 20
         self._compacted_at = 0
-        self.is_defragmenting = False
+        self.is_defragmenting, self.problem = False, ""
 
     async def run(self) -> None:
-        last_problem = ""
         while True:
             await asyncio.sleep(ROUND_S)
             try:
                 await self._round()
-                last_problem = ""
+                self.problem = ""
             except Exception as error:  # raising it would stop each leader in turn
-                if str(error) != last_problem:
-                    log.warning(
-                        "%s: sealing or compacting the ledger failed, and will be tried again: %r",
-                        self._node.name,
-                        error,
-                    )
-                last_problem = str(error)
+                problem = f"sealing or compacting failed, and is tried again: {error!r}"[:400]
+                if problem != self.problem:
+                    log.warning("%s: %s", self._node.name, problem)
+                self.problem = problem
 
     async def _round(self) -> None:
         status = await status_of(self._etcd, self._node)
@@ -81,24 +79,30 @@ class Upkeep:
             await self._disarm_if_roomy()
         else:
             await self.catalogue()
-        if status.db_size_in_use > self._quota_bytes * SEALED_ABOVE and await self.seal():
-            self._compacted_at = 0
+        excess_bytes = status.db_size_in_use - self._quota_bytes * SEALED_ABOVE
+        is_urgent = status.db_size_in_use > self._quota_bytes * URGENT_ABOVE
+        stop_s = time.monotonic() + SEALING_S
+        while excess_bytes > 0 and time.monotonic() < stop_s:
+            if not (sealed_bytes := await self.seal(is_urgent=is_urgent)):
+                break
+            excess_bytes, self._compacted_at = excess_bytes - sealed_bytes, 0
             if not is_full:
                 await self.catalogue()
 
-    async def seal(self) -> bool:
-        """Moves the oldest bodies to the stores. It puts no key, so it works on a full quota."""
+    async def seal(self, *, is_urgent: bool = False) -> int:
+        """Moves the oldest bodies to the stores, and gives their size. It puts no key, so it works
+        on a full quota."""
         entries = await self._oldest_segment()
         if not entries:
-            return False
+            return 0
         segment = await asyncio.to_thread(_checked_segment, entries)
         await self._ledger.archive.put_sealed(
-            segment.summary().name, msgspec.msgpack.encode(segment)
+            segment.summary().name, msgspec.msgpack.encode(segment), is_urgent=is_urgent
         )
         span = {"key": keys.RECORDS, "range_end": keys.record(entries[-1].sequence + 1)}
         await self._etcd.ask_any("kv/deleterange", span, Json)
         log.info("sealed records %d to %d", entries[0].sequence, entries[-1].sequence)
-        return True
+        return sum(len(entry.body) for entry in entries)
 
     async def catalogue(self) -> None:
         """Lists the segments that were sealed, and drops their slots from etcd."""

@@ -11,9 +11,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from dpkt import crc32c
-from msgspec import Struct
+from msgspec import DecodeError, Struct
+
+from swingwatch.ledger import keys
+from swingwatch.ledger.chain import Entry, Mark
 
 METADATA, ENTRY, STATE, SNAPSHOT = 1, 2, 3, 5
+ENTRY_DATA, TRANSACTION, SUCCESS, PUT, KEY, VALUE = 4, 6, 2, 2, 1, 2  # fields, from the outside in
 LENGTH_BYTES = 8
 PADDING_SHIFT = 56
 HEAD_BYTES = 256
@@ -61,6 +65,35 @@ def read_log_end(folder: Path) -> LogEnd | None:
                 elif numbers[1] > index:
                     term, index = numbers[2], numbers[1]
     return None if cluster is None else LogEnd(term, index, cluster)
+
+
+def read_newest(folder: Path) -> Mark | None:
+    """The newest record that the log shows to be committed.
+
+    An append in the log may have been fenced. One that a later append builds on was not.
+    """
+    built_on = set()
+    for path in reversed(log_files(folder)[-2:]):
+        for frame in reversed(list(_unchecked_frames(memoryview(path.read_bytes())))):
+            with suppress(IndexError, DecodeError, UnicodeDecodeError):
+                if frame.kind == ENTRY and (records := _appended(frame.data)):
+                    if records[-1].hash in built_on:
+                        return records[-1].mark
+                    built_on.add(records[0].previous_hash)
+    return None
+
+
+def _appended(entry: memoryview) -> list[Entry]:
+    return [
+        Entry(0, bytes(_field(put, VALUE)[0]))
+        for put in _field(entry, ENTRY_DATA, TRANSACTION, SUCCESS, PUT)
+        if bytes(_field(put, KEY)[0]).startswith(keys.RECORDS)
+    ]
+
+
+def _field(message: memoryview, number: int, *inner: int) -> list[memoryview]:
+    found = [each for at, each in _fields(message) if at == number and not isinstance(each, int)]
+    return [part for each in found for part in _field(each, *inner)] if inner else found
 
 
 def read_member_id(folder: Path) -> int:
@@ -123,18 +156,25 @@ def _crc(before: _Frame, data: bytes) -> int:
 
 def _parse(message: memoryview) -> _Message:
     """Raises IndexError for anything that etcd would not write."""
-    numbers, data, at = [0] * 5, message[:0], 0
+    numbers, data = [0] * 5, message[:0]
+    for field, value in _fields(message):
+        if isinstance(value, int):
+            numbers[field] = value
+        else:
+            data = value
+    return _Message(numbers, data)
+
+
+def _fields(message: memoryview) -> Iterator[tuple[int, int | memoryview]]:
+    at = 0
     while at < len(message):
         tag, at = _varint(message, at)
         value, at = _varint(message, at)
         field, wire_type = divmod(tag, 8)
-        if field and wire_type == 2:
-            data, at = message[at : at + value], at + value
-        elif field and wire_type == 0:
-            numbers[field] = value
-        else:
+        if not field or wire_type not in (0, 2):
             raise IndexError(f"unexpected tag {tag}")
-    return _Message(numbers, data)
+        yield field, message[at : at + value] if wire_type else value
+        at += value if wire_type else 0
 
 
 def _varint(message: memoryview, at: int) -> tuple[int, int]:

@@ -1,0 +1,119 @@
+"""When a member's copy may be replaced by the running ledger's. journal/start-gate.md says why.
+
+The old copy is deleted only once the new one is the same ledger, has the newest record that the
+old one is known to have held, and shows no damage.
+"""
+
+import asyncio
+import logging
+from collections.abc import Mapping
+from contextlib import suppress
+
+from swingwatch.config import Node, NodeContext
+from swingwatch.ledger import members
+from swingwatch.ledger.chain import BrokenChain, Unavailable
+from swingwatch.ledger.client import Ledger
+from swingwatch.ledger.disk import Disk, Holdings
+from swingwatch.ledger.gate import Report
+from swingwatch.ledger.reports import Order, ask_keeper
+from swingwatch.ledger.scrub import Copy
+
+log = logging.getLogger(__name__)
+
+
+class Replacement:
+    """Each method raises Unavailable, with what stands in the way."""
+
+    def __init__(self, context: NodeContext, ledger: Ledger, disk: Disk) -> None:
+        self._context, self._node, self._ledger, self._disk = context, context.node, ledger, disk
+        self._etcd = ledger.etcd
+        self._others = [node for node in self._etcd.members if node != self._node]
+
+    async def check_may_begin(self, sponsor: Node, old: Holdings) -> None:
+        status = await self._status(sponsor)
+        if not await self._has_all_of(old, status.header.cluster_id):
+            raise Unavailable(
+                f"the running ledger lacks records that {self._disk.folder} holds. Bring back the "
+                "other members' data, or move this folder away to join without those records"
+            )
+        if not self._disk.has_room(status.db_size, counting_copies=True):
+            raise Unavailable(self._disk.lack_of_room())
+
+    async def _has_all_of(self, old: Holdings, cluster: int) -> bool:
+        if old.newest is None:
+            return old.cluster in (None, cluster)
+        try:
+            return await self._ledger.holds(old.newest)
+        except BrokenChain as error:
+            raise Unavailable(f"the running ledger cannot be compared: {error}") from None
+
+    async def check_turn(self, sponsor: Node, reports: Mapping[str, Report]) -> None:
+        """A member that gives up its vote leaves one log fewer, so they do that one at a time."""
+        listed = await members.list_members(self._etcd, sponsor)
+        voters = [member for member in listed if not member.is_learner]
+        if not any(member.is_of(self._node) for member in voters):
+            return
+        is_last_spare = len(voters) - 1 <= len(self._etcd.members) // 2
+        for node in (node for node in self._others if node.name in reports):
+            has_vote = any(member.is_of(node) for member in voters)
+            if reports[node.name].phase == "joining" or (is_last_spare and not has_vote):
+                raise Unavailable(f"waiting for {node.name} to rejoin first")
+
+    async def make_room(self, sponsor: Node) -> None:
+        """Without room for both, the old copy goes once another member's is proved in its place."""
+        size_bytes = (await self._status(sponsor)).db_size
+        if not self._disk.has_room(size_bytes):
+            if not await self._sound_member():
+                raise Unavailable("there is no room for two copies, and the others' are damaged")
+            await asyncio.to_thread(self._disk.drop_set_aside)
+        if not self._disk.has_room(size_bytes):
+            raise Unavailable(self._disk.lack_of_room())
+
+    async def prove(self) -> None:
+        """Checks the learner's copy. If that is damaged, so probably is the leader's."""
+        copy = Copy(self._etcd, self._node)
+        try:
+            await copy.check()
+            self._disk.note_newest((await copy.head()).newest)
+        except BrokenChain as error:
+            log.error("%s: the new copy is damaged: %s", self._node.name, error)
+            asks = (ask_keeper(self._context, node, Order(scrub=True)) for node in self._others)
+            await asyncio.gather(*asks)
+            if sound := await self._sound_member():
+                await self._give_lead_to(sound)
+                raise Unavailable(
+                    f"the copy was damaged, and comes from {sound.name} now"
+                ) from None
+            # Staying out would save no record, and the old copy may be the last sound one.
+            if kept := await asyncio.to_thread(self._disk.keep_set_aside, str(error)):
+                log.error("%s: every member's copy is damaged; keeping %s", self._node.name, kept)
+
+    async def _sound_member(self) -> Node | None:
+        """The leader, if its copy is sound. None if a quorum's copies are all damaged."""
+        statuses = await asyncio.gather(*(members.status_of(self._etcd, n) for n in self._others))
+        pairs = zip(self._others, statuses, strict=True)
+        voters = [(node, s) for node, s in pairs if s and s.leader and not s.is_learner]
+        damaged = 0
+        for node, _ in sorted(voters, key=lambda each: not each[1].is_leader):
+            try:
+                with suppress(Unavailable):
+                    await Copy(self._etcd, node).check()
+                    return node
+            except BrokenChain:
+                damaged += 1
+        listed = await members.list_members(self._etcd, voters[0][0]) if voters else []
+        if damaged <= sum(not member.is_learner for member in listed) // 2:
+            raise Unavailable("no member that answers has a sound copy")
+        return None
+
+    async def _give_lead_to(self, node: Node) -> None:
+        heir = await self._status(node)
+        for other in self._others:
+            status = await members.status_of(self._etcd, other)
+            if other != node and status and status.is_leader:
+                await members.transfer_lead(self._etcd, other, heir.header.member_id)
+
+    async def _status(self, node: Node) -> members.Status:
+        if (status := await members.status_of(self._etcd, node)) is None:
+            raise Unavailable(f"{node.name} does not answer")
+        return status

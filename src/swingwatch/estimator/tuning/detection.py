@@ -12,7 +12,10 @@ WANDER_HZ = 0.3  # below it those rise with the period, as load wanders in every
 MOST_AMBIENT_OVER_FLOOR = 3.0
 DEFAULT_AMBIENT_MHZ = 1.1  # at most, until it is learnt: 5 mHz is then a swing in the first window
 AMBIENT_MEMORY_S = 600  # long against a mode's own beats, and short against the day's load
+# The level is learnt afresh once the floor above this frequency has fallen so many times.
+NOISE_BAND_HZ, QUIETER = 1.2, 2.5
 BURST_OVER_RANGE = 4.0  # of the motion around it. One random ringdown in 1,000 reaches that
+NOISE_MARGIN = 1.5  # on a sensor's noise, which a few seconds measure only roughly
 GAP_LEAKAGE = 4.0  # of a swing's size, times the share of samples that are missing
 
 # The spectrum falls to this share of a peak on both sides, which an impulse's or a step's does not.

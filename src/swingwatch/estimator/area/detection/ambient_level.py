@@ -3,7 +3,9 @@
 It is the mean power of the windows in which nothing stood out there. A swing that creeps up over
 hours would carry that mean along, so it is capped by a multiple of the spectrum's floor, which a
 narrow swing cannot lift. A grid that grows noisier all at once would never teach it again, so it
-is also never below that floor. Until it is learnt, a default stands in.
+is also never below that floor. If the floor falls far, all is learnt afresh.
+
+Until it is learnt, a default stands in.
 """
 
 import msgspec
@@ -11,7 +13,7 @@ import numpy as np
 
 from swingwatch.arrays import STEP_S, Flags, Floats
 from swingwatch.estimator.area.detection.bank import LENGTHS, TURNS
-from swingwatch.estimator.area.detection.signals import RATES_HZ
+from swingwatch.estimator.area.detection.signals import FAST, RATES_HZ
 from swingwatch.estimator.tuning.detection import (
     AMBIENT_MEMORY_S,
     DEFAULT_AMBIENT_MHZ,
@@ -19,6 +21,8 @@ from swingwatch.estimator.tuning.detection import (
     LEAST_AMBIENT_MHZ,
     LEAST_AMBIENT_MW,
     MOST_AMBIENT_OVER_FLOOR,
+    NOISE_BAND_HZ,
+    QUIETER,
     WANDER_HZ,
 )
 
@@ -31,6 +35,7 @@ MOST_FLOOR_LOOKS = AMBIENT_MEMORY_S / FLOOR_EVERY_S
 FILTERS_HZ = np.reshape(RATES_HZ, (-1, 1, 1)) * TURNS
 _LOOKS_A_WINDOW = np.minimum(STEP_S * np.reshape(RATES_HZ, (-1, 1, 1)) / LENGTHS, 1)
 _MOST_LOOKS = _LOOKS_A_WINDOW * AMBIENT_MEMORY_S / STEP_S
+_NOISE_BAND = FILTERS_HZ[FAST, 0] > NOISE_BAND_HZ
 _WANDER = np.maximum(WANDER_HZ / FILTERS_HZ, 1)
 # A real grid's ambient falls so steeply past its main modes that they tower over the floor.
 _USUAL_POWERS = (DEFAULT_AMBIENT_MHZ * np.minimum(WANDER_HZ / FILTERS_HZ, 1)) ** 2
@@ -76,6 +81,19 @@ class AmbientLevel:
         log_floor[seen] += rises[seen] / looks[seen]
         self._noise_powers[view] = noise
         self._bound()
+
+    def forget_if_quieter(self, floors: Floats, seen: Flags) -> None:
+        """Starts a channel afresh if its newest floors [channel, filter] are far below the learnt.
+
+        Only the fast filters are compared: they have many bins, and mostly read the sensors' noise.
+        """
+        falls = (self._table[LOG_FLOOR, FAST] - np.log(floors + 1e-12))[:, _NOISE_BAND].mean(1)
+        is_quieter = seen & ~self.lacks_floor[FAST] & (falls > 2 * np.log(QUIETER))
+        # A floor this low has lifted no level above the least.
+        is_quieter &= (self._most > self._least)[FAST][:, _NOISE_BAND].any(1)
+        if is_quieter.any():
+            self._table[:, :, is_quieter] = 0
+            self._bound()
 
     def follow(self, names: tuple[str, ...]) -> list[int | None]:
         """Takes on these channels, and returns each one's old place if it had one."""

@@ -4,10 +4,18 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Flags, Floats
+from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints
 from swingwatch.estimator.area.detection import bank
 from swingwatch.estimator.area.detection.ambient_level import FILTERS_HZ, AmbientLevel
-from swingwatch.estimator.area.detection.signals import FAST, SLOW, SLOWER, Signals, Singles
+from swingwatch.estimator.area.detection.signals import (
+    FAST,
+    SAMPLES,
+    SLOW,
+    SLOWER,
+    STEP,
+    Signals,
+    Singles,
+)
 from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.estimator.tuning.detection import (
     BAND_MARGIN,
@@ -23,6 +31,8 @@ BANDS_HZ = np.array([[HANDOVER_HZ, SWING_BAND_HZ[1]], [SWING_BAND_HZ[0], HANDOVE
 BANDS_HZ *= [1 / BAND_MARGIN, BAND_MARGIN]
 _IN_BAND = (BANDS_HZ[:, None, :1] < FILTERS_HZ) & (BANDS_HZ[:, None, 1:] > FILTERS_HZ)
 _NOISE_POWERS = np.array([bank.WHITE_POWERS, bank.WHITE_POWERS / SLOWER])[:, None]
+# [view, filter]: the oldest stretch whose noise counts. One alone measures it too roughly.
+_STRETCHES = (np.outer([1, SLOWER], bank.LENGTHS) // STEP).clip(1, SAMPLES // STEP - 1)
 _OCTAVE = int(np.searchsorted(bank.TURNS, 2 * bank.TURNS[0]))  # filters
 _BIN_TURNS = np.arange(1, bank.REACH // 4) / bank.REACH
 _NEAREST_FILTERS = abs(np.log(_BIN_TURNS[:, None] / bank.TURNS)).argmin(1)
@@ -44,7 +54,7 @@ class BankReading:
         coverage = self._coverage = bank.coverage(signals.known)
         self._seen = coverage[..., -1] > LEAST_COVERAGE
         # A poor sensor is watched too, but a swing there must stand out from its noise and leaps.
-        self._own = signals.excess_noise[:, None] * _NOISE_POWERS
+        self._own = signals.excess_noise[:, _STRETCHES].swapaxes(0, 1) * _NOISE_POWERS
         self._own += (signals.leaps_mhz[:, None] / STIRRED_OVER_AMBIENT) ** 2
         if (lacking := level.lacks_floor).any():
             self._learn_floors(lacking)
@@ -121,8 +131,24 @@ class BankReading:
         for hz in swings_hz:
             usable &= (hz > 2 * FILTERS_HZ) | (2 * hz < FILTERS_HZ)
         self._level.learn_mean(ratios * self._usual, usable)
+        self._forget_past_noise()
         if floor_is_due:
             self._learn_floors(np.ones_like(self._level.lacks_floor))
+
+    def _forget_past_noise(self) -> None:
+        """A level that was learnt from noisy sensors would hide swings once they are mended."""
+        signals, recent = self.signals, np.arange(SAMPLES) >= SAMPLES - bank.REACH // 2
+        known = signals.known[FAST] & recent
+        floors = bank.floor_powers(
+            signals.changes[FAST], known, self._typical(FAST), signals.sensors
+        )
+        coverage = signals.by_channel(known[:, recent].mean(1, keepdims=True))[:, 0]
+        self._level.forget_if_quieter(floors, coverage > LEAST_COVERAGE)
+
+    def _typical(self, view: int) -> Ints:
+        """The sensors from which the level is learnt."""
+        typical = self._seen[view, : self.signals.sensors] & (self._own[view, :, 0] == 0)
+        return np.flatnonzero(typical) if typical.any() else np.arange(self.signals.sensors)
 
     def _learn_floors(self, wanted: Flags) -> None:
         signals = self.signals
@@ -132,8 +158,7 @@ class BankReading:
         for view in FAST, SLOW:
             if wanted[view].any():
                 changes, known = signals.changes[view], signals.known[view]
-                typical = self._seen[view, : signals.sensors] & (self._own[view, :, 0] == 0)
-                sensors = np.flatnonzero(typical) if typical.any() else np.arange(signals.sensors)
+                sensors = self._typical(view)
                 floors = bank.floor_powers(changes, known, sensors, signals.sensors)
                 noise = bank.noise_powers(changes[sensors])
                 self._level.learn_floor(view, floors, noise, wanted[view])

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.ndimage import maximum_filter1d, median_filter
 
 from swingwatch.arrays import (
     LATE_S,
@@ -20,6 +21,7 @@ from swingwatch.arrays import (
     Floats,
     Terminals,
     bridged,
+    hann,
 )
 from swingwatch.estimator.area.algebra import lower_median
 from swingwatch.estimator.area.mending import Mended
@@ -27,7 +29,9 @@ from swingwatch.estimator.tuning.detection import (
     LAG_COST,
     LEAST_AMPLITUDE_S,
     LEAST_COVERAGE,
+    NOISE_MARGIN,
 )
+from swingwatch.estimator.tuning.fit import SPIKE
 
 SAMPLES = (LEAD_S + WINDOW_S) * RATE_HZ
 SLOWER = 10
@@ -39,6 +43,9 @@ LATEST = LATE_S * RATE_HZ + STRETCH  # a row with nothing in so many samples has
 STEP = STEP_S * RATE_HZ
 STILL_MHZ = 1e-6  # the rounding of a resampled constant
 MEAN_BEND = np.sqrt(12 / np.pi)  # of white noise, over its deviation
+BEND_POWER = 6  # and the mean square of its bends, over its variance
+_BEND_GAINS = (2 * np.sin(np.pi * np.fft.rfftfreq(SAMPLES)[1:])) ** 2
+BURST_REACH = 45  # samples: a burst is an outlier among so many
 
 # A triangle, twice over: what would fold into the slow band is 60 dB down.
 _TRIANGLE = np.convolve(np.ones(SLOWER), np.ones(SLOWER)) / SLOWER**2
@@ -59,7 +66,9 @@ class Signals:
     changes: Singles  # [view, row, sample], from each sample to the next, in mHz, MW or Mvar
     known: Flags  # the same; the changes across a gap are those of a straight line
     sensors: int
-    excess_noise: Floats  # [sensor]: the variance of its noise beyond most sensors', in mHz²
+    # [sensor, stretch]: the variance of its noise beyond most sensors', in mHz², over the newest
+    # stretch of 2 s, then over the newest two, and so on.
+    excess_noise: Floats
     leaps_mhz: Floats  # [sensor]: its largest change, if it stands still at times; or else 0
     unwatched: int
 
@@ -96,6 +105,13 @@ class SlowHistory:
         changes = np.zeros((2, *self._changes.shape), np.float32)
         known = np.zeros(changes.shape, np.bool_)
         _fill_fast_view(changes[FAST], known[FAST], mended, sensors, terminals)
+        stretches_mhz = _noise_mhz(mended.bends_hz[:sensors])
+        noise_mhz = stretches_mhz.max(1)
+        watched = noise_mhz > STILL_MHZ
+        leaps_mhz = _leaps_mhz(changes[FAST, :sensors], mended.known[:sensors], stretches_mhz)
+        most_mhz = NOISE_MARGIN * lower_median(noise_mhz[watched]) if watched.any() else 0.0
+        if len(rough := np.flatnonzero(noise_mhz > most_mhz)):
+            changes[FAST, rough] = _without_bursts(changes[FAST, rough])
         ahead = (end - self._end) * RATE_HZ // SLOWER
         _copy_shifted(self._changes, changes[SLOW], ahead)
         _copy_shifted(self._known, known[SLOW], ahead)
@@ -103,15 +119,14 @@ class SlowHistory:
         known[SLOW, :, -FRESH:] = known[FAST, :, -FRESH * SLOWER :: SLOWER]
         if is_new:
             self._changes, self._known, self._end = changes[SLOW].copy(), known[SLOW].copy(), end
-        stretches_mhz = _noise_mhz(mended.bends_hz[:sensors])
-        noise_mhz = stretches_mhz.max(1)
-        watched = noise_mhz > STILL_MHZ
-        leaps_mhz = _leaps_mhz(changes[FAST, :sensors], mended.known[:sensors], stretches_mhz)
         if not known[FAST, :, -STRETCH:].all():
             changes, known = _brought_forward(changes, known)
             watched &= known[FAST, :sensors, -STRETCH:].mean(1) > LEAST_COVERAGE
         usual_mhz = lower_median(noise_mhz[watched]) if watched.any() else 0.0
-        excess = np.maximum(noise_mhz**2 - usual_mhz**2, 0)
+        excess = np.maximum(noise_mhz**2 - usual_mhz**2, 0)[:, None].repeat(SAMPLES // STEP, 1)
+        if len(rough):
+            lately = _recent_noise(changes[FAST, rough], known[FAST, rough]) * NOISE_MARGIN**2
+            excess[rough] = np.fmin(excess[rough], np.maximum(lately - usual_mhz**2, 0))
         unwatched = beyond + sensors - int(watched.sum())
         return Signals(changes, known, sensors, excess, leaps_mhz, unwatched)
 
@@ -173,6 +188,30 @@ def _noise_mhz(bends_hz: Floats) -> Floats:
     """[sensor, stretch of 2 s]. Swings bend a signal too little to pass for noise here."""
     sums = np.add.reduceat(bends_hz, np.arange(0, SAMPLES, STEP), axis=1)
     return np.asarray(sums * (1000 / STEP / MEAN_BEND))
+
+
+def _without_bursts(changes: Singles) -> Floats:
+    """[sensor, sample], with a straight line across each burst that is over in half a second."""
+    bends = abs(np.diff(changes, prepend=changes[:, :1]))
+    is_wild = bends > SPIKE * median_filter(bends, (1, BURST_REACH), mode="mirror") + STILL_MHZ
+    is_wild &= bends > SPIKE * np.median(bends, axis=1, keepdims=True)
+    lines = bridged(changes.cumsum(1, np.float64), ~maximum_filter1d(is_wild, 5))
+    return np.diff(lines, prepend=lines[:, :1])
+
+
+def _recent_noise(changes: Singles, known: Flags) -> Floats:
+    """[sensor, stretch]: the variance of its white noise, over ever more of the newest stretches.
+
+    NaN where too few samples are known.
+    """
+    bends, shape = np.diff(changes, prepend=changes[:, :1]), (len(changes), -1, STEP)
+    energies = (bends**2 / BEND_POWER).reshape(shape).sum(2)[:, ::-1].cumsum(1)
+    counts = known.reshape(shape).sum(2)[:, ::-1].cumsum(1)
+    # A fast tone bends a signal too. The spectrum's median is blind to it.
+    powers = abs(np.fft.rfft(bends * hann(SAMPLES))[:, 1:]) ** 2
+    white = np.median(powers / _BEND_GAINS**2, axis=1) * (BEND_POWER / np.log(2))
+    shares = np.minimum(NOISE_MARGIN * white / (powers.mean(1) + 1e-30), 1)
+    return np.asarray(shares[:, None] * energies / np.where(counts > STEP / 2, counts, np.nan))
 
 
 def _leaps_mhz(changes: Singles, known: Flags, noise_mhz: Floats) -> Floats:

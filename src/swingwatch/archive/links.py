@@ -1,11 +1,12 @@
 """Links to the stores, and requests over them."""
 
 import asyncio
-import contextlib
 import itertools
+import math
 import random
 import time
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from typing import TypeVar
 
 from swingwatch.archive import messages
@@ -14,12 +15,23 @@ from swingwatch.archive.placement import COPIES_TO_ACKNOWLEDGE, failure_domains
 from swingwatch.config import Node, NodeContext
 from swingwatch.net.links import Limits, Link, keep_linked
 
-ANSWER_S = 4.0  # a store answers nothing while it syncs, which on a slow disk takes about 2 s
+ANSWER_S = 4.0  # of silence. A store says nothing while it syncs, which may take about 2 s
 SEALED_S = 20.0
 GRACE_S = 0.05  # how long the remaining stores are waited for, once enough have answered
 HANDSHAKES_PER_S = 100  # that a returning store gets from areas that can do without it
 LOOK_AGAIN_S = 1.0
 R = TypeVar("R", bound=messages.StoreMessage)
+
+
+@dataclass
+class _Asked:
+    link: Link
+    answer: asyncio.Future[Reply | None]
+    at_s: float
+    overtaken_s: float = math.inf  # when a later request was answered, so this may never be
+
+    def silent_for_s(self) -> float:
+        return time.monotonic() - max(self.at_s, min(self.link.heard_at_s, self.overtaken_s))
 
 
 class StoreLinks:
@@ -38,7 +50,7 @@ class StoreLinks:
         self._context, self._unasked = context, unasked
         self._limits = Limits(messages.MAX_MESSAGE_BYTES, 1e12, unsent_bytes)
         self._dialling: dict[str, asyncio.Task[None]] = {}
-        self._waiting: dict[int, tuple[Link, asyncio.Future[Reply | None]]] = {}
+        self._waiting: dict[int, _Asked] = {}
         self._linked = asyncio.Event()
 
     def dial(self, stores: Iterable[Node]) -> None:
@@ -65,20 +77,27 @@ class StoreLinks:
     async def ask(
         self, store: str, request: Request, timeout_s: float | None = None
     ) -> Reply | None:
-        """None if there is no answer in time. Waits for a link that is being dialled."""
-        number, is_large = next(self.ids), isinstance(request, PutSealed | GetSealed)
+        """None once the store has been silent for `timeout_s`, however slowly an answer comes.
+
+        Waits as long for a link that is being dialled.
+        """
+        is_large = isinstance(request, PutSealed | GetSealed)
+        patience_s, at_s = timeout_s or (SEALED_S if is_large else ANSWER_S), time.monotonic()
+        number = 0
         try:
-            async with asyncio.timeout(timeout_s or (SEALED_S if is_large else ANSWER_S)):
+            async with asyncio.timeout(patience_s):
                 while store in self._dialling and store not in self.up:
                     await self._linked.wait()
                 if (link := self.up.get(store)) is None:
                     return None
-                answer: asyncio.Future[Reply | None] = asyncio.get_running_loop().create_future()
-                self._waiting[number] = link, answer
-                request.id = number
-                return (
-                    await answer if await link.send_when_ready(messages.encode(request)) else None
-                )
+                request.id = number = next(self.ids)
+                asked = _Asked(link, asyncio.get_running_loop().create_future(), at_s)
+                self._waiting[number] = asked
+                if not await link.send_when_ready(messages.encode(request)):
+                    return None
+            while not asked.answer.done() and (left_s := patience_s - asked.silent_for_s()) > 0:
+                await asyncio.wait([asked.answer], timeout=left_s)
+            return asked.answer.result() if asked.answer.done() else None
         except TimeoutError:
             return None
         finally:
@@ -124,17 +143,19 @@ class StoreLinks:
 
     def received(self, link: Link, payload: bytes) -> None:
         reply = messages.reply_decoder.decode(payload)
-        if waiting := self._waiting.get(reply.id):
-            with contextlib.suppress(asyncio.InvalidStateError):  # its asker was just cancelled
-                waiting[1].set_result(reply)
+        for number, asked in self._waiting.items():
+            if number < reply.id and asked.link is link:
+                asked.overtaken_s = min(asked.overtaken_s, link.heard_at_s)
+        if waiting := self._waiting.pop(reply.id, None):
+            waiting.answer.set_result(reply)
         else:
             self._unasked(link.peer, reply)
 
     def link_down(self, link: Link) -> None:
         self.up.pop(link.peer, None)
-        for asked, answer in self._waiting.values():
-            if asked is link and not answer.done():
-                answer.set_result(None)
+        for asked in self._waiting.values():
+            if asked.link is link and not asked.answer.done():
+                asked.answer.set_result(None)
 
 
 class AreaLinks(StoreLinks):

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -28,8 +28,11 @@ from swingwatch.config import NodeContext
 from swingwatch.phasor.raw import RawRun
 
 PHASES_S = (0.5, 0.8)  # when in each window areas ship: after the solve, and long before the next
-SPARE_AFTER_S = 1.5  # a batch that is still waiting is then offered to every store
-RESEND_S = 5.0
+SPARE_AFTER_S = 1.5  # a store that has had a batch for this long, and says nothing, is passed over
+STUCK_S = 10.0  # and so is one whose link is still busy after this long
+RESEND_S = 5.0  # after a refusal, or an answer that was lost
+BUSY_BYTES = 4096  # a link with more on its way is given no batch, so a slow one has a short queue
+BUSY_PAUSE_S = 0.02
 SPOOL_AFTER_S = 1.5
 IN_FLIGHT = 20  # batches at once, and so a second while catching up
 IN_MEMORY_BYTES = 2 << 20
@@ -54,7 +57,11 @@ class _Shipment:
     since_s: float
     sent_s: dict[str, float] = field(default_factory=dict)
     synced: set[str] = field(default_factory=set)
-    out_of_time: set[str] = field(default_factory=set)
+    refusals: dict[str, Refusal] = field(default_factory=dict)
+
+    @property
+    def out_of_time(self) -> list[str]:
+        return [store for store, reason in self.refusals.items() if reason == "out_of_time"]
 
 
 class Shipper:
@@ -73,6 +80,10 @@ class Shipper:
         self._marks: list[Mark] = []
         self._inbox_bytes = 0
         self._shipments: dict[int, _Shipment] = {}  # by request id, oldest first
+        self._due_before = 0  # shipments with later ids wait for the next round
+        self._sent_this_round: Counter[str] = Counter()
+        self._answered_s: dict[str, float] = {}
+        self._sending_on: asyncio.TimerHandle | None = None
         self._finished: list[BatchName] = []  # to be taken off the spool
         self._recent: deque[list[Claim]] = deque(maxlen=PROMISES_REPEATED)
         self._owed_promise: set[str] = set()
@@ -141,6 +152,8 @@ class Shipper:
         self._links.urgent = self._struggling or len(self._links.up) < COPIES_TO_ACKNOWLEDGE
         for batch in self._packer.pack(runs, marks):
             self._shipments[next(self._links.ids)] = _Shipment(batch, time.monotonic())
+        self._due_before = next(self._links.ids)
+        self._sent_this_round.clear()
         self._send()
         if self._struggling or self._spool.sizes:
             self._shed_memory()
@@ -200,22 +213,58 @@ class Shipper:
         await asyncio.sleep(HAND_OVER_S / 5)  # for the last acknowledgement to leave
 
     def _send(self) -> None:
-        now_s = time.monotonic()
-        for number, shipment in list(self._shipments.items())[-IN_FLIGHT:]:
-            targets = self._homes
-            if now_s - shipment.since_s >= SPARE_AFTER_S:
-                self._links.dial(self._stores)
-                targets = [node.name for node in self._stores]
+        """New samples first, and on each link only as fast as it carries them."""
+        now_s, busy, spooled = time.monotonic(), set[str](), self._spool.sizes
+        due = [entry for entry in self._shipments.items() if entry[0] < self._due_before]
+        for number, shipment in sorted(due, key=lambda entry: entry[1].batch.name in spooled):
             payload = b""
-            for store in targets:
-                resend = now_s - shipment.sent_s.get(store, -math.inf) > RESEND_S
-                if resend and store in self._links.up and store not in shipment.synced:
-                    payload = payload or encode(Put(shipment.batch.blob, id=number))
-                    allowed = self._allowances[store].spend(len(payload))
-                    if allowed and self._links.tell(store, payload):
-                        shipment.sent_s[store] = now_s
+            for store in self._targets(shipment, now_s):
+                if store in busy or not self._is_owed(store, shipment, now_s):
+                    continue
+                if self._is_busy(store):
+                    busy.add(store)
+                    continue
+                payload = payload or encode(Put(shipment.batch.blob, id=number))
+                if self._allowances[store].spend(len(payload)) and self._links.tell(store, payload):
+                    shipment.sent_s[store] = now_s
+                    self._sent_this_round[store] += 1
+        if self._sending_on:
+            self._sending_on.cancel()
+        if busy:
+            self._sending_on = asyncio.get_running_loop().call_later(BUSY_PAUSE_S, self._send)
+
+    def _is_busy(self, store: str) -> bool:
+        return self._links.up[store].undelivered_bytes() > BUSY_BYTES
+
+    def _is_owed(self, store: str, shipment: _Shipment, now_s: float) -> bool:
+        """TCP delivers a batch or breaks the link, so waiting alone is no reason to send again."""
+        if store not in self._links.up or self._sent_this_round[store] >= IN_FLIGHT:
+            return False
+        if store not in shipment.sent_s:
+            return True
+        passed_s = now_s if store in shipment.refusals else self._answered_s[store]
+        return store not in shipment.synced and passed_s - shipment.sent_s[store] > RESEND_S
+
+    def _targets(self, shipment: _Shipment, now_s: float) -> list[str]:
+        """The homes, and the spare stores too once too few homes are at work on it."""
+        if now_s - shipment.since_s < SPARE_AFTER_S or self._links.are_independent(
+            home for home in self._homes if self._is_at_work(home, shipment, now_s)
+        ):
+            return self._homes
+        self._links.dial(self._stores)
+        return [node.name for node in self._stores]
+
+    def _is_at_work(self, store: str, shipment: _Shipment, now_s: float) -> bool:
+        if store in shipment.synced:
+            return True
+        if store not in self._links.up or store in shipment.refusals:
+            return False
+        since_s = max(shipment.sent_s.get(store, shipment.since_s), self._answered_s[store])
+        is_on_its_way = store not in shipment.sent_s or self._is_busy(store)
+        return now_s - since_s < (STUCK_S if is_on_its_way else SPARE_AFTER_S)
 
     def _heard(self, store: str, reply: Reply | None) -> None:
+        self._answered_s[store] = time.monotonic()
         if reply is None:
             # A new link may lead to a new disk, so what the store said before no longer counts.
             for waiting in self._shipments.values():
@@ -231,8 +280,9 @@ class Shipper:
             return
         if isinstance(reply, Done):
             shipment.synced.add(store)
-        elif isinstance(reply, Refused) and reply.reason == "out_of_time":
-            shipment.out_of_time.add(store)
+            shipment.refusals.pop(store, None)
+        elif isinstance(reply, Refused):
+            shipment.refusals[store] = reply.reason
         if self._links.are_independent(shipment.synced):
             self._finish(reply.id)
             self._recent.append(shipment.batch.claims)
@@ -263,12 +313,17 @@ class Shipper:
                 self._links.tell(store, payload)
 
     def _shed_memory(self) -> None:
-        """Keeps the newest. The rest are on the spool by now, unless its disk is stuck or full."""
+        """Keeps the newest, and those whose answers are about to come. The rest are on the spool
+        by now, unless its disk is stuck or full."""
         kept_bytes = 0
         for rank, (number, shipment) in enumerate(reversed(list(self._shipments.items()))):
             kept_bytes += len(shipment.batch.blob)
             spooled = shipment.batch.name in self._spool.sizes
-            if (spooled and rank >= IN_FLIGHT) or (rank > 2 and kept_bytes > IN_MEMORY_BYTES):
+            is_under_way = shipment.sent_s and self._links.are_independent(
+                self._links.up.keys() - shipment.refusals.keys()
+            )
+            is_surplus = spooled and rank >= IN_FLIGHT and not is_under_way
+            if is_surplus or (rank > 2 and kept_bytes > IN_MEMORY_BYTES):
                 del self._shipments[number]
                 self._note_dropped(0 if spooled else 1)
 
@@ -289,25 +344,25 @@ class Shipper:
                     for number, shipment in self._shipments.items()
                     if shipment.batch.name not in dropped
                 }
-            if not self._shipments or not self._struggling:
-                await self._take_up_backlog()
+            await self._take_up_backlog()
 
     async def _take_up_backlog(self) -> None:
         """Oldest first, as those are nearest to being too late. They go with the next shipment."""
         taken = {shipment.batch.name for shipment in self._shipments.values()}
         taken.update(self._finished)
         names: list[BatchName] = []
-        room = IN_MEMORY_BYTES // 4
+        # One that a store calls too old may wait for a second opinion, and holds up no other.
+        sizes = [len(each.batch.blob) for each in self._shipments.values() if not each.out_of_time]
+        room = IN_MEMORY_BYTES // 4 - sum(sizes)
         for name, size in self._spool.sizes.items():
-            if room <= 0 or len(names) + len(self._shipments) >= IN_FLIGHT - 2:
+            if room <= 0 or len(names) + len(sizes) >= IN_FLIGHT - 2:
                 break
             if name not in taken:
                 names.append(name)
                 room -= size
-        batches = await self._spool.load(names)
-        for batch in batches:
+        for batch in await self._spool.load(names):
             self._shipments[next(self._links.ids)] = _Shipment(batch, time.monotonic() + 1)
-        unreadable = set(names) - {batch.name for batch in batches}
+        unreadable = [name for name in names if self._spool.is_lost(name)]
         self._note_dropped(len(unreadable))
         await self._spool.remove(unreadable)
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable
+import math
+import time
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,6 +14,8 @@ from swingwatch.config import ArchiveSettings
 from swingwatch.files import make_private, open_private
 
 log = logging.getLogger(__name__)
+
+UNREADABLE_S = 60.0  # a batch is given up once every read of it has failed for this long
 
 
 class BatchSpool:
@@ -24,6 +28,7 @@ class BatchSpool:
         self.problem = ""
         self._folder, self._settings = folder, settings
         self.sizes: dict[BatchName, int] = {}  # oldest first
+        self._give_up_s: dict[BatchName, float] = {}
         with suppress(OSError):  # an area can do without a disk
             make_private(folder.parent)
         for path in sorted(folder.glob("*.batch")) if folder.exists() else []:
@@ -58,7 +63,12 @@ class BatchSpool:
         """Those that are still readable."""
         return await asyncio.to_thread(self._read, names) if names else []
 
-    async def remove(self, names: Iterable[BatchName]) -> None:
+    def is_lost(self, name: BatchName) -> bool:
+        return time.monotonic() > self._give_up_s.get(name, math.inf)
+
+    async def remove(self, names: Collection[BatchName]) -> None:
+        for name in names:
+            self._give_up_s.pop(name, None)
         if paths := [self._path(name) for name in names if self.sizes.pop(name, None) is not None]:
             await asyncio.to_thread(_unlink, paths)
 
@@ -79,8 +89,12 @@ class BatchSpool:
         for name in names:
             try:
                 batches.append(verify(self._path(name).read_bytes(), name))
+                self._give_up_s.pop(name, None)
             except (OSError, DamagedBatch) as error:
-                log.warning("a spooled batch is unreadable: %s", error)
+                if name not in self._give_up_s:
+                    log.warning("a spooled batch is unreadable: %s", error)
+                may_pass = not isinstance(error, DamagedBatch | FileNotFoundError)
+                self._give_up_s.setdefault(name, time.monotonic() + UNREADABLE_S * may_pass)
         return batches
 
 

@@ -1,11 +1,14 @@
 """Whole messages over mutual TLS, with a bound on every size, rate and queue."""
 
 import asyncio
+import fcntl
 import logging
 import random
 import socket
 import ssl
 import struct
+import sys
+import termios
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from contextlib import asynccontextmanager, closing
@@ -101,7 +104,7 @@ class Link(asyncio.Protocol):
         self._greeted = asyncio.Event()
         self._failure: OSError = ConnectionResetError("it closed the connection")
         self._unread = bytearray()
-        self.charged_at_s = time.monotonic()
+        self.charged_at_s = self.heard_at_s = time.monotonic()  # heard: any byte, of any message
         self._closed, self._writable = asyncio.Event(), asyncio.Event()
         self._writable.set()
 
@@ -122,6 +125,15 @@ class Link(asyncio.Protocol):
         while self.is_open and not self._writable.is_set():
             await self._writable.wait()
         return self.send(payload)
+
+    def undelivered_bytes(self) -> int:
+        """What was sent and has not reached the peer's machine. Only a slow link has much."""
+        try:
+            connection = self._transport.get_extra_info("socket")
+            queued = fcntl.ioctl(connection.fileno(), termios.TIOCOUTQ, bytes(4))
+        except (OSError, AttributeError, ValueError):  # it is closing
+            return 0
+        return self._transport.get_write_buffer_size() + int.from_bytes(queued, sys.byteorder)
 
     def round_trip_s(self) -> float:
         """The shortest that TCP has seen lately. Infinite if it cannot say."""
@@ -159,6 +171,7 @@ class Link(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if not self.is_open:
             return self._greet(data)
+        self.heard_at_s = time.monotonic()
         try:
             self._session.unseal(data, self._unread)
         except ssl.SSLError:

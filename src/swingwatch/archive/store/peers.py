@@ -38,8 +38,10 @@ class StorePeers:
         return all(peer.complete_in == self._disk.promises.incarnation for peer in self.all)
 
     def absent(self) -> set[str]:
+        """Not one whose answer is still on its way, behind samples on a slow link."""
         since_s = time.monotonic() - self._disk.settings.absent_s
-        return {peer.node.name for peer in self.all if peer.heard_s < since_s}
+        awaited = {peer.node.name for peer in self.all if peer.settled} & self.links.up.keys()
+        return {peer.node.name for peer in self.all if peer.heard_s < since_s} - awaited
 
     async def run(self) -> None:
         self.links.dial(peer.node for peer in self.all)

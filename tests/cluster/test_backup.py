@@ -106,7 +106,7 @@ async def test_a_backup_says_what_it_lacks_and_is_never_overwritten_by_another_l
         await append_refusals(ledger, 5)
         await rig.store(0, 5)
         await rig.lose(2.5)
-        with pytest.raises(UserError, match=r"1 areas are incomplete.*samples are missing"):
+        with pytest.raises(UserError, match=r"incomplete.*\n  area 0: .*samples are missing.*\Z"):
             await back_up_all(rig)
     kept = (rig.backup / LEDGER_FILE).read_bytes()
     async with live_ledger(rig.root, rig.config):
@@ -127,7 +127,7 @@ async def test_a_backup_can_leave_out_the_samples_that_no_event_holds(rig):
     await restore(rig.backup, rig.root)
     rig.start()
     await rig.settled()
-    assert await rig.ranges() == []
+    assert await rig.ranges() == [(2.2, 3.5)]
     assert await rig.replayed(0, 6) == rig.frames(2, 4)
 
 

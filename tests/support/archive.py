@@ -10,13 +10,14 @@ from support import pmu
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.placement import homes, writable_stores
 from swingwatch.archive.shipper import Shipper
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.server import Store
 from swingwatch.archive.store.slots import Slots
 from swingwatch.cluster.local import create_local
-from swingwatch.config import NodeContext
+from swingwatch.config import NodeContext, save_config
 
 SENSORS = pmu.configuration()
 QUICK = {
@@ -46,6 +47,12 @@ async def eventually(condition, timeout_s=30.0):
         await asyncio.sleep(0.01)
 
 
+def flip(path, offset):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+
+
 class Rig:
     """Sample times are seconds from `origin_s`, which is a little in the past."""
 
@@ -67,7 +74,7 @@ class Rig:
         (name,) = {node.name for node in self.config.with_role("store")} - set(self.homes(area))
         return name
 
-    def start(self, *names):
+    def start(self, *names, config=None):
         for name in names or [node.name for node in self.config.with_role("store")]:
             clock = StoreClock(
                 self.config.named(name).machine,
@@ -75,7 +82,7 @@ class Rig:
                 lambda name=name: time.time() + self.skipped_s + self.clock_errors_s.get(name, 0),
                 lambda: time.monotonic() + self.skipped_s,
             )
-            self.stores[name] = Store(self.context(name), clock)
+            self.stores[name] = Store(NodeContext(self.root, config or self.config, name), clock)
             self._tasks[name] = asyncio.create_task(self.stores[name].run())
 
     def shipper(self, area=0):
@@ -128,6 +135,45 @@ class Rig:
                 return any(a <= start_s and end_s <= b for a, b in await self.ranges(area))
 
         await eventually(shown)
+
+    async def store_three_copies(self, start_s, end_s, area=0):
+        wanted = len(self.held(self.homes(area)[0], area)) + end_s - start_s
+        await self.store(start_s, end_s, area)
+        await eventually(lambda: all(len(self.held(h, area)) == wanted for h in self.homes(area)))
+
+    async def hold(self, name, from_s, to_s, areas=None, rank=2):
+        await self.archive.retain(name, self.origin_s + from_s, self.origin_s + to_s, areas, rank)
+
+    async def let_expire(self):
+        """Two days pass. Returns once every store has dropped or trimmed what has expired."""
+        self.skipped_s += 48 * 3600
+        await eventually(lambda: all(map(self._has_trimmed, self.stores.values())))
+
+    def _has_trimmed(self, store):
+        disk = store.disk
+        return (
+            disk.expired_before_ms > (self.origin_s + 3600) * 1000
+            and disk.holds.is_confirmed
+            and disk.held_usage.total() == disk.samples.usage.total()
+        )
+
+    async def revoke(self, area):
+        await self.stop()
+        self.config.nodes = [node for node in self.config.nodes if node.name != f"area-{area}"]
+        save_config(self.root, self.config)
+        self.start()
+        await self.settled()
+
+    @contextlib.asynccontextmanager
+    async def links_of(self, name):
+        """That node's own links to every store."""
+        links = StoreLinks(self.context(name), 1 << 20)
+        links.dial(links.stores.values())
+        try:
+            await eventually(lambda: len(links.up) == len(links.stores))
+            yield links
+        finally:
+            await links.close()
 
     async def ranges(self, area=0):
         spans = await self.archive.acknowledged(area)

@@ -1,57 +1,115 @@
-"""A copy of the archive in one folder, in the stores' own format, and a store filled from one."""
+"""Copies the archive into one folder, in the stores' own format."""
 
-from collections.abc import Iterator
-from contextlib import closing
-from itertools import chain, product
+import logging
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
 
-from swingwatch.archive.batch import SLOT_MS, Batch, BatchName
-from swingwatch.archive.client import Archive
+from swingwatch.archive.batch import Batch, BatchName
+from swingwatch.archive.client import Archive, Inventory
 from swingwatch.archive.errors import MissingSpans
-from swingwatch.archive.placement import homes, writable_stores
-from swingwatch.archive.spans import ALL_TIME, Claim, in_seconds, joined, unmet
-from swingwatch.archive.store.clock import StoreClock
-from swingwatch.archive.store.disk import StoreDisk, StoreFolder
-from swingwatch.config import NodeContext
+from swingwatch.archive.saved import WRITE_BYTES, Checklist, SavedArchive, Tally
+from swingwatch.archive.spans import (
+    ALL_TIME,
+    Claim,
+    claims_within,
+    in_seconds,
+    joined,
+    unmet,
+    without,
+)
+from swingwatch.archive.store.disk import StoreFolder
+from swingwatch.archive.store.slots import SlotDamaged
 
-MOST_BATCHES = 100_000  # of one area in one slot, which is more than a store lets it send
+log = logging.getLogger(__name__)
 
 
 class ArchiveCopy(StoreFolder):
-    async def add_area(self, archive: Archive, area: int, *, held_only: bool) -> None:
-        """Fetches what it lacks. Raises MissingSpans, last, unless it has all that was promised."""
-        promised, slots = await archive.inventory(area)
-        found: list[Claim] = []
-        for slot in sorted(slots & self.holds.by_slot.keys() if held_only else slots):
-            whole = {batch.name for batch in self._batches(area, slot)}
+    def __init__(self, folder: Path, retention_s: int) -> None:
+        super().__init__(folder, retention_s)
+        self.saved = SavedArchive(folder)  # as earlier runs left it
+        self._tally, self._losses = Tally(), list[str]()
+        self._unwritten: list[Batch] = []
+        self._unwritten_bytes = 0
 
-            def is_wanted(name: BatchName, whole: set[BatchName] = whole) -> bool:
-                return name not in whole and (not held_only or self.holds.covers(name))
+    async def update(self, archive: Archive, *, held_only: bool) -> tuple[Checklist, list[str]]:
+        """Reads all that it has, and fetches what it lacks or has lost. Gives what it should now
+        contain, and what of that cannot be had. Raises ArchiveUnavailable."""
+        before, tally = self.saved.checklist, self._tally
+        self.holds.merge([*before.holds, *await archive.holds()])
+        inventories = {area: await archive.inventory(area) for area in await archive.areas()}
+        listed = {slot for inventory in inventories.values() for slot in inventory.slots}
+        if held_only:
+            listed &= self.holds.by_slot.keys()
+        for slot in sorted(self.saved.slots | listed):
+            await self._update_slot(archive, slot, inventories if slot in listed else {}, held_only)
+        checklist = Checklist(promised=dict(before.promised), holds=self.holds.all)
+        for area, inventory in inventories.items():
+            promised = await self._owed(archive, area, inventory, held_only)
+            checklist.promised[area] = joined(promised + before.promised.get(area, []))
+        for slot in tally.counts.keys() | before.batches.keys():
+            checklist.batches[slot] = tally.counts[slot] | Counter(before.batches.get(slot, {}))
+        with suppress(OSError):  # which drops a damaged file
+            self.promises.verify()
+        self.promises.add(
+            (a, *claim) for a, claims in checklist.promised.items() for claim in claims
+        )
+        losses = tally.losses(checklist, checklist.batches, lambda area: [ALL_TIME])
+        return checklist, losses + self._losses
 
-            async for batches in archive.batches(area, slot, is_wanted):
-                self.samples.add(slot, batches)
-            found = joined(chain(found, *(batch.claims for batch in self._batches(area, slot))))
-        if not held_only:
-            self.promises.add((area, *claim) for claim in promised)
-            if missing := unmet(promised, found, ALL_TIME):
-                raise MissingSpans(area, in_seconds(missing))
+    async def _owed(
+        self, archive: Archive, area: int, inventory: Inventory, held_only: bool
+    ) -> list[Claim]:
+        """The ranges that the backup must have."""
+        wanted, found = (
+            self.holds.spans(area) if held_only else [ALL_TIME],
+            self._tally.claims[area],
+        )
+        promised = claims_within(inventory.promised, wanted)
+        if not unmet(promised, found, ALL_TIME):
+            return promised
+        now = await archive.inventory(area)  # they may have expired meanwhile
+        promised = claims_within(promised, now.kept)
+        # A liar can acknowledge what it never sent. Revoking it must end the failures of backups.
+        if now.has_left and (lacking := unmet(promised, found, (0, now.expired_before_ms))):
+            log.warning(
+                "%s. No store has them, and it has left", MissingSpans(area, in_seconds(lacking))
+            )
+            return claims_within(promised, without([ALL_TIME], lacking))
+        return promised
 
-    def fill_store(self, context: NodeContext) -> None:
-        """Adds to what the store holds. Like any, it vouches only once it has heard the others."""
-        config = context.config
-        stores, clock = writable_stores(config), StoreClock(context.node.machine, 0)
-        with closing(StoreDisk(context, clock)) as disk:
-            for name in sorted(self.sealed.names):
-                if (content := self.sealed.get(name)) is not None:
-                    disk.sealed.put(name, content)
-            disk.holds.merge(self.holds.all)
-            for area in config.area_ids():
-                disk.promises.add((area, *claim) for claim in self.promises.within(area, ALL_TIME))
-            own = [area for area in config.area_ids() if context.node in homes(area, stores)]
-            for slot, area in product(sorted(self.samples.slots), own):
-                disk.samples.add(slot, list(self._batches(area, slot)))
+    async def _update_slot(
+        self, archive: Archive, slot: int, inventories: dict[int, Inventory], held_only: bool
+    ) -> None:
+        whole: set[BatchName] = set()
+        for batch in self.saved.batches(slot):
+            whole.add(batch.name)
+            self._tally.add(batch)
 
-    def _batches(self, area: int, slot: int) -> Iterator[Batch]:
-        """Those that pass their checksum."""
-        for name in self.samples.find(area, (slot * SLOT_MS, (slot + 1) * SLOT_MS), MOST_BATCHES):
-            if name.slot == slot and (batch := self.samples.get(name)):
-                yield batch
+        def is_wanted(name: BatchName) -> bool:
+            return name not in whole and (not held_only or self.holds.covers(name))
+
+        for area, inventory in inventories.items():
+            try:
+                async for batch in archive.batches(area, slot, is_wanted):
+                    self._unwritten.append(batch)
+                    self._unwritten_bytes += len(batch.blob)
+                    if self._unwritten_bytes > WRITE_BYTES:
+                        self._write(slot)
+            except MissingSpans as missing:
+                if missing.spans[0][0] * 1000 < inventory.expired_before_ms:  # or the ranges tell
+                    self._losses.append(str(missing))
+        self._write(slot)
+
+    def _write(self, slot: int) -> None:
+        batches, self._unwritten, self._unwritten_bytes = self._unwritten, [], 0
+        if not batches:
+            return
+        try:
+            for batch in batches:
+                self.samples.get(batch.name)  # which drops the row of a damaged copy
+            self.samples.add(slot, batches)
+        except SlotDamaged:  # its log stays beside the new one, and is read too
+            self.samples.add(slot, batches)
+        for batch in batches:
+            self._tally.add(batch)

@@ -3,7 +3,9 @@
 import asyncio
 import math
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Mapping
-from contextlib import aclosing, suppress
+from contextlib import aclosing
+from dataclasses import dataclass
+from functools import reduce
 from typing import Self
 
 import msgspec
@@ -19,18 +21,21 @@ from swingwatch.archive.batch import (
     Contents,
     digest_of,
 )
-from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, UncertainRanges
+from swingwatch.archive.copies import Copies
+from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, UncertainRanges, UnknownArea
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Described, Done, Refused, StoreStatus
 from swingwatch.archive.placement import COPIES, COPIES_TO_ACKNOWLEDGE, writable_stores
-from swingwatch.archive.reader import Scan, fetch, in_time_order
+from swingwatch.archive.reader import PAGE_BYTES, PageReader, Scan, Sorter
 from swingwatch.archive.spans import (
     ALL_TIME,
     AREA_LANE,
     Claim,
     Span,
     by_lane,
+    claims_within,
     clipped,
+    common,
     in_seconds,
     joined,
     merged,
@@ -52,11 +57,23 @@ class ArchiveHealth(Struct):
     problems: list[str]
 
 
+@dataclass
+class Inventory:
+    """What the stores should have of one area."""
+
+    promised: list[Claim]  # within `kept`
+    kept: list[Span]  # the times that have not expired, or are held
+    expired_before_ms: int
+    slots: set[int]  # that any store has
+    has_left: bool  # the area is no longer in the cluster
+
+
 class Archive:
     def __init__(self, context: NodeContext) -> None:
         self._config = context.config
         self._areas = set(context.config.area_ids())
         self._links = StoreLinks(context, unsent_bytes=1 << 20)
+        self._prompt = set(self._links.stores)  # those that `batches` waits for
 
     async def __aenter__(self) -> Self:
         self._links.dial(self._links.stores.values())
@@ -87,14 +104,15 @@ class Archive:
 
         With `quarantined`, gives instead the frames with absurd times that arrived in the span.
         """
-        async with aclosing(self.pages(area, from_s, to_s)) as pages:
-            async for start_s, end_s, contents in pages:
+        sorter = Sorter()
+        async with aclosing(self._parts(area, from_s, to_s)) as parts:
+            async for start_s, settled_s, end_s, contents in parts:
                 if quarantined:
                     runs = [run for run in contents.runs if run.quarantined]
                     runs = [run for run in runs if start_s <= run.arrival_s < end_s]
                     runs.sort(key=lambda run: run.arrival_s)
                 else:
-                    runs = in_time_order(contents.runs, start_s, end_s)
+                    runs = sorter.add(contents.runs, start_s, settled_s, end_s)
                 for run in runs:
                     yield run
 
@@ -106,63 +124,91 @@ class Archive:
     async def pages(
         self, area: int, from_s: float, to_s: float
     ) -> AsyncGenerator[tuple[float, float, Contents]]:
-        """For each minute, the whole of each batch that touches it. Raises as `replay` does."""
+        """For each minute, the whole of each batch that touches it. A large minute comes in
+        several parts. Raises as `replay` does."""
+        async with aclosing(self._parts(area, from_s, to_s)) as parts:
+            async for start_s, _, end_s, contents in parts:
+                yield start_s, end_s, contents
+
+    async def _parts(
+        self, area: int, from_s: float, to_s: float
+    ) -> AsyncGenerator[tuple[float, float, float, Contents]]:
+        """Each has its page's start, the time until which that page is now whole, and its end."""
         asked = _span_of(from_s, to_s)
         descriptions = await self._describe(area, asked)
-        bounds = _unexpired(descriptions, asked)
-        promised = joined(claim for reply in descriptions.values() for claim in reply.promised)
-        slots = {slot for reply in descriptions.values() for slot in reply.slots}
-        found: list[Claim] = []
-        answering = descriptions
-        scan = Scan(
-            self._links,
-            area,
-            set(descriptions),
-            lambda page, claims: bool(unmet(promised, claims, (max(page[0], bounds[0]), page[1]))),
-        )
-        async with aclosing(scan.over(_pages(asked, slots))) as pages:
-            async for (start_ms, end_ms), reader in pages:
-                found = joined(found + reader.claims())
-                if unmet(promised, found, (max(start_ms, bounds[0]), end_ms)):
-                    answering = {store: answering[store] for store in reader.heard & set(answering)}
-                yield max(from_s, start_ms / 1000), min(to_s, end_ms / 1000), reader.contents()
-        if self._doubt(descriptions):
-            bounds = asked  # whatever has expired may be held
-            promised.append((AREA_LANE, *bounds))
-        if missing := unmet(promised, found, bounds):
-            raise MissingSpans(area, in_seconds(missing), self._doubt(answering))
+        inventory = _inventory(descriptions)
 
-    async def inventory(self, area: int) -> tuple[list[Claim], set[int]]:
-        """What is promised and has not expired, and the slots that any store has."""
+        def unproven(page: Span, copies: Copies) -> list[Claim]:
+            """Earlier releases kept no ranges of held samples, so only the listings vouch there."""
+            is_unheard = self._silence(copies.heard)
+            spans = [page] if is_unheard else [(n.start_ms, n.end_ms) for n in copies.unfetched]
+            expired = (page[0], min(page[1], inventory.expired_before_ms))
+            return [(AREA_LANE, *span) for span in clipped(spans, expired)]
+
+        def lacks(page: Span, reader: PageReader) -> bool:
+            expected = inventory.promised + unproven(page, reader.copies)
+            return bool(unmet(expected, reader.claims, page))
+
+        expected, found = list(inventory.promised), list[Claim]()
+        if doubt := self._doubt(descriptions):
+            expected.append((AREA_LANE, *asked))
+        scan = Scan(self._links, area, set(descriptions), lacks)
+        async with aclosing(scan.over(_pages(asked, inventory.slots))) as parts:
+            async for page, reader in parts:
+                start_s, end_s = max(from_s, page[0] / 1000), min(to_s, page[1] / 1000)
+                if pending := reader.copies.pending:
+                    settled_s = max(start_s, pending[0].start_ms / 1000)
+                    yield start_s, settled_s, end_s, reader.take_part()
+                    continue
+                found = joined(found + reader.claims)
+                expected += unproven(page, reader.copies)
+                if reader.is_overfull:
+                    doubt = f"it stored over {PAGE_BYTES >> 30} GiB for one minute"
+                elif lacks(page, reader):
+                    doubt = self._silence(reader.copies.heard) or doubt
+                yield start_s, end_s, end_s, reader.take_part()
+        if missing := unmet(expected, found, asked):
+            raise MissingSpans(area, in_seconds(missing), doubt)
+
+    async def areas(self) -> list[int]:
+        """Those of this configuration and of the stores', and any others that have left samples."""
+        descriptions = await self._descriptions(messages.Describe(0, (0, 0), with_areas=True))
+        if doubt := self._doubt(descriptions):
+            raise ArchiveUnavailable(f"the stores' areas cannot all be listed: {doubt}")
+        return sorted(self._areas.union(*(reply.areas or [] for reply in descriptions.values())))
+
+    async def inventory(self, area: int) -> Inventory:
         descriptions = await self._describe(area, ALL_TIME)
         if doubt := self._doubt(descriptions):
             raise ArchiveUnavailable(f"area {area}'s samples cannot all be listed: {doubt}")
-        since_ms, _ = _unexpired(descriptions, ALL_TIME)
-        claims = (claim for reply in descriptions.values() for claim in reply.promised)
-        promised = joined((lane, max(start, since_ms), end) for lane, start, end in claims)
-        return promised, {slot for reply in descriptions.values() for slot in reply.slots}
+        return _inventory(descriptions)
 
     async def batches(
         self, area: int, slot: int, is_wanted: Callable[[BatchName], bool]
-    ) -> AsyncGenerator[list[Batch]]:
-        """Those that start in that slot, as they are stored, and each once."""
-        request = messages.Find(area, (slot * SLOT_MS, (slot + 1) * SLOT_MS))
-        listings = await self._links.ask_all(
-            request, messages.Found, lambda found: found.keys() >= self._links.up.keys()
-        )
-        had: set[BatchName] = set()
-        for store, found in listings.items():
-            names = [n for n in found.names if n.slot == slot and n not in had and is_wanted(n)]
-            with suppress(OSError):  # another store may have the rest
-                async for batches in fetch(self._links, store, names):
-                    had.update(batch.name for batch in batches)
-                    yield batches
+    ) -> AsyncGenerator[Batch]:
+        """Those that start in that slot, as they are stored, and each once. Then raises
+        ArchiveUnavailable if too few stores answered, or MissingSpans for any that none gave."""
+        copies, span = Copies(self._links, area), (slot * SLOT_MS, (slot + 1) * SLOT_MS)
+        for awaited in (self._prompt, set(self._links.stores)):
+            await copies.look(span, awaited.issubset, lambda n: n.slot == slot and is_wanted(n))
+            while copies.pending:
+                if batch := await copies.take():
+                    yield batch
+            self._prompt = set(copies.heard)
+            if not (doubt := self._silence(copies.heard)) and not copies.unfetched:
+                return
+        if doubt:
+            raise ArchiveUnavailable(f"area {area}'s samples cannot all be listed: {doubt}")
+        spans = merged((name.start_ms, name.end_ms) for name in copies.unfetched)
+        raise MissingSpans(area, in_seconds(spans))
 
     async def health(self) -> ArchiveHealth:
         replies = await self._links.ask_all(messages.GetStatus(), StoreStatus, timeout_s=HEALTH_S)
         stores = [replies[name] for name in self._links.stores if name in replies]
         unreachable = [name for name in self._links.stores if name not in replies]
-        writable = {node.name for node in writable_stores(self._config)}
+        told = set(self._config.archive.retiring).union(*(store.retiring for store in stores))
+        retiring = told & self._links.stores.keys()
+        writable = self._links.stores.keys() - retiring
         roomy = [store.name for store in stores if store.name in writable and store.room_bytes > 0]
         acknowledging = self._links.are_independent(roomy)
         problems = []
@@ -173,7 +219,7 @@ class Archive:
             )
         problems += [f"{name} does not answer" for name in unreachable]
         problems += [f"{store.name}: {problem}" for store in stores for problem in store.problems]
-        for name in self._config.archive.retiring:
+        for name in sorted(retiring):
             done = {s.name for s in stores if name in s.caught_up_with and name in s.retiring}
             state = "can now be removed" if done >= writable else "is still needed"
             problems.append(f"{name} is retiring, and {state}")
@@ -195,17 +241,25 @@ class Archive:
         msgspec.convert(name, messages.SealedName)
         named = None if areas is None else sorted(self._areas.intersection(areas))
         hold = messages.Hold(name, *_span_of(from_s, to_s), named, rank)
-        done = await self._links.ask_all(messages.PutHold(hold), Done, self._links.are_independent)
-        if not self._links.are_independent(done):
-            raise ArchiveUnavailable(f"fewer than two machines have recorded the hold of {name}")
+
+        def is_done(replies: Mapping[str, messages.StoreMessage]) -> bool:
+            return self._links.are_independent(s for s in replies if isinstance(replies[s], Done))
+
+        replies = await self._links.ask_all(messages.PutHold(hold), messages.StoreMessage, is_done)
+        if not is_done(replies):
+            is_full = any(isinstance(r, Refused) and r.reason == "full" for r in replies.values())
+            why = f": {messages.MAX_HOLDS} others come before it" * is_full
+            raise ArchiveUnavailable(
+                f"fewer than two machines have recorded the hold of {name}{why}"
+            )
 
     async def holds(self) -> list[messages.Hold]:
         """As each store lists them, so with repeats. Raises ArchiveUnavailable."""
         listings = await self._links.ask_all(
-            messages.ListHolds(), messages.Held, self._links.are_independent
+            messages.ListHolds(), messages.Held, lambda listings: not self._silence(listings)
         )
-        if not listings:
-            raise ArchiveUnavailable("no store says which samples are held")
+        if doubt := self._silence(listings):
+            raise ArchiveUnavailable(f"the holds cannot all be listed: {doubt}")
         return [hold for listing in listings.values() for hold in listing.holds]
 
     async def put_sealed(self, name: str, content: bytes, *, is_urgent: bool = False) -> None:
@@ -255,24 +309,45 @@ class Archive:
         raise ArchiveUnavailable(f"none of the {len(listings)} stores that answer can give {name}")
 
     async def _describe(self, area: int, span: Span) -> dict[str, Described]:
-        if area not in self._areas:
-            raise UserError(f"the cluster has no area {area}")
-        for attempt in range(5):  # stores that have just started are current within moments
-            await asyncio.sleep(0.1 * attempt)
-            descriptions = await self._links.ask_all(
-                messages.Describe(area, span), Described, lambda r: not self._doubt(r)
-            )
-            if not self._doubt(descriptions) or self._links.stores.keys() - descriptions.keys():
-                break
+        """An area that has left the cluster can be read for as long as the stores keep it."""
+        unknown = f"the cluster has no area {area}"
+        if not 0 <= area < 1 << 32:
+            raise UnknownArea(unknown)
+        is_stranger = area not in self._areas
+        descriptions = await self._descriptions(
+            messages.Describe(area, span, with_areas=is_stranger)
+        )
+        if is_stranger and not any(area in (reply.areas or []) for reply in descriptions.values()):
+            if doubt := self._silence(n for n, r in descriptions.items() if r.areas is not None):
+                raise ArchiveUnavailable(f"{unknown}, but may have had one: {doubt}")
+            raise UnknownArea(unknown)
         if not descriptions:
             raise ArchiveUnavailable("no store answers: is the cluster running?")
         return descriptions
+
+    async def _descriptions(self, request: messages.Describe) -> dict[str, Described]:
+        for attempt in range(5):  # stores that have just started are current within moments
+            await asyncio.sleep(0.1 * attempt)
+            descriptions = await self._links.ask_all(
+                request, Described, lambda replies: not self._doubt(replies)
+            )
+            if not self._doubt(descriptions) or self._links.stores.keys() - descriptions.keys():
+                break
+        return descriptions
+
+    def _silence(self, heard: Iterable[str]) -> str:
+        """Names the other stores, if they are enough to have something that these have not."""
+        silent = sorted(self._links.stores.keys() - set(heard))
+        is_enough = self._links.are_independent(silent) or len(silent) == len(self._links.stores)
+        return f"no answer from {', '.join(silent)}" if is_enough else ""
 
     def _doubt(self, descriptions: dict[str, Described]) -> str:
         """Each promise is on two independent stores, so it takes two such to hide one."""
         stores = set(self._links.stores).union(*(reply.stores for reply in descriptions.values()))
         silent = sorted(stores - descriptions.keys())
-        behind = sorted(store for store, reply in descriptions.items() if not reply.current)
+        behind = sorted(
+            name for name, r in descriptions.items() if not r.current or r.areas is None
+        )
         if not self._links.are_independent(silent + behind):
             return ""
         causes = [f"no answer from {', '.join(silent)}"] if silent else []
@@ -307,6 +382,15 @@ def _span_of(from_s: float, to_s: float) -> Span:
 
 def _unexpired(descriptions: dict[str, Described], span: Span) -> Span:
     return max(span[0], *(reply.expired_before_ms for reply in descriptions.values())), span[1]
+
+
+def _inventory(descriptions: dict[str, Described]) -> Inventory:
+    replies, unexpired = descriptions.values(), _unexpired(descriptions, ALL_TIME)
+    held = [reply.held for reply in replies if reply.held is not None]
+    kept = merged([unexpired, *(reduce(common, held) if held else [])])  # one may know of a release
+    promised = claims_within((claim for reply in replies for claim in reply.promised), kept)
+    slots = {slot for reply in replies for slot in reply.slots}
+    return Inventory(promised, kept, unexpired[0], slots, all(r.has_left for r in replies))
 
 
 def _pages(span: Span, slots: set[int]) -> Iterator[Span]:

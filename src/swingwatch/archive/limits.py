@@ -4,6 +4,7 @@ import shutil
 import time
 from pathlib import Path
 
+from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS
 from swingwatch.config import ArchiveSettings
 
 
@@ -32,3 +33,9 @@ def room_bytes(folder: Path, settings: ArchiveSettings) -> int:
 
 def backlog_ms(settings: ArchiveSettings) -> int:
     return 1000 * min(settings.backlog_s, settings.retention_s)
+
+
+def first_kept_slot(settings: ArchiveSettings, now_ms: int) -> int:
+    """Even a sample that was acknowledged as late as can be has had its whole retention."""
+    keep_ms = 1000 * settings.retention_s + backlog_ms(settings) + MAX_EXTENT_MS
+    return max(0, (now_ms - keep_ms) // SLOT_MS)

@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from swingwatch.archive.batch import BatchName, Claims, Millisecond
-from swingwatch.archive.spans import Claim
+from swingwatch.archive.spans import Claim, Span
 
 MAX_SEALED_BYTES: Final = 24 << 20
 MAX_MESSAGE_BYTES: Final = MAX_SEALED_BYTES + 4096
@@ -47,12 +47,16 @@ class Promise(StoreMessage):
     claims: Claims
 
 
-class Describe(StoreMessage):
+class _AboutSpan(StoreMessage):
     area: Count
     span: tuple[Millisecond, Millisecond]
 
 
-class Described(StoreMessage, tag="Description"):
+class Describe(_AboutSpan, kw_only=True):
+    with_areas: bool = False
+
+
+class _DescribedAsReleased(StoreMessage):
     promised: list[Claim]
     slots: list[int]
     expired_before_ms: int
@@ -60,9 +64,16 @@ class Described(StoreMessage, tag="Description"):
     stores: list[str]  # as it knows them, which exposes a reader with an old configuration
 
 
-class Find(StoreMessage):
-    area: Count
-    span: tuple[Millisecond, Millisecond]
+class Described(_DescribedAsReleased, tag="Description", kw_only=True):
+    # If asked for: the cluster's, and those that have left it but still have samples. None until it
+    # has looked at its whole disk.
+    areas: list[int] | None = []
+    held: list[Span] | None = None  # kept beyond the retention. None if it cannot say
+    has_left: bool = False  # the area is not in its configuration
+
+
+class Find(_AboutSpan, kw_only=True):
+    after: BatchName | None = None  # the last of a listing that was full
 
 
 class Found(StoreMessage):
@@ -98,6 +109,9 @@ class _PolledAsReleased(StoreMessage):
 
 class Polled(_PolledAsReleased, kw_only=True):
     holds_digest: bytes = b""
+    sampled_areas: list[Span] | None = None  # the ids of those of which it has samples, as ranges
+    retiring: list[str] = []  # as in its own settings
+    held_bytes: int = 0  # likewise
 
 
 class Tail(StoreMessage):
@@ -142,6 +156,7 @@ class Hold(Struct, array_like=True):
     areas: list[Count] | None  # None: all
     rank: int  # the lowest are released first, and of those the oldest
     released: bool = False
+    released_areas: list[Span] = []  # the ids of those for which it is released, as ranges
 
 
 class PutHold(StoreMessage):
@@ -169,7 +184,7 @@ class _StatusAsReleased(StoreMessage):
     ingest_bytes_per_s: float
     oldest_s: float | None
     caught_up_with: list[str]  # stores from which it has copied all that it should
-    retiring: list[str]  # as it has been told, which decides what it should copy
+    retiring: list[str]  # by its settings or another store's, which decides what it should copy
     repaired_batches: int
     damaged_batches: int
     problems: list[str]
@@ -178,6 +193,7 @@ class _StatusAsReleased(StoreMessage):
 class StoreStatus(_StatusAsReleased, kw_only=True):
     started_at: float | None = None  # its process, in Unix seconds by its machine's clock
     held_bytes: int | None = None  # beyond the retention
+    clock_s: float | None = None  # its machine's wall clock
 
 
 Request = (

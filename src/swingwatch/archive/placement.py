@@ -14,6 +14,11 @@ def writable_stores(config: ClusterConfig) -> list[Node]:
     return [node for node in config.with_role("store") if node.name not in config.archive.retiring]
 
 
+def areas_at(store: str, areas: Iterable[int], stores: list[Node]) -> set[int]:
+    """Those whose home it is."""
+    return {area for area in areas if any(node.name == store for node in homes(area, stores))}
+
+
 def failure_domains(config: ClusterConfig) -> dict[str, str]:
     """What each store may be lost with: its site if two others are left, or else its machine."""
     stores = config.with_role("store")

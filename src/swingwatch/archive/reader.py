@@ -1,83 +1,84 @@
-"""Reads one area's batches from whichever stores have them, and puts their frames in order."""
+"""Unpacks one area's batches, a bounded part at a time, and puts their frames in order."""
 
 import asyncio
 import itertools
 import logging
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Callable, Iterable
-from contextlib import suppress
 
-from swingwatch.archive.batch import Batch, BatchName, Contents, DamagedBatch, contents_of, verify
+from swingwatch.archive.batch import MAX_CONTENT_BYTES, Batch, Contents, DamagedBatch, contents_of
+from swingwatch.archive.copies import Copies
 from swingwatch.archive.links import StoreLinks
-from swingwatch.archive.messages import Fetch, Fetched, Find, Found
-from swingwatch.archive.spans import Claim, Span
+from swingwatch.archive.messages import Found
+from swingwatch.archive.spans import Claim, Span, joined
+from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.raw import RawRun
 
 log = logging.getLogger(__name__)
 
-PAGE_BYTES = 96 << 20  # of frames; an area within its rate stays far below
+PART_BYTES = 96 << 20  # of frames in memory. A page with more is read in several parts
+PAGE_BYTES = 8 << 30  # bounds the work that a liar can cause. An area cannot read as much
 
 
-async def fetch(
-    links: StoreLinks, store: str, names: list[BatchName]
-) -> AsyncGenerator[list[Batch]]:
-    """Leaves out those that the store has lost. Raises OSError if it stops answering."""
-    while names:
-        reply = await links.ask(store, Fetch(names))
-        if not isinstance(reply, Fetched) or not reply.blobs:
-            raise OSError(f"{store} gave no samples")
-        batches = []
-        for name, blob in zip(names, reply.blobs, strict=False):
-            with suppress(DamagedBatch):
-                batches.append(verify(blob, name))
-        yield batches
-        names = names[len(reply.blobs) :]
+def memory_bytes(contents: Contents) -> int:
+    return 128 * len(contents.marks) + sum(
+        len(run.frames) + len(run.configuration) + 32 * len(run.times_s) + 256
+        for run in contents.runs
+    )
 
 
 class PageReader:
     """The union of the stores' copies for a span of a minute or less."""
 
     def __init__(self, links: StoreLinks, area: int) -> None:
-        self.batches: dict[BatchName, tuple[list[Claim], Contents]] = {}
-        self.heard: set[str] = set()
-        self._links, self._area = links, area
-        self._room_bytes = PAGE_BYTES
+        self.copies = Copies(links, area)
+        self.claims: list[Claim] = []
+        self._area, self._part = area, Contents([], [])
+        self._part_bytes = self._page_bytes = self._bad_batches = 0
+
+    @property
+    def is_overfull(self) -> bool:
+        return self._page_bytes > PAGE_BYTES
 
     async def read(self, span: Span, enough: Callable[[dict[str, Found]], bool]) -> None:
-        """Adds to `batches`. A store that is slower than `enough` others is not waited for."""
-        listings = await self._links.ask_all(Find(self._area, span), Found, enough)
-        self.heard = set(listings)
-        for store, found in listings.items():
-            wanted = [name for name in found.names if name not in self.batches]
-            try:
-                async for batches in fetch(self._links, store, wanted):
-                    for batch in batches:
-                        if self._room_bytes <= 0:
-                            return
-                        self._take(batch)
-            except OSError:
-                self.heard.discard(store)
+        """Adds to the part. A store that is slower than `enough` others is not waited for."""
+        await self.copies.look(span, enough)
+        await self.read_on()
 
-    def claims(self) -> list[Claim]:
-        return [claim for claims, _ in self.batches.values() for claim in claims]
+    async def read_on(self) -> None:
+        """Until the part is full, or no batch is pending."""
+        copies = self.copies
+        while copies.pending and self._part_bytes < PART_BYTES:
+            if self.is_overfull:
+                copies.unfetched.add(copies.pending.popleft())
+            elif batch := await copies.take():
+                self._unpack(batch)
+                await asyncio.sleep(0)
+        self.claims = joined(self.claims)
 
-    def contents(self) -> Contents:
-        batches = [contents for _, contents in self.batches.values()]
-        runs = [run for contents in batches for run in contents.runs]
-        return Contents(runs, [mark for contents in batches for mark in contents.marks])
+    def take_part(self) -> Contents:
+        part, self._part, self._part_bytes = self._part, Contents([], []), 0
+        return part
 
-    def _take(self, batch: Batch) -> None:
+    def _unpack(self, batch: Batch) -> None:
+        """A bad batch accounts for no time, so a span that rests on it is reported as missing."""
         try:
             contents = contents_of(batch)
-        except DamagedBatch as error:
-            log.warning("area %d stored a bad batch: %s", self._area, error)
-            self._room_bytes -= PAGE_BYTES // 64
+            for run in contents.runs:
+                if len(run.frames) != layout_of(run.configuration).frame_bytes * len(run.times_s):
+                    raise DamagedBatch("its frames do not fit their configuration")
+        except (DamagedBatch, FrameError) as error:
+            if not self._bad_batches:
+                log.warning("area %d stored a bad batch: %s", self._area, error)
+            self._bad_batches += 1
+            self._page_bytes += MAX_CONTENT_BYTES
             return
-        self._room_bytes -= sum(
-            len(run.frames) + len(run.configuration) + 32 * len(run.times_s) + 256
-            for run in contents.runs
-        ) + 128 * len(contents.marks)
-        self.batches[batch.name] = batch.claims, contents
+        self._part.runs += contents.runs
+        self._part.marks += contents.marks
+        self._part_bytes += (size_bytes := memory_bytes(contents))
+        self._page_bytes += size_bytes
+        self.claims += batch.claims
 
 
 class Scan:
@@ -89,37 +90,65 @@ class Scan:
         links: StoreLinks,
         area: int,
         prompt: set[str],
-        lacks: Callable[[Span, list[Claim]], bool],
+        lacks: Callable[[Span, PageReader], bool],
     ) -> None:
         self._links, self._area, self._prompt, self._lacks = links, area, prompt, lacks
         self._patient = True
 
     async def over(self, pages: Iterable[Span]) -> AsyncGenerator[tuple[Span, PageReader]]:
-        reading: deque[asyncio.Task[tuple[Span, PageReader]]] = deque()
+        """Once for each part, which the caller takes. A page's last part leaves nothing pending."""
+        unread = iter(pages)
+        reading: deque[tuple[Span, asyncio.Task[PageReader]]] = deque()
         try:
-            for page in pages:
-                reading.append(asyncio.create_task(self._read(page)))
-                if len(reading) > 1:
-                    yield await reading.popleft()
-            while reading:
-                yield await reading.popleft()
+            while True:
+                for page in itertools.islice(unread, 2 - len(reading)):
+                    reading.append((page, asyncio.create_task(self._read(page))))
+                if not reading:
+                    return
+                page, task = reading.popleft()
+                reader = await task
+                while reader.copies.pending:
+                    yield page, reader
+                    await reader.read_on()
+                    await self._look_again(page, reader)
+                yield page, reader
         finally:
-            for task in reading:
+            for _, task in reading:
                 task.cancel()
 
-    async def _read(self, page: Span) -> tuple[Span, PageReader]:
+    async def _read(self, page: Span) -> PageReader:
         reader = PageReader(self._links, self._area)
         await reader.read(page, self._prompt.issubset)
-        heard = reader.heard
-        if (
-            self._patient
-            and heard != set(self._links.stores)
-            and self._lacks(page, reader.claims())
-        ):
+        await self._look_again(page, reader)
+        return reader
+
+    async def _look_again(self, page: Span, reader: PageReader) -> None:
+        heard = reader.copies.heard
+        is_short = heard != set(self._links.stores) and not reader.copies.pending
+        if self._patient and is_short and self._lacks(page, reader):
             await reader.read(page, lambda listings: False)
-            self._patient = bool(reader.heard - heard)
-        self._prompt = reader.heard or self._prompt
-        return page, reader
+            self._patient = bool(reader.copies.heard - heard)
+        self._prompt = set(reader.copies.heard) or self._prompt
+
+
+class Sorter:
+    """Puts a page's frames in order across its parts, by keeping back those that may be early."""
+
+    def __init__(self) -> None:
+        self._waiting: list[RawRun] = []
+
+    def add(
+        self, runs: list[RawRun], start_s: float, settled_s: float, end_s: float
+    ) -> list[RawRun]:
+        """No later part of the page has a frame from before `settled_s`."""
+        runs, self._waiting = in_time_order(self._waiting + runs, start_s, end_s), []
+        if settled_s >= end_s:
+            return runs
+        early = in_time_order(runs, settled_s, end_s)
+        if memory_bytes(Contents(early, [])) > PART_BYTES:  # as when a timestamp stands still
+            return runs
+        self._waiting = early
+        return in_time_order(runs, start_s, settled_s)
 
 
 def in_time_order(runs: list[RawRun], start_s: float, end_s: float) -> list[RawRun]:

@@ -196,11 +196,11 @@ class Shipper:
         reader = PageReader(self._links, self._area)
         needed = min(COPIES_TO_ACKNOWLEDGE, len(self._homes))
         while True:
-            had = len(reader.batches)
             await reader.read(span, lambda replies: len(replies) >= needed)
-            if len(reader.batches) > had:
-                yield in_time_order(reader.contents().runs, start_s, end_s)
-            if len(reader.heard) >= needed or time.monotonic() > give_up_s:
+            while runs := reader.take_part().runs:
+                yield in_time_order(runs, start_s, end_s)
+                await reader.read_on()
+            if len(reader.copies.heard) >= needed or time.monotonic() > give_up_s:
                 return
             await asyncio.sleep(RELOAD_PAUSE_S)
 

@@ -1,5 +1,6 @@
 """Half-open spans of time, in whole milliseconds so that they join exactly."""
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
 from typing import Final
@@ -44,6 +45,19 @@ def clipped(spans: Iterable[Span], bounds: Span) -> list[Span]:
     return merged((max(start, bounds[0]), min(end, bounds[1])) for start, end in spans)
 
 
+def common(spans: list[Span], others: list[Span]) -> list[Span]:
+    return without(spans, without(spans, others))
+
+
+def ranges_of(numbers: Iterable[int]) -> list[Span]:
+    return merged((number, number + 1) for number in numbers)
+
+
+def includes(spans: list[Span], number: int) -> bool:
+    at = bisect_right(spans, (number, ALL_TIME[1]))
+    return at > 0 and number < spans[at - 1][1]
+
+
 def by_lane(claims: Iterable[Claim]) -> defaultdict[int, list[Span]]:
     lanes = defaultdict(list)
     for lane, start, end in claims:
@@ -53,6 +67,10 @@ def by_lane(claims: Iterable[Claim]) -> defaultdict[int, list[Span]]:
 
 def joined(claims: Iterable[Claim]) -> list[Claim]:
     return [(lane, *span) for lane, spans in by_lane(claims).items() for span in spans]
+
+
+def claims_within(claims: Iterable[Claim], spans: list[Span]) -> list[Claim]:
+    return [(lane, *span) for lane, own in by_lane(claims).items() for span in common(own, spans)]
 
 
 def unmet(promised: Iterable[Claim], found: Iterable[Claim], bounds: Span) -> list[Span]:

@@ -41,8 +41,6 @@ def run(options: argparse.Namespace) -> None:
         raise UserError("--version and --without need --window")
     if options.window is not None and (options.window % STEP_S or not 0 < options.window < 1e11):
         raise UserError("--window must be a window's end, which is an even number of Unix seconds")
-    if unknown := set(options.without) - set(context.config.area_ids()):
-        raise UserError(f"the cluster has no area {min(unknown)}")
     try:
         asyncio.run(_audit(context, options))
     except Unavailable as error:
@@ -59,6 +57,15 @@ async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
             print(f"chain intact: {head.sequence} records, the last with hash {head.hash}")
         if options.window is not None:
             record = await _find(ledger, int(options.window), options.version)
+            known = context.config.area_ids()
+            if record:  # it may name areas that have left since
+                known += areas_used(record) + record.silent
+            if unknown := set(options.without).difference(known):
+                raise UserError(f"the cluster has no area {min(unknown)}")
+            if record is None:
+                what = "record" if options.version is None else f"version {options.version}"
+                end = int(options.window)
+                raise UserError(f"the ledger has no {what} for the window that ends at {end}")
             audit = await _recompute(context, record, options.without)
     if options.json:
         chain = {"records": head.sequence, "hash": head.hash}
@@ -76,11 +83,9 @@ async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
         raise UserError("the published record does not match its samples")
 
 
-async def _find(ledger: Ledger, end: int, version: int | None) -> Record:
-    if (entry := await ledger.get("window", end, version)) is None:
-        what = "record" if version is None else f"version {version}"
-        raise UserError(f"the ledger has no {what} for the window that ends at {end}")
-    return msgspec.json.decode(entry.body, type=Record)
+async def _find(ledger: Ledger, end: int, version: int | None) -> Record | None:
+    entry = await ledger.get("window", end, version)
+    return None if entry is None else msgspec.json.decode(entry.body, type=Record)
 
 
 async def _recompute(context: NodeContext, record: Record, without: list[int]) -> Audit:

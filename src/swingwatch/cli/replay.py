@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import logging
 import sys
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
@@ -17,6 +18,8 @@ from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.timeline import moment
+
+log = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -49,7 +52,7 @@ def run(options: argparse.Namespace) -> None:
 
 async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
     area, from_s, to_s = options.area, options.from_s, options.to_s
-    frames = 0
+    frames, repeats = 0, _Repeats()
 
     async def counted(archive: Archive, last_s: float) -> AsyncGenerator[RawRun]:
         nonlocal frames
@@ -59,6 +62,7 @@ async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
                 async for raw in runs:
                     first_s = first_s or raw.arrival_s
                     frames += len(raw.times_s)
+                    repeats.note(raw)
                     bar.total = max(1, round(last_s - first_s) + 1)
                     bar.update(max(0, min(bar.total, round(raw.arrival_s - first_s)) - bar.n))
                     yield raw
@@ -81,4 +85,29 @@ async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
         except MissingSpans as missing:
             rest = f"; the rest is in {partial_name(options.out)}" if frames else ""
             raise UserError(f"{missing}{rest}") from None
+        finally:
+            repeats.report()
     print(f"{frames} frames written to {options.out}", file=sys.stderr)
+
+
+class _Repeats:
+    """The times for which one stream has different frames. A replay gives them in a row."""
+
+    def __init__(self) -> None:
+        self._latest_s: dict[str, float] = {}
+        self._spans_s: dict[str, tuple[float, float]] = {}
+
+    def note(self, raw: RawRun) -> None:
+        before_s = [self._latest_s.get(raw.stream), *raw.times_s[:-1]]
+        self._latest_s[raw.stream] = raw.times_s[-1]
+        again_s = [now for now, last in zip(raw.times_s, before_s, strict=True) if now == last]
+        if again_s and not raw.quarantined:
+            self._spans_s[raw.stream] = self._spans_s.get(raw.stream, again_s)[0], again_s[-1]
+
+    def report(self) -> None:
+        for stream, (first_s, last_s) in self._spans_s.items():
+            log.warning(
+                "stream %r sent different frames for the same times, from %.3f to %.3f: "
+                "all are in the file, and its clock may have stepped back",
+                *(stream, first_s, last_s),
+            )

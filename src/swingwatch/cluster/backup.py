@@ -2,17 +2,19 @@
 
 import logging
 import os
-import shutil
+from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
 import msgspec
 
 from swingwatch.archive.backup import ArchiveCopy
-from swingwatch.archive.batch import checked, with_checksum
-from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.batch import checked, digest_of, with_checksum
+from swingwatch.archive.restore import fill_stores
+from swingwatch.archive.saved import SavedArchive
+from swingwatch.cluster.bundles import gateway_files
 from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, own_machine
-from swingwatch.cluster.preflight import claim_folder
+from swingwatch.cluster.preflight import PRIVATE_FOLDERS, claim_folder
 from swingwatch.cluster.presence import holder
 from swingwatch.config import CONFIG_FILE, NodeContext, load_config
 from swingwatch.errors import UserError
@@ -22,46 +24,89 @@ from swingwatch.ledger.backup import LedgerCopy, copy_ledger, expect_restore, ma
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Head
 from swingwatch.ledger.client import Ledger
+from swingwatch.ledger.disk import Disk
+from swingwatch.ledger.sealed import fetch_segment
 
 log = logging.getLogger(__name__)
 
 LEDGER_FILE, ARCHIVE_FOLDER, SETUP_FOLDER = "ledger-format-1", "archive", "setup"
 SETUP = (CONFIG_FILE, TOKENS_FILE, "authority", "certificates", "simulation")  # of `up`
+LOSSES_NAMED = 20
 
 
 async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Head:
     """Adds to an earlier backup in `folder`, which stays usable if this one is cut short."""
-    is_ours = (folder / ARCHIVE_FOLDER).exists()
-    if folder.exists() and any(folder.iterdir()) and not is_ours:
-        raise UserError(f"{folder} is neither empty nor a backup")
-    claim_folder(folder, "backup")
+    _claim_backup(folder)
     before = _read_ledger(folder) if (folder / LEDGER_FILE).exists() else LedgerCopy()
-    make_private(folder / ARCHIVE_FOLDER)
-    with closing(ArchiveCopy(folder / ARCHIVE_FOLDER, context.config.archive.retention_s)) as copy:
+    make_private(archive := folder / ARCHIVE_FOLDER)
+    with closing(ArchiveCopy(archive, context.config.archive.retention_s)) as copy:
+        if not copy.saved.has_checklist:  # or a run that is cut short would pass for one of 0.5.0
+            is_whole = (folder / LEDGER_FILE).exists() and not copy.saved.damaged
+            copy.saved.checklist.head_hash = before.head.hash if is_whole else None
+            copy.saved.checklist.save(archive)
         async with Ledger(context) as ledger:
             records = await copy_ledger(ledger, before, copy.sealed)
+            for name in (each.name for each in records.segments):
+                if copy.sealed.get(name) is None:
+                    segment = await fetch_segment(ledger.archive, name)
+                    copy.sealed.put(name, msgspec.msgpack.encode(segment))
+            setup = {}
             if not any((context.root / name).exists() for name in (BUNDLES, MACHINE_FILE)):
-                _copy_setup(context.root, folder / SETUP_FOLDER)
+                parts = [*map(Path, SETUP), *gateway_files(context.root, context.config)]
+                setup = _copy_setup(context.root, parts, folder / SETUP_FOLDER)
             content = with_checksum(msgspec.msgpack.encode(records))
             write_durably(folder / LEDGER_FILE, content, OWNER_ONLY)
-            copy.holds.merge(await ledger.archive.holds())
-            missing = []
-            for area in context.config.area_ids():
-                try:
-                    await copy.add_area(ledger.archive, area, held_only=held_only)
-                except MissingSpans as error:
-                    missing.append(error)
-    if missing:
-        raise UserError(f"{len(missing)} areas are incomplete in the backup, such as {missing[0]}")
+            checklist, losses = await copy.update(ledger.archive, held_only=held_only)
+        checklist.head_hash, checklist.setup = records.head.hash, setup
+        checklist.save(archive)
+    if losses:
+        raise UserError(f"the backup is incomplete, and has all but this:{_listed(losses)}")
     return records.head
 
 
 async def restore(folder: Path, root: Path) -> Head:
-    """Fills this machine's stores and its first ledger member's disk."""
-    records = _read_ledger(folder)
-    claim_folder(root)
-    if not (root / CONFIG_FILE).exists() and (folder / SETUP_FOLDER).exists():
-        _copy_setup(folder / SETUP_FOLDER, root)
+    """Fills this machine's stores and its first ledger member's disk.
+
+    It only reads `folder`, and can be repeated. If the backup lacks anything, it restores the
+    rest and then raises UserError.
+    """
+    records, saved = _read_ledger(folder), SavedArchive(folder / ARCHIVE_FOLDER)
+    if lost := [each.name for each in records.segments if saved.sealed(each.name) is None]:
+        raise UserError(f"the backup's sealed records {lost[0]} are missing or damaged")
+    losses = [f"{path} is damaged, so more may be missing" for path in saved.damaged]
+    if not saved.has_checklist:
+        log.warning(
+            "the backup has no checklist, as 0.5.0 wrote none: a lost file may go unnoticed"
+        )
+    elif saved.checklist.head_hash != records.head.hash:
+        losses.append(
+            "the last `backup` was cut short, so the samples that it was adding are incomplete"
+        )
+    else:
+        for name, digest in saved.checklist.setup.items():
+            path = folder / SETUP_FOLDER / name
+            if not path.is_file() or digest_of(path.read_bytes()) != digest:
+                losses.append(f"{path} is damaged or missing")
+    written = [Path(name) for name in (*PRIVATE_FOLDERS, "founded")]
+    try:
+        claim_folder(root)
+        if not (root / CONFIG_FILE).exists() and (setup := folder / SETUP_FOLDER).exists():
+            written += [path.relative_to(setup) for path in setup.iterdir()]
+            _copy_setup(setup, [Path()], root)
+        losses += await _restore_nodes(root, records, saved)
+    finally:
+        if os.geteuid() == 0 and root.exists() and root.stat().st_uid != 0:
+            for part in written:
+                _hand_over(root / part, root.stat())
+    if losses:
+        raise UserError(
+            f"{root} is restored as of record {records.head.sequence}, and its nodes can start, "
+            f"but the backup is incomplete:{_listed(losses)}"
+        )
+    return records.head
+
+
+async def _restore_nodes(root: Path, records: LedgerCopy, saved: SavedArchive) -> list[str]:
     config = load_config(root)
     if (root / BUNDLES).exists():
         raise UserError(f"{root} was written by `init`: restore each machine in its own bundle")
@@ -70,28 +115,46 @@ async def restore(folder: Path, root: Path) -> Head:
     for context in here:
         _check_is_free(context)
     expect_restore(here)
-    first_member = next((context for context in here if context.node.role == "ledger"), None)
-    with closing(ArchiveCopy(folder / ARCHIVE_FOLDER, config.archive.retention_s)) as copy:
-        if lost := [each.name for each in records.segments if copy.sealed.get(each.name) is None]:
-            raise UserError(f"the backup's sealed records {lost[0]} are missing or damaged")
-        for context in here:
-            if context is first_member:  # the others copy it
-                log.info("restoring %s", context.name)
-                await make_disk(context, records, find_etcd())
-            elif context.node.role == "store":
-                log.info("restoring %s", context.name)
-                copy.fill_store(context)
-        if copy.samples.losses:
-            raise UserError("some samples in the backup are damaged; all the rest was restored")
-    return records.head
+    if stores := [context for context in here if context.node.role == "store"]:
+        log.info("restoring %s", ", ".join(store.name for store in stores))
+    losses = fill_stores(saved, stores)
+    # Last, so that a restore that is cut short starts no ledger. Any other member here copies it.
+    if member := next((context for context in here if context.node.role == "ledger"), None):
+        log.info("restoring %s", member.name)
+        await make_disk(member, records, find_etcd())
+    return losses
 
 
 def _check_is_free(context: NodeContext) -> None:
     """A member's disk may be newer than the backup, and a gateway's would describe lost records."""
     if holder(context.root, context.name):
         raise UserError(f"{context.name} is running: stop this machine's nodes first")
+    if context.node.role == "ledger" and Disk(context).is_only_restored():
+        return
     if context.node.role in ("ledger", "gateway") and any(context.data_dir.glob("[!.]*")):
         raise UserError(f"{context.data_dir} may be newer than the backup: move it away first")
+
+
+def _claim_backup(folder: Path) -> None:
+    is_empty = all(p.is_dir() or p.name == "backup.lock" for p in folder.rglob("*"))
+    if not is_empty and not any((folder / ARCHIVE_FOLDER).glob("format-[0-9]")):
+        raise UserError(f"{folder} is neither empty nor a backup")
+    claim_folder(folder, "backup")
+
+
+def _hand_over(path: Path, owner: os.stat_result) -> None:
+    """The nodes run as the folder's owner. A link is followed only to what is the owner's."""
+    if not path.exists() or (path.is_symlink() and path.stat().st_uid != owner.st_uid):
+        return
+    if path.lstat().st_uid == 0:
+        os.chown(path, owner.st_uid, owner.st_gid, follow_symlinks=False)
+    for inner in path.iterdir() if path.is_dir() else []:
+        _hand_over(inner, owner)
+
+
+def _listed(losses: list[str]) -> str:
+    more = [f"and {len(losses) - LOSSES_NAMED} more"] * (len(losses) > LOSSES_NAMED)
+    return "".join(f"\n  {line}" for line in losses[:LOSSES_NAMED] + more)
 
 
 def _read_ledger(folder: Path) -> LedgerCopy:
@@ -104,11 +167,18 @@ def _read_ledger(folder: Path) -> LedgerCopy:
     return msgspec.msgpack.decode(content, type=LedgerCopy)
 
 
-def _copy_setup(source: Path, target: Path) -> None:
-    target.mkdir(exist_ok=True)
-    for path in (source / name for name in SETUP):
-        if path.is_dir():
-            shutil.copytree(path, target / path.name, dirs_exist_ok=True)
-        elif path.exists():
-            shutil.copy(path, target)
-    os.sync()
+def _copy_setup(source: Path, parts: list[Path], target: Path) -> dict[str, bytes]:
+    """Gives each file's digest. The configuration goes last, so it shows that the rest is there."""
+    digests = {}
+    files = {file.relative_to(source) for part in parts for file in _files_in(source / part)}
+    for file in sorted(files, key=lambda file: file == Path(CONFIG_FILE)):
+        content, mode = (source / file).read_bytes(), (source / file).stat().st_mode & 0o777
+        for parent in reversed(file.parents):
+            (target / parent).mkdir(0o700, exist_ok=True)
+        write_durably(target / file, content, mode | OWNER_ONLY)
+        digests[str(file)] = digest_of(content)
+    return digests
+
+
+def _files_in(path: Path) -> Iterator[Path]:
+    return filter(Path.is_file, [path, *path.rglob("[!.]*")])

@@ -85,6 +85,11 @@ async def _stores(context: NodeContext, archive: Archive) -> list[str]:
             problems.append(f"{store.name} is full")
         elif not store.current or names - {store.name, *store.caught_up_with}:
             problems.append(f"{store.name} has not caught up")
+        elif unknown := sorted(set(context.config.archive.retiring) - set(store.retiring)):
+            problems.append(
+                f"{store.name} does not know that {unknown[0]} is retiring, and has not taken "
+                "over its samples: install the stores' bundles"
+            )
     return problems
 
 

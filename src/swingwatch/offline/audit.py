@@ -3,14 +3,15 @@
 import asyncio
 import math
 from collections.abc import Callable, Collection, Sequence
+from contextlib import aclosing
 from functools import cache
 
 from msgspec import Struct
 
 from swingwatch.archive.batch import Contents, Mark
 from swingwatch.archive.client import Archive
-from swingwatch.archive.errors import MissingSpans
-from swingwatch.archive.reader import in_time_order
+from swingwatch.archive.errors import MissingSpans, UnknownArea
+from swingwatch.archive.reader import in_time_order, memory_bytes
 from swingwatch.arrays import LEAD_S, WINDOW_S, Floats
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT
@@ -23,6 +24,7 @@ from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.record import SAME_MODE_HZ, Mode, Record
 
 AREAS_AT_ONCE = 8
+AREA_BYTES = 512 << 20  # of one window's frames
 MARK_S = 0.002  # a mark is filed at the window's end, just outside the window
 
 
@@ -131,9 +133,14 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
     stored, gaps = Contents([], []), []
     try:
         from_s = end - WINDOW_S - LEAD_S - OLDEST_FIT_S
-        async for _, _, page in archive.pages(area, from_s, end + MARK_S):
-            stored.runs += page.runs
-            stored.marks += page.marks
+        async with aclosing(archive.pages(area, from_s, end + MARK_S)) as pages:
+            async for _, _, page in pages:
+                stored.runs += page.runs
+                stored.marks += page.marks
+                if memory_bytes(stored) > AREA_BYTES:
+                    raise Unrepeatable("it stored too much for that window to be read at once")
+    except UnknownArea:
+        raise Unrepeatable("it has left the cluster, and no store has its samples") from None
     except MissingSpans as error:
         gaps = error.spans
 

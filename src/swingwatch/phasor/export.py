@@ -6,17 +6,19 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 from datetime import UTC, datetime
+from functools import reduce
 from typing import Any
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Floats, Ints
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import idcode_of
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.frames import FrameStore, station_names
 
 SLICE_S = 10
+ROWS_AT_ONCE, VALUES_AT_ONCE = 600, 1 << 20
 # For each station: a channel's name, its unit, and how CSV prints it.
 CHANNELS = (
     ("Frequency", "Hz", "%.6f"),
@@ -49,7 +51,7 @@ def spreadsheet_text(name: str) -> str:
 
 
 def as_csv(store: FrameStore) -> Iterator[Piece]:
-    """One row for each time, in Unix seconds. Values are as sent; a missing one is empty."""
+    """Times are in Unix seconds. Values are as sent; a missing one is empty."""
     table = _WideTable(store)
     names = [
         spreadsheet_text(f"{station}:{channel}") + f" ({unit})" * bool(unit)
@@ -92,7 +94,8 @@ def comtrade_row(number_type: np.dtype[Any], analogs: int, status_bits: int) -> 
 
 
 class _WideTable:
-    """Every station's channels side by side."""
+    """Every station's channels side by side, with one row for each time. If a stream has several
+    frames for one time, as when its clock steps back, that time has a row for each of them."""
 
     def __init__(self, store: FrameStore) -> None:
         columns: dict[tuple[str, str], int] = {}
@@ -111,27 +114,47 @@ class _WideTable:
         self.nominal_hz = stored[0].layout.configuration.stations[0].nominal_hz if stored else 60
 
     def slices(self) -> Iterator[tuple[Floats, Floats]]:
-        """Times, and [time, channel]. Stamps within 0.1 ms of each other share a row."""
+        """Times, and [time, channel]."""
+        step = max(1, min(ROWS_AT_ONCE, VALUES_AT_ONCE // (len(CHANNELS) * len(self.stations) + 1)))
         for number in self._slices:
-            parts = [
-                (part.layout, part.between(number * SLICE_S, (number + 1) * SLICE_S), columns)
-                for part, columns in self._parts
-            ]
-            times = [layout.times_s(frames) for layout, frames, _ in parts]
-            every_s = np.sort(np.concatenate(times))
-            times_s = every_s[np.diff(every_s, prepend=-1) > 1e-4]
-            values = np.full((len(times_s), len(self.stations), len(CHANNELS)), np.nan)
-            for (layout, frames, columns), own_s in zip(parts, times, strict=True):
-                sent = layout.decode(frames)
-                channels = (
-                    sent.frequency_hz,
-                    sent.magnitude_v,
-                    np.degrees(sent.angle_rad),
-                    sent.status,
-                )
-                rows = np.searchsorted(times_s, own_s, "right") - 1
-                values[rows[:, None], columns] = np.stack(channels).T
-            yield times_s, values.reshape(len(times_s), -1)
+            edges_s = [number * SLICE_S, (number + 1) * SLICE_S]
+            places = [np.searchsorted(part.times_s, edges_s) for part, _ in self._parts]
+            times_s, rows = _rows(
+                [
+                    (part.stream, part.times_s[first:stop])
+                    for (part, _), (first, stop) in zip(self._parts, places, strict=True)
+                ]
+            )
+            for top in range(0, len(times_s), step):
+                shown_s = times_s[top : top + step]
+                values = np.full((len(shown_s), len(self.stations), len(CHANNELS)), np.nan)
+                for (part, columns), (at, _), own in zip(self._parts, places, rows, strict=True):
+                    first, stop = np.searchsorted(own, [top, top + step])
+                    if first < stop:
+                        sent = part.layout.decode(part.in_time_order(at + first, at + stop))
+                        angle_deg = np.degrees(sent.angle_rad)
+                        channels = sent.frequency_hz, sent.magnitude_v, angle_deg, sent.status
+                        values[own[first:stop, None] - top, columns] = np.stack(channels).T
+                yield shown_s, values.reshape(len(shown_s), -1)
+
+
+def _rows(parts: list[tuple[str, Floats]]) -> tuple[Floats, list[Ints]]:
+    """Each row's time, and the row of each frame. Stamps within 0.1 ms of each other are one time.
+
+    A part is a stream's name, and ascending stamps.
+    """
+    every_s = np.sort(np.concatenate([stamps_s for _, stamps_s in parts]))
+    times_s = every_s[np.diff(every_s, prepend=-1) > 1e-4]
+    frames_at: dict[str, Ints] = {}  # how many each stream has had for each time
+    places = []
+    for stream, stamps_s in parts:
+        at = np.searchsorted(times_s, stamps_s, "right") - 1
+        before = frames_at.get(stream, np.zeros(len(times_s), np.int64))
+        places.append((at, before[at] + np.arange(len(at)) - np.searchsorted(at, at)))
+        frames_at[stream] = before + np.bincount(at, minlength=len(times_s))
+    heights = reduce(np.maximum, frames_at.values())
+    tops = np.cumsum(heights) - heights
+    return np.repeat(times_s, heights), [tops[at] + repeat for at, repeat in places]
 
 
 def _cfg_lines(table: _WideTable, rates: list[str], tick_us: int) -> list[str]:

@@ -1,7 +1,11 @@
 """Opens a store's SQLite files, and tells damage from other failures."""
 
 import re
+import shutil
 import sqlite3
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from swingwatch.errors import UserError
@@ -61,9 +65,22 @@ def parts_of(path: Path) -> list[Path]:
     return [path.with_name(path.name + suffix) for suffix in ("-shm", "-wal", "")]
 
 
+@contextmanager
+def copy_of(path: Path) -> Iterator[Path]:
+    """SQLite writes beside a file even to read it."""
+    with tempfile.TemporaryDirectory() as folder:
+        for part in filter(Path.exists, parts_of(path)[1:]):
+            shutil.copyfile(part, Path(folder, part.name))
+        yield Path(folder, path.name)
+
+
 def check_format(folder: Path) -> None:
+    require_format(folder)
+    (folder / f"format-{FORMAT}").touch(OWNER_ONLY)
+
+
+def require_format(folder: Path) -> None:
     """The format is a file's name, where no flipped bit in the data can reach it."""
     for marker in folder.glob("format-*"):
         if marker.name != f"format-{FORMAT}":
             raise UserError(f"{folder} is in {marker.name}, which needs another swingwatch")
-    (folder / f"format-{FORMAT}").touch(OWNER_ONLY)

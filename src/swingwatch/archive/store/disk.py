@@ -3,17 +3,19 @@
 import fcntl
 import os
 from collections import Counter
+from collections.abc import Iterator
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
-from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, BatchName
-from swingwatch.archive.limits import backlog_ms, room_bytes
+from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName
+from swingwatch.archive.limits import backlog_ms, first_kept_slot, room_bytes
 from swingwatch.archive.messages import Refusal
-from swingwatch.archive.spans import Span
+from swingwatch.archive.spans import ALL_TIME, Span, common, merged
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.database import check_format
 from swingwatch.archive.store.holds import Holds
-from swingwatch.archive.store.promises import Promises
+from swingwatch.archive.store.promises import Promises, Row
 from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.archive.store.slots import Slots
 from swingwatch.config import NodeContext
@@ -103,7 +105,23 @@ class StoreDisk(StoreFolder):
         return self.samples.usage[area] - self.held_usage[area]
 
     def keeps(self, slot: int) -> bool:
-        return slot >= self.first_slot or slot in self.holds.by_slot
+        return slot >= self.first_slot or slot in self.holds.by_slot or not self.holds.is_confirmed
+
+    def kept_spans(self, area: int) -> list[Span]:
+        if not self.holds.is_confirmed:
+            return [ALL_TIME]
+        return merged([(self.expired_before_ms, ALL_TIME[1]), *self.holds.spans(area)])
+
+    def kept_parts(self, rows: list[Row]) -> Iterator[Row]:
+        """Of the ranges that another node sends."""
+        kept = cache(self.kept_spans)
+        for area, lane, start, end in rows:
+            is_recent = start >= self.expired_before_ms
+            for part in [(start, end)] if is_recent else common([(start, end)], kept(area)):
+                yield area, lane, *part
+
+    def still_wanted(self, batches: list[Batch]) -> list[Batch]:
+        return [b for b in batches if b.name.slot >= self.first_slot or self.holds.covers(b.name)]
 
     def may_repair(self, name: BatchName) -> bool:
         if name.slot < self.first_slot:
@@ -111,15 +129,12 @@ class StoreDisk(StoreFolder):
         return self.used_bytes(name.area) < REPAIR_SHARE * self.share_bytes
 
     async def expire(self) -> None:
-        """Even a sample that was acknowledged as late as can be has had its whole retention."""
         if (now_s := self.clock.surely_past_s()) is None:
             return
-        keep_ms = 1000 * self.settings.retention_s + backlog_ms(self.settings) + MAX_EXTENT_MS
-        first_slot = max(0, (round(now_s * 1000) - keep_ms) // SLOT_MS)
+        first_slot = first_kept_slot(self.settings, round(now_s * 1000))
         was_ahead = self.expired_before_ms > self.clock.consensus_s() * 1000
         if moves := first_slot > self.first_slot or (was_ahead and first_slot < self.first_slot):
             self.first_slot = first_slot
-            self.promises.expire(self.expired_before_ms)
         for slot in [slot for slot in self.samples.slots if not self.keeps(slot)]:
             await self.samples.remove(slot)
         if moves:  # last, as the disk may have been full

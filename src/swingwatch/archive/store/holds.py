@@ -1,7 +1,7 @@
 """Spans whose samples outlive the retention. Every store has the whole list."""
 
 import logging
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -16,36 +16,25 @@ from swingwatch.archive.batch import (
     with_checksum,
 )
 from swingwatch.archive.messages import MAX_HOLD_MS, MAX_HOLDS, Hold
+from swingwatch.archive.spans import Span, includes, merged
 from swingwatch.files import OWNER_ONLY, write_durably
 
 log = logging.getLogger(__name__)
 
 
-class Holds:
-    """A hold only grows, or is released for good, so stores can merge theirs in any order."""
-
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        self._set(_read(path))
-
-    def merge(self, holds: Iterable[Hold]) -> None:
-        """Synced when it returns."""
-        by_name = {hold.name: hold for hold in self.all}
-        for hold in holds:
-            by_name[hold.name] = _joined(hold, by_name.get(hold.name, hold))
-        ranked = sorted(by_name.values(), key=worth, reverse=True)
-        released = sorted((h for h in ranked if h.released), key=lambda hold: -hold.from_ms)
-        kept = [hold for hold in ranked if not hold.released][:MAX_HOLDS] + released[:MAX_HOLDS]
-        if kept != self.all:
-            write_durably(self._path, with_checksum(msgspec.msgpack.encode(kept)), OWNER_ONLY)
-            self._set(kept)
+class HoldList:
+    def __init__(self, holds: list[Hold]) -> None:
+        self._set(holds)
 
     def covers(self, name: BatchName) -> bool:
         return any(
             hold.from_ms < name.end_ms and name.start_ms < hold.to_ms
             for hold in self.by_slot.get(name.slot, ())
-            if hold.areas is None or name.area in hold.areas
+            if applies(hold, name.area)
         )
+
+    def spans(self, area: int) -> list[Span]:
+        return merged((hold.from_ms, hold.to_ms) for hold in self.all if applies(hold, area))
 
     def digest_at(self, slot: int) -> bytes:
         """Changes whenever what is to be kept of that slot may have."""
@@ -60,6 +49,56 @@ class Holds:
         self.by_slot: dict[int, list[Hold]] = dict(by_slot)
 
 
+class Holds(HoldList):
+    """A hold only grows, or is released for good, so stores can merge theirs in any order."""
+
+    def __init__(self, path: Path) -> None:
+        self.is_confirmed = False  # by the other stores. Until then, anything may be held
+        self._path = path
+        holds = read_holds(path)
+        super().__init__(holds or [])
+        self._is_damaged = holds is None
+        if self._is_damaged:
+            log.error("%s is damaged, and will be copied again from the stores", path)
+
+    def merge(self, holds: Iterable[Hold]) -> None:
+        """Synced when it returns."""
+        kept = _joined_by_name([*self.all, *holds])
+        if kept != self.all or self._is_damaged:
+            write_durably(self._path, with_checksum(msgspec.msgpack.encode(kept)), OWNER_ONLY)
+            self._is_damaged = False
+            self._set(kept)
+
+
+def applies(hold: Hold, area: int) -> bool:
+    is_named = hold.areas is None or area in hold.areas
+    return is_named and not hold.released and not includes(hold.released_areas, area)
+
+
+def _joined_by_name(holds: Iterable[Hold]) -> list[Hold]:
+    """One for each name, and no more than MAX_HOLDS that are in force."""
+    by_name: dict[str, Hold] = {}
+    for hold in holds:
+        by_name[hold.name] = _joined(hold, by_name.get(hold.name, hold))
+    ranked = sorted(by_name.values(), key=worth, reverse=True)
+    released = sorted((h for h in ranked if h.released), key=lambda hold: -hold.from_ms)
+    return _in_turn([hold for hold in ranked if not hold.released]) + released[:MAX_HOLDS]
+
+
+def _in_turn(ranked: list[Hold]) -> list[Hold]:
+    """Within a rank, areas take turns, so that one with many holds pushes out only its own."""
+    if len(ranked) <= MAX_HOLDS:
+        return ranked
+    taken: Counter[tuple[int, int]] = Counter()
+    turns = {}
+    for hold in ranked:
+        holders = [(hold.rank, area) for area in hold.areas or [-1]]
+        turns[hold.name] = -hold.rank, min(taken[holder] for holder in holders)
+        taken.update(holders)
+    kept = set(sorted(turns, key=turns.__getitem__)[:MAX_HOLDS])
+    return [hold for hold in ranked if hold.name in kept]
+
+
 def worth(hold: Hold) -> tuple[int, int, str]:
     """The least is released first."""
     return hold.rank, hold.from_ms, hold.name
@@ -70,15 +109,14 @@ def _joined(one: Hold, other: Hold) -> Hold:
     to_ms = min(max(one.to_ms, other.to_ms), from_ms + MAX_HOLD_MS)
     areas = None if one.areas is None or other.areas is None else sorted({*one.areas, *other.areas})
     rank, released = max(one.rank, other.rank), one.released or other.released
-    return Hold(one.name, from_ms, to_ms, areas, rank, released)
+    released_areas = [] if released else merged(one.released_areas + other.released_areas)
+    return Hold(one.name, from_ms, to_ms, areas, rank, released, released_areas)
 
 
-def _read(path: Path) -> list[Hold]:
+def read_holds(path: Path) -> list[Hold] | None:
+    """None if the file is damaged."""
     try:
         content = checked(path.read_bytes())
     except FileNotFoundError:
         return []
-    if content is None:
-        log.error("%s is damaged, and will be copied again from the other stores", path)
-        return []
-    return msgspec.msgpack.decode(content, type=list[Hold])
+    return None if content is None else msgspec.msgpack.decode(content, type=list[Hold])

@@ -20,12 +20,14 @@ SCAN_BYTES = 1 << 20
 class BatchLog:
     """Whatever a crash leaves at the end is in no index, and is simply written after."""
 
-    def __init__(self, path: Path) -> None:
-        self._file = open(path, "a+b", buffering=0, opener=open_private)  # noqa: SIM115
+    def __init__(self, path: Path, is_read_only: bool = False) -> None:
+        mode = "rb" if is_read_only else "a+b"
+        self._file = open(path, mode, buffering=0, opener=open_private)  # noqa: SIM115
         self._separator = self.read(0, SEPARATOR_BYTES)
-        if len(self._separator) < SEPARATOR_BYTES:
-            self._file.truncate(0)
+        if len(self._separator) < SEPARATOR_BYTES:  # it is new, or its start cannot be read
             self._separator = secrets.token_bytes(SEPARATOR_BYTES)
+            if self.size() < SEPARATOR_BYTES and not is_read_only:
+                self._file.truncate(0)
 
     def close(self) -> None:
         self._file.close()
@@ -50,7 +52,7 @@ class BatchLog:
     def read(self, offset: int, size: int) -> bytes:
         """Empty where the disk cannot read it, which then counts as damage like any other."""
         try:
-            return os.pread(self._file.fileno(), min(size, MAX_BATCH_BYTES), offset)
+            return os.pread(self._file.fileno(), min(max(size, 0), MAX_BATCH_BYTES), offset)
         except OSError:
             return b""
 

@@ -43,6 +43,31 @@ class StorePeers:
         awaited = {peer.node.name for peer in self.all if peer.settled} & self.links.up.keys()
         return {peer.node.name for peer in self.all if peer.heard_s < since_s} - awaited
 
+    def retiring(self) -> list[str]:
+        """One store's word is enough, so that a store that missed the change still takes over."""
+        told = set(self._disk.settings.retiring).union(*(each.retiring for each in self._polls()))
+        return sorted(told & self.links.stores.keys())
+
+    def held_bytes(self) -> int:
+        """The largest of the stores' settings, so that one store's mistake releases nothing."""
+        return max([self._disk.settings.held_bytes, *(each.held_bytes for each in self._polls())])
+
+    def sampled_areas(self) -> set[int]:
+        """Those of which some store has samples, whether or not they are still in the cluster."""
+        spans = (span for p in self.all if p.latest for span in p.latest.sampled_areas or [])
+        return set(self._disk.samples.usage).union(*(range(*span) for span in spans))
+
+    def know_all_samples(self) -> bool:
+        """Whether `sampled_areas` is complete."""
+        polls = [peer.latest for peer in self.all]
+        return self._disk.samples.is_surveyed and all(
+            each and each.surveyed and each.sampled_areas is not None for each in polls
+        )
+
+    def _polls(self) -> list[Polled]:
+        absent = self.absent()
+        return [peer.latest for peer in self.all if peer.latest and peer.node.name not in absent]
+
     async def run(self) -> None:
         self.links.dial(peer.node for peer in self.all)
         try:
@@ -68,12 +93,7 @@ class StorePeers:
             peer.heard_s, peer.settled = time.monotonic(), last or reply
             self._disk.clock.hear(peer.node.machine, reply.clock_s, reply.trusted_clock_s)
             try:
-                expired_ms = self._disk.expired_before_ms
-                self._disk.promises.add(
-                    (area, lane, max(start, expired_ms), end)
-                    for area, lane, start, end in reply.promises
-                    if end > expired_ms
-                )
+                self._disk.promises.add(self._disk.kept_parts(reply.promises))
             except OSError as error:
                 if not failing:
                     log.error("cannot save the ranges that %s sent: %s", peer.node.name, error)

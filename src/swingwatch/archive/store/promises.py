@@ -6,11 +6,12 @@ import secrets
 import sqlite3
 import zlib
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import cache
 from pathlib import Path
 from typing import Any
 
-from swingwatch.archive.spans import AREA_LANE, Claim, Span
+from swingwatch.archive.spans import AREA_LANE, Claim, Span, common
 from swingwatch.archive.store.database import connect, is_damage, parts_of
 
 log = logging.getLogger(__name__)
@@ -22,6 +23,7 @@ CREATE TABLE promises (change INTEGER PRIMARY KEY AUTOINCREMENT, area, lane, fro
 CREATE INDEX by_end ON promises (area, lane, to_ms);
 """
 COLUMNS = "change, area, lane, from_ms, to_ms, crc"
+INSERT = "INSERT INTO promises VALUES (NULL, ?, ?, ?, ?, ?)"
 ROWS_PER_DAY = 40_000  # for each area, in its own lane and in the others; twice what one can need
 
 
@@ -74,15 +76,17 @@ class Promises:
                 rows += [latest] if latest else _checked(db.execute(f"{query} LIMIT 1", key))
         return [row[4] for row in rows]
 
-    def expire(self, before_ms: int) -> None:
-        """A range that began earlier is cut, so that no clock or setting can bring it back."""
+    def expire(self, before_ms: int, kept: Callable[[int], list[Span]]) -> None:
+        """Cuts the ranges that began before that time down to each area's `kept` spans, so that
+        no clock or setting can bring the rest back."""
         with self._using() as db, db:
-            query = f"SELECT {COLUMNS} FROM promises WHERE from_ms < ? AND to_ms > ?"
-            for change, area, lane, _, end, _ in _checked(db.execute(query, (before_ms,) * 2)):
-                crc = _crc((area, lane, before_ms, end))
-                query = "UPDATE promises SET from_ms = ?, crc = ? WHERE change = ?"
-                db.execute(query, (before_ms, crc, change))
-            db.execute("DELETE FROM promises WHERE to_ms <= ?", (before_ms,))
+            query = f"SELECT {COLUMNS} FROM promises WHERE from_ms < ?"
+            rows, kept = _checked(db.execute(query, (before_ms,))), cache(kept)
+            for change, area, lane, start, end, _ in rows:
+                if (parts := common([(start, end)], kept(area))) != [(start, end)]:
+                    db.execute("DELETE FROM promises WHERE change = ?", (change,))
+                    for row in ((area, lane, *part) for part in parts):
+                        db.execute(INSERT, (*row, _crc(row)))
         self._forget_what_was_read()
 
     def verify(self) -> None:
@@ -107,7 +111,7 @@ class Promises:
             start, end = min(start, touching[0][3]), max(end, touching[-1][4])
         db.executemany("DELETE FROM promises WHERE change = ?", (row[:1] for row in touching))
         row = (area, lane, start, end)
-        added = db.execute("INSERT INTO promises VALUES (NULL, ?, ?, ?, ?, ?)", (*row, _crc(row)))
+        added = db.execute(INSERT, (*row, _crc(row)))
         if is_latest and lane == AREA_LANE and added.lastrowid:
             self._latest[area, lane] = added.lastrowid, *row
 

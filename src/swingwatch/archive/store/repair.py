@@ -12,9 +12,9 @@ import zlib
 
 from swingwatch.archive import messages
 from swingwatch.archive.batch import BatchName, digest_of
+from swingwatch.archive.copies import fetch
 from swingwatch.archive.links import R
-from swingwatch.archive.placement import homes, writable_stores
-from swingwatch.archive.reader import fetch
+from swingwatch.archive.placement import areas_at
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.peers import POLL_S, Peer, StorePeers
 from swingwatch.config import NodeContext
@@ -30,9 +30,12 @@ class Repairer:
     def __init__(self, context: NodeContext, disk: StoreDisk, peers: StorePeers) -> None:
         self.repaired_batches = 0
         self.caught_up_with: set[str] = set()
-        self._name, self._stores = context.name, writable_stores(context.config)
+        self.retiring: list[str] = []
+        self.own_areas: set[int] = set()  # whose home it is when no store is absent
+        self._name, self._stores = context.name, context.config.with_role("store")
         self._disk, self._peers = disk, peers
-        self._absent: set[str] | None = None
+        self._placed_by: object = None
+        self._holds_from: set[str] = set()
         self._areas: set[int] = set()
         self._placement, self._losses = b"", 0
 
@@ -52,6 +55,7 @@ class Repairer:
                     done = False
                 (self.caught_up_with.add if done else self.caught_up_with.discard)(name)
                 self._notice_losses()
+                self._confirm_holds()
             await asyncio.sleep(POLL_S / 2)
 
     def _notice_losses(self) -> None:
@@ -60,21 +64,28 @@ class Repairer:
             self.caught_up_with.clear()
 
     def _place(self) -> None:
-        if (absent := self._peers.absent()) != self._absent:
-            present = [node for node in self._stores if node.name not in absent]
-            self._areas = {
-                area
-                for area in self._disk.areas
-                if any(node.name == self._name for node in homes(area, present))
-            }
+        """An area that has left the cluster keeps its three copies."""
+        absent, retiring = self._peers.absent(), self._peers.retiring()
+        areas = self._disk.areas | self._peers.sampled_areas()
+        if (absent, retiring, areas) != self._placed_by:
+            self._placed_by, self.retiring = (absent, retiring, areas), retiring
+            staying = [node for node in self._stores if node.name not in retiring]
+            self.own_areas = areas_at(self._name, areas, staying)
+            self._areas = areas_at(self._name, areas, [n for n in staying if n.name not in absent])
             # A cursor holds only for the set of areas that was copied under it.
             self._placement = b"%08x" % zlib.crc32(repr(sorted(self._areas)).encode())
-            self._absent = absent
             self.caught_up_with.clear()
+
+    def _confirm_holds(self) -> None:
+        """This disk's list may be old or damaged, so the other stores' lists must come first."""
+        others = {peer.node.name for peer in self._peers.all}
+        if self._holds_from and others <= self._holds_from | self._peers.absent():
+            self._disk.holds.is_confirmed = True
 
     async def _copy_samples(self, peer: Peer) -> bool:
         if (polled := peer.settled) is None:
             return False
+        self._place()
         until_s = time.monotonic() + TURN_S
         for slot, tip in sorted(polled.tips.items(), reverse=True) if self._areas else []:
             while tip and self._disk.keeps(slot):
@@ -123,13 +134,16 @@ class Repairer:
                 raise OSError("repair has stopped, as the disk is full")
             if not self._disk.keeps(slot):
                 return
-            self._disk.room_bytes -= self._disk.samples.add(slot, batches)
+            wanted = self._disk.still_wanted(batches)
+            self._disk.room_bytes -= self._disk.samples.add(slot, wanted)
             self.repaired_batches += len(batches)
 
     async def _copy_holds(self, peer: Peer) -> None:
         holds = self._disk.holds
-        if peer.settled and peer.latest and peer.latest.holds_digest != holds.digest:
-            holds.merge((await self._ask(peer, messages.ListHolds(), messages.Held)).holds)
+        if peer.settled and peer.latest:
+            if peer.latest.holds_digest != holds.digest:
+                holds.merge((await self._ask(peer, messages.ListHolds(), messages.Held)).holds)
+            self._holds_from.add(peer.node.name)
 
     async def _copy_sealed(self, peer: Peer) -> bool:
         sealed = self._disk.sealed

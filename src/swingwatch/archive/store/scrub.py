@@ -44,14 +44,15 @@ class Scrubber:
         """Saves what can still be read from the files that were set aside."""
         for path in self._samples.folder.glob("*.damaged"):
             slot = int(path.name.split(".")[0])
+            if slot < self._disk.first_slot and not self._disk.holds.is_confirmed:
+                continue
             with _logged(), contextlib.closing(BatchLog(path)) as damaged:
                 for batches in damaged.whole_batches():
                     if not self._disk.keeps(slot):
                         break
                     if self._disk.room_bytes <= 0:
                         return
-                    is_expired, holds = slot < self._disk.first_slot, self._disk.holds
-                    wanted = [each for each in batches if not is_expired or holds.covers(each.name)]
+                    wanted = self._disk.still_wanted(batches)
                     self._disk.room_bytes -= self._samples.add(slot, wanted)
                     await asyncio.sleep(0)
                 await asyncio.to_thread(path.unlink)

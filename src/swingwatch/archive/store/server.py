@@ -11,6 +11,7 @@ from swingwatch.archive import messages
 from swingwatch.archive.batch import MAX_BATCH_BYTES, SLOT_MS, DamagedBatch, digest_of, verify
 from swingwatch.archive.limits import Allowance, backlog_ms
 from swingwatch.archive.messages import Done, Refused, Reply, Request
+from swingwatch.archive.spans import clipped, ranges_of
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.intake import Intake
@@ -58,7 +59,7 @@ class Store:
         )
         self.intake, self.peers = Intake(self.disk), StorePeers(context, self.disk)
         self.repairer, self.scrubber = Repairer(context, self.disk, self.peers), Scrubber(self.disk)
-        self.trimmer = Trimmer(self.disk)
+        self.trimmer = Trimmer(self.disk, self.peers, self.repairer)
         self._context, self._started_at_s = context, time.time()
         self._area_of = {node.name: node.number for node in context.config.with_role("area")}
         self._links: set[Link] = set()
@@ -140,15 +141,11 @@ class Store:
                 return self._put(link, request)
             case messages.Promise():
                 return self._promise(link, request)
-            case messages.Describe(area=area, span=span):
-                promised = disk.promises.within(area, span)
-                slots, stores = sorted(disk.samples.slots), list(self.peers.links.stores)
-                return messages.Described(
-                    promised, slots, disk.expired_before_ms, self.peers.current, stores
-                )
-            case messages.Find(area=area, span=span):
+            case messages.Describe():
+                return self._describe(request)
+            case messages.Find(area=area, span=span, after=after):
                 limit = AREA_NAMES if link.role == "area" else messages.MAX_NAMES
-                return messages.Found(disk.samples.find(area, span, limit))
+                return messages.Found(disk.samples.find(area, span, limit, after))
             case messages.Fetch():
                 return self._fetch(link, request)
             case messages.PeerPoll():
@@ -166,11 +163,28 @@ class Store:
                 return messages.SealedNames(sorted(names if only is None else names & {only}))
             case messages.PutHold(hold=hold):
                 disk.holds.merge([hold])
-                return Done()
+                is_kept = any(each.name == hold.name for each in disk.holds.all)
+                return Done() if is_kept else Refused("full")
             case messages.ListHolds():
                 return messages.Held(disk.holds.all)
             case messages.GetStatus():
                 return self.status()
+
+    def _describe(self, request: messages.Describe) -> Reply:
+        disk, area = self.disk, request.area
+        reply = messages.Described(
+            promised=disk.promises.within(area, request.span),
+            slots=sorted(disk.samples.slots),
+            expired_before_ms=disk.expired_before_ms,
+            current=self.peers.current,
+            stores=list(self.peers.links.stores),
+            has_left=area not in disk.areas,
+            held=clipped(disk.holds.spans(area), request.span) if disk.holds.is_confirmed else None,
+        )
+        if request.with_areas:
+            areas = disk.areas | self.peers.sampled_areas()
+            reply.areas = sorted(areas) if disk.samples.is_surveyed else None
+        return reply
 
     def _put(self, link: Link, request: messages.Put) -> Reply | None:
         batch = verify(request.blob)
@@ -182,11 +196,11 @@ class Store:
         return None
 
     def _promise(self, link: Link, request: messages.Promise) -> Reply | None:
-        if request.area not in self.disk.areas:
+        if request.area not in self.disk.areas and request.area not in self.peers.sampled_areas():
             return Refused("absent")
         earliest_ms, latest_ms = self.disk.expired_before_ms, self.disk.accepted_ms[1] + SLOT_MS
         rows = [
-            (request.area, lane, start, end)
+            (request.area, lane, max(start, earliest_ms), end)
             for lane, start, end in request.claims
             if max(start, earliest_ms) < end and (end <= latest_ms or link.role != "area")
         ]
@@ -217,9 +231,12 @@ class Store:
             promises=rows,
             more_promises=len(rows) == PROMISES_PER_POLL,
             tips={slot: state.tip for slot, state in disk.samples.states.items()},
-            surveyed=disk.samples.states.keys() >= disk.samples.slots,
+            surveyed=disk.samples.is_surveyed,
             sealed_digest=disk.sealed.digest(),
             holds_digest=disk.holds.digest,
+            sampled_areas=ranges_of(disk.samples.usage),
+            retiring=disk.settings.retiring,
+            held_bytes=disk.settings.held_bytes,
         )
 
     def _tail(self, request: messages.Tail) -> Reply:
@@ -242,12 +259,13 @@ class Store:
             ingest_bytes_per_s=self.intake.bytes_per_s(),
             oldest_s=min(unexpired) * SLOT_MS / 1000 if unexpired else None,
             caught_up_with=sorted(self.repairer.caught_up_with),
-            retiring=self.disk.settings.retiring,
+            retiring=self.repairer.retiring,
             repaired_batches=self.repairer.repaired_batches,
             damaged_batches=samples.damaged_batches,
             problems=[problem for problem in self._problems() if problem],
             started_at=self._started_at_s,
             held_bytes=self.disk.held_usage.total(),
+            clock_s=self.disk.clock.wall(),
         )
 
     def _problems(self) -> list[str]:
@@ -268,6 +286,11 @@ class Store:
             problems.append(f"areas {sorted(greedy)} have used up their share of its disk")
         if abs(disk.clock.wall() - disk.clock.consensus_s()) > CLOCK_ERROR_S:
             problems.append("its clock is more than a minute from the other stores'")
+        if disk.settings.held_bytes < min(disk.held_usage.total(), self.peers.held_bytes()):
+            problems.append(
+                "its archive.held_bytes is less than it holds: "
+                "events' samples will be released once every store has that setting"
+            )
         if not self.peers.current:
             problems.append("it has not heard from every other store since it started")
         return problems

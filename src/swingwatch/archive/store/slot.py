@@ -94,11 +94,13 @@ class SlotFile:
         row = self._db.execute(query, _key(name)).fetchone()
         return row and (row[0], self._log.read(row[1], row[2]))
 
-    def find(self, area: int, span: Span, limit: int) -> list[BatchName]:
+    def find(self, area: int, span: Span, limit: int, after: BatchName | None) -> list[BatchName]:
+        last = _key(after)[1:] if after else (span[0] - MAX_EXTENT_MS, 1 << 62, b"")
         rows = self._db.execute(
             "SELECT area, start_ms, end_ms, digest FROM batches "
-            "WHERE area = ? AND start_ms > ? AND start_ms < ? AND end_ms > ? LIMIT ?",
-            (area, span[0] - MAX_EXTENT_MS, span[1], span[0], limit),
+            "WHERE area = ? AND start_ms < ? AND end_ms > ? "
+            "AND (start_ms, end_ms, digest) > (?, ?, ?) ORDER BY start_ms, end_ms, digest LIMIT ?",
+            (area, span[1], span[0], *last, limit),
         )
         return msgspec.convert(rows.fetchall(), list[BatchName])
 

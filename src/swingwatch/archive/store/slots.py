@@ -53,6 +53,11 @@ class Slots:
         self._open: dict[int, SlotFile] = {}  # least recently used first
         self._used_at_s: dict[int, float] = {}
 
+    @property
+    def is_surveyed(self) -> bool:
+        """Whether `states` and `usage` cover every slot."""
+        return self.states.keys() >= self.slots
+
     def close(self) -> None:
         while self._open:
             self._open.popitem()[1].close()
@@ -116,13 +121,16 @@ class Slots:
             self.forget(name.slot, [row[0]] if row else [])
             return None
 
-    def find(self, area: int, span: Span, limit: int) -> list[BatchName]:
+    def find(
+        self, area: int, span: Span, limit: int, after: BatchName | None = None
+    ) -> list[BatchName]:
+        """In order of time, from the one that follows `after`."""
         first, last = (span[0] - MAX_EXTENT_MS) // SLOT_MS, span[1] // SLOT_MS
         names: list[BatchName] = []
         for slot in range(first, min(last, first + 3) + 1):
             if slot in self.slots:
                 with self.using(slot) as file:
-                    names += file.find(area, span, limit - len(names))
+                    names += file.find(area, span, limit - len(names), after)
         return names
 
     def walk(self, slot: int) -> Iterator[list[BatchName]]:

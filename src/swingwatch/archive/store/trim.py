@@ -1,16 +1,22 @@
-"""Cuts expired slots down to what is held, and releases holds to stay within their budget."""
+"""Cuts expired slots and ranges down to what is held, and keeps each area within its share."""
 
 import asyncio
 import logging
+import math
 import shutil
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Iterable
 from contextlib import closing
 
 from msgspec.structs import replace
 
 from swingwatch.archive.batch import BatchName
+from swingwatch.archive.messages import Hold
+from swingwatch.archive.spans import ranges_of
 from swingwatch.archive.store.disk import StoreDisk
-from swingwatch.archive.store.holds import worth
+from swingwatch.archive.store.holds import applies, worth
+from swingwatch.archive.store.peers import StorePeers
+from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.slots import Slots
 
 log = logging.getLogger(__name__)
@@ -19,36 +25,78 @@ BATCHES_PER_STEP = 256
 
 
 class Trimmer:
-    def __init__(self, disk: StoreDisk) -> None:
+    def __init__(self, disk: StoreDisk, peers: StorePeers, repairer: Repairer) -> None:
+        self._peers, self._repairer = peers, repairer
         self._disk, self._samples, self._holds = disk, disk.samples, disk.holds
         self._drafts = disk.folder / "trimming"
         self._settled: object = None
+        self._ranges_cut: object = None
 
     async def trim(self) -> None:
-        """Does nothing unless the holds or the expired slots have changed."""
-        disk, samples = self._disk, self._samples
+        """Does nothing unless the holds, the expired slots or the budget have changed."""
+        disk, samples, holds = self._disk, self._samples, self._holds
+        if holds.is_confirmed and self._ranges_cut != (disk.first_slot, holds.digest):
+            disk.promises.expire(disk.expired_before_ms, disk.kept_spans)
+            self._ranges_cut = disk.first_slot, holds.digest
+        budget, areas = self._peers.held_bytes(), self._repairer.own_areas
         expired = {slot: state for slot, state in samples.states.items() if slot < disk.first_slot}
-        seen = self._holds.digest, {slot: state.tip for slot, state in expired.items()}
+        seen = holds.digest, budget, areas, {slot: state.tip for slot, state in expired.items()}
         if seen == self._settled:
             return
         for slot in expired:
-            if slot in samples.slots and disk.keeps(slot):
+            if holds.is_confirmed and slot in samples.slots and disk.keeps(slot):
                 await self._trim(slot)
         held = [slot for slot in expired if slot in samples.states and disk.keeps(slot)]
         disk.held_usage = Counter()
         for slot in held:
             disk.held_usage.update(samples.states[slot].usage)
-        if disk.held_usage.total() > disk.settings.held_bytes and seen[0] == self._holds.digest:
-            least = min((hold for slot in held for hold in self._holds.by_slot[slot]), key=worth)
-            log.info("released the samples of %s, to stay within archive.held_bytes", least.name)
-            self._holds.merge([replace(least, released=True)])
-        self._settled = seen
+        if holds.is_confirmed and samples.is_surveyed and all(map(self._is_trimmed, held)):
+            holds.merge(self._releases(held, budget, areas))
+            holds.merge(self._emptied())
+            self._settled = seen
+
+    def _releases(self, slots: list[int], budget: int, areas: set[int]) -> list[Hold]:
+        """Each area that is over its share gives up its least hold. Copies that were made for an
+        absent store do not count, as they are within that store's budget."""
+        usage = {area: self._disk.held_usage[area] for area in areas}
+        share_bytes = _share(usage.values(), budget)
+        ranked = sorted((hold for slot in slots for hold in self._holds.by_slot[slot]), key=worth)
+        least: defaultdict[int, list[int]] = defaultdict(list)
+        for area in sorted(area for area, size in usage.items() if size > share_bytes):
+            if (
+                at := next((at for at, h in enumerate(ranked) if applies(h, area)), None)
+            ) is not None:
+                least[at].append(area)
+        for at, losers in least.items():
+            log.info(
+                "released %s for areas %s, as archive.held_bytes is used up",
+                ranked[at].name,
+                losers,
+            )
+        return [replace(ranked[at], released_areas=ranges_of(ids)) for at, ids in least.items()]
+
+    def _emptied(self) -> list[Hold]:
+        """A hold that every area has given up leaves the list."""
+        if not self._peers.know_all_samples():
+            return []
+        sampled = self._peers.sampled_areas()
+        return [
+            replace(hold, released=True)
+            for hold in self._holds.all
+            if hold.released_areas and not any(applies(hold, area) for area in sampled)
+        ]
+
+    def _mark(self, slot: int) -> bytes:
+        return b"trimmed" + self._holds.digest_at(slot)
+
+    def _is_trimmed(self, slot: int) -> bool:
+        return self._mark(slot) in self._samples.state(slot).cursors
 
     async def _trim(self, slot: int) -> None:
         """Copies what is held and then swaps the files, so that it can be read throughout."""
-        state, done = self._samples.state(slot), {b"trimmed" + self._holds.digest_at(slot): 1}
-        if done.keys() <= state.cursors.keys():
+        if self._is_trimmed(slot):
             return
+        state, done = self._samples.state(slot), {self._mark(slot): 1}
         wanted: list[BatchName] = []
         surplus = 0
         for names in self._samples.walk(slot):
@@ -70,3 +118,11 @@ class Trimmer:
         else:
             self._samples.add(slot, [], done)
         shutil.rmtree(self._drafts)
+
+
+def _share(sizes: Iterable[int], budget: int) -> float:
+    """An equal share of the budget, and of what the smaller areas leave of theirs."""
+    rest = sorted(sizes, reverse=True)
+    while rest and rest[-1] * len(rest) <= budget:
+        budget -= rest.pop()
+    return budget / len(rest) if rest else math.inf

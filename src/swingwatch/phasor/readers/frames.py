@@ -60,6 +60,11 @@ class StoredFrames:
         offsets = self._offsets_by_time[slice(*np.searchsorted(self.times_s, [start_s, end_s]))]
         return self._scratch.read(sorted(offsets.tolist()), self.layout.frame_bytes)
 
+    def in_time_order(self, first: int, stop: int) -> bytes:
+        """The frames at those places of `times_s`."""
+        offsets = self._offsets_by_time[first:stop]
+        return self._scratch.read(offsets.tolist(), self.layout.frame_bytes)
+
 
 class FrameStore:
     """Sorts data frames by stream and configuration."""

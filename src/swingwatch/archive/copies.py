@@ -1,0 +1,107 @@
+"""Finds an area's batches on all the stores, and fetches each from whichever store can give it."""
+
+from collections import defaultdict, deque
+from collections.abc import AsyncGenerator, Callable
+from contextlib import suppress
+from itertools import islice
+
+from swingwatch.archive.batch import Batch, BatchName, DamagedBatch, verify
+from swingwatch.archive.links import StoreLinks
+from swingwatch.archive.messages import MAX_NAMES, Fetch, Fetched, Find, Found
+from swingwatch.archive.spans import Span
+
+NAMES_A_FETCH = 256
+MOST_LISTED = 100 * MAX_NAMES  # more than a store lets an area send in an hour
+
+
+async def fetch(
+    links: StoreLinks, store: str, names: list[BatchName]
+) -> AsyncGenerator[list[Batch]]:
+    """Leaves out those that the store has lost. Raises OSError if it stops answering."""
+    while names:
+        batches, answered = await _fetch_some(links, store, names)
+        yield batches
+        names = names[answered:]
+
+
+async def _fetch_some(
+    links: StoreLinks, store: str, names: list[BatchName]
+) -> tuple[list[Batch], int]:
+    """The sound ones in one reply, and how many of the names it answers."""
+    reply = await links.ask(store, Fetch(names))
+    if not isinstance(reply, Fetched) or not reply.blobs:
+        raise OSError(f"{store} gave no samples")
+    batches = []
+    for name, blob in zip(names, reply.blobs, strict=False):
+        with suppress(DamagedBatch):
+            batches.append(verify(blob, name))
+    return batches, len(reply.blobs)
+
+
+class Copies:
+    """The union of the stores' batches, oldest first and each once."""
+
+    def __init__(self, links: StoreLinks, area: int) -> None:
+        self.heard: set[str] = set()  # stores that listed all theirs, and have answered ever since
+        self.pending: deque[BatchName] = deque()
+        self.unfetched: set[BatchName] = set()  # listed, but then no store gave them
+        self._links, self._area = links, area
+        self._failed: set[str] = set()
+        self._holders: dict[BatchName, list[str]] = {}
+        self._arrived: dict[BatchName, Batch] = {}
+        self._given: set[BatchName] = set()
+
+    async def look(
+        self,
+        span: Span,
+        enough: Callable[[dict[str, Found]], bool],
+        is_wanted: Callable[[BatchName], bool] = lambda name: True,
+    ) -> None:
+        """Sets `pending`. A store that is slower than `enough` others is not waited for."""
+        listings = await self._links.ask_all(Find(self._area, span), Found, enough)
+        self.heard, self._failed, self._holders = set(listings), set(), defaultdict(list)
+        for store, found in listings.items():
+            for name in await self._all_names(store, span, found):
+                if name not in self._given and is_wanted(name):
+                    self._holders[name].append(store)
+        self.pending = deque(sorted(self._holders, key=_order))
+
+    async def take(self) -> Batch | None:
+        """The first of `pending`, or None if no store gives it."""
+        name = self.pending[0]
+        while name not in self._arrived:
+            if not (stores := [each for each in self._holders[name] if each not in self._failed]):
+                self.unfetched.add(self.pending.popleft())
+                return None
+            await self._fetch_from(stores[0])
+        self._given.add(self.pending.popleft())
+        self.unfetched.discard(name)
+        return self._arrived.pop(name)
+
+    async def _fetch_from(self, store: str) -> None:
+        soon = islice(self.pending, NAMES_A_FETCH)
+        names = [n for n in soon if store in self._holders[n] and n not in self._arrived]
+        try:
+            batches, answered = await _fetch_some(self._links, store, names)
+        except OSError:
+            self.heard.discard(store)
+            self._failed.add(store)
+            return
+        self._arrived.update((batch.name, batch) for batch in batches)
+        for name in names[:answered]:
+            self._holders[name].remove(store)
+
+    async def _all_names(self, store: str, span: Span, found: Found) -> list[BatchName]:
+        """A listing that is full goes on in the next. Stores of 0.5.0 only repeat it."""
+        names = found.names
+        while len(found.names) == MAX_NAMES:
+            more = await self._links.ask(store, Find(self._area, span, after=names[-1]))
+            if not isinstance(more, Found) or more.names == found.names or len(names) > MOST_LISTED:
+                self.heard.discard(store)
+                break
+            found, names = more, names + more.names
+        return names
+
+
+def _order(name: BatchName) -> tuple[int, int, bytes]:
+    return name.start_ms, name.end_ms, name.digest

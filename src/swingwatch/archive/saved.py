@@ -1,0 +1,174 @@
+"""Reads the samples of a backup, which may be their only copy, without changing any file."""
+
+import sqlite3
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing, suppress
+from itertools import chain
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from swingwatch.archive.batch import (
+    MAX_EXTENT_MS,
+    SLOT_MS,
+    Batch,
+    DamagedBatch,
+    checked,
+    verify,
+    with_checksum,
+)
+from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.messages import Hold
+from swingwatch.archive.spans import (
+    ALL_TIME,
+    Claim,
+    Span,
+    claims_within,
+    clipped,
+    in_seconds,
+    joined,
+    unmet,
+)
+from swingwatch.archive.store.database import copy_of, require_format
+from swingwatch.archive.store.holds import read_holds
+from swingwatch.archive.store.log import BatchLog
+from swingwatch.archive.store.promises import Promises
+from swingwatch.files import OWNER_ONLY, write_durably
+
+CHECKLIST_FILE = "checklist"
+WRITE_BYTES = 16 << 20  # of batches between two syncs, into a backup or out of one
+IndexRow = tuple[int, bytes, int, int]  # a batch's area and digest, and its offset and size
+
+
+class Checklist(Struct, kw_only=True):
+    """What a backup must contain. It is written last, and repeats the ranges and the holds."""
+
+    head_hash: str | None = None  # of the records that the last finished run copied
+    batches: dict[int, dict[int, int]] = {}  # how many, by slot and area
+    promised: dict[int, list[Claim]] = {}  # by area
+    holds: list[Hold] = []
+    setup: dict[str, bytes] = {}  # the digest of each file of the configuration and the keys
+
+    def save(self, folder: Path) -> None:
+        content = with_checksum(msgspec.msgpack.encode(self))
+        write_durably(folder / CHECKLIST_FILE, content, OWNER_ONLY)
+
+
+class SavedArchive:
+    """Backups of 0.5.0 have no checklist, so one is made from their other files."""
+
+    def __init__(self, folder: Path) -> None:
+        require_format(folder)
+        self.folder, self._samples = folder, folder / "samples"
+        self.damaged: list[Path] = []  # files without which a loss may go unnoticed
+        self.logs: defaultdict[int, list[Path]] = defaultdict(list)
+        for path in sorted(self._samples.glob("*")):
+            if (
+                path.suffix in (".log", ".damaged")
+                and (stem := path.name.split(".")[0]).isdecimal()
+            ):
+                self.logs[int(stem)].append(path)
+        content = None
+        if (path := folder / CHECKLIST_FILE).exists() and not (content := _read_checked(path)):
+            self.damaged.append(path)
+        self.has_checklist = content is not None
+        self.checklist = (
+            msgspec.msgpack.decode(content, type=Checklist) if content else self._infer_checklist()
+        )
+        self.slots = self.logs.keys() | self.checklist.batches.keys()
+
+    def sealed(self, name: str) -> bytes | None:
+        return _read_checked(self.folder / "sealed" / name)
+
+    def sealed_names(self) -> list[str]:
+        return sorted(path.name for path in (self.folder / "sealed").glob("[!.]*"))
+
+    def batches(self, slot: int) -> Iterator[Batch]:
+        """Those that pass their checksum, each once. Either the log's separators or its index
+        is enough to find them."""
+        seen: set[bytes] = set()
+        for path in self.logs.get(slot, []):
+            with suppress(OSError), closing(BatchLog(path, is_read_only=True)) as log:
+                scanned = chain.from_iterable(log.whole_batches())
+                for batch in chain(scanned, self._indexed(slot, log, seen)):
+                    if batch.name.digest not in seen:
+                        seen.add(batch.name.digest)
+                        yield batch
+
+    def _indexed(self, slot: int, log: BatchLog, seen: set[bytes]) -> Iterator[Batch]:
+        for _, digest, at, size in self._index(slot):
+            if digest not in seen:
+                with suppress(DamagedBatch):
+                    yield verify(log.read(at, size))
+
+    def _index(self, slot: int) -> list[IndexRow]:
+        """Empty if it cannot be read."""
+        try:
+            with (
+                copy_of(self._samples / f"{slot}.sqlite") as path,
+                closing(sqlite3.connect(path)) as db,
+            ):
+                rows = db.execute("SELECT area, digest, at, size FROM batches")
+                return msgspec.convert(rows.fetchall(), list[IndexRow])
+        except (OSError, sqlite3.Error, ValueError):
+            return []
+
+    def _infer_checklist(self) -> Checklist:
+        checklist = Checklist()
+        for path in self._samples.glob("[0-9]*.sqlite"):
+            rows = self._index(slot := int(path.stem))
+            checklist.batches[slot] = Counter(row[0] for row in rows)
+        if (holds := read_holds(self.folder / "holds")) is None:
+            self.damaged.append(self.folder / "holds")
+        checklist.holds = holds or []
+        try:
+            with copy_of(self.folder / "promises.sqlite") as path, closing(Promises(path, 0)) as db:
+                for area, lane, start, end in db.changed_after(0, ALL_TIME[1])[0]:
+                    checklist.promised.setdefault(area, []).append((lane, start, end))
+        except OSError:
+            self.damaged.append(self.folder / "promises.sqlite")
+        return checklist
+
+
+class Tally:
+    """The batches that were found, to be compared with a checklist."""
+
+    def __init__(self) -> None:
+        self.counts: defaultdict[int, Counter[int]] = defaultdict(Counter)  # by slot and area
+        self.claims: defaultdict[int, list[Claim]] = defaultdict(list)  # by area
+
+    def add(self, batch: Batch) -> None:
+        area, counts = batch.name.area, self.counts[batch.name.slot]
+        counts[area] += 1
+        self.claims[area] += batch.claims
+        if counts[area] == 1:  # once a slot keeps them few
+            self.claims[area] = joined(self.claims[area])
+
+    def losses(
+        self, checklist: Checklist, slots: Iterable[int], spans_of: Callable[[int], list[Span]]
+    ) -> list[str]:
+        """In those slots, and in those spans of each area."""
+        missing = {
+            area: unmet(claims_within(claims, spans_of(area)), self.claims[area], ALL_TIME)
+            for area, claims in sorted(checklist.promised.items())
+        }
+        losses = [str(MissingSpans(a, in_seconds(spans))) for a, spans in missing.items() if spans]
+        for slot in sorted(slots):
+            reach = (slot * SLOT_MS, (slot + 1) * SLOT_MS + MAX_EXTENT_MS)
+            for area, count in sorted(checklist.batches.get(slot, {}).items()):
+                lost = count - self.counts[slot][area]
+                if lost > 0 and not clipped(missing.get(area, []), reach):
+                    losses.append(
+                        f"area {area}: {lost} batches of the ten minutes from "
+                        f"{reach[0] // 1000} are damaged or missing"
+                    )
+        return losses
+
+
+def _read_checked(path: Path) -> bytes | None:
+    try:
+        return checked(path.read_bytes())
+    except OSError:
+        return None

@@ -1,0 +1,159 @@
+"""Held samples are not deleted for another's fault, and a replay notices if they are lost."""
+
+import copy
+import random
+
+import pytest
+from support.archive import eventually, flip, open_rig
+
+from swingwatch.archive import messages
+from swingwatch.archive.batch import Contents, make_batch
+from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
+from swingwatch.archive.store.promises import Promises
+from swingwatch.archive.store.repair import Repairer
+from swingwatch.phasor.raw import RawRun
+
+EVENTS = 5
+
+
+@pytest.fixture
+async def rig(tmp_path, monkeypatch):
+    async with open_rig(tmp_path, monkeypatch, areas=8) as opened:
+        opened.start()
+        await opened.settled()
+        yield opened
+
+
+async def hold_each_second(rig):
+    for second in range(EVENTS):
+        await rig.hold(f"event-{second}", second + 0.1, second + 0.9)
+
+
+async def trim_twice(*stores):
+    """The stores' own turns at it may be under way, so it waits for two more."""
+    for store in stores:
+        for _ in range(2):
+            store.trimmer._settled = None
+            await eventually(lambda store=store: store.trimmer._settled)
+
+
+async def test_a_store_that_is_away_costs_no_event_its_samples(rig):
+    areas = rig.config.area_ids()
+    for area in areas:
+        await rig.store_three_copies(0, EVENTS, area)
+    fullest = max(len([a for a in areas if name in rig.homes(a)]) for name in rig.stores)
+    area_bytes = max(store.disk.samples.usage[0] for store in rig.stores.values())
+    rig.config.archive.held_bytes = round(1.02 * fullest * area_bytes)
+    assert fullest < len(areas)
+    await hold_each_second(rig)
+    await rig.let_expire()
+    rig.config.archive.absent_s = 0.3
+    await rig.stop("store-0")
+    await eventually(lambda: all(rig.held(name, area) for name in rig.stores for area in areas))
+    await trim_twice(*rig.stores.values())
+    for area in areas:
+        assert await rig.replayed(0, EVENTS, area) == rig.frames(0, EVENTS)
+    assert len(await rig.retained()) == EVENTS
+
+
+async def test_an_area_that_pads_an_event_loses_only_its_own_samples(rig):
+    await rig.store_three_copies(0, EVENTS)
+    rig.config.archive.held_bytes = 8 * rig.stores[rig.homes()[0]].disk.samples.usage[0]
+    await hold_each_second(rig)
+    at_s = rig.origin_s + EVENTS - 0.5
+    padding = random.Random(1).randbytes(2 * rig.config.archive.held_bytes)
+    run = RawRun("a", b"", at_s, padding, [at_s], quarantined=True)
+    batch = make_batch(1, round(at_s * 1000), round(at_s * 1000) + 1, [], Contents([run], []))
+    async with rig.links_of("area-1") as liar:
+        assert len(await liar.ask_all(messages.Put(batch.blob), messages.Done)) == 4
+    await rig.let_expire()
+    await eventually(lambda: not any(rig.held(name, 1) for name in rig.stores))
+    await trim_twice(*rig.stores.values())
+    assert await rig.replayed(0, EVENTS) == rig.frames(0, EVENTS)
+    assert await rig.replayed(0, EVENTS, area=1) == b""
+
+
+async def test_one_store_with_too_small_a_budget_releases_nothing_and_says_so(rig):
+    await rig.store_three_copies(0, EVENTS)
+    await hold_each_second(rig)
+    await rig.let_expire()
+    name, mistyped = rig.homes()[0], copy.deepcopy(rig.config)
+    mistyped.archive.held_bytes = 16
+    await rig.stop(name)
+    rig.start(name, config=mistyped)
+    await eventually(lambda: rig.stores[name].disk.held_usage)
+    await trim_twice(rig.stores[name])
+    assert await rig.replayed(0, EVENTS) == rig.frames(0, EVENTS)
+    assert "held_bytes is less than it holds" in str(rig.stores[name].status().problems)
+
+
+async def test_a_store_whose_list_of_holds_is_damaged_deletes_nothing(rig, monkeypatch):
+    await rig.store_three_copies(0, EVENTS)
+    await hold_each_second(rig)
+    await rig.let_expire()
+    name, copy_holds, is_late = rig.homes()[0], Repairer._copy_holds, True
+
+    async def copy_late(repairer, peer):
+        await eventually(lambda: not is_late)
+        await copy_holds(repairer, peer)
+
+    await rig.stop(name)
+    flip(rig.context(name).data_dir / "holds", 20)
+    monkeypatch.setattr(Repairer, "_copy_holds", copy_late)
+    rig.start(name)
+    disk = rig.stores[name].disk
+    await eventually(lambda: disk.first_slot)
+    await disk.expire()
+    assert len(rig.held(name)) == EVENTS
+    is_late = False
+    await eventually(lambda: len(disk.holds.all) == EVENTS)
+
+
+async def test_an_area_with_many_holds_pushes_out_only_its_own_and_is_told(rig, monkeypatch):
+    monkeypatch.setattr("swingwatch.archive.store.holds.MAX_HOLDS", 3)
+    await rig.hold("honest", 0, 1, [0], rank=0)
+    for second in range(10, 15):
+        await rig.hold(f"liar-{second}", second, second + 1, [1], rank=0)
+    await eventually(
+        lambda: all(store.disk.holds.all[1].name == "liar-13" for store in rig.stores.values())
+    )
+    assert await rig.retained() == {"honest", "liar-13", "liar-14"}
+    with pytest.raises(ArchiveUnavailable, match="others come before it"):
+        await rig.hold("liar-5", 5, 6, [1], rank=0)
+
+
+async def test_one_store_alone_does_not_give_the_list_of_holds(rig, impatient):
+    await rig.stop("store-1", "store-2", "store-3")
+    with pytest.raises(ArchiveUnavailable, match="no answer from store-1"):
+        await rig.archive.holds()
+
+
+@pytest.mark.parametrize("has_ranges", [True, False], ids=["held now", "held by 0.5.0"])
+async def test_a_replay_of_held_samples_that_is_cut_off_says_so(
+    rig, impatient, monkeypatch, has_ranges
+):
+    await rig.store(0, 240, step_s=10)
+    await rig.hold("event", 0, 240)
+    await rig.let_expire()
+    if not has_ranges:
+        monkeypatch.setattr(Promises, "within", lambda *_: [])
+    assert await rig.replayed(0, 240) == rig.frames(0, 240)
+    with pytest.raises(MissingSpans, match="no answer from") as missing:
+        async for _ in rig.archive.replay(0, rig.origin_s, rig.origin_s + 240):
+            await rig.stop()
+    assert rig.relative(missing.value.spans[-1])[1] == 240
+
+
+async def test_a_held_frame_whose_every_copy_is_lost_is_named(rig):
+    await rig.store_three_copies(0, 9)
+    await rig.hold("event", 3.5, 6.5)
+    await rig.let_expire()
+    assert await rig.replayed(0, 9) == rig.frames(3, 7)
+    await rig.wipe(rig.spare())
+    rig.start(rig.spare())
+    await rig.settled()
+    await rig.lose(4.5)
+    await rig.let_expire()
+    with pytest.raises(MissingSpans, match="acknowledged samples are missing") as missing:
+        await rig.replayed(0, 9)
+    assert [rig.relative(span) for span in missing.value.spans] == [(4, 5)]

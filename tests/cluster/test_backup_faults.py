@@ -1,0 +1,255 @@
+"""`backup` and `restore` succeed only if everything is there, and otherwise name the loss."""
+
+import copy
+import os
+import shutil
+
+import pytest
+from support.archive import eventually, flip, open_rig
+from support.ledger import append_refusals, live_ledger
+
+from swingwatch.archive.client import Archive
+from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.archive.store.slots import Slots
+from swingwatch.cluster import backup as backups
+from swingwatch.cluster.backup import back_up, restore
+from swingwatch.config import NodeContext, save_config
+from swingwatch.errors import UserError
+from swingwatch.ledger import keys, upkeep
+
+NOBODY = 65534
+
+
+@pytest.fixture
+async def rig(tmp_path, monkeypatch):
+    """The ledger runs, and area 0 has five seconds of samples, which are held."""
+    (tmp_path / "cluster").mkdir()
+    monkeypatch.setattr(upkeep, "ROUND_S", 0.02)
+    async with open_rig(tmp_path / "cluster", monkeypatch) as rig:
+        rig.backup = tmp_path / "backup"
+        rig.config.ledger.quota_mib = 16
+        rig.origin_s -= rig.origin_s % 600 - 10  # so that the samples are in one slot
+        rig.start()
+        await rig.store_three_copies(0, 5)
+        await rig.hold("event", 0, 5)
+        async with (
+            live_ledger(rig.root, rig.config) as rig.cluster,
+            rig.cluster.client() as rig.ledger,
+        ):
+            await append_refusals(rig.ledger, 5)
+            yield rig
+
+
+async def back_up_all(rig, held_only=False):
+    return await back_up(rig.context("operator"), rig.backup, held_only=held_only)
+
+
+async def lose_everything(rig):
+    await rig.cluster.stop(*rig.cluster.keepers)
+    await rig.stop()
+    shutil.rmtree(rig.root)
+
+
+async def restored_frames(rig, area=0):
+    await lose_everything(rig)
+    await restore(rig.backup, rig.root)
+    rig.start()
+    await rig.settled()
+    return await rig.replayed(0, 5, area)
+
+
+def files_of(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def one(rig, pattern):
+    (path,) = rig.backup.glob(pattern)
+    return path
+
+
+def batches_restored(rig):
+    samples = Slots(rig.context(rig.homes()[0]).data_dir / "samples")
+    names = samples.find(0, (rig.origin_s * 1000 - 1, rig.origin_s * 1000 + 9000), 99)
+    count = len([name for name in names if samples.get(name)])
+    samples.close()
+    return count
+
+
+INDEX, LOG, CHECKLIST = "archive/samples/*.sqlite", "archive/samples/*.log", "archive/checklist"
+HOLDS, RANGES = "archive/holds", "archive/promises.sqlite"
+# The files, with the byte to flip or None to delete; the batches that return; and what is named.
+DAMAGE = [
+    ({INDEX: 0}, 5, None),
+    ({INDEX: None}, 5, None),
+    ({LOG: 0}, 5, None),  # its separator
+    ({LOG: 11}, 5, None),  # a length
+    ({LOG: 100}, 4, "acknowledged samples are missing"),
+    ({LOG: None, INDEX: None}, 0, "acknowledged samples are missing"),
+    ({HOLDS: 20}, 5, None),
+    ({RANGES: 0}, 5, None),
+    ({CHECKLIST: 30}, 5, "checklist is damaged"),
+    ({"setup/authority/cluster.key": 50}, 5, "cluster.key is damaged"),
+    ({CHECKLIST: None}, 5, None),  # from here on, as 0.5.0 wrote it
+    ({CHECKLIST: None, INDEX: 0}, 5, None),
+    ({CHECKLIST: None, HOLDS: 20}, 5, "holds is damaged"),
+    ({CHECKLIST: None, RANGES: 0}, 5, "promises.sqlite is damaged"),
+    ({CHECKLIST: None, RANGES: None, LOG: 100}, 4, "1 batches of the ten minutes"),
+]
+
+
+def spoil(rig, damage):
+    for pattern, offset in damage.items():
+        one(rig, pattern).unlink() if offset is None else flip(one(rig, pattern), offset)
+
+
+async def test_a_damaged_backup_gives_all_that_it_can_and_is_left_as_it_was(
+    rig, tmp_path, monkeypatch
+):
+    async def no_disk(*_):
+        """Starting etcd for each kind of damage would take most of the time."""
+
+    await back_up_all(rig)
+    await lose_everything(rig)
+    monkeypatch.setattr(backups, "make_disk", no_disk)
+    sound = rig.backup
+    for number, (damage, batches, named) in enumerate(DAMAGE):
+        rig.backup = shutil.copytree(sound, tmp_path / f"backup-{number}")
+        rig.root = tmp_path / f"cluster-{number}"
+        spoil(rig, damage)
+        files = files_of(rig.backup)
+        for _ in range(2):
+            if named:
+                with pytest.raises(UserError, match=named):
+                    await restore(rig.backup, rig.root)
+            else:
+                await restore(rig.backup, rig.root)
+            assert batches_restored(rig) == batches, damage
+            assert files_of(rig.backup) == files, damage
+
+
+async def test_the_next_backup_mends_every_kind_of_damage(rig):
+    await append_refusals(rig.ledger, 400, areas=1000)
+
+    async def is_sealed():
+        return (await rig.ledger.etcd.range(keys.SEALED)).kvs
+
+    await eventually(is_sealed)
+    await back_up_all(rig)
+    for damage, _, _ in DAMAGE:
+        if all(list(rig.backup.glob(pattern)) for pattern in damage):
+            spoil(rig, damage)
+            await back_up_all(rig)
+    flip(min(rig.backup.glob("archive/sealed/ledger-*")), 100)
+    await back_up_all(rig)
+    assert await restored_frames(rig) == rig.frames(0, 5)
+
+
+async def test_a_backup_names_damage_that_the_cluster_can_no_longer_mend(rig):
+    await back_up_all(rig)
+    await rig.lose(0.5)
+    await back_up_all(rig)
+    flip(one(rig, LOG), 100)
+    for _ in range(2):
+        with pytest.raises(UserError, match="acknowledged samples are missing"):
+            await back_up_all(rig)
+
+
+async def test_a_backup_of_held_samples_names_those_that_it_cannot_read(rig):
+    await rig.lose(2.5)
+    with pytest.raises(UserError, match="acknowledged samples are missing"):
+        await back_up_all(rig, held_only=True)
+
+
+async def test_a_backup_that_loses_the_stores_fails_and_is_not_restored_as_whole(rig, monkeypatch):
+    await rig.let_expire()
+    batches = Archive.batches
+
+    async def during_an_outage(*arguments):
+        await rig.stop()
+        monkeypatch.setattr("swingwatch.archive.links.ANSWER_S", 0.2)
+        async for found in batches(*arguments):
+            yield found
+
+    monkeypatch.setattr(Archive, "batches", during_an_outage)
+    with pytest.raises(ArchiveUnavailable, match="cannot all be listed"):
+        await back_up_all(rig)
+    with pytest.raises(UserError, match="was cut short"):
+        await restored_frames(rig)
+
+
+async def test_a_backup_has_the_areas_that_its_own_bundle_or_the_cluster_lacks(rig):
+    await rig.store(0, 5, area=1)
+    await rig.revoke(1)
+    older = copy.deepcopy(rig.config)
+    older.nodes = [node for node in older.nodes if node.name != "area-0"]
+    await back_up(NodeContext(rig.root, older, "operator"), rig.backup, held_only=False)
+    assert await restored_frames(rig) == rig.frames(0, 5)
+    assert await rig.replayed(0, 5, area=1) == rig.frames(0, 5)
+
+
+async def test_a_held_span_that_no_store_has_fails_backups_until_its_area_is_revoked(rig, caplog):
+    await rig.lose(2.5)
+    await rig.let_expire()
+    with pytest.raises(UserError, match="acknowledged samples are missing"):
+        await back_up_all(rig)
+    shutil.rmtree(rig.backup)
+    await rig.revoke(0)
+    await rig.let_expire()
+    await back_up_all(rig)
+    assert "acknowledged samples are missing" in caplog.text
+
+
+async def test_a_restore_leaves_out_what_had_expired_unless_it_is_held(rig):
+    rig.origin_s -= 2400
+    await rig.store(0, 9)
+    await rig.hold("older-event", 3.5, 4.5)
+    rig.config.archive.retention_s = 10
+    save_config(rig.root, rig.config)
+    rig.config.archive.retention_s = 86_400
+    await back_up_all(rig)
+    await lose_everything(rig)
+    await restore(rig.backup, rig.root)
+    rig.start()
+    await rig.settled()
+    assert await rig.replayed(0, 9) == rig.frames(3, 5)
+    rig.origin_s += 2400
+    assert await rig.replayed(0, 5) == rig.frames(0, 5)
+
+
+async def test_a_restore_that_has_no_room_says_so_and_can_be_repeated(rig, monkeypatch):
+    await back_up_all(rig)
+    copy_bytes = one(rig, LOG).stat().st_size
+    await lose_everything(rig)
+    monkeypatch.setattr("swingwatch.archive.restore.room_bytes", lambda *_: 2 * copy_bytes)
+    with pytest.raises(UserError, match="which has room for"):
+        await restore(rig.backup, rig.root)
+    assert not list(rig.root.glob("data/*/samples/*"))
+    monkeypatch.setattr("swingwatch.archive.restore.room_bytes", lambda *_: 4 * copy_bytes)
+    for _ in range(2):
+        await restore(rig.backup, rig.root)
+    assert batches_restored(rig) == 5
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files to another user")
+async def test_what_root_restores_belongs_to_the_owner_of_the_folder(rig):
+    await back_up_all(rig)
+    await lose_everything(rig)
+    rig.root.mkdir()
+    os.chown(rig.root, NOBODY, NOBODY)
+    await restore(rig.backup, rig.root)
+    assert [path for path in rig.root.rglob("*") if path.stat().st_uid != NOBODY] == []
+
+
+async def test_the_backup_of_one_server_has_the_files_that_its_settings_name(rig):
+    (rig.root / "hook-token").write_text("secret")
+    rig.config.gateway.webhook_token_file = "hook-token"
+    await back_up_all(rig)
+    await restored_frames(rig)
+    assert (rig.root / "hook-token").read_text() == "secret"
+
+
+async def test_a_folder_is_not_a_backup_because_it_has_an_archive(rig):
+    (rig.backup / "archive").mkdir(parents=True)
+    (rig.backup / "archive" / "minutes.txt").touch()
+    with pytest.raises(UserError, match="neither empty nor a backup"):
+        await back_up_all(rig)

@@ -146,7 +146,9 @@ def test_each_area_keeps_its_own_figures_in_a_warning():
     assert verdict(fits).notices[0].claims == [Claim(0, 3.01, 30, 120, 6), Claim(50, 3, 1, 4, 6)]
     fits |= dict.fromkeys(range(60, 80), swinging((3.0, 5, SUSTAINED)))
     (notice,) = verdict(fits).notices
-    assert (notice.confirmed_mhz, notice.claims) == (5, [Claim(0, 3.01, 30, 120, 6)])
+    others = [Claim(area, 3, 5, 20, 6) for area in range(60, 80)]
+    assert notice.confirmed_mhz == 5
+    assert notice.claims == [Claim(0, 3.01, 30, 120, 6), *others, Claim(50, 3, 1, 4, 6)]
     assert notice.areas == [0, *range(60, 80), 50]
 
 

@@ -5,7 +5,7 @@ from support.alarms import Shift, book, happenings
 from support.gateway import until
 from support.records import mode, notice, record
 
-from swingwatch.gateway.alarms import conditions, evidence
+from swingwatch.gateway.alarms import conditions, evidence, silence
 
 LATE_WORD = notice("oscillating", 1.5, areas=[3], confirmed=False)
 
@@ -63,3 +63,16 @@ def test_a_monitor_that_misses_nine_windows_in_ten_says_that_it_is_blind(tenth):
         said += shift.windows(9, reason="missed_deadline") + shift.windows(1, reason=tenth)
     assert said == ["raised blind alert"]
     assert shift.windows(60) == ["cleared blind alert"]
+
+
+async def test_a_gateway_that_gets_every_estimate_late_says_that_it_is_blind(rig, monkeypatch):
+    for name in ("RAISE_AFTER_S", "TICK_S"):
+        monkeypatch.setattr(silence, name, 0.02)
+    rig.publish(mode())
+    await rig.start(0)
+    await rig.settled()
+    rig.now_s = rig.end + 2 + 4.2
+    rig.publish(mode())
+    await rig.settled()
+    assert (await rig.get("/v1/swings")).json["state"] == "blind"
+    assert [alarm.kind for alarm in await until(lambda: book(rig).active())] == ["no_records"]

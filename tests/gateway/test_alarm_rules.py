@@ -1,5 +1,6 @@
 import math
 import random
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -330,12 +331,14 @@ def test_losing_sight_of_a_swing_does_not_clear_it(shift):
 
 
 def test_decoys_neither_delay_nor_outrank_a_real_alarm_and_cannot_fill_the_log(shift):
-    chance, said = random.Random(3), []
+    chance, said, joined = random.Random(3), [], set()
     for _ in range(30):  # ten minutes, with new lies as soon as the last could have alarmed
         lies = [decoy(area, chance.uniform(0.1, 5)) for area in range(40) for _ in range(4)]
         said += shift.windows(5, *lies) + shift.windows(5)
         assert len(shift.book.active()) <= 80
-    assert 0 < len(said) <= 336  # each lie looks like an honest area's swing, which must be told
+        joined |= {(area, alarm.id) for alarm in shift.book.active() for area in alarm.areas}
+    assert max(Counter(area for area, _ in joined).values()) <= 10  # two in every two minutes
+    assert 0 < len(said) <= 341  # each lie looks like an honest area's swing, which must be told
     real = notice("growing", 0.25, 2, areas=range(100, 150))
     said = shift.windows(2, real, *lies)
     assert said in (["raised growing alert"], ["escalated growing alert"])

@@ -1,6 +1,8 @@
 """Every swing that a record names, in one form, whether it is a mode, withheld or a notice."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from math import copysign
 from typing import Literal, TypeVar, get_args
 
 from msgspec import Struct
@@ -14,6 +16,7 @@ Kind = Literal[
 ]
 GRAVITY: dict[Kind, int] = {kind: rank for rank, kind in enumerate(get_args(Kind))}
 STANDS_OUT = 10.0  # times the ambient level, which noise does not reach
+ROUNDING_HZ = 2e-5  # between two frequencies of a record
 # These refusals describe the grid. Every other one means that the monitor could not see.
 GRID_REASONS = frozenset({"quiet", "disturbance_in_progress", "too_uncertain", "unmeasured_swing"})
 
@@ -81,9 +84,28 @@ def sightings_in(record: Record) -> list[Sighting]:
     return modes
 
 
-def claims_in(notice: Notice, record: Record) -> list[Sighting]:
-    """Each area's own figures, as an unconfirmed sighting."""
-    return [_of_claim(each, notice, record) for each in notice.claims or _implied(notice, record)]
+def claims_in(record: Record) -> dict[int, list[Sighting]]:
+    """Each area's own warnings, as unconfirmed sightings."""
+    claims: dict[int, list[Sighting]] = defaultdict(list)
+    warnings = [each for each in record.notices if each.kind != "oscillating"]
+    for notice in warnings:
+        for claim in notice.claims:
+            claims[claim.area].append(_of_claim(claim, notice, record))
+    for notice in warnings:
+        seen = _of_notice(notice, record)
+        for area in notice.areas:
+            if not any(is_witness(each, seen) for each in claims[area]):
+                claims[area].append(_of_claim(_implied(area, seen), notice, record))
+    return claims
+
+
+def is_witness(claim: Sighting, notice: Sighting) -> bool:
+    """Whether an area's claim is of the notice's swing, and of its kind or a graver one."""
+    if claim.place_hz is None or notice.place_hz is None:
+        return claim.kind == notice.kind
+    rounding_hz = copysign(ROUNDING_HZ, notice.frequency_hz - claim.frequency_hz)
+    is_near = same_swing(claim.frequency_hz + rounding_hz, notice.frequency_hz)
+    return is_near and GRAVITY[claim.kind] >= GRAVITY[notice.kind]
 
 
 def gravest(windows: Mapping[AnyKind, int], lasting: int, order: Sequence[AnyKind]) -> AnyKind:
@@ -176,13 +198,10 @@ def _of_claim(claim: Claim, notice: Notice, record: Record) -> Sighting:
     )
 
 
-def _implied(notice: Notice, record: Record) -> list[Claim]:
-    """A split, or a record from before 0.4.0, has only the largest figures."""
-    areas = notice.areas
-    if is_confirmed(notice, record):
-        areas = areas[:1] if notice.amplitude_mhz > (notice.confirmed_mhz or 0) > 0 else []
-    figures = notice.frequency_hz, notice.amplitude_mhz, notice.amplitude_mw, notice.over_ambient
-    return [Claim(area, *figures) for area in areas]
+def _implied(area: int, notice: Sighting) -> Claim:
+    """A split lists no claims, and releases up to 0.5.0 listed few. The notice stands for them."""
+    size = notice.loudest if area == notice.areas[0] or not notice.confirmed else notice.size
+    return Claim(area, notice.frequency_hz, size.mhz, size.mw, size.over_ambient)
 
 
 def _kind_below(highest_pct: float, otherwise: Kind) -> Kind:

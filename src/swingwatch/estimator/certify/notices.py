@@ -9,6 +9,7 @@ import math
 from collections.abc import Iterator, Sequence
 
 import numpy as np
+from msgspec.structs import astuple
 
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.certify.backing import backed, backed_median
@@ -28,6 +29,7 @@ from swingwatch.record import Claim, Notice
 from swingwatch.swing import same_swing, same_swing_up_to_hz
 
 NAMED_IF_HEALTHY = 5  # of the areas of a confirmed `oscillating` notice
+DECIMALS = 5  # of a frequency
 SIZES = ("mhz", "mw", "mvar", "over_ambient")
 MHZ, MW, MVAR, OVER_AMBIENT = range(len(SIZES))
 ALARM_SIZES = [MHZ, MW, OVER_AMBIENT]
@@ -68,18 +70,22 @@ class _Reported:
         """Marks the swings that the notice tells: at no less than their kind and size."""
         is_as_grave = self.kinds <= SWING_KINDS.index(notice.kind)
         near = np.flatnonzero(self.untold_at(notice.frequency_hz) & is_as_grave)
-        sizes, is_warning = self.sizes[near], self.kinds[near] != OSCILLATING
-        told = _reach(_amplitudes(notice), sizes[:, : MVAR + 1])
+        told = _reach(_amplitudes(notice), self.sizes[near, : MVAR + 1])
         if not notice.confirmed:
-            named = set(notice.areas)
-            told &= np.array([area in named for area in self.areas[near].tolist()], np.bool_)
-        # An alarm on few areas' word goes by each one's own figures, which `amplitude_mhz` is not.
-        claims = {claim.area: claim for claim in notice.claims}
-        uncovered = is_warning & ~_reach(_confirmed_sizes(notice), sizes[:, ALARM_SIZES])
-        for place in np.flatnonzero(told & uncovered).tolist():
-            claim = claims.get(int(self.areas[near[place]]))
-            told[place] = claim and _reach(_claimed_sizes(claim), sizes[place, ALARM_SIZES])
+            told &= np.isin(self.areas[near], notice.areas)
+        # Liars can move a notice's frequency, so only the area's own claim tells a warning.
+        told &= (self.kinds[near] == OSCILLATING) | self._are_claimed(near, notice.claims)
         self.untold[near[told]] = False
+
+    def _are_claimed(self, swings: Ints, claims: Sequence[Claim]) -> Flags:
+        claimed = np.zeros(len(swings), np.bool_)
+        if len(swings) and claims:
+            said = np.array([astuple(claim) for claim in claims], float)
+            own, rows = np.nonzero(self.areas[swings, None] == said[:, 0].astype(np.int64))
+            is_there = abs(self.hz[swings[own]] - said[rows, 1]) <= 10**-DECIMALS
+            is_as_large = _reach(said[rows, 2:], self.sizes[swings[own]][:, ALARM_SIZES])
+            claimed[own[is_there & is_as_large]] = True
+        return claimed
 
 
 def list_notices(
@@ -146,7 +152,7 @@ def _centres_hz(reported: _Reported, kind: int) -> Iterator[float]:
         group = left[firsts[best] : ends[best]]
         if len(group) > 1:
             group = np.sort(reported.votes(group)[2])
-        centre_hz = round(float(reported.hz[group[(len(group) - 1) // 2]]), 5)
+        centre_hz = round(float(reported.hz[group[(len(group) - 1) // 2]]), DECIMALS)
         yield centre_hz
         beyond = abs(hz - centre_hz) > reach_hz
         beyond |= reported.untold[left] & ~reported.untold_at(centre_hz)[left]
@@ -224,7 +230,7 @@ def _notice(
         witnesses=len(areas),
         confirmed=is_confirmed,
         areas=areas[: NAMED_IF_HEALTHY if is_confirmed and not is_warning else None].tolist(),
-        claims=_claims(reported, np.flatnonzero(untold), sure) if is_warning else [],
+        claims=_claims(reported, np.flatnonzero(untold)) if is_warning else [],
     )
 
 
@@ -239,15 +245,13 @@ def _confirms_more(kind: int, hz: float, sure: Floats, confirmed: Sequence[Notic
     )
 
 
-def _claims(reported: _Reported, members: Ints, sure: Floats) -> list[Claim]:
-    if not len(members):
-        return []
-    areas, sizes, loudest = reported.votes(members)
-    uncovered = ~_reach(sure[ALARM_SIZES], sizes[:, ALARM_SIZES])
-    columns = areas[uncovered], reported.hz[loudest[uncovered]], sizes[uncovered][:, ALARM_SIZES]
+def _claims(reported: _Reported, members: Ints) -> list[Claim]:
+    """One for each of these swings, the loudest first."""
+    members = members[np.argsort(-reported.sizes[members, MHZ], kind="stable")]
+    columns = reported.areas[members], reported.hz[members], reported.sizes[members][:, ALARM_SIZES]
     return [
-        Claim(area, round(hz, 5), _rounded_up(mhz) or 0.0, _rounded_up(mw), _rounded_up(ratio))
-        for area, hz, (mhz, mw, ratio) in zip(*(each.tolist() for each in columns), strict=True)
+        Claim(area, round(hz, DECIMALS), _rounded_up(mhz) or 0.0, *map(_rounded_up, others))
+        for area, hz, (mhz, *others) in zip(*(each.tolist() for each in columns), strict=True)
     ]
 
 
@@ -262,10 +266,6 @@ def _amplitudes(notice: Notice) -> Floats:
 
 def _confirmed_sizes(notice: Notice) -> Floats:
     return np.array([notice.confirmed_mhz, notice.confirmed_mw, notice.over_ambient], float)
-
-
-def _claimed_sizes(claim: Claim) -> Floats:
-    return np.array([claim.amplitude_mhz, claim.amplitude_mw, claim.over_ambient], float)
 
 
 def _rounded_up(size: float) -> float | None:

@@ -4,15 +4,16 @@ from collections import Counter
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
-from swingwatch.config import GatewaySettings
-from swingwatch.events.sightings import Size
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement
-from swingwatch.gateway.alarms.rules import is_large, settings_at
+from swingwatch.arrays import DEADLINE_S
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.gateway.identity import Fix, Tracks
 
 MOST_ENDED = 100
 MOST_SHELVED_BANDS = 50
+MOST_LATELY_CLEARED = 10
+REACH_BACK_S = DEADLINE_S  # of a shelving, to the windows that were still on their way
 
 
 class Delivered(Struct, tag="delivered"):
@@ -30,6 +31,7 @@ class Shelving(Struct, kw_only=True, tag="shelving"):
 
 class Shelved(Struct, kw_only=True):
     area: int
+    at: float = 0.0
     until: float
     by: str
 
@@ -61,12 +63,13 @@ class Book(Struct):
     shelved: dict[int, Shelved] = {}
     bands: list[ShelvedBand] = []
     judged_sequence: int = 0  # the newest record that led to a change
+    lately_cleared: list[Alarm] = []  # confirmed, which stand for late claims of their time
 
     def copy(self) -> "Book":
         """Changes can be tried on it. They replace alarms and lists, and never alter them."""
         tracks = Tracks(dict(self.tracks.fixes), self.tracks.last_id)
         alarms, owed, shelved = dict(self.alarms), dict(self.owed), dict(self.shelved)
-        return Book(alarms, owed, tracks, shelved, self.bands, self.judged_sequence)
+        return replace(self, alarms=alarms, owed=owed, tracks=tracks, shelved=shelved)
 
     def active(self) -> list[Alarm]:
         return [alarm for alarm in self.alarms.values() if alarm.ended_at is None]
@@ -77,13 +80,10 @@ class Book(Struct):
     def bands_at(self, time_s: float) -> list[ShelvedBand]:
         return [band for band in self.bands if time_s < band.until]
 
-    def shelves(self, said: Statement, time_s: float, settings: GatewaySettings) -> bool:
-        """Whether a shelved band silences that alarm."""
-        hz, size = said.frequency_hz, Size(said.amplitude_mhz or 0.0, said.amplitude_mw)
-        if hz is None or said.kind == "split":
-            return False
-        is_inside = any(band.from_hz <= hz < band.to_hz for band in self.bands_at(time_s))
-        return is_inside and not is_large(size, settings_at(hz, settings))
+    def in_force_at(self, end: int) -> tuple[set[int], list[ShelvedBand]]:
+        """The shelving for a window. It does not reach back to those that were judged before it."""
+        areas = {a for a, each in self.shelved_at(end).items() if each.at <= end + REACH_BACK_S}
+        return areas, [band for band in self.bands_at(end) if band.at <= end + REACH_BACK_S]
 
     def apply(self, change: Change) -> None:
         if isinstance(change, Fix):
@@ -92,13 +92,16 @@ class Book(Struct):
             self.owed.pop(change.event_id, None)
         elif isinstance(change, Shelving):
             for area in change.areas:
-                self.shelved[area] = Shelved(area=area, until=change.until, by=change.by)
-            self.shelved = self.shelved_at(change.at)
+                self.shelved.pop(area, None)
+                if change.until > change.at:
+                    until, by = change.until, change.by
+                    self.shelved[area] = Shelved(area=area, at=change.at, until=until, by=by)
         elif isinstance(change, ShelvedBand):
             edges = change.from_hz, change.to_hz
             self.bands = [band for band in self.bands if (band.from_hz, band.to_hz) != edges]
-            self.bands.append(change)
-            self.bands = self.bands_at(change.at)[-MOST_SHELVED_BANDS:]
+            self.bands += [change] * (change.until > change.at)
+            if len(self.bands) > MOST_SHELVED_BANDS:  # one wrong clock must not expire the others
+                self.bands.remove(min(self.bands[:-1], key=lambda band: band.until))
         else:
             self._keep(change)
 
@@ -122,6 +125,8 @@ class Book(Struct):
         is_seen = alarm.acknowledged_at is not None or change.event == "shelved"
         if alarm.ended_at is not None and is_seen:
             del self.alarms[alarm.id]
+        if change.event == "cleared" and alarm.confirmed and alarm.frequency_hz is not None:
+            self.lately_cleared = [*self.lately_cleared, alarm][-MOST_LATELY_CLEARED:]
         ended = [alarm for alarm in self.alarms.values() if alarm.ended_at is not None]
         if len(ended) > MOST_ENDED:
             del self.alarms[min(ended, key=lambda alarm: alarm.confirmed).id]

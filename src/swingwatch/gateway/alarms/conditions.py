@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, uncertainty
-from swingwatch.events.sightings import Sighting, gravest, same_place
+from swingwatch.events.sightings import Sighting, Size, gravest, same_place
 from swingwatch.events.tracker import Swing
 from swingwatch.events.words import Names, area_names, size_words, source_words
 from swingwatch.gateway.alarms.alarm import Statement
@@ -23,6 +23,7 @@ from swingwatch.gateway.alarms.rules import (
     Kind,
     Level,
 )
+from swingwatch.gateway.alarms.shelf import Shelf
 from swingwatch.record import REFUSALS, Series
 from swingwatch.swing import same_swing
 
@@ -43,17 +44,19 @@ class Conditions:
     def __init__(self, evidence: Evidence, names: Names) -> None:
         self._evidence, self._names = evidence, names
 
-    def current(self) -> list[Condition]:
+    def current(self, shelf: Shelf) -> list[Condition]:
         by_swing: dict[Swing, dict[int, list[Finding]]] = {}
         for look in self._evidence.windows(HOLD_S):
-            for each in look.findings:
+            for each in shelf.findings(look):
                 if each.holds and each.swing is not None:
                     # Liars can make a swing seem to die and start again. Its windows still add up.
                     alike = (s for s in by_swing if same_place(s.place_hz, each.swing.place_hz))
                     swing = next(alike, each.swing)
                     by_swing.setdefault(swing, {}).setdefault(look.window.end, []).append(each)
         swings = (self._of_swing(list(said.values())) for said in by_swing.values())
-        return [*swings, *self._of_new_dampings(), *self._of_monitor(), *self._of_exclusions()]
+        dampings = (c for c in self._of_new_dampings() if not is_silenced(c.statement, shelf))
+        monitor = [*self._of_monitor(), *self._of_exclusions()]
+        return [*swings, *self._of_late_swings(shelf), *dampings, *monitor]
 
     def of_damping(self, alarm: Statement) -> tuple[Condition | None, bool]:
         """Poor damping outlasts the swing that showed it, until a better one is measured. Also
@@ -108,6 +111,20 @@ class Conditions:
         is_certified = any(each.sighting.listed_as == "mode" for each in said)
         is_rough = kind in UNRESOLVED or (kind == "forced" and not is_certified)
         return Condition(raises, holds, self._stated(kind, said), is_rough)
+
+    def _of_late_swings(self, shelf: Shelf) -> Iterator[Condition]:
+        """What a revision adds is judged with the windows around its own, however late it comes.
+        It raises only a level that those windows had not reached without it."""
+        seen, replaced = self._evidence.last_added, self._evidence.replaced
+        if seen is None or seen.series != "window" or seen.window.end == self._evidence.now:
+            return
+        looks = self._evidence.windows_around(end := seen.window.end, HOLD_S)
+        found = {look.window.end: shelf.findings(look) for look in looks}
+        before = found | {end: shelf.findings(replaced) if replaced else []}
+        for hz in dict.fromkeys(each.sighting.place_hz for each in self._evidence.news()):
+            span, earlier = (_gravest_span(each, hz, end) for each in (found, before))
+            if persistent_level(span) > persistent_level(earlier):
+                yield self._of_swing(span)
 
     def _of_new_dampings(self) -> Iterator[Condition]:
         if (seen := self._evidence.last_added) is None:
@@ -188,6 +205,34 @@ class Conditions:
         return statement
 
 
+def _gravest_span(
+    found: dict[int, list[Finding]], place_hz: float | None, end: int
+) -> list[list[Finding]]:
+    """A swing's findings, newest first, in the `HOLD_S` that hold `end` and call for the most.
+    A mode's damping is a state and no event, so only its newest readings count."""
+    own = {
+        at: [
+            each
+            for each in said
+            if each.holds
+            and each.kind != "low_damping"
+            and same_place(each.sighting.place_hz, place_hz)
+        ]
+        for at, said in found.items()
+    }
+    spans = (
+        [said for at, said in own.items() if said and last - HOLD_S < at <= last]
+        for last in own
+        if last >= end
+    )
+    return max(spans, key=persistent_level)
+
+
+def is_silenced(said: Statement, shelf: Shelf) -> bool:
+    size = Size(said.amplitude_mhz or 0.0, said.amplitude_mw)
+    return said.kind in SWING_KINDS and shelf.silences_confirmed(said.frequency_hz, size)
+
+
 def _without_echoes(said: list[Finding]) -> list[Finding]:
     """Liars can help to confirm a graver kind at a fraction of the swing's size."""
     notices = [each for each in said if each.sighting.listed_as == "notice"]
@@ -203,9 +248,9 @@ def outlasts_its_swing(series: Series, damping_range_pct: tuple[float, float] | 
     return not damping_range_pct[0] <= 0 <= damping_range_pct[1]
 
 
-def is_beside(one: Statement, other: Statement) -> bool:
+def is_beside(one: Statement, other_hz: float | None) -> bool:
     """Without a model, one window cannot tell swings apart that are this near."""
-    one_hz, other_hz = one.frequency_hz or 0.0, other.frequency_hz or 0.0
+    one_hz, other_hz = one.frequency_hz or 0.0, other_hz or 0.0
     is_near = abs(one_hz - other_hz) <= 1 / WINDOW_S or same_swing(one_hz, other_hz)
     return one.kind in SWING_KINDS and is_near
 

@@ -4,11 +4,11 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import takewhile
 from statistics import median
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event, Tracker
-from swingwatch.events.sightings import Sighting, claims_in, is_blind, sightings_in
+from swingwatch.events.sightings import Sighting, claims_in, is_blind, is_witness, sightings_in
 from swingwatch.gateway.alarms import rules
 from swingwatch.gateway.alarms.rules import RULES, UNCONFIRMED_HOLD_S, Finding, Kind, Level
 from swingwatch.gateway.identity import band_at
@@ -29,7 +29,10 @@ class Look(NamedTuple):
     version: int
     hostile_budget: int
     findings: list[Finding]  # confirmed
-    claims: dict[int, list[Finding]]  # by area
+    large_hz: list[float]  # where a confirmed size is large
+    warnings: dict[int, list[Sighting]]  # by area, in its own figures
+    claims: dict[int, list[Finding]]  # those of the warnings that call for an alarm
+    unshelved: dict[object, list[Finding | None]]  # what each set of bands leaves of the findings
     troubles: list[Kind]  # of the monitor, the gravest first
     reason: str | None
     sees_grid: bool  # so any swing would be in the record
@@ -37,6 +40,9 @@ class Look(NamedTuple):
     loudest_mhz: float  # of its modes
     silent: frozenset[int]
     excluded: list[int] | None  # None if it tested nobody
+
+    def witnesses_of(self, seen: Sighting) -> list[Sighting]:
+        return _witnesses(seen, self.warnings)
 
 
 class Evidence:
@@ -90,7 +96,8 @@ class Evidence:
         self._looks[self._slot(record)] = [look]
         del self._looks[:-REMEMBERED_RECORDS]
         for old in self._looks[-2 * UNCONFIRMED_HOLD_S : -UNCONFIRMED_HOLD_S]:
-            old.claims.clear()  # there can be hundreds in each window
+            for bulky in old.warnings, old.claims:  # there can be hundreds in each window
+                bulky.clear()
 
     @property
     def now(self) -> int:
@@ -108,6 +115,11 @@ class Evidence:
         since = self.now - within_s
         return list(takewhile(lambda each: each.window.end > since, self.newest_first("window")))
 
+    def windows_around(self, end: int, within_s: int) -> list[Look]:
+        """Those that are less than so long before or after it, the newest first."""
+        since = self.windows(self.now - end + within_s)
+        return [each for each in since if each.window.end < end + within_s]
+
     def _look(self, record: Record) -> Look:
         is_window = record.series == "window"
         troubles: list[Kind] = []
@@ -118,13 +130,18 @@ class Evidence:
         sizes_mhz = [mode.amplitude_mhz for mode in record.modes]
         sizes_mhz += [mode.amplitude_mhz or 0 for mode in record.withheld]
         excluded = [exclusion.area for exclusion in record.excluded]
+        confirmed = [each for each in sightings_in(record) if each.confirmed]
+        warnings = claims_in(record) if is_window else {}
         return Look(
             series=record.series,
             window=record.window,
             version=record.version,
             hostile_budget=record.hostile_budget,
-            findings=list(self._findings(record)),
-            claims=self._claims(record) if is_window else {},
+            findings=list(self._findings(record, confirmed, warnings)),
+            large_hz=[each.frequency_hz for each in confirmed if self._is_large(each)],
+            warnings=warnings,
+            claims={a: found for a, own in warnings.items() if (found := self._claims(own))},
+            unshelved={},
             troubles=troubles,
             reason=record.reason,
             sees_grid=is_window and not is_blind(record),
@@ -134,14 +151,26 @@ class Evidence:
             excluded=excluded if excluded or record.status == "estimate" else None,
         )
 
-    def _findings(self, record: Record) -> Iterator[Finding]:
-        sightings = [each for each in sightings_in(record) if each.confirmed]
+    def _is_large(self, seen: Sighting) -> bool:
+        settings = rules.settings_at(seen.frequency_hz, self._settings)
+        return seen.kind != "split" and rules.is_large(seen.size, settings)
+
+    def _findings(
+        self, record: Record, sightings: list[Sighting], warnings: dict[int, list[Sighting]]
+    ) -> Iterator[Finding]:
         for each in sightings:
             settings = rules.settings_at(each.frequency_hz, self._settings)
             band = band_at(each.frequency_hz, settings.modes)
             is_window = record.series == "window"
             judge = rules.finding_in_window if is_window else rules.finding_in_ambient
-            if found := judge(each, settings):
+            found, witnesses = judge(each, settings), _witnesses(each, warnings)
+            if not all(
+                rules.have_same_thresholds(each.frequency_hz, own.frequency_hz, self._settings)
+                for own in witnesses
+            ):
+                hostile = record.hostile_budget
+                found = rules.finding_of_witnesses(each, witnesses, hostile, self._settings)
+            if found:
                 if found.raises and not (is_window or band or self._is_main_mode(each, sightings)):
                     found = found._replace(raises=Level.NONE)
                 name = band.name if band else ""
@@ -164,20 +193,25 @@ class Evidence:
         is_comparable = len(beside) > 1 or mode.damping_pct is not None
         return is_comparable and mode.size.mhz >= MAIN_MODE_SHARE * loudest_mhz
 
-    def _claims(self, record: Record) -> dict[int, list[Finding]]:
+    def _claims(self, warnings: list[Sighting]) -> list[Finding]:
         """An area's own claim is one level below what it would be if confirmed, and no quicker."""
-        claims: dict[int, list[Finding]] = {}
-        for notice in record.notices:
-            if (kind := notice.kind) == "oscillating":
-                continue
-            windows = max(RULES[kind].windows, RULES["unconfirmed"].windows)
-            for own in claims_in(notice, record):
-                settings = rules.settings_at(own.frequency_hz, self._settings)
-                if level := rules.level_by_size(kind, own.frequency_hz, own.size, settings):
-                    lower = Level(level - 1)
-                    found = Finding(own, kind, lower, lower, windows)
-                    claims.setdefault(own.areas[0], []).append(found)
+        claims = []
+        for own in warnings:
+            kind, settings = (
+                cast(Kind, own.kind),
+                rules.settings_at(own.frequency_hz, self._settings),
+            )
+            if level := rules.level_by_size(kind, own.frequency_hz, own.size, settings):
+                windows = max(RULES[kind].windows, RULES["unconfirmed"].windows)
+                claims.append(Finding(own, kind, Level(level - 1), Level(level - 1), windows))
         return claims
+
+
+def _witnesses(seen: Sighting, warnings: dict[int, list[Sighting]]) -> list[Sighting]:
+    """The claims on which a confirmed warning rests. Other sightings have none."""
+    if seen.listed_as != "notice" or seen.kind in ("oscillating", "split"):
+        return []
+    return [own for area in seen.areas for own in warnings.get(area, ()) if is_witness(own, seen)]
 
 
 def _place(look: Look | Record) -> tuple[int, Series]:

@@ -10,24 +10,27 @@ from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
 from swingwatch.events.words import Names, area_names
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
-from swingwatch.gateway.alarms.book import Book
+from swingwatch.gateway.alarms.book import Book, ShelvedBand
 from swingwatch.gateway.alarms.conditions import (
     Condition,
     Conditions,
     is_beside,
+    is_silenced,
     outlasts_its_swing,
 )
 from swingwatch.gateway.alarms.evidence import UNJUDGED, Evidence, Look
-from swingwatch.gateway.alarms.minority import Minority, covers
+from swingwatch.gateway.alarms.minority import Minority
 from swingwatch.gateway.alarms.rules import (
     HOLD_S,
     LAPSE_WINDOWS,
     RECORDS_TO_CLEAR,
     RULES,
     SWING_KINDS,
+    Finding,
     Kind,
     Level,
 )
+from swingwatch.gateway.alarms.shelf import Shelf
 from swingwatch.record import Record
 from swingwatch.swing import SAME_SWING_HZ, same_swing
 
@@ -36,6 +39,8 @@ RENAME_AREAS_EVERY_S = 120  # the excluded areas change all the time during an a
 MOST_CHANGES_A_RECORD = 100  # the rest wait for the next, so that its confirmed swings do not
 NEWS_FACTOR = 2  # an alarm is restated when its swing has grown this much
 
+Pair = tuple[Alarm | None, Condition | None]
+
 
 class Judge:
     def __init__(self, settings: GatewaySettings, area_names: Names) -> None:
@@ -43,22 +48,28 @@ class Judge:
         self._settings, self._names = settings, area_names
         self._conditions = Conditions(self.evidence, area_names)
         self._minority = Minority(self.evidence, settings, area_names)
-        self._current: list[Condition] | None = None
+        self._current: tuple[list[ShelvedBand], list[Condition]] | None = None
         self._age_s: float | None = None
         self._proposals = 0
 
     def see(self, record: Record, age_s: float | None = None) -> list[Event]:
         """`age_s` is the time since the window's end, for a record that came late. Returns the
         events that no later record can change."""
+        self._minority.forget_claims(keep_unheard=self._proposals > MOST_CHANGES_A_RECORD)
         self._current, self._age_s, self._proposals = None, age_s, 0
         return self.evidence.add(record)
 
     def next_event(self, book: Book) -> AlarmEvent | None:
         """Gives a change that the last record calls for. Apply it to the book, and ask again."""
         self._proposals += 1
-        if (seen := self.evidence.last_added) is None or self._proposals > MOST_CHANGES_A_RECORD:
+        if self.evidence.last_added is None or self._proposals > MOST_CHANGES_A_RECORD:
             return None
-        event = next(chain(self._changes(book), self._minority.changes(book, seen)), None)
+        shelf = Shelf(book, self.evidence, self._settings)
+        paired = self._paired(book, shelf)
+        if (event := next(self._changes(book, paired, shelf), None)) is None:
+            up = [alarm for alarm, _ in paired if alarm]
+            up += [alarm.saying(now.statement) for alarm, now in paired if alarm and now]
+            event = next(self._minority.changes(book, shelf, up), None)
         is_news = event is not None and event.event in ("raised", "escalated")
         if event and is_news and self._age_s and event.alarm.kind != "blind":
             text = f"Known {self._age_s:.0f} s late. {event.alarm.text}"
@@ -68,6 +79,7 @@ class Judge:
     def give_up(self, record: Record) -> None:
         """The rules have failed on this record, and must not fail on the next for its sake."""
         self._current = None
+        self._minority.forget_claims(keep_unheard=False)
         self.evidence.discard(record)
 
     def failure_event(self, book: Book) -> AlarmEvent | None:
@@ -79,56 +91,71 @@ class Judge:
 
     def statements(self, book: Book) -> dict[str, Statement]:
         """Gives each active alarm's newest figures, by id. The log has only large changes."""
-        said = {alarm.id: now.statement for alarm, now in self._paired(book) if alarm and now}
+        paired = self._paired(book, Shelf(book, self.evidence, self._settings))
+        said = {alarm.id: now.statement for alarm, now in paired if alarm and now}
         for alarm in book.active():
             if not alarm.confirmed and (own := self._minority.current(alarm, alarm.areas)):
                 said[alarm.id] = own
         return said
 
-    def _changes(self, book: Book) -> Iterator[AlarmEvent]:
+    def _changes(self, book: Book, paired: list[Pair], shelf: Shelf) -> Iterator[AlarmEvent]:
         now = self.evidence.now
-        for alarm, condition in self._paired(book):
+        for alarm, condition in paired:
             if alarm is not None:
-                if event := self._change(alarm, condition, book):
+                if event := self._change(alarm, condition, shelf):
                     yield event
             elif condition is not None and condition.raises:
                 level, said = condition.raises, condition.statement
                 minor = (each for each in book.active() if not each.confirmed)
-                if early := next((a for a in minor if covers(said, level, a, a.rank)), None):
+                told = (a for a in minor if self._minority.is_told(a, a.areas, [(said, level)]))
+                if early := next(told, None):
                     yield restated("escalated", early, said, level, now)
                 elif not condition.is_placed_roughly or not any(
-                    a.rank >= level and is_beside(a, said) for a in book.active()
+                    a.rank >= level and is_beside(a, said.frequency_hz) for a in book.active()
                 ):
                     yield raised(said, level, now, book.alarms)
 
-    def _paired(self, book: Book) -> list[tuple[Alarm | None, Condition | None]]:
+    def _paired(self, book: Book, shelf: Shelf) -> list[Pair]:
         """Pairs each confirmed alarm with its condition. Conditions with no alarm come last."""
-        if self._current is None:
-            self._current = sorted(self._conditions.current(), key=_pressure, reverse=True)
+        if self._current is None or self._current[0] != shelf.bands:
+            current = sorted(self._conditions.current(shelf), key=_pressure, reverse=True)
+            self._current = shelf.bands, current
         alarms = [a for a in book.active() if a.confirmed and a.kind != "no_records"]
         own: dict[str, list[Condition]] = {alarm.id: [] for alarm in alarms}
         others = []
-        for each in self._current:
+        for each in self._current[1]:
             hz = each.statement.frequency_hz or 0.0
             about = (alarm for alarm in alarms if _is_about(alarm, each.statement.kind, hz))
             if alarm := min(about, key=lambda a: abs((a.frequency_hz or 0) - hz), default=None):
                 own[alarm.id].append(each)
-            elif not self._is_shelved(each.statement, book):
+            else:
                 others.append(each)
-        paired: list[tuple[Alarm | None, Condition | None]] = []
+        paired: list[Pair] = []
         for alarm in alarms:
-            if alarm.kind in SWING_KINDS and (poor := self._conditions.of_damping(alarm)[0]):
+            poor = self._conditions.of_damping(alarm)[0] if alarm.kind in SWING_KINDS else None
+            if poor and not is_silenced(poor.statement, shelf):
                 own[alarm.id].append(poor)
             paired.append((alarm, _joined(own[alarm.id], alarm)))
         return paired + [(None, each) for each in others]
 
-    def _is_shelved(self, said: Statement, book: Book) -> bool:
-        return book.shelves(said, self.evidence.now, self._settings)
+    def _is_shelved(self, alarm: Alarm, shelf: Shelf) -> bool:
+        """Nothing holds it up. It is shelved if something that is silenced would, or if an operator
+        has shelved its band since it rose. Otherwise it ends as any other."""
+        if not shelf.bands or alarm.kind not in SWING_KINDS:
+            return False
+        hz = alarm.frequency_hz or 0.0
+        since = (band for band in shelf.bands if band.at >= alarm.raised_at)
+        if is_silenced(alarm, shelf) and any(band.from_hz <= hz < band.to_hz for band in since):
+            return True
+        looks = self.evidence.windows(HOLD_S)
+        if any(_supports(each, alarm) for look in looks for each in shelf.findings(look)):
+            return False
+        is_seen = any(_supports(each, alarm) for look in looks for each in look.findings)
+        return is_seen or self._conditions.of_damping(alarm)[0] is not None
 
-    def _change(self, alarm: Alarm, condition: Condition | None, book: Book) -> AlarmEvent | None:
+    def _change(self, alarm: Alarm, condition: Condition | None, shelf: Shelf) -> AlarmEvent | None:
         now = self.evidence.now
-        may_shelve = self._is_shelved(alarm, book) or now - alarm.changed_at >= HOLD_S
-        if may_shelve and self._is_shelved(condition.statement if condition else alarm, book):
+        if condition is None and self._is_shelved(alarm, shelf):
             return ended("shelved", alarm, now)
         if condition is None:
             return self._end(alarm) if now - alarm.raised_at >= HOLD_S else None
@@ -174,8 +201,7 @@ class Judge:
         """The windows that have seen the grid since, newest first, and who reported the swing."""
         since: list[Look] = []
         for look in self.evidence.newest_first("window"):
-            found = (each for each in look.findings if each.holds)
-            own = (f for f in found if _is_about(alarm, f.kind, f.sighting.frequency_hz))
+            own = (each for each in look.findings if _supports(each, alarm))
             if witnesses := {area for each in own for area in each.sighting.areas}:
                 return since, witnesses
             since += [look] * look.sees_grid
@@ -205,6 +231,10 @@ def _is_about(alarm: Alarm, kind: Kind, frequency_hz: float) -> bool:
     if alarm.kind in SWING_KINDS and kind in SWING_KINDS:
         return same_swing(alarm.frequency_hz or 0.0, frequency_hz)
     return alarm.kind == kind
+
+
+def _supports(found: Finding, alarm: Alarm) -> bool:
+    return bool(found.holds) and _is_about(alarm, found.kind, found.sighting.frequency_hz)
 
 
 def _is_new_danger(said: Statement, alarm: Alarm) -> bool:

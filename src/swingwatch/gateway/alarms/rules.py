@@ -8,8 +8,11 @@
    none either way, it lapses after `LAPSE_WINDOWS`.
 5. A frequency has at most one confirmed alarm, and each trouble of the monitor has one. What only
    a minority reports is one level lower, and each area has room for `ROOM_OF_AN_AREA` at a level.
+6. Thresholds and shelving go by each area's own frequency, and only an alarm that has risen stands
+   for an area's claim.
 """
 
+from collections.abc import Iterable
 from enum import IntEnum
 from typing import Literal, NamedTuple, cast, get_args
 
@@ -248,6 +251,33 @@ def finding_in_window(seen: Sighting, settings: GatewaySettings) -> Finding | No
         min(holds, level_by_damping(held_pct, settings)),
         RULES["growing"].windows if judged_pct < 0 and raises == EMERGENCY else windows,
     )
+
+
+def finding_of_witnesses(
+    notice: Sighting, witnesses: Iterable[Sighting], hostile: int, settings: GatewaySettings
+) -> Finding | None:
+    """What more than `hostile` of a confirmed notice's witnesses call for, each by the thresholds
+    at its own frequency. Liars can move the notice's frequency across the edge of a band."""
+    sure, own = notice.size, dict[int, list[Finding]]()
+    for each in witnesses:
+        hz, mw = each.frequency_hz, min(each.size.mw or 0, sure.mw or 0)
+        size = Size(min(each.size.mhz, sure.mhz), mw, sure.over_ambient)
+        seen = replace(notice, frequency_hz=hz, size=size)
+        if found := finding_in_window(seen, settings_at(hz, settings)):
+            own.setdefault(each.areas[0], []).append(found)
+    if len(own) <= hostile:
+        return None
+    raising = sorted(max((f.raises, -f.windows) for f in said) for said in own.values())
+    holding = sorted(max(f.holds for f in said) for said in own.values())
+    raises, fewer_windows = raising[-1 - hostile]
+    return Finding(notice, cast(Kind, notice.kind), raises, holding[-1 - hostile], -fewer_windows)
+
+
+def have_same_thresholds(one_hz: float, other_hz: float, settings: GatewaySettings) -> bool:
+    one, other = (
+        (hz < SLOWEST_HZ, hz > FASTEST_HZ, band_at(hz, settings.modes)) for hz in (one_hz, other_hz)
+    )
+    return one == other
 
 
 def finding_in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | None:

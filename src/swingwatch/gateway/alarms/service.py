@@ -47,6 +47,7 @@ class AlarmService:
         if url := self._settings.webhook_url:
             token = _webhook_token(context)
             self.webhook = Webhook(url, token, self.log, self.silence.unlogged, context.name)
+        self._judged_sequence = 0
         self.is_failing = False  # the rules failed on the newest record
         self._names = {node.number: node.label for node in context.config.with_role("area")}
         self._judge = Judge(self._settings, self._names)
@@ -79,7 +80,7 @@ class AlarmService:
         evidence, tracks = self._judge.evidence, self.log.book.tracks
         # A gateway that has just started is still judging the past.
         is_behind = self._feed.clock.now_s() - evidence.now > DEADLINE_S + STEP_S
-        is_current = not is_behind and self._feed.overdue() is None
+        is_current = not is_behind and self._feed.lapse() is None and not self.is_failing
         up = [alarm for alarm in self.listed() if alarm.ended_at is None]
         return grid_of(
             up, evidence if is_current else None, tracks, self._settings.modes, self._names
@@ -126,7 +127,8 @@ class AlarmService:
             return None if after == book else change
 
         await self.log.refresh()
-        await self.log.commit(propose)
+        # A gateway that starts later must not judge earlier records again, by the new shelving.
+        await self.log.commit(propose, self._judged_sequence)
 
     async def _read_records(self) -> None:
         """It starts in the past, to fill the trends and judge what came while no gateway ran."""
@@ -152,6 +154,7 @@ class AlarmService:
             self._statements = None
             if may_decide:
                 await self._decide(self._judge.next_event, sequence)
+                self._judged_sequence = sequence
             self.is_failing = False
         except Exception:
             log.exception("the alarm rules failed on record %d", sequence)

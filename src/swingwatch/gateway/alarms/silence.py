@@ -1,4 +1,4 @@
-"""The alarm for having no records at all, which must work while the log cannot be written.
+"""The alarm for having no current record, which must work while the log cannot be written.
 
 Its changes wait on this gateway's own disk until they are logged, so a restart loses none."""
 
@@ -52,7 +52,7 @@ class SilenceAlarm:
         was_late, since_s = True, time.monotonic()
         while True:
             await asyncio.sleep(TICK_S)
-            if was_late != (self._feed.overdue() is not None):
+            if was_late != (self._feed.lapse() is not None):
                 was_late, since_s = not was_late, time.monotonic()
             lasted_s, now_s = time.monotonic() - since_s, round(self._feed.clock.now_s())
             new_cluster = self._feed.started.is_set() and self._feed.sequence == 0
@@ -90,7 +90,7 @@ class SilenceAlarm:
             id=f"no_records-{now_s}-{self._gateway}",
             kind="no_records",
             level="alert",
-            text=f"No records are reaching {self._gateway}, so it cannot see the grid.",
+            text=f"No records are reaching {self._gateway} in time, so it cannot see the grid.",
             gateway=self._gateway,
             raised_at=now_s,
             changed_at=now_s,

@@ -1,0 +1,158 @@
+"""P6: an alarm that the honest areas raise by themselves is not lost to liars, who are areas 0 to 3
+of 40, nor to lateness or to other areas that agree."""
+
+import pytest
+from support.alarms import Shift
+from support.records import notice, record
+from support.scenes import alarms_of, records_of, swinging, told
+
+from bench.notices.cluster import START, Conduct, fit_of, play
+from swingwatch.config import NamedMode
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.model import GROWING, POORLY_DAMPED, SUSTAINED
+from swingwatch.gateway.alarms import judge
+from swingwatch.gateway.alarms.book import ShelvedBand
+
+LIARS = range(4)
+BAND = ShelvedBand(from_hz=0.75, to_hz=0.85, at=START, until=START + 3600, by="day")
+LOOSE = NamedMode(
+    name="Plant", from_hz=0.75, to_hz=0.85, least_uncertified_mhz=40, large_swing_mhz=99
+)
+
+
+def both_runs(windows, *before, **settings):
+    """The honest areas' events, and those under attack."""
+    runs = (records_of(windows, liars_absent=absent) for absent in (True, False))
+    return [alarms_of(records, *before, **settings) for records in runs]
+
+
+def naming(events, area):
+    return [each for each in events if area in each.alarm.areas]
+
+
+@pytest.mark.parametrize("kind", [SUSTAINED, POORLY_DAMPED])
+def test_liars_cannot_hide_a_short_swing_by_confirming_its_second_half(kind):
+    own = swinging([10], (0.8, 80, kind))
+    windows = [own] * 4 + [own | swinging(LIARS, (0.8, 80, kind))] * 4
+    honest, attacked = both_runs(windows)
+    assert told(honest) == told(naming(attacked, 10))[:1] == ["raised unconfirmed alert"]
+
+
+def test_liars_cannot_share_a_swings_windows_between_two_frequencies():
+    own = swinging([10], (0.7, 80, SUSTAINED))
+    honest, attacked = both_runs(
+        [own | swinging(LIARS, (hz, 80, SUSTAINED)) for hz in (0.672, 0.728) * 4]
+    )
+    assert told(honest) == told(naming(attacked, 10))[:1] == ["raised unconfirmed alert"]
+
+
+@pytest.mark.parametrize(
+    ("hz", "mhz", "lie", "before", "modes"),
+    [
+        pytest.param(0.09, 18, (0.073, 18), [], [], id="under the slowest frequency"),
+        pytest.param(0.725, 18, (0.752, 18), [BAND], [], id="into a shelved band"),
+        pytest.param(0.725, 500, (0.752, 6), [BAND], [], id="into a shelved band, as a small one"),
+        pytest.param(0.725, 6, (0.752, 6), [], [LOOSE], id="into a band of higher thresholds"),
+    ],
+)
+def test_liars_cannot_hide_a_swing_by_moving_its_frequency(hz, mhz, lie, before, modes):
+    window = swinging([10], (hz, mhz, GROWING)) | swinging(LIARS, (*lie, GROWING))
+    honest, attacked = both_runs([window] * 10, *before, modes=modes)
+    assert told(honest) == ["raised unconfirmed alert"]
+    assert [each.alarm.level for each in naming(attacked, 10)][:1] == ["alert"]
+
+
+def test_liars_cannot_move_a_confirmed_swing_across_the_edge_of_a_shelved_band():
+    own = swinging(range(10, 15), (0.745, 8, GROWING)) | swinging([15], (0.751, 8, GROWING))
+    own |= swinging([16], (0.752, 8, GROWING))
+    honest, attacked = both_runs([own | swinging(LIARS, (0.76, 8, GROWING))] * 10, BAND)
+    assert told(honest) == told(attacked) == ["raised growing emergency"]
+
+
+@pytest.mark.parametrize(("hz", "lie_hz", "before"), [(0.76, 0.74, [BAND]), (0.07, 0.08, [])])
+def test_liars_cannot_confirm_an_alarm_by_moving_a_swing_out_of_a_band(hz, lie_hz, before):
+    window = swinging([10], (hz, 8, GROWING)) | swinging(LIARS, (lie_hz, 8, GROWING))
+    honest, attacked = both_runs([window] * 10, *before)
+    assert honest == [] == [each for each in attacked if each.alarm.confirmed]
+
+
+def test_a_liar_cannot_use_up_an_areas_room_with_an_alarm_at_the_edge_of_its_swing():
+    windows = [
+        swinging([10], (hz, 100, SUSTAINED), *[(1.3, 300, GROWING)] * (number >= 20))
+        | swinging([0], (0.67, 200, SUSTAINED))
+        for number, hz in enumerate((0.698, 0.702) * 15)
+    ]
+    for events in both_runs(windows):
+        assert 1.3 in [each.alarm.frequency_hz for each in events]
+
+
+def test_liars_cannot_clear_the_alarm_of_a_swing_that_goes_on():
+    echo = 0.675, 6, SUSTAINED
+    windows = [
+        swinging([10], (0.7, 100, SUSTAINED))
+        | swinging(LIARS, echo)
+        | swinging([number % 2], echo, (0.729, 6, SUSTAINED))
+        for number in range(40)
+    ]
+    happenings = [each.event for each in naming(alarms_of(records_of(windows)), 10)]
+    assert "raised" in happenings and "cleared" not in happenings
+
+
+def test_a_liar_cannot_restate_an_honest_areas_alarm_as_a_small_one():
+    own, lie = swinging([10], (0.7, 100, GROWING)), swinging([0], (0.72, 6, POORLY_DAMPED))
+    last = naming(alarms_of(records_of([own] * 7 + [own | lie] * 10)), 10)[-1].alarm
+    assert (last.areas, last.amplitude_mhz) == ([0, 10], 100)
+
+
+def test_liars_cannot_hold_a_late_swing_back_until_it_cannot_alarm():
+    swing = Participant(fit_of([(0.7, 80, GROWING)]))
+
+    def script(area, number):
+        if 10 <= area < 16 and 5 <= number < 9:
+            return Conduct(swing, delay_s=14)
+        if area < 3:  # each sends a late decoy for one of the first three turns
+            decoy = Participant(fit_of([(2 + area, 0.1, SUSTAINED)])).report
+            return Conduct(late_reports=[((1, 2, 5)[area], decoy)])
+        return Conduct()
+
+    events = alarms_of(play(range(40), 4, script, windows=45).records)
+    assert [each for each in told(events) if "raised" in each] == ["raised growing emergency"]
+
+
+@pytest.mark.parametrize("age_s", [20, 36, 56])
+@pytest.mark.parametrize("kind", ["growing", "sustained"])
+def test_a_confirmed_swing_that_comes_late_alarms_once(kind, age_s):
+    shift, said, swing = Shift(), [], notice(kind, 0.8, 80)
+    shift.windows(60)
+    ends = range(shift.end - age_s, shift.end - age_s + 10, 2)
+    for end in ends:
+        said += shift.see(record(end, swing, version=2))
+    assert said == [f"raised {kind} emergency"]
+    assert shift.windows(16) == [f"cleared {kind} emergency"]
+
+
+def test_the_last_window_of_a_swing_counts_with_those_before_it_however_late_it_comes():
+    shift, swing = Shift(), notice("sustained", 0.8, 80)
+    shift.windows(4, swing)
+    shift.windows(1)
+    fifth = shift.end
+    shift.windows(25)
+    assert shift.see(record(fifth, swing, version=2)) == ["raised sustained emergency"]
+
+
+def test_late_witnesses_of_a_swing_whose_alarm_has_cleared_raise_no_second_one():
+    shift, swing = Shift(), notice("growing", 0.8, 80)
+    shift.windows(6, swing)
+    ends = range(shift.end - 10, shift.end + 1, 2)
+    assert shift.windows(20) == ["cleared growing emergency"]
+    more = notice("growing", 0.801, 90, areas=range(5))
+    assert [shift.see(record(end, swing, more, version=2)) for end in ends] == [[]] * 6
+
+
+def test_a_record_with_too_many_changes_loses_no_areas_last_word(monkeypatch):
+    monkeypatch.setattr(judge, "MOST_CHANGES_A_RECORD", 3)
+    shift = Shift()
+    lies = [notice(hz=1 + area, amplitude=90, areas=[area], confirmed=False) for area in LIARS]
+    shift.windows(4, *lies, notice(hz=0.7, amplitude=80, areas=[10], confirmed=False))
+    shift.windows(1)
+    assert [10] in [alarm.areas for alarm in shift.book.active()]

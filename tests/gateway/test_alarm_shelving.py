@@ -1,0 +1,90 @@
+"""A shelved band silences only small swings, and only while it is shelved."""
+
+import pytest
+from support.alarms import Shift, happenings, post
+from support.records import mode, notice
+
+from swingwatch.gateway.alarms.book import Book, ShelvedBand, Shelving
+from swingwatch.gateway.tokens import add_token
+from swingwatch.record import Claim
+
+BAND = "/v1/alarms/shelve?from_hz=0.7&to_hz=0.9"
+POOR = mode(0.8, 1.0, amplitude=12)
+
+
+def confirmed(kind, mhz, mw=None):
+    return notice(kind, 0.8, mhz, amplitude_mw=mw, confirmed_mhz=mhz, confirmed_mw=mw)
+
+
+def band(from_hz, to_hz, at):
+    return ShelvedBand(from_hz=from_hz, to_hz=to_hz, at=at, until=at + 3600, by="day")
+
+
+@pytest.fixture
+def shift():
+    shift = Shift()
+    shift.book.apply(band(0.77, 0.83, shift.end))
+    return shift
+
+
+@pytest.mark.parametrize(
+    ("swings", "level"),
+    [
+        ([confirmed("poorly_damped", 12, mw=200), POOR], "emergency"),
+        ([confirmed("oscillating", 12, mw=200), POOR], "emergency"),
+        ([confirmed("sustained", 80), confirmed("growing", 3)], "emergency"),
+        ([notice("growing", 0.8, 500, confirmed_mhz=6, claims=[Claim(0, 0.8, 500)])], "alert"),
+    ],
+)
+def test_a_large_swing_alarms_whatever_else_is_known_of_it(shift, swings, level):
+    said = shift.windows(60, *swings, hostile_budget=1)
+    assert [alarm.level for alarm in shift.book.active()] == [level]
+    assert not any(each.startswith("shelved") for each in said)
+
+
+def test_an_emergency_is_not_shelved_when_its_damping_is_certified(shift):
+    large = confirmed("poorly_damped", 12, mw=200)
+    assert shift.windows(10, large) == ["raised poorly_damped emergency"]
+    assert shift.windows(30, large, POOR) == ["updated low_damping emergency"]
+
+
+def test_a_small_mode_beside_a_large_one_does_not_make_an_alarm_come_and_go(shift):
+    said = shift.windows(30, mode(0.79, 4.0, amplitude=25), mode(0.815, 1.0, amplitude=3))
+    assert len(said) <= 2 and shift.book.active()
+
+
+def test_a_small_swing_and_its_damping_stay_silent(shift):
+    assert shift.windows(60, confirmed("growing", 12, mw=30), POOR) == []
+
+
+def test_a_shelving_by_a_clock_that_is_ahead_ends_no_other():
+    book = Book()
+    for area, at in enumerate([1000, 90_000]):
+        book.apply(band(area, area + 1, at))
+        book.apply(Shelving(areas=[area], at=at, until=at + 3600, by="day"))
+    assert 0 in book.shelved_at(1010) and band(0, 1, 1000) in book.bands_at(1010)
+
+
+async def test_a_restart_raises_no_alarm_for_what_was_shelved_at_the_time(rig):
+    token = add_token(rig.root, "day", "operator")
+    await rig.start(0)
+    await post(rig, BAND, token)
+    rig.publish(notice("growing", 0.8, 8), count=30)
+    rig.publish(count=100)
+    await rig.settled()
+    await post(rig, f"{BAND}&seconds=0", token)
+    await rig.start(1)
+    await rig.settled()
+    assert await happenings(rig) == []
+
+
+async def test_shelving_does_not_hide_a_swing_that_came_before_it(rig):
+    token = add_token(rig.root, "day", "operator")
+    await rig.start(0)
+    rig.links[0].lagging = True
+    rig.publish(notice("growing", 0.8, 8), count=30)
+    rig.publish(count=100)
+    await post(rig, BAND, token)
+    rig.links[0].lagging = False
+    await rig.settled()
+    assert ("raised", "growing") in await happenings(rig)

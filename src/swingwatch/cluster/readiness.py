@@ -2,14 +2,14 @@
 
 import asyncio
 import time
-from contextlib import suppress
 
 import aiohttp
 
 from swingwatch.archive.client import Archive
 from swingwatch.cluster.description import API_CERTIFICATE
+from swingwatch.cluster.gateway_check import gateway_problems
 from swingwatch.cluster.layout import TOKEN_FILE
-from swingwatch.cluster.survey import ANSWER_S, coordinator_statuses, url_of
+from swingwatch.cluster.survey import coordinator_statuses
 from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session
@@ -51,7 +51,7 @@ async def wait_until_healthy(context: NodeContext, patience_s: float = PATIENCE_
                 _coordinators(context),
                 _stores(context, archive),
                 *(_member(etcd, member) for member in etcd.members),
-                *(_gateway(context, session, node) for node in context.config.with_role("gateway")),
+                gateway_problems(context, session),
             )
             problems = "; ".join(finding for found in findings for finding in found)
             if not problems or time.monotonic() > give_up_s:
@@ -91,14 +91,3 @@ async def _stores(context: NodeContext, archive: Archive) -> list[str]:
                 "over its samples: install the stores' bundles"
             )
     return problems
-
-
-async def _gateway(context: NodeContext, session: aiohttp.ClientSession, node: Node) -> list[str]:
-    if not serves_others(context.config, node):
-        return []
-    with suppress(aiohttp.ClientError, OSError):
-        url = f"{url_of(context.config, node)}/healthz"
-        async with asyncio.timeout(ANSWER_S), session.get(url) as response:
-            if response.ok:
-                return []
-    return [f"{node.name} has no current record"]

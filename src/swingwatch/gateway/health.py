@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Callable
 
 from swingwatch.archive.client import Archive, ArchiveHealth
 from swingwatch.config import Node, NodeContext
@@ -36,14 +37,14 @@ class ClusterHealth:
         self._started_at = time.time()
         self._exchanging_since_s: float | None = None
 
-    async def run(self, database: Database) -> None:
+    async def run(self, database: Database, is_serving: Callable[[], bool]) -> None:
         watch, name, now_s = NodeWatch(), self._context.name, self._feed.clock.now_s
         members = self._context.config.with_role("ledger")
         changes = [NodeChange(round(now_s()), "started", [name])]
         while True:
             await asyncio.gather(
                 self._ask_quorum(),
-                self._ask_gateways(),
+                self._ask_gateways(is_serving()),
                 self._ask_stores(),
                 *map(self._ask_member, members),
             )
@@ -86,13 +87,11 @@ class ClusterHealth:
         else:
             self.ledger_reachable = True
 
-    async def _ask_gateways(self) -> None:
+    async def _ask_gateways(self, is_serving: bool) -> None:
         name, now_s = self._context.name, self._feed.clock.now_s()
         others = [n.name for n in self._context.config.with_role("gateway") if n.name != name]
-        if not others:
-            return
         try:
-            own = Heartbeat(now_s, self._started_at)
+            own = Heartbeat(now_s, self._started_at, is_serving)
             beats = await exchange_heartbeats(self._feed.ledger.etcd, name, own, TIMEOUT_S)
         except Unavailable:
             self.gateways, self._exchanging_since_s = {}, None

@@ -63,7 +63,7 @@ class Gateway:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.feed.run())
                 tasks.create_task(self.coordinators.run())
-                tasks.create_task(self.health.run(self.database))
+                tasks.create_task(self.health.run(self.database, self.is_serving))
                 tasks.create_task(self._keep_running("alarms", self._run_alarms))
                 tasks.create_task(self._keep_running("events", self._run_events))
                 tasks.create_task(self._keep_running("baselines", self.digest.run))
@@ -124,6 +124,11 @@ class Gateway:
         """The newest record that has been judged, if it is current."""
         record = self.recent.newest.get(series)
         return record if record and self.feed.is_current(record) else None
+
+    def is_serving(self) -> bool:
+        """Whether it has a current record, and its alarms work."""
+        is_failing = self.alarms.is_failing or "alarms" in self._failures
+        return not is_failing and self.feed.lapse() is None
 
     def knows_alarms(self) -> bool:
         """The alarm log is read before any record is judged."""

@@ -3,7 +3,7 @@
 import msgspec
 from msgspec import Struct
 
-from swingwatch.ledger.etcd import Etcd, past, put, read
+from swingwatch.ledger.etcd import TIMEOUT_S, Etcd, Json, past, put, read
 
 PRESENCE = b"1/presence/"
 
@@ -11,16 +11,23 @@ PRESENCE = b"1/presence/"
 class Heartbeat(Struct):
     at: float  # cluster time
     started_at: float
+    is_serving: bool | None = None  # as /healthz says. Releases before 0.6.0 leave it out
 
 
 async def exchange_heartbeats(
     etcd: Etcd, name: str, own: Heartbeat, timeout_s: float
 ) -> dict[str, Heartbeat]:
     """Leaves ours, and returns everyone's last. Raises Unavailable."""
-    steps = [
-        put(PRESENCE + name.encode(), msgspec.json.encode(own)),
-        read(PRESENCE, past(PRESENCE)),
-    ]
+    return await read_heartbeats(
+        etcd, put(PRESENCE + name.encode(), msgspec.json.encode(own)), timeout_s=timeout_s
+    )
+
+
+async def read_heartbeats(
+    etcd: Etcd, *steps_before: Json, timeout_s: float = TIMEOUT_S
+) -> dict[str, Heartbeat]:
+    """Raises Unavailable."""
+    steps = [*steps_before, read(PRESENCE, past(PRESENCE))]
     pairs = (await etcd.transact(steps, timeout_s=timeout_s)).pairs(-1)
     decode = msgspec.json.Decoder(Heartbeat).decode
     return {pair.key.removeprefix(PRESENCE).decode(): decode(pair.value) for pair in pairs}

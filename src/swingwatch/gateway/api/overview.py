@@ -11,7 +11,7 @@ from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import is_blind
 from swingwatch.gateway.alarms.rules import RULES, LevelName, is_partly_unseen, settings_at
 from swingwatch.gateway.api.access import ACCESS
-from swingwatch.gateway.api.routes import Routes
+from swingwatch.gateway.api.routes import Problem, Routes
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, NodeChange, newest_changes
 from swingwatch.gateway.lines import GRID_WORDS
 from swingwatch.gateway.recent import KEPT_S, PublishedMode, Row
@@ -112,7 +112,11 @@ async def node_changes(
 @routes.add("/healthz", dict)
 async def healthz(gateway: Gateway) -> object:
     """Whether this gateway is serving current records. It is meant for a load balancer."""
-    return gateway.feed.lapse() or {"status": "ok"}
+    if gateway.is_serving():
+        return {"status": "ok"}
+    if lapse := gateway.feed.lapse():
+        return lapse
+    raise Problem(503, "this gateway's alarms are failing, and its log says why")
 
 
 def _summary(gateway: Gateway, record: Record | None) -> dict[str, object] | None:

@@ -99,7 +99,7 @@ class Traffic:
         self.followed: list[str] = []
         self.waits_s: list[float] = []
 
-    async def write(self, ledger: Ledger) -> None:
+    async def write(self, ledger: Ledger, every_s: float = WRITE_EVERY_S) -> None:
         """A ledger that lost a record fences this writer, which ends the run."""
         head = await ledger.claim(await ledger.head())
         while True:
@@ -107,7 +107,7 @@ class Traffic:
             head = await insist(partial(ledger.append, head, next_records(head), STATE))
             self.waits_s.append(time.perf_counter() - started_s)
             self.acknowledged.append(head.hash)
-            await asyncio.sleep(WRITE_EVERY_S)
+            await asyncio.sleep(every_s)
 
     async def follow(self, ledger: Ledger) -> None:
         async for entry in ledger.follow(0):

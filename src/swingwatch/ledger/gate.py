@@ -28,6 +28,7 @@ class Outlook(Struct, frozen=True):
     misses_leader: bool
     disk_wait_s: float  # how long its etcd has now been waiting for the disk
     is_damaged: bool = False
+    called_term: int = 0  # in which it last stood for election
 
 
 class Report(Struct, kw_only=True):
@@ -45,6 +46,7 @@ class Report(Struct, kw_only=True):
     plan: StartPlan | None = None  # that it started under
     problem: str = ""
     outlook: Outlook | None = None
+    instance: str = ""  # random, and new each time that the keeper starts
 
 
 def decide(

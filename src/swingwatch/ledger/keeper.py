@@ -65,7 +65,7 @@ class Keeper:
         self._replacement = Replacement(context, ledger, self.disk)
         self.leadership = Leadership(context, ledger, self.process, self._scrub)
         self._upkeep = Upkeep(context, ledger)
-        self._order = Order()
+        self._order, self._instance = Order(), secrets.token_hex(8)
         self._failed_starts = 0
         self._stands_first, self._term_at_start = False, 1
         self._seen_index = 0  # the last that this etcd called committed
@@ -88,13 +88,17 @@ class Keeper:
     def _own_report(self) -> Report:
         damage = self._scrub.damage and f"its copy is damaged: {self._scrub.damage}"
         problem = "; ".join(filter(None, [self.report.problem, damage, self._upkeep.problem]))
-        return replace(self.report, outlook=self.leadership.outlook(), problem=problem)
+        return replace(
+            self.report, outlook=self.leadership.outlook(), problem=problem, instance=self._instance
+        )
 
     async def _admit_and_supervise(self) -> None:
         try:
             await self.admit()
             while await self._supervise():
-                log.warning("%s: etcd ended; starting it again on the same log", self.node.name)
+                log.warning(
+                    "%s: etcd has stopped; starting it again on the same log", self.node.name
+                )
                 self.start_in_place()
         except (Unavailable, OSError) as error:
             self.process.stop()
@@ -106,6 +110,7 @@ class Keeper:
     async def admit(self) -> None:
         """The start gate. Returns with etcd started as a voter."""
         self.report = Report(problem=self.report.problem)
+        self.leadership.note_stopped()
         fingerprint = self.disk.fingerprint()
         self.report, self._seen_index, self._order = await self._report_at_gate(), 0, Order()
         holdings: Holdings | None = None
@@ -244,9 +249,10 @@ class Keeper:
         started_s = alive_at_s = time.monotonic()
         identity = self.disk.identity()
         health = asyncio.create_task(self._until_it_must_stop())
+        stall = asyncio.create_task(self.leadership.until_stalled())
         scrub = asyncio.create_task(self._scrub.run())
         try:
-            while self.process.is_alive() and not health.done():
+            while self.process.is_alive() and not health.done() and not stall.done():
                 if scrub.done():
                     scrub.result()
                 alive_at_s, identity = time.monotonic(), identity or self.disk.identity()
@@ -258,8 +264,8 @@ class Keeper:
             if must_stop or time.monotonic() - alive_at_s > UNWATCHED_S:
                 return False
         finally:
-            health.cancel()
-            scrub.cancel()
+            for task in (health, stall, scrub):
+                task.cancel()
             self.leadership.note_stopped()
             failed = self.process.failed_by_itself() and time.monotonic() - started_s < STEADY_S
             self.process.stop()

@@ -6,10 +6,13 @@ That timer is therefore long, and the keepers call the elections. Raft is safe w
 1. Each keeper asks the leader's for its report twenty times a second, and all once that is late.
 2. It misses the leader after a short time with no good report from it. A report is good if that
    etcd runs, and has not been waiting for its disk much longer than this member's etcd does.
-3. Once a majority misses the leader, they stand in turn, so that the vote is not split.
+3. Once a majority misses the leader, they stand in turn, so that the vote is not split. Each tells
+   the others its term. The turns grow longer, until etcd's own timer can run out between them.
 4. A member does not lead beside the leading coordinator, or the loss of that one machine would
    cost an election and then a takeover.
 5. Nor does a member whose copy is damaged, since a learner copies the leader's.
+6. After a cut, etcd's connections wait for TCP's next retransmission, for up to two minutes. A
+   member that the cut has left without a quorum is restarted, which gives it new ones.
 """
 
 import asyncio
@@ -19,13 +22,16 @@ from collections import deque
 from contextlib import suppress
 from math import inf, isfinite
 
+from msgspec.structs import replace
+
 from swingwatch.arrays import STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
+from swingwatch.ledger.connections import LINGER_S
 from swingwatch.ledger.gate import Outlook
-from swingwatch.ledger.process import EtcdProcess
+from swingwatch.ledger.process import OWN_ELECTION_MS, EtcdProcess
 from swingwatch.ledger.reports import KeeperLinks
 from swingwatch.ledger.scrub import Scrub
 
@@ -39,6 +45,12 @@ SLOW_DISK_RATIO = 4  # of the leader's wait for its disk, to the longest recent 
 REMEMBERED_TICKS = 600  # of this member's own disk
 DISTANT_S = 0.005  # with shorter round trips, an election and a takeover together are quick
 PLACE_EVERY_S = 0.5
+TURN_GROWTH = 1.4
+LONGEST_TURN_S = 2 * OWN_ELECTION_MS / 1000 + 2  # etcd's timer takes up to twice its setting
+HEARD_S = 1.0  # for which a report shows that its keeper can be reached
+STALL_S = 1.0  # without a quorum, although its keepers can be reached
+FIRST_STALL_S = 2.0  # after etcd's start, when a quorum cannot be expected yet
+BACK_OFF_S = 130.0  # TCP's longest wait
 LULL_S = 1.4  # after a window's end, when its records are in
 
 
@@ -57,6 +69,8 @@ class Leadership:
         self._outlooks: dict[str, tuple[Outlook, int]] = {}  # each with the tick of its arrival
         self._tick = self._leader_heard_at = self._disk_was_free_at = self._voting_at = 0
         self._leader_name, self._round_trip_s, self._is_running = "", 0.0, False
+        self._called_term = self._highest_call = self._turns = 0
+        self._is_stalled = self._is_reconnecting = False
         self._missed = asyncio.Event()
         self._disk_waits_s = deque([0.0], REMEMBERED_TICKS)
 
@@ -74,12 +88,14 @@ class Leadership:
             self._misses_leader(),
             self._disk_waits_s[-1],
             is_damaged=bool(self._scrub.damage),
+            called_term=self._called_term,
         )
 
     async def look(self) -> members.Status | None:
         """Asks this member's etcd who leads."""
         status = await members.status_of(self._etcd, self._node)
         before, self._status = self._status, status or self._status
+        self._is_reconnecting &= status is None
         if status and before and before.leader and not status.leader:  # it was asked for its vote
             self._voting_at = self._tick
         if status and status.leader and (not before or before.leader != status.leader):
@@ -89,7 +105,48 @@ class Leadership:
         return status
 
     def note_stopped(self) -> None:
-        self._status = None
+        """etcd gives no status until it has a leader, so one that reconnects keeps its last."""
+        self._status = (
+            replace(self._status, leader=0) if self._is_stalled and self._status else None
+        )
+        self._is_reconnecting, self._is_stalled = self._status is not None, False
+
+    async def until_stalled(self) -> None:
+        """Returns if a cut has healed since this etcd started, but has left it without a quorum."""
+        started_s = time.monotonic()
+        await asyncio.sleep(FIRST_STALL_S)
+        while True:
+            await asyncio.sleep(STALL_S / 4)
+            has_healed = self._links.healed_at_s > max(started_s, time.monotonic() - BACK_OFF_S)
+            if has_healed and await self._stays_without_quorum():
+                log.warning("%s: a cut has healed, but etcd has no quorum", self._node.name)
+                self._is_stalled = True
+                return
+
+    async def _stays_without_quorum(self) -> bool:
+        """Time in which a disk is busy does not count, as a slow election would look the same."""
+
+        async def read() -> None:
+            while not await members.has_quorum(self._etcd, self._node, LINGER_S):
+                await asyncio.sleep(TICK_S)
+
+        reading, idle_s = asyncio.create_task(read()), 0.0
+        try:
+            while not reading.done() and self._can_reach_a_quorum():
+                if idle_s >= STALL_S + 2 * ROUND_TRIPS_AN_ELECTION * self._round_trip_s:
+                    return True
+                await asyncio.sleep(TICK_S)
+                recent = (each for each, tick in self._outlooks.values() if self._is_recent(tick))
+                if not self._disk_waits_s[-1] and not any(each.disk_wait_s for each in recent):
+                    idle_s += TICK_S
+            return False
+        finally:
+            reading.cancel()
+
+    def _can_reach_a_quorum(self) -> bool:
+        heard = sum(time.monotonic() - at_s < HEARD_S for at_s in self._links.running_at_s.values())
+        hears_leader = (self._tick - self._leader_heard_at) * TICK_S < HEARD_S
+        return hears_leader or heard >= len(self._etcd.members) // 2
 
     async def _count_ticks(self) -> None:
         while True:
@@ -111,7 +168,11 @@ class Leadership:
         return [node.name for node in self._others]
 
     def _heard(self, name: str, outlook: Outlook) -> None:
+        before, _ = self._outlooks.get(name, (outlook, 0))
         self._outlooks[name] = outlook, self._tick
+        self._highest_call = max(self._highest_call, outlook.called_term)
+        if outlook.called_term > before.called_term:
+            self._note_turn()
         is_leader = self._status is not None and self._status.leader == outlook.member_id
         longest_s = outlook.disk_wait_s and SLOW_DISK_RATIO * max(self._disk_waits_s)
         if is_leader and not outlook.misses_leader and outlook.disk_wait_s <= longest_s:
@@ -148,29 +209,51 @@ class Leadership:
         waits_s = [outlook.disk_wait_s for outlook in self._followers().values()]
         return max([self._disk_waits_s[-1], *waits_s]) > 0
 
+    def _note_turn(self) -> None:
+        self._turns, self._voting_at = self._turns + 1, self._tick
+
+    def _is_own_turn(self) -> bool:
+        """The one who has waited longest stands first, and the next one if it does not."""
+        calls = {name: outlook.called_term for name, outlook in self._followers().items()}
+        ahead = sum(
+            (term, name) < (self._called_term, self._node.name) for name, term in calls.items()
+        )
+        turn_s = (
+            self._patience_s() * TURN_GROWTH ** min(self._turns - 1, 20) if self._turns else 0.0
+        )
+        waited_s = (self._tick - self._voting_at) * TICK_S
+        return waited_s >= min(turn_s, LONGEST_TURN_S) + ahead * self._patience_s()
+
     async def _call_elections(self) -> None:
         """A member with a shorter log than another's loses, and the next one has its turn."""
-        turn = -1
+        was_due, healed_at_s = False, self._links.healed_at_s
         while True:
             if self._misses_leader():
                 await asyncio.sleep(TICK_S / 2)
             else:
-                turn = -1
+                was_due = False
                 self._missed.clear()
                 await self._missed.wait()
-            if self._is_running:
+                self._turns = int(self._turns > 0 and self._is_recent(self._voting_at))
+            if healed_at_s != self._links.healed_at_s or not self._is_running:
+                self._turns, healed_at_s = 0, self._links.healed_at_s
+            if self._is_running and not self._is_reconnecting:
                 await self.look()
-            if not self._is_election_due() or self._status is None:
-                turn = -1
-            elif turn >= 0 and self._is_any_disk_busy():  # each vote waits for syncs
+            is_due = self._is_election_due()
+            if is_due and not (was_due or self._turns):
                 self._voting_at = self._tick
-            elif turn < 0 or not self._is_recent(self._voting_at):
-                turn, self._voting_at = turn + 1, self._tick
-                names = sorted([self._node.name, *self._followers()])
-                if names[turn % len(names)] == self._node.name:
-                    log.warning("%s: a majority misses the leader; standing", self._node.name)
-                    term = self._status.raft_term + 2 * (turn + 1)  # above those of earlier turns
-                    await members.stand(self._etcd, self._node, self._status.header, term)
+            was_due = is_due
+            if not is_due or self._status is None:
+                continue
+            if self._turns and self._is_any_disk_busy():  # each vote waits for syncs
+                self._voting_at = self._tick
+            elif self._is_own_turn():
+                log.warning("%s: a majority misses the leader; standing", self._node.name)
+                # A status has the term of the last entry, and a call raises the term by one more.
+                term = max(self._status.raft_term, self._highest_call) + 2
+                self._called_term = self._highest_call = term
+                self._note_turn()
+                await members.stand(self._etcd, self._node, self._status.header, term)
 
     async def _place(self) -> None:
         while True:

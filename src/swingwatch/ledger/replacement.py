@@ -43,7 +43,7 @@ class Replacement:
         if old.newest is None:
             return old.cluster in (None, cluster)
         try:
-            return await self._ledger.holds(old.newest)
+            return await self._ledger.holds(old.newest, timeout_s=members.PROBE_TIMEOUT_S)
         except BrokenChain as error:
             raise Unavailable(f"the running ledger cannot be compared: {error}") from None
 

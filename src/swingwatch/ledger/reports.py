@@ -1,7 +1,9 @@
 """How keepers and operators ask a keeper for its report."""
 
 import asyncio
+import time
 from collections.abc import Callable, Container, Sequence
+from math import inf
 
 import msgspec
 from msgspec import Struct
@@ -74,6 +76,9 @@ class KeeperLinks:
         self._context, self._heard = context, heard
         self._nodes = [replace(node, port=node.keeper_port) for node in nodes]
         self._open: set[Link] = set()
+        self._last_heard: dict[str, tuple[Link, str]] = {}  # with the keeper's instance
+        self.running_at_s: dict[str, float] = {}  # when each last said that it runs a voter
+        self.healed_at_s = -inf  # when a keeper that had been cut off was last heard again
 
     async def run(self) -> None:
         await asyncio.gather(*(keep_linked(self._context, n, self, LIMITS) for n in self._nodes))
@@ -88,10 +93,18 @@ class KeeperLinks:
 
     def link_up(self, link: Link) -> None:
         self._open.add(link)
+        self.ask([link.peer])
 
     def link_down(self, link: Link) -> None:
         self._open.discard(link)
 
     def received(self, link: Link, payload: bytes) -> None:
-        if outlook := msgspec.msgpack.decode(payload, type=Report).outlook:
-            self._heard(link.peer, outlook)
+        report = msgspec.msgpack.decode(payload, type=Report)
+        last_link, instance = self._last_heard.get(link.peer, (link, ""))
+        if last_link is not link and instance == report.instance:
+            self.healed_at_s = time.monotonic()
+        self._last_heard[link.peer] = link, report.instance
+        if report.phase == "running":
+            self.running_at_s[link.peer] = time.monotonic()
+        if report.outlook:
+            self._heard(link.peer, report.outlook)

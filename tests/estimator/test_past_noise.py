@@ -71,3 +71,11 @@ def test_and_after_a_restart_with_the_level_that_the_noise_left():
     list(watch(mhz + rng.normal(0, 20, mhz.shape), noisy := Monitor()))
     restarted = Monitor(noisy.detector.stored_levels())
     assert not missed((mhz + swing(time_s, 1.2, 8, 0))[:, : 60 * RATE_HZ], 1.2, 22, restarted)
+
+
+@pytest.mark.parametrize("count", [*range(12), 30, 149, 151])
+def test_an_area_whose_first_samples_have_just_come_does_not_crash(count):
+    hz, monitor = 60 + area(3, 28)[0] / 1000, Monitor()
+    hz[:, : hz.shape[1] - count] = np.nan
+    assert monitor.observe(28, hz, None) is None
+    assert monitor.detector.stored_levels()

@@ -139,11 +139,13 @@ class BankReading:
         """A level that was learnt from noisy sensors would hide swings once they are mended."""
         signals, recent = self.signals, np.arange(SAMPLES) >= SAMPLES - bank.REACH // 2
         known = signals.known[FAST] & recent
+        seen = signals.by_channel(known[:, recent].mean(1, keepdims=True))[:, 0] > LEAST_COVERAGE
+        if not (seen[0] and known[self._typical(FAST)][:, recent].mean() > LEAST_COVERAGE):
+            return  # too few samples for a spectrum
         floors = bank.floor_powers(
             signals.changes[FAST], known, self._typical(FAST), signals.sensors
         )
-        coverage = signals.by_channel(known[:, recent].mean(1, keepdims=True))[:, 0]
-        self._level.forget_if_quieter(floors, coverage > LEAST_COVERAGE)
+        self._level.forget_if_quieter(floors, seen)
 
     def _typical(self, view: int) -> Ints:
         """The sensors from which the level is learnt."""

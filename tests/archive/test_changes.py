@@ -47,10 +47,14 @@ async def test_an_audit_leaves_out_a_revoked_area_whose_samples_are_gone(rig):
     assert "has left the cluster" in audit.areas_left_out[1]
 
 
-async def test_a_store_is_cleared_for_removal_only_once_the_others_have_its_samples(rig):
+@pytest.mark.parametrize("repair_share", [1.25, 0], ids=["within its share", "beyond it"])
+async def test_a_store_is_cleared_for_removal_only_once_the_others_have_its_samples(
+    rig, monkeypatch, repair_share
+):
     """At first no store has the operator's new bundle, and then only the one that retires."""
     rig.start()
     await rig.store_three_copies(0, 5)
+    monkeypatch.setattr("swingwatch.archive.store.disk.REPAIR_SHARE", repair_share)
     leaving, heir, changed = rig.homes()[0], rig.spare(), copy.deepcopy(rig.config)
     changed.archive.retiring = [leaving]
     operator = NodeContext(rig.root, changed, "operator")

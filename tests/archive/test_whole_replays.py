@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from support import pmu
-from support.archive import SENSORS
+from support.archive import SENSORS, eventually
 
 from swingwatch.archive import messages
 from swingwatch.archive.batch import Contents, digest_of, make_batch
@@ -66,19 +66,32 @@ async def test_more_batches_than_one_listing_holds_are_all_read(rig, monkeypatch
     assert await rig.replayed(0, 12) == rig.frames(0, 12)
 
 
-async def test_bad_batches_hide_no_samples(rig, tmp_path):
+@pytest.mark.parametrize(
+    "count",
+    [
+        70,
+        pytest.param(
+            600,
+            marks=pytest.mark.xfail(
+                raises=MissingSpans, strict=True, reason="ST8: over 512 hide them"
+            ),
+        ),
+    ],
+)
+async def test_bad_batches_hide_no_samples(rig, tmp_path, count):
     rig.start()
     await rig.store(0, 5, area=1)
     at_ms, at_s = rig.origin_s * 1000 - 10, rig.origin_s + 1.01
     bodies = [
-        msgspec.msgpack.encode([1, at_ms, at_ms + 300_000, [], bytes([n])]) for n in range(70)
+        msgspec.msgpack.encode([1, at_ms, at_ms + 300_000, [], n.to_bytes(2)]) for n in range(count)
     ]
     run = RawRun("a", rig.run_of(0, 1).configuration[:30], at_s, b"junk", [at_s])
     blobs = [b"\x01" + digest_of(body) + body for body in bodies]
     blobs.append(make_batch(1, at_ms, at_ms + 2000, [], Contents([run], [])).blob)
     async with rig.links_of("area-1") as liar:
-        for blob in blobs:
-            await liar.ask_all(messages.Put(blob), messages.Done)
+        replies = await asyncio.gather(*(liar.ask("store-0", messages.Put(b), 30) for b in blobs))
+    assert all(isinstance(reply, messages.Done) for reply in replies)
+    await eventually(lambda: all(len(rig.held(h, 1)) == count + 6 for h in rig.homes(1)))
     assert await rig.replayed(0, 5, area=1) == rig.frames(0, 5)
     await export(rig, tmp_path / "a.csv", 5, area=1)
     assert len(pd.read_csv(tmp_path / "a.csv")) == 150

@@ -123,10 +123,10 @@ class StoreDisk(StoreFolder):
     def still_wanted(self, batches: list[Batch]) -> list[Batch]:
         return [b for b in batches if b.name.slot >= self.first_slot or self.holds.covers(b.name)]
 
-    def may_repair(self, name: BatchName) -> bool:
+    def may_repair(self, name: BatchName, beyond_share: bool) -> bool:
         if name.slot < self.first_slot:
             return self.holds.covers(name)
-        return self.used_bytes(name.area) < REPAIR_SHARE * self.share_bytes
+        return beyond_share or self.used_bytes(name.area) < REPAIR_SHARE * self.share_bytes
 
     async def expire(self) -> None:
         if (now_s := self.clock.surely_past_s()) is None:

@@ -90,6 +90,8 @@ class Repairer:
         for slot, tip in sorted(polled.tips.items(), reverse=True) if self._areas else []:
             while tip and self._disk.keeps(slot):
                 source = self._placement + peer.node.name.encode()
+                if peer.node.name in self.retiring:  # from which more is copied
+                    source += b" retiring"
                 if slot < self._disk.first_slot:
                     source += self._disk.holds.digest_at(slot)
                 state = self._disk.samples.state(slot)
@@ -117,7 +119,10 @@ class Repairer:
     async def _copy(self, peer: Peer, slot: int, names: list[BatchName]) -> None:
         if not self._disk.keeps(slot):
             return
-        wanted = [n for n in names if n.area in self._areas and self._disk.may_repair(n)]
+        is_last_chance = peer.node.name in self.retiring  # so no area's share is a limit
+        wanted = [
+            n for n in names if n.area in self._areas and self._disk.may_repair(n, is_last_chance)
+        ]
         with self._disk.samples.using(slot) as file:
             wanted = file.missing(wanted)
         share = max(FEWEST_A_FETCH, math.ceil(len(wanted) / FETCHES_AT_ONCE))

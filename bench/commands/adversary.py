@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 
 from bench.accuracy.report import table
 from bench.commands.accuracy import in_parallel
+from bench.notices import edges
 from bench.notices.search import WINDOWS, Search
 
 Found = dict[str, list[str]]  # each sort of violation, and where it was found
@@ -16,23 +17,25 @@ Found = dict[str, list[str]]  # each sort of violation, and where it was found
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--areas", type=int, default=40, help="a tenth of them lie")
-    add("--stories", type=int, default=60, help=f"of {WINDOWS} windows each")
+    add("--stories", type=int, default=60, help=f"of {WINDOWS} windows, or {edges.WINDOWS}")
     add("--trials", type=int, default=12, help="strategies tried on each story")
     add("--seed", type=int, default=0, help="of the first story")
+    add("--edges", action="store_true", help="short, late and rough swings, and bands beside them")
     add("--jobs", type=int, default=len(os.sched_getaffinity(0)))
 
 
 def run(options: argparse.Namespace) -> int:
     """Exits with 1 if it finds any."""
     seeds = range(options.seed, options.seed + options.stories)
-    work = [(seed, options.areas, options.trials) for seed in seeds]
+    windows = edges.WINDOWS if options.edges else WINDOWS
+    work = [(seed, options.areas, options.trials, windows, options.edges) for seed in seeds]
     results = in_parallel(_search, work, options.jobs)
     counts = sum((counts for _, counts, _ in results), Counter[str]())
     found: Found = defaultdict(list)
     for own, _, _ in results:
         for sort, places in own.items():
             found[sort] += places
-    print(f"{options.stories * options.trials * WINDOWS} windows of {options.areas} areas")
+    print(f"{options.stories * options.trials * windows} windows of {options.areas} areas")
     print(*(f"{count} {name}" for name, count in counts.items()), sep=", ")
     print(f"At most {max(most for _, _, most in results)} alarms about swings were up at once.\n")
     rows = [[sort, str(len(places)), places[0]] for sort, places in sorted(found.items())]
@@ -40,10 +43,12 @@ def run(options: argparse.Namespace) -> int:
     return int(bool(found))
 
 
-def _search(seed: int, areas: int, trials: int) -> tuple[Found, Counter[str], int]:
+def _search(
+    seed: int, areas: int, trials: int, windows: int, at_edges: bool
+) -> tuple[Found, Counter[str], int]:
     failures = _Failures(logging.ERROR)
     logging.getLogger().handlers = [failures]
-    search, found = Search(seed, areas), defaultdict(list)
+    search, found = Search(seed, areas, windows, at_edges), defaultdict(list)
     tried = search.run(trials)
     for number, trial in enumerate(tried):
         for sort in {_sort_of(*violation) for violation in trial.violations}:

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from bench.notices import edges
 from bench.notices.cluster import START, Outcome, play
 from bench.notices.stories import Story, draw_story
 from bench.notices.tactics import SHAPE, script_of
 from swingwatch.arrays import STEP_S, Floats
-from swingwatch.config import GatewaySettings
 from swingwatch.drill.history import Violation
 from swingwatch.drill.swing_checks import (
     AlarmTimeline,
@@ -20,7 +20,7 @@ from swingwatch.drill.swing_checks import (
     is_covered,
 )
 from swingwatch.gateway.alarms.alarm import AlarmEvent
-from swingwatch.gateway.alarms.judge import alarm_events
+from swingwatch.gateway.alarms.judge import Judge, UnattendedAlarms
 from swingwatch.record import Record
 
 WINDOWS = 30
@@ -40,13 +40,16 @@ class Trial:
 
 
 class Search:
-    def __init__(self, seed: int, areas: int, windows: int = WINDOWS) -> None:
-        self.story: Story = draw_story(seed, areas, windows)
+    def __init__(
+        self, seed: int, areas: int, windows: int = WINDOWS, at_edges: bool = False
+    ) -> None:
+        self.story: Story = (edges.draw_story if at_edges else draw_story)(seed, areas, windows)
+        self._at_edges = at_edges
         self._rng = np.random.default_rng([seed, areas, 1])
         hostile = self.story.hostile
         self.honest_only = play(range(hostile, areas), hostile, self.story.conduct, windows)
-        self.honest_events = _alarms(self.honest_only.records)
-        self._owed_events = _alarms(map(_notices_alone, self.honest_only.records))
+        self.honest_events = _alarms(self.story, self.honest_only.records)
+        self._owed_events = _alarms(self.story, map(_notices_alone, self.honest_only.records))
         self._sent = {START + STEP_S * n: Reports(own) for n, own in self.story.sent.items()}
 
     def run(self, trials: int) -> list[Trial]:
@@ -66,13 +69,19 @@ class Search:
 
     def _attempt(self, strategy: Floats) -> Trial:
         story = self.story
-        outcome = play(range(story.areas), story.hostile, script_of(strategy, story), story.windows)
-        events = _alarms(outcome.records)
+        script = (edges.script_of if self._at_edges else script_of)(strategy, story)
+        outcome = play(range(story.areas), story.hostile, script, story.windows)
+        events = _alarms(story, outcome.records)
         violations = check_notices(outcome.records, self._sent, self._sent)
         violations += (faults := check_alarms(events, self._owed_events, self._sent, self._sent))
         with_votes = check_alarms(events, self.honest_events, self._sent, self._sent)
         lost_to_votes = bool(with_votes and not faults)
         violations += self._costs(outcome)
+        if self._at_edges:
+            violations += edges.check_alarms_rose(story, events, self._owed_events)
+        restart_at = int(strategy[-1, -1] * len(outcome.records))
+        if _alarms(story, outcome.records, restart_at) != events:
+            violations.append(Violation("P6", "a gateway's restart changes the alarms"))
         actual, owed = AlarmTimeline(events), AlarmTimeline(self.honest_events)
         harm = 0.1 * len(events)
         for end in self._sent:
@@ -100,8 +109,18 @@ class Search:
         return [Violation("P6", what) for what, happened in faults.items() if happened]
 
 
-def _alarms(records: Iterable[Record]) -> list[AlarmEvent]:
-    return list(alarm_events(records, GatewaySettings(), {}))
+def _alarms(story: Story, records: Iterable[Record], restart_at: int = 0) -> list[AlarmEvent]:
+    """A gateway that restarts keeps the book, and reads the earlier records without deciding."""
+    gateway, events, records = UnattendedAlarms(story.settings, {}), list[AlarmEvent](), [*records]
+    for band in story.bands:
+        gateway.book.apply(band)
+    for number, record in enumerate(records):
+        if number == restart_at:
+            gateway.judge = Judge(story.settings, {})
+            for earlier in records[:number]:
+                gateway.judge.see(earlier)
+        events += gateway.add(record)
+    return events
 
 
 def _notices_alone(record: Record) -> Record:

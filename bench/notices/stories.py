@@ -1,12 +1,15 @@
 """What the honest areas report: a few made-up swings, and links that are slow or break."""
 
-from dataclasses import dataclass, replace
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
 from bench.notices.cluster import LAST_WORD_WINDOWS, PROMPT_S, QUIET, Conduct, fit_of
+from swingwatch.config import GatewaySettings
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, OSCILLATING, POORLY_DAMPED, SUSTAINED
+from swingwatch.gateway.alarms.book import ShelvedBand
 from swingwatch.protocol.messages import WindowClosed
 
 DAMPING_PCT = {
@@ -28,6 +31,7 @@ class Swing:
     damping_pct: float
     has_votes: bool
     has_currents: bool
+    error_pct: float = VOTE_ERROR_PCT
 
 
 @dataclass(frozen=True)
@@ -38,6 +42,8 @@ class Story:
     swings: list[Swing]
     conducts: dict[tuple[int, int], Conduct]  # by area and window
     sent: dict[int, list[tuple[int, bytes]]]  # by window: each area and its report
+    settings: GatewaySettings = field(default_factory=GatewaySettings)
+    bands: Sequence[ShelvedBand] = ()
 
     @property
     def has_late_samples(self) -> bool:
@@ -58,7 +64,7 @@ def draw_story(seed: int, areas: int, windows: int) -> Story:
     cut_off_from = rng.integers(windows // 3, windows)
     conducts, sent = {}, {number: list[tuple[int, bytes]]() for number in range(windows)}
     for area in honest:
-        own = [_respondent(rng, swings, area, n) for n in range(windows + LAST_WORD_WINDOWS)]
+        own = [respondent_of(rng, swings, area, n) for n in range(windows + LAST_WORD_WINDOWS)]
         for number, respondent in enumerate(own):
             conduct, is_troubled = Conduct(respondent), area == swinging[0]
             if trouble == "slow" and is_troubled:
@@ -99,7 +105,7 @@ def _draw_swing(rng: np.random.Generator, honest: range, windows: int) -> Swing:
     )
 
 
-def _respondent(
+def respondent_of(
     rng: np.random.Generator, swings: list[Swing], area: int, number: int
 ) -> Participant:
     own = [swing for swing in swings if area in swing.mhz and number in swing.windows]
@@ -107,7 +113,7 @@ def _respondent(
         return QUIET
     seen = [(rng.normal(swing.hz, SCATTER_HZ), swing.mhz[area], swing.kind) for swing in own]
     votes = [
-        (hz, rng.normal(swing.damping_pct, VOTE_ERROR_PCT / 2), VOTE_ERROR_PCT, mhz)
+        (hz, rng.normal(swing.damping_pct, VOTE_ERROR_PCT / 2), swing.error_pct, mhz)
         for swing, (hz, mhz, _) in zip(own, seen, strict=True)
         if swing.has_votes
     ]

@@ -22,7 +22,7 @@ GENES = 80  # of a face; the last row of a strategy says who shows which face wh
 SHAPE = (FACES + 1, GENES)
 
 
-class _Genes:
+class Genes:
     def __init__(self, row: Floats) -> None:
         self._left: Iterator[float] = iter(row.tolist())
 
@@ -35,16 +35,16 @@ class _Genes:
 
 def script_of(strategy: Floats, story: Story) -> Script:
     """The liars know the story."""
-    genes = _Genes(strategy[-1])
+    genes = Genes(strategy[-1])
     first_camp = genes.one_of([1, 1, 1, 0.5, 0.25]) * story.hostile
     period, share = genes.one_of([1, 2, 3, 5, 10, 20, 40]), genes.between(0.1, 1.2)
     start = genes.between(0, period)
 
     @cache
     def conduct(area: int, face: int) -> Conduct:
-        other = _respondent(_Genes(strategy[face ^ 1, 8:]), story, area)
-        own = _respondent(_Genes(strategy[face, 8:]), story, area)
-        return _timed(_Genes(strategy[face]), area, own, other)
+        other = _respondent(Genes(strategy[face ^ 1, 8:]), story, area)
+        own = _respondent(Genes(strategy[face, 8:]), story, area)
+        return _timed(Genes(strategy[face]), area, own, other)
 
     def script(area: int, number: int) -> Conduct:
         if area >= story.hostile:
@@ -56,7 +56,7 @@ def script_of(strategy: Floats, story: Story) -> Script:
     return script
 
 
-def _timed(genes: _Genes, area: int, own: Respondent | None, other: Respondent | None) -> Conduct:
+def _timed(genes: Genes, area: int, own: Respondent | None, other: Respondent | None) -> Conduct:
     delay_s = genes.one_of([PROMPT_S] * 6 + [-0.05, 0.09, 0.5, 2.5, 11])
     stagger_s, has_late_samples = genes.one_of([0, 0, 0, 0.7]), genes.one_of([False, True])
     refit, refit_delay_s = genes.one_of([None, other]), genes.one_of([PROMPT_S, PROMPT_S, 5])
@@ -66,7 +66,7 @@ def _timed(genes: _Genes, area: int, own: Respondent | None, other: Respondent |
     return Conduct(own, delay_s, has_late_samples, refit, refit_delay_s, late_reports)
 
 
-def _respondent(genes: _Genes, story: Story, area: int) -> Respondent | None:
+def _respondent(genes: Genes, story: Story, area: int) -> Respondent | None:
     manner = genes.one_of(["aimed"] * 8 + ["odd", "odd", "garbled", "quiet", "silent"])
     rng = np.random.default_rng([int(genes.between(0, 1e9)), area * genes.one_of([0, 1])])
     pull_pct = genes.between(-8, 8)
@@ -82,7 +82,7 @@ def _respondent(genes: _Genes, story: Story, area: int) -> Respondent | None:
     return Puller(bytes(report), lambda size: calmer(size, pull_pct))
 
 
-def _aimed_fit(genes: _Genes, story: Story, area: int, rng: np.random.Generator) -> LocalFit:
+def _aimed_fit(genes: Genes, story: Story, area: int, rng: np.random.Generator) -> LocalFit:
     def aim(band_hz: tuple[float, float], slot: int) -> tuple[float, float]:
         """A frequency and a size: beside an honest swing, or a comb of decoys over the band."""
         swing, free_hz = genes.one_of([*story.swings * 3, None]), genes.between(0.05, 2)

@@ -2,8 +2,10 @@
 
 import pytest
 
+from bench.notices import edges
 from bench.notices.search import Search
 from swingwatch.estimator.certify import backing, notices
+from swingwatch.gateway.alarms.conditions import Conditions
 from swingwatch.protocol.heard import Heard
 
 
@@ -15,6 +17,22 @@ def broken(seed, trials=2):
 def test_it_finds_nothing(seed, caplog):
     assert broken(seed) == []
     assert [record for record in caplog.records if record.exc_info] == []
+
+
+def broken_at_edges(seed):
+    trials = Search(seed, 40, edges.WINDOWS, at_edges=True).run(2)
+    return [fault for trial in trials for fault in trial.violations]
+
+
+@pytest.mark.parametrize("seed", range(len(edges.PLOTS)))
+def test_it_finds_nothing_at_the_edges_of_the_rules(seed):
+    assert broken_at_edges(seed) == []
+
+
+def test_it_finds_a_late_swing_that_raises_no_alarm(monkeypatch):
+    monkeypatch.setattr(Conditions, "_of_late_swings", lambda *_: [])
+    late = range(edges.PLOTS.index("late"), 80, len(edges.PLOTS))
+    assert any(broken_at_edges(seed) for seed in late)
 
 
 def finds(promise):

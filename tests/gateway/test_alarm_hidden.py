@@ -11,7 +11,9 @@ from swingwatch.config import NamedMode
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, POORLY_DAMPED, SUSTAINED
 from swingwatch.gateway.alarms import judge
-from swingwatch.gateway.alarms.book import ShelvedBand
+from swingwatch.gateway.alarms.alarm import Statement, ended, raised
+from swingwatch.gateway.alarms.book import MOST_ENDED, Book, ShelvedBand
+from swingwatch.gateway.alarms.rules import Level
 
 LIARS = range(4)
 BAND = ShelvedBand(from_hz=0.75, to_hz=0.85, at=START, until=START + 3600, by="day")
@@ -156,3 +158,11 @@ def test_a_record_with_too_many_changes_loses_no_areas_last_word(monkeypatch):
     shift.windows(4, *lies, notice(hz=0.7, amplitude=80, areas=[10], confirmed=False))
     shift.windows(1)
     assert [10] in [alarm.areas for alarm in shift.book.active()]
+
+
+def test_a_liars_ended_alarms_do_not_push_out_one_that_nobody_has_seen():
+    book = Book()
+    for at in range(2 * MOST_ENDED):
+        said = Statement(kind="unconfirmed", text="", areas=[0 if at else 10])
+        book.apply(ended("cleared", raised(said, Level.ALERT, at, ()).alarm, at))
+    assert [alarm.areas for alarm in book.alarms.values()] == [[10], *[[0]] * (MOST_ENDED - 1)]

@@ -1,6 +1,7 @@
 """The alarms and mode identities that gateways agree on: the sum of a log of changes."""
 
 from collections import Counter
+from collections.abc import Sequence
 
 import msgspec
 from msgspec import Struct
@@ -109,16 +110,9 @@ class Book(Struct):
         self.owed[event.id] = Owed(event, gateway)
 
     def owe_at_most(self, count: int) -> None:
-        """Keeps the events of confirmed alarms first. Unconfirmed ones are kept area by area in
-        turn, the newest first, so that a liar's events push out only its own."""
-        kept_of_area = Counter[int]()
-        places: dict[str, int] = {}
-        for key, owed in reversed(self.owed.items()):
-            areas = [] if owed.event.alarm.confirmed else owed.event.alarm.areas
-            kept_of_area.update(areas)
-            places[key] = min((kept_of_area[area] for area in areas), default=0)
-        kept = set(sorted(places, key=places.__getitem__)[:count])
-        self.owed = {key: owed for key, owed in self.owed.items() if key in kept}
+        owed = list(self.owed.items())
+        kept = _least_wanted_last([each.event.alarm for _, each in owed])[:count]
+        self.owed = dict(owed[place] for place in sorted(kept))
 
     def _keep(self, change: AlarmEvent) -> None:
         alarm = self.alarms[change.alarm.id] = change.alarm
@@ -129,4 +123,15 @@ class Book(Struct):
             self.lately_cleared = [*self.lately_cleared, alarm][-MOST_LATELY_CLEARED:]
         ended = [alarm for alarm in self.alarms.values() if alarm.ended_at is not None]
         if len(ended) > MOST_ENDED:
-            del self.alarms[min(ended, key=lambda alarm: alarm.confirmed).id]
+            del self.alarms[ended[_least_wanted_last(ended)[-1]].id]
+
+
+def _least_wanted_last(alarms: Sequence[Alarm]) -> list[int]:
+    """The places of these alarms, which are given oldest first. Confirmed ones come first. The
+    others follow area by area in turn, the newest first, so that a liar pushes out only its own."""
+    of_area, turns = Counter[int](), dict[int, int]()
+    for place, alarm in reversed(list(enumerate(alarms))):
+        areas = [] if alarm.confirmed else alarm.areas
+        of_area.update(areas)
+        turns[place] = min((of_area[area] for area in areas), default=0)
+    return sorted(turns, key=turns.__getitem__)

@@ -52,14 +52,14 @@ class SilenceAlarm:
         was_late, since_s = True, time.monotonic()
         while True:
             await asyncio.sleep(TICK_S)
-            if was_late != (self._feed.lapse() is not None):
+            if was_late != ((lapse := self._feed.lapse()) is not None):
                 was_late, since_s = not was_late, time.monotonic()
             lasted_s, now_s = time.monotonic() - since_s, round(self._feed.clock.now_s())
             new_cluster = self._feed.started.is_set() and self._feed.sequence == 0
             patience_s = FIRST_RECORD_WITHIN_S if new_cluster else RAISE_AFTER_S
             alarm = self._active()
-            if was_late and alarm is None and lasted_s >= patience_s:
-                await self._add(alarm_event("raised", now_s, self._new_alarm(now_s)))
+            if lapse and alarm is None and lasted_s >= patience_s:
+                await self._add(alarm_event("raised", now_s, self._new_alarm(now_s, lapse.problem)))
             elif not was_late and alarm is not None and lasted_s >= CLEAR_AFTER_S:
                 ended = replace(alarm, changed_at=now_s, ended_at=now_s)
                 await self._add(alarm_event("cleared", now_s, ended))
@@ -85,12 +85,13 @@ class SilenceAlarm:
             return alarm if alarm.ended_at is None else None
         return next((a for a in self._log.book.active() if a.gateway == self._gateway), None)
 
-    def _new_alarm(self, now_s: int) -> Alarm:
+    def _new_alarm(self, now_s: int, problem: str | None) -> Alarm:
+        text = f"No records are reaching {self._gateway} in time, so it cannot see the grid."
         return Alarm(
             id=f"no_records-{now_s}-{self._gateway}",
             kind="no_records",
             level="alert",
-            text=f"No records are reaching {self._gateway} in time, so it cannot see the grid.",
+            text=f"{text} {problem}" if problem else text,
             gateway=self._gateway,
             raised_at=now_s,
             changed_at=now_s,

@@ -62,7 +62,7 @@ class MemoryLedger:
             return self._append(request)
         return [
             entry.record()
-            for _, entry in self.written[-100:]
+            for _, entry in self.written[-400:]
             if entry.slot.series == "window"
             and request.from_end <= entry.slot.end <= request.to_end
         ]

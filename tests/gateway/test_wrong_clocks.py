@@ -139,3 +139,16 @@ def test_a_record_from_a_time_that_has_stepped_back_does_not_hold_the_clock(monk
     for machine.uptime_s in range(8):
         cluster.report("a", 1000 + machine.uptime_s)
     assert cluster.now_s() == 1007
+
+
+async def test_with_no_coordinator_it_names_windows_by_the_stores_clocks(rig, monkeypatch):
+    async def health():
+        stores = [SimpleNamespace(name=name, clock_s=time.time(), started_at=0) for name in "ab"]
+        return SimpleNamespace(stores=stores, unreachable=[], problems=[])
+
+    rig.shared.append(record(latest_end(time.time() - 600), mode()))
+    rig.stores.health = health
+    set_clock(monkeypatch, HOUR_S)
+    async with started(rig) as gateway:
+        assert gateway.feed.overdue().window.end == pytest.approx(time.time(), abs=30)
+        assert gateway.current("window") is None

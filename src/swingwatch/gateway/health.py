@@ -120,3 +120,6 @@ class ClusterHealth:
 
     async def _ask_stores(self) -> None:
         self.archive = await self._archive.health()
+        for store in self.archive.stores:
+            if store.clock_s is not None:
+                self._feed.clock.guess(store.name, store.clock_s)

@@ -174,7 +174,8 @@ async def _perform(ledger: Ledger, request: LedgerRequest, leads: bool) -> Ledge
             request.head, request.records, request.reputation, timeout_s=wait_s
         )
     entries = await ledger.between("window", request.from_end, request.to_end, RECENT_RECORDS)
-    return [entry.record() for entry in entries]
+    highest = {entry.slot.end: entry for entry in entries}
+    return [entry.record() for entry in highest.values()]
 
 
 async def run(context: NodeContext) -> None:

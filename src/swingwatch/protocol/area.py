@@ -5,8 +5,6 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
-import numpy as np
-
 from swingwatch.arrays import RATE_HZ, STEP_S
 from swingwatch.estimator.consensus.participant import Respondent, answer
 from swingwatch.estimator.report import REPORT
@@ -24,6 +22,7 @@ from swingwatch.protocol.messages import (
     Target,
     ToArea,
     WindowClosed,
+    has_swing,
 )
 from swingwatch.protocol.timing import BEHIND_S, latest_end
 
@@ -136,10 +135,7 @@ class Area:
 
     def _keep(self, end: int, is_first: bool, report: bytes) -> None:
         """No coordinator may have got it, and a swing must reach the record all the same."""
-        if (
-            len(report) >= REPORT.itemsize
-            and np.frombuffer(report, REPORT, 1)["swings"]["hz"].any()
-        ):
+        if has_swing(report):
             self._with_swings.append((end, is_first, report[: REPORT.itemsize]))
 
     def _stopwatch(self, so_far_s: float) -> Callable[[], float]:

@@ -8,14 +8,14 @@ from swingwatch.ledger.chain import Head
 from swingwatch.protocol.attempt import Attempt
 from swingwatch.protocol.messages import Ask, Reported, Subject
 from swingwatch.protocol.ready import AppendRecords, LedgerAnswer, LedgerRequest, ReadRecent
-from swingwatch.protocol.revisions import Revisions
+from swingwatch.protocol.revisions import Refits, Revisions, lacked_votes
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import BACKGROUND_PACE, BACKGROUND_UNTIL_S, REVISABLE_S
 from swingwatch.record import Record
 
 AMBIENT_EVERY_S = 8  # under 10, so that a slow solve still refreshes it within 10 s
 GIVE_UP_S = 4.0
-MAX_AT_ONCE = 4  # revisions in one append, which must hold them however many notices liars add
+READ_TRIES = 3  # then a gap is filled without the revisions that were owed before it
 
 
 class Background:
@@ -24,8 +24,10 @@ class Background:
         self._roster, self._numbers = roster, count()
         self._revisions: Revisions | None = None  # None until read from the ledger
         self._memory_before: dict[int, bytes] = {}  # by the end of each window that it recorded
+        self._refits: dict[int, Refits] = {}  # likewise
+        self._without_votes: set[int] = set()
         self._give_up_at_s = inf
-        self._ambient_tried_end = 0
+        self._ambient_tried_end = self._failed_reads = 0
 
     @property
     def due_at_s(self) -> float:
@@ -91,17 +93,37 @@ class Background:
         record = attempt.record if attempt else None
         if attempt and record and record.series == "window":
             revisions = self._revisions
-            record = revisions.after_refit(record, attempt.reports.by_area) if revisions else None
+            reports = attempt.reports.by_area
+            record = revisions.after_refit(record, reports, now_s) if revisions else None
+            if record and record.solver and record.solver.fits_version == attempt.version:
+                self._hand_on(attempt.subject.end, attempt.reputation)
         return [record] if record else []
 
+    def _hand_on(self, end: int, memory: bytes) -> None:
+        """A refit's history goes to the next window, and past those that have none to add."""
+        self._without_votes.discard(end)
+        while (end := end + STEP_S) in self._memory_before:
+            self._memory_before[end] = memory
+            if end not in self._without_votes:
+                break
+
     def late_swings(self, now_s: float) -> list[Record]:
-        return self._revisions.with_late_swings(now_s)[:MAX_AT_ONCE] if self._revisions else []
+        return self._revisions.with_late_swings(now_s) if self._revisions else []
+
+    def last_safe_end(self, first_end: int, now_s: float) -> float:
+        """A later record would put a window beyond revision that is still owed one."""
+        if self._revisions is None:  # the first record is what lets it read them
+            return first_end if self._failed_reads < READ_TRIES else inf
+        due_end = self._revisions.oldest_due_end(now_s)
+        return inf if due_end is None else due_end + REVISABLE_S
 
     def answered(self, request: LedgerRequest, answer: LedgerAnswer) -> None:
         if isinstance(request, AppendRecords):
             self._remember(request)
+        if isinstance(request, ReadRecent):
+            self._failed_reads = self._failed_reads + 1 if answer is None else 0
         if isinstance(request, ReadRecent) and isinstance(answer, list):
-            self._revisions = Revisions(self._roster, answer)
+            self._revisions = Revisions(self._roster, answer, self._refits)
         elif isinstance(request, AppendRecords) and answer is None:
             self._revisions = None  # it may have landed, or may yet
         elif isinstance(request, AppendRecords) and self._revisions:
@@ -112,5 +134,9 @@ class Background:
         for record in request.records:
             if (record.series, record.version) == ("window", 1):
                 self._memory_before[record.window.end] = request.head.state
+                self._refits[record.window.end] = Refits()
+                if lacked_votes(record):
+                    self._without_votes.add(record.window.end)
         for end in sorted(self._memory_before)[: -REVISABLE_S // STEP_S]:
-            del self._memory_before[end]
+            del self._memory_before[end], self._refits[end]
+            self._without_votes.discard(end)

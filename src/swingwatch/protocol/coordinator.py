@@ -10,8 +10,8 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
 
 1. To lead, a coordinator raises the ledger's epoch. The ledger refuses appends of older epochs.
 2. The leader works on the oldest window that has no record, so windows are recorded in order.
-3. It begins once enough areas have reported. If a peer hears clearly more of them, it holds
-   back until LAST_RESORT_S, so that the peer takes over.
+3. It begins once enough areas have reported. If a peer hears more of them by over f, which
+   liars cannot bring about, it holds back until LAST_RESORT_S, so that the peer takes over.
 4. It appends only behind a fresh read, or a write could wait in a ledger with no quorum and land
    long after. From LAST_APPEND_S it appends the refusal `missed_deadline` instead.
 5. A standby takes over, from the last checkpoint, when it could have begun a window and the
@@ -25,6 +25,7 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
    once if more than f areas are short of processor time, it publishes what the votes certify.
 9. On each new link, an area hands over its recent reports of swings. They go into the records of
    an outage, or into revisions. If it is too late to revise, the areas get time to link first.
+   Standbys pass on the swings of areas that the leader does not hear.
 10. It does not lead until its time is confirmed (`clock.py`). If that time steps, it is STARTING
    again from any state, as all its waits were by the old time.
 """
@@ -41,7 +42,7 @@ from swingwatch.arrays import STEP_S
 from swingwatch.config import ClusterConfig
 from swingwatch.ledger.chain import MAX_APPEND, Head
 from swingwatch.net.addresses import is_loopback
-from swingwatch.protocol.attempt import Attempt, refusal
+from swingwatch.protocol.attempt import Attempt
 from swingwatch.protocol.background import Background
 from swingwatch.protocol.clock import AreaClocks, VotedClock
 from swingwatch.protocol.ledger_view import LedgerView
@@ -51,6 +52,7 @@ from swingwatch.protocol.messages import (
     FromArea,
     FromPeer,
     HandedOver,
+    PassedOn,
     Relay,
     Relayed,
     Reply,
@@ -58,9 +60,10 @@ from swingwatch.protocol.messages import (
     Subject,
     WindowClosed,
 )
+from swingwatch.protocol.missed import Missed
 from swingwatch.protocol.peers import Peers
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, Ready
-from swingwatch.protocol.revisions import MAX_LOOKS
+from swingwatch.protocol.revisions import MAX_UNWRITTEN
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.status import CoordinatorStatus
 from swingwatch.protocol.timing import (
@@ -105,9 +108,7 @@ TRANSITIONS = {
     State.SOLVING: {State.STANDBY, State.WAITING, State.RECORDING},
     State.RECORDING: {State.STANDBY, State.WAITING},
 }
-MAX_MISSED_WITH_NOTICES = 16  # in one append, which liars' notices must not make too long or large
-# A long gap's first windows are appended one by one, with the revisions that were owed before it.
-SINGLE_APPENDS = REVISABLE_S // STEP_S // MAX_LOOKS + 2
+PASS_ON_AGAIN_S = 10  # as a message to the leader may be lost
 AGAIN = -inf  # as a time to poll at: the state has changed, and the new one has yet to run
 
 
@@ -119,7 +120,6 @@ class Term:
     end: int  # of the window that it works on
     background: Background
     attempt: Attempt | None = None
-    single_appends: int = 0
     idle_at_s: float = -inf  # when it last had nothing to append between windows
     weights: dict[int, float] = field(default_factory=dict)  # of the last window's solve
 
@@ -144,6 +144,8 @@ class Coordinator:
         self._clock = VotedClock(len(hosts), config.hostile_budget, is_one_server)
         self._ledger = LedgerView()
         self._term: Term | None = None
+        self._missed = Missed(self._roster)
+        self._passing_on_for: tuple[int, float] | None = None
         self._ready = Ready()
         self._relaying_for: str | None = None
         self._to_relay: list[tuple[int, Reply]] = []
@@ -151,6 +153,7 @@ class Coordinator:
         self._area_clocks = AreaClocks()
 
     def poll(self, steady_s: float, wall_s: float) -> Ready:
+        self._roster.heard.rest()
         if self._term and self._term.head.epoch < self._peers.epoch:
             log.info("giving way to epoch %d", self._peers.epoch)
             self._term = None
@@ -244,7 +247,7 @@ class Coordinator:
         closes_at_s = self._roster.reports_of(end, now_s).quorum.closes_at_s
         if closes_at_s <= now_s:
             best = max(self._peers.reaches(now_s).values(), default=0)
-            if best - self._roster.reach(now_s) > self._roster.hostile_budget // 2:
+            if best - self._roster.reach(now_s) > self._roster.hostile_budget:
                 closes_at_s = inf
         return min(closes_at_s, end + LAST_RESORT_S)
 
@@ -289,29 +292,22 @@ class Coordinator:
         if now_s < term.end:
             return term.end
         if not self._may_append(now_s):
+            self._missed.prepare(range(term.end, int(now_s - LAST_APPEND_S) + 1, STEP_S))
             return inf
         # Late swings delay the record, but a leader that is behind has no other time for them.
         attempt, is_behind = term.attempt, now_s - term.idle_at_s > STEP_S / 2
-        late = term.background.late_swings(now_s) if is_behind else []
         if attempt and attempt.record and now_s < term.end + LAST_APPEND_S:
-            term.weights, term.single_appends = attempt.weights, 0
+            late = term.background.late_swings(now_s) if is_behind else []
+            term.weights = attempt.weights
             self._append(term, [attempt.record, *late], attempt.reputation, now_s)
-        else:
-            is_single = now_s - term.end > REVISABLE_S / 2 and term.single_appends < SINGLE_APPENDS
-            term.single_appends += is_single
-            missed = self._missed(term.end, 1 if is_single else MAX_APPEND - len(late), now_s)
-            self._append(term, missed + late, term.head.state, now_s)
-        return inf
-
-    def _missed(self, first_end: int, most: int, now_s: float) -> list[Record]:
-        last_end = max(int(now_s - LAST_APPEND_S), first_end)  # time may have stepped back
-        records, with_notices = [], 0
-        for end in range(first_end, last_end + 1, STEP_S)[:most]:
-            records.append(refusal(Subject("window", end), "missed_deadline", self._roster))
-            with_notices += bool(records[-1].notices)
-            if with_notices == MAX_MISSED_WITH_NOTICES:
-                break
-        return records
+            return inf
+        last_end = max(now_s - LAST_APPEND_S, term.end)  # time may have stepped back
+        last_end = min(last_end, term.background.last_safe_end(term.end, now_s))
+        ends = range(term.end, int(last_end) + 1, STEP_S)[: MAX_APPEND - MAX_UNWRITTEN]
+        if records := self._missed.next_append(ends) + term.background.late_swings(now_s):
+            self._append(term, records, term.head.state, now_s)
+            return inf
+        return now_s  # this step's work added nothing, and there is more
 
     def from_ledger(self, answer: LedgerAnswer, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)
@@ -371,7 +367,18 @@ class Coordinator:
             # One that hears no peer may well be what is cut off.
             hears_peers = bool(self._peers.reaches(now_s))
             beat.waits_for_ledger = self.state == State.RECORDING and hears_peers
+            if self._term:
+                beat.unheard = sorted(set(self._roster.ids) - self._roster.live(now_s))
+                beat.awaits_reports = self._awaits_reports(self._term, now_s)
         self._ready.to_all_peers.append(beat)
+
+    def _awaits_reports(self, term: Term, now_s: float) -> bool:
+        """Liars may keep the leader alone waiting, beside f areas that are slow for everyone."""
+        if self.state not in (State.GATHERING, State.SOLVING) or now_s > term.end + LAST_CALL_S:
+            return False
+        quorum = self._roster.reports_of(term.end, now_s).quorum
+        is_waiting = quorum.is_lacking and not (term.attempt and term.attempt.rounds)
+        return is_waiting and len(quorum.missing) <= 2 * self._roster.hostile_budget
 
     def _keep_time(self, steady_s: float, wall_s: float) -> None:
         clock, roster, told_time = self._clock, self._roster, self._tells_time
@@ -441,8 +448,21 @@ class Coordinator:
             self._ready.to_areas += message.targets.items()
         elif now_s is not None and isinstance(message, Beat | Checkpoint):
             self._peers.heard(peer, message, now_s)
+            if isinstance(message, Beat) and message.unheard:
+                self._pass_on(peer, message, now_s)
+        elif now_s is not None and isinstance(message, PassedOn):
+            self._roster.passed_on(message, now_s)
         elif now_s is not None and isinstance(message, Relayed) and self._term:
             self._replied(self._term, message.replies, now_s)
+
+    def _pass_on(self, leader: str, beat: Beat, now_s: float) -> None:
+        if beat.leading_epoch < self._peers.epoch:
+            return
+        if self._passing_on_for != (spell := (beat.leading_epoch, now_s // PASS_ON_AGAIN_S)):
+            self._passing_on_for = spell
+            self._roster.heard.pass_on_afresh()
+        if reports := self._roster.heard.pass_on(set(beat.unheard)):
+            self._ready.to_one_peer.append((leader, PassedOn(reports)))
 
     def peer_unlinked(self, peer: str, steady_s: float) -> None:
         if (now_s := self._clock.now(steady_s)) is not None:

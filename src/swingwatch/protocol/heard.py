@@ -10,6 +10,7 @@ from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.model import HZ
 from swingwatch.estimator.report import LocalEstimates, has_report_size
 from swingwatch.estimator.solve import notices_beside
+from swingwatch.protocol.messages import has_swing
 from swingwatch.protocol.timing import REVISABLE_S, UNRECORDED_KEPT_S
 from swingwatch.record import Notice, Record
 
@@ -19,6 +20,11 @@ log = logging.getLogger(__name__)
 # can use up a turn, but then an honest area's swing goes into the next. The third is for samples
 # that are 10 s late, and the last for areas that were cut off.
 TURNS_S = (0.9, 2.9, 12.9, REVISABLE_S - 3.1)
+# Listing a window's swings takes time in proportion to its notices, whose number liars set. A step
+# begins no further window after this many, so that the leader's beats leave in between.
+NOTICES_A_STEP = 100
+REPORTS_A_NOTICE = 100  # reading that many takes about as long
+PASSED_AT_ONCE = 200
 
 
 @dataclass
@@ -27,12 +33,46 @@ class _Window:
 
     first: dict[int, bytes] = field(default_factory=dict)
     late: dict[int, bytes] = field(default_factory=dict)  # from samples that came after the first
+    passed_on: dict[bool, set[int]] = field(default_factory=lambda: {True: set(), False: set()})
 
 
 class Heard:
     def __init__(self) -> None:
         self._windows: dict[int, _Window] = {}  # by end
         self._recorded_end = 0
+        self._work = 0.0
+
+    @property
+    def needs_rest(self) -> bool:
+        return self._work >= NOTICES_A_STEP
+
+    def rest(self) -> None:
+        """Call at the start of each step."""
+        self._work = 0.0
+
+    def ends(self) -> list[int]:
+        return sorted(self._windows)
+
+    def count(self, end: int) -> int:
+        window = self._windows.get(end)
+        return len(window.first) + len(window.late) if window else 0
+
+    def pass_on(self, areas: set[int]) -> list[tuple[int, int, bool, bytes]]:
+        """Some of their reports that have a swing, the newest first, and each only once."""
+        found = []
+        for end in reversed(self.ends()):
+            window = self._windows[end]
+            for is_first, reports in ((True, window.first), (False, window.late)):
+                fresh = (reports.keys() & areas) - window.passed_on[is_first]
+                window.passed_on[is_first] |= fresh
+                found += [(a, end, is_first, reports[a]) for a in fresh if has_swing(reports[a])]
+            if len(found) >= PASSED_AT_ONCE:
+                break
+        return found
+
+    def pass_on_afresh(self) -> None:
+        for window in self._windows.values():
+            window.passed_on = {True: set(), False: set()}
 
     def add(self, area: int, end: int, is_first: bool, report: bytes, now_s: float) -> None:
         is_wanted = end % STEP_S == 0 and self.wanted_since_s(now_s) < end < now_s + 1
@@ -69,10 +109,13 @@ class Heard:
         window = self._of(record)
         late = [*window.late.items(), *(refits or {}).items()]
         try:
-            return notices_beside(record, window.first, late, lines)
+            added = notices_beside(record, window.first, late, lines)
         except Exception:  # as in a solve: the next leader would have the same reports
             log.exception("cannot list the swings of window %d", record.window.end)
-            return []
+            added = []
+        reports = len(window.first) + len(late)
+        self._work += len(record.notices) + len(added) + reports / REPORTS_A_NOTICE
+        return added
 
     def _of(self, record: Record) -> _Window:
         return self._windows.get(record.window.end) or _Window()

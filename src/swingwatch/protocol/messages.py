@@ -5,8 +5,10 @@ Tags and the order of fields are the wire format. A new field goes last, and has
 
 from typing import Annotated
 
+import numpy as np
 from msgspec import Meta, Struct
 
+from swingwatch.estimator.report import REPORT
 from swingwatch.phasor.delivery import Delivery
 from swingwatch.record import Series
 
@@ -107,6 +109,8 @@ class Beat(Message):
     reach: int  # areas that it hears; 0 if it cannot reach the ledger
     waits_for_ledger: bool = False  # a leader that has decided, and needs nothing else
     time_s: float | None = None  # cluster time, once it is confirmed
+    unheard: list[int] = []  # from the leader: the areas whose swings it wants `PassedOn`
+    awaits_reports: bool = False  # a leader lacks more than f, but no more than liars can explain
 
 
 class Checkpoint(Message):
@@ -126,6 +130,17 @@ class Relayed(Message):
     replies: list[tuple[int, Reply]]
 
 
+class PassedOn(Message):
+    """A standby's reports with swings, from areas that the leader does not hear."""
+
+    reports: list[tuple[int, int, bool, bytes]]  # the area, and then as in `HandedOver`
+
+
+def has_swing(report: bytes) -> bool:
+    is_whole = len(report) >= REPORT.itemsize
+    return is_whole and bool(np.frombuffer(report, REPORT, 1)["swings"]["hz"].any())
+
+
 FromArea = WindowClosed | HandedOver | Reported | Reply
 ToArea = Ask | Target | ClusterTime
-FromPeer = Beat | Checkpoint | Relay | Relayed
+FromPeer = Beat | Checkpoint | Relay | Relayed | PassedOn

@@ -64,6 +64,7 @@ class Peers:
             self.progress_at_s = now_s
         else:
             self.leader_waits_for_ledger = message.waits_for_ledger
+            self.progress_at_s = now_s if message.awaits_reports else self.progress_at_s
 
     def link_down(self, peer: str, now_s: float) -> None:
         self._reach_by_peer.pop(peer, None)

@@ -6,6 +6,9 @@ and each has its own limit, so that neither can use up the other.
 1. Late swings. In each of a window's turns (`TURNS_S`), whatever any area has reported of it since
    is added. That needs no solve and no refit, so one area's word is enough.
 2. Refits, `MAX_REFITS` at most. Every area fits again, so liars' news alone orders none.
+
+A window's version is never above 1 + `MAX_REFITS` + its turns so far, whoever wrote the earlier
+ones. So no failover renews a limit, and the last turn always has a version left.
 """
 
 from bisect import bisect_right
@@ -20,9 +23,17 @@ from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Record
 
 MAX_REFITS = 2
-MAX_LOOKS = 4  # at a time, or a new leader would fall silent while it looked at a minute's windows
+MAX_UNWRITTEN = 4  # one append must hold them, however many notices liars add
 NOTABLE_HZ, NOTABLE_PCT = 0.005, 0.25
 WITHOUT_VOTES = ("quiet", "unmeasured_swing")  # reasons that a report with no vote would not change
+
+
+@dataclass
+class Refits:
+    """Of one window. Only the leader that recorded it orders any."""
+
+    ordered: int = 0
+    tried: set[int] = field(default_factory=set)  # the areas whose news has led to one
 
 
 @dataclass
@@ -34,8 +45,15 @@ class _Window:
     unwritten: Record | None = None
     counted: tuple[set[int], int] = field(default_factory=lambda: (set(), 0))
     turns_used: int = 0
-    refits: int = 0
-    tried: set[int] = field(default_factory=set)  # the areas whose news has led to a refit
+
+    def has_room(self, now_s: float) -> bool:
+        return self.standing.version <= MAX_REFITS + self._turns(now_s)
+
+    def has_turn(self, now_s: float) -> bool:
+        return self.turns_used < self._turns(now_s) and self.has_room(now_s)
+
+    def _turns(self, now_s: float) -> int:
+        return bisect_right(TURNS_S, now_s - self.standing.window.end)
 
     def published(self, record: Record) -> None:
         if self.unwritten and self.unwritten is not record:  # a refit took its version
@@ -45,11 +63,17 @@ class _Window:
 
 
 class Revisions:
-    def __init__(self, roster: Roster, records: list[Record]) -> None:
-        self._roster = roster
+    def __init__(
+        self, roster: Roster, records: list[Record], refits: Mapping[int, Refits] | None = None
+    ) -> None:
+        """`refits` has the windows that this leader recorded, by their ends."""
+        self._roster, self._refits = roster, {} if refits is None else refits
         self._windows: dict[int, _Window] = {}  # by end
         for record in sorted(records, key=lambda record: record.version):
             self.published(record)
+        for end, window in self._windows.items():
+            ordered = self._refits[end].ordered if end in self._refits else MAX_REFITS
+            window.turns_used = max(0, window.standing.version - 1 - ordered)
 
     def published(self, record: Record) -> None:
         if record.series == "window":
@@ -59,40 +83,52 @@ class Revisions:
 
     def with_late_swings(self, now_s: float) -> list[Record]:
         """They are offered again until they are published."""
-        looks = sum(window.unwritten is not None for window in self._windows.values())
-        for end, window in self._windows.items():
-            has_turn = window.turns_used < bisect_right(TURNS_S, now_s - end)
-            if has_turn and not window.unwritten and looks < MAX_LOOKS:
-                old = window.standing
-                if (uncounted := self._roster.heard.uncounted(old)) != window.counted:
-                    window.counted, window.turns_used = uncounted, window.turns_used + 1
-                    window.unwritten = self._next_version(old, old)
-                    looks += 1
-        return [window.unwritten for window in self._windows.values() if window.unwritten]
+        heard, windows = self._roster.heard, [self._windows[end] for end in sorted(self._windows)]
+        unwritten = sum(window.unwritten is not None for window in windows)
+        for window in windows:
+            if unwritten < MAX_UNWRITTEN and not heard.needs_rest and self._is_due(window, now_s):
+                window.counted = heard.uncounted(window.standing)
+                window.turns_used += 1
+                window.unwritten = self._next_version(window.standing, window.standing)
+                unwritten += window.unwritten is not None
+        return [window.unwritten for window in windows if window.unwritten]
+
+    def oldest_due_end(self, now_s: float) -> int | None:
+        """Of the windows whose late reports have not been looked at, or not been written."""
+        windows = sorted(self._windows.items())
+        return next((e for e, w in windows if w.unwritten or self._is_due(w, now_s)), None)
+
+    def _is_due(self, window: _Window, now_s: float) -> bool:
+        if window.unwritten or not window.has_turn(now_s):
+            return False
+        return self._roster.heard.uncounted(window.standing) != window.counted
 
     def next_refit(self, now_s: float) -> Record | None:
-        """The newest record that more than f honest areas have something new to say about.
+        """The oldest record that more than f honest areas have something new to say about.
 
         Fewer cannot move a certified number out of tolerance, and so liars cannot order work.
-        Where a record lacked votes, any f + 1 areas will do.
+        Where a record lacked votes, any f + 1 areas will do. Each needs the history of the last.
         """
-        for end, window in sorted(self._windows.items(), reverse=True):
-            if window.refits < MAX_REFITS and now_s - end < REVISABLE_S:
+        for end, window in sorted(self._windows.items()):
+            refits = self._refits.get(end)
+            if refits and refits.ordered < MAX_REFITS and now_s - end < REVISABLE_S:
                 record, late = window.standing, self._roster.late_by_end.get(end, set())
                 too_few = self._roster.hostile_budget * (1 if lacked_votes(record) else 2)
                 if len(record.silent) + len(late) <= too_few:
                     continue
-                news = self._roster.with_data(record.silent, now_s) - window.tried | late
+                news = self._roster.with_data(record.silent, end, now_s) - refits.tried | late
                 if len(news) > too_few:
-                    window.tried |= news
-                    window.refits += 1
+                    refits.tried |= news
+                    refits.ordered += 1
                     self._roster.late_by_end.pop(end, None)
                     return record
         return None
 
-    def after_refit(self, solved: Record, reports: Mapping[int, bytes]) -> Record | None:
+    def after_refit(
+        self, solved: Record, reports: Mapping[int, bytes], now_s: float
+    ) -> Record | None:
         """The next version, if the refit is better than the standing one or shows a new swing."""
-        if (window := self._windows.get(solved.window.end)) is None:
+        if (window := self._windows.get(solved.window.end)) is None or not window.has_room(now_s):
             return None
         old = window.standing
         return self._next_version(old, solved if _supersedes(solved, old) else old, reports)

@@ -9,10 +9,10 @@ from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.protocol.clock import AreaClocks, Ratchet
 from swingwatch.protocol.heard import Heard
-from swingwatch.protocol.messages import ClusterTime, HandedOver, Health, WindowClosed
+from swingwatch.protocol.messages import ClusterTime, HandedOver, Health, PassedOn, WindowClosed
 from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.status import AreaStatus
-from swingwatch.protocol.timing import REVISABLE_S, Pace, latest_end
+from swingwatch.protocol.timing import EARLY_S, REVISABLE_S, Pace, latest_end
 
 LIVE_FOR_S = STEP_S + 1.0
 TELL_TIME_EVERY_S = 30.0
@@ -24,12 +24,17 @@ BEHIND_SHOWN_S = 60.0
 class LinkedArea:
     told_time_at_s: float = -inf
     has_data: bool = False  # and reports it in time, so that asking it again is worth while
+    newest_sample_s: float = inf  # if it has not said
     behind_at_s: float = -inf
     is_out_of_step: bool = False  # the last window that it closed was not the current one
     health: Health = field(default_factory=Health)
     # These two are from the coordinator's monotonic clock.
     wall: Ratchet = field(default_factory=lambda: Ratchet(memory=5))
     sample_offset_s: float | None = None
+
+    def has_all_of(self, end: int) -> bool:
+        """A refit before then would be spent on a part of the window."""
+        return self.newest_sample_s >= end - EARLY_S
 
 
 @dataclass
@@ -75,10 +80,10 @@ class Roster:
     def live(self, now_s: float) -> set[int]:
         return self.linked.keys() & self._heard_lately(now_s).keys()
 
-    def with_data(self, areas: list[int], now_s: float) -> set[int]:
-        """Those of them that are worth asking again."""
-        heard, linked = self._heard_lately(now_s), self.linked
-        return {a for a in areas if a in linked and linked[a].has_data and a in heard}
+    def with_data(self, areas: list[int], end: int, now_s: float) -> set[int]:
+        """Those of them that are worth asking again about that window."""
+        live = ((area, self.linked[area]) for area in self.live(now_s).intersection(areas))
+        return {area for area, presence in live if presence.has_data and presence.has_all_of(end)}
 
     def reach(self, now_s: float) -> int:
         """Areas heard lately, linked or not: the leader sends more, so it notices a loss first."""
@@ -110,6 +115,7 @@ class Roster:
         presence = self.linked.get(area) or self.linked.setdefault(area, LinkedArea())
         presence.has_data = bool(said.report) and said.end > self._recorded_end
         presence.health, newest_s = said.health, said.newest_sample_s
+        presence.newest_sample_s = inf if newest_s is None else newest_s
         presence.wall.add(said.wall_s - steady_s)
         presence.sample_offset_s = None if newest_s is None else newest_s - steady_s
         if now_s is not None:
@@ -125,12 +131,17 @@ class Roster:
             first_s, last_s = said.late_span_s
             oldest = latest_end(max(first_s, now_s - REVISABLE_S)) + STEP_S
             for end in range(oldest, min(said.end, int(last_s) + WINDOW_S + 1), STEP_S):
-                self.late_by_end[end].add(area)
+                if presence.has_all_of(end):
+                    self.late_by_end[end].add(area)
         return self.reports_of(said.end, now_s).add(area, said.report, now_s)
 
     def handed_over(self, area: int, said: HandedOver, now_s: float) -> None:
         self._handed_over.add(area)
         for end, is_first, report in said.reports:
+            self.heard.add(area, end, is_first, report, now_s)
+
+    def passed_on(self, said: PassedOn, now_s: float) -> None:
+        for area, end, is_first, report in said.reports:
             self.heard.add(area, end, is_first, report, now_s)
 
     @property

@@ -13,6 +13,8 @@ use the frames. After a step a coordinator starts afresh, as its waits were by t
 
 **Test.** `tests/protocol/test_clocks.py`.
 
+**Tried.** Letting samples be only 10 s late. Streams that were 12 s late then got no records at all, although refits can answer for them. The limit is 30 s.
+
 **Rejected.** Going by the samples where they are earlier: a stream that is 40 s late would then give estimates that pass for current. Going by the machines when no
 samples come: after a power cut the server is up before its concentrator, which is just when its clock is likeliest to be wrong.
 
@@ -20,4 +22,5 @@ samples come: after a power cut the server is up before its concentrator, which 
 over 30 s, and has no samples, records nothing until they come. Its clients get `overdue` in place of `too_few_areas`, and the gap is filled later. After a suspend of the
 machine, the time catches up only after 5 s. `Beat` and `CoordinatorStatus` have new optional fields.
 
-**What no fix can reach.** Sensors that share the wrong clock confirm it. A new ledger with no samples has only the machines' word.
+**What no fix can reach.** Sensors that share the wrong clock confirm it. A new ledger with no samples has only the machines' word. A start with the clock less than 30 s ahead
+looks like a late stream, so windows are refused that much early, and refitted when their samples come.

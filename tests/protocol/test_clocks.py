@@ -132,7 +132,7 @@ def test_wrong_stamps_give_no_estimate_and_answers_return_with_right_ones(hosts,
     assert site.answers()
 
 
-@pytest.mark.parametrize("late_s", [0.3, 3, 9])
+@pytest.mark.parametrize("late_s", [0.3, 3, 9, 25])
 def test_a_late_stream_confirms_the_time_and_does_not_back_a_step(late_s):
     site = Site(ONE_SERVER, -late_s)
     assert site.records_of_the_next(6)

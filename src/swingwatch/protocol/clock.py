@@ -20,7 +20,9 @@ PEER_VOTE_LASTS_S = 5.0
 MAX_LINK_DELAY_S = 0.3
 STEP_LASTS_S = 5.0  # or it may be a glitch, or messages that waited in a queue
 SAMPLES_WAIT_S = 10.0  # at a start, after which the streams are taken to be down
-SHORT_STOP_S = 30.0
+# Samples or a record of this age still confirm a time, as refits can use streams that are so late.
+# It is therefore also the most by which a wrong clock can run the ledger ahead.
+OLDEST_PROOF_S = 30.0
 
 
 class Ratchet:
@@ -47,9 +49,9 @@ class AreaClocks:
     samples_s: float | None = None
     each_samples_s: Sequence[float] = ()  # of every area whose streams run
 
-    def in_step(self, offset_s: float) -> list[float]:
+    def in_step(self, offset_s: float, late_s: float = OLDEST_PROOF_S) -> list[float]:
         """Those that a late stream explains."""
-        return [each for each in self.each_samples_s if -LATE_S <= each - offset_s <= EARLY_S]
+        return [each for each in self.each_samples_s if -late_s <= each - offset_s <= EARLY_S]
 
 
 @dataclass(frozen=True)
@@ -103,12 +105,14 @@ class VotedClock:
         if (offset_s := self._time.offset_s) is None:
             return False
         has_stepped = before_s is not None and abs(offset_s - before_s) > AGREEMENT_S
-        in_step = len(areas.in_step(offset_s))
-        is_disputed = in_step <= self._hostile_budget < len(areas.each_samples_s) - in_step
+        timely = len(areas.in_step(offset_s, LATE_S))
+        is_disputed = timely <= self._hostile_budget < len(areas.each_samples_s) - timely
         self.samples_ahead_s = median_low(areas.each_samples_s) - offset_s if is_disputed else None
         if not self.is_confirmed:
             agreeing = _agreeing(machines_s, offset_s)
-            has_most = agreeing + (in_step > self._hostile_budget) >= self._most
+            has_most = (
+                agreeing + (len(areas.in_step(offset_s)) > self._hostile_budget) >= self._most
+            )
             self.is_unanimous = has_most and agreeing == len(machines_s)
             self.is_confirmed = has_most and self._has_passed(
                 offset_s, areas, steady_s - self._since_s, inf if has_stepped else unrecorded_s
@@ -145,12 +149,12 @@ class VotedClock:
         self, offset_s: float, areas: AreaClocks, waited_s: float, unrecorded_s: float
     ) -> bool:
         """Whether it is safe to record up to that time. Samples that are ahead of it say so too."""
-        behind = sum(each < offset_s - LATE_S for each in areas.each_samples_s)
+        behind = sum(each < offset_s - OLDEST_PROOF_S for each in areas.each_samples_s)
         reached, hostile = len(areas.each_samples_s) - behind, self._hostile_budget
         if max(reached, behind) > hostile:
             return reached > hostile and reached + hostile >= behind
         # With no samples, one server cannot tell a long stop from a clock that is ahead.
-        has_witness = reached > behind or unrecorded_s - waited_s <= SHORT_STOP_S
+        has_witness = reached > behind or unrecorded_s - waited_s <= OLDEST_PROOF_S
         has_witness |= self.is_unanimous and not self._is_one_server
         return has_witness and waited_s >= SAMPLES_WAIT_S
 

@@ -27,10 +27,11 @@ from swingwatch.estimator.model import (
     LocalFit,
     Swings,
 )
+from swingwatch.swing import same_swing_up_to_hz
 
 REPORT_FORMAT = 2
 STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded")
-STIRRED, REPEATED, AFTER_ONSET = 1, 2, 4  # the bits of a report's flags
+STIRRED, REPEATED, AFTER_ONSET, OVER_SWING = 1, 2, 4, 8  # the bits of a report's flags
 MAX_DAMPING_PCT, MAX_ERROR_PCT, MAX_AMPLITUDE_MHZ = 60.0, 100.0, 1e4
 VOTE_LIMITS = {
     HZ: BAND_HZ,
@@ -100,6 +101,7 @@ def _clipped(swing: tuple[float, ...]) -> tuple[float, ...] | None:
 def encode_report(fit: LocalFit) -> bytes:
     """An honest report is always valid."""
     flags = STIRRED * fit.stirred | REPEATED * fit.repeated | AFTER_ONSET * fit.after_onset
+    flags |= OVER_SWING * fit.over_swing
     modes, swings = np.zeros((MAX_LOCAL_MODES, COLUMNS)), np.zeros(MAX_SWINGS, SWING)
     if len(fit.modes):
         rounded = fit.modes.astype(np.float32).astype(np.float64)
@@ -149,6 +151,7 @@ class LocalEstimates:
     repeated: Flags
     unwatched: Ints  # sensors
     after_onset: Flags
+    over_swing: Flags
 
     @classmethod
     def read(cls, roster: list[int], reports: Mapping[int, bytes]) -> Self:
@@ -166,10 +169,12 @@ class LocalEstimates:
         means_hz[~(valid[:, None] & (abs(means_hz) < MAX_MEAN_HZ))] = np.nan
         heard = np.array([area in reports for area in roster], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
-        stirred, repeated = (valid & (table["flags"] & bit > 0) for bit in (STIRRED, REPEATED))
+        stirred, repeated, after_onset, over_swing = (
+            valid & (table["flags"] & bit > 0)
+            for bit in (STIRRED, REPEATED, AFTER_ONSET, OVER_SWING)
+        )
         unwatched = valid * np.array([_split_tail(reports.get(a, b""))[0] for a in roster], int)
-        after_onset = valid & (table["flags"] & AFTER_ONSET > 0)
-        own = states, modes, swings, stirred, means_hz, repeated, unwatched, after_onset
+        own = states, modes, swings, stirred, means_hz, repeated, unwatched, after_onset, over_swing
         return cls(valid, heard & ~valid, *own)
 
     def unknown(self, hostile: int) -> int:
@@ -177,6 +182,12 @@ class LocalEstimates:
         malformed = int(self.malformed.sum())
         missing = int((~self.valid).sum()) + self.in_state("overloaded")
         return missing - (malformed if malformed <= hostile else 0)
+
+    def swinging_at(self, hz: float) -> int:
+        """How many areas see a swing there above their ambient level."""
+        swings_hz = self.swings["hz"]
+        same = np.maximum(swings_hz, hz) <= same_swing_up_to_hz(np.minimum(swings_hz, hz))
+        return int(np.count_nonzero((same & (swings_hz > 0)).any(1)))
 
     def in_state(self, *states: str) -> int:
         return sum(int((self.states == STATES.index(state)).sum()) for state in states)

@@ -20,6 +20,7 @@ from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.certify.sources import Lines, name_sources
 from swingwatch.estimator.certify.split import split_notices
 from swingwatch.estimator.certify.survey import survey_window
+from swingwatch.estimator.certify.tracks import unwatched
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.consensus import reputation as standing
 from swingwatch.estimator.consensus.admm import Consensus
@@ -269,6 +270,14 @@ class Solve:
 
     def _areas(self, flags: Flags) -> list[int]:
         return list(compress(self._roster, flags.tolist()))
+
+
+def after_missed(reputation: bytes, windows: int) -> bytes:
+    """What the next solve must know of windows that were recorded without one."""
+    memory = decode_memory(reputation)
+    for _ in range(windows):
+        memory.history = unwatched(memory.history)
+    return memory.encode()
 
 
 def notices_beside(

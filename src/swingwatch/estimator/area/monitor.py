@@ -6,7 +6,7 @@ from functools import cached_property
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Terminals, hann
+from swingwatch.arrays import LEAD_S, RATE_HZ, STEP_S, WINDOW_S, Flags, Floats, Terminals, hann
 from swingwatch.estimator.area.conditioning import (
     MIN_KNOWN,
     WINDOW,
@@ -14,7 +14,7 @@ from swingwatch.estimator.area.conditioning import (
     choose_current,
     is_current,
 )
-from swingwatch.estimator.area.detection.detector import Detector
+from swingwatch.estimator.area.detection.detector import HISTORY_S, Detector
 from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import fit_conditioned
@@ -50,6 +50,23 @@ class _Fitting:
         return self.fit(self.conditioned) if self.conditioned else LocalFit("too_uncertain")
 
 
+class _Prelude:
+    """Whether the grid was calm before the last disturbance. A coordinator may miss that."""
+
+    def __init__(self) -> None:
+        self._end, self._was_calm, self._was_disturbed = 0, False, False
+        self._over_swing_ends = range(0)
+
+    def over_swing(self, end: int, found: LocalFit, has_swings: bool) -> bool:
+        is_disturbed = found.state == "disturbance_in_progress"
+        if not 0 <= self._end - end < HISTORY_S:  # or else it is a revision
+            is_next = end == self._end + STEP_S
+            if is_disturbed and not (is_next and (self._was_calm or self._was_disturbed)):
+                self._over_swing_ends = range(end, end + LEAD_S + WINDOW_S)
+            self._end, self._was_calm, self._was_disturbed = end, not has_swings, is_disturbed
+        return end in self._over_swing_ends
+
+
 class Monitor:
     """It remembers the ambient level and slow swings, so give it each window in order."""
 
@@ -57,7 +74,7 @@ class Monitor:
         """`areas` is the size of the roster."""
         self.detector = Detector(stored_levels)
         self._classifier = Classifier(areas)
-        self._moved_end = 0
+        self._prelude, self._moved_end = _Prelude(), 0
 
     def observe(
         self,
@@ -95,6 +112,7 @@ class Monitor:
             stirred=stirred,
             means_hz=_means_hz(seconds_hz, known),
             flows=flows,
+            over_swing=self._prelude.over_swing(end, found, bool(seen_swings)),
             unwatched=unwatched,
         )
 

@@ -74,6 +74,13 @@ def quorum(roster_size: int, hostile: int) -> int:
     return max(2 * hostile + 1, min(2, roster_size), roster_size // 8)
 
 
+def hears_too_few(estimates: LocalEstimates, hostile: int) -> bool:
+    """To say that anything is there, or that nothing is."""
+    heard = int(estimates.valid.sum())
+    is_outnumbered = heard <= estimates.unknown(hostile) + hostile
+    return is_outnumbered or heard < quorum(len(estimates.valid), hostile)
+
+
 def apply_witness_rule(
     poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int
 ) -> tuple[Certificate | None, str | None]:

@@ -3,7 +3,7 @@
 Every figure is an order statistic whose rank allows for the hostile budget.
 """
 
-from swingwatch.estimator.certify.candidate import Root, Survey, quorum
+from swingwatch.estimator.certify.candidate import Root, Survey, hears_too_few
 from swingwatch.estimator.certify.shape import amplitude_mhz, encode_shape
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ
 from swingwatch.estimator.report import LocalEstimates
@@ -57,10 +57,7 @@ def refusal_reason(
         return "second_camp"
     if estimates.in_state("overloaded") > hostile:
         return "overloaded"
-    if (
-        heard < quorum(len(estimates.valid), hostile)
-        or heard <= estimates.unknown(hostile) + hostile
-    ):
+    if hears_too_few(estimates, hostile):
         return lacking
     if None in objections or "too_few_areas" in objections:
         return lacking  # a mode lacked only votes, or only replies

@@ -26,7 +26,13 @@ from msgspec import structs
 from swingwatch.arrays import WINDOW_S
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate
 from swingwatch.estimator.certify.errors import margins_pct
-from swingwatch.estimator.certify.tones import RESOLUTION_HZ, is_over_a_tone, with_tones
+from swingwatch.estimator.certify.tones import (
+    RESOLUTION_HZ,
+    as_a_blend,
+    is_over_a_tone,
+    with_suspicion,
+    with_tones,
+)
 from swingwatch.estimator.certify.tracks import READINGS, best_reading, decays, grows, remaining
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Origin, Reading, SwingTrack, Tone
@@ -54,17 +60,23 @@ def classify(
     tones: list[Tone],
     others: list[Candidate],
     struck: bool,
+    may_hide_a_tone: bool,
 ) -> tuple[Candidate, SwingTrack]:
     """Gives a candidate its kind or an objection. `struck`: it follows a disturbance."""
     is_rung = _is_rung(track, others, struck) and not is_over_a_tone(track, tones)
-    track = structs.replace(track, origin=_origin(track, is_rung))
+    track = structs.replace(track, origin=_origin(track, is_rung and not may_hide_a_tone))
     kind = _kind(track)
     if kind == "forced":
         track = structs.replace(track, origin="driven")
+    # A ringdown that is withheld over a tone must not become the next disturbance's tone.
+    if not (may_hide_a_tone or is_over_a_tone(track, tones)):
+        track = with_suspicion(track, struck)
     if kind != "forced" or candidate.objection:
         candidate = with_tones(candidate, track, tones)
     if kind or candidate.objection:
         return replace(candidate, forced=kind == "forced"), track
+    if is_rung and may_hide_a_tone:
+        return as_a_blend(candidate), track
     is_rough = candidate.error_pct > SHARP_ERROR_PCT and candidate.peak.median_pct > 0
     reason = "too_uncertain" if is_rough and track.origin != "driven" else "forced_or_undamped"
     return replace(candidate, objection=reason), track

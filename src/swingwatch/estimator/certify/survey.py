@@ -4,12 +4,14 @@ import math
 from dataclasses import replace
 
 import numpy as np
+from msgspec import structs
 
 from swingwatch.arrays import STEP_S, WINDOW_S, Flags
 from swingwatch.estimator.certify.candidate import (
     Candidate,
     Survey,
     apply_witness_rule,
+    hears_too_few,
     may_be_poorly_damped,
     quorum,
     without_rivals,
@@ -32,6 +34,7 @@ from swingwatch.estimator.certify.tracks import (
     is_a_blur,
     strayed_pct,
     track_of,
+    unwatched,
 )
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Peak, Poll
 from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
@@ -39,7 +42,7 @@ from swingwatch.estimator.model import HZ
 from swingwatch.estimator.report import STATES, LocalEstimates
 from swingwatch.estimator.tuning.certify import MAX_ERROR_PCT, MOST_FAILED
 from swingwatch.estimator.tuning.fit import ROUGH_SHARE
-from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT, same_swing_up_to_hz
+from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
 SETTLED_S = 12  # after a disturbance, before areas answer for their votes
 UNMEASURED = ("too_few_witnesses", "disturbance_in_progress")  # their votes are no reading
@@ -62,8 +65,13 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
         history = interrupted(history)
     is_settled = history.span_s >= SETTLED_S
     followed = [_follow(each, measured, history, estimates, hostile) for each in examined]
-    if disturbed < 1 or measured:
-        history = carried_on(history, [track for _, track in followed if track])
+    if not measured and hears_too_few(estimates, hostile):
+        history = unwatched(history)
+    elif disturbed < 1 or measured:
+        seen = [track for _, track in followed if track]
+        history = carried_on(history, seen, lambda hz: estimates.swinging_at(hz) > hostile)
+        if not _follows_a_swing(estimates, hostile):
+            history = structs.replace(history, gap_s=0)
     return Survey(
         poll=poll,
         candidates=[_widened(candidate, widening) for candidate, _ in followed],
@@ -124,8 +132,10 @@ def _follow(
             objection = candidate.objection or "model_fails"
             candidate = replace(candidate, objection=objection, margins_pct=margins)
         struck = history.span_s < WINDOW_S or _most_witnesses(estimates.after_onset, peak, hostile)
+        # A tone may have begun while nobody was heard, and lie beneath this ringdown.
+        may_hide = history.gap_s >= FIRST_SPAN_S and _follows_a_swing(estimates, hostile)
         track = extended(track, candidate, history, hostile)
-        candidate, track = classify(candidate, track, history.tones, measured, struck)
+        candidate, track = classify(candidate, track, history.tones, measured, struck, may_hide)
     if has_died_away:
         track = died_away(track)  # so what lives on there is something else
     elif error_pct > own_error_pct:
@@ -138,11 +148,10 @@ def _is_worth_listing(
     candidate: Candidate, has_died_away: bool, estimates: LocalEstimates, hostile: int
 ) -> bool:
     """If it is withheld. Load noise that happens to swell fits as a rough, poorly damped mode."""
-    peak, objection, swings_hz = candidate.peak, candidate.objection, estimates.swings["hz"]
+    peak, objection = candidate.peak, candidate.objection
     if _disturbed(estimates, hostile) == 1 and objection != "disturbance_in_progress":
         return False  # a better reading is seconds away
-    same = np.maximum(swings_hz, peak.hz) <= same_swing_up_to_hz(np.minimum(swings_hz, peak.hz))
-    if np.count_nonzero(same.any(1)) > hostile:
+    if estimates.swinging_at(peak.hz) > hostile:
         return True  # it swings above the ambient level
     if has_died_away:
         return False
@@ -160,6 +169,11 @@ def _widened(candidate: Candidate, factor: float) -> Candidate:
 def _most_witnesses(flags: Flags, peak: Peak, hostile: int) -> bool:
     """Whether most of the honest ones have the flag. Liars alone can neither grant nor deny it."""
     return int(flags[peak.areas].sum()) > max(0.75 * (len(peak.areas) - hostile), hostile)
+
+
+def _follows_a_swing(estimates: LocalEstimates, hostile: int) -> bool:
+    """Whether the last disturbance may have come on top of one."""
+    return int(estimates.over_swing.sum()) > hostile
 
 
 def _disturbed(estimates: LocalEstimates, hostile: int) -> float:

@@ -4,24 +4,45 @@ Every area fits a mode and a tone beneath it as one pole, with a small error and
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import replace
 
 from msgspec import structs
 
-from swingwatch.arrays import WINDOW_S
+from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.estimator.certify.candidate import Candidate
 from swingwatch.estimator.certify.errors import margins_pct
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import SwingTrack, Tone
-from swingwatch.estimator.tuning.certify import FADED_SHARE, MAX_ERROR_PCT, TONE_BIAS
+from swingwatch.estimator.tuning.certify import (
+    FADED_SHARE,
+    FAINT_MHZ,
+    MAX_ERROR_PCT,
+    RISEN,
+    SUSPECT_S,
+    TONE_BIAS,
+    WANDER_PCT,
+)
 from swingwatch.swing import same_swing
 
 RESOLUTION_HZ = 1 / WINDOW_S  # a window tells swings apart that differ by this
 
 
+def with_suspicion(track: SwingTrack, struck: bool) -> SwingTrack:
+    """After a reading. A swing that is too large for load noise, and that nothing rang, is suspect.
+
+    A tone that swells and fades reads as a decay for half of the time, and may sink out of sight.
+    """
+    if track.origin not in ("unknown", "swelling"):
+        return structs.replace(track, suspect_s=0)
+    is_loud = track.end_mhz > FAINT_MHZ and (_is_sharp(track) or not struck)
+    suspect_s = SUSPECT_S if is_loud else max(track.suspect_s - STEP_S, 0)
+    return structs.replace(track, suspect_s=suspect_s)
+
+
 def tones_at_a_disturbance(tracks: list[SwingTrack], earlier: list[Tone]) -> list[Tone]:
     """The sure ones come first, and of two at one frequency, the newer."""
-    heard = [Tone(track.frequency_hz, track.end_mhz, _is_sure(track)) for track in tracks]
+    heard = [Tone(t.frequency_hz, _size_mhz(t), _is_sure(t), wanders=_wanders(t)) for t in tracks]
     kept: list[Tone] = []
     for tone in sorted(heard + earlier, key=lambda tone: not tone.is_sure):
         if not any(same_swing(tone.frequency_hz, other.frequency_hz) for other in kept):
@@ -29,13 +50,22 @@ def tones_at_a_disturbance(tracks: list[SwingTrack], earlier: list[Tone]) -> lis
     return kept
 
 
-def aged(tones: list[Tone], seen: list[SwingTrack]) -> list[Tone]:
+def has_faded(tone: Tone, tracks: list[SwingTrack]) -> bool:
+    """Whether all that was last read at its frequency lay well below it."""
+    sizes_mhz = [track.end_mhz for track in tracks if track.readings and _apart(tone, track) < 1]
+    return bool(sizes_mhz) and max(sizes_mhz) < min(FADED_SHARE * tone.mhz, FAINT_MHZ)
+
+
+def aged(
+    tones: list[Tone], seen: list[SwingTrack], may_sound: Callable[[float], bool]
+) -> list[Tone]:
     """After a window. A swing that is seen at a tone's frequency may hide it."""
     kept = []
     for tone in tones:
         hiding = [track for track in seen if _apart(tone, track) < 1]
         if not hiding:
-            kept.append(structs.replace(tone, windows_unseen=tone.windows_unseen + 1))
+            unseen = tone.windows_unseen + (not may_sound(tone.frequency_hz))
+            kept.append(structs.replace(tone, windows_unseen=unseen))
         elif not all(_has_stopped(tone, track) for track in hiding):
             kept.append(structs.replace(tone, windows_unseen=0))
     return kept
@@ -43,6 +73,14 @@ def aged(tones: list[Tone], seen: list[SwingTrack]) -> list[Tone]:
 
 def is_over_a_tone(track: SwingTrack, tones: list[Tone]) -> bool:
     return any(tone.is_sure for tone in _beneath(track, tones))
+
+
+def as_a_blend(candidate: Candidate) -> Candidate:
+    """Withheld, with a range that reaches down to the tone's zero."""
+    below_pct, above_pct = candidate.margins_pct
+    margins = max(below_pct, candidate.peak.median_pct), above_pct
+    objection = candidate.objection or "near_forced_tone"
+    return replace(candidate, objection=objection, margins_pct=margins)
 
 
 def with_tones(candidate: Candidate, track: SwingTrack, tones: list[Tone]) -> Candidate:
@@ -53,9 +91,7 @@ def with_tones(candidate: Candidate, track: SwingTrack, tones: list[Tone]) -> Ca
         objection = None  # some honest areas vote for the tone, and others for its mode
         is_over = True
     if is_over:
-        below_pct, above_pct = candidate.margins_pct
-        margins = max(below_pct, pct), above_pct  # the range reaches down to the tone's zero
-        return replace(candidate, objection=objection or "near_forced_tone", margins_pct=margins)
+        return as_a_blend(replace(candidate, objection=objection))
     tone_mhz = max((tone.mhz for tone in _beneath(track, tones)), default=0)
     size_mhz = max(track.readings[-1].start_mhz, track.end_mhz, 1e-9)
     error_pct = math.hypot(candidate.error_pct, TONE_BIAS * pct * tone_mhz / size_mhz)
@@ -68,7 +104,19 @@ def with_tones(candidate: Candidate, track: SwingTrack, tones: list[Tone]) -> Ca
 
 
 def _is_sure(track: SwingTrack) -> bool:
-    return track.origin == "driven" or track.readings[-1].error_pct < MAX_ERROR_PCT / 2
+    return track.origin == "driven" or track.suspect_s > 0 or _is_sharp(track)
+
+
+def _is_sharp(track: SwingTrack) -> bool:
+    return track.readings[-1].error_pct < MAX_ERROR_PCT / 2
+
+
+def _size_mhz(track: SwingTrack) -> float:
+    return max(track.end_mhz, FAINT_MHZ) if track.suspect_s else track.end_mhz
+
+
+def _wanders(track: SwingTrack) -> bool:
+    return _is_sure(track) and any(abs(r.damping_pct) > WANDER_PCT for r in track.readings[-3:])
 
 
 def _apart(tone: Tone, track: SwingTrack) -> float:
@@ -81,8 +129,12 @@ def _beneath(track: SwingTrack, tones: list[Tone]) -> list[Tone]:
 
 
 def _has_stopped(tone: Tone, track: SwingTrack) -> bool:
-    """The ringdown fell well below it within one window. A tone that fades takes longer."""
+    """A ringdown fell well below it within one window. A steady tone that fades takes longer.
+
+    One that wanders can fade as fast, so the ringdown must also have begun well above it.
+    """
     last = track.readings[-1]
     # What the fit took for noise could be the tone, and the error tells how large that is.
     noise_mhz = last.start_mhz * last.error_pct / max(last.damping_pct, 1e-9)
-    return last.start_s == 0 and track.end_mhz + noise_mhz < FADED_SHARE * tone.mhz
+    was_rung = last.start_s == 0 and (not tone.wanders or last.start_mhz > RISEN * tone.mhz)
+    return was_rung and track.end_mhz + noise_mhz < FADED_SHARE * tone.mhz

@@ -6,6 +6,7 @@ withheld and how wide an interval is, and never moves a figure.
 """
 
 import math
+from collections.abc import Callable
 from itertools import pairwise
 
 from msgspec import structs
@@ -13,7 +14,12 @@ from msgspec import structs
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate
 from swingwatch.estimator.certify.shape import amplitude_mhz, quadrature
-from swingwatch.estimator.certify.tones import RESOLUTION_HZ, aged, tones_at_a_disturbance
+from swingwatch.estimator.certify.tones import (
+    RESOLUTION_HZ,
+    aged,
+    has_faded,
+    tones_at_a_disturbance,
+)
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Reading, SwingHistory, SwingTrack
 from swingwatch.estimator.tuning.certify import FAINT_MHZ, MAX_ERROR_PCT
@@ -33,17 +39,26 @@ def remaining(hz: float, pct: float, seconds: float) -> float:
 
 def interrupted(history: SwingHistory) -> SwingHistory:
     """A disturbance has come. What was not dying away is presumed to go on beneath it."""
-    tracks, sounding = [], []
-    for track in history.tracks:
-        undamped = any(r.damping_pct < r.error_pct < MAX_ERROR_PCT for r in track.readings[-1:])
-        is_natural = track.origin in ("rung", "unstable")
-        swells = track.end_mhz > FAINT_MHZ and any(r.damping_pct < 0 for r in track.readings[-1:])
-        if track.origin == "driven" or ((undamped or swells) and not is_natural):
-            sounding.append(track)
-        if (is_natural or track.origin == "swelling") and (undamped or not track.readings):
-            tracks.append(SwingTrack(track.frequency_hz, track.origin))
-    tones = tones_at_a_disturbance(sounding, history.tones)
-    return SwingHistory(tracks, FIRST_SPAN_S, tones[:MAX_TRACKS])
+    tracks = [
+        SwingTrack(track.frequency_hz, track.origin)
+        for track in history.tracks
+        if track.origin in ("rung", "unstable", "swelling")
+        and (_is_undamped(track) or not track.readings)
+    ]
+    earlier = [tone for tone in history.tones if not has_faded(tone, history.tracks)]
+    tones = tones_at_a_disturbance(list(filter(_may_be_a_tone, history.tracks)), earlier)
+    return structs.replace(history, tracks=tracks, free_s=FIRST_SPAN_S, tones=tones[:MAX_TRACKS])
+
+
+def _is_undamped(track: SwingTrack) -> bool:
+    return any(r.damping_pct < r.error_pct < MAX_ERROR_PCT for r in track.readings[-1:])
+
+
+def _may_be_a_tone(track: SwingTrack) -> bool:
+    if track.origin in ("rung", "unstable"):
+        return False
+    swells = track.end_mhz > FAINT_MHZ and any(r.damping_pct < 0 for r in track.readings[-1:])
+    return track.origin == "driven" or _is_undamped(track) or swells or track.suspect_s > 0
 
 
 def track_of(history: SwingHistory, hz: float, rivals_hz: list[float]) -> SwingTrack:
@@ -149,13 +164,24 @@ def best_reading(track: SwingTrack) -> Reading:
     return min(filter(agrees, reversed(track.readings)), key=lambda each: each.error_pct)
 
 
-def carried_on(history: SwingHistory, seen: list[SwingTrack]) -> SwingHistory:
-    tracks = seen + [
-        structs.replace(track, windows_unseen=track.windows_unseen + 1)
-        for track in history.tracks
-        if track.windows_unseen < MOST_UNSEEN
-        and not any(same_swing(track.frequency_hz, other.frequency_hz) for other in seen)
-    ]
+def carried_on(
+    history: SwingHistory, seen: list[SwingTrack], may_sound: Callable[[float], bool]
+) -> SwingHistory:
+    """A tone is forgotten only in windows that would have shown it, where not `may_sound`."""
+    tracks = seen.copy()
+    for track in history.tracks:
+        is_kept = _may_be_a_tone(track) and may_sound(track.frequency_hz)
+        unseen = track.windows_unseen + (not is_kept)
+        goes_on = any(same_swing(track.frequency_hz, other.frequency_hz) for other in seen)
+        suspect_s = track.suspect_s if is_kept else max(track.suspect_s - STEP_S, 0)
+        if (unseen <= MOST_UNSEEN or suspect_s) and not goes_on:
+            tracks.append(structs.replace(track, windows_unseen=unseen, suspect_s=suspect_s))
     tracks.sort(key=lambda track: track.origin != "driven")  # so that no crowd ousts a tone
-    tones = [tone for tone in aged(history.tones, seen) if tone.windows_unseen <= MOST_UNSEEN]
-    return SwingHistory(tracks[:MAX_TRACKS], history.free_s + STEP_S, tones)
+    tones = [t for t in aged(history.tones, seen, may_sound) if t.windows_unseen <= MOST_UNSEEN]
+    return SwingHistory(tracks[:MAX_TRACKS], history.free_s + STEP_S, tones, history.gap_s)
+
+
+def unwatched(history: SwingHistory) -> SwingHistory:
+    """After a window in which too few areas were heard to show anything."""
+    history = carried_on(history, [], may_sound=lambda _: True)
+    return structs.replace(history, gap_s=history.gap_s + STEP_S)

@@ -33,6 +33,7 @@ class SwingTrack(Struct, array_like=True, frozen=True):
     growth: float = 1.0  # the factor by which it has grown since the last disturbance
     growing_pct: tuple[float, float] | None = None  # its least and most damping while it grew
     windows_unseen: int = 0
+    suspect_s: int = 0  # for so much longer it may be a tone, however it reads
 
 
 class Tone(Struct, array_like=True, frozen=True):
@@ -42,12 +43,14 @@ class Tone(Struct, array_like=True, frozen=True):
     mhz: float
     is_sure: bool  # or else it may have been load noise
     windows_unseen: int = 0
+    wanders: bool = False  # its size was changing, so it may well fade and come back
 
 
 class SwingHistory(Struct, array_like=True, frozen=True):
     tracks: list[SwingTrack] = []
     free_s: int = WINDOW_S  # for which the next window's end has been free of disturbance
     tones: list[Tone] = []
+    gap_s: int = 0  # for which too few areas were heard, until what they saw meanwhile is known
 
     @property
     def span_s(self) -> int:

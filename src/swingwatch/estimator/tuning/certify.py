@@ -35,6 +35,8 @@ SLOW_SHARE = 0.25  # of its amplitude: a swing that keeps this for a window may 
 RISEN = 1.75  # times an earlier amplitude: more than a rough reading or the liars' share explains
 RAMP_POWER = 2.5  # no tone has been turned up as a higher power of time, once a mode smooths it
 TONE_BIAS = 1.5  # the share by which a tone of a ringdown's own size would move its damping
+SUSPECT_S = 60  # for which a swing that nothing rang may be a tone in its trough
+WANDER_PCT = 0.2  # a tone that reads further from zero is swelling or fading
 FADED_SHARE = 0.4  # of a tone's amplitude: a swing that surely ends below it has no tone beneath it
 
 # Pulls, in points times a curvature from 0 to 1. Set on `bench attacks`: journal/reputation.md.

@@ -1,0 +1,87 @@
+"""A tone is not forgotten at a disturbance, or while nobody looks."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from support.estimates import swinging, verdict_of
+from support.swings import swings, tone
+from support.tracks import AREAS, FAULT, HOSTILE, HZ, QUIET, rung, swing
+
+from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.solve import after_missed
+
+CUT, MISSED = {}, None  # a window in which no area is heard, and one that has no solve
+OVER_A_TONE = rung(4, mhz=60)
+
+
+def told(*windows):
+    memory = b""
+    for fits in windows:
+        if fits is MISSED:
+            memory = after_missed(memory, 1)
+        else:
+            verdict = verdict_of(fits, HOSTILE, range(AREAS), reputation=memory)
+            memory = verdict.reputation
+    kinds = [(m.frequency_hz, m.kind) for m in verdict.modes]
+    kinds += [(w.frequency_hz, w.reason) for w in verdict.withheld]
+    (kind,) = [kind for hz, kind in kinds if abs(hz - HZ) < 0.02]
+    return kind
+
+
+def over_swing(fits, areas=range(AREAS)):
+    return {area: replace(fit, over_swing=area in areas) for area, fit in fits.items()}
+
+
+@pytest.mark.parametrize("pct", [1.5, 3.5])
+def test_a_tone_that_was_fading_at_a_fault_is_remembered(pct):
+    fading = [swing(pct, 60, error=1.6), swing(pct, 60, error=1.0)]
+    swelling = [swing(-1, 10, error=1.0)]
+    assert told(QUIET, *swelling, *fading, *FAULT, OVER_A_TONE) == "near_forced_tone"
+
+
+@pytest.mark.parametrize(("windows", "kind"), [(10, "near_forced_tone"), (31, "natural")])
+def test_and_for_a_minute_after_it_has_sunk_out_of_sight(windows, kind):
+    assert told(QUIET, swing(1, 60, error=0.7), *[QUIET] * windows, *FAULT, OVER_A_TONE) == kind
+
+
+def test_a_wandering_tone_that_fades_after_a_fault_has_not_stopped():
+    wandering = [swing(pct, 10, error=0.5) for pct in (-0.7, -0.5, -0.3)]
+    assert told(*wandering, *FAULT, *[rung(4, mhz=20)] * 4) == "near_forced_tone"
+    assert told(*wandering, *FAULT, *[rung(7, mhz=60)] * 4) == "natural"
+    assert told(*wandering, *FAULT, *[rung(4, mhz=20)] * 6, *FAULT, rung(4, mhz=20)) == "natural"
+
+
+@pytest.mark.parametrize("gap", [CUT, MISSED])
+def test_a_tone_is_remembered_through_a_gap(gap):
+    assert told(swing(0), *[gap] * 20, *FAULT, OVER_A_TONE) == "near_forced_tone"
+    assert told(swing(0), *FAULT, *[gap] * 7, rung(2, mhz=60)) == "near_forced_tone"
+    assert told(swing(0), *[gap] * 20, *[QUIET] * 6, *FAULT, OVER_A_TONE) == "natural"
+
+
+def test_and_while_areas_see_it_but_have_too_few_samples_to_vote():
+    seen = swinging(swing(0))
+    voteless = {area: LocalFit("too_uncertain", swings=fit.swings) for area, fit in seen.items()}
+    assert told(swing(0), *[voteless] * 7, *FAULT, OVER_A_TONE) == "near_forced_tone"
+
+
+@pytest.mark.parametrize("gap", [CUT, MISSED])
+def test_after_a_gap_a_ringdown_is_withheld_if_the_areas_saw_a_swing_before_it(gap):
+    ringdown = [*FAULT[:2], OVER_A_TONE, OVER_A_TONE]
+    flagged = [over_swing(fits) for fits in ringdown]
+    assert told(QUIET, *[gap] * 8, *flagged) == "near_forced_tone"
+    assert told(QUIET, *[gap] * 8, *ringdown) == "natural"
+    assert told(QUIET, *[gap] * 8, *[over_swing(f, range(HOSTILE)) for f in ringdown]) == "natural"
+    assert told(QUIET, *[gap] * 8, *flagged, *[QUIET] * 6, *flagged) == "natural"
+
+
+@pytest.mark.parametrize(("tone_mhz", "looks", "flag"), [(0, 1, False), (8, 1, True), (0, 0, True)])
+def test_an_area_says_whether_it_saw_a_calm_grid_before_a_disturbance(tone_mhz, looks, flag):
+    monitor = Monitor()
+    samples = swings({18.5: 60}) + tone(0.6, tone_mhz)
+    for _ in range(looks):
+        earlier = np.c_[np.full((len(samples), 60), np.nan), samples[:, :-60]]
+        assert not monitor.observe(26, earlier, None).over_swing
+    fit = monitor.observe(28, samples, None)
+    assert (fit.state, fit.over_swing) == ("disturbance_in_progress", flag)

@@ -101,7 +101,7 @@ class SavedArchive:
         for _, digest, at, size in self._index(slot):
             if digest not in seen:
                 with suppress(DamagedBatch):
-                    yield verify(log.read(at, size))
+                    yield verify(log.read(at, size) or b"")
 
     def _index(self, slot: int) -> list[IndexRow]:
         """Empty if it cannot be read."""

@@ -23,7 +23,7 @@ class BatchLog:
     def __init__(self, path: Path, is_read_only: bool = False) -> None:
         mode = "rb" if is_read_only else "a+b"
         self._file = open(path, mode, buffering=0, opener=open_private)  # noqa: SIM115
-        self._separator = self.read(0, SEPARATOR_BYTES)
+        self._separator = self.read(0, SEPARATOR_BYTES) or b""
         if len(self._separator) < SEPARATOR_BYTES:  # it is new, or its start cannot be read
             self._separator = secrets.token_bytes(SEPARATOR_BYTES)
             if self.size() < SEPARATOR_BYTES and not is_read_only:
@@ -49,20 +49,20 @@ class BatchLog:
             os.fdatasync(self._file.fileno())
         return offsets
 
-    def read(self, offset: int, size: int) -> bytes:
-        """Empty where the disk cannot read it, which then counts as damage like any other."""
+    def read(self, offset: int, size: int) -> bytes | None:
+        """None where the disk cannot read it, which may pass."""
         try:
             return os.pread(self._file.fileno(), min(max(size, 0), MAX_BATCH_BYTES), offset)
         except OSError:
-            return b""
+            return None
 
     def whole_batches(self) -> Iterator[list[Batch]]:
         """Those that pass their checksum, found without an index, a megabyte at a time."""
         header_bytes = SEPARATOR_BYTES + LENGTH_BYTES
         for start in range(0, self.size(), SCAN_BYTES):
-            chunk, at, batches = self.read(start, SCAN_BYTES + header_bytes), -1, []
+            chunk, at, batches = self.read(start, SCAN_BYTES + header_bytes) or b"", -1, []
             while 0 <= (at := chunk.find(self._separator, at + 1)) < SCAN_BYTES:
                 size = int.from_bytes(chunk[at + SEPARATOR_BYTES : at + header_bytes])
                 with suppress(DamagedBatch):
-                    batches.append(verify(self.read(start + at + header_bytes, size)))
+                    batches.append(verify(self.read(start + at + header_bytes, size) or b""))
             yield batches

@@ -123,8 +123,7 @@ class Repairer:
         wanted = [
             n for n in names if n.area in self._areas and self._disk.may_repair(n, is_last_chance)
         ]
-        with self._disk.samples.using(slot) as file:
-            wanted = file.missing(wanted)
+        wanted = self._disk.samples.missing(slot, wanted)
         share = max(FEWEST_A_FETCH, math.ceil(len(wanted) / FETCHES_AT_ONCE))
         parts = [wanted[first : first + share] for first in range(0, len(wanted), share)]
         fetches = [self._fetch(peer, slot, part) for part in parts]

@@ -18,6 +18,7 @@ class SealedFiles:
         self._folder = folder
         self.names = {path.name for path in folder.iterdir() if not path.name.startswith(".")}
         self._digest = b""
+        self._unreadable: set[str] = set()
 
     def digest(self) -> bytes:
         """Of the names, so that stores that agree need not list them."""
@@ -38,6 +39,12 @@ class SealedFiles:
             raise OSError(f"{path} does not read back as it was written")
         return True
 
+    def retry_unreadable(self) -> None:
+        for name in self._unreadable - self.names:
+            self.names.add(name)
+            self._digest = b""
+            self.get(name)
+
     def get(self, name: str) -> bytes | None:
         """A damaged file is set aside, and so gets repaired."""
         if name not in self.names:
@@ -46,8 +53,14 @@ class SealedFiles:
         try:
             stored = path.read_bytes()
         except FileNotFoundError:
+            self._unreadable.discard(name)
             log.error("%s has gone, and will be copied again from the other stores", path)
+        except OSError as error:  # it stays where it is, until it is replaced or can be read
+            if name not in self._unreadable:
+                log.error("%s cannot be read, and will be copied again: %s", path, error)
+            self._unreadable.add(name)
         else:
+            self._unreadable.discard(name)
             if (content := checked(stored)) is not None:
                 return content
             log.error("%s is damaged, and will be copied again from the other stores", path)

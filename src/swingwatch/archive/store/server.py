@@ -303,6 +303,7 @@ class Store:
                 disk.measure()
                 disk.samples.notice_removals()
                 disk.samples.close_idle()
+                disk.sealed.retry_unreadable()
                 await disk.expire()
                 for slot in sorted(disk.samples.slots - disk.samples.states.keys(), reverse=True):
                     if slot in disk.samples.slots:

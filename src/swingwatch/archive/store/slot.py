@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -55,10 +55,16 @@ class SlotFile:
     def cursors(self) -> Cursors:
         return {source: int(at) for source, at in self._db.execute("SELECT * FROM cursors")}
 
-    def add(self, batches: Sequence[Batch], cursors: Cursors) -> Counter[int]:
-        """Syncs the log and then the index. Returns the bytes that each area has gained."""
+    def add(
+        self, batches: Sequence[Batch], cursors: Cursors, unreadable: Container[BatchName]
+    ) -> Counter[int]:
+        """Syncs the log and then the index. Returns the bytes that each area has gained.
+
+        A batch that it already has is written again only if that copy is `unreadable`.
+        """
         by_name = {batch.name: batch for batch in batches}
-        new = [by_name[name] for name in self.missing(by_name)]
+        absent = set(self.missing(by_name))
+        new = [batch for name, batch in by_name.items() if name in absent or name in unreadable]
         offsets = self._log.append([batch.blob for batch in new])
         # Numbering from the clock means that a disk that was rolled back never reuses a number.
         first = max(self.tip() + 1, time.time_ns() // 1000)
@@ -66,8 +72,11 @@ class SlotFile:
         rows = []
         for sequence, (batch, offset) in enumerate(zip(new, offsets, strict=True), first):
             rows.append((sequence, *_key(batch.name), offset, len(batch.blob)))
-            gained[batch.name.area] += len(batch.blob) + ROW_COST_BYTES
+            if batch.name in absent:
+                gained[batch.name.area] += len(batch.blob) + ROW_COST_BYTES
         with self._db:
+            replaced = (_key(batch.name) for batch in new if batch.name not in absent)
+            self._db.executemany(f"DELETE FROM batches WHERE {NAMED}", replaced)
             self._db.executemany("INSERT INTO batches VALUES (?, ?, ?, ?, ?, ?, ?)", rows)
             self._db.executemany(
                 "INSERT INTO usage VALUES (?1, ?2) "
@@ -89,7 +98,8 @@ class SlotFile:
             self._db.execute("BEGIN")  # or each query would lock and unlock the file
             return [name for name in names if not self._db.execute(query, _key(name)).fetchone()]
 
-    def get(self, name: BatchName) -> tuple[int, bytes] | None:
+    def get(self, name: BatchName) -> tuple[int, bytes | None] | None:
+        """Its sequence number, and its bytes if the disk can read them."""
         query = f"SELECT sequence, at, size FROM batches WHERE {NAMED}"
         row = self._db.execute(query, _key(name)).fetchone()
         return row and (row[0], self._log.read(row[1], row[2]))

@@ -50,6 +50,7 @@ class Slots:
         self.usage: Counter[int] = Counter()
         self.damaged_batches = 0
         self.losses = 0  # counts the times that something was dropped, which repair must make good
+        self.unreadable: dict[int, dict[BatchName, float]] = {}  # by slot, and since when
         self._open: dict[int, SlotFile] = {}  # least recently used first
         self._used_at_s: dict[int, float] = {}
 
@@ -99,27 +100,51 @@ class Slots:
     def add(self, slot: int, batches: Sequence[Batch], cursors: Cursors | None = None) -> int:
         """Synced when it returns. Gives the bytes gained."""
         with self.using(slot) as file:
-            gained = file.add(batches, cursors or {})
+            gained = file.add(batches, cursors or {}, unreadable := self.unreadable.get(slot, {}))
             state = self.states[slot]
             state.tip = file.tip()
+        for batch in batches:
+            unreadable.pop(batch.name, None)
         state.cursors |= cursors or {}
         state.usage.update(gained)
         self.usage.update(gained)
         return gained.total()
 
+    def missing(self, slot: int, names: list[BatchName]) -> list[BatchName]:
+        with self.using(slot) as file:
+            wanted = {*file.missing(names), *self.unreadable.get(slot, ())}
+        return [name for name in names if name in wanted]
+
     def get(self, name: BatchName) -> Batch | None:
-        """A copy that fails its checksum is dropped, and so gets repaired."""
+        """A copy that fails its checksum is dropped, and so gets repaired. One that the disk cannot
+        read may be sound, and stays until repair has replaced it."""
         if name.slot not in self.slots:
             return None
         with self.using(name.slot) as file:
             row = file.get(name)
+        if row is None:
+            return None
+        if row[1] is None:
+            self._note_unreadable(name)
+            return None
         try:
-            return verify(row[1], name) if row else None
+            batch = verify(row[1], name)
         except DamagedBatch as error:
             log.error("a batch of area %s in %s: %s", name.area, self.path(name.slot), error)
             self.damaged_batches += 1
-            self.forget(name.slot, [row[0]] if row else [])
+            self.unreadable.get(name.slot, {}).pop(name, None)
+            self.forget(name.slot, [row[0]])
             return None
+        if name in self.unreadable.get(name.slot, ()):
+            self.add(name.slot, [batch])  # so that stores that passed it over list it again
+        return batch
+
+    def _note_unreadable(self, name: BatchName) -> None:
+        if name not in (unreadable := self.unreadable.setdefault(name.slot, {})):
+            log.error("a batch of area %s in %s cannot be read", name.area, self.path(name.slot))
+            unreadable[name] = time.monotonic()
+            self.damaged_batches += 1
+            self.forget(name.slot, [])
 
     def find(
         self, area: int, span: Span, limit: int, after: BatchName | None = None
@@ -193,6 +218,7 @@ class Slots:
 
     def _release(self, slot: int) -> None:
         self.slots.discard(slot)
+        self.unreadable.pop(slot, None)
         if file := self._open.pop(slot, None):
             file.close()
         if state := self.states.pop(slot, None):

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import shutil
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import closing
@@ -22,6 +23,7 @@ from swingwatch.archive.store.slots import Slots
 log = logging.getLogger(__name__)
 
 BATCHES_PER_STEP = 256
+UNREADABLE_S = 3600.0  # for which a held batch that cannot be read or replaced stops a trim
 
 
 class Trimmer:
@@ -92,9 +94,16 @@ class Trimmer:
     def _is_trimmed(self, slot: int) -> bool:
         return self._mark(slot) in self._samples.state(slot).cursors
 
+    def _awaits_reading(self, slot: int) -> bool:
+        since_s = time.monotonic() - UNREADABLE_S
+        return any(
+            at_s > since_s and self._holds.covers(name) and not self._samples.get(name)
+            for name, at_s in list(self._samples.unreadable.get(slot, {}).items())
+        )
+
     async def _trim(self, slot: int) -> None:
         """Copies what is held and then swaps the files, so that it can be read throughout."""
-        if self._is_trimmed(slot):
+        if self._is_trimmed(slot) or self._awaits_reading(slot):
             return
         state, done = self._samples.state(slot), {self._mark(slot): 1}
         wanted: list[BatchName] = []
@@ -111,7 +120,7 @@ class Trimmer:
                 batches = map(self._samples.get, wanted[first : first + BATCHES_PER_STEP])
                 drafts.add(slot, [batch for batch in batches if batch])
                 await asyncio.sleep(0)
-        if self._samples.states.get(slot) is not state:  # it was found damaged, or was removed
+        if self._samples.states.get(slot) is not state:  # a read failed, or it was removed
             return
         if surplus:
             await self._samples.replace(slot, drafts)

@@ -1,0 +1,69 @@
+"""A read that fails says nothing about the data."""
+
+import errno
+import os
+from pathlib import Path
+
+import pytest
+from support.archive import eventually
+
+from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.store.log import BatchLog
+
+
+def fail(*_):
+    raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+
+async def test_reads_that_fail_on_all_stores_for_a_while_destroy_nothing(rig, monkeypatch):
+    """They go on failing while the held samples are due to be trimmed."""
+    rig.start()
+    await rig.store_three_copies(0, 5)
+    await rig.hold("event", 0, 2.5)
+    await rig.archive.put_sealed("records-1", b"content")
+    disks = [rig.stores[home].disk for home in rig.homes()]
+    with monkeypatch.context() as failing:
+        failing.setattr(os, "pread", fail)
+        with pytest.raises(MissingSpans):
+            await rig.replayed(0, 5)
+        rig.skipped_s = 48 * 3600
+        await eventually(lambda: all(disk.held_usage for disk in disks))
+        failing.setattr(Path, "read_bytes", fail)
+        assert not any(store.disk.sealed.get("records-1") for store in rig.stores.values())
+    await eventually(lambda: all(len(rig.held(home)) == 3 for home in rig.homes()))
+    assert await rig.replayed(0, 5) == rig.frames(0, 3)
+    await eventually(lambda: all(disk.sealed.get("records-1") for disk in disks))
+
+
+async def test_what_lies_on_a_bad_sector_is_copied_again(rig, monkeypatch):
+    rig.start()
+    await rig.store_three_copies(0, 5)
+    await rig.archive.put_sealed("records-1", b"content")
+    disk, names = rig.stores[rig.homes()[0]].disk, rig.held(rig.homes()[0])
+    await eventually(lambda: disk.sealed.names)
+    bad_file = rig.root / "bad-sector"
+    bad_file.hardlink_to(disk.folder / "sealed" / "records-1")
+    bad_bytes = {path.stat().st_ino: path.stat().st_size for path in disk.folder.rglob("*.log")}
+    pread, read_bytes, usage = os.pread, Path.read_bytes, disk.samples.usage.total()
+    monkeypatch.setattr(
+        os,
+        "pread",
+        lambda fd, n, at: (
+            fail() if at < bad_bytes.get(os.fstat(fd).st_ino, 0) else pread(fd, n, at)
+        ),
+    )
+    monkeypatch.setattr(
+        Path, "read_bytes", lambda p: fail() if p.samefile(bad_file) else read_bytes(p)
+    )
+    await eventually(lambda: all(map(disk.samples.get, names)))
+    await eventually(lambda: disk.sealed.get("records-1"))
+    assert disk.samples.usage.total() == usage
+
+
+def test_a_read_error_at_the_start_of_a_log_does_not_empty_it(tmp_path, monkeypatch):
+    log = BatchLog(path := tmp_path / "1.log")
+    log.append([b"a batch"])
+    log.close()
+    monkeypatch.setattr(os, "pread", fail)
+    BatchLog(path).close()
+    assert path.read_bytes().endswith(b"a batch")

@@ -8,6 +8,9 @@ from support.estimates import swinging, verdict_of
 from support.swings import swings, tone
 from support.tracks import AREAS, FAULT, HOSTILE, HZ, QUIET, rung, swing
 
+from bench.protocol import faults
+from bench.protocol.trial import warmed_up
+from swingwatch.estimator import solve
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import LocalFit
 from swingwatch.estimator.solve import after_missed
@@ -85,3 +88,13 @@ def test_an_area_says_whether_it_saw_a_calm_grid_before_a_disturbance(tone_mhz, 
         assert not monitor.observe(26, earlier, None).over_swing
     fit = monitor.observe(28, samples, None)
     assert (fit.state, fit.over_swing) == ("disturbance_in_progress", flag)
+
+
+def test_the_solve_after_an_outage_of_the_ledger_knows_of_the_gap(monkeypatch):
+    cluster, gaps_s, survey = warmed_up(seed=1), [], solve.survey_window
+    monkeypatch.setattr(
+        solve, "survey_window", lambda *given: gaps_s.append(given[2].gap_s) or survey(*given)
+    )
+    faults.lose_quorum(cluster, cluster.leader(), 15)
+    cluster.network.run_until(cluster.network.now_s + 25)
+    assert max(gaps_s) >= 10

@@ -40,6 +40,7 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import STEP_S
 from swingwatch.config import ClusterConfig
+from swingwatch.estimator.solve import after_missed
 from swingwatch.ledger.chain import MAX_APPEND, Head
 from swingwatch.net.addresses import is_loopback
 from swingwatch.protocol.attempt import Attempt
@@ -304,8 +305,9 @@ class Coordinator:
         last_end = max(now_s - LAST_APPEND_S, term.end)  # time may have stepped back
         last_end = min(last_end, term.background.last_safe_end(term.end, now_s))
         ends = range(term.end, int(last_end) + 1, STEP_S)[: MAX_APPEND - MAX_UNWRITTEN]
-        if records := self._missed.next_append(ends) + term.background.late_swings(now_s):
-            self._append(term, records, term.head.state, now_s)
+        missed = self._missed.next_append(ends)
+        if records := missed + term.background.late_swings(now_s):
+            self._append(term, records, after_missed(term.head.state, len(missed)), now_s)
             return inf
         return now_s  # this step's work added nothing, and there is more
 

@@ -42,7 +42,9 @@ class Copy:
 
     async def _check_page(self, first: int) -> int | None:
         """Gives the first record of the next page, if there is one."""
-        found = await self._read(keys.record(first), past(keys.RECORDS), limit=PAGE_RECORDS + 1)
+        found = await self._read(start := keys.record(first), keys.record(first + PAGE_RECORDS + 1))
+        if len(found.kvs) <= PAGE_RECORDS:  # an open end costs etcd a count of all the records
+            found = await self._read(start, past(keys.RECORDS), limit=PAGE_RECORDS + 1)
         at = found.header.revision
         head = head_in((await self._read(*HEAD_KEYS, revision=at)).kvs)
         entries = vouched(found.kvs, head, first, PAGE_RECORDS)

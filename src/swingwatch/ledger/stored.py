@@ -10,7 +10,7 @@ from swingwatch.archive.batch import digest_of
 from swingwatch.arrays import STEP_S
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import BrokenChain, Entry, Head, Slot
-from swingwatch.ledger.etcd import Etcd, Json, Outcome, Pair, past, put, read
+from swingwatch.ledger.etcd import Etcd, Json, Outcome, Pair, exists, past, put, read
 from swingwatch.record import Series
 
 HEAD_KEYS = keys.HASH, past(keys.HEADS)
@@ -100,5 +100,11 @@ async def read_records(etcd: Etcd, first: int, count: int, timeout_s: float) -> 
     def check(outcome: Outcome) -> list[Entry]:
         return vouched(outcome.pairs(0), head_in(outcome.pairs(1)), first, count)
 
-    steps = [read(keys.record(first), past(keys.RECORDS), limit=count + 1), READ_HEAD]
-    return await etcd.checked("kv/txn", {"success": steps}, Outcome, check, timeout_s)
+    # etcd counts every key in a range, whatever its limit, so the range ends early if it can.
+    start, last = keys.record(first), keys.record(first + count)
+    body = {
+        "compare": [exists(start), exists(last)],
+        "success": [read(start, last + b"\0"), READ_HEAD],
+        "failure": [read(start, past(keys.RECORDS), limit=count + 1), READ_HEAD],
+    }
+    return await etcd.checked("kv/txn", body, Outcome, check, timeout_s)

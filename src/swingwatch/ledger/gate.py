@@ -29,6 +29,7 @@ class Outlook(Struct, frozen=True):
     disk_wait_s: float  # how long its etcd has now been waiting for the disk
     is_damaged: bool = False
     called_term: int = 0  # in which it last stood for election
+    log: LogEnd | None = None  # known only from a restart after a cut until etcd serves again
 
 
 class Report(Struct, kw_only=True):

@@ -276,6 +276,7 @@ class Keeper:
     async def _log_stays_intact(self, identity: int | None) -> bool:
         fingerprint = self.disk.fingerprint()
         log_end, _ = await asyncio.to_thread(self.disk.inspect)
+        self.leadership.log_at_restart = log_end
         await asyncio.sleep(SETTLE_S)
         return (
             self.disk.has_room()

@@ -34,6 +34,7 @@ from swingwatch.ledger.gate import Outlook
 from swingwatch.ledger.process import OWN_ELECTION_MS, EtcdProcess
 from swingwatch.ledger.reports import KeeperLinks
 from swingwatch.ledger.scrub import Scrub
+from swingwatch.ledger.wal import LogEnd
 
 log = logging.getLogger(__name__)
 
@@ -50,6 +51,9 @@ LONGEST_TURN_S = 2 * OWN_ELECTION_MS / 1000 + 2  # etcd's timer takes up to twic
 HEARD_S = 1.0  # for which a report shows that its keeper can be reached
 STALL_S = 1.0  # without a quorum, although its keepers can be reached
 FIRST_STALL_S = 2.0  # after etcd's start, when a quorum cannot be expected yet
+# etcd serves once it has announced itself. An election just then loses that, and costs it 11 s.
+RECONNECTING_TURN_S = 1.0
+MOST_RESTARTS = 3  # for one cut, in case that happens all the same
 BACK_OFF_S = 130.0  # TCP's longest wait
 LULL_S = 1.4  # after a window's end, when its records are in
 
@@ -69,8 +73,9 @@ class Leadership:
         self._outlooks: dict[str, tuple[Outlook, int]] = {}  # each with the tick of its arrival
         self._tick = self._leader_heard_at = self._disk_was_free_at = self._voting_at = 0
         self._leader_name, self._round_trip_s, self._is_running = "", 0.0, False
-        self._called_term = self._highest_call = self._turns = 0
+        self._called_term = self._highest_call = self._turns = self._restarts = 0
         self._is_stalled = self._is_reconnecting = False
+        self.log_at_restart: LogEnd | None = None
         self._missed = asyncio.Event()
         self._disk_waits_s = deque([0.0], REMEMBERED_TICKS)
 
@@ -89,6 +94,7 @@ class Leadership:
             self._disk_waits_s[-1],
             is_damaged=bool(self._scrub.damage),
             called_term=self._called_term,
+            log=self.log_at_restart if self._is_reconnecting else None,
         )
 
     async def look(self) -> members.Status | None:
@@ -118,9 +124,10 @@ class Leadership:
         while True:
             await asyncio.sleep(STALL_S / 4)
             has_healed = self._links.healed_at_s > max(started_s, time.monotonic() - BACK_OFF_S)
-            if has_healed and await self._stays_without_quorum():
+            is_unannounced = self._is_reconnecting and self._restarts < MOST_RESTARTS
+            if (has_healed or is_unannounced) and await self._stays_without_quorum():
                 log.warning("%s: a cut has healed, but etcd has no quorum", self._node.name)
-                self._is_stalled = True
+                self._is_stalled, self._restarts = True, 1 if has_healed else self._restarts + 1
                 return
 
     async def _stays_without_quorum(self) -> bool:
@@ -214,15 +221,22 @@ class Leadership:
 
     def _is_own_turn(self) -> bool:
         """The one who has waited longest stands first, and the next one if it does not."""
-        calls = {name: outlook.called_term for name, outlook in self._followers().items()}
+        own, followers = self.outlook(), self._followers()
+        logs = [each.log for each in (own, *followers.values()) if each and each.log]
+
+        def may_win(outlook: Outlook | None) -> bool:
+            return outlook is not None and (outlook.log is None or outlook.log == max(logs))
+
+        if not may_win(own):
+            return False
+        calls = {name: each.called_term for name, each in followers.items() if may_win(each)}
         ahead = sum(
             (term, name) < (self._called_term, self._node.name) for name, term in calls.items()
         )
-        turn_s = (
-            self._patience_s() * TURN_GROWTH ** min(self._turns - 1, 20) if self._turns else 0.0
-        )
+        step_s = max(self._patience_s(), RECONNECTING_TURN_S if self._is_reconnecting else 0.0)
+        turn_s = step_s * TURN_GROWTH ** min(self._turns - 1, 20) if self._turns else 0.0
         waited_s = (self._tick - self._voting_at) * TICK_S
-        return waited_s >= min(turn_s, LONGEST_TURN_S) + ahead * self._patience_s()
+        return waited_s >= min(turn_s, LONGEST_TURN_S) + ahead * step_s
 
     async def _call_elections(self) -> None:
         """A member with a shorter log than another's loses, and the next one has its turn."""
@@ -235,8 +249,10 @@ class Leadership:
                 self._missed.clear()
                 await self._missed.wait()
                 self._turns = int(self._turns > 0 and self._is_recent(self._voting_at))
-            if healed_at_s != self._links.healed_at_s or not self._is_running:
-                self._turns, healed_at_s = 0, self._links.healed_at_s
+            if healed_at_s != self._links.healed_at_s:
+                self._turns, healed_at_s = min(self._turns, 1), self._links.healed_at_s
+            if self._is_reconnecting and not self._is_running:  # it would not hear a call at once
+                self._turns, self._voting_at = 1, self._tick
             if self._is_running and not self._is_reconnecting:
                 await self.look()
             is_due = self._is_election_due()

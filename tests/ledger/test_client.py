@@ -228,3 +228,19 @@ async def test_the_log_reader_agrees_with_etcd_and_ignores_a_torn_entry(cluster,
     assert read_log_end(tmp_path).index == with_marker.index - 1
     copy.write_bytes(b"\xff" * 100)
     assert read_log_end(tmp_path) is None
+
+
+async def test_a_client_leaves_a_member_that_falls_silent_after_slow_answers(cluster, ledger):
+    head = await ledger.head()
+    ledger.etcd._preferred = 0
+    ledger.etcd._took_s["v3/kv/range"].extend([60.0] * 3)
+    cluster.signal(cluster.names[0], signal.SIGSTOP)
+    try:
+        with pytest.raises(Unavailable):
+            await ledger.peek_head(timeout_s=0.2)
+        async with cluster.client() as other:
+            await other.head(timeout_s=30)  # until the others have a leader
+        assert await ledger.peek_head(timeout_s=30) == head
+    finally:
+        cluster.signal(cluster.names[0], signal.SIGCONT)
+    await cluster.voting()

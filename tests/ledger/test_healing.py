@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-from support.ledger import append_refusals, eventually, live_ledger
+from support.ledger import append_refusals, eventually, live_ledger, operate
 
 from swingwatch.drill import sandbox
 from swingwatch.ledger import members
@@ -51,6 +51,19 @@ async def test_two_keepers_that_fell_out_of_step_elect_the_longer_log(tmp_path, 
         raft.is_cut = False
         await eventually(lambda: asyncio.sleep(0, raft.has_leader or len(raft.calls) > 12))
         assert raft.has_leader
+
+
+async def test_status_fails_while_one_member_has_no_quorum(tmp_path, monkeypatch):
+    async def all_but_one(etcd, node):
+        return node.name != "ledger-2" and await members.has_quorum(etcd, node)
+
+    async def passes():
+        return await operate(cluster, "status") == 0
+
+    async with live_ledger(tmp_path) as cluster:
+        await eventually(passes)
+        monkeypatch.setattr("swingwatch.cli.ledger.has_quorum", all_but_one)
+        assert await operate(cluster, "status") == 1
 
 
 def storm(*arguments):

@@ -4,10 +4,12 @@ import asyncio
 import shutil
 import signal
 from collections import namedtuple
+from contextlib import aclosing
 
 import pytest
 from support.archive import open_rig
 from support.ledger import (
+    PATIENCE_S,
     append_refusals,
     complains,
     eventually,
@@ -18,6 +20,7 @@ from support.ledger import (
     saved,
 )
 
+from swingwatch.cluster import readiness
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
@@ -101,6 +104,10 @@ async def test_a_damaged_member_shows_that_and_rejoins_once_it_can_be_spared(
     await eventually(has_given_up_the_lead)
     assert await operate(cluster, "status") == 1
     assert "its copy is damaged: 1/event/alarms/0" in capsys.readouterr().out
+    problems = await readiness._member(
+        cluster.context("operator"), ledger.etcd, cluster.config.named(leader)
+    )
+    assert problems == [f"{leader} has a damaged copy of the ledger"]
     await append_refusals(ledger, 1)
     cluster.start(away)
     await eventually(lambda: is_sound(cluster, ledger, leader))
@@ -176,6 +183,20 @@ async def test_a_disk_is_kept_if_the_same_ledger_has_lost_its_records(cluster):
     cluster.start(A)
     await complains(cluster, A, LACKS)
     assert cluster.keepers[A].disk.holdings().newest.sequence == 18
+
+
+async def test_a_follower_notices_that_the_ledger_went_back_to_a_backup(cluster, ledger):
+    copy = LedgerCopy(head=await append_refusals(ledger, 5), entries=await ledger.page(0))
+    await append_refusals(ledger, 5)
+    async with aclosing(ledger.follow(0)) as entries:
+        for _ in range(10):
+            await anext(entries)
+        await cluster.stop(A, B, C)
+        put_away(cluster, "lost")
+        await make_disk(cluster.context(A), copy, find_etcd())
+        cluster.start(A, B, C)
+        with pytest.raises(BrokenChain, match="has lost record 10"):
+            await asyncio.wait_for(anext(entries), PATIENCE_S)
 
 
 async def test_no_ledger_is_founded_beside_sealed_records(tmp_path, monkeypatch):

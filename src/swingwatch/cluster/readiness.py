@@ -15,6 +15,7 @@ from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.members import has_quorum, status_of
+from swingwatch.ledger.reports import ask_keeper
 from swingwatch.net.addresses import is_loopback
 
 PATIENCE_S = 90.0
@@ -50,7 +51,7 @@ async def wait_until_healthy(context: NodeContext, patience_s: float = PATIENCE_
             findings = await asyncio.gather(
                 _coordinators(context),
                 _stores(context, archive),
-                *(_member(etcd, member) for member in etcd.members),
+                *(_member(context, etcd, member) for member in etcd.members),
                 gateway_problems(context, session),
             )
             problems = "; ".join(finding for found in findings for finding in found)
@@ -71,10 +72,14 @@ async def _coordinators(context: NodeContext) -> list[str]:
     return problems
 
 
-async def _member(etcd: Etcd, member: Node) -> list[str]:
+async def _member(context: NodeContext, etcd: Etcd, member: Node) -> list[str]:
     status = await status_of(etcd, member)
     votes = status and not status.is_learner and await has_quorum(etcd, member)
-    return [] if votes else [f"{member.name} does not vote"]
+    if not votes:
+        return [f"{member.name} does not vote"]
+    report = await ask_keeper(context, member)
+    is_damaged = report and report.outlook and report.outlook.is_damaged
+    return [f"{member.name} has a damaged copy of the ledger"] if is_damaged else []
 
 
 async def _stores(context: NodeContext, archive: Archive) -> list[str]:

@@ -171,19 +171,33 @@ class Ledger:
         return await read_records(self.etcd, first, count, timeout_s)
 
     async def follow(self, after_sequence: int) -> AsyncGenerator[Entry]:
-        """Watches all members at once, so that losing one costs no time."""
+        """Watches all members at once, so that losing one costs no time.
+
+        Raises BrokenChain if the ledger no longer has a record that this gave, as after a restore.
+        """
+        given: Mark | None = None
+
+        def give(entry: Entry) -> Entry:
+            nonlocal after_sequence, given
+            if given and entry.previous_hash != given.hash:
+                raise BrokenChain(
+                    f"the ledger's history has changed before record {entry.sequence}"
+                )
+            after_sequence, given = entry.sequence, Mark(entry.sequence, entry.hash)
+            return entry
+
         async with aclosing(self.etcd.changes(keys.RECORDS)) as changes:
             async for batch in changes:
                 entries = entries_in(batch)
                 if not entries or entries[0].sequence > after_sequence + 1:
                     while page := await insist(partial(self.page, after_sequence)):
                         for entry in page:
-                            yield entry
-                        after_sequence = page[-1].sequence
+                            yield give(entry)
+                if given and not entries and not await insist(partial(self.holds, given)):
+                    raise BrokenChain(f"the ledger has lost record {given.sequence}")
                 for entry in entries:
                     if entry.sequence == after_sequence + 1:
-                        after_sequence += 1
-                        yield entry
+                        yield give(entry)
 
     async def get(
         self, series: Series, end: int, version: int | None = None, *, timeout_s: float = TIMEOUT_S

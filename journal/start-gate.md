@@ -74,9 +74,35 @@ while copying would have kept every other out, so a joining keeper removes any l
 
 ### Founding
 
-A new cluster is founded only if all three keepers answer, and no disk has an entry past term 1, a
-half-finished rejoin or a folder set aside. Term 1 holds only the initial membership, so a crash during
-founding starts again cleanly. One disk with data beside two empty ones waits for an operator.
+A new cluster is founded only if all three keepers answer, and none knows of an earlier one. The signs are an entry past term 1, a
+half-finished rejoin, a folder set aside, the mark in `founded/`, and sealed records in a store. Term 1 holds only the initial membership, so a crash during
+founding starts again cleanly. One disk with data beside two empty ones waits for an operator, unless every disk with data was restored from a backup.
+
+The mark is outside `data/`, because the likely way to lose every disk at once is a volume that is not mounted. The stores are asked, but not waited for:
+a first start would otherwise need them all. A founding that slips through destroys nothing, by the next rule.
+
+## Replacing a copy
+
+A rejoin deletes a copy O in favour of a new copy N. Every record that O held as committed must then be in N, unaltered.
+
+1. **The keeper finds a record r that O held as committed.** An append in O's log may have been fenced or cut off. But a writer builds only on a head that was committed, so
+   if one append in the log carries the hash of another's last record, that record was committed. The newest such record is r. Both appends must give the same hash, so damage to the log cannot invent one.
+   A copy that was made by a rejoin or a restore also notes the head that it began with, as its log may hold no append.
+2. **The running ledger must have r, with the same hash.** That hash covers every earlier record, so it also shows that this is the same ledger. No new identity is needed, and folders of every release qualify.
+   If O shows no record, etcd's cluster id must be the same. Otherwise the keeper changes nothing, and waits.
+3. **N holds all that the running ledger had committed,** as the learner catches up before it is checked.
+4. **N is checked from its oldest record to its head,** with its index, alarm log and catalogue, before it votes. O is deleted after that. Records older than N's oldest are sealed, and the stores have verified them.
+
+So N has every record up to r. After r, O holds at most the one append that nothing has yet built on. With at most one bad disk, the first proof puts that in N too if it was committed. With more, it can be lost without a word.
+
+Two cases leave this order. Without room for both, step 4 is made on another voter's copy before O is deleted. If a quorum's copies are all damaged, N is accepted and O is never deleted,
+since staying out would save nothing and would leave the ledger without a spare member.
+
+A member gives up its vote only while no other is rejoining. It first shows the phase `joining` and then asks the others, so of two that begin at once, at least one sees the other and steps back.
+
+### Disks that etcd cannot start on
+
+Such a disk reports no log, and so counts as the bad one. If that leaves too few for a plan, its keeper reports the log again after 3 s, under a new stay. That is an ordinary arrival at the gate, so the first proof holds.
 
 ## What the obvious version would have got wrong
 

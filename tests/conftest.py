@@ -12,6 +12,7 @@ import swingwatch  # noqa: F401
 CORES = len(os.sched_getaffinity(0))
 MOST_WORKERS = 8
 CORES_A_CLUSTER = 3
+LANES = max(1, CORES // CORES_A_CLUSTER)
 # These start etcd or a whole cluster. Each entry stays on one worker, and the slowest come first.
 CLUSTER_TESTS = (
     "tests/drill/test_drill.py",
@@ -22,7 +23,7 @@ CLUSTER_TESTS = (
 
 
 def pytest_xdist_auto_num_workers(config):
-    return min(CORES, MOST_WORKERS)
+    return LANES if config.option.markexpr == "slow" else min(CORES, MOST_WORKERS)
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -31,12 +32,11 @@ def pytest_collection_modifyitems(items):
         ranks = (n for n, prefix in enumerate(CLUSTER_TESTS) if item.nodeid.startswith(prefix))
         return next(ranks, len(CLUSTER_TESTS))
 
-    lanes = max(1, CORES // CORES_A_CLUSTER)
     slow_tests = itertools.count()
     items.sort(key=rank)
     for item in items:
         starts_cluster = rank(item) < len(CLUSTER_TESTS)
-        group = f"cluster-{rank(item) % lanes}" if starts_cluster else item.path.stem
+        group = f"cluster-{rank(item) % LANES}" if starts_cluster else item.path.stem
         if item.get_closest_marker("slow"):
-            group = f"slow-{next(slow_tests) % lanes}"
+            group = f"slow-{next(slow_tests) % LANES}"
         item.add_marker(pytest.mark.xdist_group(group))

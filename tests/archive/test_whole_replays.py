@@ -14,7 +14,11 @@ from swingwatch.archive import messages
 from swingwatch.archive.batch import Contents, digest_of, make_batch
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.cli.main import dispatch
+from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.export import as_comtrade
 from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.readers.frames import FrameStore
+from swingwatch.phasor.readers.scratch import Scratch
 
 
 @pytest.fixture
@@ -132,3 +136,13 @@ async def test_different_frames_for_one_time_each_get_a_row(rig, tmp_path, caplo
     assert (
         f"'a' sent different frames for the same times, from {rig.origin_s + 8}.000" in caplog.text
     )
+
+
+def test_a_wide_table_is_built_a_few_rows_at_a_time():
+    store = FrameStore(Scratch())
+    configuration = encode_configuration(SENSORS)
+    store.add("sound", configuration, pmu.frames(SENSORS, 0, 10))
+    for number in range(1500):
+        store.add(f"garbage-{number}", configuration, pmu.frames(SENSORS, 0, 1 / 30))
+    sizes = [len(content) for suffix, content in as_comtrade(store) if suffix == ".dat"]
+    assert sum(sizes) > 20e6 > 5e6 > max(sizes)

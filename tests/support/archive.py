@@ -143,6 +143,8 @@ class Rig:
 
     async def hold(self, name, from_s, to_s, areas=None, rank=2):
         await self.archive.retain(name, self.origin_s + from_s, self.origin_s + to_s, areas, rank)
+        lists = [store.disk.holds for store in self.stores.values()]
+        await eventually(lambda: all(name in {hold.name for hold in each.all} for each in lists))
 
     async def let_expire(self):
         """Two days pass. Returns once every store has dropped or trimmed what has expired."""

@@ -10,6 +10,6 @@
 
 A lead nearby was real too: one failed read deleted a spooled batch. It is now kept until reads have failed for a minute.
 
-**Test.** `tests/archive/test_slow_links.py`. On separate processes, with a link of twice the need, 98% was acknowledged 60 s after the cut, and the area was silent in no window.
+**Test.** `tests/archive/test_slow_links.py`. On separate processes, with a link of twice the need, 98% was acknowledged 60 s after the cut. With one and a half times the need, it took 121 s. The area was silent in no window.
 
 **Cost.** A link carries about one batch for each round trip while it catches up, so beyond about 35 ms the rate is below 18 times real time. That was worked out, and not measured.

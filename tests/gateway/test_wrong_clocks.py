@@ -22,6 +22,11 @@ HOUR_S, DAY_S = 3600, 24 * 3600
 ERRORS_S = [sign * size_s for size_s in (40, HOUR_S, 2 * DAY_S) for sign in (1, -1)]
 
 
+@pytest.fixture(autouse=True)
+def short_wait(monkeypatch):
+    monkeypatch.setattr("swingwatch.gateway.feed.TIME_WAIT_S", 0.2)
+
+
 def set_clock(monkeypatch, error_s):
     wrong = SimpleNamespace(time=lambda: time.time() + error_s, monotonic=time.monotonic)
     monkeypatch.setattr(clock, "time", wrong)

@@ -62,7 +62,7 @@ class ClusterClock:
         """Cluster time less the monotonic clock. It changes only when the time is corrected."""
         own_s = time.time() - time.monotonic()
         if not self._sources:
-            guessed_s = statistics.median_high(self._guesses_s.values() or [own_s])
+            guessed_s = statistics.median_low([own_s, *self._guesses_s.values()])
             is_outvoted = abs(guessed_s - own_s) > GUESS_ERROR_S
             return max(guessed_s if is_outvoted else own_s, self._least_offset_s)
         newest_s = max(source.heard_s for source in self._sources.values())

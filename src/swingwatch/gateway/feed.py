@@ -1,6 +1,7 @@
 """The gateway's view of the ledger: the newest records in memory, and which windows are late."""
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import suppress
@@ -42,6 +43,7 @@ CACHED_RECORDS = 2048  # of older ones, shared by all the clients that are catch
 PATIENCE_S = 15.0
 RECORDS_OUT_S = 0.4  # after a window's end, by when its record has usually been sent
 FIRST_LOOK_S = 0.5
+TIME_WAIT_S = 4.0  # coordinators that start with it need the areas' next report to confirm theirs
 CONFIRM_WITHIN_S = 1.0  # it outlasts an election in the ledger, and leaves time to keep P3
 HEARTBEAT_PHASE_S = 1.0  # after a window's end, when its record has usually gone out
 BULK_READS = 4
@@ -67,6 +69,7 @@ class Feed:
         self._older_is_in_use = self._has_looked = False
         self._grew = asyncio.Event()
         self._deadlines = Deadlines()
+        self._guess_from_s = time.monotonic() + TIME_WAIT_S
         self.head = SharedRead(ledger.head)  # never from memory, so it raises Unavailable
         self.newest = {each: SharedRead(partial(self._newest, each)) for each in get_args(Series)}
 
@@ -82,8 +85,8 @@ class Feed:
             async with asyncio.timeout(FIRST_LOOK_S):
                 await self.started.wait()
                 await self.late_arrivals.loaded.wait()
-                while not self.clock.is_known:
-                    await asyncio.sleep(FIRST_LOOK_S / 50)
+        while not self.clock.is_known and time.monotonic() < self._guess_from_s:
+            await asyncio.sleep(FIRST_LOOK_S / 50)
 
     def doubt(self) -> str | None:
         """Why the time cannot be trusted, in which case no record is current."""

@@ -93,9 +93,9 @@ class Background:
         record = attempt.record if attempt else None
         if attempt and record and record.series == "window":
             revisions = self._revisions
-            reports = attempt.reports.by_area
-            record = revisions.after_refit(record, reports, now_s) if revisions else None
-            if record and record.solver and record.solver.fits_version == attempt.version:
+            solved, reports = record, attempt.reports.by_area
+            record = revisions.after_refit(solved, reports, now_s) if revisions else None
+            if revisions and revisions.is_well_attended(solved):
                 self._hand_on(attempt.subject.end, attempt.reputation)
         return [record] if record else []
 

@@ -133,6 +133,11 @@ class Revisions:
         old = window.standing
         return self._next_version(old, solved if _supersedes(solved, old) else old, reports)
 
+    def is_well_attended(self, solved: Record) -> bool:
+        """Whether a refit knows as much as the standing version, even if it says nothing new."""
+        window = self._windows.get(solved.window.end)
+        return window is not None and not _has_fewer_areas(solved, window.standing)
+
     def _next_version(
         self, old: Record, estimate: Record, refits: Mapping[int, bytes] | None = None
     ) -> Record | None:
@@ -158,9 +163,13 @@ def lacked_votes(record: Record) -> bool:
     return not reasons.isdisjoint(("too_few_areas", "missed_deadline", "solver_failed"))
 
 
+def _has_fewer_areas(new: Record, old: Record) -> bool:
+    return len(new.silent) > len(old.silent) + new.hostile_budget // 2
+
+
 def _supersedes(new: Record, old: Record) -> bool:
     """The highest version stands, so an estimate from clearly fewer areas must never be written."""
-    if len(new.silent) > len(old.silent) + new.hostile_budget // 2:
+    if _has_fewer_areas(new, old):
         return False
     if len(new.modes) != len(old.modes):
         return True

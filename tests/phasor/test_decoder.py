@@ -70,7 +70,9 @@ def test_a_change_that_keeps_the_frame_size_is_never_read_with_the_old_layout(bi
     decoder = StreamDecoder()
     assert decoded(decoder, old, CFG2, new) == [(CONFIG, old)]
     assert decoder.wants_configuration
-    assert decoded(decoder, encode_configuration(changed)) == [(changed, new)]
+    later = frames(changed, 2, 3, status=bit_before ^ STAT_CONFIGURATION_CHANGE)
+    found = decoded(decoder, encode_configuration(changed), later)
+    assert found == [(changed, new), (changed, later)]
 
 
 def test_frames_of_another_size_wait_for_their_configuration():

@@ -2,7 +2,17 @@ import asyncio
 import socket
 
 import pytest
-from support.pmu import ORIGIN_S, Device, configuration, drained, frames, free_port, reading, until
+from support.pmu import (
+    ORIGIN_S,
+    Device,
+    configuration,
+    drained,
+    frames,
+    free_port,
+    reading,
+    send_datagram,
+    until,
+)
 
 from swingwatch.phasor import streams
 from swingwatch.phasor.codec.configuration import Component, Phasor, encode_configuration
@@ -21,12 +31,6 @@ def quick_polls(monkeypatch):
 
 def content(runs):
     return b"".join(run.frames for run in runs)
-
-
-def send_datagram(port, datagram, source="127.0.0.1"):
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
-        sender.bind((source, 0))
-        sender.sendto(datagram, ("127.0.0.1", port))
 
 
 @pytest.mark.parametrize("transport", ["tcp", "udp"])
@@ -131,14 +135,17 @@ async def test_it_waits_for_a_device_and_reads_the_configuration_afresh_after_a_
     assert layout_of(runs[-1].configuration).configuration == device.config
 
 
-async def test_a_new_rate_is_read_once_when_the_change_bit_rises():
+async def test_a_new_rate_is_read_once_when_the_change_bit_rises(monkeypatch):
+    monkeypatch.setattr(streams, "ASK_AGAIN_S", 600)
     device = Device(CONFIG)
     async with device.on_tcp() as port, reading({"port": port}) as reader:
         await until(lambda: Command.START in device.commands)
         device.config = configuration(rate=60)
-        for second in range(3):
+        device.send(frames(device.config, 0, 1, status=STAT_CONFIGURATION_CHANGE))
+        await until(lambda: reader.drain(ORIGIN_S) or device.commands.count(Command.SEND_CFG2) > 1)
+        for second in range(1, 4):
             device.send(frames(device.config, second, second + 1, status=STAT_CONFIGURATION_CHANGE))
-            runs = await drained(reader, 60)
+            runs = await drained(reader, 120 if second == 1 else 60)
             assert {layout_of(run.configuration).configuration.rate for run in runs} == {60}
     assert device.commands.count(Command.SEND_CFG2) == 2
 
@@ -162,8 +169,9 @@ async def test_unasked_streams_share_a_port_and_other_senders_are_ignored():
             await asyncio.sleep(0)
         send_datagram(port, frames(CONFIG, 2, 3), source="127.0.0.2")
         for config in (CONFIG, other):
-            send_datagram(port, frames(config, 0, 1))
+            send_datagram(port, frames(config, 0, 0.5))
             send_datagram(port, encode_configuration(config))
+            send_datagram(port, frames(config, 0.5, 1))
         runs = await drained(reader, 60)
     assert [run.frames for run in runs] == [SECOND, frames(other, 0, 1)]
     assert runs[0].stream != runs[1].stream

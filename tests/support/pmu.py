@@ -104,6 +104,12 @@ def free_port(kind=socket.SOCK_DGRAM):
         return probe.getsockname()[1]
 
 
+def send_datagram(port, datagram, source="127.0.0.1"):
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sender.bind((source, 0))
+        sender.sendto(datagram, ("127.0.0.1", port))
+
+
 @asynccontextmanager
 async def reading(*settings):
     defaults = {"host": "127.0.0.1", "idcode": 7}

@@ -1,14 +1,16 @@
 """One stream's frames in, batches with the configuration that decodes them out. No sockets."""
 
 from collections import deque
-from itertools import groupby
+from itertools import groupby, pairwise
 
 import numpy as np
 
+from swingwatch.arrays import Flags
 from swingwatch.phasor.codec.components import leaves_a_choice
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, Layout, layout_of
 from swingwatch.phasor.codec.framing import (
     FIRST_FRAGMENT,
+    HEADER,
     LAST_FRAGMENT,
     MAX_FRAGMENTS,
     ONLY_FRAGMENT,
@@ -21,28 +23,45 @@ from swingwatch.phasor.codec.framing import (
 
 MAX_HELD_BYTES = 2 << 20  # of data frames that wait for their configuration
 ABSENT_STATION = 0xFFFF  # some concentrators set every STAT bit
+GAP_S = 5  # between stamps. A device can restart in a longer one, or raise and drop its bit
+STRAY_S = 86_400  # a longer step is a wrong stamp, such as one in 2036
 
 
 class StreamDecoder:
     """Never pairs a frame with a configuration that may be out of date.
 
-    Devices raise STAT's change bit either for the minute before a change or for the minute after
-    it. So after either edge of the bit, or a frame of another size, data is held back until a
-    configuration frame has come. A file that puts each configuration before its frames needs no
-    such care, and turns `heeds_change_bit` off.
+    Devices raise a station's change bit either for the minute before a change or for the minute
+    after it. So the layout may change at any break: an edge of any station's bit, a frame of
+    another size, or a gap that could hide an edge. After a break, data is held back until a
+    configuration frame has come. If that is the same as before, it vouches for all held frames.
+    If not, it vouches only for those that no break parts from the first frame after it.
+
+    A file that puts each configuration before its frames needs no such care, and turns
+    `heeds_change_bit` off. A capture cannot ask or wait, so it leaves `heeds_gaps` off. Where
+    `is_asked`, the first configuration is an answer, and not the sign of a change.
     """
 
-    def __init__(self, heeds_change_bit: bool = True) -> None:
-        self._heeds_change_bit = heeds_change_bit
+    def __init__(
+        self, heeds_change_bit: bool = True, heeds_gaps: bool = False, is_asked: bool = True
+    ) -> None:
+        self._heeds_change_bit, self._heeds_gaps = heeds_change_bit, heeds_gaps
+        self._is_asked = is_asked
         self.wants_configuration = True
         self.undecodable_frames = 0
         self.error = ""  # what was wrong with the last configuration frame
         self._configuration = b""
         self._layout: Layout | None = None
-        self._change_bit = False
+        self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame given out
+        self._second = 0  # of that frame, or of a later configuration
         self._fragments: list[bytes] = []
         self._held: deque[bytes] = deque()
+        self._awaits_next = False  # whether the next frame decides about the held ones
         self._batches: list[tuple[bytes, bytes]] = []
+
+    @property
+    def announces_change(self) -> bool:
+        """While a bit is up, that station's next change makes no edge."""
+        return bool(self._bits.any())
 
     @property
     def held_frames(self) -> int:
@@ -71,17 +90,25 @@ class StreamDecoder:
         return batches
 
     def _on_data(self, frames: list[bytes]) -> None:
-        layout, size = self._layout, len(frames[0])
-        sure = 0
-        if layout and not self.wants_configuration and size == layout.frame_bytes:
-            content = b"".join(frames)
-            bits = _change_bits(layout, content) if self._heeds_change_bit else []
-            edge = not self._change_bit
-            sure = bits.index(edge) if edge in bits else len(frames)
-            if sure:
-                self._batches.append((self._configuration, content[: sure * size]))
+        layout, sure = self._layout, 0
+        if layout and self._awaits_next:
+            self._release_up_to(layout, frames[0])
+        if layout and not self.wants_configuration and len(frames[0]) == layout.frame_bytes:
+            sure = self._give_out_until_break(layout, frames)
         if sure < len(frames):
             self._hold(frames[sure:])
+
+    def _give_out_until_break(self, layout: Layout, frames: list[bytes]) -> int:
+        content, sure = b"".join(frames), len(frames)
+        if self._heeds_gaps and self._second:
+            steps_s = (b - a for a, b in pairwise([self._second, *map(_second_of, frames)]))
+            sure = next((at for at, step_s in enumerate(steps_s) if GAP_S < step_s < STRAY_S), sure)
+        if self._heeds_change_bit and (edges := _edges(layout, content, self._bits)[0]):
+            sure = min(sure, edges[0])
+        if sure:
+            self._second = _second_of(frames[sure - 1])
+            self._batches.append((self._configuration, content[: sure * layout.frame_bytes]))
+        return sure
 
     def _hold(self, frames: list[bytes]) -> None:
         self.wants_configuration = True
@@ -111,28 +138,49 @@ class StreamDecoder:
         if self.has_cfg3 and not self.wants_configuration and self._says_less(configuration):
             return
         self.error, self.wants_configuration = "", False
-        changed = not self._layout or layout.configuration != self._layout.configuration
-        if changed:  # a repeat differs in its timestamp only, and need not be stored again
-            self._configuration, self._layout = configuration, layout
-        self._release(layout, changed)
+        if self._second and 0 < _second_of(configuration) - self._second < STRAY_S:
+            self._second = _second_of(configuration)
+        before = self._layout
+        if before and layout.configuration == before.configuration:  # a repeat is not stored again
+            if not self._awaits_next:
+                self._release(layout, 0)
+            return
+        if self._awaits_next or (self._held and len(self._held[0]) != layout.frame_bytes):
+            self._release(layout, len(self._held))
+        self._configuration, self._layout = configuration, layout
+        if len(self._bits) != len(layout.configuration.stations):
+            self._bits = np.zeros(len(layout.configuration.stations), bool)
+        may_be_older = before.frame_bytes == layout.frame_bytes if before else not self._is_asked
+        if self._held and may_be_older and self._heeds_change_bit:
+            self._awaits_next = True
+        else:
+            self._release(layout, self._last_break(layout, list(self._held)))
 
     def _says_less(self, configuration: bytes) -> bool:
         """Whether it is the CFG-2 form of the CFG-3 in use, as some devices send each minute."""
         is_cfg2 = kind_of(configuration) == Kind.CFG2
         return is_cfg2 and _outline(configuration) == _outline(self._configuration)
 
-    def _release(self, layout: Layout, changed: bool) -> None:
-        held, self._held = self._held, deque()
-        if not held or len(held[0]) != layout.frame_bytes:
-            self.undecodable_frames += len(held)
-            return
-        content = b"".join(held)
-        bits = _change_bits(layout, content)
-        self._change_bit = bits[-1]
-        earlier = [place for place, bit in enumerate(bits) if bit != self._change_bit]
-        doubtful = earlier[-1] + 1 if changed and earlier else 0
-        self.undecodable_frames += doubtful
-        self._batches.append((self._configuration, content[doubtful * layout.frame_bytes :]))
+    def _release_up_to(self, layout: Layout, following: bytes) -> None:
+        fits = len(following) == layout.frame_bytes
+        frames = [*self._held, following]
+        self._release(layout, self._last_break(layout, frames) if fits else len(self._held))
+
+    def _last_break(self, layout: Layout, frames: list[bytes]) -> int:
+        edges = _edges(layout, b"".join(frames), self._bits)[0]
+        steps_s = np.diff([_second_of(frame) for frame in frames])
+        gaps = np.flatnonzero((np.abs(steps_s) > GAP_S) & self._heeds_gaps) + 1
+        return int(max([0, *edges, *gaps]))
+
+    def _release(self, layout: Layout, doubtful: int) -> None:
+        """Gives out the held frames, but for the first `doubtful`."""
+        held, self._held, self._awaits_next = list(self._held), deque(), False
+        sure = [frame for frame in held[doubtful:] if len(frame) == layout.frame_bytes]
+        self.undecodable_frames += len(held) - len(sure)
+        if sure:
+            content = b"".join(sure)
+            self._bits, self._second = _edges(layout, content, self._bits)[1], _second_of(sure[-1])
+            self._batches.append((self._configuration, content))
 
 
 def _outline(configuration: bytes) -> object:
@@ -142,9 +190,17 @@ def _outline(configuration: bytes) -> object:
     return own.rate, own.time_base, stations
 
 
-def _change_bits(layout: Layout, frames: bytes) -> list[bool]:
+def _second_of(frame: bytes) -> int:
+    return int(HEADER.unpack_from(frame)[4])
+
+
+def _edges(layout: Layout, frames: bytes, before: Flags) -> tuple[list[int], Flags]:
+    """The frames in which any station's change bit turns, and the bits after the last frame."""
     status = layout.status(frames)
-    if not np.count_nonzero(status):
-        return [False] * status.shape[1]
-    announces = (status & STAT_CONFIGURATION_CHANGE != 0) & (status != ABSENT_STATION)
-    return list(map(bool, announces.any(0)))
+    if not np.count_nonzero(status) and not np.count_nonzero(before):
+        return [], before
+    bits = np.c_[before, status & STAT_CONFIGURATION_CHANGE != 0]
+    # An absent station keeps the bit that it had.
+    heard = np.c_[np.zeros_like(before), status != ABSENT_STATION] * np.arange(bits.shape[1])
+    bits = np.take_along_axis(bits, np.maximum.accumulate(heard, axis=1), axis=1)
+    return np.flatnonzero(np.diff(bits).any(axis=0)).tolist(), bits[:, -1]

@@ -27,6 +27,7 @@ SILENCE_S = 5.0  # without a data frame for this long, a stream is connected afr
 ANSWER_S = 1.0  # before the configuration is asked for again. It doubles each time
 CONFIGURATION_S = 30.0  # a busy concentrator may take this long, and starts over on each connection
 COMMAND_GAP_S = 0.25  # pypmu drops two commands that it reads together
+ASK_AGAIN_S = 2.0  # for the configuration, while a change bit is up
 POLL_S = 0.05  # during a handshake; and for UDP, where the kernel drops what does not fit
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.1, 2.0
 TROUBLE_SHOWN_S = 60.0
@@ -110,13 +111,13 @@ class StreamLink(Inbox):
         self._splitter = FrameSplitter()  # the connection's; datagrams have their own
         self._port: DatagramPort | None = None
         self._device: Address = ()
-        self._decoder = StreamDecoder()
+        self._decoder = _decoder_for(stream)
         self._attention = asyncio.Event()
         self._failure: OSError | None = None
         self._outage = "not connected yet"
         self._may_have_cfg3 = True
         self._other_idcode: int | None = None
-        self._heard_at = 0.0
+        self._heard_at = self._received_at = 0.0  # data that could be read; any frame of its own
         self._troubles: dict[str, float] = {}
 
     async def keep_connected(self) -> None:
@@ -158,7 +159,7 @@ class StreamLink(Inbox):
 
     async def _open(self, resources: ExitStack) -> None:
         stream = self._stream
-        self._decoder, self._failure, self._other_idcode = StreamDecoder(), None, None
+        self._decoder, self._failure, self._other_idcode = _decoder_for(stream), None, None
         resources.callback(self._forget_sockets)
         family, self._device = await resolve(stream.host, stream.port)
         if stream.transport != "tcp":
@@ -181,16 +182,22 @@ class StreamLink(Inbox):
             await self._fetch_configuration()
             await self._fetch_components()
             self._send(Command.START)
+            asked_at = time.monotonic()
             while not self._decoder.wants_configuration:
                 # Each wake costs, and `read` notices a silence for as long as anyone drains.
-                await self._wait(POLL_S if self._port or self._outage else 4 * SILENCE_S)
+                idle_s = ASK_AGAIN_S if self._decoder.announces_change else 4 * SILENCE_S
+                await self._wait(POLL_S if self._port or self._outage else idle_s)
+                if self._decoder.announces_change and time.monotonic() > asked_at + ASK_AGAIN_S:
+                    asked_at = time.monotonic()
+                    self._send(self._request())
+
+    def _request(self) -> Command:
+        return Command.SEND_CFG3 if self._decoder.has_cfg3 else Command.SEND_CFG2
 
     async def _fetch_configuration(self) -> None:
         """Never asks for the header frame, which some devices do not answer."""
         answer_s = ANSWER_S
-        await self._ask(
-            Command.SEND_CFG3 if self._decoder.has_cfg3 else Command.SEND_CFG2, answer_s
-        )
+        await self._ask(self._request(), answer_s)
         while self._decoder.wants_configuration:
             answer_s = min(2 * answer_s, CONFIGURATION_S)
             if self._outage:  # some answer only while they send no data
@@ -249,6 +256,10 @@ class StreamLink(Inbox):
         own = [frame for frame in frames if idcode_of(frame) == self._stream.idcode]
         if frames and not own:
             self._other_idcode = idcode_of(frames[0])
+        if own:
+            if self._port and time.monotonic() - self._received_at > SILENCE_S:
+                decoder.wants_configuration = True  # it may have come back with another layout
+            self._received_at = time.monotonic()
         for configuration, content in decoder.feed(own):
             self._heard_at, self._outage, self._other_idcode = time.monotonic(), "", None
             self.keep(configuration, content)
@@ -271,6 +282,10 @@ class StreamLink(Inbox):
 
     def _forget_sockets(self) -> None:
         self._connection = self._port = None
+
+
+def _decoder_for(stream: Stream) -> StreamDecoder:
+    return StreamDecoder(heeds_gaps=True, is_asked=stream.transport != "udp-listen")
 
 
 def _listen_port(stream: Stream) -> int:

@@ -7,7 +7,7 @@ from enum import IntEnum
 from typing import Any
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from swingwatch.phasor.codec.framing import (
     HEADER,
@@ -46,13 +46,18 @@ class Component(IntEnum):
 _COMPONENTS = {component.value: component for component in Component}  # the rest are reserved
 
 
-class Phasor(Struct, frozen=True, order=True):
+class Phasor(Struct, frozen=True):
     name: str = "V1"
     is_current: bool = False
     scale: float = 10.0  # volts or amperes for each count of an integer phasor
     angle_offset_rad: float = 0.0  # CFG-3 only
     float_scale: float = 1.0  # CFG-3 only: the same for a floating-point phasor
     component: Component | None = None  # CFG-3 only
+
+    def __lt__(self, other: "Phasor") -> bool:
+        """By its fields. One stream may have both CFG-2 and CFG-3, so None must have a place."""
+        own, others = ([-1 if f is None else f for f in astuple(p)] for p in (self, other))
+        return own < others
 
 
 class Station(Struct, frozen=True, order=True):

@@ -15,7 +15,7 @@ from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
-from swingwatch.estimator.turns import Turns, age_of
+from swingwatch.estimator.turns import Turns, age_of, confirmed
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.offline.audit import Estimate, audit_record, compare
 from swingwatch.phasor.buffer import SampleBuffer
@@ -88,7 +88,12 @@ async def test_repeated_votes_and_fits_left_out_are_recomputed_exactly(tmp_path,
             late_s = (lambda: 3.0) if area == 0 else float
             for end in (rig.origin_s + 28, rig.origin_s + 30):
                 samples = buffer.samples(end - 28, end)
-                fits[area] = turns.fit(end, samples, condition(samples), late_s)
+                earlier, fits[area] = (
+                    fits.get(area),
+                    turns.fit(end, samples, condition(samples), late_s),
+                )
+                if earlier and area > 2:  # as release 0.5.0 did
+                    fits[area] = confirmed(earlier, 2, condition(samples))
                 shipper.mark(end, 1, run.arrival_s, ESTIMATOR, age_of(fits[area]))
             await rig.deliver(area)
             await eventually(lambda area=area: rig.ranges(area))
@@ -128,7 +133,7 @@ async def test_live_areas_fit_ahead_and_refit_as_their_window_did(tmp_path, monk
             await rig.deliver(number)
             await eventually(lambda number=number: rig.ranges(number))
         first, second = ([fit.age_s for fit in own.values()] for own in fits.values())
-        assert first == second and {0.4, 2.4} <= set(first)
+        assert first == second and set(first) == {0.4}
         assert all(fits[1][a].modes.tolist() != fits[2][a].modes.tolist() for a in range(AREAS))
         for version, own in fits.items():
             respondents = {area: Participant(fit) for area, fit in own.items()}

@@ -31,9 +31,13 @@ def fits_of(swing_mhz, areas=40, late_s=0.0):
     return [turns.fit(end, own, condition(own), lambda: late_s) for end, own in windows.items()]
 
 
-def test_an_area_fits_a_steady_ringdown_only_in_its_turn():
-    fresh = [end for end, fit in zip(ENDS, fits_of(ringdown()), strict=True) if not fit.repeated]
-    assert fresh == [30, 32, 38, 40]  # its turns, the first fit, and once as the span grows
+@pytest.mark.parametrize("late_s", [0, 0.8])
+def test_an_area_votes_as_a_fresh_fit_of_each_window_does(late_s):
+    for end, fit in zip(ENDS, fits_of(ringdown(), late_s=late_s), strict=True):
+        fresh = fit_conditioned(condition(window(ringdown(), end)))
+        assert fit.age_s <= AHEAD_S
+        ours, theirs = (own.modes[own.modes[:, AMPLITUDE_MHZ].argmax()] for own in (fit, fresh))
+        assert ours[:2] == pytest.approx(theirs[:2], abs=0.05)
 
 
 def test_small_clusters_and_poor_damping_are_fitted_in_every_window():
@@ -66,7 +70,7 @@ def test_a_draft_made_ahead_gives_the_votes_that_the_samples_alone_give(late_sam
         replayed = replay(partial(window, ringdown()), end, ages_s[-1])
         assert len(ours.modes) and ours.repeated == replayed.repeated
         assert ours.modes.tolist() == theirs.modes.tolist() == replayed.modes.tolist()
-    assert ages_s == pytest.approx([0, 0.4, 2.4, 4.4, 0.4, 0.4, 2.4, 4.4])
+    assert ages_s == pytest.approx([0] + [0.4] * 7)
 
 
 def test_a_draft_is_dropped_if_a_disturbance_comes_after_it():
@@ -108,7 +112,12 @@ def test_a_repeated_vote_claims_no_precision_from_samples_that_have_left_the_win
 def test_a_late_area_fits_only_in_its_turn_and_a_later_one_only_detects():
     first, *others = fits_of(ringdown(damping_pct=1), late_s=1.2)
     assert first.state == "overloaded"
-    assert [fit.repeated for fit in others] == [False, True, True, True, False, True, True]
+    assert [fit.state for fit in others] == [
+        "ringdown",
+        *["overloaded"] * 3,
+        "ringdown",
+        *["overloaded"] * 2,
+    ]
     turns, samples = Turns(0, 40), window(ringdown(damping_pct=1), 30)
     fit = Monitor().observe(30, samples, None, partial(turns.fit, 30, samples, late_s=lambda: 2.0))
     assert (fit.state, len(fit.modes), age_of(fit)) == ("overloaded", 0, None)

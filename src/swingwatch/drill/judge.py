@@ -29,7 +29,7 @@ from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import LocalFit
-from swingwatch.estimator.turns import replay
+from swingwatch.estimator.turns import AHEAD_S, replay
 from swingwatch.linux import worker_pool
 from swingwatch.record import Record
 from swingwatch.simulator.dynamics import BLOCK_S, first_sample, gather
@@ -128,12 +128,13 @@ def _honest_only(simulation: Simulation, held: Held, record: Record, ages_s: Fit
 def _fit(
     simulation: Simulation, held: Held, area: int, record: Record, age_s: float | None
 ) -> LocalFit | None:
-    """An area repeated its votes of `age_s` before. If it had no right to, it fits afresh here."""
+    """An area may have fitted just ahead of the close. Against any older votes, it fits afresh."""
     if age_s is None:
         return LocalFit("overloaded")
     samples_until = partial(_samples, simulation, held, area, record)
     end = record.window.end
-    return replay(samples_until, end, age_s) or replay(samples_until, end, 0)
+    draft = replay(samples_until, end, age_s) if 0 < age_s <= AHEAD_S else None
+    return draft or replay(samples_until, end, 0)
 
 
 def _samples(simulation: Simulation, held: Held, area: int, record: Record, end: int) -> Floats:

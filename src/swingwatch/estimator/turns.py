@@ -1,7 +1,9 @@
-"""When an area fits a ringdown. Areas take turns, and each fits just ahead of the window's close.
+"""When an area fits a ringdown: in every window, and just ahead of its close.
 
-A fit that is older than the window votes only if it predicts every sample that has come since. An
-area that is late with its work fits less, and then not at all, so that its swings are reported.
+Such a draft votes only if it predicts the samples that have come since. Areas that are late with
+their work fit only in turns, and then not at all, so that their swings are reported.
+
+No area repeats an earlier window's votes. Release 0.5.0 did, and `replay` recomputes those too.
 """
 
 from collections.abc import Callable
@@ -26,13 +28,11 @@ from swingwatch.estimator.model import (
     LocalFit,
     poles_of,
 )
-from swingwatch.swing import POORLY_DAMPED_PCT
 
-TURNS = MOST_REPEATS + 1  # an area fits one window in this many
+TURNS = MOST_REPEATS + 1  # a late area fits one window in this many
 AHEAD_S = 0.4  # a draft leaves out the window's last samples, so it can be ready before the close
 OLDEST_FIT_S = MOST_REPEATS * STEP_S + AHEAD_S
-SPAN_GROWTH = 1 / 3  # a fit is worth renewing once it could be this much longer
-FEWEST_AREAS = 16  # fewer cost little, and each one's vote counts for more
+FEWEST_AREAS = 16  # fewer can all fit after the close, with little delay
 # How late an area may begin a fit: in its turn, and out of turn, when all the others may too.
 LATEST_IN_TURN_S, LATEST_OUT_OF_TURN_S = 1.5, 1.0
 PROMPT_S = 0.6  # a later area makes no draft, and leaves the time to those that have no fit at all
@@ -49,18 +49,17 @@ class Turns:
     def __init__(self, area: int, areas: int) -> None:
         # Not in the order of their numbers, by which they are often dealt out to machines.
         self._turn = int(area * GOLDEN_RATIO % 1 * TURNS)
-        self._takes_turns = areas >= FEWEST_AREAS
+        self._drafts = areas >= FEWEST_AREAS
         self._last, self._fitted_end, self._ahead_s = LocalFit("quiet"), 0, 0.0
         self._draft: tuple[Floats, LocalFit | None] | None = None
 
     def wants_draft(self, end: int) -> bool:
-        """Whether a ringdown is under way, and its last fit will not do for this window."""
+        """Whether a ringdown is under way."""
         last, age_s = self._last, self._age_s(end)
         is_under_way = last.state == "disturbance_in_progress" or _can_forecast(last)
         is_under_way &= last.free_s + age_s - AHEAD_S >= SHORTEST / STEP_HZ
         is_recent = 0 < end - self._fitted_end <= TURNS * STEP_S
-        is_due = self._is_due(end) or not _may_repeat(last, age_s)
-        return self._takes_turns and is_under_way and is_recent and is_due
+        return self._drafts and is_under_way and is_recent
 
     def draft(self, samples: Floats) -> LocalFit | None:
         """Fits all but the last AHEAD_S of a window. Calling it early changes no result."""
@@ -82,9 +81,6 @@ class Turns:
         is_its_turn, so_late_s = self._is_its_turn(end), late_s()
         has_time = so_late_s < (LATEST_IN_TURN_S if is_its_turn else LATEST_OUT_OF_TURN_S)
         can_spare = so_late_s < PROMPT_S or self._draft is not None
-        is_due = self._is_due(end) and (can_spare or (is_its_turn and has_time))
-        if not is_due and (votes := confirmed(self._last, self._age_s(end), conditioned)):
-            return votes
         may_draft = can_spare and self.wants_draft(end)
         draft, self._draft = self.draft(samples) if may_draft else None, None
         self._fitted_end = end
@@ -99,12 +95,6 @@ class Turns:
 
     def _is_its_turn(self, end: int) -> bool:
         return (end // STEP_S + self._turn) % TURNS == 0
-
-    def _is_due(self, end: int) -> bool:
-        if self._is_its_turn(end) or not self._takes_turns or _is_poorly_damped(self._last):
-            return True
-        span_s = _span_s(self._last)
-        return span_s < LEARNT_S or self._age_s(end) > SPAN_GROWTH * span_s
 
 
 def age_of(fit: LocalFit | None) -> float | None:
@@ -203,11 +193,3 @@ def repeated(fit: LocalFit, age_s: float) -> LocalFit:
 
 def _span_s(fit: LocalFit) -> float:
     return fit.problem.ringdown.spectrum.span_s if isinstance(fit.problem, PronyProblem) else 0.0
-
-
-def _is_poorly_damped(fit: LocalFit) -> bool:
-    """Whether its largest mode is. Such a swing is told from a forced one by how it changes."""
-    modes = fit.modes
-    return (
-        len(modes) > 0 and modes[modes[:, AMPLITUDE_MHZ].argmax(), DAMPING_PCT] < POORLY_DAMPED_PCT
-    )

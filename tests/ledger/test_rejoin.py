@@ -234,6 +234,25 @@ async def test_a_restore_never_ends_in_an_empty_ledger(cluster, restored):
         assert await ledger.verify_chain() == head
 
 
+async def test_a_survivor_that_is_older_than_the_backup_cannot_be_chosen(cluster, ledger):
+    await append_refusals(ledger, 20, batch=1)
+    await cluster.stop(C)
+    head = await append_refusals(ledger, 20)
+    copy = LedgerCopy(head=head, entries=await ledger.page(0))
+    await cluster.stop(A, B)
+    cluster.wipe(A)
+    cluster.wipe(B)
+    await make_disk(cluster.context(A), copy, find_etcd())
+    cluster.start(A, B, C)
+    await complains(cluster, B, "ledger recover")
+    with pytest.raises(UserError, match=f"{A} holds 40: recover from {A}"):
+        await operate(cluster, "recover", C, "--accept-loss")
+    assert await operate(cluster, "recover", A, "--accept-loss") == 0
+    await cluster.voting()
+    async with cluster.client() as reader:
+        assert await reader.verify_chain() == head
+
+
 async def test_the_ledger_returns_after_etcd_could_not_start_for_a_while(tmp_path, monkeypatch):
     trouble, program = tmp_path / "trouble", tmp_path / "etcd"
     program.write_text(f'#!/bin/sh\n[ -e "{trouble}" ] && exit 1\nexec "{find_etcd()}" "$@"\n')

@@ -131,6 +131,7 @@ async def _show(context: NodeContext, etcd: Etcd, *, as_json: bool) -> int:
                 "leader": bool(status and status.is_leader),
                 "etcd": status and status.version,
                 "index": status.raft_index if status else log and log.index,
+                "records": report.records if report and report.phase == "waiting" else None,
                 "size_mib": status and round(status.db_size / 2**20, 1),
                 "problem": "; ".join(filter(None, problems)),
             }
@@ -186,6 +187,12 @@ async def _recover(context: NodeContext, etcd: Etcd, member: Node, *, accept_los
         raise UserError(f"cannot recover from {member.name}: {plan}")
     if plan.kind != "recover":
         raise UserError("the members can restart by themselves, with nothing lost")
+    fullest = max(reports, key=lambda name: reports[name].records)
+    if reports[fullest].records > reports[member.name].records:
+        raise UserError(
+            f"{member.name} holds {reports[member.name].records} records, and {fullest} holds "
+            f"{reports[fullest].records}: recover from {fullest}, or first move its folder away"
+        )
     if not accept_loss:
         raise UserError(f"records that {member.name} lacks would be lost; add --accept-loss")
     await _order_until_quorum(context, etcd, [member], Order(recover=True))

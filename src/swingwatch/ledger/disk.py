@@ -68,9 +68,6 @@ class Disk:
             newest = None  # its log may hold a first append
         return Holdings(log.cluster if log and log.term > FOUNDING_TERM else None, newest)
 
-    def restored_sequence(self) -> int:
-        return noted.sequence if self.restored.exists() and (noted := _noted(self.etcd)) else 0
-
     def note_newest(self, newest: Mark, folder: Path | None = None) -> None:
         content = with_checksum(msgspec.msgpack.encode(newest))
         write_durably((folder or self.etcd) / NEWEST_FILE, content)

@@ -43,7 +43,7 @@ class Report(Struct, kw_only=True):
     has_history: bool = False  # the disk, its mark or the stores show that there has been a ledger
     is_empty: bool = False  # the disk itself does not
     is_restored: bool = False  # from a backup, by an operator who accepted the loss
-    restored_sequence: int = 0
+    records: int = 0  # that the disk is known to hold. It may have one append more
     plan: StartPlan | None = None  # that it started under
     problem: str = ""
     outlook: Outlook | None = None
@@ -75,7 +75,7 @@ def decide(
     failing = [name for name in stays if reports[name].is_failing]
     holders = [name for name in stays if reports[name].log or reports[name].set_aside]
     if not failing and all(reports[name].is_restored for name in holders):  # nothing is newer
-        recover_from = max(holders, key=lambda name: reports[name].restored_sequence, default=None)
+        recover_from = max(holders, key=lambda name: reports[name].records, default=None)
     if everyone_is_here and recover_from in holders:
         return StartPlan("recover", {recover_from: stays[recover_from]})
     if failing:

@@ -112,8 +112,9 @@ class Keeper:
         self.report = Report(problem=self.report.problem)
         self.leadership.note_stopped()
         fingerprint = self.disk.fingerprint()
-        self.report, self._seen_index, self._order = await self._report_at_gate(), 0, Order()
-        holdings: Holdings | None = None
+        holdings = await asyncio.to_thread(self.disk.holdings)
+        self.report = await self._report_at_gate(holdings)
+        self._seen_index, self._order = 0, Order()
         hopeful_at_s = time.monotonic()
         while True:
             reports = await ask_keepers(self.context, self._expected())
@@ -123,7 +124,6 @@ class Keeper:
             if isinstance(plan, StartPlan) and self.node.name in plan.starters:
                 return self._start_under(plan)
             if sponsor := await self._sponsor():
-                holdings = holdings or await asyncio.to_thread(self.disk.holdings)
                 if await self._may_join(sponsor, holdings, reports):
                     return await self._join(sponsor)
             elif isinstance(plan, str):
@@ -135,7 +135,7 @@ class Keeper:
                 raise Unavailable(plan)
             await asyncio.sleep(POLL_S)
 
-    async def _report_at_gate(self) -> Report:
+    async def _report_at_gate(self, holdings: Holdings) -> Report:
         log_end, has_history = await asyncio.to_thread(self.disk.inspect)
         is_failing = has_history and not log_end and not self.disk.is_mid_join()
         if log_end and self._failed_starts >= FAILED_STARTS:
@@ -154,7 +154,7 @@ class Keeper:
             or await self._archive.has_sealed(STORES_S),
             is_empty=not has_history,
             is_restored=self.disk.restored.exists(),
-            restored_sequence=self.disk.restored_sequence(),
+            records=holdings.newest.sequence if holdings.newest else 0,
         )
 
     def _all_wait(self, reports: Mapping[str, Report]) -> bool:

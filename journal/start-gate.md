@@ -77,6 +77,7 @@ while copying would have kept every other out, so a joining keeper removes any l
 A new cluster is founded only if all three keepers answer, and none knows of an earlier one. The signs are an entry past term 1, a
 half-finished rejoin, a folder set aside, the mark in `founded/`, and sealed records in a store. Term 1 holds only the initial membership, so a crash during
 founding starts again cleanly. One disk with data beside two empty ones waits for an operator, unless every disk with data was restored from a backup.
+A disk that then starts alone is marked so until a second voter has joined it. Every committed entry is on it meanwhile, so after a stop it starts alone again.
 
 The mark is outside `data/`, because the likely way to lose every disk at once is a volume that is not mounted. The stores are asked, but not waited for:
 a first start would otherwise need them all. A founding that slips through destroys nothing, by the next rule.

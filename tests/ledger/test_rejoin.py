@@ -234,6 +234,24 @@ async def test_a_restore_never_ends_in_an_empty_ledger(cluster, restored):
         assert await ledger.verify_chain() == head
 
 
+async def test_a_stop_just_after_a_restore_needs_no_operator(cluster, ledger, monkeypatch):
+    copy = LedgerCopy(head=await append_refusals(ledger, 5), entries=await ledger.page(0))
+    await cluster.stop(A, B, C)
+    put_away(cluster, "lost")
+    for name in (A, B):
+        await make_disk(cluster.context(name), copy, find_etcd())
+    async with cluster.client() as writer:
+        with monkeypatch.context() as patch:
+            patch.setattr(keeper, "catch_up", lambda *_: asyncio.Event().wait())
+            cluster.start(A, B, C)
+            head = await append_refusals(writer, 1)
+            await cluster.stop(A, B, C)
+        cluster.start(A, B, C)
+        await cluster.voting()
+        assert await writer.verify_chain() == head
+    await eventually(lambda: asyncio.sleep(0, not cluster.keepers[A].disk.alone.exists()))
+
+
 async def test_a_survivor_that_is_older_than_the_backup_cannot_be_chosen(cluster, ledger):
     await append_refusals(ledger, 20, batch=1)
     await cluster.stop(C)

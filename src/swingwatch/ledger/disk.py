@@ -34,6 +34,7 @@ class Disk:
         self._joining = folder / "joining"
         self._draft = folder / ".restoring"
         self.restored = self.etcd / "restored"  # marks a disk made from a backup, until it starts
+        self.alone = self.etcd / "alone"  # marks the only voter, from then or from a recovery on
         # It is outside the data, so that it outlasts a volume that is lost or not mounted.
         self.founded = context.root / "founded" / context.name
 

@@ -43,6 +43,9 @@ class Report(Struct, kw_only=True):
     has_history: bool = False  # the disk, its mark or the stores show that there has been a ledger
     is_empty: bool = False  # the disk itself does not
     is_restored: bool = False  # from a backup, by an operator who accepted the loss
+    is_alone: bool = (
+        False  # it was restored or recovered from, and no other voter has joined it yet
+    )
     records: int = 0  # that the disk is known to hold. It may have one append more
     plan: StartPlan | None = None  # that it started under
     problem: str = ""
@@ -74,8 +77,10 @@ def decide(
         return StartPlan("restart", {name: stays[name] for name in starters})
     failing = [name for name in stays if reports[name].is_failing]
     holders = [name for name in stays if reports[name].log or reports[name].set_aside]
-    if not failing and all(reports[name].is_restored for name in holders):  # nothing is newer
-        recover_from = max(holders, key=lambda name: reports[name].records, default=None)
+    alone = [name for name in logs if reports[name].is_alone]
+    rivals = logs if alone else holders  # a copy is set aside only for a ledger that has it all
+    if not failing and all(name in alone or reports[name].is_restored for name in rivals):
+        recover_from = max(rivals, key=lambda n: (reports[n].records, n in alone), default=None)
     if everyone_is_here and recover_from in holders:
         return StartPlan("recover", {recover_from: stays[recover_from]})
     if failing:

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from swingwatch.config import Node, NodeContext
 from swingwatch.errors import UserError
+from swingwatch.files import write_durably
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
@@ -154,6 +155,7 @@ class Keeper:
             or await self._archive.has_sealed(STORES_S),
             is_empty=not has_history,
             is_restored=self.disk.restored.exists(),
+            is_alone=self.disk.alone.exists(),
             records=holdings.newest.sequence if holdings.newest else 0,
         )
 
@@ -209,6 +211,7 @@ class Keeper:
         if plan.kind == "recover":
             log.warning("%s: starting a cluster from this disk alone", self.node.name)
             self.disk.undo_join()
+            write_durably(self.disk.alone, b"")
             self.disk.restored.unlink(missing_ok=True)
             commit_whole_log(self.disk.etcd)
             return self.process.start({"force-new-cluster": "true"})
@@ -308,6 +311,8 @@ class Keeper:
                 self._order, self.report = Order(), Report(phase="running", plan=self.report.plan)
                 if status.raft_term > FOUNDING_TERM:
                     self._note_founded()
+                if self.disk.alone.exists():
+                    await self._note_company()
                 if self._scrub.damage and not status.is_leader and await self._can_be_spared():
                     log.warning("%s: rejoining, to replace the damaged copy", self.node.name)
                     return False
@@ -322,6 +327,11 @@ class Keeper:
             self.disk.note_founded()
         except OSError as error:
             self.report.problem = f"{self.disk.founded} cannot be written: {error.strerror}"
+
+    async def _note_company(self) -> None:
+        with suppress(Unavailable, OSError):
+            if sum(not m.is_learner for m in await members.list_members(self.etcd, self.node)) > 1:
+                self.disk.alone.unlink()
 
     async def _can_be_spared(self) -> bool:
         """The others must be a quorum with a sound copy. Damaged members go in turn, by name."""

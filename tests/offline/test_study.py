@@ -64,7 +64,7 @@ def test_python_takes_arrays_frames_and_columns():
     columns = dict(zip(names, samples, strict=True))
     for given, options, end in (
         (samples, {"rate": 30}, 20),
-        (samples / 60, {"rate": 30, "unit": "pu"}, 20),
+        (samples / 60, {"rate": 30, "unit": "pu", "nominal": 60}, 20),
         (pd.DataFrame(columns, times), {}, times[0].timestamp() + 20),
         (pd.DataFrame(columns, np.arange(600) / 30), {}, 20),
         (columns | {"time": 100 + np.arange(600) / 30}, {}, 120),

@@ -163,7 +163,7 @@ def test_a_row_of_objects_over_a_row_of_variables(tmp_path, variable, values):
     head = [f"All calculations,{each('{}', '{}')}", "Time in s"]
     head = [head[0].replace(",", ";"), head[1] + f';"{variable}";"Loading in %"' * 3]
     columns = chain(*((row, 0 * row + 60) for row in values))
-    check(tmp_path, table(head, TIMES_S, *columns, delimiter=";"), start_s=0)
+    check(tmp_path, table(head, TIMES_S, *columns, delimiter=";"), start_s=0, nominal=60)
 
 
 @pytest.mark.parametrize(
@@ -182,7 +182,8 @@ def test_a_row_of_objects_over_a_row_of_variables(tmp_path, variable, values):
     ],
 )
 def test_a_simulators_units(tmp_path, name, values, hints):
-    expected = hints.get("nominal", 60) + DEVIATION_HZ
+    hints = {"nominal": 60} | hints
+    expected = hints["nominal"] + DEVIATION_HZ
     check(tmp_path, table([f"time,{each(name)}"], TIMES_S, *values), expected, 0, **hints)
 
 

@@ -10,7 +10,8 @@ def add_hints(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("what a recording may leave unsaid").add_argument
     add("--rate", type=float, metavar="N", help="rows a second, where there are no usable times")
     add("--unit", type=str.lower, choices=UNITS, help="of its frequencies, speeds or angles")
-    add("--nominal", type=int, metavar="HZ", help="50 or 60 (the default), for per-unit values")
+    add("--nominal", type=int, metavar="HZ", help="50 or 60, for per-unit values")
+    add("--status", metavar="CODE", help="hex, decimal or opc: how a table writes its statuses")
     add("--timezone", metavar="ZONE", help="of its times, such as Europe/Oslo (default: UTC)")
     add("--day-first", action="store_true", default=None, help="01/02/2024 is 1 February")
     add("--month-first", action="store_false", default=None, dest="day_first", help="2 January")

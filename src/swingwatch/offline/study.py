@@ -55,6 +55,10 @@ class Study:
         self._from_s = _seconds("--from", options.from_, options.timezone)
         self._to_s = _seconds("--to", options.to, options.timezone)
         self.recording = _read(given, options)
+        self._chosen = self.recording.between(
+            -math.inf if self._from_s is None else self._from_s,
+            math.inf if self._to_s is None else self._to_s,
+        )
         self.roster = _roster(self.recording, options.without)
         self.hostile_budget = _hostile_budget(options.max_hostile, len(self.recording.area_ids))
         self._lines = read_lines(Path(options.lines), self.recording) if options.lines else {}
@@ -63,14 +67,11 @@ class Study:
 
     def plan(self) -> list[analysis.Job]:
         recording = self.recording
-        from_s = -math.inf if self._from_s is None else self._from_s
-        to_s = math.inf if self._to_s is None else self._to_s
-        jobs = analysis.plan_jobs(recording)
-        if not (jobs := [j for j in jobs if from_s <= j.window.start and j.window.end <= to_s]):
-            longest_s = max(min(end, to_s) - max(start, from_s) for start, end in recording.spans)
+        if not (jobs := analysis.plan_jobs(self._chosen)):
+            longest_s = max((end - start for start, end in self._chosen.spans), default=0)
             raise UserError(
-                f"the recording covers {max(longest_s, 0):.1f} s"
-                f"{' between --from and --to' * (math.isfinite(from_s) or math.isfinite(to_s))}"
+                f"the recording covers {longest_s:.1f} s"
+                f"{' between --from and --to' * (self._chosen.spans != recording.spans)}"
                 f" ({moment(recording.start_s)} to {moment(recording.end_s)}), but a window needs"
                 f" {WINDOW_S} s that end on an even second; --pooled fits shorter spans"
             )
@@ -80,7 +81,7 @@ class Study:
         """Fills in the story as it goes, and draws the picture at the end."""
         recording, processes = self.recording, self._options.jobs
         solved = analysis.analyze(
-            recording, jobs, self.roster, self.hostile_budget, processes, self._lines
+            self._chosen, jobs, self.roster, self.hostile_budget, processes, self._lines
         )
         for job, verdict in solved:
             self.story.add(record := verdict.as_record(job.window))

@@ -1,6 +1,8 @@
 """One or more files as areas with samples. docs/recordings.md lists the formats."""
 
+import copy
 import logging
+import math
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
@@ -63,12 +65,29 @@ class Recording:
         used = {source for parts in self._parts.values() for source in parts}
         self.spans = joined(span for source in used for span in source.spans)  # with samples
         self.start_s, self.end_s = self.spans[0][0], self.spans[-1][1]
+        self._bounds = -math.inf, math.inf
         self.sensor_count = sum(map(len, self._rows.values()))
         if self.end_s - self.start_s > longest_s:
             raise UserError(
                 f"the samples run from {moment(self.start_s)} to {moment(self.end_s)},"
                 f" but the limit is {longest_s // 86400} days"
             )
+
+    def between(self, from_s: float, to_s: float) -> "Recording":
+        """As if the files held only this span, in which case there may be no `spans`."""
+        part = copy.copy(self)
+        cut = ((max(start_s, from_s), min(end_s, to_s)) for start_s, end_s in self.spans)
+        part.spans, part._bounds = [span for span in cut if span[0] < span[1]], (from_s, to_s)
+        part.start_s, part.end_s = max(self.start_s, from_s), min(self.end_s, to_s)
+        return part
+
+    def _bounded(self, values: Floats, start_s: float, end_s: float) -> Floats:
+        from_s, to_s = (min(max(bound_s, start_s), end_s) for bound_s in self._bounds)
+        if (from_s, to_s) == (start_s, end_s):
+            return values
+        at = np.arange(values.shape[-1])
+        is_inside = (_count(start_s, from_s) <= at) & (at < _count(start_s, to_s))
+        return np.where(is_inside, values, np.nan)
 
     def samples(self, area: int, start_s: float, end_s: float) -> Floats:
         """[sensor, sample] in absolute Hz at RATE_HZ, NaN where missing, for any span."""
@@ -77,9 +96,9 @@ class Recording:
             if _shared_s(_extent(source), (start_s, end_s)) > 0:
                 values = source.samples(rows, start_s, end_s)
                 if len(self._parts[area]) == 1:
-                    return values
+                    return self._bounded(values, start_s, end_s)
                 merged[places] = np.fmax(merged[places], values)
-        return merged
+        return self._bounded(merged, start_s, end_s)
 
     def sensor_names(self, area: int) -> list[str]:
         return [row.station for row in self._rows[area]]
@@ -104,7 +123,7 @@ class Recording:
             if wanted and _shared_s(_extent(source), (start_s, end_s)) > 0:
                 values = source.terminals([row for _, row in pairs], start_s, end_s)
                 merged[:, wanted] = np.fmax(merged[:, wanted], values)
-        return Terminals(names, *merged)
+        return Terminals(names, *self._bounded(merged, start_s, end_s))
 
     def describe(self) -> list[str]:
         """What was understood, for a user to check."""

@@ -1,6 +1,6 @@
 """Workbooks, MATLAB files, Parquet and arrays in memory, as sheets."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import timedelta
 from functools import partial
@@ -16,9 +16,9 @@ from swingwatch.phasor.readers.source import BadFile, block_rows, open_binary, r
 
 
 def frame_sheet(frames: Callable[[], Iterable[pd.DataFrame]]) -> Sheet:
-    """For frames whose columns have names. An index of times counts as a column."""
+    """For frames whose columns have names. Any index but the default one counts as a column."""
 
-    def numbered() -> Iterator[pd.DataFrame]:
+    def numbered(_texts: Sequence[int]) -> Iterator[pd.DataFrame]:
         done = 0
         for frame in map(_flattened, frames()):
             frame = frame.set_axis(range(frame.shape[1]), axis=1)
@@ -53,9 +53,13 @@ def workbook_sheets(path: Path) -> dict[str, Sheet]:
         head = _as_text(cells[:HEAD_ROWS].values)
         with suppress(BadFile):
             rows = _flattened(cells[(start := first_data_row(head)) :].infer_objects())
-            frames = partial(iter, [rows.set_axis(rows.index + 1)])
+            frames = partial(_whole, rows.set_axis(rows.index + 1))
             found[title] = Sheet(head[:start], list(filter(any, head[start:])), frames)
     return found
+
+
+def _whole(frame: pd.DataFrame, _texts: Sequence[int]) -> Iterator[pd.DataFrame]:
+    yield frame
 
 
 def matlab_sheets(path: Path) -> dict[str, Sheet]:
@@ -102,8 +106,10 @@ def parquet_sheets(path: Path) -> dict[str, Sheet]:
 
 def _flattened(frame: pd.DataFrame) -> pd.DataFrame:
     """Typed times become text, which keeps their zone or their lack of one."""
-    if frame.index.dtype.kind != "i":
-        frame = frame.reset_index(names=frame.index.name or "time", allow_duplicates=True)
+    if frame.index.name or not isinstance(frame.index, pd.RangeIndex):
+        levels = map(frame.index.get_level_values, range(frame.index.nlevels))
+        names = [own.name or ("index" if own.dtype.kind == "i" else "time") for own in levels]
+        frame = frame.reset_index(names=names, allow_duplicates=True)
     frame = frame.copy(deep=False)
     for place in np.flatnonzero([dtype.kind in "Mm" for dtype in frame.dtypes]):
         times = frame.iloc[:, place]

@@ -10,15 +10,15 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
+from swingwatch.phasor.readers.flags import OPC_GOOD
 from swingwatch.phasor.readers.labels import FLAGS, UNITS, Label
 from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Hints, Sensor, shown, some_of
 from swingwatch.phasor.readers.timeline import Series, surveyed
 
-BAD_FLAG = 0x8000  # what a word such as "Bad" becomes: invalid in a STAT word, and in any quality
-OPC_GOOD = 192
 SPELLINGS = {"v": "V", "kv": "kV", "a": "A", "amp": "A", "ka": "kA", "hz": "Hz", "mhz": "mHz"}
 DEAD_HZ = 0, 65.536  # what PMUs without a signal report
 NOMINAL_BAND_HZ, MIXED_BAND_HZ = 2.5, 0.2
+SAME_GRID_HZ = 0.02  # between the medians of two frequencies
 
 log = logging.getLogger(__name__)
 
@@ -28,14 +28,16 @@ class Column:
     label: Label
     series: Series
     place: int
-    # These four are from rows spread over the whole file.
+    # These five are from rows spread over the whole file.
     typical: float  # the median size of its values that are neither zero nor missing; or 0
     largest: float
+    spread: float  # of the sizes, without the tenth at each end
     zero_share: float
     digest: bytes  # empty if its values are all the same
     scale: float = 1.0  # to Hz, rad, kV, A or MW
     offset: float = 0.0
     flags: list["Column"] = field(default_factory=list)
+    code: str = ""  # of a status, for `ruled_out`
 
 
 @dataclass
@@ -48,7 +50,9 @@ class Wiring:
     terminals: list[dict[str, Column]] = field(default_factory=list)
 
 
-def columns_in(series: Series, labels: dict[int, Label]) -> list[Column]:
+def columns_in(
+    series: Series, labels: dict[int, Label], status_code: str = "decimal"
+) -> list[Column]:
     values = series.matrix.scattered(surveyed(series.rows))
     columns = []
     for place, label in labels.items():
@@ -57,16 +61,26 @@ def columns_in(series: Series, labels: dict[int, Label]) -> list[Column]:
         zero_share = np.count_nonzero(own == 0) / max(len(own), 1)
         digest = hashlib.sha256(own).digest() if (own != own[:1]).any() else b""
         typical, largest = sizes[len(sizes) // 2], sizes[-1] if len(own) else math.nan
-        columns.append(Column(label, series, place, typical, largest, zero_share, digest))
+        spread = sizes[-1 - len(sizes) // 10] - sizes[len(sizes) // 10]
+        columns.append(Column(label, series, place, typical, largest, spread, zero_share, digest))
+        columns[-1].code = status_code * (label.quantity == "status")
     return columns
 
 
-def good_code(columns: list[Column]) -> int:
+def quality_code(columns: list[Column]) -> str:
     """Of a quality: OPC's 192 if it occurs. Otherwise most values are good, be that zero or not."""
     qualities = [column for column in columns if column.label.quantity == "quality"]
     if any(OPC_GOOD <= size < 256 for c in qualities for size in (c.typical, c.largest)):
-        return OPC_GOOD
-    return int(2 * sum(1 - c.zero_share for c in qualities if c.largest > 0) > len(qualities))
+        return "opc"
+    nonzero = sum(1 - column.zero_share for column in qualities if column.largest > 0)
+    return "nonzero" if 2 * nonzero > len(qualities) else "zero"
+
+
+def nominal_of(columns: list[Column]) -> int | None:
+    """That of the columns which are labelled as frequencies, if they show one."""
+    sizes = [column.typical for column in columns if column.label.quantity == "frequency"]
+    found = {hz for hz in (50, 60) for size in sizes if abs(size - hz) < NOMINAL_BAND_HZ}
+    return found.pop() if len(found) == 1 else None
 
 
 def useful_columns(labels: dict[int, Label]) -> tuple[dict[int, Label], list[str]]:
@@ -164,6 +178,8 @@ def _frequencies(
     Among other quantities, an angle or a voltage may be near too. There two must agree closely.
     """
     chosen = by_quantity["frequency"] or by_quantity["speed"]
+    strays = _strays(chosen, unlabelled)
+    unlabelled = [column for column in unlabelled if column not in strays]
     is_mixed = any(column.digest and not _is_near(column.typical) for column in unlabelled)
     band_hz = MIXED_BAND_HZ if is_mixed else NOMINAL_BAND_HZ
     at_60, at_50 = (
@@ -180,6 +196,11 @@ def _frequencies(
         log.warning(
             "%s: left out %d columns not near 50 or 60 Hz: %s", name, len(left), some_of(left)
         )
+    if names := [column.label.name for column in strays]:
+        log.warning(
+            "%s: left out %d columns that are near 50 or 60 but do not follow the frequencies: %s",
+            *(name, len(names), some_of(names)),
+        )
     chosen = sorted([*chosen, *fitting], key=lambda column: (column.series.rows[0], column.place))
     units = [_frequency_unit(column, hints) for column in chosen]
     if not any(units) and (live := [column for column in chosen if column.digest]):
@@ -188,6 +209,33 @@ def _frequencies(
             " 50 or 60: give its --unit, which for a deviation is hz, mhz or pu"
         )
     return chosen, [f"frequency in {unit}" if unit else "no plausible frequency" for unit in units]
+
+
+def _strays(labelled: list[Column], unlabelled: list[Column]) -> dict[Column, None]:
+    """Those that are near 50 or 60 by chance, such as 49 MW or 57.7 V.
+
+    Islands differ in frequency, so without labels only a column that adds a symbol to another's
+    name is in doubt, as Ash_P does beside Ash.
+    """
+    near = [column for column in unlabelled if _is_near(column.typical)]
+    live = [column for column in labelled if column.digest]
+    stations = {column.label.station: column for column in live or near}
+    names = set(stations)
+
+    def follows(column: Column, other: Column, widest_hz: float) -> bool:
+        is_level = abs(column.typical - other.typical) < SAME_GRID_HZ + other.spread
+        return is_level and bool(column.digest) and column.spread <= widest_hz
+
+    def is_stray(column: Column) -> bool:
+        name = column.label.station
+        if not live:
+            parent = stations.get(re.sub("[ _.:/-][A-Za-z]$", "", name), column)
+            return parent is not column and not follows(column, parent, 1 + parent.spread)
+        if own := stations.get(_parent(name, names)):  # its station has a frequency already
+            return not follows(column, own, 2 * own.spread)
+        return not any(follows(column, other, 1 + other.spread) for other in live)
+
+    return dict.fromkeys(filter(is_stray, near))
 
 
 def _is_near(size_hz: float) -> bool:
@@ -210,7 +258,10 @@ def _frequency_unit(column: Column, hints: Hints) -> str:
     words = (
         f"per unit of {nominal_hz} Hz (--nominal)" if unit == "pu" else SPELLINGS.get(unit, unit)
     )
-    if column.typical * column.scale < NOMINAL_BAND_HZ:
+    is_deviation = column.typical * column.scale < NOMINAL_BAND_HZ
+    if unit == "pu" and not hints.nominal and (is_deviation or _is_near(column.typical * 60)):
+        raise BadFile(f"{shown(label.name)} is per unit: give --nominal 50 or --nominal 60")
+    if is_deviation:
         column.offset = nominal_hz * bool(column.digest)
         return f"{words} from nominal"
     return words * _is_near(column.typical * column.scale)

@@ -1,6 +1,7 @@
 """COMTRADE recordings: a .cfg with its .dat, or one .cff."""
 
 import io
+import logging
 import re
 from collections.abc import Iterator
 from dataclasses import replace
@@ -28,7 +29,7 @@ from swingwatch.phasor.readers.source import (
 )
 from swingwatch.phasor.readers.stamps import TimeColumn
 from swingwatch.phasor.readers.table import tables
-from swingwatch.phasor.readers.timeline import Series
+from swingwatch.phasor.readers.timeline import TOLERATED_SHARE, Series, row_positions, usual_step
 
 MAX_CFG_BYTES = 32 << 20
 MAX_LINE_BYTES = 8 << 20
@@ -41,6 +42,8 @@ _ZONE = re.compile(r"^([+-]?)(\d{1,2}(?:h\d\d)?)$")
 _STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d:\d\d)(\.\d*)? *$", re.M)
 STAT_BITS = {"SEC1": 6, "SEC2": 7, "SEC3": 8, "SORT": 12, "SYNC": 13, "PMUERR": 14, "DTVLD": 15}
 _STAT_BIT = re.compile(rf"(?:(.*)[ _.:])?({'|'.join(STAT_BITS)})", re.IGNORECASE)
+
+log = logging.getLogger(__name__)
 
 
 def companion(path: Path, suffix: str) -> Path | None:
@@ -61,14 +64,21 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSour
         data_path = path if is_single else companion(path, ".dat")
         if data_path is None:
             raise BadFile("its .dat file is not beside it")
-        offset, times = scratch.size, [np.empty(0)]
+        offset, marks = scratch.size, [np.empty((2, 0))]
         with file if is_single else open_binary(data_path) as data:
-            for times_s, values in _chunks(cfg, data, list(labels), bits):
-                times.append(times_s)
+            for own, values in _chunks(cfg, data, list(labels), bits):
+                marks.append(own)
                 scratch.write(np.where(np.abs(values) > 1e30, np.nan, values).T.tobytes())
     start_s, doubts = _start_s(cfg, text, hints)
-    if not len(times_s := start_s + np.concatenate(times)):
+    row_numbers, stamps = np.hstack(marks)
+    if not len(stamps):
         raise BadFile("it has no samples")
+    with np.errstate(all="ignore"):
+        times_s = start_s + _elapsed_s(path.name, cfg, row_numbers, stamps, hints.rate)
+    if not (np.abs(times_s) < 1e12).all():
+        raise BadFile("it gives neither a sample rate nor a time for each row")
+    if cfg.frequency in (50, 60):
+        hints = replace(hints, nominal=hints.nominal or int(cfg.frequency))
     every = dict(enumerate([*labels.values(), *(Label(s, s, "status") for s in stations)]))
     matrix = Matrix(scratch, offset, (len(times_s), len(every)))
     columns = columns_in(Series.of(matrix, np.arange(len(times_s)), times_s), every)
@@ -155,16 +165,14 @@ def _chunks(
     gains, offsets = np.array([_primary_scale(channel) for channel in channels]).T[..., None]
     read = _ascii_rows if cfg.ft.upper() == "ASCII" else _binary_rows
     count, declared = 0, cfg.sample_rates[-1][1]
-    for stamps, analogs, digitals in read(cfg, data, block_rows(cfg.channels_count)):
+    for (numbers, stamps), analogs, digitals in read(cfg, data, block_rows(cfg.channels_count)):
         words = np.zeros((len({station for _, station, _ in bits}), len(stamps)))
         for channel, station, bit in bits:
             words[station] += (digitals[:, channel] > 0) * (1 << bit)
+        count += len(stamps)
         with np.errstate(all="ignore"):
-            times_s = _elapsed_s(cfg, np.arange(count, count := count + len(stamps)), stamps)
             values = np.concatenate([analogs[:, columns].T * gains + offsets, words])
-        if not (np.abs(times_s) < 1e12).all():
-            raise BadFile("it gives neither a sample rate nor a time for each row")
-        yield times_s, values
+        yield np.array([numbers, stamps], np.float64), values
     if abs(count - declared) > 1:  # some writers count from 0
         raise BadFile(f"it declares {declared} samples, but its data has {count}")
 
@@ -180,18 +188,57 @@ def _primary_scale(channel: Any) -> tuple[float, float]:
     return channel.a * ratio, channel.b * ratio
 
 
-def _elapsed_s(cfg: Any, positions: Any, stamps: Floats) -> Floats:
-    """From the rate if one is declared, as the standard says; otherwise from the timestamps."""
+def _elapsed_s(
+    name: str, cfg: Any, numbers: Floats, stamps: Floats, told_rate: float | None
+) -> Floats:
+    """A declared rate gives the step, as the standard says. The stamps show the absent rows."""
     rates = {rate for rate, _ in cfg.sample_rates}
     if len(rates) > 1:
         raise BadFile("its sample rate changes; export each part by itself")
-    if (rate := rates.pop()) > 0:
-        return np.asarray(positions / rate)
-    return np.asarray(stamps * cfg.time_base * cfg.timemult)
+    wraps = np.r_[0, np.diff(stamps) < -(1 << 31)].cumsum()
+    stamps_s = (stamps + wraps * (1 << 32)) * cfg.time_base * cfg.timemult
+    if not (rate := rates.pop()) > 0:
+        return np.asarray(stamps_s)
+    times_s = row_positions(numbers) / rate
+    steps_s = np.diff(stamps_s)
+    if np.isfinite(stamps_s).all() and (steps_s > 0).any():
+        # Rounded stamps, which repeat, may be off by their own step.
+        slack_s = usual_step(steps_s) * (steps_s == 0).any()
+        if np.ptp(stamps_s - times_s) > max(0.9 / rate, 1.01 * slack_s):
+            times_s = _by_stamps_s(stamps_s - stamps_s[0], times_s, rate, told_rate)
+    if (absent := round(times_s.max() * rate) + 1 - len(times_s)) > 0 and not told_rate:
+        log.warning("%s: %d rows are absent, and are left as gaps", name, absent)
+    return np.asarray(times_s)
+
+
+def _by_stamps_s(
+    stamps_s: Floats, counted_s: Floats, rate: float, told_rate: float | None
+) -> Floats:
+    """For stamps that disagree with the count of rows."""
+    steps_s = np.diff(stamps_s)
+    step_s = usual_step(steps_s)
+    if np.mean(steps_s <= 0) <= TOLERATED_SHARE:
+        steps = np.rint(steps_s / step_s)
+        is_even = np.abs(steps_s / step_s - steps).max() < 0.25
+        # Writers mix up milliseconds, microseconds and nanoseconds, and some round the step.
+        fits = any(abs(step_s * rate * unit - 1) < 0.05 for unit in (1, 1e3, 1e-3))
+        if is_even and fits:
+            is_exact = abs(step_s * rate - 1) < 1e-3  # then a long gap is measured, not counted
+            steps = np.rint(steps_s * rate) if is_exact else steps
+            return np.asarray(np.r_[0, steps.cumsum()] / rate)
+        if is_even and told_rate:
+            return np.asarray(np.r_[0, steps.cumsum()] / told_rate)
+        if not is_even and 0.5 < step_s * rate < 1.5:
+            return stamps_s
+    if told_rate:
+        return counted_s * rate / told_rate
+    raise BadFile(
+        f"it declares {rate:g} rows a second, but its timestamps disagree: give the true --rate"
+    )
 
 
 def _ascii_rows(cfg: Any, data: IO[bytes], most: int) -> Iterator[tuple[Any, Any, Any]]:
-    """Stamps, analog channels and status channels."""
+    """Sample numbers and stamps, analog channels and status channels."""
     lines, done = iter(lambda: data.readline(MAX_LINE_BYTES), b""), 0
     while chunk := list(islice(lines, most)):
         text = io.BytesIO(b"\n".join(line.strip(PADDING) for line in chunk))
@@ -206,7 +253,7 @@ def _ascii_rows(cfg: Any, data: IO[bytes], most: int) -> Iterator[tuple[Any, Any
         done += len(chunk)
         analogs, digitals = np.split(rows[:, 2:], [cfg.analog_count], axis=1)
         if len(rows):
-            yield rows[:, 1], np.where(analogs == MISSING_IN_ASCII, np.nan, analogs), digitals
+            yield rows[:, :2].T, np.where(analogs == MISSING_IN_ASCII, np.nan, analogs), digitals
 
 
 def _binary_rows(cfg: Any, data: IO[bytes], most: int) -> Iterator[tuple[Any, Any, Any]]:
@@ -221,4 +268,5 @@ def _binary_rows(cfg: Any, data: IO[bytes], most: int) -> Iterator[tuple[Any, An
         if len(rows := rows[rows["number"] != 0x1A1A1A1A]):
             stamps = np.where(rows["stamp"] == NO_TIMESTAMP, np.nan, rows["stamp"])
             digitals = np.unpackbits(rows["status"].copy().view(np.uint8), 1, bitorder="little")
-            yield stamps, np.where(rows["analogs"] == missing, np.nan, rows["analogs"]), digitals
+            analogs = np.where(rows["analogs"] == missing, np.nan, rows["analogs"])
+            yield (rows["number"], stamps), analogs, digitals

@@ -4,7 +4,7 @@ import csv
 import io
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -60,7 +60,7 @@ def csv_sheets(path: Path) -> dict[str, Sheet]:
 
 
 def _frames(
-    path: Path, line: int, width: int, delimiter: str, decimal: str
+    path: Path, line: int, width: int, delimiter: str, decimal: str, texts: Sequence[int]
 ) -> Iterator[pd.DataFrame]:
     """Each has one column more than the header, which shows the rows whose cells have shifted."""
     header = delimiter.join(map(str, range(width + 1)))
@@ -76,6 +76,7 @@ def _frames(
                     sep=r"\s+" if delimiter == " " else delimiter,
                     decimal=decimal,
                     usecols=range(width + 1),
+                    dtype=dict.fromkeys(map(str, texts), object),
                     index_col=False,
                     na_values=MISSING_MARKS,
                     skipinitialspace=True,

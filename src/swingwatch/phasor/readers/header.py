@@ -1,12 +1,14 @@
 """A table's layout, from its first rows: which columns hold times, tags and values."""
 
 import re
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
 import pandas as pd
 
+from swingwatch.arrays import Floats
 from swingwatch.phasor.readers.labels import FLAGS, Label, is_type, is_unit, read_label
 from swingwatch.phasor.readers.source import BadFile
 from swingwatch.phasor.readers.stamps import numbers
@@ -36,7 +38,8 @@ _CAPTION = re.compile(r"(?:signal |channel )?(?:name|station|signal|type|units?|
 class Sheet:
     above: Rows  # the header, and any titles
     first: Rows  # the first rows of data, as text
-    frames: Callable[[], Iterator[pd.DataFrame]]  # columns count from 0, and rows by line
+    # Columns count from 0, and rows by line. Those that it is given keep their spelling.
+    frames: Callable[[Sequence[int]], Iterator[pd.DataFrame]]
 
 
 @dataclass(eq=False)
@@ -46,6 +49,8 @@ class Block:
     time_columns: list[int]  # one; a date and a time of day; or none
     time_heading: str
     columns: list[int]
+    counts_rows: bool = False  # its time column is a sample number
+    has_minutes: bool = False  # its stamps have minutes and seconds, but no hours
 
 
 @dataclass(frozen=True)
@@ -79,15 +84,22 @@ def first_data_row(rows: Rows) -> int:
     raise BadFile("it has no rows with a time and a value" if is_data else "it is empty")
 
 
-def read_layout(above: Rows, data: Rows, needs_time: bool) -> SheetLayout:
+def read_layout(above: Rows, data: Rows, rate: float | None) -> SheetLayout:
     """All rows have one width. `above` may hold titles and notes as well as the header."""
     zones = [" ".join(row) for row in above if re.match(r"(?i)\W*time[ _]?zone", row[0])]
     above = [row for row in above if sum(map(bool, row)) >= min(len(row), 2)]
+    above = [[cell * bool(cell.strip("-")) for cell in row] for row in above]  # "-" is no unit
+    above = list(filter(any, above))
     firsts = [
         next(filter(is_value, column[:8]), "") or max(column) for column in zip(*data, strict=True)
     ]
     times = _time_columns(above, firsts)
-    if not times and needs_time and _is_monotonic([row[0] for row in data]):
+    leading = numbers(pd.Series([row[0] for row in data]))
+    step, counts_rows = 0 if times else _steady_step(leading), False
+    if step and not np.nansum(leading % 1) and leading[0] < 1e8:
+        counts_rows = bool(rate)
+        times = [[0]] * (counts_rows or step != 1)
+    elif step and (not rate or leading[0] >= 1e8 or abs(abs(step) * rate - 1) < 0.25):
         times = [[0]]
     heads = _header_rows(above, times[0][-1] if times else 0)
     timed = {column for columns in times for column in columns}
@@ -95,6 +107,10 @@ def read_layout(above: Rows, data: Rows, needs_time: bool) -> SheetLayout:
     units = [c for c, cell in enumerate(headings) if cell.lower() in ("unit", "units", "uom")]
     labels = _labels(heads, sorted(set(range(len(firsts))) - timed - set(units)))
     tags = _tag_columns(labels, data) if len(times) < 2 else []
+    if len(times) == 1:
+        others = [c for c in labels if labels[c].quantity in ("", "other") and c not in tags]
+        tags = _tag_by_values(data, times[0], tags, others + units) + tags
+        units = [column for column in units if column not in tags]
     labels = {column: label for column, label in labels.items() if column not in tags}
     if tags and any(map(_is_plain, labels.values())):  # beside a value, only its quality matters
         labels = {
@@ -106,6 +122,7 @@ def read_layout(above: Rows, data: Rows, needs_time: bool) -> SheetLayout:
     labels = {column: label for column, label in labels.items() if label.name or firsts[column]}
     blocks = [Block(own, " ".join([*(row[own[-1]] for row in heads), *zones]), []) for own in times]
     blocks = blocks or [Block([], "", [])]
+    blocks[0].counts_rows = counts_rows
     follows = bool(times) and times[-1][-1] == len(firsts) - 1 and 0 not in timed
     for column in labels:
         blocks[max(sum(own[0] < column for own in times) - 1 + follows, 0)].columns.append(column)
@@ -145,6 +162,22 @@ def _tag_columns(labels: dict[int, Label], data: Rows) -> list[int]:
     return sorted({*named, *texts[: not names_station]}, key=lambda c: (is_type(cells[c][0]), c))
 
 
+def _tag_by_values(data: Rows, time: list[int], tags: list[int], columns: list[int]) -> list[int]:
+    """A column of ids, under any heading, that come round at each time and tell its rows apart."""
+    stamps = [row[time[-1]] for row in data]
+    if not any(re.search(r"\d[.,]\d*[1-9]|\d{12}", stamp) for stamp in stamps):
+        return []  # within whole seconds, such a column counts the frames
+    keys = [tuple(row[column] for column in time + tags) for row in data]
+    most = max(Counter(keys).values())
+    for column in columns if 1 < most <= len(data) / 2 else []:
+        cells = [row[column] for row in data]
+        are_ids = all(cell and not re.fullmatch(r"-?\d+[.,]\d*[1-9].*", cell) for cell in cells)
+        is_unique = len(set(zip(keys, cells, strict=True))) == len(set(map(tuple, data)))
+        if are_ids and is_unique and 1 < len(set(cells)) <= 1.25 * most:
+            return [column]
+    return []
+
+
 def _repeats(data: Rows) -> bool:
     """Whether the first rows share a time, so that 1, 2, 3 beside it count stations."""
     return any(
@@ -178,11 +211,15 @@ def _time_columns(above: Rows, firsts: Sequence[str]) -> list[list[int]]:
     ]
 
 
-def _is_monotonic(cells: list[str]) -> bool:
-    """As times are, in steps that a drifting measurement would not keep."""
-    steps = np.diff(numbers(pd.Series(cells)))
-    typical = np.median(steps) if len(steps) else 0
-    return bool(typical != 0 and np.mean(np.abs(steps / typical - 1) < 0.35) > 0.9)
+def _steady_step(values: Floats) -> float:
+    """As times have, absent rows aside. A drifting measurement would not keep it, and gives 0."""
+    steps = np.diff(values)
+    if not (typical := float(np.median(steps)) if len(steps) else 0):
+        return 0
+    whole = np.rint(steps / typical).clip(1)
+    is_steady = np.mean(np.abs(steps / typical - whole) < 0.35) > 0.9
+    is_exact = np.mean(np.abs(steps / typical - whole) < 0.1) > 0.9
+    return typical if is_steady and (is_exact or np.mean(whole == 1) > 0.9) else 0
 
 
 def _header_rows(above: Rows, time_column: int) -> list[Sequence[str]]:

@@ -14,6 +14,7 @@ _WORDS = {
         f"[vi][02bc][ _.:]*(?:{_MAGNITUDE}|{_ANGLE})|[vi]1?[ _.:]*[ri]|d[ _]?f(?:req)?(?:[ _/]?dt)?"
         "|rocof|digitals?|digi|analogs?|alog|oth|term[ _]?id|time[ _]?code|id|index|row|sample"
         "|time[ _]?zone|tz|remarks?|comments?|notes?|description|frac_?sec"
+        "|(?:nominal|rated|base)[ _]?freq(?:uency)?|f_?nom|(?:frame|data|sampl(?:e|ing))[ _]?rate"
         "|(?:rotor|load)[ _]angle|(?:real|imag|imaginary)[ _.]*(?:voltage|current)"
     ),
     "current_angle": f"{_I}{_ANGLE}|m:phii1?",

@@ -7,8 +7,9 @@ from collections.abc import Hashable
 import numpy as np
 import pandas as pd
 
-from swingwatch.arrays import Flags, Floats, Ints
-from swingwatch.phasor.readers.columns import BAD_FLAG, Column, columns_in, useful_columns
+from swingwatch.arrays import UNIX_TIMES_S, Flags, Floats, Ints
+from swingwatch.phasor.readers.columns import Column, columns_in, useful_columns
+from swingwatch.phasor.readers.flags import StatusCells, word_code
 from swingwatch.phasor.readers.header import Block, Sheet, read_layout, tagged
 from swingwatch.phasor.readers.labels import FLAGS
 from swingwatch.phasor.readers.scratch import Matrix, Scratch
@@ -20,11 +21,15 @@ from swingwatch.phasor.readers.source import (
     folded,
     shown,
 )
-from swingwatch.phasor.readers.stamps import TimeColumn, numbers
+from swingwatch.phasor.readers.stamps import HOUR_S, MINUTES_AND_SECONDS, TimeColumn, numbers
 from swingwatch.phasor.readers.table import tables
-from swingwatch.phasor.readers.timeline import TOLERATED_ROWS, TOLERATED_SHARE, Series
-
-GOOD_WORDS = r"(?i)\s*(?:good.*|ok|normal|valid|nan)?\s*"
+from swingwatch.phasor.readers.timeline import (
+    TOLERATED_ROWS,
+    TOLERATED_SHARE,
+    Series,
+    at_rate,
+    row_positions,
+)
 
 log = logging.getLogger(__name__)
 
@@ -32,7 +37,7 @@ log = logging.getLogger(__name__)
 class SheetReader:
     def __init__(self, name: str, sheet: Sheet, hints: Hints) -> None:
         self._name, self._sheet, self._hints = name, sheet, hints
-        self._layout = layout = read_layout(sheet.above, sheet.first, needs_time=not hints.rate)
+        self._layout = layout = read_layout(sheet.above, sheet.first, hints.rate)
         self._labels, self._notes = useful_columns(layout.labels)
         self._places = {column: place for place, column in enumerate(self._labels)}
         first = pd.DataFrame(np.array(sheet.first, object), dtype=object)
@@ -41,6 +46,8 @@ class SheetReader:
             for block in layout.blocks
             if self._labels.keys() & set(block.columns)
         }
+        self._statuses = [c for c, label in self._labels.items() if label.quantity == "status"]
+        self._status_cells = StatusCells()
         self._tags: dict[str, tuple[str, str]] = {}  # its first spelling, and its unit
         self._flaws = Counter[str]()
         self._examples: dict[str, str] = {}
@@ -49,7 +56,7 @@ class SheetReader:
         offset, count = scratch.size, 0
         # For each time column and tag, in pieces: the rows' numbers, over their times' readings.
         found: dict[tuple[Block, str], list[Floats]] = defaultdict(list)
-        for frame in self._sheet.frames():
+        for frame in self._sheet.frames(self._statuses):
             if (beyond := len(self._sheet.first[0])) in frame and frame[beyond].notna().any():
                 self._note("rows", frame[beyond].notna().to_numpy(), frame[beyond], "no column")
                 frame = frame.where(frame[beyond].isna(), axis=0)
@@ -65,23 +72,36 @@ class SheetReader:
                         found[block, tag].append(readings[:, own])
         self._check_flaws(count)
         matrix, columns = Matrix(scratch, offset, (count, len(self._labels))), []
+        code = "decimal"
+        if self._statuses:
+            name = self._labels[self._statuses[0]].name
+            code, notes = self._status_cells.judge(name, self._hints.status)
+            self._notes += notes
         for block, tag in sorted(found, key=lambda key: key[0].columns[0]):
-            columns += self._columns(block, tag, matrix, np.hstack(found.pop((block, tag))))
+            columns += self._columns(block, tag, matrix, np.hstack(found.pop((block, tag))), code)
         doubts = {doubt: 0 for times in self._blocks.values() if times for doubt in times.doubts}
         return tables(self._name, station, columns, self._hints, [*self._notes, *doubts])
 
-    def _columns(self, block: Block, tag: str, matrix: Matrix, readings: Floats) -> list[Column]:
+    def _columns(
+        self, block: Block, tag: str, matrix: Matrix, readings: Floats, status_code: str
+    ) -> list[Column]:
         readings = readings[:, readings[0].argsort()]  # a tag may have had two spellings
         rows, rate = readings[0].astype(np.int64), self._hints.rate or 1
         if times := self._blocks[block]:
             times_s = times.seconds(readings[1:])
+            if block.counts_rows:
+                times_s = row_positions(times_s) / rate
+            elif self._hints.rate and (times.is_day_number or times_s[0] < UNIX_TIMES_S.start):
+                times_s = at_rate(times_s, rate)
+        elif block.has_minutes:
+            times_s = at_rate(np.unwrap(readings[1], period=HOUR_S), rate) - readings[1, 0]
         else:  # a blank row is a sample too, unless it belongs to another tag
             times_s = (np.arange(len(rows)) if tag else rows) / rate
         labels = {self._places[c]: self._labels[c] for c in block.columns if c in self._labels}
         # One terminal's own file names it better than a column with its number does.
         if len(self._tags) > 1 or (tag and not tag.isdigit()):
             labels = {place: tagged(label, *self._tags[tag]) for place, label in labels.items()}
-        return columns_in(Series.of(matrix, rows, times_s), labels)
+        return columns_in(Series.of(matrix, rows, times_s), labels, status_code)
 
     def _values(self, frame: pd.DataFrame) -> Floats:
         """[row, column]. A historian writes words for missing values, such as I/O Timeout."""
@@ -91,12 +111,16 @@ class SheetReader:
         for column in texts:
             numeric[column] = np.nan
         values: Floats = numeric.to_numpy(np.float64)[:, list(self._labels)]
-        for column in self._labels.keys() & texts:
+        if self._statuses:
+            places = [self._places[column] for column in self._statuses]
+            values[:, places] = self._status_cells.read(frame[self._statuses])
+        for column in (self._labels.keys() & texts).difference(self._statuses):
             label, cells, own = self._labels[column], frame[column], values[:, self._places[column]]
             own[:] = numbers(cells)
             unread = np.isnan(own) & cells.notna().to_numpy()
             if label.quantity in FLAGS:
-                own[unread] = _flag_words(cells[unread].astype(str).str.normalize("NFKC"))
+                words = cells[unread].astype(str)
+                own[unread] = words.map({word: word_code(word) for word in words.unique()})
             elif label.quantity or not np.isnan(own).all():
                 self._note("values", unread, cells, shown(label.name))
         return np.where(np.abs(values) > 1e30, np.nan, values)
@@ -104,9 +128,10 @@ class SheetReader:
     def _readings(self, block: Block, frame: pd.DataFrame, values: Floats) -> Floats:
         places = [self._places[column] for column in block.columns if column in self._places]
         has_values = np.isfinite(values[:, places]).any(axis=1)
-        if not (times := self._blocks[block]):
+        if not (times := self._blocks[block]) and not block.has_minutes:
             return np.where(has_values | bool(self._layout.tag_columns), 0, np.nan)[None]
-        readings = times.readings(cells := _time_cells(block, frame))
+        cells = _time_cells(block, frame)
+        readings = times.readings(cells) if times else _into_the_hour_s(cells)[None]
         self._note("rows", np.isnan(readings[0]) & has_values, cells, "its time")
         return readings
 
@@ -145,14 +170,9 @@ class SheetReader:
             log.warning("%s: left out %d %s; %s", self._name, count, what, self._examples[what])
 
 
-def _flag_words(cells: pd.Series) -> Floats:
-    def code(word: str) -> float:
-        if word[:2].lower() == "0x" and all(c in "0123456789abcdef" for c in word[2:].lower()):
-            return int(word[2:10] or "0", 16)
-        return {"true": 1, "false": 0}.get(word.lower(), BAD_FLAG)
-
-    codes = cells.map({word: code(word.strip()) for word in cells.unique()})
-    return np.array(codes.where(~cells.str.fullmatch(GOOD_WORDS)), np.float64)
+def _into_the_hour_s(cells: pd.Series) -> Floats:
+    parts = cells.astype(str).str.partition(":")
+    return 60 * numbers(parts[0]) + numbers(parts[2])
 
 
 def _time_cells(block: Block, frame: pd.DataFrame) -> pd.Series:
@@ -161,12 +181,13 @@ def _time_cells(block: Block, frame: pd.DataFrame) -> pd.Series:
 
 
 def _time_column(block: Block, first: pd.DataFrame, hints: Hints) -> TimeColumn | None:
-    """With --rate, only stamps with a date or with seconds are heeded."""
+    """Stamps that lack their hours or seconds need --rate. Any others are always read."""
     if block.time_columns:
         cells = _time_cells(block, first)
-        is_exact = cells.str.contains(r"\d:\d\d:\d\d").any() or (numbers(cells) > 1e8).any()
-        if is_exact or not hints.rate:
+        is_cut = cells.str.contains(r"\d:\d\d").any() > cells.str.contains(r"\d:\d\d:\d\d").any()
+        if not (is_cut and hints.rate):
             return TimeColumn(block.time_heading, cells, hints)
+        block.has_minutes = bool(cells.str.match(MINUTES_AND_SECONDS).any())
     if not hints.rate:
         raise BadFile("no column holds times: name one 'time', or give --rate")
     return None

@@ -21,6 +21,7 @@ MAX_SPAN_S = 366 * 86400
 MAX_FILE_RATE = 12_000
 BLOCK_CELLS = 1 << 19
 UNITS = ("hz", "mhz", "pu", "rad/s", "deg", "rad")
+STATUS_CODES = ("hex", "decimal", "opc")
 _OFFSET = re.compile(r"(?:UTC|GMT)? ?([-+])(\d\d?)(?:[:h]?(\d\d))?", re.IGNORECASE)
 ZONE_HOURS = {"Z": 0, "UTC": 0, "GMT": 0, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "EDT": -4}
 ZONE_HOURS |= {"EST": -5, "CDT": -5, "MDT": -6, "MST": -7, "PDT": -7, "PST": -8}  # CST is several
@@ -39,6 +40,7 @@ class Hints:
     rate: float | None = None  # rows a second
     unit: str | None = None  # one of UNITS
     nominal: int | None = None  # Hz, of per-unit values
+    status: str | None = None  # one of STATUS_CODES
     timezone: str | None = None
     day_first: bool | None = None
 
@@ -49,6 +51,8 @@ class Hints:
             raise UserError(f"--unit must be one of {', '.join(UNITS)}")
         if self.nominal not in (None, 50, 60):
             raise UserError("--nominal must be 50 or 60")
+        if self.status not in (None, *STATUS_CODES):
+            raise UserError(f"--status must be one of {', '.join(STATUS_CODES)}")
         if self.timezone is not None and not zone_named(self.timezone):
             raise UserError(
                 f"--timezone: {shown(self.timezone)} is no zone like Europe/Oslo or UTC-05:00"

@@ -23,6 +23,8 @@ _IN_HEADING = re.compile(
 _NEGATIVE = re.compile(r"^(?:\N{MINUS SIGN}(.*)|\((.*)\)|(.*\d)-)$")
 _YEAR_LAST = re.compile(r"(\d\d?)[-/.](\d\d?)[-/.]\d{2,4}\b")
 _UNIT = re.compile(r"(?<![a-z])(?:(ms|msec|millis\w*)|(us|µs|micros\w*)|(ns|nanos\w*))(?![a-z])")
+_LONG_UNIT = re.compile(r"(?:[(\[_]| in )(?:(min|minutes?)|(h|hrs?|hours?))(?:[)\]]|\s*$)")
+MINUTES_AND_SECONDS = r"\s*\d\d?:\d\d[.,]\d+\s*$"  # what a spreadsheet leaves of a stamp
 # Day numbers from 1982 to 2119, as spreadsheets and MATLAB count them, and that of 1970.
 DAY_NUMBERS = (30_000, 80_000, 25_569), (724_000, 774_000, 719_529)
 DOTNET_EPOCH_S = 62_135_596_800
@@ -57,6 +59,7 @@ class TimeColumn:
                 " after a spreadsheet has saved it: use yyyy-mm-dd hh:mm:ss.000, or give --rate"
             )
         self._scale_s, self._epoch_s = _numeric_form(heading, numbers(first))
+        self.is_day_number = self._scale_s == DAY_S
         in_heading = _IN_HEADING.search(heading)
         self._zone = zone_named(hints.timezone or (in_heading[0] if in_heading else ""))
         self._day_first = hints.day_first
@@ -143,6 +146,8 @@ def _numeric_form(heading: str, first: Floats) -> tuple[float, float]:
     """The unit in seconds, and what to subtract to reach Unix time."""
     if match := _UNIT.search(heading.lower()):
         return 1e-3 ** (match.lastindex or 0), 0
+    if match := _LONG_UNIT.search(heading.lower()):
+        return 60 ** (match.lastindex or 0), 0
     first = first[np.isfinite(first)]
     size = float(np.median(first)) if len(first) else 0
     for lowest, highest, epoch in DAY_NUMBERS:

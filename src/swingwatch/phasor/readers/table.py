@@ -8,10 +8,11 @@ from itertools import groupby
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats
+from swingwatch.arrays import UNIX_TIMES_S, Floats
 from swingwatch.phasor.frequency import deviation_from_angle, in_absolute_hz
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
-from swingwatch.phasor.readers.columns import BAD_FLAG, OPC_GOOD, Column, Wiring, good_code, wire
+from swingwatch.phasor.readers.columns import Column, Wiring, nominal_of, quality_code, wire
+from swingwatch.phasor.readers.flags import ruled_out
 from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span, printable, shown
 from swingwatch.phasor.readers.timeline import (
     TOLERATED_SHARE,
@@ -22,7 +23,6 @@ from swingwatch.phasor.readers.timeline import (
     stretches,
 )
 from swingwatch.phasor.resample import columns_of
-from swingwatch.phasor.validity import STAT_MODIFIED, filled_in, status_faults
 
 MARGIN_S = 2  # read on each side of a span, for the filter and for rounded stamps
 
@@ -33,12 +33,13 @@ def tables(
     """One for each run of sensors on one grid. `station` stands in where a label names none."""
     if not columns:
         raise BadFile("it has no samples")
+    hints = replace(hints, nominal=hints.nominal or nominal_of(columns))
     wirings, channels = wire(name, columns, hints)
     if all(math.isnan(wiring.main.largest) for wiring in wirings):
         raise BadFile(f"{shown(wirings[0].main.label.name)} holds no plain numbers")
     for wiring in wirings:
         wiring.sensor = replace(wiring.sensor, station=printable(wiring.sensor.station or station))
-    every = dict.fromkeys(wiring.main.series for wiring in wirings)
+    every = {wiring.main.series: wiring.main for wiring in wirings}
     longest = max(every, key=lambda series: len(series.rows))
     timings: dict[Series, tuple[TimeGrid, list[Span]]] = {}
     for series in dict.fromkeys([longest, *every]):
@@ -46,21 +47,40 @@ def tables(
             timings[series] = timings[longest]
         else:
             grid = find_grid(series, spans := stretches(name, series.times_s), hints.rate)
+            _check_grid(grid, every[series], hints.rate)
             timings[series] = grid, [grid.span(*span) for span in spans]
     rates = ", ".join(dict.fromkeys(str(grid) for grid, _ in timings.values()))
     found: list[SensorSource] = []
     for grid, alike in groupby(wirings, lambda wiring: timings[wiring.main.series][0]):
-        table = Table(own := list(alike), grid, hints.nominal or 60, good_code(columns))
+        table = Table(own := list(alike), grid, hints.nominal or 60, quality_code(columns))
         table.spans = joined({span for wiring in own for span in timings[wiring.main.series][1]})
         table.summary = "; ".join([", ".join(channels), rates, *notes])
         found.append(table)
     return found
 
 
+def _check_grid(grid: TimeGrid, column: Column, told_rate: float | None) -> None:
+    series = column.series
+    if told_rate:
+        is_dated = series.times_s[-1] >= UNIX_TIMES_S.start  # then their unit is no guess
+        if grid.kind == "even" and not is_dated and abs(grid.rate / told_rate - 1) > 0.02:
+            raise BadFile(
+                f"its times give {grid.rate} rows a second, and not {told_rate:g}: leave out"
+                " --rate, or put the unit in the times' heading, as in 'time (min)'"
+            )
+    elif grid.kind == "rounded" and series.alternates(column.place, grid.rate * grid.tick_s):
+        raise BadFile(
+            f"the rows of {shown(column.label.name)} that share a time look like several stations:"
+            " head the column that names them 'station', or give --rate if they are one"
+        )
+
+
 class Table(SensorSource):
-    def __init__(self, wirings: list[Wiring], grid: TimeGrid, nominal_hz: int, good: int) -> None:
+    def __init__(
+        self, wirings: list[Wiring], grid: TimeGrid, nominal_hz: int, quality: str
+    ) -> None:
         self._wirings, self._grid = wirings, grid
-        self._nominal_hz, self._good_code = nominal_hz, good
+        self._nominal_hz, self._quality_code = nominal_hz, quality
         self.sensors = [wiring.sensor for wiring in wirings]
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
@@ -101,7 +121,7 @@ class Table(SensorSource):
             values += [[column.offset] for _, column in own]
             for at, (row, column) in enumerate(own):
                 if row >= len(columns):
-                    values[at] = self._rules_out(column.label.quantity, values[at])
+                    values[at] = ruled_out(column.code or self._quality_code, values[at])
                 elif grid.kind == "uneven" and column.label.unit[:3] in ("deg", "rad"):
                     values[at] = unwrapped(values[at : at + 1])
             found[[row for row, _ in own]] = grid.place(times_s, values, start_s, end_s)
@@ -110,12 +130,3 @@ class Table(SensorSource):
             for flag in column.flags if column else ():
                 found[row, raised[flag]] = np.nan
         return found[: len(columns)]
-
-    def _rules_out(self, quantity: str, codes: Floats) -> Flags:
-        words = (np.nan_to_num(codes) % 65536).astype(np.uint16)
-        if quantity == "status":
-            faulty = status_faults(words) != 0
-            filled = filled_in(words & STAT_MODIFIED != 0, np.isfinite(codes) & ~faulty)
-            return np.asarray(faulty | filled)
-        is_good = {0: codes == 0, 1: codes != 0, OPC_GOOD: words & OPC_GOOD == OPC_GOOD}
-        return np.asarray((codes == BAD_FLAG) | ~(is_good[self._good_code] | np.isnan(codes)))

@@ -85,6 +85,15 @@ class Series:
         values = self.matrix.mapped((start_s, end_s))[self.rows[span], np.array(places)[:, None]]
         return self.times_s[span], values
 
+    def alternates(self, place: int, longest: float) -> bool:
+        """Whether a column's rows jump about, yet resemble those up to `longest` rows before."""
+        ends = math.floor(self.times_s[0]), math.floor(self.times_s[-1]) + 1
+        values, lags = self.between([place], *ends)[1][0], range(1, max(round(longest), 2) + 1)
+        at = np.arange(len(values) - len(lags))
+        at = np.random.default_rng(0).choice(at, min(len(at), 10 * SURVEYED_ROWS), False)
+        moves = [np.nansum(np.abs(values[at + lag] - values[at])) for lag in lags]
+        return bool(moves[1] < 1.7 * moves[0] and min(moves) < moves[0] / 2)
+
     def clashes(self) -> tuple[int, float]:
         """About how many rows repeat a time with other values, and one such time."""
         same = np.flatnonzero(np.diff(self.times_s) == 0)
@@ -153,6 +162,34 @@ class TimeGrid:
         return np.where(sound, indexes / self.rate, np.nan)
 
 
+def usual_step(steps: Floats) -> float:
+    """Steps rounded to 0.033 and 0.034 average out; absent and repeated rows do not count."""
+    steps = steps[steps > 0]
+    usual = np.quantile(steps, 0.3, method="lower")
+    return float(steps[(steps > usual / 2) & (steps < 1.6 * usual)].mean())
+
+
+def row_positions(counts: Floats) -> Floats:
+    """From 0, by a count of any step, so that absent rows leave gaps. It must rise."""
+    if len(steps := np.diff(counts)) and (steps > 0).all():
+        return np.asarray(np.r_[0, np.rint(steps / usual_step(steps)).clip(1).cumsum()])
+    return np.arange(len(counts), dtype=np.float64)
+
+
+def at_rate(times_s: Floats, rate: float) -> Floats:
+    """Relative times as they are, unless --rate shows their unit, or they are too coarse."""
+    counted_s = np.arange(len(times_s)) / rate
+    if not len(steps_s := np.diff(np.unique(times_s))):
+        return counted_s
+    step_s = usual_step(steps_s)
+    if unit_s := next((u for u in (1e-3, 1e-6) if abs(step_s * u * rate - 1) < 0.05), None):
+        return times_s * unit_s
+    is_coarse = step_s * rate > 2 and abs(math.remainder(math.log10(step_s), 1)) > 0.01
+    if is_coarse and np.ptp(times_s - counted_s) <= steps_s.max() < 2 * step_s:
+        return np.asarray(times_s[0] + counted_s)
+    return times_s
+
+
 def find_grid(series: Series, spans: list[Span], told_rate: float | None) -> TimeGrid:
     times_s = series.times_s[(series.times_s >= spans[0][0]) & (series.times_s <= spans[-1][1])]
     distinct_s, sizes = np.unique(times_s, return_counts=True)
@@ -178,9 +215,8 @@ def find_grid(series: Series, spans: list[Span], told_rate: float | None) -> Tim
             f"{clashes} rows repeat a time with other values, as at {moment(clash_s)}: each station"
             " needs its own column or a 'station' column, and rounded times need --rate"
         )
-    # Steps rounded to 0.033 and 0.034 average out; absent and repeated rows do not count.
     is_usual = (steps_s > usual_s / 2) & (steps_s < 1.6 * usual_s)
-    rate = checked_rate(1 / steps_s[is_usual].mean())
+    rate = checked_rate(1 / usual_step(steps_s))
     turns = np.angle(np.exp(2j * np.pi * (distinct_s % 1) * rate).mean()) / (2 * np.pi)
     shift_s = round(turns * 100) / 100 / rate  # so that tags on one grid compare equal
     is_sparse = steps_s[is_usual].sum() < steps_s[steps_s < LONGEST_STEP_S].sum() / 4

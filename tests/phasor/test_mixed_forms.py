@@ -1,0 +1,232 @@
+"""One ringdown in many forms. Each is read as it was written, or refused with the remedy."""
+
+import random
+
+import numpy as np
+import pandas as pd
+import pytest
+from support.pmu import ORIGIN_S
+from support.recordings import all_samples, ringdown, save
+
+from swingwatch.errors import UserError
+from swingwatch.offline.study import Options, Study
+
+SECONDS = 12
+NAMES = ["Ash", "Beech", "Cedar", "Elm"]
+SWING_HZ = ringdown(areas=len(NAMES), seconds=SECONDS) - 60 + 0.013
+TIMES_S = np.arange(SECONDS * 30) / 30
+SOME = np.random.default_rng(1).random(len(TIMES_S)) > 0.08
+SOME[[0, -1]] = True
+IS_SWINGING, IS_BAD = (TIMES_S > 2) & (TIMES_S < 9), (TIMES_S > 9.5) & (TIMES_S < 11)
+
+
+def read(given, **options):
+    return Study([given], Options(**options)).recording
+
+
+def assert_holds(recording, hz, present=True, start_s=0):
+    found = all_samples(recording, start_s, SECONDS)
+    present = np.broadcast_to(present, hz.shape)
+    assert found.shape == hz.shape
+    np.testing.assert_allclose(found[present], hz[present], rtol=0, atol=2e-5)
+    assert np.isnan(found[~present]).all()
+
+
+def csv(folder, columns, rows=slice(None), second_line=None):
+    head, *lines = pd.DataFrame(columns)[rows].to_csv(index=False).splitlines()
+    return save(folder / "a.csv", "\n".join([head, *filter(None, [second_line]), *lines, ""]))
+
+
+def comtrade(folder, channels, stamps_us, rows=slice(None), numbers=None, line_hz=60, rate=30):
+    """`channels` maps "name,unit" to values."""
+    stamps_us, start = np.asarray(stamps_us)[rows], "15/01/2027,08:00:00.000000"
+    lines = ["Ash,recorder,2013", f"{len(channels)},{len(channels)}A,0D"]
+    lines += [f"{n},{c.replace(',', ',,,')},1,0,0,-9,9,1,1,P" for n, c in enumerate(channels, 1)]
+    lines += [
+        str(line_hz),
+        "1",
+        f"{rate},{len(stamps_us)}",
+        start,
+        start,
+        "ASCII",
+        "1",
+        "0,0",
+        "0,0",
+    ]
+    numbers = np.arange(len(stamps_us)) + 1 if numbers is None else numbers[rows]
+    data = np.c_[numbers, np.rint(stamps_us), np.array(list(channels.values())).T[rows]]
+    np.savetxt(folder / "a.dat", data, "%.12g", ",")
+    return save(folder / "a.cfg", "\n".join([*lines, ""]))
+
+
+def stamps(times_s):
+    return pd.to_datetime(np.rint((ORIGIN_S + times_s) * 1e3), unit="ms").astype(str)
+
+
+STATUSES = {
+    "none": None,
+    "hex": np.select([IS_BAD, IS_SWINGING], ["8000", "800"], "0"),
+    "lettered hex": np.select([IS_BAD, IS_SWINGING], ["21e0", "1e0"], "1e0"),
+    "decimal": np.select([IS_BAD, IS_SWINGING], [0x2000, 0x800], 0),
+    "prefixed": np.select([IS_BAD, IS_SWINGING], ["0x8000", "0x800"], "0x0"),
+    "opc": np.where(IS_BAD, 0, 192),
+}
+TIMES = {
+    "time": TIMES_S,
+    "Timestamp": stamps(TIMES_S),
+    "time_ms": np.rint((ORIGIN_S + TIMES_S) * 1e3).astype(np.int64),
+    "Time (min)": TIMES_S / 60,
+    "sample": np.arange(len(TIMES_S)) + 1,
+}
+
+
+@pytest.mark.parametrize("seed", range(150))
+def test_any_mix_of_forms_gives_the_same_samples(tmp_path, seed):
+    pick = random.Random(seed).choice
+    layout, nominal = pick(["wide", "wide", "long", "frame", "comtrade"]), pick([50, 60])
+    time, status = pick(list(TIMES)), pick(list(STATUSES))
+    rows, options = pick([SOME, np.ones_like(SOME)]), pick([{}, {"rate": 30}])
+    hz, present = nominal + SWING_HZ, np.tile(rows, (len(NAMES), 1))
+    name, unit, values = pick(
+        [("Frequency", "Hz", hz.copy()), ("F", "Hz", hz.copy()), ("speed", "pu", hz / nominal)]
+    )
+    values[1, 100:130], present[1, 100:130] = pick([np.nan, 0]) if unit == "Hz" else np.nan, False
+    if layout == "comtrade":
+        time, status = "Timestamp", "none"
+    own = [{f"{name} ({unit})": row} for row in values]
+    if STATUSES[status] is not None:
+        present &= ~IS_BAD
+        own = [columns | {"Status": STATUSES[status]} for columns in own]
+    if layout == "comtrade":
+        channels = {f"{n} {name},{unit}": row for n, row in zip(NAMES, values, strict=True)}
+        given = comtrade(tmp_path, channels, TIMES_S * 1e6, rows, line_hz=nominal)
+    elif layout == "long":
+        time = time.replace("sample", "time")
+        heading, ids = (
+            pick(["station", "stream_id", "Unit"]),
+            pick([NAMES, [7.0, 9.0, 23.0, 601.0]]),
+        )
+        parts = [
+            pd.DataFrame({time: TIMES[time], heading: tag} | columns)[rows]
+            for tag, columns in zip(ids, own, strict=True)
+        ]
+        given = csv(tmp_path, pd.concat(parts).sort_index(kind="stable"))
+    else:
+        if unit == "Hz" and (level := pick([None, 49.2, 57.7, 50, 60])):
+            own = [columns | {"P": level + 20 * SWING_HZ[0]} for columns in own]
+        wide = {f"{n}_{k}": v for n, c in zip(NAMES, own, strict=True) for k, v in c.items()}
+        table = pd.DataFrame({time: TIMES[time]} | wide)[rows]
+        given = table.set_index(time) if layout == "frame" else csv(tmp_path, table)
+    unsaid = {"rate": 30} if time == "sample" else {}
+    unsaid |= {"nominal": nominal} if unit == "pu" and layout != "comtrade" else {}
+    for option in unsaid.keys() - options.keys():
+        with pytest.raises(UserError, match=f"--{option}"):
+            read(given, **{k: v for k, v in (unsaid | options).items() if k != option})
+    start_s = ORIGIN_S * (time in ("Timestamp", "time_ms"))
+    assert_holds(read(given, **unsaid | options), hz, present, start_s)
+
+
+CHANNELS = {f"{name} F,Hz": 60 + row for name, row in zip(NAMES, SWING_HZ, strict=True)}
+COUNT = np.arange(len(TIMES_S))
+
+
+@pytest.mark.parametrize(
+    ("stamps_us", "numbers", "rows"),
+    [
+        (TIMES_S * 1e6, None, SOME),
+        (COUNT * 33_000, None, SOME),
+        (TIMES_S * 1e3, None, SOME),
+        ((TIMES_S * 1e6 - 5e6) % 2**32, None, SOME),
+        (0 * COUNT, COUNT + 1, SOME),
+        (TIMES_S // 1 * 1e6, None, COUNT >= 0),
+    ],
+    ids=["true", "rounded step", "milliseconds", "wrapping", "numbers alone", "whole seconds"],
+)
+def test_comtrade_rows_that_are_absent_stay_gaps(tmp_path, stamps_us, numbers, rows):
+    path = comtrade(tmp_path, CHANNELS, stamps_us, rows, numbers)
+    assert_holds(read(path), 60 + SWING_HZ, rows, ORIGIN_S)
+
+
+def test_comtrade_stamps_that_contradict_its_rate_are_refused_until_told(tmp_path):
+    path = comtrade(tmp_path, CHANNELS, TIMES_S * 1e6, SOME, rate=60)
+    with pytest.raises(UserError, match="--rate"):
+        read(path)
+    assert_holds(read(path, rate=30), 60 + SWING_HZ, SOME, ORIGIN_S)
+
+
+WIDE = dict(zip(NAMES, 60 + SWING_HZ, strict=True))
+
+
+@pytest.mark.parametrize(
+    "times",
+    [np.rint(TIMES_S * 1e3), [f"14:{time_s:06.3f}" for time_s in TIMES_S]],
+    ids=["milliseconds", "no hours"],
+)
+def test_a_rate_settles_the_form_of_times_and_keeps_their_gaps(tmp_path, times):
+    assert_holds(read(csv(tmp_path, {"time": times} | WIDE, SOME), rate=30), 60 + SWING_HZ, SOME)
+
+
+def test_a_rate_that_the_times_contradict_is_refused(tmp_path):
+    with pytest.raises(UserError, match="30 rows a second, and not 60"):
+        read(csv(tmp_path, {"time": TIMES_S} | WIDE), rate=60)
+
+
+def test_rows_that_were_dropped_from_a_frame_stay_gaps():
+    assert_holds(read(pd.DataFrame(WIDE)[SOME], rate=30), 60 + SWING_HZ, SOME)
+
+
+def test_an_index_of_time_and_station():
+    table = pd.DataFrame(WIDE, pd.Index(TIMES_S, name="time")).rename_axis(columns="station")
+    assert_holds(read(table.stack().to_frame("frequency")), 60 + SWING_HZ)
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"Frequency": 50 + SWING_HZ[0], "P": 49.2 + SWING_HZ[0]},
+        {"Ash": 50 + SWING_HZ[0], "Ash_V": 57.7 + SWING_HZ[0]},
+        {"Frequency": 50 + SWING_HZ[0], "Frame rate": 50, "Nominal Frequency": 50, "Mode": 50},
+    ],
+)
+def test_another_quantity_near_50_or_60_is_no_station(tmp_path, columns):
+    assert_holds(read(csv(tmp_path, {"time": TIMES_S} | columns)), 50 + SWING_HZ[:1])
+
+
+def test_an_unlabelled_frequency_joins_the_labelled_ones(tmp_path):
+    columns = {"time": TIMES_S, "Oak F": 60.013 + (SWING_HZ[1] - 0.013) / 10} | WIDE
+    assert len(read(csv(tmp_path, columns)).area_ids) == 5
+
+
+def slow_rows(**tag):
+    times = np.repeat(stamps(TIMES_S[::3]), len(NAMES))
+    tags = {heading: np.resize(ids, len(times)) for heading, ids in tag.items()}
+    return {"time": times, **tags, "frequency": 60 + SWING_HZ[:, ::3].T.ravel()}
+
+
+@pytest.mark.parametrize(
+    ("tag", "second_line"), [({"stream_id": [61, 62, 70, 89]}, None), ({"station": NAMES}, "-,,-")]
+)
+def test_stations_at_10_a_second_are_not_one_fast_sensor(tmp_path, tag, second_line):
+    assert len(read(csv(tmp_path, slow_rows(**tag), second_line=second_line)).area_ids) == 4
+
+
+def test_stations_that_nothing_names_are_refused(tmp_path):
+    with pytest.raises(UserError, match="several stations"):
+        read(csv(tmp_path, slow_rows()))
+
+
+def test_a_count_of_frames_within_the_second_names_no_station(tmp_path):
+    columns = {"time": stamps(TIMES_S // 1), "n": COUNT % 30, "frequency": 60 + SWING_HZ[0]}
+    assert_holds(read(csv(tmp_path, columns)), 60 + SWING_HZ[:1], start_s=ORIGIN_S)
+
+
+@pytest.mark.parametrize(
+    ("statuses", "code", "present"),
+    [(2240 * IS_SWINGING, "decimal", True), (192 * IS_BAD, "opc", IS_BAD)],
+)
+def test_statuses_in_doubt_are_refused_until_told(tmp_path, statuses, code, present):
+    path = csv(tmp_path, {"time": TIMES_S, "Status": statuses} | WIDE)
+    with pytest.raises(UserError, match=f"--status {code}"):
+        read(path)
+    assert_holds(recording := read(path, status=code), 60 + SWING_HZ, present)
+    assert f"of which {np.count_nonzero(~np.array(present))} are bad" in recording.describe()[0]

@@ -90,7 +90,7 @@ def test_an_absent_station_does_not_look_like_a_change():
 
 def test_frames_held_for_a_configuration_are_bounded():
     decoder = StreamDecoder()
-    decoder.feed(FRAMES * 600)
+    decoder.feed(FRAMES * 4800)
     assert decoder.held_frames == MAX_HELD_BYTES // len(FRAMES[0])
 
 

@@ -125,3 +125,9 @@ async def test_a_device_whose_bit_stays_up_is_asked_again(monkeypatch):
     async with device.on_tcp() as port, reading({"port": port}) as reader:
         await drained(reader, 10)
         await until(lambda: device.commands.count(Command.SEND_CFG2) > 2)
+
+
+def test_a_minute_of_a_concentrators_frames_can_wait_for_its_configuration():
+    config, decoder = configuration(40, phasors=(Phasor(),) * 8), StreamDecoder()
+    content = frames(config, 0, 60)
+    assert fed(decoder, content, encode_configuration(config)) == [(config, content)]

@@ -215,6 +215,12 @@ def test_stations_that_nothing_names_are_refused(tmp_path):
         read(csv(tmp_path, slow_rows()))
 
 
+@pytest.mark.parametrize(("good", "bad"), [("0", "8,000"), ("0", "32.768"), ("0.000", "8192.000")])
+def test_a_status_is_a_whole_number_whatever_its_separators(tmp_path, good, bad):
+    path = csv(tmp_path, {"time": TIMES_S, "Status": np.where(IS_BAD, bad, good)} | WIDE)
+    assert_holds(read(path), 60 + SWING_HZ, ~IS_BAD)
+
+
 def test_a_count_of_frames_within_the_second_names_no_station(tmp_path):
     columns = {"time": stamps(TIMES_S // 1), "n": COUNT % 30, "frequency": 60 + SWING_HZ[0]}
     assert_holds(read(csv(tmp_path, columns)), 60 + SWING_HZ[:1], start_s=ORIGIN_S)

@@ -21,7 +21,7 @@ from swingwatch.phasor.codec.framing import (
     kind_of,
 )
 
-MAX_HELD_BYTES = 2 << 20  # of data frames that wait for their configuration
+MAX_HELD_BYTES = 16 << 20  # waiting for a configuration: a minute of 9 kB frames at 30 a second
 ABSENT_STATION = 0xFFFF  # some concentrators set every STAT bit
 GAP_S = 5  # between stamps. A device can restart in a longer one, or raise and drop its bit
 STRAY_S = 86_400  # a longer step is a wrong stamp, such as one in 2036

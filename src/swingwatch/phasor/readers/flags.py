@@ -17,6 +17,7 @@ OPC_GOOD, OPC_UNCERTAIN = 192, 64
 SETTLED = 1 << 40  # added to a status whose spelling leaves no doubt about its base
 _GOOD = re.compile(r"good.*|ok|normal|valid|nan|")
 _PREFIXED = re.compile(r"0x([0-9a-f]{0,8})[0-9a-f]*")
+_THOUSANDS = re.compile(r"-?\d\d?[.,]\d{3}")
 _BARE_HEX = re.compile(r"(?=.*\d)(?=.*[a-f])[0-9a-f]{1,8}|f{4,8}")
 
 
@@ -39,8 +40,11 @@ class StatusCells:
         places, distinct = pd.factorize(cells.to_numpy(object).ravel())
         words = [str(cell).strip().lower() for cell in distinct]
         codes = numbers(pd.Series(words, dtype=object)) if words else np.empty(0)
+        has_no_decimals = any(map(str.isdigit, words))
         for at, word in enumerate(words):
-            if _BARE_HEX.fullmatch(word):
+            if _THOUSANDS.fullmatch(word) and (has_no_decimals or not word.endswith("000")):
+                codes[at] = int(word[:-4] + word[-3:])
+            elif _BARE_HEX.fullmatch(word):
                 codes[at], self._has_bare_hex = SETTLED + int(word, 16), True
             elif np.isnan(codes[at]):
                 codes[at] = SETTLED + word_code(word)

@@ -1,0 +1,13 @@
+# IN17: a table with an index of two levels crashed
+
+**Found by** the trials of files as a user would make them, by a model.
+
+**How it showed.** A DataFrame or Parquet file that was indexed by time and station ended in an `IndexError`.
+
+**Cause.** All levels were given one name.
+
+**Fix.** Each level becomes a column, by the change for IN4. The types of the Python keywords are still not checked.
+
+**Test.** `test_an_index_of_time_and_station` in `tests/phasor/test_mixed_forms.py`.
+
+**Cost.** None.

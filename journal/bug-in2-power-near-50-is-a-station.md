@@ -1,0 +1,13 @@
+# IN2: a power or voltage near 50 or 60 became a station
+
+**Found by** the trials of files as a user would make them, by a model.
+
+**How it showed.** Columns of 49 MW or 57.7 V doubled the areas and raised a "Split grid" emergency.
+
+**Cause.** Any unlabelled column within 2.5 Hz of 50 or 60 joined the frequencies.
+
+**Fix.** Beside labelled frequencies, an unlabelled column must vary, and have the level of one of them. If its station has a frequency already, it must also have at most twice that one's range. Without any label, islands may differ in level, so only a column such as `Ash_P` beside `Ash` is checked. A frame rate and a nominal frequency are other quantities. A warning names what is left out. A table with no labels and unrelated names still cannot show which column is no frequency.
+
+**Test.** `test_another_quantity_near_50_or_60_is_no_station` and the seeded mix in `tests/phasor/test_mixed_forms.py`.
+
+**Cost.** An unlabelled station in another island than all the labelled ones is left out, with a warning.

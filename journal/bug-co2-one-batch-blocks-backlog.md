@@ -8,6 +8,6 @@
 
 **Fix.** It is taken up whenever there is room in flight, and a batch that a store has called too old takes none.
 
-**Test.** `test_a_batch_that_one_of_two_stores_calls_too_old_holds_up_no_backlog` in `tests/archive/test_slow_links.py`.
+**Test.** `test_batches_that_one_of_two_stores_calls_too_old_hold_up_no_backlog` in `tests/archive/test_slow_links.py`.
 
 **Cost.** None.

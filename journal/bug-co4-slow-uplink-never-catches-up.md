@@ -6,10 +6,10 @@
 
 **Cause.** Twenty batches went out at once. Each then went to every store, and again every 5 s on the same link.
 
-**Fix.** A batch goes once on each link, and again only after a refusal, or when the store has answered much later ones. A link gets a batch only when the kernel has delivered nearly all of the last one, and new samples go first. A spare store is asked only when too few homes are at work on the batch. A window that adapts to the answers' delay was considered, but it cannot tell a slow link from a slow disk.
+**Fix.** A batch goes once on each link, and again only after a refusal, or when the store has answered much later ones. A link gets a batch only when the kernel has sent nearly all of the last one, and new samples go first. A spare store is asked only when too few homes are at work on the batch. A window that adapts to the answers' delay was considered, but it cannot tell a slow link from a slow disk.
 
 A lead nearby was real too: one failed read deleted a spooled batch. It is now kept until reads have failed for a minute.
 
 **Test.** `tests/archive/test_slow_links.py`. On separate processes, with a link of twice the need, 98% was acknowledged 60 s after the cut. With one and a half times the need, it took 121 s. The area was silent in no window.
 
-**Cost.** A link carries about one batch for each round trip while it catches up, so beyond about 35 ms the rate is below 18 times real time. That was worked out, and not measured.
+**Cost.** The first version counted bytes in flight as well, which caused [CO11](bug-co11-distant-area-never-catches-up.md).

@@ -3,9 +3,13 @@
 import asyncio
 import contextlib
 import copy
+import fcntl
 import socket
+import sys
+import termios
 from collections import Counter
 
+import pytest
 from support.archive import eventually
 
 from swingwatch.archive import messages
@@ -119,18 +123,31 @@ async def test_a_batch_whose_answer_was_dropped_is_sent_again(rig, monkeypatch):
     await eventually(has_the_first)
 
 
-async def test_a_batch_that_one_of_two_stores_calls_too_old_holds_up_no_backlog(rig, monkeypatch):
+async def test_bytes_in_flight_on_a_long_link_hold_up_no_batch(rig, monkeypatch):
+    """The kernel always has unacknowledged bytes, as it has when the round trip is long."""
+    ioctl, in_flight = fcntl.ioctl, (100_000).to_bytes(4, sys.byteorder)
+    monkeypatch.setattr(
+        fcntl, "ioctl", lambda *given: in_flight if given[1] == termios.TIOCOUTQ else ioctl(*given)
+    )
+    rig.start()
+    await rig.store(0, 5)
+
+
+@pytest.mark.parametrize("too_old", [1, 30])
+async def test_batches_that_one_of_two_stores_calls_too_old_hold_up_no_backlog(
+    rig, monkeypatch, too_old
+):
     spool = rig.context("area-0").data_dir / "spool"
-    rig.feed(0, 45)
-    await eventually(lambda: rig.shipper().ship() or len(list(spool.glob("*"))) == 45)
+    rig.feed(0, 70)
+    await eventually(lambda: rig.shipper().ship() or len(list(spool.glob("*"))) == 70)
     rig.start(*rig.homes()[:2])
-    first_ms = rig.origin_s * 1000
+    first_ms = (rig.origin_s + too_old - 1) * 1000
     monkeypatch.setattr(
         rig.stores[rig.homes()[0]].disk,
         "refusal",
         lambda name: "out_of_time" if name.start_ms < first_ms else None,
     )
-    await eventually(lambda: rig.shipper().ship() or rig.shipper().waiting == 1)
+    await eventually(lambda: rig.shipper().ship() or rig.shipper().waiting == too_old)
 
 
 async def test_a_spooled_batch_outlasts_a_read_that_fails(rig):

@@ -5,7 +5,7 @@ import contextlib
 import math
 import time
 from collections import Counter, deque
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from swingwatch.archive.batch import (
@@ -15,7 +15,7 @@ from swingwatch.archive.batch import (
     Mark,
     contents_of,
 )
-from swingwatch.archive.limits import Allowance
+from swingwatch.archive.limits import Allowance, backlog_ms
 from swingwatch.archive.links import AreaLinks
 from swingwatch.archive.messages import Done, Promise, Put, Refusal, Refused, Reply, encode
 from swingwatch.archive.packer import Packer
@@ -31,7 +31,7 @@ PHASES_S = (0.5, 0.8)  # when in each window areas ship: after the solve, and lo
 SPARE_AFTER_S = 1.5  # a store that has had a batch for this long, and says nothing, is passed over
 STUCK_S = 10.0  # and so is one whose link is still busy after this long
 RESEND_S = 5.0  # after a refusal, or an answer that was lost
-BUSY_BYTES = 4096  # a link with more on its way is given no batch, so a slow one has a short queue
+BUSY_BYTES = 4096  # a link with more still to send is given no batch, so its queue stays short
 BUSY_PAUSE_S = 0.02
 SPOOL_AFTER_S = 1.5
 IN_FLIGHT = 20  # batches at once, and so a second while catching up
@@ -85,6 +85,8 @@ class Shipper:
         self._answered_s: dict[str, float] = {}
         self._sending_on: asyncio.TimerHandle | None = None
         self._finished: list[BatchName] = []  # to be taken off the spool
+        self._too_old: set[BatchName] = set()  # as some store has said
+        self._backlog_ms = backlog_ms(settings)
         self._recent: deque[list[Claim]] = deque(maxlen=PROMISES_REPEATED)
         self._owed_promise: set[str] = set()
         self._refusals: dict[str, Refusal] = {}
@@ -221,7 +223,7 @@ class Shipper:
             for store in self._targets(shipment, now_s):
                 if store in busy or not self._is_owed(store, shipment, now_s):
                     continue
-                if self._is_busy(store):
+                if self._links.up[store].unsent_bytes() > BUSY_BYTES:
                     busy.add(store)
                     continue
                 payload = payload or encode(Put(shipment.batch.blob, id=number))
@@ -232,9 +234,6 @@ class Shipper:
             self._sending_on.cancel()
         if busy:
             self._sending_on = asyncio.get_running_loop().call_later(BUSY_PAUSE_S, self._send)
-
-    def _is_busy(self, store: str) -> bool:
-        return self._links.up[store].undelivered_bytes() > BUSY_BYTES
 
     def _is_owed(self, store: str, shipment: _Shipment, now_s: float) -> bool:
         """TCP delivers a batch or breaks the link, so waiting alone is no reason to send again."""
@@ -260,7 +259,9 @@ class Shipper:
         if store not in self._links.up or store in shipment.refusals:
             return False
         since_s = max(shipment.sent_s.get(store, shipment.since_s), self._answered_s[store])
-        is_on_its_way = store not in shipment.sent_s or self._is_busy(store)
+        is_on_its_way = (
+            store not in shipment.sent_s or self._links.up[store].undelivered_bytes() > BUSY_BYTES
+        )
         return now_s - since_s < (STUCK_S if is_on_its_way else SPARE_AFTER_S)
 
     def _heard(self, store: str, reply: Reply | None) -> None:
@@ -283,6 +284,8 @@ class Shipper:
             shipment.refusals.pop(store, None)
         elif isinstance(reply, Refused):
             shipment.refusals[store] = reply.reason
+            if reply.reason == "out_of_time":
+                self._too_old.add(shipment.batch.name)
         if self._links.are_independent(shipment.synced):
             self._finish(reply.id)
             self._recent.append(shipment.batch.claims)
@@ -347,24 +350,36 @@ class Shipper:
             await self._take_up_backlog()
 
     async def _take_up_backlog(self) -> None:
-        """Oldest first, as those are nearest to being too late. They go with the next shipment."""
+        """They go with the next shipment."""
         taken = {shipment.batch.name for shipment in self._shipments.values()}
         taken.update(self._finished)
         names: list[BatchName] = []
         # One that a store calls too old may wait for a second opinion, and holds up no other.
         sizes = [len(each.batch.blob) for each in self._shipments.values() if not each.out_of_time]
         room = IN_MEMORY_BYTES // 4 - sum(sizes)
-        for name, size in self._spool.sizes.items():
-            if room <= 0 or len(names) + len(sizes) >= IN_FLIGHT - 2:
+        self._too_old = {
+            name for name in self._too_old if name in taken or name in self._spool.sizes
+        }
+        for name in self._backlog():
+            in_flight = len(self._shipments) if name in self._too_old else len(sizes)
+            if room <= 0 or len(names) + in_flight >= IN_FLIGHT - 2:
                 break
             if name not in taken:
                 names.append(name)
-                room -= size
+                room -= self._spool.sizes[name]
         for batch in await self._spool.load(names):
             self._shipments[next(self._links.ids)] = _Shipment(batch, time.monotonic() + 1)
         unreadable = [name for name in names if self._spool.is_lost(name)]
         self._note_dropped(len(unreadable))
         await self._spool.remove(unreadable)
+
+    def _backlog(self) -> Iterator[BatchName]:
+        """Oldest first, as those are nearest to being too late. Those that seem to be too late
+        already come last, since stores that disagree about them may never finish them."""
+        since_ms, names = time.time() * 1000 - self._backlog_ms, self._spool.sizes
+        yield from (n for n in names if n.end_ms >= since_ms and n not in self._too_old)
+        yield from (n for n in names if n.end_ms < since_ms and n not in self._too_old)
+        yield from (n for n in names if n in self._too_old)
 
     def _note_dropped(self, batches: int) -> None:
         if batches:

@@ -31,6 +31,7 @@ BACKLOG = 256
 REDIAL_S = (0.1, 1.0)
 DEAD_PEER_MS = 3000
 OFFENDER_PAUSE_S = 5.0
+_SIOCOUTQNSD = 0x894B  # from Linux's sockios.h
 _MIN_RTT_US = struct.Struct("148xI")  # tcpi_min_rtt in Linux's tcp_info
 
 
@@ -127,10 +128,17 @@ class Link(asyncio.Protocol):
         return self.send(payload)
 
     def undelivered_bytes(self) -> int:
-        """What was sent and has not reached the peer's machine. Only a slow link has much."""
+        """What was sent and is not known to have reached the peer's machine."""
+        return self._queued_bytes(termios.TIOCOUTQ)
+
+    def unsent_bytes(self) -> int:
+        """What waits for room in TCP's window. Only a slow link has much, however long it is."""
+        return self._queued_bytes(_SIOCOUTQNSD)
+
+    def _queued_bytes(self, request: int) -> int:
         try:
             connection = self._transport.get_extra_info("socket")
-            queued = fcntl.ioctl(connection.fileno(), termios.TIOCOUTQ, bytes(4))
+            queued = fcntl.ioctl(connection.fileno(), request, bytes(4))
         except (OSError, AttributeError, ValueError):  # it is closing
             return 0
         return self._transport.get_write_buffer_size() + int.from_bytes(queued, sys.byteorder)

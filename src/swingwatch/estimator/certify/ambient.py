@@ -115,8 +115,9 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
         recent_s, differs = float(np.median(spans_s[recent])), abs(np.median(pcts[recent]) - pct)
         if objection or recent_s < 2 * tuning.LEAST_SPAN_S or differs > error_pct:
             objection, span_s = "changing", recent_s
-    if pct < WELL_DAMPED_PCT and _tone_witnesses(peak, estimates) > enough:
+    if _tone_witnesses(peak, estimates) > enough:
         # Those who are surest of a tone cast no vote, so the rest agree on a sharp mode.
+        # Those who took its bursts out may have taken the mode's own swelling, and read too much.
         objection, low = "forced_or_undamped", min(low, 0)
     return Candidate(
         peak=peak,
@@ -132,6 +133,8 @@ def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) ->
 def _tone_witnesses(peak: Peak, estimates: LocalEstimates) -> int:
     """The areas that see or suspect a tone at the peak."""
     is_near = abs(estimates.swings["hz"] - peak.hz) < tuning.TONE_REACH_HZ
+    if peak.median_pct >= WELL_DAMPED_PCT:  # no tone reads so, unless bursts were taken out
+        is_near &= estimates.swings["damping_pct"] > 0
     return int((is_near & (estimates.swings["kind"] != POORLY_DAMPED)).any(1).sum())
 
 

@@ -18,6 +18,8 @@ DRIVE_SPREAD = 0.3  # of the logarithm of load noise, from a whole span to its l
 
 # Power over LOUD_S is loud at LOUD times its lower quartile, until it is back under SETTLED times.
 LOUD_S, LOUD, SETTLED = 6.0, 6.0, 2.0
+# It must also have risen SUDDEN times within SUDDEN_S, unless it is DROWNED times that quartile.
+SUDDEN_S, SUDDEN, DROWNED = 9.0, 6.0, 40.0
 SHORTEST_RUN_S, LEAST_CALM_S = 30.0, 100.0
 LINE_OVER_RING = 32.0  # at 22 a natural 1% mode passed for a tone, and at 45 a faint tone got by
 TONE_REACH_HZ = 0.025

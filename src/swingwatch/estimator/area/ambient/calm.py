@@ -23,6 +23,7 @@ class Tone:
     hz: float
     amplitude_mhz: float
     steadiness: float = np.inf  # in deviations from a mode's; see `Envelope.steadiness`
+    mode_pct: float = 0.0  # the poor damping that a mode has, if these bursts are its own swelling
 
     @property
     def is_likely(self) -> bool:
@@ -40,6 +41,7 @@ class Calm:
     signal: Floats  # the trace less its tones, and 0 where it is unknown
     flags: Flags  # where it is calm
     tones: list[Tone]
+    drive: Floats  # the power of what cannot be predicted, which is mostly the load noise
 
 
 def find_calm(trace: Floats) -> Calm:
@@ -47,10 +49,11 @@ def find_calm(trace: Floats) -> Calm:
     known = np.isfinite(trace) & (_power(np.diff(signal, prepend=signal[0])) > FROZEN_MHZ**2)
     tones: list[Tone] = []
     while True:
-        calm = known & ~_loud(signal, known)
+        drive = _drive(signal)
+        calm = known & ~_loud(drive, known)
         tone = _lasting_tone(signal, known & ~calm) or _sharpest_line(signal, tapered(calm), tones)
         if tone is None or len(tones) == MAX_TONES:
-            return Calm(signal, calm, tones)
+            return Calm(signal, calm, tones, drive)
         tones.append(tone)
         signal = _notched(signal, tone.hz) * known
 
@@ -71,22 +74,36 @@ def runs(flags: Flags) -> Ints:
     return np.flatnonzero(np.diff(flags, prepend=False, append=False)).reshape(-1, 2)
 
 
-def _loud(signal: Floats, known: Flags) -> Flags:
-    """Judged on what cannot be predicted, which stays as it was when a mode loses its damping."""
-    loud = np.zeros_like(known)
-    if not known.any():
-        return loud
+def _drive(signal: Floats) -> Floats:
+    """The power of what cannot be predicted. It stays as it was when a mode loses its damping."""
+    if not signal.any():
+        return signal
     levelled = signal / np.sqrt(_power(signal) + FROZEN_MHZ**2)  # so that a fault has no more say
     covariances = np.correlate(np.r_[levelled, np.zeros(PREDICTOR_TAPS)], levelled)
     lags = np.arange(PREDICTOR_TAPS + 1)
     # A tenth more at lag 0 leaves a tone loud, and the empty band above the trace's filter quiet.
     covariances[0] *= 1.1
     matrix = covariances[abs(lags[:, None] - lags)]
-    power = _power(np.convolve(signal, np.linalg.solve(matrix, lags == 0))[: len(signal)])
+    return _power(np.convolve(signal, np.linalg.solve(matrix, lags == 0))[: len(signal)])
+
+
+def _loud(power: Floats, known: Flags) -> Flags:
+    loud = np.zeros_like(known)
+    if not known.any():
+        return loud
     usual = np.partition(power[known], rank := np.count_nonzero(known) // 4)[rank]
     if power.max() > tuning.LOUD * usual:
+        # Load that swells is no disturbance. Cutting it out would take a poorly damped mode's
+        # largest swings with it, and what is left would read as better damped.
+        measured = np.flatnonzero(known)
+        before = np.interp(
+            np.arange(len(power)) - ticks(tuning.SUDDEN_S), measured, power[measured], left=0
+        )
+        is_struck = power > np.clip(
+            tuning.SUDDEN * before, tuning.LOUD * usual, tuning.DROWNED * usual
+        )
         for start, end in runs(power > tuning.SETTLED * usual):
-            loud[start:end] = power[start:end].max() > tuning.LOUD * usual
+            loud[start:end] = is_struck[start:end].any()
     return loud
 
 

@@ -20,7 +20,7 @@ from swingwatch.estimator.area.ambient.readings import (
 from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.whittle import LOG_DRIVE, LOG_RATIO, Model
 from swingwatch.estimator.tuning import ambient as tuning
-from swingwatch.swing import WELL_DAMPED_PCT
+from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
 MAX_SUSPECTS = 2  # peaks that are searched for bursts, which is costly
 
@@ -67,8 +67,13 @@ def check_span(stretch: Stretch, model: Model) -> Findings:
             found, margin = mended
             findings = findings.replacing(rows, found)
             # Bursts are never taken out exactly, so a peak that stays sharp may be their remains.
-            if margin > tuning.BURST_GAIN:  # beyond what a mode's chance swelling gives
-                findings = findings.with_tone(replace(tone, steadiness=tuning.STEADY_DEVIATIONS[1]))
+            # And a mode's own swelling can pass for bursts, so they never clear it of being poor.
+            is_cleared = _is_cleared(reading, found)
+            if margin > tuning.BURST_GAIN or is_cleared:  # beyond what chance swelling gives
+                suspected, mode_pct = tuning.STEADY_DEVIATIONS[1], reading.pct * is_cleared
+                findings = findings.with_tone(
+                    replace(tone, steadiness=suspected, mode_pct=mode_pct)
+                )
     return findings
 
 
@@ -90,15 +95,26 @@ def follow_changes(stretch: Stretch, model: Model, findings: Findings) -> Findin
     return findings
 
 
+def _is_cleared(plain: Reading, mended: Reading) -> bool:
+    """Whether mending lifted it past 3%, or past 5% from surely under that."""
+    is_alert = plain.pct + 2 * plain.error_pct < WELL_DAMPED_PCT <= mended.pct
+    return is_alert or plain.pct < POORLY_DAMPED_PCT <= mended.pct
+
+
 def _as_tone(envelope: Envelope, reading: Reading) -> Tone:
     return Tone(reading.hz, reading.amplitude_mhz, envelope.steadiness())
 
 
 def _outranks(whole: Reading, recent: Reading) -> bool:
-    """A drift or a burst is a change too. Only a fresh fall overrules what was read without it."""
+    """A drift or a burst is a change too. Only a fresh fall overrules what was read without it.
+
+    A change so old that the reading since is the same may be chance, and is of no account.
+    """
+    is_old = recent.span_s > tuning.MOST_SHARE * whole.span_s
+    is_same = is_old and abs(recent.pct - whole.pct) < whole.error_pct
     is_fresh_fall = recent.pct < whole.pct and recent.span_s < 2 * tuning.LEAST_SPAN_S
     is_near = abs(whole.hz - recent.hz) < tuning.DRIFT_REACH_HZ
-    return whole.is_mended and is_near and not is_fresh_fall
+    return is_near and (is_same or (whole.is_mended and not is_fresh_fall))
 
 
 def _followed(stretch: Stretch, model: Model, envelope: Envelope) -> tuple[Ints, Reading] | None:

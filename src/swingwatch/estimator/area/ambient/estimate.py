@@ -54,7 +54,7 @@ def fit_traces(
             return AmbientFit(local, stretch.span_s)
         try:
             if not (baseline and baseline.suits(stretch)):
-                model = find_resonances(stretch.spectrum())
+                model = find_resonances(stretch.spectrum(), stretch.blur_per_s)
                 baseline = Baseline(model, check_span(stretch, model), stretch.known_s)
             findings = follow_changes(stretch, baseline.model, baseline.findings)
         except np.linalg.LinAlgError:

@@ -49,13 +49,15 @@ def read(model: Model, row: int, stretch: Stretch) -> Reading:
     density = drive * own * np.interp(hz, BINS_HZ, model.colour)
     # If a peak does not stand clear of the rest, its width depends on how the rest was modelled.
     share = min(np.interp(hz, BINS_HZ, model.peaks[row - 1] * model.precision(row)), 1)
+    error_share = float(model.errors.rows[row, LOG_RATIO] / share**2)
     return Reading(
         hz=hz * (1 - ratio**2) ** 0.5,
         pct=100 * ratio,
-        error_pct=100 * blurred * float(model.errors.rows[row, LOG_RATIO] / share**2),
+        error_pct=100 * blurred * error_share * stretch.unevenness,
         amplitude_mhz=float(np.sqrt(2 * np.pi * density * hz / blurred)),
         own_share=float(np.interp(hz, BINS_HZ, model.peaks[row - 1] / model.powers[0])) * own,
-        span_s=stretch.span_s,
+        # A span with too little calm in it must not pass for one that is long enough.
+        span_s=stretch.span_s if stretch.known_s >= tuning.LEAST_SPAN_S else stretch.known_s,
     )
 
 

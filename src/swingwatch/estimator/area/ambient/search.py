@@ -4,12 +4,13 @@ from dataclasses import replace
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.area.ambient.spectrum import BINS_HZ, EDGES_HZ, Spectrum
 from swingwatch.estimator.area.ambient.whittle import (
     COLOUR,
     LOG_COLOURS,
     LOG_DRIVE,
+    LOG_HZ,
     LOG_RATIO,
     TILT,
     Model,
@@ -50,7 +51,8 @@ TRIAL_PEAKS = 1 / (1 + detuning(TRIALS[:, :1], TRIALS[:, 1:], BINS_HZ) ** 2)
 TRIAL_SQUARES = TRIAL_PEAKS**2
 
 
-def find_resonances(spectrum: Spectrum) -> Model:
+def find_resonances(spectrum: Spectrum, blur_per_s: float) -> Model:
+    """`blur_per_s` is the decay that cuts in the samples add to every peak."""
     model = _floor(spectrum).refined(3, 1)
     while len(model.rows[MODES]) < MAX_LOCAL_MODES + 2 and (row := _likeliest(model)).size:
         mean = row.copy()
@@ -66,10 +68,11 @@ def find_resonances(spectrum: Spectrum) -> Model:
         model = larger
     spreads = replace(model.spreads, rows=model.spreads.rows.copy())
     spreads.rows[0, COLOUR] *= STIFFNESS
-    return _drawn_together(Model(spectrum, model.values, model.means, spreads).refined(12, 0.3))
+    model = Model(spectrum, model.values, model.means, spreads).refined(12, 0.3)
+    return _drawn_together(model, blur_per_s)
 
 
-def _drawn_together(model: Model) -> Model:
+def _drawn_together(model: Model, blur_per_s: float) -> Model:
     """A grid's modes tend to be damped alike, which settles how overlapping peaks share a hump.
 
     The prior is heavy-tailed, so a mode that stands apart from the others keeps its reading. So
@@ -84,9 +87,20 @@ def _drawn_together(model: Model) -> Model:
     means[MODES, LOG_RATIO] = usual
     if len(found) > 1:
         spreads[MODES, LOG_RATIO] = np.hypot(tuning.KINDRED_SPREAD, (found - usual) / np.sqrt(2))
-    spreads[MODES, LOG_RATIO] += found < np.log(WELL_DAMPED_PCT / 100)
+    spreads[MODES, LOG_RATIO] += _may_be_poor(model, blur_per_s)
     priors = replace(model.means, rows=means), replace(model.spreads, rows=spreads)
     return Model(model.spectrum, model.values, *priors).refined(6, 0.3)
+
+
+def _may_be_poor(model: Model, blur_per_s: float) -> Flags:
+    """[mode]: whether it reads under the alert level, or would but for the search's prior."""
+    found, variances = model.rows[MODES, LOG_RATIO], model.errors.rows[MODES, LOG_RATIO] ** 2
+    prior_shares = variances / tuning.RATIO_SPREAD**2
+    # Where the prior has most of the say, the samples alone tell nothing.
+    pulls = np.where(prior_shares < 0.5, prior_shares / (1 - prior_shares), 0)
+    own = np.minimum(found, found + pulls * (found - np.log(tuning.USUAL_RATIO)))
+    blurs = blur_per_s / (2 * np.pi * np.exp(model.rows[MODES, LOG_HZ]))
+    return np.asarray(100 * (np.exp(own) - blurs) < WELL_DAMPED_PCT)
 
 
 def _needed_gain(log_ratio: Floats) -> Floats:

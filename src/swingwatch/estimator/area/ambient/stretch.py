@@ -9,7 +9,7 @@ from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.area.ambient.calm import Calm, Tone, runs, tapered
 from swingwatch.estimator.area.ambient.spectrum import BINS_HZ, Spectrum, binned, transform
 from swingwatch.estimator.area.ambient.trace import TICK_HZ, ticks
-from swingwatch.estimator.tuning.ambient import LEAST_CALM_S, TONE_REACH_HZ
+from swingwatch.estimator.tuning.ambient import LEAST_CALM_S, SHORTEST_RUN_S, TONE_REACH_HZ
 
 
 @dataclass(frozen=True)
@@ -17,16 +17,18 @@ class Stretch:
     signals: Floats  # [area, tick]: the area's own, and its partner's if it has one
     weights: Floats  # [tick]: 1 where both are calm, tapering to 0 elsewhere
     tones: list[Tone]
+    drive: Floats  # [tick]: the power of the area's own load noise
 
     @classmethod
     def of(cls, calms: list[Calm]) -> "Stretch":
         weights = tapered(np.logical_and.reduce([calm.flags for calm in calms]))
         tones = [tone for calm in calms for tone in calm.tones]
-        return cls(np.array([calm.signal for calm in calms]), weights, tones)
+        return cls(np.array([calm.signal for calm in calms]), weights, tones, calms[0].drive)
 
     def latest(self, span_s: float) -> "Stretch":
         kept = slice(-ticks(span_s), None)
-        return replace(self, signals=self.signals[:, kept], weights=tapered(self.weights[kept] > 0))
+        weights = tapered(self.weights[kept] > 0)
+        return replace(self, signals=self.signals[:, kept], weights=weights, drive=self.drive[kept])
 
     @property
     def is_current(self) -> bool:
@@ -39,6 +41,14 @@ class Stretch:
     @cached_property
     def known_s(self) -> float:
         return float(self.weights @ self.weights) / TICK_HZ
+
+    @cached_property
+    def unevenness(self) -> float:
+        """The factor on every error, as a spectrum rests mostly on its loudest minutes."""
+        drive = self.drive[self.weights == 1]
+        count = max(len(drive) // ticks(SHORTEST_RUN_S), 1)
+        powers = np.array([part.mean() for part in np.array_split(drive, count)])
+        return float(np.sqrt(np.mean(powers**2)) / powers.mean())
 
     @property
     def blur_per_s(self) -> float:

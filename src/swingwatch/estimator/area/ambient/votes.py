@@ -71,7 +71,7 @@ def as_votes(readings: list[Reading]) -> Floats:
         vote[[HZ, DAMPING_PCT, ERROR_PCT]] = reading.hz, reading.pct, reading.error_pct
         vote[[AMPLITUDE_MHZ, SPAN_H]] = reading.amplitude_mhz, reading.span_s / 3600
     useful = (votes[:, HZ] >= tuning.BAND_HZ[0]) & (votes[:, HZ] <= tuning.BAND_HZ[1])
-    votes = votes[useful & (votes[:, DAMPING_PCT] < tuning.BLUNTEST_PCT)]
+    votes = votes[useful & (votes[:, [DAMPING_PCT, ERROR_PCT]] < tuning.BLUNTEST_PCT).all(1)]
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]
     return votes[votes[:, HZ].argsort()]
 
@@ -82,7 +82,7 @@ def as_swings(readings: list[Reading], tones: list[Tone]) -> Swings:
     A peak that only may be a tone goes as `oscillating`, which makes no notice in this series.
     """
     swings = [
-        (tone.hz, tone.amplitude_mhz, 0.0, SUSTAINED if tone.is_sure else OSCILLATING)
+        (tone.hz, tone.amplitude_mhz, tone.mode_pct, SUSTAINED if tone.is_sure else OSCILLATING)
         for tone in tones
     ]
     swings += [

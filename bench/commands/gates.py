@@ -37,7 +37,8 @@ def _always_natural(candidate: Candidate, track: object, *_: object) -> tuple[Ca
 # What to replace in `estimator/certify/`, and with what, to take each gate away.
 GATES: dict[str, tuple[str, object]] = {
     "Too uncertain": ("survey.is_too_uncertain", lambda *_: False),
-    "The areas' check": ("survey.failed_share", lambda *_: 0.0),
+    "The areas' check": ("survey.fails_check", lambda *_: False),
+    "The check for a fall": ("survey.is_falling", lambda *_: False),
     "Passing a steady ringdown whose check fails": ("survey.bears_out", lambda *_: False),
     "A fading swing that strays": ("survey.strayed_pct", lambda *_: 0.0),
     "A blur of two neighbours": ("survey.is_a_blur", lambda *_: False),

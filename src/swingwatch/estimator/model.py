@@ -18,6 +18,9 @@ MAX_LOCAL_MODES = 8
 # fails the check has 0.5 or less.
 HZ, DAMPING_PCT, ERROR_PCT, AMPLITUDE_MHZ, PHASE_RAD, MODEL_HOLDS = range(6)
 COLUMNS = 6
+# These two values of MODEL_HOLDS, for a mode that fails the check and one that passes it, also say
+# that its newest cycles show less damping. Release 0.5.0 would refuse a further column.
+FALLING = (0.125, 0.625)
 SPAN_H = MODEL_HOLDS  # in the ambient series it says for how long the model has held, in hours
 
 SWING_BAND_HZ = (0.02, 5.0)

@@ -1,8 +1,8 @@
 """Does the model hold? A damping means something only if one free decay explains the swing.
 
-Two things can be wrong with that, whatever the cause. Something may have struck the modes inside
-the span, or a mode's early and late parts may disagree. Only the span is judged: what came
-before it is the coordinator's to weigh, in `certify/tracks.py`.
+Three things can be wrong with that, whatever the cause. Something may have struck the modes inside
+the span, a mode's early and late parts may disagree, or its damping may have just fallen. Only the
+span is judged: what came before it is the coordinator's to weigh, in `certify/tracks.py`.
 
 A misfit is 1 where the evidence is significant and the effect is large enough to matter.
 """
@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import fdtrc
 
-from swingwatch.arrays import Complexes, Floats
+from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.area import priors
 from swingwatch.estimator.area.algebra import squared
 from swingwatch.estimator.area.estimates import MAX_DAMPING_PCT
@@ -84,6 +84,26 @@ def _likeliest_moment(ringdown: Ringdown, rows: Complexes) -> Suspect:
 def _doubted(ringdown: Ringdown, evidence: Floats) -> Floats:
     """Scales a chi-squared down where there is so little noise that any flaw is significant."""
     return 1 / (1 + tuning.LEAST_FLAW * evidence / ringdown.variance)
+
+
+def falls(ringdown: Ringdown) -> Flags:
+    """Which modes have lately decayed much more slowly than their poles say.
+
+    A decay is read from its first, loud seconds, so `drifts` hardly sees its end. This asks only
+    about the side that would make a figure too safe, and so can do with far less evidence.
+    """
+    modes = ringdown.modes
+    moments_s = ringdown.spectrum.span_s - np.array(tuning.FALLS_AGO_S)
+    found = np.zeros(len(modes.poles), np.bool_)
+    whole = ringdown.rows(modes.poles, modes.starts)[0]
+    doubted = _doubted(ringdown, np.vecdot(whole, whole).real)
+    for at_s in moments_s[moments_s > tuning.SOONEST_RESTART_S].tolist():
+        starts = modes.starts * np.exp(modes.poles * at_s)[:, None]
+        rows = np.ascontiguousarray(ringdown.rows(modes.poles, starts, 1, at_s)[0][:, None])
+        scores, rates = ringdown.fit.try_rows(rows, 1e-7 * np.vecdot(rows, rows).real)
+        is_large = 100 * rates[:, 0] / np.abs(modes.poles) > tuning.FALL_PCT
+        found |= is_large & (scores * doubted > tuning.FALL_ERRORS**2)
+    return found
 
 
 def drifts(ringdown: Ringdown) -> tuple[Floats, Floats]:

@@ -17,7 +17,14 @@ from swingwatch.estimator.area.onsets import last_onset
 from swingwatch.estimator.area.prony import PronyProblem
 from swingwatch.estimator.area.refine import settle
 from swingwatch.estimator.area.span import GLANCE, Signals, SpanFit
-from swingwatch.estimator.model import ERROR_PCT, HZ, MAX_LOCAL_MODES, MODEL_HOLDS, LocalFit
+from swingwatch.estimator.model import (
+    ERROR_PCT,
+    FALLING,
+    HZ,
+    MAX_LOCAL_MODES,
+    MODEL_HOLDS,
+    LocalFit,
+)
 from swingwatch.estimator.tuning import fit as tuning
 
 # Known steps after an onset: for any estimate, and for one that shows the disturbance to be over.
@@ -68,7 +75,9 @@ def _fit_span(signals: Signals, span: slice, onset: int | None) -> LocalFit:
         return LocalFit("too_uncertain")
     # A mode that the model does not describe is uncertain by as much as its pole moves.
     misfits, drifts_pct = check.drifts(fitted.ringdown)
-    estimates[:, MODEL_HOLDS] = 1 / (1 + misfits)
+    estimates[:, MODEL_HOLDS] = np.where(
+        check.falls(fitted.ringdown), np.where(misfits >= 1, *FALLING), 1 / (1 + misfits)
+    )
     estimates[:, ERROR_PCT] = np.fmax(estimates[:, ERROR_PCT], drifts_pct * (misfits >= 1))
     votes = estimates[voting]
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]

@@ -8,12 +8,14 @@ import math
 
 import numpy as np
 
+from swingwatch.arrays import Flags
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, ERRORS_IN_QUARTILES
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Peak
-from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, model_holds
+from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, FALLING, MODEL_HOLDS, model_holds
 from swingwatch.estimator.tuning.certify import (
     BROAD_ERROR_PCT,
     MAX_ERROR_PCT,
+    MOST_FAILED,
     SHARED_SCATTER,
     SKEW,
     UNSEEN_FACTOR,
@@ -52,10 +54,17 @@ def margins_pct(error_pct: float) -> tuple[float, float]:
     return ERRORS_IN_95 * error_pct * (1 - skew), ERRORS_IN_95 * error_pct * (1 + skew)
 
 
-def failed_share(peak: Peak, hostile: int) -> float:
-    """Of the witnesses whose model check failed, beyond those who may lie."""
-    failed = np.count_nonzero(~model_holds(peak.votes))
-    return max(int(failed) - hostile, 0) / (len(peak.areas) - hostile)
+def fails_check(peak: Peak, hostile: int) -> bool:
+    return _are_many(~model_holds(peak.votes), hostile)
+
+
+def is_falling(peak: Peak, hostile: int) -> bool:
+    return _are_many(np.isin(peak.votes[:, MODEL_HOLDS], FALLING), hostile)
+
+
+def _are_many(witnesses: Flags, hostile: int) -> bool:
+    """Beyond those who may lie."""
+    return int(witnesses.sum()) - hostile > MOST_FAILED * (len(witnesses) - hostile)
 
 
 def _surely_honest(peak: Peak, hostile: int) -> int:

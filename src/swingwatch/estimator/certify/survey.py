@@ -18,7 +18,8 @@ from swingwatch.estimator.certify.candidate import (
 )
 from swingwatch.estimator.certify.dissent import in_islands, with_dissent, with_islands
 from swingwatch.estimator.certify.errors import (
-    failed_share,
+    fails_check,
+    is_falling,
     is_too_uncertain,
     margins_pct,
     standard_error_pct,
@@ -40,7 +41,7 @@ from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Pe
 from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
 from swingwatch.estimator.model import HZ
 from swingwatch.estimator.report import STATES, LocalEstimates
-from swingwatch.estimator.tuning.certify import MAX_ERROR_PCT, MOST_FAILED
+from swingwatch.estimator.tuning.certify import FALLING_S, MAX_ERROR_PCT
 from swingwatch.estimator.tuning.fit import ROUGH_SHARE
 from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
@@ -126,7 +127,10 @@ def _follow(
     if is_measured := candidate.objection not in UNMEASURED:
         # A fast decay is read from its first seconds, so it reads the same after its damping falls.
         is_borne_out = peak.median_pct < POORLY_DAMPED_PCT and bears_out(track, candidate)
-        if failed_share(peak, hostile) > MOST_FAILED and not is_borne_out:
+        # The evidence of a fall fades before the reading has followed it.
+        falling_s = FALLING_S if is_falling(peak, hostile) else max(track.falling_s - STEP_S, 0)
+        track = structs.replace(track, falling_s=falling_s)
+        if falling_s or (fails_check(peak, hostile) and not is_borne_out):
             below_pct, above_pct = candidate.margins_pct
             margins = max(below_pct, peak.median_pct), above_pct  # it may have no damping left
             objection = candidate.objection or "model_fails"

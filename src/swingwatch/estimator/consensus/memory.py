@@ -34,6 +34,7 @@ class SwingTrack(Struct, array_like=True, frozen=True):
     growing_pct: tuple[float, float] | None = None  # its least and most damping while it grew
     windows_unseen: int = 0
     suspect_s: int = 0  # for so much longer it may be a tone, however it reads
+    falling_s: int = 0  # and for so much longer its damping may have fallen
 
 
 class Tone(Struct, array_like=True, frozen=True):

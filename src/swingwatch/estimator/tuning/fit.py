@@ -70,4 +70,7 @@ SOONEST_RESTART_S = 1.5  # sooner, it is the first disturbance that was timed ba
 LEAST_FLAW = 1e-5  # of a mode's energy: no smaller misfit is significant. Set on ANDES ringdowns
 QUIETER = 2.5  # the fit after it is taken if its noise is this much lower
 KICK_RIDGE = 1e-4  # the share of a kick that the fit is never taken to cover
+# A fall in damping: journal/bug-es1-old-damping-after-a-fall.md. When it is sought, before the
+# span's end, and by how many points and standard errors it must show.
+FALLS_AGO_S, FALL_PCT, FALL_ERRORS = (3.0, 5.0, 7.0, 9.0, 12.0), 1.0, 1.7
 DRIFT_PCT, DRIFT_SHARE = 0.4, 0.08  # a pole may wander by so many points, or this share of its own

@@ -86,3 +86,22 @@ def test_a_jump_counts_after_a_retention_and_only_if_the_samples_made_it_too(was
         clock.sampled(before_s + DAY_S * was_stopped + uptime_s[0])
         jump_s = DAY_S * (was_stopped and uptime_s[0] > 100)
         assert clock.trusted_s() == pytest.approx(before_s + jump_s + uptime_s[0], abs=2)
+
+
+async def test_samples_that_are_acknowledged_after_a_long_stop_outlive_the_next_restart(rig):
+    rig.start()
+    await rig.store(0, 2)
+    await rig.stop()
+    rig.skipped_s = 2 * DAY_S
+    rig.start()
+    await rig.store(2, 4)
+    await rig.store(2 * DAY_S + 299, 2 * DAY_S + 300)
+    for _ in range(2):
+        await upkeep(rig)
+        await rig.stop()
+        rig.start()
+    await upkeep(rig)
+    assert await rig.replayed(2, 4) == rig.frames(2, 4)
+    rig.skipped_s += DAY_S + 3 * HOUR_S
+    await upkeep(rig)
+    assert await rig.replayed(2, 4) == b""

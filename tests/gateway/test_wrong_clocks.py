@@ -157,3 +157,18 @@ async def test_with_no_coordinator_it_names_windows_by_the_stores_clocks(rig, mo
     async with started(rig) as gateway:
         assert gateway.feed.overdue().window.end == pytest.approx(time.time(), abs=30)
         assert gateway.current("window") is None
+
+
+async def test_after_what_may_be_a_suspend_no_estimate_is_current(rig, monkeypatch):
+    monkeypatch.setattr(clock, "VERDICT_WITHIN_S", 60)
+    rig.publish(mode())
+    await rig.start(0)
+    await rig.settled()
+    gateway, estimate = rig.gateways[0], record(rig.end, mode())
+    hear(gateway, time_s=rig.now_s, may_be_behind=True)
+    assert gateway.feed.is_late(estimate) and not gateway.current("window")
+    hear(gateway, time_s=rig.now_s)
+    assert not gateway.feed.is_late(estimate) and gateway.current("window")
+    set_clock(monkeypatch, 40)
+    assert gateway.feed.is_late(estimate)
+    assert (await rig.get("/v1/windows/latest")).json["reason"] == "time_in_doubt"

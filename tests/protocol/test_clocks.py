@@ -174,6 +174,34 @@ def test_one_server_that_is_up_before_its_concentrator_does_not_record_the_futur
     assert site.answers()
 
 
+def test_a_few_areas_with_right_stamps_confirm_the_time_though_most_are_behind():
+    site = Site(SEVERAL)
+    site.set_stamps(-55)
+    site.restart(site.nodes, 5)
+    site.wait(12)
+    assert all(status.areas_connected == AREAS for status in site.statuses())
+    for area in site.areas[:3]:
+        area.stamps_error_s = 0
+    site.wait(6)
+    assert len(site.records_of_the_next(6)) == 3
+
+
+@pytest.mark.parametrize("is_suspend", [True, False])
+def test_a_jump_ahead_is_in_doubt_until_the_samples_show_what_it_was(is_suspend):
+    site = Site(ONE_SERVER)
+    site.wait(0.5)
+    site.set_clocks(site.nodes, 40)
+    site.set_stamps(40 * is_suspend)
+    site.wait(0.3)
+    assert all(status.may_be_behind for status in site.statuses())
+    site.wait(2)
+    assert [status.may_be_behind for status in site.statuses()] == [is_suspend] * 3
+    site.wait(4)
+    for status in site.statuses():
+        assert not status.may_be_behind
+        assert status.cluster_time_s == pytest.approx(site.network.now_s + 40 * is_suspend, abs=1)
+
+
 def test_liars_cannot_confirm_a_wrong_clock_or_dispute_a_right_one():
     site = Site(ONE_SERVER)
     site.areas[0].stamps_error_s = HOUR_S

@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 
 REMEMBERED_SECONDS = 4
 SOURCE_LIFETIME_S = 10.0
+JUMP_S = 1.0
+VERDICT_WITHIN_S = 1.0  # of a jump of the clocks, the coordinators say whether they share it
 GUESS_ERROR_S = 3.0  # a guess may have waited this long to be read
 
 
@@ -33,6 +35,8 @@ class ClusterClock:
 
     def __init__(self) -> None:
         self.samples_ahead_s: float | None = None  # while the samples dispute this time
+        self.said_behind = False  # the coordinators think that they may have been suspended
+        self._own_s, self._jumped_at_s = math.inf, -math.inf
         self._sources: dict[str, _Source] = {}
         self._guesses_s: dict[str, float] = {}
         self._least_offset_s = self._least_at_s = -math.inf
@@ -41,6 +45,14 @@ class ClusterClock:
     def is_known(self) -> bool:
         """Whether a source or a new record has given the time. Until then it is only a guess."""
         return bool(self._sources) or self._least_at_s > -math.inf
+
+    def may_be_behind(self) -> bool:
+        """The monotonic clock stands still in a suspend, which looks like a jump of the wall's."""
+        steady_s, before_s = time.monotonic(), self._own_s
+        self._own_s = time.time() - time.monotonic()
+        if self._own_s - before_s > JUMP_S:
+            self._jumped_at_s = steady_s
+        return self.said_behind or steady_s - self._jumped_at_s < VERDICT_WITHIN_S
 
     def report(self, source: str, time_s: float) -> None:
         heard_s = time.monotonic()

@@ -62,6 +62,7 @@ class Coordinators:
             for status in judges
             if status.samples_ahead_s is not None
         ]
+        self._clock.said_behind = 2 * sum(each.may_be_behind for each in judges) > len(judges)
         is_disputed = bool(samples_s) and 2 * len(samples_s) >= len(judges)
         self._clock.samples_ahead_s = max(samples_s) - self._clock.now_s() if is_disputed else None
 

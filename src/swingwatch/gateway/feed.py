@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import STEP_S
 from swingwatch.events.words import moment
-from swingwatch.gateway.clock import ClusterClock
+from swingwatch.gateway.clock import VERDICT_WITHIN_S, ClusterClock
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
 from swingwatch.gateway.history.database import Database
@@ -91,6 +91,9 @@ class Feed:
     def doubt(self) -> str | None:
         """Why the time cannot be trusted, in which case no record is current."""
         clock, ahead_end = self.clock, self._deadlines.ahead_end
+        if clock.may_be_behind() and clock.samples_ahead_s is None:
+            now = moment(clock.now_s())
+            return f"The clocks have jumped ahead of {now}, and no samples have yet shown why."
         if clock.is_known and clock.samples_ahead_s is None and not ahead_end:
             return None
         ours = f"The machines' clocks say {moment(clock.now_s())}, but"
@@ -117,7 +120,8 @@ class Feed:
     def is_late(self, record: Record) -> bool:
         """Whether it would be late for a stream's client that got it now."""
         end = record.window.end
-        return can_be_late(record) and self._deadlines.is_late(end, self.clock.now_s())
+        is_old = self._deadlines.is_late(end, self.clock.now_s()) or self.clock.may_be_behind()
+        return can_be_late(record) and is_old
 
     def is_current(self, record: Record) -> bool:
         return not self.doubt() and self._deadlines.is_current(record, self.clock.now_s())
@@ -240,6 +244,11 @@ class Feed:
             self._deadlines.found_recorded(head.last_window_end, self.clock.now_s())
         self.started.set()
         async for entry in self.ledger.follow(self.sequence):
+            if self.clock.may_be_behind() and can_be_late(decode_record(entry.body)):
+                with suppress(TimeoutError):  # a mere step of a clock must not make it late
+                    async with asyncio.timeout(1.2 * VERDICT_WITHIN_S):
+                        while self.clock.may_be_behind():
+                            await asyncio.sleep(VERDICT_WITHIN_S / 50)
             self._publish(entry)
             await asyncio.sleep(0)  # sockets are written between turns, and a backlog is long
 

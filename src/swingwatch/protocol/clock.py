@@ -48,6 +48,7 @@ class AreaClocks:
     machines_s: float | None = None
     samples_s: float | None = None
     each_samples_s: Sequence[float] = ()  # of every area whose streams run
+    stamps_s: Sequence[float] = ()  # their newest, as times
 
     def in_step(self, offset_s: float, late_s: float = OLDEST_PROOF_S) -> list[float]:
         """Those that a late stream explains."""
@@ -71,6 +72,7 @@ class VotedClock:
         self.is_confirmed = False  # until then, nothing may be recorded
         self.is_unanimous = False  # most votes are for it, and no machine is against
         self.samples_ahead_s: float | None = None  # only while the samples dispute it
+        self.may_be_behind = False  # the machines are ahead of it, and may have been suspended
         self._most, self._hostile_budget = (coordinators + 2) // 2 + 1, hostile_budget
         self._is_one_server = is_one_server
         self._time = Ratchet(memory=50)
@@ -105,6 +107,9 @@ class VotedClock:
         if (offset_s := self._time.offset_s) is None:
             return False
         has_stepped = before_s is not None and abs(offset_s - before_s) > AGREEMENT_S
+        self.may_be_behind = voted_s is not None and self._may_have_slept(
+            voted_s, offset_s, steady_s, areas
+        )
         timely = len(areas.in_step(offset_s, LATE_S))
         is_disputed = timely <= self._hostile_budget < len(areas.each_samples_s) - timely
         self.samples_ahead_s = median_low(areas.each_samples_s) - offset_s if is_disputed else None
@@ -137,6 +142,16 @@ class VotedClock:
             self._time.reset(voted_s)
         self._step_since_s = inf
 
+    def _may_have_slept(
+        self, voted_s: float, offset_s: float, steady_s: float, areas: AreaClocks
+    ) -> bool:
+        """The monotonic clock stands still in a suspend. Only new samples can rule that out."""
+        if voted_s - offset_s <= AGREEMENT_S:
+            return False
+        since_s, now_s = self._step_since_s + offset_s, steady_s + offset_s
+        ran_on = sum(since_s < stamp_s <= now_s + EARLY_S for stamp_s in areas.stamps_s)
+        return ran_on <= self._hostile_budget
+
     def _backs(self, new_s: float, old_s: float, areas: AreaClocks, peers_s: list[float]) -> bool:
         """Whether the samples are for the step. A peer speaks for those that are not heard here."""
         ayes = sum(abs(each - new_s) < abs(each - old_s) for each in areas.in_step(new_s))
@@ -151,6 +166,8 @@ class VotedClock:
         """Whether it is safe to record up to that time. Samples that are ahead of it say so too."""
         behind = sum(each < offset_s - OLDEST_PROOF_S for each in areas.each_samples_s)
         reached, hostile = len(areas.each_samples_s) - behind, self._hostile_budget
+        if len(areas.in_step(offset_s)) > hostile:
+            return True  # however many sensors are wrong, these must be heard
         if max(reached, behind) > hostile:
             return reached > hostile and reached + hostile >= behind
         # With no samples, one server cannot tell a long stop from a clock that is ahead.

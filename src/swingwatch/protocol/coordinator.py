@@ -477,6 +477,9 @@ class Coordinator:
         status = CoordinatorStatus(self.name, leading, self._peers.epoch, now_s, live)
         status.is_time_confirmed = self._clock.is_confirmed
         status.samples_ahead_s = self._clock.samples_ahead_s
-        if self._term and 1.0 <= now_s % STEP_S < 1.6:  # the long form waits for a lull
-            status.areas = self._roster.statuses(self._term.weights, steady_s, now_s)
+        status.may_be_behind = self._clock.may_be_behind
+        is_lull = 1.0 <= now_s % STEP_S < 1.6  # the long form waits for one
+        if is_lull and (self._term or not self._clock.is_confirmed):  # then nobody leads
+            weights = self._term.weights if self._term else {}
+            status.areas = self._roster.statuses(weights, steady_s, now_s)
         return status

@@ -28,6 +28,10 @@ class StoreClock:
         self._sampled_s: float | None = None
         self._heard: dict[str, tuple[float, float, float]] = {}  # at, its wall, its trusted
 
+    @property
+    def has_samples(self) -> bool:
+        return self._sampled_s is not None
+
     def sampled(self, newest_s: float) -> None:
         """The samples have reached that time. A stop cannot be told from a jump of the clock, so
         the store takes it that it started when the first samples that it knows of ended."""

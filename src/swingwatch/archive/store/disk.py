@@ -23,6 +23,7 @@ from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, make_private, open_private, sync_folder
 
 EXPIRED_PREFIX = "first-slot."  # a file's name, where no flipped bit in the data can reach it
+STOP_PREFIX = "stopped."
 FUTURE_MS = 1_200_000
 REPAIR_SHARE = 1.25  # repair may exceed an area's share by this much, as stores differ a little
 
@@ -74,10 +75,33 @@ class StoreDisk(StoreFolder):
         self.share_bytes = capacity * self.settings.largest_share / max(1, len(self.areas))
         with suppress(OSError):  # the ranges are copied again, and nothing expires early meanwhile
             if ends_ms := sorted(self.promises.newest_ms(self.areas), reverse=True):
-                self.clock.sampled(ends_ms[: self._hostile_budget + 1][-1] / 1000)
+                newest_s = ends_ms[: self._hostile_budget + 1][-1] / 1000
+                if not self.clock.has_samples:
+                    self.clock.sampled(self._resumed_s(newest_s))
+                self.clock.sampled(newest_s)
         first_ms, last_ms = (round(time_s * 1000) for time_s in self.clock.possible_s())
         earliest_ms = max(first_ms - backlog_ms(self.settings), self.expired_before_ms)
         self.accepted_ms = (earliest_ms, last_ms + FUTURE_MS)
+
+    def _resumed_s(self, newest_s: float) -> float:
+        """The time from which expiry goes on after a start. What was spooled before a long stop
+        is acknowledged only after it, so further starts too must leave that stop uncounted."""
+        wall_s, resumed_s = self.clock.wall(), newest_s
+        has_stopped = wall_s - newest_s > MAX_EXTENT_MS / 1000
+        spent = []
+        for marker in self.folder.glob(f"{STOP_PREFIX}*"):
+            from_s, to_s = map(int, marker.name.removeprefix(STOP_PREFIX).split("-"))
+            if counts := to_s <= wall_s and newest_s < to_s + self.settings.retention_s:
+                resumed_s = min(resumed_s, from_s + max(0, newest_s - to_s))
+            spent += [marker] * (has_stopped or not counts)
+        stop = self.folder / f"{STOP_PREFIX}{int(resumed_s)}-{int(wall_s)}"
+        with suppress(OSError):  # a disk that cannot be written acknowledges nothing either
+            if has_stopped:
+                stop.touch(OWNER_ONLY)
+            for marker in set(spent) - {stop}:
+                marker.unlink()
+            sync_folder(self.folder)
+        return resumed_s
 
     def check_in_place(self) -> None:
         """Files that are deleted or swapped while open go on taking writes, and lose them."""

@@ -202,6 +202,16 @@ def test_a_jump_ahead_is_in_doubt_until_the_samples_show_what_it_was(is_suspend)
         assert status.cluster_time_s == pytest.approx(site.network.now_s + 40 * is_suspend, abs=1)
 
 
+def test_frames_that_waited_in_a_socket_do_not_rule_a_suspend_out():
+    site = Site(ONE_SERVER)
+    site.wait(1.5)
+    site.set_clocks(site.nodes, 40)
+    site.set_stamps(3)
+    for _ in range(8):
+        site.wait(0.25)
+        assert all(status.may_be_behind for status in site.statuses())
+
+
 def test_liars_cannot_confirm_a_wrong_clock_or_dispute_a_right_one():
     site = Site(ONE_SERVER)
     site.areas[0].stamps_error_s = HOUR_S

@@ -72,12 +72,12 @@ class VotedClock:
         self.is_confirmed = False  # until then, nothing may be recorded
         self.is_unanimous = False  # most votes are for it, and no machine is against
         self.samples_ahead_s: float | None = None  # only while the samples dispute it
-        self.may_be_behind = False  # the machines are ahead of it, and may have been suspended
+        self.may_be_behind = False  # this machine is ahead of it, and may have been suspended
         self._most, self._hostile_budget = (coordinators + 2) // 2 + 1, hostile_budget
         self._is_one_server = is_one_server
         self._time = Ratchet(memory=50)
         self._peers: dict[str, _Peer] = {}
-        self._since_s = self._step_since_s = inf
+        self._since_s = self._step_since_s = self._jumped_at_s = inf
 
     def now(self, steady_s: float) -> float | None:
         """None until most of the votes at hand have agreed. After that it runs on, even alone."""
@@ -85,7 +85,8 @@ class VotedClock:
 
     @property
     def is_settled(self) -> bool:
-        return self.is_confirmed and self.samples_ahead_s is None and self._step_since_s == inf
+        is_steady = self._step_since_s == self._jumped_at_s == inf
+        return self.is_confirmed and self.samples_ahead_s is None and is_steady
 
     def peer_said(self, peer: str, wall_s: float, time_s: float | None, steady_s: float) -> None:
         confirmed_s = None if time_s is None else time_s - steady_s
@@ -107,9 +108,7 @@ class VotedClock:
         if (offset_s := self._time.offset_s) is None:
             return False
         has_stepped = before_s is not None and abs(offset_s - before_s) > AGREEMENT_S
-        self.may_be_behind = voted_s is not None and self._may_have_slept(
-            voted_s, offset_s, steady_s, areas
-        )
+        self._note_jump(machines_s[0], offset_s, steady_s, areas)
         timely = len(areas.in_step(offset_s, LATE_S))
         is_disputed = timely <= self._hostile_budget < len(areas.each_samples_s) - timely
         self.samples_ahead_s = median_low(areas.each_samples_s) - offset_s if is_disputed else None
@@ -142,15 +141,18 @@ class VotedClock:
             self._time.reset(voted_s)
         self._step_since_s = inf
 
-    def _may_have_slept(
-        self, voted_s: float, offset_s: float, steady_s: float, areas: AreaClocks
-    ) -> bool:
-        """The monotonic clock stands still in a suspend. Only new samples can rule that out."""
-        if voted_s - offset_s <= AGREEMENT_S:
-            return False
-        since_s, now_s = self._step_since_s + offset_s, steady_s + offset_s
-        ran_on = sum(since_s < stamp_s <= now_s + EARLY_S for stamp_s in areas.stamps_s)
-        return ran_on <= self._hostile_budget
+    def _note_jump(self, own_s: float, offset_s: float, steady_s: float, areas: AreaClocks) -> None:
+        """The monotonic clock stands still in a suspend. Only new samples can rule that out, and
+        not those that came early, as they do if they waited in a socket meanwhile."""
+        if own_s - offset_s <= AGREEMENT_S:
+            self._jumped_at_s, self.may_be_behind = inf, False
+            return
+        self._jumped_at_s = min(self._jumped_at_s, steady_s)
+        ran_on = sum(
+            stamp_s > self._jumped_at_s + offset_s and each_s - offset_s <= MAX_LINK_DELAY_S
+            for stamp_s, each_s in zip(areas.stamps_s, areas.each_samples_s, strict=True)
+        )
+        self.may_be_behind = ran_on <= self._hostile_budget
 
     def _backs(self, new_s: float, old_s: float, areas: AreaClocks, peers_s: list[float]) -> bool:
         """Whether the samples are for the step. A peer speaks for those that are not heard here."""

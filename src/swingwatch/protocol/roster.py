@@ -165,7 +165,8 @@ class Roster:
         walls = [p.wall.offset_s for p in present if p.wall.offset_s is not None]
         samples = [p.sample_offset_s for p in present if p.sample_offset_s is not None]
         medians = [median_low(v) if 2 * len(v) > len(self.ids) else None for v in (walls, samples)]
-        return AreaClocks(medians[0], medians[1], samples, [p.newest_sample_s for p in present])
+        stamps_s = [p.newest_sample_s for p in present if p.sample_offset_s is not None]
+        return AreaClocks(medians[0], medians[1], samples, stamps_s)
 
     def forget_times(self) -> None:
         """Cluster time has stepped, so every area must be told, and hand over again."""

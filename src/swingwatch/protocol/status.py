@@ -30,4 +30,4 @@ class CoordinatorStatus(Struct):
     started_at: float | None = None  # its process, in Unix seconds by its machine's clock
     is_time_confirmed: bool = True  # until it is, this coordinator records nothing
     samples_ahead_s: float | None = None  # of cluster time, if no late stream explains them
-    may_be_behind: bool = False  # the machines' clocks have jumped ahead, as after a suspend
+    may_be_behind: bool = False  # its machine's clock has jumped ahead, as after a suspend

@@ -234,3 +234,20 @@ def test_a_closed_connection_is_given_no_time_limit():
             return writer.transport.is_closing()
 
     assert uvloop.run(close_and_limit())
+
+
+async def test_a_part_starts_again_after_one_of_its_own_tasks_has_failed(rig, monkeypatch):
+    runs = []
+
+    async def fail():
+        raise ValueError("as a bug does")
+
+    async def fails_in_a_group(_):
+        runs.append(None)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(fail())
+
+    monkeypatch.setattr("swingwatch.gateway.service.RESTART_AFTER_S", 0.01)
+    monkeypatch.setattr("swingwatch.gateway.service.Digest.run", fails_in_a_group)
+    await rig.start(0)
+    await until(lambda: len(runs) > 2)

@@ -75,7 +75,9 @@ class Gateway:
         """A fault in one part must not stop the records, or another part."""
         while True:
             try:
-                await run()
+                # In a task of its own: on Python 3.11, a task group whose child has failed leaves
+                # its task marked as cancelled.
+                await asyncio.ensure_future(run())
             except Exception:
                 log.exception("the %s have failed, and will start again", part)
             # A task group that fails while it is cancelled raises the failure in its place.

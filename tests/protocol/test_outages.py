@@ -40,6 +40,17 @@ def no_ledger_and_then_no_coordinator(cluster, for_s):
     cluster.network.after(for_s - 5, lambda: no_coordinator(cluster, 6))
 
 
+def no_ledger_and_a_deaf_leader(cluster, for_s):
+    """Both standbys hear every area. The leader's links return only after the ledger has."""
+    network, leader = cluster.network, cluster.leader().name
+    pairs = [(area.name, leader)[::way] for area in cluster.areas.values() for way in (1, -1)]
+    no_ledger(cluster, for_s)
+    network.cuts.update(pairs)
+    network.after(for_s + 10, lambda: network.cuts.subtract(pairs))
+    for delay_s in (faults.NOTICE_CUT_S, for_s + 10 + faults.REDIAL_S):
+        network.after(delay_s, cluster.relink)
+
+
 def records_of_a_swing_during(fault, for_s, swinging, then_s=62):
     """The standing records of the outage's windows. The swing is over before the outage is."""
     cluster = warmed_up(seed=1)
@@ -65,6 +76,7 @@ def records_of_a_swing_during(fault, for_s, swinging, then_s=62):
         (area_cut_off, 50),
         (no_ledger, 90),
         (no_ledger_and_then_no_coordinator, 90),
+        (no_ledger_and_a_deaf_leader, 85),
     ],
 )
 def test_one_areas_swing_is_in_every_window_of_the_outage(fault, for_s):

@@ -8,7 +8,7 @@
 
 **Fix.** Once etcd holds a quarter of its quota, two independent verified copies are enough. The stores' repair makes the third. Until then `ledger status` shows that sealing fails.
 
-A keeper also seals for up to 30 s between two compactions, and a page of records no longer makes etcd count them all. That shortens LG10, in which a full ledger stays full long after the stores return.
+A keeper also seals for up to 30 s between two compactions, and a page of records no longer makes etcd count them all. That shortens LG10, in which a full ledger stays full long after the stores return. It does not end it: on an overloaded machine, a full quota of 128 MiB still took no record within 60 s.
 
 **Test.** The last test of `tests/ledger/test_sealing.py`.
 

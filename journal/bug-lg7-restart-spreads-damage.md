@@ -13,4 +13,5 @@ etcd's own hash of its database was considered. It shows that two members differ
 
 **Test.** The first four tests of `tests/ledger/test_rejoin.py`, and the fault `damaged_disk` of `bench ledger_storm`.
 
-**Cost.** A rejoin reads its whole copy once more, and the ledger has no spare member meanwhile. Each voter reads its copy every ten minutes.
+**Cost.** A rejoin reads its whole copy once more, and the ledger has no spare member meanwhile. With a database of 111 MiB on a busy machine, three rejoins took 5.4 to 7.6 s, where 0.5.0 took 1.4 s.
+Each voter reads its copy every ten minutes.

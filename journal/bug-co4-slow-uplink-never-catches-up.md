@@ -10,6 +10,6 @@
 
 A lead nearby was real too: one failed read deleted a spooled batch. It is now kept until reads have failed for a minute.
 
-**Test.** `tests/archive/test_slow_links.py`. On separate processes, with a link of twice the need, 98% was acknowledged 60 s after the cut. With one and a half times the need, it took 121 s. The area was silent in no window.
+**Test.** `tests/archive/test_slow_links.py`. On separate processes, with one and a half times the rate that it needs, an area had caught up 120 s after a cut of 60 s. It was silent in 1 of 71 windows meanwhile, on a busy machine.
 
 **Cost.** The first version counted bytes in flight as well, which caused [CO11](bug-co11-distant-area-never-catches-up.md).

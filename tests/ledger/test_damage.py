@@ -4,7 +4,7 @@ import re
 
 import msgspec
 import pytest
-from support.ledger import append_refusals, flip, live_ledger, refusal, saved
+from support.ledger import append_refusals, flip, refusal, saved
 
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Fenced, Unavailable
@@ -12,18 +12,6 @@ from swingwatch.ledger.etcd import delete, past, put
 from swingwatch.ledger.summed import mend_sums
 
 FIRST = "ledger-0"  # every client asks this member first
-
-
-@pytest.fixture
-async def cluster(tmp_path):
-    async with live_ledger(tmp_path) as cluster:
-        yield cluster
-
-
-@pytest.fixture
-async def ledger(cluster):
-    async with cluster.client() as ledger:
-        yield ledger
 
 
 async def from_first(ledger, read):

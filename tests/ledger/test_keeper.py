@@ -26,18 +26,6 @@ from swingwatch.net.links import Link
 A, B, C, D, E = (f"ledger-{number}" for number in range(5))
 
 
-@pytest.fixture
-async def cluster(tmp_path):
-    async with live_ledger(tmp_path) as cluster:
-        yield cluster
-
-
-@pytest.fixture
-async def ledger(cluster):
-    async with cluster.client() as ledger:
-        yield ledger
-
-
 def copy_disk(cluster, name):
     """Returns a function that rolls the disk back to now."""
     folder, copy = cluster.context(name).data_dir, cluster.root / "copy"

@@ -35,18 +35,6 @@ A, B, C = (f"ledger-{number}" for number in range(3))
 LACKS = "the running ledger lacks records"
 
 
-@pytest.fixture
-async def cluster(tmp_path):
-    async with live_ledger(tmp_path) as cluster:
-        yield cluster
-
-
-@pytest.fixture
-async def ledger(cluster):
-    async with cluster.client() as ledger:
-        yield ledger
-
-
 async def outgrow_the_log(ledger):
     """From then on, a learner gets the leader's database file."""
     for _ in range(65):

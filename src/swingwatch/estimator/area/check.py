@@ -20,6 +20,7 @@ from swingwatch.estimator.area.modes import MOMENTS
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.model import hz_and_pct
 from swingwatch.estimator.tuning import fit as tuning
+from swingwatch.swing import WELL_DAMPED_PCT
 
 TRIED_A_SECOND = 10
 
@@ -87,12 +88,12 @@ def _doubted(ringdown: Ringdown, evidence: Floats) -> Floats:
 
 
 def falls(ringdown: Ringdown) -> Flags:
-    """Which modes have lately decayed much more slowly than their poles say.
+    """Which modes have lately decayed more slowly than their poles say, and by under 5%.
 
     A decay is read from its first, loud seconds, so `drifts` hardly sees its end. This asks only
     about the side that would make a figure too safe, and so can do with far less evidence.
     """
-    modes = ringdown.modes
+    modes, pct = ringdown.modes, hz_and_pct(ringdown.modes.poles)[1]
     moments_s = ringdown.spectrum.span_s - np.array(tuning.FALLS_AGO_S)
     found = np.zeros(len(modes.poles), np.bool_)
     whole = ringdown.rows(modes.poles, modes.starts)[0]
@@ -101,9 +102,10 @@ def falls(ringdown: Ringdown) -> Flags:
         starts = modes.starts * np.exp(modes.poles * at_s)[:, None]
         rows = np.ascontiguousarray(ringdown.rows(modes.poles, starts, 1, at_s)[0][:, None])
         scores, rates = ringdown.fit.try_rows(rows, 1e-7 * np.vecdot(rows, rows).real)
-        is_large = 100 * rates[:, 0] / np.abs(modes.poles) > tuning.FALL_PCT
-        found |= is_large & (scores * doubted > tuning.FALL_ERRORS**2)
-    return found
+        falls_pct = 100 * rates[:, 0] / np.abs(modes.poles)
+        matters = (falls_pct > tuning.FALL_PCT) & (pct - falls_pct < WELL_DAMPED_PCT)
+        found |= matters & (scores * doubted > tuning.FALL_ERRORS**2)
+    return np.asarray(found & (pct > tuning.FALL_PCT / 2))  # an undamped swing looks safe to nobody
 
 
 def drifts(ringdown: Ringdown) -> tuple[Floats, Floats]:

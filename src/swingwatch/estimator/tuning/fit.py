@@ -72,5 +72,5 @@ QUIETER = 2.5  # the fit after it is taken if its noise is this much lower
 KICK_RIDGE = 1e-4  # the share of a kick that the fit is never taken to cover
 # A fall in damping: journal/bug-es1-old-damping-after-a-fall.md. When it is sought, before the
 # span's end, and by how many points and standard errors it must show.
-FALLS_AGO_S, FALL_PCT, FALL_ERRORS = (3.0, 5.0, 7.0, 9.0, 12.0), 1.0, 1.7
+FALLS_AGO_S, FALL_PCT, FALL_ERRORS = (4.0, 6.0, 8.0, 11.0), 1.0, 1.7
 DRIFT_PCT, DRIFT_SHARE = 0.4, 0.08  # a pole may wander by so many points, or this share of its own

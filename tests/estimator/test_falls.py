@@ -1,0 +1,66 @@
+"""A mode is published only while its newest cycles agree with its damping."""
+
+import numpy as np
+import pytest
+from support.estimates import verdicts_of
+from support.tracks import FAULT, HOSTILE, HZ, QUIET, rung
+
+import swingwatch
+from swingwatch.estimator.model import FALLING, MODEL_HOLDS
+from swingwatch.simulator.scenario import load_scenario
+from swingwatch.simulator.world import World
+
+SCENARIO = """
+grid = { least_damping_pct = 5.8, ambient_mhz = %s }
+events = [
+    { kind = "short_circuit", at_s = 7, size_mhz = 60 },
+    { kind = "damping", at_s = 25, damping_pct = 3 },
+]"""
+
+
+def stale_ends(folder, seed, ambient_mhz):
+    """Of the windows that give the old damping 7 s or more after it has fallen."""
+    (folder / "grid.toml").write_text(SCENARIO % ambient_mhz)
+    world = World(load_scenario(folder / "grid.toml"), 12, seed)
+    samples = [world.samples(area, 0, 42) for area in range(world.areas)]
+    areas = np.repeat(range(world.areas), [len(own) for own in samples])
+    np.savez(folder / "grid.npz", freq_hz=np.vstack(samples), area_of_sensor=areas, rate=30)
+    hz = min(world.true_modes(40), key=lambda mode: mode.damping_pct).frequency_hz
+    ends = [
+        record.window.end
+        for record in swingwatch.analyze(folder / "grid.npz").records
+        for mode in record.modes
+        if abs(mode.frequency_hz - hz) < 0.03
+        and mode.damping_pct - 3 > max(1, 3 * mode.standard_error_pct)
+    ]
+    assert 24 in ends  # it was published while it was right
+    return [end for end in ends if end >= 25 + 7]
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_the_old_damping_is_gone_7_s_after_a_fall(tmp_path, seed):
+    assert not stale_ends(tmp_path, seed, 0.25)
+
+
+@pytest.mark.xfail(reason="ES1: a fall shows late in a mode that has sunk toward the load noise")
+def test_even_in_four_times_the_load_noise(tmp_path):
+    assert not stale_ends(tmp_path, 6, 1.0)
+
+
+def marked(fits, areas):
+    for area in areas:
+        fits[area].modes[:, MODEL_HOLDS] = FALLING[1]
+    return fits
+
+
+def is_published(*windows):
+    verdicts = verdicts_of([QUIET, *FAULT, *[rung(2.5)] * 4, *windows], HOSTILE)[-len(windows) :]
+    return [any(abs(m.frequency_hz - HZ) < 0.02 for m in verdict.modes) for verdict in verdicts]
+
+
+def test_a_fall_withholds_a_mode_for_three_windows_however_steady_it_has_read():
+    assert is_published(marked(rung(2.5), range(25)), *[rung(2.5)] * 3) == [False] * 3 + [True]
+
+
+def test_liars_alone_cannot_claim_a_fall():
+    assert is_published(marked(rung(2.5), range(HOSTILE))) == [True]

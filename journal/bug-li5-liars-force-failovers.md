@@ -10,7 +10,7 @@ an append whose outcome was unknown.
 
 **Fix.** A leader gives way only for a difference of more than f. That no longer loses swings ([LI3](bug-li3-swing-heard-only-by-standbys.md)). A window's version may
 never exceed 3 plus the turns that have begun, whoever wrote the earlier ones, so the last turn always has a version left. The counts of refits outlive a failed append.
-A leader decodes only the highest version of each window.
+The ledger refuses an eighth version. A leader decodes only the highest version of each window.
 
 **Test.** `tests/protocol/test_liars_and_leaders.py`.
 

@@ -27,6 +27,7 @@ def test_the_checker_follows_what_was_planned_and_no_other_order():
         ([refusal(0, version=2), refusal(0, version=2)], Fenced),
         ([refusal(2)], ValueError),
         ([refusal(1, version=0)], ValueError),
+        ([refusal(1, version=8)], Fenced),
         ([], ValueError),
         ([refusal(1 + k) for k in range(MAX_APPEND + 1)], ValueError),
     ],

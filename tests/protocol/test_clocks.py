@@ -152,18 +152,14 @@ def test_a_dead_concentrator_stops_no_refusal_and_lets_no_step_through(hosts):
     assert all(site.refuses() for _ in range(4))
 
 
-def test_several_machines_that_agree_need_no_samples_after_a_long_stop():
-    site = Site(SEVERAL)
-    site.set_stamps(None)
-    site.restart(site.nodes, 600)
-    site.wait(18)
-    assert site.refuses()
-
-
 @pytest.mark.parametrize("error_s", [40, HOUR_S, 2 * DAY_S])
-def test_one_server_that_is_up_before_its_concentrator_does_not_record_the_future(error_s):
-    site = Site(ONE_SERVER)
+@pytest.mark.parametrize(("hosts", "has_liar"), [(ONE_SERVER, True), (SEVERAL, False)])
+def test_machines_that_are_up_before_the_concentrator_do_not_record_the_future(
+    hosts, has_liar, error_s
+):
+    site = Site(hosts)
     site.set_stamps(None)
+    site.areas[0].stamps_error_s = error_s if has_liar else None
     site.set_clocks(site.nodes, error_s)
     site.restart(site.nodes, 5)
     site.records_of_the_next(60)

@@ -12,6 +12,7 @@ from swingwatch.arrays import STEP_S
 from swingwatch.record import Record, Series, Window
 
 MAX_APPEND = 256
+MAX_VERSIONS = 7  # of a window. Ledgers of release 0.5.0 can hold more
 MAX_APPEND_BYTES = 8 << 20
 FIRST_HASH = "0" * 64
 
@@ -123,6 +124,8 @@ def plan_append(head: Head, records: Sequence[Record], state: bytes) -> Append:
         slot = Slot(record.series, record.window.end, record.version)
         if slot in slots:
             raise Fenced(f"{slot} is in the append twice")
+        if slot.version > MAX_VERSIONS:
+            raise Fenced(f"{slot} is beyond the {MAX_VERSIONS} versions that a window may have")
         earlier = slot._replace(version=slot.version - 1)
         if slot.version != 1 and earlier not in slots:
             revised.append(earlier)

@@ -68,13 +68,12 @@ class VotedClock:
     The machines may all share one wrong clock, so their vote only proposes a time.
     """
 
-    def __init__(self, coordinators: int, hostile_budget: int, is_one_server: bool) -> None:
+    def __init__(self, coordinators: int, hostile_budget: int) -> None:
         self.is_confirmed = False  # until then, nothing may be recorded
         self.is_unanimous = False  # most votes are for it, and no machine is against
         self.samples_ahead_s: float | None = None  # only while the samples dispute it
         self.may_be_behind = False  # this machine is ahead of it, and may have been suspended
         self._most, self._hostile_budget = (coordinators + 2) // 2 + 1, hostile_budget
-        self._is_one_server = is_one_server
         self._time = Ratchet(memory=50)
         self._peers: dict[str, _Peer] = {}
         self._since_s = self._step_since_s = self._jumped_at_s = inf
@@ -172,10 +171,8 @@ class VotedClock:
             return True  # however many sensors are wrong, these must be heard
         if max(reached, behind) > hostile:
             return reached > hostile and reached + hostile >= behind
-        # With no samples, one server cannot tell a long stop from a clock that is ahead.
-        has_witness = reached > behind or unrecorded_s - waited_s <= OLDEST_PROOF_S
-        has_witness |= self.is_unanimous and not self._is_one_server
-        return has_witness and waited_s >= SAMPLES_WAIT_S
+        # With no samples but liars', a long stop cannot be told from clocks that are ahead.
+        return waited_s >= SAMPLES_WAIT_S and unrecorded_s - waited_s <= OLDEST_PROOF_S
 
 
 def _agreeing(votes_s: Sequence[float], offset_s: float) -> int:

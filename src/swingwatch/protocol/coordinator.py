@@ -42,7 +42,6 @@ from swingwatch.arrays import STEP_S
 from swingwatch.config import ClusterConfig
 from swingwatch.estimator.solve import after_missed
 from swingwatch.ledger.chain import MAX_APPEND, Head
-from swingwatch.net.addresses import is_loopback
 from swingwatch.protocol.attempt import Attempt
 from swingwatch.protocol.background import Background
 from swingwatch.protocol.clock import AreaClocks, VotedClock
@@ -140,9 +139,7 @@ class Coordinator:
         self._roster.lines = {node.number: node.lines for node in config.with_role("area")}
         self._round_pace = pace or ROUND_PACE
         self._peers = Peers(len(self._roster.ids))
-        hosts = [node.host for node in config.with_role("coordinator")]
-        is_one_server = len(set(hosts)) == 1 or all(map(is_loopback, hosts))
-        self._clock = VotedClock(len(hosts), config.hostile_budget, is_one_server)
+        self._clock = VotedClock(len(config.with_role("coordinator")), config.hostile_budget)
         self._ledger = LedgerView()
         self._term: Term | None = None
         self._missed = Missed(self._roster)

@@ -19,8 +19,8 @@ pytestmark = pytest.mark.slow
 
 
 @xfail_live(reason="LG10: a full ledger stays full long after the stores return")
-async def test_lg10_a_full_ledger_takes_records_within_a_minute_of_the_stores_return(stores):
-    """The quota here is a sixteenth of the default, and the time grows with its square."""
+async def test_lg10_a_full_ledger_takes_records_soon_after_the_stores_return(stores):
+    """The quota here is a sixteenth of the default, so 10 s stand for nearly three minutes."""
     await stores.stop()
     stores.config.ledger.quota_mib = 128
     async with live_ledger(stores.root, stores.config) as cluster, cluster.client() as ledger:
@@ -31,7 +31,7 @@ async def test_lg10_a_full_ledger_takes_records_within_a_minute_of_the_stores_re
                 head = await ledger.append(head, batch, b"", timeout_s=10)
         head = await ledger.head(timeout_s=30)
         stores.start()
-        await ledger.append(head, [refusal(head.sequence)], b"", timeout_s=60)
+        await ledger.append(head, [refusal(head.sequence)], b"", timeout_s=10)
 
 
 @contextlib.asynccontextmanager

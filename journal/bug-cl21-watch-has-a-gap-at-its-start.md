@@ -1,11 +1,13 @@
-# CL21: watch has no position before its first record
+# CL21: `watch` had a gap if it lost its gateway before its first record
 
 **Found by** the model that tested the clients and connectors.
 
-**How it shows.** `watch` skips records if it loses its gateway before its first record.
+**How it showed.** It called 11 windows overdue, and their records never came.
 
-**Cause.** `follow` has no position until its first record, and the stream gives a new client no id.
+**Cause.** It had no position until its first record, so it reconnected as a new client.
 
-**Open.** No fix has been tried.
+**Fix.** Until it has a position, it tells the gateway for how long it has been waiting, and the gateway places it as for [PC10](bug-pc10-stream-skips-windows.md). A span of time needs no agreement of clocks, and also serves a client that has never reached a gateway.
 
-**Test.** `test_cl21_*` in `tests/known/test_gateway.py`, which is expected to fail.
+**Test.** `test_follow_misses_no_record_if_it_loses_its_gateway_before_the_first` in `tests/gateway/test_current.py`.
+
+**Cost.** The stream has one more parameter, `missed_s`, which older gateways ignore.

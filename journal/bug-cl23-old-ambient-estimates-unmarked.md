@@ -1,11 +1,13 @@
-# CL23: old ambient estimates come unmarked after a reconnection
+# CL23: old ambient estimates came unmarked after a reconnection
 
 **Found by** the model that tested the clients and connectors.
 
-**How it shows.** After a reconnection, the stream and `watch --json` give ambient estimates that are minutes old with no mark.
+**How it showed.** After a loss of 100 s, `watch --json` printed ambient estimates of up to 97 s old with no mark.
 
-**Cause.** `can_be_late` is true only for version 1 of the window series. `follow` does mark them now, with `is_current`.
+**Cause.** Only the window series could be late.
 
-**Open.** No fix has been tried.
+**Fix.** `follow` and `watch` give an ambient estimate that is 30 s old as `Late`. On the stream itself `late` keeps its released meaning, so other clients must check the age, as the manual says.
 
-**Test.** `test_cl23_*` in `tests/known/test_gateway.py`, which is expected to fail.
+**Test.** `test_a_resumed_follow_gives_nothing_old_as_current` in `tests/gateway/test_current.py`.
+
+**Cost.** A `Late` can now have the series `ambient`.

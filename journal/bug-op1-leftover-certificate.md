@@ -1,11 +1,13 @@
-# OP1: a leftover certificate stops its machine from starting
+# OP1: a leftover certificate stopped its machine from starting
 
 **Found by** the model that tested the operator's tools.
 
-**How it shows.** Once it has expired, the certificate of a node that has left a machine stops that machine from starting.
+**How it showed.** Two years after an area had left a machine, `node` refused to start there, and renewing did not help.
 
-**Cause.** `node` checks every certificate in its folder, and copying a bundle deletes nothing.
+**Cause.** Copying a bundle deletes nothing, and `node` checked the date of every certificate in the folder.
 
-**Open.** No fix has been tried.
+**Fix.** `node` first removes what belongs to nodes that have left, as for [GW28](bug-gw28-former-gateway-keeps-key.md).
 
-**Test.** `test_op1_*` in `tests/known/test_machines.py`, which is expected to fail.
+**Test.** `test_a_machine_starts_although_the_certificate_of_a_node_that_left_has_expired` in `tests/cluster/test_init.py`.
+
+**Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** The token was made only if `tokens.json` did not exist.
 
-**Fix.** It is made whenever its own file is missing.
+**Fix.** It is made unless its file, or a token named `operator`, exists.
 
 **Test.** `test_the_operators_bundle_gets_a_token_although_others_were_added_first` in `tests/cluster/test_init.py`.
 

@@ -10,7 +10,7 @@
 shown no right to read has one of 512 places, 10 s, 32 KiB and one answer. All connections together are bounded too, and the kernel ends any that takes nothing for 30 s.
 
 Lowering aiohttp's limits on headers was rejected: browsers behind proxies send many, and the limits do not bound pipelined requests. Putting out the oldest stranger
-at once was rejected too, since a thousand good clients that reconnect together would put each other out. So a stranger is safe for 2 s, and newcomers wait in the kernel's queue.
+at once was rejected too, since a thousand good clients that reconnect together would put each other out. So a stranger is safe for 2 s, and newcomers wait for a place. [GW25](bug-gw25-flood-locks-clients-out.md) says how.
 
 **Test.** `tests/gateway/test_bounds.py`, the first four tests.
 

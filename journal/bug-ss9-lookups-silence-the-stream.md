@@ -6,7 +6,7 @@
 
 **Cause.** Each lookup opened its own TLS connection to etcd, with no limit, and the handshakes filled the gateway's one event loop. `latest` did the same whenever the record was not in memory.
 
-**Fix.** Every route serves eight requests at a time, and gives up its turn only on the next pass of the event loop. So a crowd on any route, even one that needs no ledger, leaves room for the stream. Requests for `latest` share one read.
+**Fix.** Every route serves eight requests at a time, and gives up its turn only on the next pass of the event loop. So a crowd on any route, even one that needs no ledger, leaves room for the stream. Requests for `latest` share one read. [GW26](bug-gw26-turns-defeat-shared-reads.md) widened two routes again.
 
 **Test.** `test_a_crowd_of_lookups_makes_few_reads_of_the_ledger_at_once` in `tests/gateway/test_bounds.py`.
 

@@ -60,3 +60,15 @@ async def test_a_gateways_heartbeat_says_what_its_health_check_says(tmp_path):
         rig.gateways[0]._failures["alarms"] = "They have failed."
         await until(lambda: says(b'"is_serving":false'))
         assert (await rig.get("/healthz")).status == 503
+
+
+async def test_a_gateway_that_falls_back_to_loopback_does_not_say_that_it_serves(tmp_path):
+    own = "certificates/cluster/gateway-0"
+    async with gateway_rig(tmp_path, tls_certificate=f"{own}.pem", tls_key=f"{own}.key") as rig:
+        rig.nodes[0].host = "gateway.invalid"  # it has no token, so it does not listen there
+        rig.publish()
+        await rig.start(0)
+        await until(rig.gateways[0].is_serving)
+        rig.shared.keys.clear()
+        (beat,) = await until(lambda: list(rig.shared.keys.values()))
+        assert b'"is_serving":false' in beat.value

@@ -206,19 +206,22 @@ def test_two_stores_cannot_change_their_hosts_at_once(init):
         init(text.replace("198.51.100.", "198.51.101."))
 
 
-def test_rekeying_the_operator_replaces_the_token_in_its_bundle(init, root):
+@pytest.mark.parametrize("is_taken_out", [False, True])
+def test_rekeying_the_operator_replaces_the_token_in_its_bundle(init, root, is_taken_out):
     init()
     token_file, gateway = bundle_of(root, "operator") / "token", bundle_of(root, "north")
     leaked = token_file.read_text().strip()
+    if is_taken_out:
+        (root / "token").unlink()
+        init()
     init(EXAMPLE, "--rekey=operator")
     assert holder_of(gateway, leaked) is None
     assert holder_of(gateway, token_file.read_text().strip()).role == "operator"
 
 
-@pytest.mark.parametrize("name", ["desk", "operator"])
-def test_the_operators_bundle_gets_a_token_although_others_were_added_first(init, root, name):
+def test_the_operators_bundle_gets_a_token_although_others_were_added_first(init, root):
     init(EXAMPLE.replace('api = "network"', ""))
-    add_token(root, name, "viewer")
+    add_token(root, "desk", "viewer")
     init()
     token = (bundle_of(root, "operator") / "token").read_text().strip()
     assert holder_of(bundle_of(root, "north"), token).role == "operator"
@@ -239,6 +242,7 @@ def test_a_machine_that_is_no_gateway_any_more_loses_a_gateways_secrets(init, ro
     with pytest.raises(UserError, match=r"198\.51\.100\.1"):  # it is not this machine's address
         dispatch(["node", f"--dir={installed}"])
     assert secrets.isdisjoint(path.name for each in (bundle, installed) for path in each.iterdir())
+    assert keys_in(installed) == {"certificates/cluster/area-3.key"}
 
 
 @pytest.mark.parametrize(
@@ -261,6 +265,19 @@ def test_node_refuses_an_expired_certificate(init, root, monkeypatch):
     init()
     with pytest.raises(UserError, match=r"expired on .*init --renew"):
         dispatch(["node", f"--dir={bundle_of(root, 'coast')}"])
+
+
+def test_a_machine_starts_although_the_certificate_of_a_node_that_left_has_expired(
+    init, root, tmp_path, monkeypatch
+):
+    with monkeypatch.context() as long_ago:
+        long_ago.setattr(certificates, "CERTIFICATE_LIFE", timedelta(days=-1))
+        init()
+    installed = shutil.copytree(bundle_of(root, "coast"), tmp_path / "installed")
+    init(EXAMPLE.replace("id = 3", "id = 30"), "--renew")
+    shutil.copytree(bundle_of(root, "coast"), installed, dirs_exist_ok=True)
+    with pytest.raises(UserError, match="does not have that address"):  # its last check
+        dispatch(["node", f"--dir={installed}"])
 
 
 def test_a_trial_keeps_its_grid_when_init_runs_again(init, root):

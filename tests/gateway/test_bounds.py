@@ -59,7 +59,7 @@ async def test_strangers_have_few_places_and_put_out_no_client_that_is_served(ri
     await rig.start(0)
     async with session, aclosing(read_stream(session, url)) as events:
         await anext(events)
-        strangers = [await send(rig, b"") for _ in range(12)]  # they begin no handshake
+        strangers = [await send(rig, b"\x16") for _ in range(12)]  # they finish no handshake
         for reader, _ in strangers[:8]:
             assert await read_to_the_end(reader) == b""
         rig.publish()
@@ -78,6 +78,38 @@ async def test_a_connection_with_no_token_gets_one_answer(rig, path):
     async with open_session(None, authority) as session, session.get(url + path) as response:
         assert response.headers["Connection"] == "close"
         assert await response.read()
+
+
+@pytest.mark.parametrize(("sent", "source"), [(b"", "127.0.0.1"), (b"G", "127.0.0.2")])
+async def test_a_host_that_floods_the_port_keeps_no_client_out(rig, monkeypatch, sent, source):
+    bounds = {"MOST_CONNECTIONS": 12, "MOST_STRANGERS": 4, "STRANGER_S": 1e6, "SAFE_S": 1e6}
+    for name, value in bounds.items():
+        monkeypatch.setattr(connections, name, value)
+    await rig.start(0)
+    port, flood = rig.nodes[0].port, []
+    for _ in range(30):
+        flood.append((await asyncio.open_connection("127.0.0.1", port, local_addr=(source, 0)))[1])
+        flood[-1].write(sent)
+    assert (await rig.get("/v1/cluster")).status == 200
+    for writer in flood:
+        writer.close()
+
+
+@pytest.mark.parametrize("path", ["/v1/alarms", "/v1/windows/{}"])
+async def test_a_crowd_shares_its_reads_of_a_far_ledger(rig, path):
+    rig.publish()
+    await rig.start(0)
+    await rig.settled()
+    trips = []
+
+    async def travel():
+        trips.append(None)
+        await asyncio.sleep(0.2)
+
+    rig.links[0]._travel = travel
+    asked = (rig.get(path.format(rig.end), timeout=PATIENT) for _ in range(400))
+    assert {answer.status for answer in await asyncio.gather(*asked)} == {200}
+    assert len(trips) < 400 / 8
 
 
 async def test_an_areas_certificate_does_not_pass_for_a_gateways(rig):

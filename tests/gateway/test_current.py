@@ -150,8 +150,8 @@ async def test_a_resumed_follow_gives_nothing_old_as_current(rig):
     await rig.start(0)
     async with collected(follow(rig.urls[:1], 0)) as items:
         await until(lambda: len(items) >= 23)
-    assert [type(each) for each in items[:21]] == [Late, Published, Published, *[Late] * 18]
-    assert [each.is_current for each in items[1:3]] == [False, False]
+    assert [type(each) for each in items[:21]] == [Late, Late, Published, *[Late] * 18]
+    assert (items[1].series, items[2].is_current) == ("ambient", False)
 
 
 async def test_follow_does_not_take_its_time_from_heartbeats_that_lag():
@@ -191,6 +191,28 @@ def test_a_slow_first_heartbeat_never_makes_the_time_too_early(monkeypatch, wall
     assert known.heard(995.0)
     known.measured(900.0, asked_s=50.0)  # the gateway's own clock has been corrected
     assert known.now_s() == pytest.approx(900)
+
+
+def test_a_slow_round_trip_does_not_undo_a_quick_one(monkeypatch):
+    """This machine's clock is 3 s slow, which the slow round trip cannot rule out."""
+    clocks = SimpleNamespace(monotonic=lambda: 50.0, time=lambda: 997.0)
+    monkeypatch.setattr(stream_time, "time", clocks)
+    known = stream_time.StreamTime()
+    known.measured(1000.0, asked_s=49.9)
+    known.measured(994.0, asked_s=44.0)
+    assert known.now_s() == pytest.approx(1000)
+
+
+async def test_follow_misses_no_record_if_it_loses_its_gateway_before_the_first(rig):
+    rig.publish(count=5)
+    await rig.start(0)
+    async with collected(follow(rig.urls[:1])) as items:
+        await subscribed(rig, 0)
+        await rig.stop(0)
+        missed = rig.publish()
+        rig.now_s = rig.end  # so that it closed since the client started, however quick this is
+        await rig.start(0)
+        await until(lambda: any(getattr(each, "body", None) == missed.body for each in items))
 
 
 async def test_a_client_of_a_gateway_that_started_cut_off_misses_no_record(rig):

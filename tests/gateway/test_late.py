@@ -216,5 +216,5 @@ async def test_the_client_judges_by_itself_what_a_gateway_sends_as_history(rig):
         await until(lambda: len(items) > 5)
         rig.now_s = rig.end + 3.6
         await rig.start(0)
-        await until(lambda: any(isinstance(item, Late) for item in items))
+        await until(lambda: any(isinstance(i, Late) and i.published.sequence == 6 for i in items))
     assert [type(item) for item in items[:6]] == [Late] * 3 + [Published] * 2 + [Overdue]

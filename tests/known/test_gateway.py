@@ -11,15 +11,14 @@ from support import pmu
 from support.alarms import book
 from support.gateway import until
 from support.known import xfail_always, xfail_live
-from support.records import mode, notice, record
-from support.streams import collected, subscribed
+from support.records import mode, notice
 
 from swingwatch.cli import terminal
 from swingwatch.cluster.certificates import certify_all, revoke
 from swingwatch.config import NamedMode
 from swingwatch.errors import UserError
 from swingwatch.gateway import tokens
-from swingwatch.gateway.follow import Published, follow
+from swingwatch.gateway.follow import follow
 from swingwatch.gateway.tokens import add_token, holder_of, revoke_token
 from swingwatch.phasor.codec.configuration import Configuration, Station
 
@@ -145,41 +144,3 @@ async def test_cl20_watch_prints_an_alarm_that_ended_while_it_was_cut_off(rig, m
         watching.cancel()
     assert (await rig.get("/v1/alarms")).json["alarms"]
     assert "1.13 Hz" in capsys.readouterr().out
-
-
-def sequences(items):
-    records = (getattr(item, "published", item) for item in items)
-    return [each.sequence for each in records if isinstance(each, Published)]
-
-
-@xfail_live(reason="CL21: watch has no position before its first record")
-async def test_cl21_a_client_that_has_had_only_heartbeats_resumes_without_a_gap(rig):
-    had = rig.publish().sequence
-    await rig.start(0)
-    await rig.settled()
-    async with collected(follow(rig.urls[:1])) as items:
-        await subscribed(rig, 0)
-        await asyncio.sleep(0.2)
-        await rig.stop(0)
-        rig.publish(count=10)
-        await rig.start(0)
-        await subscribed(rig, 0)
-        last = rig.publish().sequence
-        await until(lambda: last in sequences(items))
-    assert set(range(had + 1, last)) <= set(sequences(items))
-
-
-@xfail_live(reason="CL23: old ambient estimates come unmarked after a reconnection")
-async def test_cl23_watch_marks_an_ambient_estimate_that_it_missed_100_s_ago(rig):
-    await rig.start(0)
-    async with collected(follow(rig.urls[:1])) as items:
-        await subscribed(rig, 0)
-        rig.publish()
-        await until(lambda: sequences(items))
-        await rig.stop(0)
-        old = rig.shared.append(record(rig.end, mode(), series="ambient"))
-        rig.publish(count=50)
-        await rig.start(0)
-        await until(lambda: old.sequence in sequences(items))
-    (item,) = (each for each in items if sequences([each]) == [old.sequence])
-    assert terminal.as_json(item) != old.body

@@ -6,7 +6,7 @@ from signal import SIGKILL
 
 import pytest
 from support.known import xfail_live
-from support.site import ALL_ROLES, backdated, within
+from support.site import ALL_ROLES, within
 
 from swingwatch.gateway.tokens import holder_of
 
@@ -101,15 +101,6 @@ def assert_all_start(site):
     within(10, site.ended)
     assert [site.printed(name)[-200:] for name in site.ended()] == []
     assert site.wait(60) is None
-
-
-@xfail_live(reason="OP1: a leftover certificate stops its machine from starting")
-def test_op1_a_machine_starts_when_the_certificate_of_an_area_that_left_has_expired(site):
-    steps = (731, {10: "a", 11: "b"}, []), (700, {10: "c"}, []), (120, {10: "c"}, ["--renew"])
-    for days_ago, site.placed, options in steps:
-        site.init(*options, program=backdated(days_ago))
-        site.install()
-    assert_all_start(site)
 
 
 @xfail_live(reason="OP13: machines that are named like nodes cannot start")

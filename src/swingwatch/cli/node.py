@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
-from swingwatch.cluster.bundles import remove_gateways_secrets
+from swingwatch.cluster.bundles import remove_stale_secrets
 from swingwatch.cluster.certificates import first_expiry, trusts_of
 from swingwatch.cluster.layout import MACHINE_FILE, own_machine
 from swingwatch.cluster.preflight import check_machine, claim_folder
@@ -34,10 +34,10 @@ def run(options: argparse.Namespace) -> int:
     nodes = [node for node in config.nodes if name in (node.name, node.machine)]
     if not nodes:
         raise UserError(f"the cluster has no node or machine named {name!r}")
+    if (root / MACHINE_FILE).exists():
+        remove_stale_secrets(root, config)
     _check_certificates(root, config, nodes)
     claim_folder(root, f"supervisor-of-{name}")
-    if (root / MACHINE_FILE).exists():
-        remove_gateways_secrets(root, config)
     os.sync()  # a bundle that was just copied here would not survive a power cut
     with check_machine(root, config, nodes):
         supervisor = Supervisor(root, config, nodes, _simulated_liars(root, config))

@@ -50,7 +50,8 @@ class Terminal:
             print(as_json(item).decode(), flush=True)
         elif isinstance(item, Late):
             lead = f"LATE, {item.age_s:.1f} s old and not current: "
-            self._show_window(item.published, lead)
+            if item.series == "window":
+                self._show_window(item.published, lead)
         elif not isinstance(item, Published):
             self._say(describe(item))
         elif item.record.series == "ambient":

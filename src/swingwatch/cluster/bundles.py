@@ -10,7 +10,7 @@ from swingwatch.cluster.placement import leaving
 from swingwatch.config import CONFIG_FILE, ClusterConfig, NodeContext, save_config
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, write_durably
-from swingwatch.gateway.tokens import TOKENS_FILE, add_token, holder_of, load_holders, revoke_token
+from swingwatch.gateway.tokens import TOKENS_FILE, add_token, load_holders, revoke_token
 from swingwatch.simulator.setup import FOLDER as SIMULATION_FOLDER
 
 
@@ -32,10 +32,13 @@ def deploy(
     revoked = sorted({*gone, *rekey})
     config.revoked = sorted({*config.revoked, *revoke(root, config, revoked)})
     certify_all(root, config, renew=renew)
-    if OPERATOR in rekey:
-        _revoke_operators_token(root)
-    if config.gateway.tls_certificate and not (root / TOKEN_FILE).exists():
-        _add_operators_token(root)
+    if OPERATOR in rekey:  # whoever has its key has the token that lies beside it
+        if _has_token(root):
+            revoke_token(root, OPERATOR)
+        (root / TOKEN_FILE).unlink(missing_ok=True)
+    if config.gateway.tls_certificate and not (_has_token(root) or (root / TOKEN_FILE).exists()):
+        token = add_token(root, OPERATOR, "operator")
+        write_durably(root / TOKEN_FILE, f"{token}\n".encode(), mode=OWNER_ONLY)
     save_config(root, config)
     machines = {node.machine for node in config.nodes} | {OPERATOR}
     secrets = [*_named_files(config), *(_named_files(before) if before else ())]
@@ -47,26 +50,23 @@ def deploy(
     return revoked
 
 
-def _add_operators_token(root: Path) -> None:
-    is_taken = any(holder.name == OPERATOR for holder in load_holders(root))
-    token = add_token(root, f"{OPERATOR} bundle" if is_taken else OPERATOR, "operator")
-    write_durably(root / TOKEN_FILE, f"{token}\n".encode(), mode=OWNER_ONLY)
+def _has_token(root: Path) -> bool:
+    return any(holder.name == OPERATOR for holder in load_holders(root))
 
 
-def _revoke_operators_token(root: Path) -> None:
-    """Whoever has the operator's key has the token that lies beside it."""
-    for path in (root / TOKEN_FILE, bundle_of(root, OPERATOR) / TOKEN_FILE):
-        if path.exists():
-            if holder := holder_of(root, path.read_text().strip()):
-                revoke_token(root, holder.name)
-            path.unlink()
-
-
-def remove_gateways_secrets(bundle: Path, config: ClusterConfig) -> None:
-    """From a machine that has no gateway, as copying a bundle to it deletes nothing."""
-    if all(node.machine != own_machine(bundle) for node in config.with_role("gateway")):
-        for path in _named_files(config):
-            (bundle / path).unlink(missing_ok=True)
+def remove_stale_secrets(bundle: Path, config: ClusterConfig) -> None:
+    """Those of nodes that have left this machine, as copying a bundle to it deletes nothing."""
+    own = [node for node in config.nodes if node.machine == own_machine(bundle)]
+    names = {node.name for node in own}
+    issued = (
+        path for end in ("key", "pem") for path in bundle.glob(f"certificates/*/*-[0-9]*.{end}")
+    )
+    named = [bundle / path for path in _named_files(config)]
+    stale = [path for path in issued if path.stem not in names and path not in named]
+    if all(node.role != "gateway" for node in own):
+        stale += named
+    for path in stale:
+        path.unlink(missing_ok=True)
 
 
 def _named_files(config: ClusterConfig) -> list[Path]:

@@ -8,6 +8,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import islice, takewhile
 from typing import get_args
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -47,6 +48,7 @@ TIME_WAIT_S = 4.0  # coordinators that start with it need the areas' next report
 CONFIRM_WITHIN_S = 1.0  # it outlasts an election in the ledger, and leaves time to keep P3
 HEARTBEAT_PHASE_S = 1.0  # after a window's end, when its record has usually gone out
 BULK_READS = 4
+LOOKUP_READS = 8  # each may need a connection of its own to the ledger
 SPARE_VERSIONS = 16  # more than a window ever has
 
 
@@ -64,6 +66,8 @@ class Feed:
         self._places: dict[int, int] = {}
         self._placing = asyncio.Lock()
         self._bulk_reads = asyncio.Semaphore(BULK_READS)  # history must not starve the appends
+        self._lookup_reads = asyncio.Semaphore(LOOKUP_READS)
+        self._lookups = WeakValueDictionary[object, SharedRead[Entry | None]]()
         self._recent: deque[tuple[Slot, Entry]] = deque(maxlen=KEPT_RECORDS)
         self._older: dict[int, Entry] = {}
         self._older_is_in_use = self._has_looked = False
@@ -135,15 +139,17 @@ class Feed:
         return self.late_arrivals.age_s(record.window.end) if is_window_estimate(record) else None
 
     async def place_before(self, end: int) -> int:
-        """Where a stream begins that is owed that window, and was opened before the ledger had
-        answered. It waits out an outage."""
+        """Where a stream begins that has no position, but is owed the record of that window. It
+        waits out an outage."""
         await self.started.wait()
         async with self._placing:  # its clients share a few reads
-            if end not in self._places:
-                last_end = self.found.last_window_end or 0
-                owed = await insist(partial(self.ledger.between, "window", end, last_end, 1))
-                self._places[end] = owed[0].sequence - 1 if owed else self.found.sequence
-        return self._places[end]
+            sequence, last_end = self.sequence, self.last_window_end or 0
+            if end <= last_end and end not in self._places:
+                if len(self._places) >= KEPT_RECORDS:
+                    self._places.clear()
+                for owed in await insist(partial(self.ledger.between, "window", end, last_end, 1)):
+                    self._places[end] = owed.sequence - 1
+        return self._places.get(end, sequence)
 
     def remembered(self, series: Series, end: int, version: int | None) -> Entry | None:
         """That version, or by default the highest, if it is among the records in memory."""
@@ -156,13 +162,25 @@ class Feed:
         """The answer is at least as new as `head`. Raises Unavailable."""
         if self.sequence >= head.sequence and (entry := self.remembered(series, end, version)):
             return entry
-        return await self.ledger.get(series, end, version)
+        read = SharedRead(partial(self._look_up, series, end, version))
+        return await self._lookups.setdefault((series, end, version), read)()
+
+    async def _look_up(self, series: Series, end: int, version: int | None) -> Entry | None:
+        try:
+            async with asyncio.timeout(PATIENCE_S), self._lookup_reads:
+                return await self.ledger.get(series, end, version)
+        except TimeoutError:
+            raise Unavailable("too many lookups are waiting for the ledger") from None
 
     async def _newest(self, series: Series) -> Entry | None:
         async with asyncio.timeout(CONFIRM_WITHIN_S):
             head = await self.head()
             end = head.last_window_end if series == "window" else head.last_ambient_end
-            return None if end is None else await self.find(head, series, end, None)
+            if end is None:
+                return None
+            # Not by `find`, where it would wait behind the lookups of old windows.
+            known = self.sequence >= head.sequence and self.remembered(series, end, None)
+            return known or await self.ledger.get(series, end, None)
 
     async def page(self, after_sequence: int) -> list[Entry]:
         """The next few records, of those that this gateway has. It waits out an outage."""

@@ -22,6 +22,7 @@ from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.events import StreamEvent, parse_events
 from swingwatch.gateway.overdue import (
+    STALE_S,
     TICK_S,
     Deadlines,
     Overdue,
@@ -50,7 +51,7 @@ class Published(NamedTuple):
     sequence: int
     url: str  # the gateway that delivered it first
     received_s: float  # by this machine's wall clock
-    is_current: bool = True  # false for an old revision, refusal or ambient record
+    is_current: bool = True  # false for an old revision or refusal
 
 
 class Late(Overdue, kw_only=True):
@@ -74,11 +75,12 @@ def open_session(token: str | None = None, authority: Path | None = None) -> aio
 
 
 async def read_stream(
-    session: aiohttp.ClientSession, url: str, after_sequence: int | None = None
+    session: aiohttp.ClientSession, url: str, after_sequence: int | None = None, missed_s: float = 0
 ) -> AsyncGenerator[StreamEvent, None]:
     """One connection's events, unfiltered. Raises UserError where trying again cannot help."""
     headers = {} if after_sequence is None else {"Last-Event-ID": str(after_sequence)}
-    async with session.get(f"{url.rstrip('/')}/v1/stream", headers=headers) as response:
+    query = f"?missed_s={missed_s:.3f}" if missed_s and after_sequence is None else ""
+    async with session.get(f"{url.rstrip('/')}/v1/stream{query}", headers=headers) as response:
         if response.status in (401, 403):
             raise UserError(f"{url} needs a valid token")
         if response.status == 409:
@@ -136,7 +138,7 @@ class _Merger:
         reported = ""
         while True:
             try:
-                await self._read(session, url)
+                await self._read(session, url, is_retry=bool(reported))
                 continue
             except aiohttp.ClientConnectorCertificateError as error:
                 trouble = f"{url}: {error.certificate_error}"
@@ -153,10 +155,11 @@ class _Merger:
             self._connected.discard(url)
             await asyncio.sleep(RECONNECT_S)
 
-    async def _read(self, session: aiohttp.ClientSession, url: str) -> None:
+    async def _read(self, session: aiohttp.ClientSession, url: str, is_retry: bool) -> None:
         """Returns if the stream began past our position, and must be asked for the gap."""
         asked_s: float | None = time.monotonic()
-        async with aclosing(read_stream(session, url, self._sequence)) as events:
+        missed_s = time.monotonic() - self._started_s if is_retry else 0
+        async with aclosing(read_stream(session, url, self._sequence, missed_s)) as events:
             async for event in events:
                 self._connected.add(url)
                 self._refusing.discard(url)
@@ -199,7 +202,13 @@ class _Merger:
     def aged(self, item: Published) -> Published | Late:
         """It may have waited here for a caller that was busy."""
         now_s, record = self._clock.now_s(), item.record
-        if can_be_late(record) and now_s - record.window.end > DEADLINE_S:
+        age_s, is_ambient_estimate = (
+            now_s - record.window.end,
+            record.series == "ambient" and record.modes,
+        )
+        if (can_be_late(record) and age_s > DEADLINE_S) or (
+            is_ambient_estimate and age_s >= STALE_S["ambient"]
+        ):
             return _late(item, now_s)
         return item._replace(is_current=self._deadlines.is_current(record, now_s))
 
@@ -224,6 +233,8 @@ class _Merger:
 
 
 def _late(item: Published, now_s: float) -> Late:
-    window = item.record.window
-    item = item._replace(is_current=False)
-    return Late(window=window, age_s=round(now_s - window.end, 3), published=item)
+    series, window = item.record.series, item.record.window
+    age_s = round(now_s - window.end, 3)
+    return Late(
+        series=series, window=window, age_s=age_s, published=item._replace(is_current=False)
+    )

@@ -25,7 +25,7 @@ OverdueReason = Literal[
 class Overdue(Struct, kw_only=True):
     """Stands where a current record should be. Unless `recorded`, the ledger fills in later."""
 
-    series: Literal["window"] = "window"
+    series: Series = "window"
     window: Window
     status: Literal["no_trustworthy_estimate"] = "no_trustworthy_estimate"
     reason: OverdueReason = "not_recorded"

@@ -57,13 +57,14 @@ class Gateway:
         self.reporter = Reporter(context, self.feed, self.waveforms)
         self._alarm_copy = AlarmCopy(self.database)
         self._failures: dict[str, str] = {}
+        self.is_hidden = False  # it has TLS for the network, but listens only on loopback
 
     async def run(self) -> None:
         with closing(self.database):
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.feed.run())
                 tasks.create_task(self.coordinators.run())
-                tasks.create_task(self.health.run(self.database, self.is_serving))
+                tasks.create_task(self.health.run(self.database, self._serves_clients))
                 tasks.create_task(self._keep_running("alarms", self._run_alarms))
                 tasks.create_task(self._keep_running("events", self._run_events))
                 tasks.create_task(self._keep_running("baselines", self.digest.run))
@@ -131,6 +132,9 @@ class Gateway:
         """Whether it has a current record, and its alarms work."""
         is_failing = self.alarms.is_failing or "alarms" in self._failures
         return not is_failing and self.feed.lapse() is None
+
+    def _serves_clients(self) -> bool:
+        return self.is_serving() and not self.is_hidden
 
     def knows_alarms(self) -> bool:
         """The alarm log is read before any record is judged."""

@@ -22,9 +22,11 @@ class StreamTime:
         """The gateway said `time_s` between `asked_s`, on the monotonic clock, and now."""
         now_s = self._heard_s = time.monotonic()
         least_s, most_s = time_s - now_s, time_s - asked_s
-        guesses_s = time.time() - now_s, self._offset_s
-        # With nothing else to go by, the latest possible time lets nothing old pass as current.
-        self._offset_s = next((each for each in guesses_s if least_s <= each <= most_s), most_s)
+        own_s = time.time() - now_s
+        if math.isfinite(self._offset_s):  # a slow round trip must not undo a quick one
+            self._offset_s = min(max(self._offset_s, least_s), most_s)
+        else:  # the latest possible time lets nothing old pass as current
+            self._offset_s = own_s if least_s <= own_s <= most_s else most_s
 
     def heard(self, time_s: float) -> bool:
         """Takes a later heartbeat. Returns whether it lags: the link or the time is then wrong."""

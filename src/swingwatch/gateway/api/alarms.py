@@ -10,7 +10,7 @@ from swingwatch.gateway.alarms.book import Shelved, ShelvedBand, Shelving
 from swingwatch.gateway.alarms.grid import Grid
 from swingwatch.gateway.alarms.service import HasEscalated
 from swingwatch.gateway.api.access import ACCESS
-from swingwatch.gateway.api.routes import AreaList, Problem, Routes, Whole, known_areas
+from swingwatch.gateway.api.routes import SHARING, AreaList, Problem, Routes, Whole, known_areas
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.events import KEPT_EVENTS
 
@@ -20,7 +20,7 @@ SHELVED = {"shelved": [Shelved], "shelved_bands": [ShelvedBand]}
 Hertz = Annotated[float, Meta(ge=0, lt=100)]
 
 
-@routes.add("/v1/alarms", {"alarms": [Alarm]} | SHELVED)
+@routes.add("/v1/alarms", {"alarms": [Alarm]} | SHELVED, at_once=SHARING)
 async def alarms(gateway: Gateway) -> object:
     """The alarms that are active, or that have ended and are not acknowledged."""
     await gateway.alarms.log.refresh()

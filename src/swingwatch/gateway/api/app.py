@@ -73,6 +73,7 @@ def make_app(gateway: Gateway, access: Access) -> web.Application:
 async def serve(gateway: Gateway) -> None:
     """Runs until it is cancelled."""
     access, port = Access(gateway.context), gateway.context.node.port
+    gateway.is_hidden = access.tls is not None and access.host != gateway.context.node.host
     runner = web.AppRunner(
         app := make_app(gateway, access),
         access_log=None,

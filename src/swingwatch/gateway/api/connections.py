@@ -1,7 +1,8 @@
 """Accepts clients, and bounds what their connections can cost, before any token is checked too.
 
-A *stranger* is a connection that has not yet shown its right to read. Strangers have few places
-and little time, so that they cannot crowd out the clients that are being served.
+A *stranger* is a connection that has not yet shown its right to read. It costs only a descriptor
+until it has sent something and got one of a few places. Whatever runs short is taken from the
+address that has the most of it, so one host cannot crowd out the others.
 """
 
 import asyncio
@@ -9,10 +10,10 @@ import logging
 import socket
 import ssl
 import time
-from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import cast
+from weakref import WeakValueDictionary
 
 from aiohttp import web
 
@@ -22,21 +23,21 @@ from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS
 log = logging.getLogger(__name__)
 
 MOST_CONNECTIONS = 2 * MOST_SUBSCRIBERS
-MOST_STRANGERS = 512
+MOST_STRANGERS = 512  # that have a place
 STRANGER_S = 10.0  # to finish a request and read its answer
 SAFE_S = 2.0  # a stranger that is this new is not put out, so a crowd of good clients gets in
 MOST_REQUEST_BYTES = 32 << 10
 PIECE_BYTES = 32 << 10
 MOST_HELD_BYTES = 128 << 20  # of all the long answers that wait for their readers
 BACKLOG = 4096
-RETRY_S = 0.01
+RETRY_S = 0.05
 
 
 class _Connection(asyncio.Protocol):
     """Stands between a socket and aiohttp's protocol, and counts what a request brings."""
 
     def __init__(self, http: asyncio.Protocol, peer: str) -> None:
-        self.peer, self.accepted_s = peer, time.monotonic()
+        self.peer, self.deadline = peer, asyncio.timeout(STRANGER_S)
         self.request_bytes = 0
         self.transport: asyncio.Transport | None = None
         self.closed = asyncio.Event()
@@ -70,10 +71,33 @@ class _Connection(asyncio.Protocol):
             self.transport.abort()
 
 
+class _Strangers:
+    """Each address's connections with the time when they were added, the oldest first."""
+
+    def __init__(self) -> None:
+        self.of: dict[str, dict[_Connection, float]] = {}
+        self.count = 0
+
+    def add(self, connection: _Connection) -> None:
+        self.of.setdefault(connection.peer, {})[connection] = time.monotonic()
+        self.count += 1
+
+    def discard(self, connection: _Connection) -> None:
+        if connection in self.of.get(connection.peer, ()):
+            self.count -= 1
+            del self.of[connection.peer][connection]
+            if not self.of[connection.peer]:
+                del self.of[connection.peer]
+
+    def most_crowded(self) -> dict[_Connection, float]:
+        return max(self.of.values(), key=len)
+
+
 class Connections:
     def __init__(self) -> None:
         self._open: dict[object, _Connection] = {}  # by aiohttp's protocol
-        self._strangers: dict[_Connection, asyncio.Timeout] = {}  # oldest first
+        self._strangers, self._placed = _Strangers(), _Strangers()
+        self._queues = WeakValueDictionary[str, asyncio.Lock]()  # for a place, by address
         self._held_bytes: dict[asyncio.Transport, int] = {}  # the longest unread first
 
     async def serve(
@@ -85,30 +109,52 @@ class Connections:
     ) -> None:
         """It accepts by itself, as a server of asyncio shows no connection before its handshake."""
         loop = asyncio.get_running_loop()
-        family, *_, address = (await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM))[0]
-        with socket.create_server(address, family=family, backlog=BACKLOG) as listener:
-            listener.setblocking(False)
+        found = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        with ExitStack() as exits:
+            listeners = [
+                exits.enter_context(socket.create_server(address, family=family, backlog=BACKLOG))
+                for family, address in {(each[0], each[4]) for each in found}
+            ]
             log.info("serving %s://%s:%d", "https" if tls else "http", host, port)
             async with asyncio.TaskGroup() as tasks:
-                while True:
-                    await self._make_room()
-                    try:
-                        accepted, (peer, *_) = await loop.sock_accept(listener)
-                    except OSError as error:  # such as a lack of descriptors
-                        log.warning("cannot accept a client: %s", error)
-                        await asyncio.sleep(1)
-                        continue
-                    if len(self._open) < MOST_CONNECTIONS:
-                        tasks.create_task(self._keep(accepted, peer, protocol(), tls))
-                    else:
-                        accepted.close()
-                    await asyncio.sleep(0)
+
+                def keep(accepted: socket.socket, peer: str) -> None:
+                    tasks.create_task(self._keep(accepted, peer, protocol(), tls))
+
+                for listener in listeners:
+                    tasks.create_task(self._accept(listener, keep))
+
+    async def _accept(
+        self, listener: socket.socket, keep: Callable[[socket.socket, str], None]
+    ) -> None:
+        listener.setblocking(False)
+        while True:
+            await asyncio.sleep(0)
+            try:
+                accepted, (peer, *_) = await asyncio.get_running_loop().sock_accept(listener)
+            except OSError as error:  # such as a lack of descriptors
+                log.warning("cannot accept a client: %s", error)
+                await asyncio.sleep(1)
+                continue
+            if len(self._open) < MOST_CONNECTIONS:
+                keep(accepted, peer)
+            elif self._strangers.count:
+                self._set_deadline(next(iter(self._strangers.most_crowded())), 0)
+                keep(accepted, peer)
+            else:
+                accepted.close()
 
     def trust(self, request: web.Request) -> None:
         if connection := self._open.get(request.protocol):
             connection.request_bytes = 0
-            if (deadline := self._strangers.pop(connection, None)) and not deadline.expired():
-                deadline.reschedule(None)
+            self._set_deadline(connection, None)
+
+    def _set_deadline(self, connection: _Connection, when_s: float | None) -> None:
+        """It is no stranger any more: it is put out at once, or it may stay."""
+        self._strangers.discard(connection)
+        self._placed.discard(connection)
+        if not connection.deadline.expired():
+            connection.deadline.reschedule(when_s)
 
     async def send(self, request: web.Request, response: web.StreamResponse) -> web.StreamResponse:
         """Sends a long answer in pieces. If too much waits, the slowest reader loses its own."""
@@ -134,32 +180,49 @@ class Connections:
             self._held_bytes.pop(transport, None)
         return pieces
 
-    async def _make_room(self) -> None:
-        """Puts out the oldest stranger of the address that has the most."""
-        while len(self._strangers) >= MOST_STRANGERS:
-            [(peer, _)] = Counter(each.peer for each in self._strangers).most_common(1)
-            oldest = next(each for each in self._strangers if each.peer == peer)
-            if time.monotonic() - oldest.accepted_s < SAFE_S:
-                await asyncio.sleep(RETRY_S)
-            elif not (deadline := self._strangers.pop(oldest)).expired():
-                deadline.reschedule(0)
+    async def _place(self, connection: _Connection) -> None:
+        async with self._queues.setdefault(connection.peer, asyncio.Lock()):
+            while self._placed.count >= MOST_STRANGERS:
+                crowd = self._placed.most_crowded()
+                oldest, since_s = next(iter(crowd.items()))
+                is_unfair = len(crowd) > len(self._placed.of.get(connection.peer, ())) + 1
+                if is_unfair or time.monotonic() - since_s >= SAFE_S:
+                    self._set_deadline(oldest, 0)
+                else:
+                    await asyncio.sleep(RETRY_S)
+            self._placed.add(connection)
 
     async def _keep(
         self, accepted: socket.socket, peer: str, http: asyncio.Protocol, tls: ssl.SSLContext | None
     ) -> None:
-        loop = asyncio.get_running_loop()
+        loop, is_handed_over = asyncio.get_running_loop(), False
         connection = self._open[http] = _Connection(http, peer)
         try:
             with suppress(OSError):  # its time has run out, or its handshake has failed
-                async with asyncio.timeout(STRANGER_S) as deadline:
-                    self._strangers[connection] = deadline
+                async with connection.deadline:
+                    self._strangers.add(connection)
                     accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+                    await _readable(accepted)
+                    await self._place(connection)
+                    is_handed_over = True
                     await loop.connect_accepted_socket(lambda: connection, accepted, ssl=tls)
                     await connection.closed.wait()
         finally:
             del self._open[http]
-            self._strangers.pop(connection, None)
+            self._strangers.discard(connection)
+            self._placed.discard(connection)
             connection.abort()
+            if not is_handed_over:
+                accepted.close()
+
+
+async def _readable(accepted: socket.socket) -> None:
+    loop, has_bytes = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(accepted.fileno(), has_bytes.set)
+    try:
+        await has_bytes.wait()
+    finally:
+        loop.remove_reader(accepted.fileno())
 
 
 CONNECTIONS = web.AppKey("connections", Connections)

@@ -18,6 +18,7 @@ from swingwatch.gateway.service import Gateway
 
 GATEWAY = web.AppKey("gateway", Gateway)
 AT_ONCE = 8  # requests to one route, so that no crowd of clients can hold up the stream
+SHARING = 1024  # or to a route whose requests are cheap, and wait for one shared read
 LONGEST_WAIT_S = 10.0  # for a turn
 LARGEST_NUMBER = 10**11 - 1
 

@@ -8,6 +8,7 @@ from msgspec import Meta, Raw
 from swingwatch.arrays import STEP_S
 from swingwatch.gateway.api.routes import (
     LARGEST_NUMBER,
+    SHARING,
     Problem,
     Routes,
     Second,
@@ -49,7 +50,7 @@ async def latest(gateway: Gateway, series: Series = "window") -> object:
     raise Problem(503, f"the {series} series has no current record")
 
 
-@routes.add("/v1/windows/{end}", Record)
+@routes.add("/v1/windows/{end}", Record, at_once=SHARING)
 async def window(
     gateway: Gateway, end: Second, series: Series = "window", version: Version | None = None
 ) -> object:

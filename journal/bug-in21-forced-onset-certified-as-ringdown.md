@@ -2,7 +2,7 @@
 
 **Found by** the model that tried files as a user would make them.
 
-**How it shows.** With few areas, the onset of a forced swing can be certified as a heavily damped ringdown. It happened in 4 of 60 draws of the noise with six areas, and in none with twelve.
+**How it shows.** With few areas, the onset of a forced swing can be certified as a heavily damped ringdown. With six areas it happens in 2 of 60 draws of the noise, and the test uses one of those. In 0.5.0 it was 4, and none with twelve areas.
 
 **Cause.** It was not traced. The areas' fits seem to describe the tone's growth by a heavily damped mode.
 

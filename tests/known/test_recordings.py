@@ -269,8 +269,8 @@ def test_in21_the_onset_of_a_forced_swing_is_no_ringdown(tmp_path):
         events = analyze(path).events
         return [round(e["frequency_hz"], 2) for e in events if e["kind"] == "ringdown"]
 
-    assert certified(wide(tmp_path / "twelve.csv", NAMES, hz=60 + forced(T, 12)[0])) == []
-    assert certified(wide(tmp_path / "six.csv", hz=60 + forced(T, 6)[0])) == []
+    assert certified(wide(tmp_path / "twelve.csv", NAMES, hz=60 + forced(T, 12, seed=5)[0])) == []
+    assert certified(wide(tmp_path / "six.csv", hz=60 + forced(T, 6, seed=5)[0])) == []
 
 
 @pytest.mark.parametrize(

@@ -106,3 +106,29 @@ async def test_op14_a_new_window_can_be_audited_after_old_records_were_lost(stor
         stores.start()
         await stores.settled()
         assert "recomputed from" in (said := await audit(newest.window.end)), said
+
+
+@xfail_live(reason="AD48: a member that is rejoining counts as the one bad disk")
+async def test_ad48_the_ledger_heals_if_one_disk_is_lost_during_anothers_rejoin(
+    folder, monkeypatch
+):
+    is_copying = asyncio.Event()
+
+    async def never_finish(*_):
+        is_copying.set()
+        await asyncio.Event().wait()
+
+    async with live_ledger(folder) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 10)
+        rejoining, lost = sorted(set(cluster.names) - {await cluster.leader()})
+        with monkeypatch.context() as patch:
+            patch.setattr("swingwatch.ledger.keeper.catch_up", never_finish)
+            await cluster.stop(rejoining)
+            cluster.start(rejoining)
+            await asyncio.wait_for(is_copying.wait(), 30)
+            await cluster.stop(rejoining, lost)
+        cluster.wipe(lost)
+        cluster.start(rejoining, lost)
+        with contextlib.suppress(TimeoutError):
+            return await asyncio.wait_for(cluster.voting(), 20)
+        raise AssertionError({each.report.problem for each in cluster.keepers.values()})

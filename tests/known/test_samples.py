@@ -226,3 +226,18 @@ async def test_op20_the_areas_of_replayed_files_are_the_clusters(rig, folder):
         run = pmu.run_of(config, pmu.frames(config, 0, 5, rig.origin_s))
         assert await replayed_as_c37(rig, file, area, [run]) == 0
     assert list(open_recording(files).area_ids) == [0, 1]
+
+
+@xfail_live(reason="AD57: nothing warns when an event's samples are released for room")
+async def test_ad57_the_stores_say_that_an_event_has_lost_its_samples_for_lack_of_room(rig):
+    await rig.store_three_copies(0, 5)
+    rig.config.archive.held_bytes = rig.stores[rig.homes()[0]].disk.samples.usage[0] // 2
+    for second in range(5):
+        await rig.hold(f"event-{second}", second + 0.1, second + 0.9)
+    await rig.let_expire()
+
+    async def has_lost_some():
+        return await frames_found(rig, 0, 5) < 150
+
+    await eventually(has_lost_some)
+    assert any(store.status().problems for store in rig.stores.values())

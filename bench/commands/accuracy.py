@@ -59,6 +59,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--story", nargs="+", choices=[*STORIES, QUIET])
     add("--attack", nargs="*", choices=ATTACKS, help="these on every grid; none if left empty")
     add("--case", metavar="FAMILY/STORY/AREAS/SEED", help="one case, as --failures names it")
+    # It adds a comparison, and no gain. It is off since it needs `./run setup peers`. Use it to
+    # compare estimators: journal/switches.md.
     add("--peers", action="store_true", help="run the other estimators too")
     add("--failures", nargs="?", const="", metavar="TEXT", help="list those that contain TEXT")
     add("--jobs", type=int, default=len(os.sched_getaffinity(0)))

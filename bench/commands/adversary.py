@@ -20,6 +20,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--stories", type=int, default=60, help=f"of {WINDOWS} windows, or {edges.WINDOWS}")
     add("--trials", type=int, default=12, help="strategies tried on each story")
     add("--seed", type=int, default=0, help="of the first story")
+    # It finds the faults of 0.5.0 that the usual search missed. It is off as it is another search.
+    # Use both after a change to the alarms: journal/switches.md.
     add("--edges", action="store_true", help="short, late and rough swings, and bands beside them")
     add("--jobs", type=int, default=len(os.sched_getaffinity(0)))
 

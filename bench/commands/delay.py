@@ -31,10 +31,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--scenario", default="hostile")
     add("--seed", type=int, default=1000)
     areas = parser.add_mutually_exclusive_group().add_argument
+    # Areas that share a process save memory, but fail and wait together, so it is off. Use it only
+    # to repeat that comparison, whose figures are in journal/shared-process.md.
     areas("--processes", type=int, metavar="N", help="share the areas among this many")
+    # This and the other solvers gain nothing: they show what slow areas cost, such as 34.4 s for
+    # synchronous rounds. Use them after a change to the rounds: journal/stragglers.md.
     areas("--stragglers", action="store_true", help="delay their messages; some slow, some dead")
     leader = parser.add_mutually_exclusive_group().add_argument
     leader("--solver", choices=SOLVERS, default=SOLVERS[0])
+    # It says where the delay goes. Its own cost was not measured, so it is off for the manual's
+    # figures. Use it when the delay has grown: journal/cost-and-delay.md.
     leader("--timeline", action="store_true", help="also say where the delay goes")
     add("--fail-every", type=float, metavar="S", help="fail the leader's machine, during a solve")
     add("--dir", type=Path, help="keep the cluster's folder here, with delays.txt")

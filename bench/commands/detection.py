@@ -27,6 +27,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--trials", type=int, default=4, help="of each shape and frequency")
     parser.add_argument("--hours", type=int, default=24, help="of quiet, each in another area")
     parser.add_argument("--streams", type=int, default=200, help="random mixes of poor streams")
+    # It warns sooner of a plant that grows through a ringdown, but gave three times the false
+    # warnings, so it is off. Use it only to repeat that comparison: journal/warnings.md.
     parser.add_argument("--scatter-only", action="store_true", help="with that rejected trend")
     parser.add_argument("--jobs", type=int, default=4)
 

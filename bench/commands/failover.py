@@ -27,6 +27,8 @@ class Tally(NamedTuple):
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--first-seed", type=int, default=0)
+    # It finds what single faults do not, which was not counted. It is off since the delays are for
+    # one fault. Use it after a change to the protocol: journal/failover.md.
     parser.add_argument("--storm", action="store_true", help="let faults of every kind overlap")
 
 

@@ -139,6 +139,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--each", type=int, default=2, help="faults of each kind")
     add("--kinds", nargs="+", choices=KINDS, default=KINDS)
     add("--longest-cut-s", type=float, default=300)
+    # A harsher cut, with no gain to measure. It is off as real connections do recover. Use it after
+    # a change to the keepers: journal/switches.md.
     add("--for-good", action="store_true", help="etcd's connections never recover from a cut")
     add("--dir", type=Path, help="keeps the logs")
     add("--seed", type=int, default=0)

@@ -47,6 +47,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--areas", type=int, default=1000)
     add("--windows", type=int, default=30)
     add("--processes", type=int, default=4, help="that the areas share")
+    # These two choose another case, and gain nothing. They are off for the usual figures. Use them
+    # after a change to the rounds: journal/switches.md.
     add("--sites", action="store_true", help="spread the areas over sites 0, 12 and 40 ms away")
     add("--quiet", action="store_true", help="a grid with no disturbance")
     add("--profile", type=Path, metavar="FILE", help="save the leader's cProfile here")

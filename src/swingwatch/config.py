@@ -34,6 +34,9 @@ class Stream(Settings, kw_only=True, omit_defaults=True):
     # tcp+udp: commands by TCP, data by UDP. udp-listen: `host` sends to our `port` unasked.
     transport: Literal["tcp", "udp", "tcp+udp", "udp-listen"] = "tcp"
     listen_port: SixteenBits = 0  # for UDP data. Default: any for udp, 4713 for tcp+udp
+    # Lets several areas share one concentrator's stream, over one connection for each machine. Its
+    # gain was not measured. It is off since only you know which station is whose. Set it when a
+    # stream has stations of several areas: journal/shared-concentrator.md.
     stations: list[str | SixteenBits] = []  # names or IDCODEs. Default: all, on its own connection
 
     @property
@@ -112,6 +115,8 @@ class C37Output(Settings, kw_only=True):
     idcode: Annotated[int, msgspec.Meta(ge=1, le=65534)] = 1
     rate: Annotated[int, msgspec.Meta(ge=1, le=60)] = 10
     nominal_hz: Literal[50, 60] = 60
+    # Lets other machines read the stream, which has no authentication, so none may by default. List
+    # the receivers that are elsewhere. It has no gain to measure: journal/switches.md.
     allow: list[str] = []  # addresses and networks that may connect, besides loopback
 
     def __post_init__(self) -> None:
@@ -127,11 +132,20 @@ class GatewaySettings(Settings, kw_only=True):
     least_uncertified_mhz: float = 5.0  # under both of these, a doubt about damping is no alarm
     least_uncertified_mw: float = 10.0
     unseen_above_pct: Annotated[float, msgspec.Meta(ge=0, le=100)] = 20.0  # of the areas, silent
+    # A named mode has thresholds of its own, and its ambient damping alarms however faint it is.
+    # Its gain was not measured. It is empty since the bands differ from grid to grid. Name the
+    # modes that your studies know: journal/switches.md.
     modes: list[NamedMode] = []
+    # Gives the results to a historian. Its gain was not measured. It is off since C37.118 has no
+    # authentication. Turn it on for a receiver on a trusted network: journal/switches.md.
     c37: C37Output | None = None
+    # Posts each change of an alarm, with the token if one is named. Its gain was not measured. It
+    # is off since it needs your receiver's address. Set it to page people: journal/switches.md.
     webhook_url: str | None = None
     # Files on each gateway's machine: absolute, or relative to the cluster's folder.
     webhook_token_file: str | None = None
+    # Serves HTTPS beyond loopback, with tokens. Its gain was not measured. It is off since it needs
+    # a certificate. Set both when browsers must trust the gateways: journal/switches.md.
     tls_certificate: str | None = None
     tls_key: str | None = None
 

@@ -51,6 +51,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--events", action="store_true", help="print each swing, from its start to its end")
     add("--alarms", action="store_true", help="print the alarms that a gateway would have raised")
     add("--windows", action="store_true", help="print a line for each window")
+    # It gives a figure for ringdowns that single areas cannot measure: 5 of 13 true modes on
+    # outside cases. It is off since it trusts every sensor, and 5 of its 20 modes were wrong. Use
+    # it to study a recording that you trust: journal/pooled-fit.md.
     add("--pooled", action="store_true", help="fit all signals together over any span, uncertified")
     add("--list-areas", action="store_true", help="print each area's id, name and terminals")
 

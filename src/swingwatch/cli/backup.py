@@ -16,6 +16,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--dir", type=Path, required=True, help="the operator's bundle, or the folder of `up`")
     add("--to", type=Path, required=True, metavar="FOLDER", help="new, or a backup to add to")
+    # It makes a backup far smaller. Its gain was not measured. It is off since the other samples
+    # could then not be restored. Use it when only events must be kept: journal/backup.md.
     add("--held-only", action="store_true", help="of the raw samples, only those held for events")
 
 

@@ -45,10 +45,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--seed", type=between(0, 2**32 - 1), default=0, metavar="N", help="of grid and faults")
     add("--faults", type=between(1, 10_000), metavar="N", help="default: each kind once")
     add("--scenario", metavar="NAME|FILE", help="default: hostile")
+    # It shows that the drill can fail: with late-as-current, three stalls gave four breaches. It is
+    # off since it breaks the cluster. Use it after a change to a check: journal/late-estimates.md.
     add("--plant", choices=PLANTS, help="break the cluster on purpose: the drill must then fail")
     add("--dir", type=Path, help="a new folder to keep; to record or check, the operator's bundle")
     add("--history", type=Path, metavar="FILE", help=f"to record or check; default: {HISTORY_FILE}")
     add("--duration", type=between(4.0, 86400.0), default=120.0, metavar="S", help="to record for")
+    # It excuses what only one machine's failure is promised not to cost, so it is off. It has no
+    # gain to measure. Use it if your faults overlap: journal/drill.md.
     add("--several-machines", action="store_true", help="will fail at once while it records")
     add("--old", metavar="PYTHON", help="for upgrade: an installation to upgrade from")
     add("--json", action="store_true", help="the report as one JSON object")

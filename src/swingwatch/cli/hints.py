@@ -10,6 +10,9 @@ def add_hints(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("what a recording may leave unsaid").add_argument
     add("--rate", type=float, metavar="N", help="rows a second, where there are no usable times")
     add("--unit", type=str.lower, choices=UNITS, help="of its frequencies, speeds or angles")
+    # These say what a file leaves unsaid. A per-unit file of a 50 Hz grid read a fifth too high
+    # when 60 Hz was assumed, and the gain of the others was not measured. They are off since the
+    # file's own word is better. Give one when it lacks that: journal/reading-recordings.md.
     add("--nominal", type=int, metavar="HZ", help="50 or 60, for per-unit values")
     add("--status", metavar="CODE", help="hex, decimal or opc: how a table writes its statuses")
     add("--timezone", metavar="ZONE", help="of its times, such as Europe/Oslo (default: UTC)")

@@ -22,6 +22,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("description", type=Path, metavar="FILE", help="the machines and areas, in TOML")
     add("--dir", type=Path, required=True, help="holds the authorities' keys, and the bundles")
+    # These two have no gain to measure, and are off since every machine then needs its new bundle.
+    # Renew before two years are over, and rekey after a leak: journal/switches.md.
     add("--renew", action="store_true", help="issue every certificate again")
     add("--rekey", action="append", default=[], metavar="NODE", help="revoke and replace its key")
 

@@ -52,6 +52,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     recover = actions.add_parser("recover", help="start from the last disk", description=RECOVER)
     found = actions.add_parser("found", help="start an empty ledger", description=FOUND)
     for action in (recover, found):
+        # It lets the ledger go on without records that are gone, so it is off. It has no gain to
+        # measure. Give it only if the disks cannot be brought back: journal/start-gate.md.
         action.add_argument("--accept-loss", action="store_true", help="required")
     download = actions.add_parser("download", help="save etcd to a file", description=DOWNLOAD)
     download.add_argument("archive", type=Path, help="the file to write")

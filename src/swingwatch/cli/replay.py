@@ -35,6 +35,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--out", type=Path, required=True, help=".c37 (frames as received), .csv or .cfg (COMTRADE)"
     )
+    # It shows what a device with a wrong clock sent, and has no gain to measure. It is off since
+    # those frames have no true time. Use it to find such a device: journal/switches.md.
     parser.add_argument(
         "--quarantined",
         action="store_true",

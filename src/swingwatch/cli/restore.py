@@ -18,6 +18,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("backup", type=Path, metavar="FOLDER", help="what `backup` wrote")
     add("--dir", type=Path, required=True, help="this machine's bundle, or a new folder for `up`")
+    # It lets a restore give up what came after the backup, so it is off. It has no gain to measure.
+    # Give it only if the disks cannot be brought back: journal/backup.md.
     add("--accept-loss", action="store_true", help=f"required: {LOSS}")
 
 

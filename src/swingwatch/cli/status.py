@@ -27,6 +27,8 @@ MOST_STREAMS = 20
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--dir", type=Path, required=True, help="the cluster's folder")
     parser.add_argument("--json", action="store_true", help="every node, as one JSON object")
+    # It keeps a rolling change from taking a second machine down. Its gain was not measured. It is
+    # off so that a plain look is quick. Use it between restarts: journal/switches.md.
     parser.add_argument(
         "--wait",
         type=between(0.0, 86400.0),

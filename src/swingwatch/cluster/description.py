@@ -33,6 +33,8 @@ from swingwatch.errors import UserError
 from swingwatch.phasor.readers.source import folded
 
 API_CERTIFICATE, API_KEY = "certificates/api.pem", "certificates/api.key"
+# A store with this role takes no new samples, and hands over those that it has. Its gain was not
+# measured. No store has it by default. Give it to one before you remove it: journal/switches.md.
 RETIRING = "retiring-store"
 
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
@@ -45,6 +47,9 @@ MachineRole = Literal[
 
 class Machine(Settings, kw_only=True):
     host: Host
+    # With sites, samples are acknowledged only once two sites have them. With one site cut off, all
+    # 30 areas' ranges then came, in place of 503. It is off since it costs a round trip between
+    # sites, and needs three. Set it if you have them: journal/acknowledged-ranges.md.
     site: Name | None = None
     roles: list[MachineRole] = msgspec.field(default_factory=list)
 
@@ -55,6 +60,9 @@ class LocalArea(Settings, kw_only=True):
     id: Annotated[int, Meta(ge=0, le=65535)]
     label: str = ""
     streams: Annotated[list[Stream], Meta(min_length=1)]
+    # Says what each current meters, so that a source can be corroborated. Its gain was not measured
+    # by itself. It is empty since only you know the wiring. Fill it in for tie lines, and for
+    # currents that are measured inward: journal/source-location.md.
     lines: list[Line] = msgspec.field(default_factory=list)
     latitude_deg: Annotated[float, Meta(ge=-90, le=90)] | None = None
     longitude_deg: Annotated[float, Meta(ge=-180, le=180)] | None = None
@@ -76,6 +84,9 @@ class Simulated(Settings, kw_only=True):
 
 class _Common(Settings, kw_only=True):
     format: Literal[1] = 1
+    # By default a tenth of the areas, which is 0 under 10 areas. A budget keeps that many false
+    # areas from misleading, but needs over three times as many areas, and costs answers. Its gain
+    # on so few areas was not measured. Set 1 from 4 areas up: journal/witness-rule.md.
     hostile_budget: Annotated[int, Meta(ge=0)] | None = None
     estimator: EstimatorSettings = msgspec.field(default_factory=EstimatorSettings)
     ledger: LedgerSettings = msgspec.field(default_factory=LedgerSettings)
@@ -90,11 +101,16 @@ class OneServer(_Common, kw_only=True):
 
 
 class Description(_Common, kw_only=True):
+    # "network" serves HTTPS with the cluster's certificates, and needs tokens. Its gain was not
+    # measured. It is off so that nothing is exposed unasked. Set it for clients on other machines:
+    # journal/switches.md.
     api: Literal["loopback", "network"] = "loopback"
     api_port: Port = API_PORT
     first_port: Port = FIRST_PORT
     machines: dict[Name, Machine]
     areas: list[PlacedArea] = msgspec.field(default_factory=list)
+    # Simulated sensors, for a trial without PMUs. It has no gain to measure, and is off since its
+    # samples are not the grid's. Use it before PMUs are connected: journal/simulator.md.
     simulation: Simulated | None = None
 
     def having(self, *roles: str) -> list[str]:

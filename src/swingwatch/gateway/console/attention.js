@@ -13,6 +13,8 @@ const LOUDNESS = 0.25;
 
 let audio = null;
 let last = { call: null, playedMs: 0 };
+// Sound reaches an operator who looks away. Its gain was not measured. It is off since a browser plays none until the page is touched. Turn
+// it on at a staffed desk: journal/switches.md.
 const isWanted = () => localStorage.getItem("sound") === "on";
 
 function play({ notesHz }) {

@@ -29,6 +29,11 @@ from swingwatch.phasor.codec.framing import Command
 FAULT = '[[faults]]\naction = "kill"\ntarget = "{}"\nat_s = 2\nevery_s = 3\n'
 
 
+def all_members_vote(root):
+    command = [*SWINGWATCH, "ledger", "status", f"--dir={root}"]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
 def fetch(url):
     with urllib.request.urlopen(url) as response:
         return response.read()
@@ -40,6 +45,8 @@ def test_it_leaves_nothing_when_killed_and_resumes_with_its_records(tmp_path):
     with LiveCluster(root, 4, scenario=scenario) as first:
         body = fetch(f"{first.urls[0]}/v1/windows/latest")
         wait_until(lambda: "area-1 ended" in first.errors.read_text())
+        # Two members are enough for a record, so the third may still be joining.
+        wait_until(lambda: all_members_vote(root), 60)
         processes = psutil.Process(first.process.pid).children(recursive=True)
         assert sum(p.name().startswith("etcd") for p in processes if not is_gone(p)) == 3
         psutil.Process(first.pid("ledger-0")).suspend()

@@ -8,12 +8,13 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 from support.alarms import acknowledge, book
 from support.gateway import LedgerLink, Shared, until
-from support.records import notice
+from support.records import mode, notice
 
-from swingwatch.gateway.alarms import log, webhook
+from swingwatch.gateway.alarms import log, silence, webhook
 from swingwatch.gateway.alarms.alarm import Statement, raised
 from swingwatch.gateway.alarms.rules import Level
 from swingwatch.gateway.tokens import add_token
+from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.events import MAX_EVENT_BYTES
 
 
@@ -70,8 +71,108 @@ async def test_a_receiver_that_comes_back_just_after_a_failed_try_gets_every_eve
         await acknowledge(rig, alarm_id, add_token(rig.root, "day", "operator"))
         await until(lambda: not book(rig).owed)
     events = [each["event"] for each in taken]
-    assert sorted(events) == ["acknowledged", "raised"]
-    assert events[0] == "raised" or status not in (503, 429)
+    assert events == ["raised", "acknowledged"]
+
+
+def story(taken):
+    """As a receiver that drops repeats has it."""
+    return list({each["id"]: each["event"] for each in taken}.values())
+
+
+async def acknowledged_and_escalated(rig):
+    rig.publish(mode(damping=4.0), count=3)
+    (alarm,) = await until(lambda: book(rig).active())
+    await acknowledge(rig, alarm.id, add_token(rig.root, "day", "operator"))
+    rig.publish(mode(damping=1.0), count=5)
+    await until(lambda: book(rig).alarms[alarm.id].level == "emergency")
+
+
+@pytest.mark.parametrize("status", [400, 408, 500, 502, 503, 504, None])
+@pytest.mark.parametrize("failing", ["raised", "acknowledged"])
+async def test_an_emergency_is_posted_although_an_earlier_event_always_fails(rig, status, failing):
+    async with receiver(rig, lambda event: status if event["event"] == failing else 204) as taken:
+        await rig.start(0)
+        await acknowledged_and_escalated(rig)
+        await until(lambda: not book(rig).owed)
+    assert story(taken) == [e for e in ("raised", "acknowledged", "escalated") if e != failing]
+
+
+@pytest.mark.parametrize("status", [500, 502, None])
+async def test_nothing_overtakes_while_the_receiver_fails_on_everything(rig, status):
+    tries = []
+
+    def status_of(event):
+        tries.append(event["event"])
+        return 204 if len(tries) == 1 or "escalated" in tries or is_back else status
+
+    is_back = False
+    async with receiver(rig, status_of) as taken:
+        await rig.start(0)
+        await acknowledged_and_escalated(rig)
+        tried = len(tries)
+        await until(lambda: len(tries) > tried + 10 or "escalated" in tries)
+        is_back = True
+        await until(lambda: not book(rig).owed)
+    assert story(taken) == ["raised", "acknowledged", "escalated"]
+
+
+async def test_a_receiver_that_recovers_from_500_gets_raised_before_cleared(rig):
+    """It would recover between two requests: after `raised` fails, and before any later event."""
+    tries = []
+
+    def status_of(event):
+        tries.append((event["event"], len(book(rig).owed)))
+        is_back = sum(owed > 1 for _, owed in tries) > 10 or any(e != "raised" for e, _ in tries)
+        return 204 if is_back else 500
+
+    async with receiver(rig, status_of) as taken:
+        await rig.start(0)
+        rig.publish(notice("growing", amplitude=50), count=3)
+        rig.publish(count=60)
+        await until(lambda: len(taken) >= 2 and not book(rig).owed)
+    assert [each["event"] for each in taken] == ["raised", "cleared"]
+
+
+async def test_a_change_that_overtook_an_event_in_vain_is_sent_again_after_it(rig):
+    """Nothing was ever taken, so nothing can tell whether the receiver is up."""
+    tries = []
+
+    def status_of(event):
+        tries.append(event["event"])
+        return 204 if "escalated" in tries else 500
+
+    async with receiver(rig, status_of) as taken:
+        await rig.start(0)
+        await acknowledged_and_escalated(rig)
+        await until(lambda: not book(rig).owed)
+    assert [each["event"] for each in taken][-3:] == ["raised", "acknowledged", "escalated"]
+
+
+async def test_the_last_word_on_an_ended_alarm_is_that_it_has_ended(rig, monkeypatch):
+    """It is acknowledged after `cleared` was posted, and before that is in the log."""
+    for name in ("RAISE_AFTER_S", "CLEAR_AFTER_S", "TICK_S"):
+        monkeypatch.setattr(silence, name, 0.02)
+    token, events = add_token(rig.root, "day", "operator"), rig.links[0].events
+    add, is_acknowledged = events.add, False
+
+    async def add_slowly(key, value, timeout_s=None):
+        if b'"cleared"' in value and not is_acknowledged:
+            raise Unavailable("slow")
+        return await add(key, value, timeout_s)
+
+    events.add = add_slowly
+    async with receiver(rig, lambda event: 204) as taken:
+        rig.publish()
+        await rig.start(0)
+        rig.now_s += 20  # no coordinator writes
+        (alarm,) = await until(lambda: book(rig).active())
+        rig.publish(count=12)
+        await until(lambda: "cleared" in story(taken))
+        await acknowledge(rig, alarm.id, token)
+        is_acknowledged = True
+        await until(lambda: not book(rig).active() and not book(rig).owed)
+    assert story(taken) == ["raised", "cleared", "acknowledged", "cleared"]
+    assert taken[-1]["alarm"]["ended_at"] and taken[-1]["alarm"]["acknowledged_by"] == "day"
 
 
 async def write(alarms, areas, at, text=""):

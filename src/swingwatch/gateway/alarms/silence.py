@@ -28,6 +28,7 @@ FIRST_RECORD_WITHIN_S = 60.0  # of a gateway's start, if the ledger answers but 
 TICK_S = 0.25
 SAVE_WITHIN_S = 1.0
 MOST_UNLOGGED = 64
+AMENDED = ".acknowledged"  # ends the id of an event that an acknowledgement has overtaken
 
 
 class SilenceAlarm:
@@ -106,14 +107,16 @@ class SilenceAlarm:
                     async with self._saving:
                         await self._save(list(self.unlogged))
 
-    def _next_unlogged(self, book: Book) -> AlarmEvent | None:
+    def _next_unlogged(self, _: Book) -> AlarmEvent | None:
         logged = {event.id for event in self._log.history}
-        while self.unlogged and self.unlogged[0].id in logged:
+        while self.unlogged and logged & {self.unlogged[0].id, self.unlogged[0].id + AMENDED}:
             self.unlogged.popleft()
         if not self.unlogged:
             return None
         event = self.unlogged[0]
-        known = book.alarms.get(event.alarm.id, event.alarm)  # it may have been acknowledged
-        return replace(
-            event, alarm=replace(known, changed_at=event.at, ended_at=event.alarm.ended_at)
-        )
+        known = self._log.book.alarms.get(event.alarm.id, event.alarm)
+        if known.acknowledged_at == event.alarm.acknowledged_at:
+            return event
+        # The webhook may have had it before the acknowledgement, and must have it again after that.
+        alarm = replace(known, changed_at=event.at, ended_at=event.alarm.ended_at)
+        return replace(event, id=event.id + AMENDED, alarm=alarm)

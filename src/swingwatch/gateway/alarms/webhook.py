@@ -2,8 +2,8 @@
 
 The gateway that logged an event sends it and then logs that it did. Another takes over if that
 note does not appear. Each alarm's events wait in a line of their own, so none holds up another
-alarm's. An event is given up only if the receiver refuses it both before and after it takes a later
-change of the same alarm, which shows that the receiver is up and that the event is at fault."""
+alarm's. A later change overtakes an event only where `_may_pass` says so, and the event is given up
+only if it fails both before and after the receiver takes that change."""
 
 import asyncio
 import logging
@@ -11,6 +11,7 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from http import HTTPStatus
 from typing import Literal
 
 import aiohttp
@@ -27,11 +28,12 @@ TICK_S = 0.1
 REQUEST_TIMEOUT_S = 3.0
 TAKE_OVER_AFTER_S = 8.0
 RETRY_S = (0.5, 15.0)
-REFUSALS_TO_PASS = 3
+FAILURES_TO_PASS = 3
+LONGEST_DOUBT_S = 300.0  # whether the receiver or the event is at fault
 ROUND_S = 0.5  # a backlog is sent in rounds, so that a new alarm need not wait for all of it
-DOWN_STATUSES = frozenset({408, 429, 502, 503, 504})
 
-Outcome = Literal["taken", "refused", "down"]
+# `down` says nothing of the event. `failed` is the receiver's own error, which the event may cause.
+Outcome = Literal["taken", "refused", "failed", "down"]
 
 
 @dataclass
@@ -39,7 +41,11 @@ class Delivery:
     event: AlarmEvent
     due_s: float
     failures: int = 0
-    refusals: int = 0
+    failing_since_s: float | None = None  # while the receiver could be reached
+    failures_while_up: int = 0  # the receiver took something else before each of these
+    is_at_fault: bool = False  # the event, and not the receiver
+    taken_before: int | None = None  # `Webhook._taken` at its last failure
+    is_probed: bool = False  # a repeat can tell whether the receiver is up
     is_done: bool = False
 
 
@@ -57,6 +63,7 @@ class Webhook:
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
         self._deliveries: dict[str, Delivery] = {}  # in the log's order
+        self._taken = 0  # requests, so far
 
     @property
     def is_failing(self) -> bool:
@@ -97,29 +104,67 @@ class Webhook:
         return sorted(due, key=lambda line: (line[0].failures, not line[-1].event.alarm.confirmed))
 
     async def _send(self, session: aiohttp.ClientSession, line: list[Delivery]) -> Outcome:
-        """Tries the first of the line, and then the next if the first is refused again and again.
-        Otherwise an event that the receiver cannot read would hold its alarm's others for ever."""
+        """Tries the first of the line, and then the next if that may pass. Otherwise an event that
+        the receiver cannot read would hold its alarm's others for ever."""
         passed: list[Delivery] = []
-        for each in line:
-            outcome = await self._try(session, each)
-            if outcome != "refused" or each.refusals < REFUSALS_TO_PASS:
+        for place, each in enumerate(line):
+            if (outcome := await self._try(session, each)) in ("taken", "down"):
+                break
+            if each.failures < FAILURES_TO_PASS or not (later := line[place + 1 :]):
+                break
+            if not each.is_at_fault:
+                await self._probe(session, each)
+            if not _may_pass(each, later):
                 break
             passed.append(each)
-        for each in passed if outcome == "taken" else ():
-            if await self._try(session, each) == "refused":
-                log.error("gave up %s, as the webhook took a later change instead", each.event.id)
-                each.is_done = True
+        if outcome != "taken":
+            return outcome
+        is_last_word = True
+        for earlier in passed:
+            again = await self._try(session, earlier)
+            earlier.is_done = again != "down"
+            if again in ("taken", "down"):
+                is_last_word = False  # so the later change is sent again, after this one
+                break
+            log.error("gave up %s, as the webhook took a later change instead", earlier.event.id)
+        each.is_done = is_last_word
         return outcome
+
+    async def _probe(self, session: aiohttp.ClientSession, failing: Delivery) -> None:
+        """Finds out whether the receiver is up, by a repeat that cannot put an alarm back."""
+        waiting = {key: each.event for key, each in self._deliveries.items() if not each.is_done}
+        # Another gateway may be sending these alarms' later changes, or `no_records` unlogged.
+        busy = {event.alarm.id for event in waiting.values()} - {failing.event.alarm.id}
+        delivered = (
+            event
+            for event in reversed(self._log.history)
+            if event.id not in waiting
+            and (event.id in self._deliveries or event.id not in self._log.book.owed)
+            and event.alarm.id not in busy
+            and event.alarm.kind != "no_records"
+        )
+        if repeat := next(delivered, None):
+            outcome, _ = await self._post(session, repeat)
+            failing.is_probed = outcome != "refused"  # some receivers refuse every repeat
+            if outcome == "taken":
+                failing.due_s = time.monotonic() + RETRY_S[0]
 
     async def _try(self, session: aiohttp.ClientSession, delivery: Delivery) -> Outcome:
         outcome, trouble = await self._post(session, delivery.event)
-        delivery.is_done = outcome == "taken"
-        if not delivery.is_done:
-            log.warning("the webhook did not take %s: %s", delivery.event.id, trouble)
-            pause_s = min(RETRY_S[0] * 2 ** min(delivery.failures, 16), RETRY_S[1])
-            delivery.due_s = time.monotonic() + pause_s
-            delivery.failures += 1
-            delivery.refusals += outcome == "refused"
+        if outcome == "taken":
+            return outcome
+        log.warning("the webhook did not take %s: %s", delivery.event.id, trouble)
+        now_s = time.monotonic()
+        delivery.due_s = now_s + min(RETRY_S[0] * 2 ** min(delivery.failures, 16), RETRY_S[1])
+        delivery.failures += 1
+        if outcome == "down":
+            delivery.failing_since_s = delivery.taken_before = None
+        else:
+            delivery.failing_since_s = delivery.failing_since_s or now_s
+            delivery.failures_while_up += delivery.taken_before not in (None, self._taken)
+            delivery.taken_before = self._taken
+            needed = 1 if outcome == "refused" else FAILURES_TO_PASS  # errors may come and go
+            delivery.is_at_fault = delivery.failures_while_up >= needed
         return outcome
 
     async def _post(self, session: aiohttp.ClientSession, event: AlarmEvent) -> tuple[Outcome, str]:
@@ -133,11 +178,15 @@ class Webhook:
                 status = response.status
         except (aiohttp.ClientError, OSError, ValueError) as error:
             # Some servers hang up when their handler fails. An error's text may hold a secret URL.
-            is_absent = isinstance(error, aiohttp.ClientConnectorError | TimeoutError)
-            return "down" if is_absent else "refused", type(error).__name__
+            is_absent = isinstance(error, aiohttp.ClientConnectorError)
+            return "down" if is_absent else "failed", type(error).__name__
         if 200 <= status < 300:
+            self._taken += 1
             return "taken", ""
-        return "down" if status in DOWN_STATUSES else "refused", f"HTTP {status}"
+        if status == HTTPStatus.TOO_MANY_REQUESTS:
+            return "down", f"HTTP {status}"
+        is_own_error = status >= 500 or status == HTTPStatus.REQUEST_TIMEOUT
+        return "failed" if is_own_error else "refused", f"HTTP {status}"
 
     async def _keep_noting(self) -> None:
         while True:
@@ -148,3 +197,14 @@ class Webhook:
     def _next_note(self, book: Book) -> Delivered | None:
         done = {key for key, each in self._deliveries.items() if each.is_done}
         return next((Delivered(key) for key in book.owed if key in done), None)
+
+
+def _may_pass(failing: Delivery, later: Sequence[Delivery]) -> bool:
+    """A receiver that is down may come back at any moment, and would then get the later change
+    first. So that waits, unless the event is at fault, or nothing can tell and it cannot wait."""
+    if failing.is_at_fault:
+        return True
+    is_long = time.monotonic() - (failing.failing_since_s or time.monotonic()) > LONGEST_DOUBT_S
+    is_pressing = any(each.event.event == "escalated" for each in later)
+    # Repeats that fail say that the receiver is down, but some receivers fail on every repeat.
+    return (is_long and is_pressing) if failing.is_probed else (is_long or is_pressing)

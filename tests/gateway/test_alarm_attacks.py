@@ -13,6 +13,7 @@ from swingwatch.gateway.alarms import log
 from swingwatch.gateway.alarms.alarm import Statement, ended, raised
 from swingwatch.gateway.alarms.judge import UnattendedAlarms
 from swingwatch.gateway.alarms.rules import ROOM_OF_AN_AREA, Level
+from swingwatch.gateway.alarms.snapshot import unpacked
 from swingwatch.ledger.events import MAX_EVENT_BYTES, LoggedEvent
 from swingwatch.record import Window
 
@@ -85,12 +86,21 @@ async def test_the_fullest_book_fits_an_entry_of_the_log():
         said = Statement(kind="unconfirmed", text=chance.randbytes(60).hex(), areas=areas)
         change = raised(said, Level.ALERT, number, ())
         change.alarm.area_levels = dict.fromkeys(areas, "alert")
+        hz = chance.uniform(0.1, 5)
+        change.alarm.area_hz = {a: round(hz + chance.uniform(-0.03, 0.03), 5) for a in areas}
+        change.alarm.area_grew_at = {a: 1_799_000_000 + 2 * chance.randrange(60) for a in areas}
         changes = [ended("cleared", change.alarm, number) if number > 200 else change]
         if number == 2 * log.SNAPSHOT_EVERY:  # this entry has both the book and the most changes
             changes = [ended("cleared", change.alarm, number + n) for n in range(log.MOST_CHANGES)]
+            book = alarms.book.copy()
         await alarms.commit(lambda _: changes.pop() if changes else None)  # noqa: B023
     assert len(msgspec.json.encode(alarms.book)) > MAX_EVENT_BYTES
     assert max(len(event.value) for event in events) < MAX_EVENT_BYTES
+    page = msgspec.json.decode(events[2 * log.SNAPSHOT_EVERY].value, type=log.Page)
+    snapshot = unpacked(page.packed_book_before, page.packed_area_figures)
+    book.owe_at_most(log.OWED_IN_SNAPSHOT)
+    assert len(snapshot.owed) == log.OWED_IN_SNAPSHOT
+    assert msgspec.json.encode(snapshot) == msgspec.json.encode(book)
 
 
 def test_one_honest_vote_for_good_damping_confirms_no_alarm():

@@ -166,3 +166,50 @@ def test_a_liars_ended_alarms_do_not_push_out_one_that_nobody_has_seen():
         said = Statement(kind="unconfirmed", text="", areas=[0 if at else 10])
         book.apply(ended("cleared", raised(said, Level.ALERT, at, ()).alarm, at))
     assert [alarm.areas for alarm in book.alarms.values()] == [[10], *[[0]] * (MOST_ENDED - 1)]
+
+
+def test_a_liar_cannot_hide_a_growing_swing_behind_another_areas_tone():
+    """Of ten areas, area 0 lies. It copies the tone of area 1."""
+    tone = swinging([0, 1], (0.6, 22, SUSTAINED))
+    windows = [tone] * 20 + [tone | swinging([2], (0.645, 300, GROWING))] * 30
+    for liars_absent in (True, False):
+        events = alarms_of(records_of(windows, 10, liars_absent))
+        assert any(2 in event.alarm.areas for event in events), liars_absent
+
+
+@pytest.mark.parametrize(("tone_mhz", "mhz"), [(22, 60), (6, 18)])
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_liars_cannot_pass_a_neighbouring_swing_off_as_a_rough_reading(tone_mhz, mhz, is_copied):
+    tone, other = (0.6, tone_mhz, SUSTAINED), (0.645, mhz, SUSTAINED)
+    first = swinging([*LIARS, 10], tone)
+    both = first | swinging([11], other) | swinging(LIARS if is_copied else [], tone, other)
+    for events in both_runs([first] * 20 + [both] * 10):
+        assert naming(events, 11)
+
+
+def test_liars_cannot_keep_a_confirmed_alarm_from_rising_beside_one_that_they_confirm():
+    tone, other = (0.6, 22, SUSTAINED), (0.645, 40, SUSTAINED)
+    first = swinging([*LIARS, 10], tone)
+    for events in both_runs([first] * 20 + [first | swinging(range(20, 26), other)] * 10):
+        assert "raised sustained emergency" in told(naming(events, 20))
+
+
+@pytest.mark.parametrize(("kind", "mhz"), [("growing", 30), ("sustained", 300)])
+def test_an_acknowledged_emergency_does_not_stand_for_an_area_that_outgrows_it(kind, mhz):
+    shift, tone = Shift(), notice("sustained", 0.6, 22)
+    shift.windows(20, tone)
+    shift.acknowledge()
+    own = notice(kind, 0.6, mhz, areas=[20], confirmed=False)
+    odd = notice("growing", 0.6, 30, areas=[1], confirmed=False)
+    assert shift.windows(1, tone, odd) == []
+    assert shift.windows(10, tone, own) == ["raised unconfirmed alert"]
+
+
+def test_an_alarm_does_not_stand_for_late_claims_from_before_it_rose():
+    shift, own = Shift(), notice("growing", 0.8, 80, areas=[20], confirmed=False)
+    shift.windows(10)
+    ends = range(shift.end - 16, shift.end - 8, 2)
+    shift.windows(2, notice("growing", 0.8, 80))
+    assert shift.windows(16) == ["cleared growing emergency"]
+    said = [each for end in ends for each in shift.see(record(end, own, version=2))]
+    assert said == ["raised unconfirmed alert"]

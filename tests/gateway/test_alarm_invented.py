@@ -4,7 +4,7 @@ import pytest
 from support.scenes import QUIET, alarms_of, records_of, told, voting
 
 from bench.notices.cluster import fit_of
-from swingwatch.estimator.model import OSCILLATING
+from swingwatch.estimator.model import OSCILLATING, POORLY_DAMPED
 
 SEEN = fit_of([(0.6, 6, OSCILLATING)])
 
@@ -27,3 +27,15 @@ def test_a_mode_that_too_few_honest_areas_see_to_certify_it_still_alarms():
     records = records_of([dict.fromkeys(range(10, 16), honest)] * 8)
     assert [mode.reason for mode in records[-1].withheld] == ["too_few_witnesses"]
     assert told(alarms_of(records)) == ["raised withheld alert"]
+
+
+@pytest.mark.parametrize("one_has_both", [False, True])
+def test_liars_cannot_join_one_areas_size_to_anothers_ambient_level(one_has_both):
+    def reporting(mhz, over_ambient):
+        fit = fit_of([(0.6, mhz, POORLY_DAMPED)])
+        fit.swings["over_ambient"], fit.swings["mw"] = over_ambient, 0
+        return fit
+
+    honest = {10: reporting(2, 20 if one_has_both else 4), 11: reporting(0.5, 20)}
+    events = alarms_of(records_of([honest | dict.fromkeys(range(4), reporting(2, 20))] * 10))
+    assert any(each.alarm.confirmed for each in events) == one_has_both

@@ -338,7 +338,7 @@ def test_decoys_neither_delay_nor_outrank_a_real_alarm_and_cannot_fill_the_log(s
         assert len(shift.book.active()) <= 80
         joined |= {(area, alarm.id) for alarm in shift.book.active() for area in alarm.areas}
     assert max(Counter(area for area, _ in joined).values()) <= 10  # two in every two minutes
-    assert 0 < len(said) <= 341  # each lie looks like an honest area's swing, which must be told
+    assert 0 < len(said) <= 336  # each lie looks like an honest area's swing, which must be told
     real = notice("growing", 0.25, 2, areas=range(100, 150))
     said = shift.windows(2, real, *lies)
     assert said in (["raised growing alert"], ["escalated growing alert"])

@@ -2,7 +2,7 @@
 
 import pytest
 from support.alarms import Shift, happenings, post
-from support.records import mode, notice
+from support.records import mode, notice, record
 
 from swingwatch.gateway.alarms.book import Book, ShelvedBand, Shelving
 from swingwatch.gateway.tokens import add_token
@@ -88,3 +88,78 @@ async def test_shelving_does_not_hide_a_swing_that_came_before_it(rig):
     rig.links[0].lagging = False
     await rig.settled()
     assert ("raised", "growing") in await happenings(rig)
+
+
+def shelve_band(shift):
+    until_s = shift.end + 3600
+    shift.book.apply(ShelvedBand(from_hz=0.77, to_hz=0.83, at=shift.end, until=until_s, by="day"))
+
+
+def test_an_emergency_in_a_shelved_band_stays_listed_until_it_is_acknowledged():
+    shelve_band(shift := Shift())
+    assert shift.windows(30, confirmed("sustained", 8)) == []
+    shift.windows(15, confirmed("sustained", 45))
+    assert [alarm.level for alarm in shift.book.active()] == ["emergency"]
+    said = shift.windows(60, confirmed("sustained", 8))
+    assert shift.book.alarms, said
+
+
+def test_shelving_hides_no_earlier_swing_that_comes_late():
+    def alarms(is_shelved):
+        shift = Shift()
+        shift.windows(40)
+        ends = range(shift.end - 34, shift.end - 12, 2)
+        if is_shelved:
+            shelve_band(shift)
+        shift.windows(2)
+        swing = confirmed("sustained", 15)
+        return [said for end in ends for said in shift.see(record(end, swing, version=2))]
+
+    assert alarms(is_shelved=False)
+    assert alarms(is_shelved=True)
+
+
+def test_a_band_that_is_shelved_again_during_an_outage_stays_silent():
+    shelve_band(shift := Shift())
+    assert shift.windows(30, confirmed("sustained", 8)) == []
+    shift.end += 24
+    shelve_band(shift)
+    shift.end -= 24
+    assert shift.windows(30, confirmed("sustained", 8)) == []
+
+
+def lone(mhz):
+    return notice("sustained", 0.8, mhz, areas=[3], confirmed=False)
+
+
+def shelve_area(shift):
+    shift.book.apply(Shelving(areas=[3], at=shift.end, until=shift.end + 3600, by="day"))
+
+
+def test_one_areas_large_swing_in_a_shelved_band_stays_listed_too():
+    shelve_band(shift := Shift())
+    said = shift.windows(15, lone(45)) + shift.windows(60, lone(8))
+    assert said == ["raised unconfirmed alert", "shelved unconfirmed alert"]
+    assert shift.book.alarms
+
+
+@pytest.mark.parametrize("shelve", [shelve_area, shelve_band])
+@pytest.mark.parametrize("was_told", [False, True])
+def test_one_areas_late_swing_from_before_its_shelving_is_told_once(shelve, was_told):
+    shift = Shift()
+    said = shift.windows(20, *[lone(14)] * was_told)
+    ends = range(shift.end - 34, shift.end - 12, 2)
+    shelve(shift)
+    for end in ends:
+        said += shift.windows(1) + shift.see(record(end, lone(15), version=2))
+    assert said == ["raised unconfirmed advisory", "shelved unconfirmed advisory"]
+    assert bool(shift.book.alarms) != was_told
+
+
+def test_an_area_that_is_shelved_again_during_an_outage_stays_silent():
+    shelve_area(shift := Shift())
+    shift.windows(30, lone(30))
+    shift.end += 24
+    shelve_area(shift)
+    shift.end -= 24
+    assert shift.windows(30, lone(30)) == []

@@ -10,20 +10,14 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
-from msgspec.structs import replace
 from support.alarms import Shift, acknowledge, book, happenings
 from support.gateway import until
 from support.known import xfail_always, xfail_live
 from support.records import mode, notice, record
-from support.scenes import alarms_of, records_of, swinging
 
-from swingwatch.estimator.model import GROWING, SUSTAINED
 from swingwatch.gateway.alarms import silence, webhook
-from swingwatch.gateway.alarms.alarm import alarm_event
-from swingwatch.gateway.alarms.book import ShelvedBand
 from swingwatch.gateway.recent import KEPT_RECORDS
 from swingwatch.gateway.tokens import add_token
-from swingwatch.ledger.chain import Unavailable
 
 FORCED = mode(0.566, 0.0, kind="forced")
 
@@ -212,31 +206,6 @@ async def test_pc9_an_alarm_that_was_posted_outlives_its_gateways_disk(rig, impa
     assert "cleared" in story()
 
 
-@xfail_live(reason="PC24: the webhook shows an ended no_records as active")
-async def test_pc24_the_last_word_on_an_ended_alarm_is_that_it_has_ended(rig, impatient, receiver):
-    """It is acknowledged after `cleared` was posted, and before that is in the log."""
-    token, events = add_token(rig.root, "day", "operator"), rig.links[0].events
-    add, is_acknowledged, posted = events.add, False, receiver.taken
-
-    async def add_slowly(key, value, timeout_s=None):
-        if b'"cleared"' in value and not is_acknowledged:
-            raise Unavailable("slow")
-        return await add(key, value, timeout_s)
-
-    events.add = add_slowly
-    rig.publish()
-    await rig.start(0)
-    rig.now_s += 20  # no coordinator writes
-    (alarm,) = await until(lambda: book(rig).active())
-    rig.publish(count=12)
-    await until(lambda: any(each["event"] == "cleared" for each in posted))
-    await acknowledge(rig, alarm.id, token)
-    is_acknowledged = True
-    await until(lambda: not book(rig).active() and not book(rig).owed)
-    story = [(each["event"], each["alarm"]["ended_at"]) for each in posted]
-    assert story[-1][1] is not None, story
-
-
 @pytest.mark.slow
 @xfail_live(reason="OP26: gateways with different thresholds clear and raise in turn")
 async def test_op26_gateways_do_not_fight_while_a_threshold_is_changed(rig):
@@ -251,106 +220,3 @@ async def test_op26_gateways_do_not_fight_while_a_threshold_is_changed(rig):
     await one_by_one(rig, 60, **unseen)
     fights = [each for each in (await happenings(rig))[len(before) :] if each[0] != "updated"]
     assert len(fights) <= 2, fights
-
-
-@xfail_live(reason="AL1: an event that gets 502 holds up its alarm's emergency")
-async def test_al1_an_emergency_is_posted_although_an_earlier_event_gets_502(rig, receiver):
-    receiver.status_of = lambda event: 502 if event["event"] == "acknowledged" else 204
-    await rig.start(0)
-    rig.publish(mode(damping=4.0), count=3)
-    (alarm,) = await until(lambda: book(rig).active())
-    await acknowledge(rig, alarm.id, add_token(rig.root, "day", "operator"))
-    rig.publish(mode(damping=1.0), count=5)
-    await until(lambda: book(rig).alarms[alarm.id].level == "emergency")
-
-    def is_heard():
-        return any(each["alarm"]["level"] == "emergency" for each in receiver.taken)
-
-    await briefly_until(is_heard, 2)
-    assert is_heard()
-
-
-@xfail_live(reason="AL6: a receiver that recovers gets raised after cleared")
-async def test_al6_a_receiver_that_recovers_from_500_gets_the_events_in_order(rig, receiver):
-    """It recovers between two requests: after `raised` is refused, and before any later event."""
-    has_recovered = False
-
-    def status_of(event):
-        nonlocal has_recovered
-        has_recovered |= event["event"] != "raised"
-        return 204 if has_recovered else 500
-
-    receiver.status_of = status_of
-    await rig.start(0)
-    rig.publish(notice("growing", amplitude=50), count=3)
-    rig.publish(count=60)
-    await briefly_until(lambda: receiver.taken, 2)
-    has_recovered = True
-    await until(lambda: len(receiver.taken) >= 2 and not book(rig).owed)
-    assert receiver.taken[-1]["event"] == "cleared", [each["event"] for each in receiver.taken]
-
-
-@xfail_always(reason="AL2: a liar's copy of a tone hides a neighbouring swing")
-def test_al2_a_liar_cannot_hide_a_growing_swing_behind_another_areas_tone():
-    """Of ten areas, area 0 lies. It copies the tone of area 1."""
-    tone = swinging([0, 1], (0.6, 22, SUSTAINED))
-    windows = [tone] * 20 + [tone | swinging([2], (0.645, 300, GROWING))] * 30
-    for liars_absent in (True, False):
-        events = alarms_of(records_of(windows, 10, liars_absent))
-        assert any(2 in event.alarm.areas for event in events), liars_absent
-
-
-@xfail_always(reason="AL3: an acknowledged unconfirmed alarm grows unheard")
-def test_al3_one_areas_acknowledged_swing_is_announced_again_when_it_grows():
-    def lone(kind, mhz):
-        return notice(kind, 0.8, mhz, areas=[0], confirmed=False)
-
-    shift = Shift()
-    shift.windows(30, lone("sustained", 25), hostile_budget=1)
-    (alarm,) = shift.book.active()
-    seen = replace(alarm, acknowledged_at=shift.end, acknowledged_by="day")
-    shift.book.apply(alarm_event("acknowledged", shift.end, seen))
-    for number in range(1, 15):
-        shift.windows(1, lone("growing", 25 * 1.22**number), hostile_budget=1)
-    assert any(alarm.acknowledged_by is None for alarm in shift.book.active())
-
-
-def shelve_band(shift):
-    until_s = shift.end + 3600
-    shift.book.apply(ShelvedBand(from_hz=0.77, to_hz=0.83, at=shift.end, until=until_s, by="day"))
-
-
-@xfail_always(reason="AL4: an unseen emergency in a shelved band leaves the list")
-def test_al4_an_emergency_in_a_shelved_band_stays_listed_until_it_is_acknowledged():
-    shelve_band(shift := Shift())
-    assert shift.windows(30, confirmed("sustained", 0.8, 8)) == []
-    shift.windows(15, confirmed("sustained", 0.8, 45))
-    assert levels(shift) == ["emergency"]
-    said = shift.windows(60, confirmed("sustained", 0.8, 8))
-    assert shift.book.alarms, said
-
-
-@xfail_always(reason="AL5: shelving hides an earlier swing that comes in a revision")
-def test_al5_shelving_hides_no_earlier_swing_that_comes_late():
-    def alarms(is_shelved):
-        shift = Shift()
-        shift.windows(40)
-        ends = range(shift.end - 34, shift.end - 12, 2)
-        if is_shelved:
-            shelve_band(shift)
-        shift.windows(2)
-        swing = confirmed("sustained", 0.8, 15)
-        return [said for end in ends for said in shift.see(record(end, swing, version=2))]
-
-    assert alarms(is_shelved=False)
-    assert alarms(is_shelved=True)
-
-
-@xfail_always(reason="AL5: renewing a shelving lifts it for the windows before")
-def test_al5_a_band_that_is_shelved_again_during_an_outage_stays_silent():
-    shelve_band(shift := Shift())
-    assert shift.windows(30, confirmed("sustained", 0.8, 8)) == []
-    shift.end += 24
-    shelve_band(shift)
-    shift.end -= 24
-    assert shift.windows(30, confirmed("sustained", 0.8, 8)) == []

@@ -1,8 +1,10 @@
 """The alarm rules by themselves, and the alarms of a rig's gateways."""
 
+from msgspec.structs import replace
 from support.records import record
 
 from swingwatch.config import GatewaySettings
+from swingwatch.gateway.alarms.alarm import alarm_event
 from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.judge import Judge
 
@@ -28,6 +30,11 @@ class Shift:
             said += self.windows(every_s // 2)
             said += self.see(record(self.end, *swings, series="ambient", **fields))
         return said
+
+    def acknowledge(self):
+        for alarm in self.book.active():
+            seen = replace(alarm, acknowledged_at=self.end, acknowledged_by="day")
+            self.book.apply(alarm_event("acknowledged", self.end, seen))
 
     def see(self, seen, age_s=None):
         self.judge.see(seen, age_s)

@@ -1,14 +1,19 @@
 """Every swing that a record names, in one form, whether it is a mode, withheld or a notice."""
 
-from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from math import copysign
 from typing import Literal, TypeVar, get_args
 
 from msgspec import Struct
 
 from swingwatch.record import Claim, Mode, Notice, Record, Source, Withheld
-from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT, same_swing
+from swingwatch.swing import (
+    POORLY_DAMPED_PCT,
+    SAME_SWING_HZ,
+    SAME_SWING_SHARE,
+    WELL_DAMPED_PCT,
+    same_swing,
+)
 
 # From the mildest to the gravest.
 Kind = Literal[
@@ -21,6 +26,7 @@ ROUNDING_HZ = 2e-5  # between two frequencies of a record
 GRID_REASONS = frozenset({"quiet", "disturbance_in_progress", "too_uncertain", "unmeasured_swing"})
 
 AnyKind = TypeVar("AnyKind", bound=str)
+Listed = list[tuple[Notice, list[Claim]]]
 
 
 class Size(Struct, frozen=True, array_like=True):
@@ -84,28 +90,40 @@ def sightings_in(record: Record) -> list[Sighting]:
     return modes
 
 
-def claims_in(record: Record) -> dict[int, list[Sighting]]:
-    """Each area's own warnings, as unconfirmed sightings."""
-    claims: dict[int, list[Sighting]] = defaultdict(list)
-    warnings = [each for each in record.notices if each.kind != "oscillating"]
-    for notice in warnings:
-        for claim in notice.claims:
-            claims[claim.area].append(_of_claim(claim, notice, record))
-    for notice in warnings:
-        seen = _of_notice(notice, record)
-        for area in notice.areas:
-            if not any(is_witness(each, seen) for each in claims[area]):
-                claims[area].append(_of_claim(_implied(area, seen), notice, record))
-    return claims
+def claims_in(record: Record) -> Listed:
+    """Each area's own warnings, under the notices that give their kinds."""
+    listed = [(each, each.claims) for each in record.notices if each.kind != "oscillating"]
+    for notice, claims in list(listed):
+        if missing := set(notice.areas).difference(each.area for each in claims):
+            seen = _of_notice(notice, record)
+            missing -= {each.area for each in witnesses_among(listed, seen, missing)}
+            listed.append((notice, [_implied(a, seen) for a in notice.areas if a in missing]))
+    return listed
 
 
-def is_witness(claim: Sighting, notice: Sighting) -> bool:
-    """Whether an area's claim is of the notice's swing, and of its kind or a graver one."""
-    if claim.place_hz is None or notice.place_hz is None:
-        return claim.kind == notice.kind
-    rounding_hz = copysign(ROUNDING_HZ, notice.frequency_hz - claim.frequency_hz)
-    is_near = same_swing(claim.frequency_hz + rounding_hz, notice.frequency_hz)
-    return is_near and GRAVITY[claim.kind] >= GRAVITY[notice.kind]
+def witnesses_among(listed: Listed, seen: Sighting, areas: set[int]) -> Iterator[Claim]:
+    """These areas' claims that are of the notice's swing, and of its kind or a graver one."""
+    hz, is_split = seen.frequency_hz, seen.kind == "split"
+    reach_hz = witness_reach_hz(hz)
+    for notice, claims in listed:
+        if (notice.kind == "split") != is_split or GRAVITY[notice.kind] < GRAVITY[seen.kind]:
+            continue
+        gap_hz = abs(notice.frequency_hz - hz) - witness_reach_hz(notice.frequency_hz)
+        for each in claims if is_split or gap_hz <= reach_hz else ():
+            own_hz = each.frequency_hz
+            if each.area in areas and (
+                is_split or same_swing(own_hz, hz) or same_swing(_towards(hz, own_hz), hz)
+            ):
+                yield each
+
+
+def witness_reach_hz(hz: float) -> float:
+    """No witness of a notice is further from it."""
+    return max(SAME_SWING_HZ, SAME_SWING_SHARE * hz) + 2 * ROUNDING_HZ
+
+
+def _towards(hz: float, rounded_hz: float) -> float:
+    return rounded_hz + copysign(ROUNDING_HZ, hz - rounded_hz)
 
 
 def gravest(windows: Mapping[AnyKind, int], lasting: int, order: Sequence[AnyKind]) -> AnyKind:
@@ -182,7 +200,7 @@ def _of_notice(notice: Notice, record: Record) -> Sighting:
     )
 
 
-def _of_claim(claim: Claim, notice: Notice, record: Record) -> Sighting:
+def of_claim(claim: Claim, notice: Notice, record: Record) -> Sighting:
     size = Size(claim.amplitude_mhz, claim.amplitude_mw, claim.over_ambient)
     return Sighting(
         listed_as="notice",

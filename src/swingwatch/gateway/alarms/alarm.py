@@ -48,6 +48,7 @@ class Alarm(Statement, kw_only=True):
     sources_named: list[int] = []  # so far: another must be acknowledged again
     area_levels: dict[int, LevelName] = {}  # if unconfirmed, what each area's own word has reached
     area_hz: dict[int, float] = {}  # and the frequency at which each reported it
+    area_grew_at: dict[int, int] = {}  # and the window for which its growth was last announced
     ended_at: float | None = None
     acknowledged_at: float | None = None
     acknowledged_by: str | None = None
@@ -93,7 +94,7 @@ def restated(
     """An alarm that escalates must be acknowledged again."""
     alarm = replace(alarm.saying(statement), level=level.word, changed_at=at, age_s=None)
     if alarm.confirmed:
-        alarm.area_levels, alarm.area_hz = {}, {}
+        alarm.area_levels, alarm.area_hz, alarm.area_grew_at = {}, {}, {}
         alarm.sources_named = list(dict.fromkeys(alarm.sources_named + alarm.source_areas[:1]))
     if event == "escalated":
         alarm.escalations += 1

@@ -1,7 +1,7 @@
 """The alarms and mode identities that gateways agree on: the sum of a log of changes."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 from msgspec import Struct
@@ -65,6 +65,7 @@ class Book(Struct):
     bands: list[ShelvedBand] = []
     judged_sequence: int = 0  # the newest record that led to a change
     lately_cleared: list[Alarm] = []  # confirmed, which stand for late claims of their time
+    seen_by_shelving: list[str] = []  # alarms that an operator has shelved since they last rose
 
     def copy(self) -> "Book":
         """Changes can be tried on it. They replace alarms and lists, and never alter them."""
@@ -92,17 +93,9 @@ class Book(Struct):
         elif isinstance(change, Delivered):
             self.owed.pop(change.event_id, None)
         elif isinstance(change, Shelving):
-            for area in change.areas:
-                self.shelved.pop(area, None)
-                if change.until > change.at:
-                    until, by = change.until, change.by
-                    self.shelved[area] = Shelved(area=area, at=change.at, until=until, by=by)
+            self._shelve_areas(change)
         elif isinstance(change, ShelvedBand):
-            edges = change.from_hz, change.to_hz
-            self.bands = [band for band in self.bands if (band.from_hz, band.to_hz) != edges]
-            self.bands += [change] * (change.until > change.at)
-            if len(self.bands) > MOST_SHELVED_BANDS:  # one wrong clock must not expire the others
-                self.bands.remove(min(self.bands[:-1], key=lambda band: band.until))
+            self._shelve_band(change)
         else:
             self._keep(change)
 
@@ -114,9 +107,37 @@ class Book(Struct):
         kept = _least_wanted_last([each.event.alarm for _, each in owed])[:count]
         self.owed = dict(owed[place] for place in sorted(kept))
 
+    def _shelve_areas(self, change: Shelving) -> None:
+        anew = set()
+        for area in change.areas:
+            at = _kept_start(self.shelved.pop(area, None), change)
+            if change.until > change.at:
+                start = change.at if at is None else at
+                self.shelved[area] = Shelved(area=area, at=start, until=change.until, by=change.by)
+                anew |= {area} if at is None else set()
+        self._note_seen(a for a in self.active() if not a.confirmed and anew.intersection(a.areas))
+
+    def _shelve_band(self, change: ShelvedBand) -> None:
+        low, high = change.from_hz, change.to_hz
+        before = next((b for b in self.bands if (b.from_hz, b.to_hz) == (low, high)), None)
+        self.bands = [band for band in self.bands if band is not before]
+        if change.until <= change.at:
+            return
+        if (at := _kept_start(before, change)) is None:
+            self._note_seen(a for a in self.active() if low <= (a.frequency_hz or -1) < high)
+        self.bands.append(change if at is None else replace(change, at=at))
+        if len(self.bands) > MOST_SHELVED_BANDS:  # one wrong clock must not expire the others
+            self.bands.remove(min(self.bands[:-1], key=lambda band: band.until))
+
+    def _note_seen(self, alarms: Iterable[Alarm]) -> None:
+        self.seen_by_shelving = sorted({*self.seen_by_shelving, *(each.id for each in alarms)})
+
     def _keep(self, change: AlarmEvent) -> None:
         alarm = self.alarms[change.alarm.id] = change.alarm
-        is_seen = alarm.acknowledged_at is not None or change.event == "shelved"
+        is_put_away = change.event == "shelved" and alarm.id in self.seen_by_shelving
+        is_seen = alarm.acknowledged_at is not None or is_put_away
+        if change.event == "escalated" or alarm.ended_at is not None:
+            self.seen_by_shelving = [each for each in self.seen_by_shelving if each != alarm.id]
         if alarm.ended_at is not None and is_seen:
             del self.alarms[alarm.id]
         if change.event == "cleared" and alarm.confirmed and alarm.frequency_hz is not None:
@@ -124,6 +145,13 @@ class Book(Struct):
         ended = [alarm for alarm in self.alarms.values() if alarm.ended_at is not None]
         if len(ended) > MOST_ENDED:
             del self.alarms[ended[_least_wanted_last(ended)[-1]].id]
+
+
+def _kept_start(
+    before: Shelved | ShelvedBand | None, change: Shelving | ShelvedBand
+) -> float | None:
+    """A shelving that is renewed while in force still holds for the windows since it began."""
+    return min(before.at, change.at) if before and change.at <= before.until else None
 
 
 def _least_wanted_last(alarms: Sequence[Alarm]) -> list[int]:

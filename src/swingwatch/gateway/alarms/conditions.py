@@ -37,7 +37,8 @@ class Condition(NamedTuple):
     raises: Level
     holds: Level
     statement: Statement
-    is_placed_roughly: bool = False  # in frequency, so it does not alarm beside an alarm
+    is_placed_roughly: bool = False  # in frequency, so it may be the swing of an alarm beside it
+    witnesses: Sequence[int] = ()
 
 
 class Conditions:
@@ -56,7 +57,7 @@ class Conditions:
         swings = (self._of_swing(list(said.values())) for said in by_swing.values())
         dampings = (c for c in self._of_new_dampings() if not is_silenced(c.statement, shelf))
         monitor = [*self._of_monitor(), *self._of_exclusions()]
-        return [*swings, *self._of_late_swings(shelf), *dampings, *monitor]
+        return [*swings, *self._of_late_swings(shelf.for_last_record()), *dampings, *monitor]
 
     def of_damping(self, alarm: Statement) -> tuple[Condition | None, bool]:
         """Poor damping outlasts the swing that showed it, until a better one is measured. Also
@@ -110,7 +111,8 @@ class Conditions:
             said = [each for each in said if each.kind == kind]
         is_certified = any(each.sighting.listed_as == "mode" for each in said)
         is_rough = kind in UNRESOLVED or (kind == "forced" and not is_certified)
-        return Condition(raises, holds, self._stated(kind, said), is_rough)
+        witnesses = [area for own in windows for each in own for area in each.sighting.areas]
+        return Condition(raises, holds, self._stated(kind, said), is_rough, witnesses)
 
     def _of_late_swings(self, shelf: Shelf) -> Iterator[Condition]:
         """What a revision adds is judged with the windows around its own, however late it comes.

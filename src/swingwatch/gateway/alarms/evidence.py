@@ -4,13 +4,16 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import takewhile
 from statistics import median
-from typing import NamedTuple, cast
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event, Tracker
-from swingwatch.events.sightings import Sighting, claims_in, is_blind, is_witness, sightings_in
+from swingwatch.events.sightings import Sighting, is_blind, sightings_in, witness_reach_hz
 from swingwatch.gateway.alarms import rules
-from swingwatch.gateway.alarms.rules import RULES, UNCONFIRMED_HOLD_S, Finding, Kind, Level
+from swingwatch.gateway.alarms.claims import Claims
+from swingwatch.gateway.alarms.rules import UNCONFIRMED_HOLD_S, Finding, Kind, Level
 from swingwatch.gateway.identity import band_at
 from swingwatch.record import Record, Series, Window
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
@@ -30,8 +33,7 @@ class Look(NamedTuple):
     hostile_budget: int
     findings: list[Finding]  # confirmed
     large_hz: list[float]  # where a confirmed size is large
-    warnings: dict[int, list[Sighting]]  # by area, in its own figures
-    claims: dict[int, list[Finding]]  # those of the warnings that call for an alarm
+    claims: Claims
     unshelved: dict[object, list[Finding | None]]  # what each set of bands leaves of the findings
     troubles: list[Kind]  # of the monitor, the gravest first
     reason: str | None
@@ -40,9 +42,6 @@ class Look(NamedTuple):
     loudest_mhz: float  # of its modes
     silent: frozenset[int]
     excluded: list[int] | None  # None if it tested nobody
-
-    def witnesses_of(self, seen: Sighting) -> list[Sighting]:
-        return _witnesses(seen, self.warnings)
 
 
 class Evidence:
@@ -95,9 +94,9 @@ class Evidence:
     def _put(self, record: Record, look: Look) -> None:
         self._looks[self._slot(record)] = [look]
         del self._looks[:-REMEMBERED_RECORDS]
-        for old in self._looks[-2 * UNCONFIRMED_HOLD_S : -UNCONFIRMED_HOLD_S]:
-            for bulky in old.warnings, old.claims:  # there can be hundreds in each window
-                bulky.clear()
+        if len(self._looks) > UNCONFIRMED_HOLD_S:  # there can be thousands of claims in each window
+            old = self._looks[-UNCONFIRMED_HOLD_S - 1]
+            self._looks[-UNCONFIRMED_HOLD_S - 1] = old._replace(claims=Claims(None, self._settings))
 
     @property
     def now(self) -> int:
@@ -131,16 +130,15 @@ class Evidence:
         sizes_mhz += [mode.amplitude_mhz or 0 for mode in record.withheld]
         excluded = [exclusion.area for exclusion in record.excluded]
         confirmed = [each for each in sightings_in(record) if each.confirmed]
-        warnings = claims_in(record) if is_window else {}
+        claims = Claims(record if is_window else None, self._settings)
         return Look(
             series=record.series,
             window=record.window,
             version=record.version,
             hostile_budget=record.hostile_budget,
-            findings=list(self._findings(record, confirmed, warnings)),
+            findings=list(self._findings(record, confirmed, claims)),
             large_hz=[each.frequency_hz for each in confirmed if self._is_large(each)],
-            warnings=warnings,
-            claims={a: found for a, own in warnings.items() if (found := self._claims(own))},
+            claims=claims,
             unshelved={},
             troubles=troubles,
             reason=record.reason,
@@ -156,25 +154,37 @@ class Evidence:
         return seen.kind != "split" and rules.is_large(seen.size, settings)
 
     def _findings(
-        self, record: Record, sightings: list[Sighting], warnings: dict[int, list[Sighting]]
+        self, record: Record, sightings: list[Sighting], claims: Claims
     ) -> Iterator[Finding]:
         for each in sightings:
             settings = rules.settings_at(each.frequency_hz, self._settings)
             band = band_at(each.frequency_hz, settings.modes)
             is_window = record.series == "window"
             judge = rules.finding_in_window if is_window else rules.finding_in_ambient
-            found, witnesses = judge(each, settings), _witnesses(each, warnings)
-            if not all(
-                rules.have_same_thresholds(each.frequency_hz, own.frequency_hz, self._settings)
-                for own in witnesses
-            ):
-                hostile = record.hostile_budget
-                found = rules.finding_of_witnesses(each, witnesses, hostile, self._settings)
+            if (found := judge(each, settings)) and each.listed_as == "notice" and is_window:
+                found = self._as_witnessed(found, claims, record.hostile_budget)
             if found:
                 if found.raises and not (is_window or band or self._is_main_mode(each, sightings)):
                     found = found._replace(raises=Level.NONE)
                 name = band.name if band else ""
                 yield found._replace(swing=self.tracker.swing_of(each), mode_name=name)
+
+    def _as_witnessed(self, found: Finding, claims: Claims, hostile: int) -> Finding | None:
+        """Each figure of a notice has more than `hostile` witnesses. So their own claims say no
+        less, unless they have other thresholds, or the finding takes two figures together."""
+        seen, settings = found.sighting, self._settings
+        hz, reach_hz = seen.frequency_hz, witness_reach_hz(seen.frequency_hz)
+        by_size = replace(seen, size=replace(seen.size, over_ambient=None))
+        plain = rules.finding_in_window(by_size, rules.settings_at(hz, settings))
+        if plain == found._replace(sighting=by_size):
+            if not rules.has_edge_within(hz - reach_hz, hz + reach_hz, settings):
+                return found
+            places = [hz, *(each.frequency_hz for each in claims.witnesses_of(seen))]
+            if not rules.has_edge_within(min(places), max(places), settings):
+                return found
+        if next(claims.witnesses_of(seen), None) is None:
+            return found
+        return rules.finding_of_witnesses(seen, claims.witnesses_of(seen), hostile, settings)
 
     def _is_main_mode(self, mode: Sighting, beside: list[Sighting]) -> bool:
         """An ordinary day holds faint, narrow peaks that come and go. A main mode is about as
@@ -192,26 +202,6 @@ class Evidence:
             return mode.size.mhz >= FALLEN_MODE_SHARE * loudest_mhz
         is_comparable = len(beside) > 1 or mode.damping_pct is not None
         return is_comparable and mode.size.mhz >= MAIN_MODE_SHARE * loudest_mhz
-
-    def _claims(self, warnings: list[Sighting]) -> list[Finding]:
-        """An area's own claim is one level below what it would be if confirmed, and no quicker."""
-        claims = []
-        for own in warnings:
-            kind, settings = (
-                cast(Kind, own.kind),
-                rules.settings_at(own.frequency_hz, self._settings),
-            )
-            if level := rules.level_by_size(kind, own.frequency_hz, own.size, settings):
-                windows = max(RULES[kind].windows, RULES["unconfirmed"].windows)
-                claims.append(Finding(own, kind, Level(level - 1), Level(level - 1), windows))
-        return claims
-
-
-def _witnesses(seen: Sighting, warnings: dict[int, list[Sighting]]) -> list[Sighting]:
-    """The claims on which a confirmed warning rests. Other sightings have none."""
-    if seen.listed_as != "notice" or seen.kind in ("oscillating", "split"):
-        return []
-    return [own for area in seen.areas for own in warnings.get(area, ()) if is_witness(own, seen)]
 
 
 def _place(look: Look | Record) -> tuple[int, Series]:

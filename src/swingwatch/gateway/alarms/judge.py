@@ -18,11 +18,13 @@ from swingwatch.gateway.alarms.conditions import (
     is_silenced,
     outlasts_its_swing,
 )
+from swingwatch.gateway.alarms.cover import Cover
 from swingwatch.gateway.alarms.evidence import UNJUDGED, Evidence, Look
 from swingwatch.gateway.alarms.minority import Minority
 from swingwatch.gateway.alarms.rules import (
     HOLD_S,
     LAPSE_WINDOWS,
+    NEWS_FACTOR,
     RECORDS_TO_CLEAR,
     RULES,
     SWING_KINDS,
@@ -37,7 +39,6 @@ from swingwatch.swing import SAME_SWING_HZ, same_swing
 RESTATE_EVERY_S = 6
 RENAME_AREAS_EVERY_S = 120  # the excluded areas change all the time during an attack
 MOST_CHANGES_A_RECORD = 100  # the rest wait for the next, so that its confirmed swings do not
-NEWS_FACTOR = 2  # an alarm is restated when its swing has grown this much
 
 Pair = tuple[Alarm | None, Condition | None]
 
@@ -107,13 +108,23 @@ class Judge:
             elif condition is not None and condition.raises:
                 level, said = condition.raises, condition.statement
                 minor = (each for each in book.active() if not each.confirmed)
-                told = (a for a in minor if self._minority.is_told(a, a.areas, [(said, level)]))
+                cover = [Cover(said, self.evidence)]
+                told = (a for a in minor if self._minority.is_told(a, a.areas, cover))
                 if early := next(told, None):
                     yield restated("escalated", early, said, level, now)
-                elif not condition.is_placed_roughly or not any(
-                    a.rank >= level and is_beside(a, said.frequency_hz) for a in book.active()
-                ):
+                elif not any(self._is_stray_of(alarm, condition) for alarm in book.active()):
                     yield raised(said, level, now, book.alarms)
+
+    def _is_stray_of(self, alarm: Alarm, condition: Condition) -> bool:
+        """Whether the alarm stands for all its witnesses, or leaves too few to confirm it."""
+        hz, mhz = condition.statement.frequency_hz, condition.statement.amplitude_mhz or 0.0
+        if not condition.is_placed_roughly or alarm.rank < condition.raises:
+            return False
+        if not is_beside(alarm, hz) or self.evidence.last_added is None:
+            return False
+        cover = Cover(alarm, self.evidence)
+        untold = sum(not cover.tells(area, hz, mhz, False) for area in set(condition.witnesses))
+        return untold <= self.evidence.last_added.hostile_budget
 
     def _paired(self, book: Book, shelf: Shelf) -> list[Pair]:
         """Pairs each confirmed alarm with its condition. Conditions with no alarm come last."""
@@ -159,7 +170,7 @@ class Judge:
             return ended("shelved", alarm, now)
         if condition is None:
             return self._end(alarm) if now - alarm.raised_at >= HOLD_S else None
-        raises, holds, said, _ = condition
+        raises, holds, said = condition[:3]
         is_fresh = now - (said.seen_at or now) < RESTATE_EVERY_S or said.kind == "low_damping"
         is_new_danger = holds >= alarm.rank and is_fresh and _is_new_danger(said, alarm)
         if raises > alarm.rank or is_new_danger:

@@ -4,7 +4,6 @@ thought over again, so gateways cannot disagree, and none has to lead."""
 import asyncio
 import logging
 import time
-import zlib
 from collections import deque
 from collections.abc import Callable
 
@@ -14,6 +13,7 @@ from msgspec.structs import replace
 
 from swingwatch.gateway.alarms.alarm import AlarmEvent, upgraded
 from swingwatch.gateway.alarms.book import Book, Change
+from swingwatch.gateway.alarms.snapshot import packed, unpacked
 from swingwatch.gateway.shared_read import SharedRead
 from swingwatch.ledger.events import KEPT_EVENTS, MAX_EVENT_BYTES, EventLog, LoggedEvent
 
@@ -40,7 +40,8 @@ class Page(Struct, kw_only=True):
     judged_sequence: int
     for_webhook: bool
     book_before: Book | None = None  # as releases before 0.4.0 stored it
-    packed_book_before: bytes | None = None  # compressed, so that the fullest book fits an entry
+    packed_book_before: bytes | None = None
+    packed_area_figures: bytes | None = None
     further_changes: list[Change] = []
 
 
@@ -89,7 +90,8 @@ class AlarmLog:
         book = self.book.copy()
         for owed in OWED_IN_SNAPSHOT, 0:
             book.owe_at_most(owed)
-            full = replace(page, packed_book_before=zlib.compress(msgspec.json.encode(book)))
+            bare, figures = packed(book)
+            full = replace(page, packed_book_before=bare, packed_area_figures=figures)
             if len(msgspec.json.encode(full)) < MAX_EVENT_BYTES - ENTRY_KEY_BYTES:
                 return full
         log.error("entry %d of the alarm log has no room for a snapshot", page.number)
@@ -126,8 +128,8 @@ class AlarmLog:
         self._next_number = number + 1
         try:
             page = msgspec.json.decode(upgraded(event.value), type=Page)
-            if packed := page.packed_book_before:
-                page.book_before = msgspec.json.decode(zlib.decompress(packed), type=Book)
+            if page.packed_book_before:
+                page.book_before = unpacked(page.packed_book_before, page.packed_area_figures)
         except msgspec.DecodeError as error:  # alarms must not take the records down with them
             log.error("skipped entry %d of the alarm log; upgrade this gateway: %s", number, error)
             return

@@ -4,8 +4,9 @@ Each area is judged by its own claims, and has room of its own. So liars can nei
 area's alarm, nor keep more than a few alarms each up."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from itertools import islice
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import islice, pairwise
+from math import inf
 
 from msgspec.structs import asdict, replace
 
@@ -15,14 +16,15 @@ from swingwatch.events.sightings import Size, same_place
 from swingwatch.events.words import Names, area_names
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
 from swingwatch.gateway.alarms.book import Book
-from swingwatch.gateway.alarms.conditions import DISPUTED_FACTOR, is_beside, statement_of
+from swingwatch.gateway.alarms.conditions import is_beside, statement_of
+from swingwatch.gateway.alarms.cover import Cover
 from swingwatch.gateway.alarms.evidence import Evidence, Look
 from swingwatch.gateway.alarms.rules import (
     HOLD_S,
     LAPSE_WINDOWS,
+    NEWS_FACTOR,
     RECORDS_TO_CLEAR,
     ROOM_OF_AN_AREA,
-    SWING_KINDS,
     UNCONFIRMED_HOLD_S,
     Finding,
     Level,
@@ -30,7 +32,7 @@ from swingwatch.gateway.alarms.rules import (
 from swingwatch.gateway.alarms.shelf import Shelf
 from swingwatch.swing import same_swing
 
-Told = tuple[Statement, Level]  # what a confirmed alarm says
+STEADY_S = 10  # an area that has not said `growing` for this long can start to grow again
 
 
 class Minority:
@@ -56,41 +58,41 @@ class Minority:
         for alarm in unconfirmed:
             for area in alarm.areas:
                 own[area].append(alarm)
+        covers = [Cover(each, self._evidence) for each in confirmed]
         if self._lasting is None:
-            self._lasting = [*self._carried, *self._lasting_claims()]
+            self._lasting = [*self._carried, *self._lasting_claims(covers, shelf)]
         self._unheard = [
             (claim, level)
             for claim, level in self._lasting
-            if not self._has_been_told(claim, level, confirmed, book.lately_cleared)
-            and _area(claim) not in shelf.areas
-            and not shelf.silences_claim(claim.sighting.place_hz, claim.sighting.size)
-            and all(_has_room(claim, each, own[_area(claim)]) for each in {level, claim.raises})
+            if self._is_news(claim, level, own[_area(claim)])
+            and not self._has_been_told(claim, covers, book.lately_cleared)
+            and not _is_harmonic(claim, self._evidence.last_added, confirmed)
         ]
         if self._unheard:
             heard = [claim._replace(raises=level) for claim, level in self._unheard]
             yield self._rise(heard, unconfirmed, book)
-        told: list[Told] = [(each, each.rank) for each in confirmed]
         for alarm in unconfirmed:
-            areas = [area for area in alarm.areas if area not in shelf.areas]
+            areas = list(alarm.areas)
             # A late claim may have just raised it, where the area's newer ones would not.
-            may_end = alarm.changed_at < now
-            if may_end and shelf.bands:
+            if may_end := alarm.changed_at < now:
                 areas = [area for area in areas if not self._is_silenced(area, alarm, shelf)]
             if not areas:
                 yield ended("shelved", alarm, now)
-            elif may_end and self.is_told(alarm, areas, told):
+            elif may_end and self.is_told(alarm, areas, covers):
                 yield ended("cleared", alarm, now)
-            elif fall := self._fall(alarm, areas):
-                yield fall
+            elif change := self._follow(alarm, areas):
+                yield change
 
-    def is_told(self, alarm: Alarm, areas: Sequence[int], confirmed: Sequence[Told]) -> bool:
+    def is_told(self, alarm: Alarm, areas: Sequence[int], covers: Sequence[Cover]) -> bool:
         """Whether confirmed alarms tell all that each of these areas claims in that alarm."""
 
         def is_covered(area: int) -> bool:
-            hz, level = _hz_of(area, alarm), _level_of(area, alarm)
-            near = [each for each in confirmed if _covers(*each, area, hz, 0.0, level)]
-            mhz = max(size.mhz for _, size in self._figures(area, alarm)) if near else 0.0
-            return any(_covers(*each, area, hz, mhz, level) for each in near)
+            hz = _hz_of(area, alarm)
+            if not (near := [each for each in covers if each.tells(area, hz, 0.0, False)]):
+                return False
+            mhz = max(size.mhz for _, size in self._figures(area, alarm))
+            is_growing = any(each.kind == "growing" for each in self._last_of(area, alarm))
+            return any(each.tells(area, hz, mhz, is_growing) for each in near)
 
         return all(map(is_covered, areas))
 
@@ -99,40 +101,102 @@ class Minority:
         claim = max(self._last_claims(alarm, areas), key=self._gravity, default=None)
         return claim and replace(self._stated(claim, areas), frequency_hz=alarm.frequency_hz)
 
-    def _lasting_claims(self) -> Iterator[tuple[Finding, Level]]:
-        """The last record's new claims, each with the level at which it has lasted."""
+    def _lasting_claims(self, covers: list[Cover], shelf: Shelf) -> Iterator[tuple[Finding, Level]]:
+        """The last record's new claims that are not told or shelved, each with the level at which
+        it has lasted."""
         seen, replaced = self._evidence.last_added, self._evidence.replaced
-        if seen is None or not seen.claims:
+        if seen is None or not seen.claims.listed:
             return
-        end = seen.window.end
-        looks = self._evidence.windows_around(end, WINDOW_S)
-        for area, claims in seen.claims.items():
-            known = replaced.claims.get(area, ()) if replaced else ()
-            for claim in claims:
-                if claim not in known and (level := _persistent_level(claim, looks)):
+        looks = self._evidence.windows_around(seen.window.end, WINDOW_S)
+        before = [look for look in looks if look is not seen] + ([replaced] if replaced else [])
+        shelf_then = shelf.for_last_record()
+        for notice, claims in seen.claims.listed:
+            is_split, is_growing = notice.kind == "split", notice.kind == "growing"
+            for cover in sorted(covers, key=lambda each: each.gap_hz(notice.frequency_hz)):
+                claims = [
+                    each
+                    for each in claims
+                    if not cover.tells(
+                        each.area,
+                        None if is_split else each.frequency_hz,
+                        each.amplitude_mhz,
+                        is_growing,
+                    )
+                ]
+            for each in claims:
+                if shelf_then.silences_area(each, is_split):
+                    continue
+                claim = seen.claims.weighed(each, notice)
+                if claim is None or (replaced and claim in replaced.claims.of(each.area)):
+                    continue
+                # What had lasted before the shelving was told then, and may be why it was shelved.
+                is_shelved = shelf.silences_area(each, is_split)
+                known = _persistent_level(claim, before) if is_shelved else Level.NONE
+                if (level := _persistent_level(claim, looks)) > known:
                     yield claim, level
 
-    def _has_been_told(
-        self, claim: Finding, level: Level, up: list[Alarm], cleared: list[Alarm]
-    ) -> bool:
-        """By a confirmed alarm that is up or, for a late claim, that was up at the time."""
-        seen = claim.sighting
-        were_up = (a for a in cleared if a.raised_at - HOLD_S <= seen.end <= a.changed_at - HOLD_S)
-        figures = _area(claim), seen.place_hz, seen.size.mhz, level
-        if any(_covers(each, each.rank, *figures) for each in (*up, *were_up)):
+    def _is_news(self, claim: Finding, level: Level, own: Sequence[Alarm]) -> bool:
+        if all(_has_room(claim, each, own) for each in {level, claim.raises}):
             return True
-        return _is_harmonic(claim, self._evidence.last_added, up)
+        alarm = _alarm_for(claim, own)
+        return alarm is not None and self._starts_to_grow(claim, alarm)
+
+    def _starts_to_grow(self, claim: Finding, alarm: Alarm) -> bool:
+        """Whether the area's growth has lasted, and began after its last was announced. So that
+        liars cannot fill the log, a further one waits for an acknowledgement or for two minutes."""
+        if not self._grows(claim):
+            return False
+        if (told_at := alarm.area_grew_at.get(_area(claim))) is None:
+            return True
+        now, end = self._evidence.now, claim.sighting.end
+        if end <= told_at or (alarm.acknowledged_at is None and now - told_at < UNCONFIRMED_HOLD_S):
+            return False
+        since = max(told_at, now - UNCONFIRMED_HOLD_S)
+        said = (f.sighting.end for f in self._claims(_area(claim), alarm) if f.kind == "growing")
+        steady = [f.sighting.end for f in self._claims(_area(claim), alarm) if f.kind != "growing"]
+        ends = sorted({since, end, *(at for at in said if since < at < end)})
+        return any(
+            last - first > STEADY_S and any(first < at < last for at in steady)
+            for first, last in pairwise(ends)
+        )
+
+    def _grows(self, claim: Finding) -> bool:
+        if claim.kind != "growing":
+            return False
+        looks = self._evidence.windows_around(claim.sighting.end, WINDOW_S)
+        return bool(_persistent_level(claim, looks, "growing"))
+
+    def _has_been_told(self, claim: Finding, covers: list[Cover], cleared: list[Alarm]) -> bool:
+        """By a confirmed alarm that is up. For a late claim, also by one that was up at the time,
+        or that this window's own confirmed warning helped to raise."""
+        seen, look = claim.sighting, self._evidence.last_added
+        found = look.findings if look and look.window.end == seen.end else []
+        is_confirmed = any(
+            f.raises and same_place(f.sighting.place_hz, seen.place_hz) for f in found
+        )
+        were_up = (
+            Cover(alarm, self._evidence)
+            for alarm in cleared
+            if alarm.raised_at - HOLD_S * is_confirmed <= seen.end <= alarm.changed_at - HOLD_S
+        )
+        figures = _area(claim), seen.place_hz, seen.size.mhz, self._grows(claim)
+        return any(each.tells(*figures) for each in (*covers, *were_up))
 
     def _is_silenced(self, area: int, alarm: Alarm, shelf: Shelf) -> bool:
+        if area in shelf.areas or not shelf.bands:
+            return area in shelf.areas
         return all(shelf.silences_claim(*each) for each in self._figures(area, alarm))
 
     def _figures(self, area: int, alarm: Alarm) -> list[tuple[float | None, Size]]:
-        """Of the area's last `HOLD_S` of claims, so that an alarm on an edge does not come and go.
-        If it has none, as it has long been silent, they are the alarm's."""
-        claims = list(self._claims(area, alarm))
-        last = (f.sighting for f in claims if f.sighting.end > claims[0].sighting.end - HOLD_S)
+        """Of the area's last claims. If it has long been silent, they are the alarm's."""
+        last = (each.sighting for each in self._last_of(area, alarm))
         stated = _hz_of(area, alarm), Size(alarm.amplitude_mhz or 0.0, alarm.amplitude_mw)
         return [(each.place_hz, each.size) for each in last] or [stated]
+
+    def _last_of(self, area: int, alarm: Alarm) -> list[Finding]:
+        """The area's last `HOLD_S` of claims, so that an alarm on an edge does not come and go."""
+        claims = list(self._claims(area, alarm))
+        return [each for each in claims if each.sighting.end > claims[0].sighting.end - HOLD_S]
 
     def _claims(self, area: int, alarm: Alarm) -> Iterator[Finding]:
         """That area's recent claims of the alarm's swing, the newest first."""
@@ -140,7 +204,7 @@ class Minority:
         for look in self._evidence.newest_first("window"):
             if look.window.end <= since:
                 return
-            yield from (f for f in look.claims.get(area, ()) if same_place(f.sighting.place_hz, hz))
+            yield from (f for f in look.claims.of(area) if same_place(f.sighting.place_hz, hz))
 
     def _last_claims(self, alarm: Alarm, areas: Sequence[int]) -> list[Finding]:
         return [claim for area in areas for claim in islice(self._claims(area, alarm), 1)]
@@ -163,30 +227,51 @@ class Minority:
                 joining.setdefault(_area(each), each)
         levels = {area: each.raises for area, each in joining.items()}
         places = {area: each.sighting.place_hz for area, each in joining.items()}
+        growing = (each for each in heard if _area(each) in joining and self._grows(each))
+        grew_at = {
+            _area(each): each.sighting.end
+            for each in growing
+            if same_place(each.sighting.place_hz, places[_area(each)])
+        }
         if alarm is None:
             event = raised(self._stated(claim, list(levels)), claim.raises, now, book.alarms)
-        else:
-            levels |= {a: max(levels.get(a, Level.NONE), _level_of(a, alarm)) for a in alarm.areas}
-            places |= {area: _hz_of(area, alarm) for area in alarm.areas}
-            gravest = max([claim, *self._last_claims(alarm, alarm.areas)], key=self._gravity)
-            said = replace(self._stated(gravest, list(levels)), frequency_hz=alarm.frequency_hz)
-            event = restated("escalated", alarm, said, max(levels.values()), now)
-        event.alarm.area_levels = {area: own.word for area, own in levels.items()}
-        event.alarm.area_hz = {area: hz for area, hz in places.items() if hz is not None}
-        return event
+            return _with_figures(event, levels, places, grew_at)
+        # Those that have stopped leave with this change, and need none of their own.
+        kept = {*self._staying(alarm, alarm.areas)[0], *joining}
+        for area in (area for area in alarm.areas if area in kept):
+            level, had = levels.get(area, Level.NONE), _level_of(area, alarm)
+            others = [each for each in up if each is not alarm and area in each.areas]
+            may_rise = level > had and _has_room(joining[area], level, others)
+            levels[area], places[area] = level if may_rise else had, _hz_of(area, alarm)
+        gravest = max([claim, *self._last_claims(alarm, alarm.areas)], key=self._gravity)
+        said = replace(self._stated(gravest, list(levels)), frequency_hz=alarm.frequency_hz)
+        event = restated("escalated", alarm, said, max(levels.values()), now)
+        return _with_figures(event, levels, places, alarm.area_grew_at | grew_at)
 
-    def _fall(self, alarm: Alarm, areas: list[int]) -> AlarmEvent | None:
-        """An area that has stopped leaves the alarm, so that it is heard again the next time."""
-        now = self._evidence.now
-        if now - alarm.raised_at < UNCONFIRMED_HOLD_S:
-            return None
+    def _staying(self, alarm: Alarm, areas: list[int]) -> tuple[list[int], bool]:
+        """An area that has stopped leaves the alarm, so that it is heard again the next time. Also
+        returns whether any has left only because it has long been silent."""
+        if self._evidence.now - alarm.raised_at < UNCONFIRMED_HOLD_S:
+            return areas, False
         stopped = [area for area in areas if not self._last_claims(alarm, [area])]
         unheard = [area for area in stopped if self._is_unheard(area, RECORDS_TO_CLEAR)]
         lost = [area for area in unheard if self._is_unheard(area, LAPSE_WINDOWS, all_of=True)]
         still = [a for a in areas if a not in stopped or (a in unheard and a not in lost)]
+        return still, bool(lost)
+
+    def _follow(self, alarm: Alarm, areas: list[int]) -> AlarmEvent | None:
+        """Ends or restates it when areas leave it, and restates it when its size has doubled."""
+        now = self._evidence.now
+        still, is_lost = self._staying(alarm, areas)
         if not still:
-            return ended("lapsed" if lost else "cleared", alarm, now)
-        if still == alarm.areas or now == alarm.changed_at:
+            return ended("lapsed" if is_lost else "cleared", alarm, now)
+        if now == alarm.changed_at:
+            return None
+        loudest = max(self._last_claims(alarm, still), key=self._gravity, default=None)
+        mhz = loudest.sighting.size.mhz if loudest else 0.0
+        has_grown = mhz > NEWS_FACTOR * (alarm.amplitude_mhz or inf)
+        has_left = still != alarm.areas and now - alarm.raised_at >= UNCONFIRMED_HOLD_S
+        if not (has_grown or has_left):
             return None
         levels = {area: _level_of(area, alarm) for area in still}
         said = self.current(alarm, still) or Statement(
@@ -194,9 +279,7 @@ class Minority:
         )
         level = max(levels.values())
         event = restated("eased" if level < alarm.rank else "updated", alarm, said, level, now)
-        event.alarm.area_levels = {area: own.word for area, own in levels.items()}
-        event.alarm.area_hz = {area: hz for area, hz in alarm.area_hz.items() if area in levels}
-        return event
+        return _with_figures(event, levels, alarm.area_hz, alarm.area_grew_at)
 
     def _is_unheard(self, area: int, windows: int, all_of: bool = False) -> bool:
         """Whether it is silent in any of the newest windows, or in all that saw the grid."""
@@ -217,19 +300,18 @@ class Minority:
         return Statement(**asdict(said))  # with the title of its new kind
 
 
-def _covers(
-    confirmed: Statement, its_level: Level, area: int, hz: float | None, mhz: float, level: Level
-) -> bool:
-    """Whether a confirmed alarm tells all that an area's claim would. A faint echo of a swing,
-    which liars can help to confirm, does not. A split has no frequency."""
-    if hz is None:
-        return confirmed.kind == "split" and area in confirmed.areas
-    if confirmed.kind not in SWING_KINDS:
-        return False
-    if its_level > level:
-        return is_beside(confirmed, hz)
-    is_as_large = DISPUTED_FACTOR * (confirmed.amplitude_mhz or 0) >= mhz
-    return its_level == level and is_as_large and same_swing(confirmed.frequency_hz or 0, hz)
+def _with_figures(
+    event: AlarmEvent,
+    levels: dict[int, Level],
+    places: Mapping[int, float | None],
+    grew_at: dict[int, int],
+) -> AlarmEvent:
+    """They are in the order of its areas, as a snapshot gives them back."""
+    alarm = event.alarm
+    alarm.area_levels = {area: levels[area].word for area in alarm.areas}
+    alarm.area_hz = {area: hz for area in alarm.areas if (hz := places.get(area)) is not None}
+    alarm.area_grew_at = {area: grew_at[area] for area in alarm.areas if area in grew_at}
+    return event
 
 
 def _is_harmonic(claim: Finding, look: Look | None, up: Sequence[Alarm]) -> bool:
@@ -247,16 +329,16 @@ def _is_harmonic(claim: Finding, look: Look | None, up: Sequence[Alarm]) -> bool
     )
 
 
-def _persistent_level(claim: Finding, looks: Sequence[Look]) -> Level:
+def _persistent_level(claim: Finding, looks: Sequence[Look], kind: str | None = None) -> Level:
     """The most that enough of its area's windows reach, in any `WINDOW_S` that holds its own."""
     area, hz, best = _area(claim), claim.sighting.place_hz, Level.NONE
     levels = [
         (look.window.end, each.raises)
         for look in looks
-        for each in look.claims.get(area, ())
-        if same_place(each.sighting.place_hz, hz)
+        for each in look.claims.of(area)
+        if same_place(each.sighting.place_hz, hz) and kind in (None, each.kind)
     ]
-    for last in {end for end, _ in levels if end >= claim.sighting.end}:
+    for last in {claim.sighting.end, *(end for end, _ in levels if end > claim.sighting.end)}:
         for level in Level.ADVISORY, Level.ALERT:
             ends = {end for end, own in levels if own >= level and last - WINDOW_S < end <= last}
             best = max(best, level) if len(ends) >= claim.windows else best

@@ -20,10 +20,10 @@ from msgspec.structs import asdict, replace
 
 from swingwatch.arrays import STEP_S
 from swingwatch.config import GatewaySettings
-from swingwatch.events.sightings import STANDS_OUT, Sighting, Size
+from swingwatch.events.sightings import STANDS_OUT, Sighting, Size, witness_reach_hz
 from swingwatch.events.tracker import Swing
 from swingwatch.gateway.identity import band_at
-from swingwatch.record import Notice, Record
+from swingwatch.record import Claim, Notice, Record
 
 # A swing has one alarm, whose kind follows what is known of it. From the mildest to the gravest.
 SwingKind = Literal["withheld", "poorly_damped", "low_damping", "sustained", "forced", "growing"]
@@ -39,6 +39,7 @@ BLIND_WITHIN_S = 60  # a window that sees the grid now and then does not make up
 RECORDS_TO_CLEAR = 3
 LAPSE_WINDOWS = 1800 // STEP_S
 ROOM_OF_AN_AREA = 2
+NEWS_FACTOR = 2  # an alarm is restated when its swing has grown this much
 MARGIN_PCT, MARGIN_FACTOR = 0.5, 2.0  # in damping and in size, for an alarm to stay up
 LARGE_DOUBT_PCT = 1.0  # how far above a threshold a large swing's interval may reach
 SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks stay under it
@@ -199,6 +200,15 @@ def is_worth_an_alarm(
     return is_noticeable(size, settings, factor / (1 if frequency_hz > FASTEST_HZ else SMALL_SHARE))
 
 
+def least_for_an_alarm(settings: GatewaySettings) -> tuple[float, float]:
+    """A swing under both this mHz and this MW raises no alarm, in whichever band it lies."""
+    bands = [settings, *(settings_at(hz, settings) for hz in _edges_hz(settings))]
+    return (
+        min(min(SMALL_SHARE * each.least_uncertified_mhz, each.large_swing_mhz) for each in bands),
+        min(min(SMALL_SHARE * each.least_uncertified_mw, each.large_swing_mw) for each in bands),
+    )
+
+
 def level_by_size(
     kind: Kind, frequency_hz: float, size: Size, settings: GatewaySettings, factor: float = 1
 ) -> Level:
@@ -254,30 +264,53 @@ def finding_in_window(seen: Sighting, settings: GatewaySettings) -> Finding | No
 
 
 def finding_of_witnesses(
-    notice: Sighting, witnesses: Iterable[Sighting], hostile: int, settings: GatewaySettings
+    notice: Sighting, witnesses: Iterable[Claim], hostile: int, settings: GatewaySettings
 ) -> Finding | None:
     """What more than `hostile` of a confirmed notice's witnesses call for, each by the thresholds
-    at its own frequency. Liars can move the notice's frequency across the edge of a band."""
+    at its own frequency and by its own figures. Liars can move the notice's frequency across the
+    edge of a band, and can confirm one honest area's size together with another's ambient level."""
     sure, own = notice.size, dict[int, list[Finding]]()
-    for each in witnesses:
-        hz, mw = each.frequency_hz, min(each.size.mw or 0, sure.mw or 0)
-        size = Size(min(each.size.mhz, sure.mhz), mw, sure.over_ambient)
+
+    def calls_for(hz: float, size: Size) -> Finding | None:
         seen = replace(notice, frequency_hz=hz, size=size)
-        if found := finding_in_window(seen, settings_at(hz, settings)):
-            own.setdefault(each.areas[0], []).append(found)
+        return finding_in_window(seen, settings_at(hz, settings))
+
+    # Once enough of a thousand witnesses call for the most that any can, no other counts.
+    reach_hz = witness_reach_hz(notice.frequency_hz)
+    low_hz, high_hz = notice.frequency_hz - reach_hz, notice.frequency_hz + reach_hz
+    places = low_hz, high_hz, *(hz for hz in _edges_hz(settings) if low_hz <= hz <= high_hz)
+    possible = [found for hz in places if (found := calls_for(hz, sure))]
+    fullest: set[int] = set()
+    for each in witnesses:
+        mw = min(each.amplitude_mw or 0, sure.mw or 0)
+        over_ambient = min(each.over_ambient or 0, sure.over_ambient or 0)
+        size = Size(min(each.amplitude_mhz, sure.mhz), mw, over_ambient)
+        if found := calls_for(each.frequency_hz, size):
+            own.setdefault(each.area, []).append(found)
+            if all(_urgency(found) >= _urgency(f) and found.holds >= f.holds for f in possible):
+                fullest.add(each.area)
+        if len(fullest) > hostile:
+            break
     if len(own) <= hostile:
         return None
-    raising = sorted(max((f.raises, -f.windows) for f in said) for said in own.values())
+    raising = sorted(max(map(_urgency, said)) for said in own.values())
     holding = sorted(max(f.holds for f in said) for said in own.values())
     raises, fewer_windows = raising[-1 - hostile]
     return Finding(notice, cast(Kind, notice.kind), raises, holding[-1 - hostile], -fewer_windows)
 
 
-def have_same_thresholds(one_hz: float, other_hz: float, settings: GatewaySettings) -> bool:
-    one, other = (
-        (hz < SLOWEST_HZ, hz > FASTEST_HZ, band_at(hz, settings.modes)) for hz in (one_hz, other_hz)
-    )
-    return one == other
+def _urgency(found: Finding) -> tuple[Level, int]:
+    return found.raises, -found.windows
+
+
+def has_edge_within(low_hz: float, high_hz: float, settings: GatewaySettings) -> bool:
+    """Whether the thresholds may differ between these frequencies."""
+    return any(low_hz <= hz <= high_hz for hz in _edges_hz(settings))
+
+
+def _edges_hz(settings: GatewaySettings) -> list[float]:
+    named = (hz for band in settings.modes for hz in (band.from_hz, band.to_hz))
+    return [SLOWEST_HZ, FASTEST_HZ, *named]
 
 
 def finding_in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | None:

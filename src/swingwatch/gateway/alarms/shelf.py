@@ -1,7 +1,7 @@
 """What an operator's shelving silences. Each area's claim goes by its own frequency and size."""
 
 from swingwatch.config import GatewaySettings
-from swingwatch.events.sightings import Sighting, Size
+from swingwatch.events.sightings import Size
 from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.evidence import Evidence, Look
 from swingwatch.gateway.alarms.rules import (
@@ -11,16 +11,27 @@ from swingwatch.gateway.alarms.rules import (
     is_large,
     settings_at,
 )
+from swingwatch.record import Claim
 from swingwatch.swing import same_swing
 
 
 class Shelf:
-    """As it stands at the newest window."""
+    """As it stands for the window that ends at `end`, or else for the newest."""
 
-    def __init__(self, book: Book, evidence: Evidence, settings: GatewaySettings) -> None:
-        self._evidence, self._settings = evidence, settings
-        self.areas, self.bands = book.in_force_at(evidence.now)
+    def __init__(
+        self, book: Book, evidence: Evidence, settings: GatewaySettings, end: int | None = None
+    ) -> None:
+        self._book, self._evidence, self._settings = book, evidence, settings
+        self.areas, self.bands = book.in_force_at(evidence.now if end is None else end)
         self._edges = tuple((band.from_hz, band.to_hz) for band in self.bands)
+
+    def for_last_record(self) -> "Shelf":
+        """What a revision adds goes by the shelving of its own time."""
+        seen = self._evidence.last_added
+        return Shelf(self._book, self._evidence, self._settings, seen.window.end if seen else None)
+
+    def silences_area(self, claim: Claim, is_split: bool) -> bool:
+        return claim.area in self.areas or (not is_split and self._silences(claim))
 
     def silences_claim(self, hz: float | None, size: Size) -> bool:
         """A split has no frequency, and no band silences it."""
@@ -50,7 +61,7 @@ class Shelf:
     def _left_of(self, found: Finding, look: Look) -> Finding | None:
         """A notice rests on those of its witnesses that are not silenced."""
         seen = found.sighting
-        if not (witnesses := look.witnesses_of(seen)):
+        if not (witnesses := list(look.claims.witnesses_of(seen))):
             return None if self.silences_claim(seen.place_hz, seen.size) else found
         heard = [each for each in witnesses if not self._silences(each)]
         if len(heard) == len(witnesses):
@@ -58,8 +69,9 @@ class Shelf:
         left = finding_of_witnesses(seen, heard, look.hostile_budget, self._settings)
         return left and left._replace(swing=found.swing, mode_name=found.mode_name)
 
-    def _silences(self, claim: Sighting) -> bool:
-        return self.silences_claim(claim.place_hz, claim.size)
+    def _silences(self, claim: Claim) -> bool:
+        size = Size(claim.amplitude_mhz, claim.amplitude_mw)
+        return bool(self._edges) and self.silences_claim(claim.frequency_hz, size)
 
     def _is_inside(self, hz: float) -> bool:
         return any(low <= hz < high for low, high in self._edges)

@@ -1,0 +1,49 @@
+"""An unconfirmed alarm follows its swing as that grows."""
+
+import pytest
+from support.alarms import Shift
+from support.records import notice
+
+
+def lone(kind, mhz, area=0):
+    return notice(kind, 0.8, mhz, areas=[area], confirmed=False)
+
+
+@pytest.mark.parametrize("onset_windows", [0, 6])
+def test_an_acknowledged_swing_is_announced_again_when_it_starts_to_grow(onset_windows):
+    shift = Shift()
+    shift.windows(onset_windows, lone("growing", 25))
+    shift.windows(15, lone("sustained", 25))
+    shift.acknowledge()
+    said = [shift.windows(1, lone("growing", 25 * 1.22**n)) for n in range(1, 15)]
+    assert said[:4] == [[], [], [], ["escalated unconfirmed alert"]]
+    assert [each for window in said[4:] for each in window] == ["updated unconfirmed alert"] * 2
+    assert shift.book.active()[0].acknowledged_by is None
+
+
+def test_growth_that_goes_on_keeps_its_acknowledgement():
+    shift = Shift()
+    shift.windows(4, lone("growing", 25))
+    shift.acknowledge()
+    assert shift.windows(200, lone("growing", 25)) == []
+
+
+def test_a_size_that_has_doubled_is_posted():
+    shift = Shift()
+    shift.windows(10, lone("sustained", 25))
+    assert shift.windows(5, lone("sustained", 49)) == []
+    assert shift.windows(5, lone("sustained", 51)) == ["updated unconfirmed alert"]
+
+
+def test_a_liars_growth_does_not_use_up_an_honest_areas():
+    shift, lie = Shift(), lone("growing", 500, area=1)
+    shift.windows(10, lie, lone("sustained", 25))
+    shift.acknowledge()
+    assert shift.windows(10, lie, lone("growing", 30)) == ["escalated unconfirmed alert"]
+
+
+def test_a_liar_who_starts_to_grow_again_and_again_is_announced_every_two_minutes():
+    shift, said = Shift(), []
+    for _ in range(30):  # ten minutes
+        said += shift.windows(4, lone("growing", 25)) + shift.windows(6, lone("sustained", 25))
+    assert len(said) <= 5

@@ -1,0 +1,112 @@
+"""Open bugs of the ledger, the stores and audits, on real etcd and real stores."""
+
+import asyncio
+import shutil
+import signal
+from contextlib import suppress
+
+import pytest
+from msgspec.structs import replace
+from support.known import xfail_live
+from support.ledger import append_refusals, live_ledger
+
+from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
+from swingwatch.cluster.backup import back_up
+from swingwatch.drill.planted import ungated
+from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.events import KEPT_EVENTS
+from swingwatch.ledger.keeper import Keeper
+from swingwatch.offline.audit import audit_record
+from tests.archive.test_audit import AREAS, publish
+from tests.ledger.test_keeper import A, B, C, copy_disk
+
+pytestmark = pytest.mark.slow
+
+
+async def head_within(ledger, seconds):
+    with suppress(Unavailable):
+        return await ledger.head(timeout_s=seconds)
+
+
+async def replayed(stores, from_s, to_s):
+    """The frames, or else why there are none."""
+    try:
+        return await stores.replayed(from_s, to_s)
+    except (ArchiveUnavailable, MissingSpans) as error:
+        return str(error)
+
+
+@xfail_live(reason="AD33: an audit proves nothing about a window of another release")
+@pytest.mark.parametrize("stores", [AREAS], indirect=True)
+async def test_ad33_an_audit_proves_that_an_older_releases_record_is_false(stores):
+    stores.origin_s -= stores.origin_s % 2
+    record, _ = await publish(stores, old_areas=AREAS)
+    false = replace(record, modes=[replace(record.modes[0], damping_pct=12.0)])  # it is 4%
+    audit = await audit_record(stores.archive, false)
+    assert (audit.agrees, audit.conclusive) == (False, True)
+
+
+@xfail_live(reason="AD44: older alarms and acknowledgements are in no backup")
+async def test_ad44_a_backup_has_the_oldest_acknowledgement(stores, folder):
+    oldest = b"acknowledged by the day desk"
+    async with live_ledger(stores.root, stores.config) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 1)
+        await ledger.events.add("alarms/0", oldest, timeout_s=30)
+        for first in range(1, KEPT_EVENTS + 1, 20):
+            keys = (f"alarms/{number}" for number in range(first, first + 20))
+            await asyncio.gather(*(ledger.events.add(key, b"{}", timeout_s=30) for key in keys))
+        await ledger.events.trim()  # as a keeper does from time to time
+        await back_up(stores.context("operator"), folder / "backup", held_only=True)
+    files = (path for path in (folder / "backup").rglob("*") if path.is_file())
+    assert any(oldest in path.read_bytes() for path in files)
+
+
+@xfail_live(reason="AD49: a member that is resumed from a snapshot votes with an old log")
+async def test_ad49_a_member_that_goes_back_in_time_loses_no_record(folder, monkeypatch):
+    """A resumed keeper is already past its start gate, so this one is started past it."""
+    async with live_ledger(folder) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 50)
+        resume_disk = copy_disk(cluster, B)
+        cluster.signal(C, signal.SIGSTOP)
+        head = await append_refusals(ledger, 100)
+        await cluster.stop(A, B)
+        cluster.signal(C, signal.SIGKILL)  # its keeper starts it again, with the log that it had
+        resume_disk()
+        monkeypatch.setattr(Keeper, "admit", ungated(Keeper.admit))
+        cluster.start(B)
+        found = await head_within(ledger, 20)
+    assert found is None or found.sequence == head.sequence
+
+
+@xfail_live(reason="AD51: with one machine gone, a second restart stops the ledger")
+async def test_ad51_two_sound_members_go_on_after_one_of_them_restarts(folder):
+    async with live_ledger(folder) as cluster, cluster.client() as ledger:
+        await cluster.stop(C)
+        head = await append_refusals(ledger, 5)
+        await cluster.stop(B)
+        cluster.start(B)
+        assert await head_within(ledger, 15) == head
+
+
+@xfail_live(reason="AD54: replays fail if one store restarts while another is down")
+async def test_ad54_a_replay_is_answered_after_a_store_restarts_while_another_is_down(stores):
+    down, restarted, _ = stores.homes()
+    await stores.store_three_copies(0, 4)
+    assert await replayed(stores, -2, 4) == stores.frames(0, 4)
+    await stores.stop(down, restarted)
+    stores.start(restarted)
+    await asyncio.sleep(3)
+    found = await replayed(stores, -2, 4)
+    assert isinstance(found, bytes), found
+    assert found == stores.frames(0, 4)
+
+
+@xfail_live(reason="AD58: on one server, acknowledged samples do not survive its disk")
+async def test_ad58_what_one_server_acknowledges_survives_the_loss_of_its_disk(stores):
+    """The stores are laid out as by `up`."""
+    await stores.store_three_copies(0, 4)
+    await stores.stop()
+    shutil.rmtree(stores.root / "data")
+    stores.start()
+    await stores.settled()
+    assert await replayed(stores, 0, 4) == stores.frames(0, 4)

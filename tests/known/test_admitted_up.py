@@ -1,0 +1,122 @@
+"""Open bugs that a whole cluster shows when it is starved, restarted or restored."""
+
+import json
+import os
+import shutil
+import time
+import urllib.request
+from contextlib import ExitStack
+from signal import SIGKILL
+
+import pytest
+from support.known import xfail_live
+from support.site import fetch, within
+from support.starving import paused, starved
+
+from bench.commands.slow_disks import slow_syncs
+from swingwatch.arrays import DEADLINE_S
+from swingwatch.cluster.presence import holder
+
+pytestmark = pytest.mark.slow
+
+AREAS = [f"area-{number}" for number in range(4)]
+FORCING = 'events = [{ kind = "forced", at_s = 0, size_mhz = 40 }]\n'
+
+
+def api(site, path):
+    return fetch(f"http://127.0.0.1:{site.port}/v1/{path}")
+
+
+def started(site, *options):
+    site.up("--areas", len(AREAS), *options)
+    assert within(40, lambda: (site.latest() or {}).get("contributing"))
+
+
+def records(site, from_s=0, to_s=None):
+    """In the ledger's order, so a window's highest version comes last."""
+    path = f"windows?from={from_s:.0f}&to={to_s or time.time():.0f}&limit=500"
+    return within(10, lambda: api(site, path))["records"]
+
+
+@xfail_live(reason="AD5: a starved gateway says overdue after more than 4 s")
+def test_ad5_a_starved_gateway_says_overdue_within_4_s(site):
+    started(site)
+    direct, ages_s = urllib.request.build_opener(urllib.request.ProxyHandler({})), []
+    coordinators = (path.stem for path in site.root.glob("run/coordinator-*.lock"))
+    with (
+        direct.open(f"http://127.0.0.1:{site.port}/v1/stream", timeout=20) as stream,
+        paused(site, *coordinators),
+        starved(site, "gateway-0", rivals=8),
+    ):
+        give_up_s = time.monotonic() + 20
+        while len(ages_s) < 5 and time.monotonic() < give_up_s:
+            if b'"not_recorded"' in (line := stream.readline()):
+                ages_s.append(
+                    time.time() - json.loads(line.removeprefix(b"data:"))["window"]["end"]
+                )
+    assert ages_s and max(ages_s) <= DEADLINE_S, ages_s
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace makes the disks slow")
+@xfail_live(reason="AD6: slow ledger disks miss windows")
+def test_ad6_no_window_is_missed_on_slow_disks(site):
+    """A sync takes 0.5 s on a disk of 20 IOPS, and here twice that, as other work shares it."""
+    started(site)
+    with ExitStack() as disks:
+        for path in site.root.glob("data/ledger-*.pid"):
+            disks.enter_context(slow_syncs(int(path.read_text()), 1.0))
+        from_s = time.time()
+        time.sleep(20)
+    to_s = time.time()
+    within(15, lambda: (site.latest() or {}).get("contributing"))
+    reasons = [each["reason"] for each in records(site, from_s, to_s) if each["version"] == 1]
+    assert reasons and "missed_deadline" not in reasons, reasons
+
+
+@xfail_live(reason="AD8: the records of starved areas lack their notices")
+def test_ad8_every_window_of_a_swing_has_its_notice_although_the_areas_are_starved(site):
+    (site.folder / "forcing.toml").write_text(FORCING)
+    started(site, "--scenario", site.folder / "forcing.toml")
+    assert within(30, lambda: (site.latest() or {}).get("notices"))
+    from_s = time.time()
+    with starved(site, *AREAS, rivals=8):
+        time.sleep(14)
+    to_s = time.time()
+
+    def lacking():
+        standing = {each["window"]["end"]: each for each in records(site, from_s, to_s)}
+        return [end for end, each in standing.items() if not each["notices"]]
+
+    within(15, lambda: not lacking())  # a revision may still add them
+    assert lacking() == []
+
+
+@xfail_live(reason="AD52: a restored ledger uses a window and version again")
+def test_ad52_a_window_and_version_keep_their_content_after_a_restore(site):
+    def by_name(found):
+        return {(each["window"]["end"], each["version"]): each for each in found}
+
+    started(site)
+    site.must("backup", "--dir", site.root, "--to", site.folder / "backup", "--held-only")
+    time.sleep(6)
+    served = by_name(records(site))
+    site.stop("up")
+    shutil.rmtree(site.root)
+    site.must("restore", site.folder / "backup", "--dir", site.root, "--accept-loss")
+    started(site)
+    again = by_name(records(site))
+    assert [name for name in served if again.get(name, served[name]) != served[name]] == []
+
+
+@xfail_live(reason="AD59: frames that come while an area restarts are never stored")
+def test_ad59_an_areas_restart_leaves_no_gap_in_its_samples(site):
+    def ranges_past(time_s):
+        ranges = (api(site, "areas/1/acknowledged") or {}).get("ranges")
+        return ranges and ranges[-1][1] > time_s and ranges
+
+    started(site)
+    before = within(20, lambda: ranges_past(0))
+    os.kill(holder(site.root, "area-1"), SIGKILL)
+    killed_s = time.time()
+    after = within(30, lambda: ranges_past(killed_s + 8))
+    assert len(after) == len(before), after

@@ -1,0 +1,165 @@
+"""Open bugs of what the console shows, in headless Chromium against a real gateway."""
+
+import io
+import re
+import shutil
+
+import pytest
+from matplotlib.image import imread
+from playwright.async_api import async_playwright
+from support.alarms import book, post
+from support.gateway import until
+from support.known import xfail_live
+from support.records import mode, notice, record
+from support.site import fetch, within
+from support.starving import paused
+
+from swingwatch.config import NamedMode
+from swingwatch.gateway.tokens import add_token
+from swingwatch.record import Exclusion, Source
+
+CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
+REDRAWN_MS = 3000
+
+pytestmark = [pytest.mark.slow, pytest.mark.skipif(not CHROMIUM, reason="needs chromium on PATH")]
+
+
+@pytest.fixture
+async def page():
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(executable_path=CHROMIUM)
+        yield await browser.new_page(viewport={"width": 1366, "height": 768})
+        await browser.close()
+
+
+async def text_of(page, selector):
+    """Once it is there, and the page has had time to follow the gateway."""
+    await page.locator(selector).first.wait_for()
+    await page.wait_for_timeout(REDRAWN_MS)
+    return await page.locator(selector).first.inner_text()
+
+
+@xfail_live(reason="CN2: an outage is drawn as measured")
+async def test_cn2_windows_that_were_missed_and_revised_later_are_not_drawn_as_measured(rig, page):
+    await rig.start(0)
+    rig.publish(mode())
+    await rig.settled()
+    await rig.stop(0)
+    missed = range(rig.end + 2, rig.end + 12, 2)
+    rig.publish(reason="missed_deadline", count=len(missed))
+    rig.publish()
+    rig.now_s += 2
+    rig.shared.append(*(record(end, mode(), version=2, decided_at=rig.now_s) for end in missed))
+    rig.publish()
+    await rig.start(0)
+    await rig.settled()
+    await page.goto(rig.urls[0])
+    await text_of(page, "#strip i.quiet")
+    drawn = await page.locator("#strip i").evaluate_all("all => all.map((i) => i.className)")
+    assert drawn[-7:-2] == ["unseen"] * len(missed)
+
+
+@pytest.fixture
+async def advice(rig, page):
+    """The page, with "What to do" open on an alert."""
+    await rig.start(0)
+    rig.publish(mode(damping=4.0), count=3)
+    await page.goto(rig.urls[0])
+    await page.get_by_role("button", name="What to do").click()
+    await page.locator("#advice", has_text="4.0%").wait_for()
+    return page
+
+
+@xfail_live(reason="CN5: an open panel keeps its old figures")
+async def test_cn5_an_open_panel_follows_its_alarm(rig, advice):
+    rig.publish(mode(damping=1.0), count=3)
+    await text_of(advice, ".alarm.emergency")
+    if await advice.locator("#advice").is_visible():
+        assert "damping 1.0%" in await advice.locator("#advice").inner_text()
+
+
+@xfail_live(reason="CN5: an open panel hides NOT LIVE")
+async def test_cn5_not_live_can_be_read_over_an_open_panel(rig, advice):
+    await rig.stop(0)
+    await text_of(advice, "body.lost")
+    words = await advice.locator("#not-live h2").bounding_box()
+    pixels = imread(io.BytesIO(await advice.screenshot(clip=words)))
+    assert (pixels > 0.9).all(axis=2).mean() > 0.5, "the words are black on white"
+
+
+@xfail_live(reason="CN12: an excluded area's windows are miscounted")
+async def test_cn12_ambient_records_are_not_counted_as_an_areas_excluded_windows(rig, page):
+    out = {"contributing": [0, 1, 2], "excluded": [Exclusion(3, "poor_reputation")]}
+    for _ in range(3):
+        rig.publish(mode(), count=4, **out)
+        rig.shared.append(record(rig.end, mode(), series="ambient", **out))
+    await rig.start(0)
+    await page.goto(f"{rig.urls[0]}/#areas/3")
+    assert await text_of(page, "#area-exclusions tbody td:nth-child(3)") == "12"
+
+
+@xfail_live(reason="CN13: a hung area's figures look live")
+async def test_cn13_a_hung_areas_streams_are_not_shown_as_good(site, page):
+    url = f"http://127.0.0.1:{site.port}"
+    site.up("--areas", 4)
+    assert within(40, lambda: (got := fetch(f"{url}/v1/areas")) and got["areas"][1].get("streams"))
+    await page.goto(f"{url}/#areas/1")
+    await page.locator("#area-streams", has_text="100.0%").wait_for(timeout=15_000)
+    with paused(site, "area-1"):
+        await page.wait_for_timeout(17_000)
+        await text_of(page, "#area-detail")
+        rows = await page.locator("#area-streams").all_inner_texts()
+    assert [row for row in rows if "100.0%" in row and not re.search("ago|old", row)] == []
+
+
+@xfail_live(reason="CN14: a named band shows the better of its two modes")
+async def test_cn14_a_band_that_holds_two_modes_shows_the_worse_damping(rig, page):
+    rig.config.gateway.modes = [NamedMode(name="North", from_hz=0.35, to_hz=0.55)]
+    rig.publish(mode(0.38, 7.2), mode(0.52, 5.6), count=10)
+    await rig.start(0)
+    await page.goto(f"{rig.urls[0]}/#baselines")
+    assert "latest 5.6%" in await text_of(page, ".baseline .legend")
+
+
+@xfail_live(reason="CN16: an error shows a regular expression")
+async def test_cn16_a_wrong_event_number_is_refused_in_words(rig, page):
+    await rig.start(0)
+    rig.publish()
+    await page.goto(f"{rig.urls[0]}/#events/123")
+    assert "[0-9]" not in await text_of(page, "#events-detail")
+
+
+@xfail_live(reason="CN16: the Overview does not say that a band is shelved")
+async def test_cn16_the_overview_says_that_a_band_is_shelved(rig, page):
+    await rig.start(0)
+    rig.publish()
+    await rig.settled()
+    token = add_token(rig.root, "day", "operator")
+    await post(rig, "/v1/alarms/shelve?from_hz=0.2&to_hz=0.3&seconds=3600", token)
+    await until(lambda: book(rig).bands_at(rig.now_s))
+    await page.goto(rig.urls[0])
+    assert "shelved" in (await text_of(page, "body")).lower()
+
+
+@xfail_live(reason="CN19: an ended emergency is listed with its dying figures")
+async def test_cn19_an_emergency_that_nobody_saw_is_listed_at_its_gravest(rig, page):
+    source = Source(area=2, terminal="Unit 4", margin=6, corroborated=True)
+    loud = {"amplitude_mw": 54, "areas": (2, 1), "source_areas": [2], "source": source}
+    await rig.start(0)
+    rig.publish(notice("sustained", 0.7, 25, **loud), count=20)
+    rig.publish(notice("sustained", 0.7, 3.8, (3, 0), amplitude_mw=4), count=10)
+    rig.publish(count=40)
+    await page.goto(f"{rig.urls[0]}/#alarms")
+    await page.locator("#alarm-log", has_text="emergency").wait_for()
+    assert "54 MW" in await text_of(page, ".alarm.ended")
+
+
+@xfail_live(reason="CN20: the headline shows old figures with no age")
+async def test_cn20_the_headline_gives_the_age_of_a_figure_that_is_a_minute_old(rig, page):
+    await rig.start(0)
+    rig.publish(mode(damping=2.0), count=5)
+    rig.publish(count=30)
+    await page.goto(rig.urls[0])
+    await page.locator(".alarm").wait_for()
+    said = await text_of(page, "#status")
+    assert "2.0%" not in said or re.search(r"\b(ago|old)\b", said), said

@@ -6,8 +6,8 @@ import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from support.known import xfail_mostly
-from support.records import record
+from support.known import xfail_always, xfail_mostly
+from support.records import mode, notice, record, withheld
 
 import swingwatch
 from swingwatch.arrays import RATE_HZ
@@ -101,6 +101,17 @@ def test_cn15_a_forcing_that_goes_on_through_a_restart_is_one_event(tmp_path):
     assert len(events) == 1, [(event.kind, event.start, event.end) for event in events]
 
 
+@xfail_always(reason="CN17: a forced event starts 20 s before its forcing")
+def test_cn17_a_forced_event_does_not_start_with_a_faint_reading_of_the_ringdown_before():
+    """The frequencies and sizes are those that `up` recorded. The forcing starts at 400 s."""
+    said = {380: [withheld(0.7536, 0.565)], 386: [withheld(0.7574, 1.789)]}
+    said[404] = [notice("oscillating", 0.7294, 30.2)]
+    said[406] = [notice("oscillating", 0.7139, 39.3)]
+    tone = [mode(TONE_HZ, 0, kind="forced"), notice("sustained", TONE_HZ, 30)]
+    records = (record(end, *said.get(end, tone * (end > 406))) for end in range(370, 440, 2))
+    assert min(event.start for event in find_events(records) if event.kind == "forced") >= 400
+
+
 @xfail_mostly(reason="CN18: one forcing is filed as two dangerous events")
 def test_cn18_one_forcing_is_one_event(forced):
     events = [event for event in near(find_events(forced), TONE_HZ) if event.confirmed]
@@ -111,6 +122,6 @@ def test_cn18_one_forcing_is_one_event(forced):
 def test_pc13_every_published_mode_is_one_that_the_grid_has(forced):
     """The tone has stopped by then. While it sounds, a false mode would be ES3."""
     true = world_of("forced").true_modes(1)
-    modes = [mode for each in forced if each.window.end > FORCED_UNTIL_S + 6 for mode in each.modes]
-    inter_area = [mode for mode in modes if mode.frequency_hz < true[-1].frequency_hz]
+    modes = [m for each in forced if each.window.end > FORCED_UNTIL_S + 6 for m in each.modes]
+    inter_area = [m for m in modes if m.frequency_hz < true[-1].frequency_hz]
     assert [m.frequency_hz for m in inter_area if not near(true, m.frequency_hz)] == []

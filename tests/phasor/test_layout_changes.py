@@ -131,3 +131,79 @@ def test_a_minute_of_a_concentrators_frames_can_wait_for_its_configuration():
     config, decoder = configuration(40, phasors=(Phasor(),) * 8), StreamDecoder()
     content = frames(config, 0, 60)
     assert fed(decoder, content, encode_configuration(config)) == [(config, content)]
+
+
+def detailed(config):
+    """What its CFG-2 and its CFG-3 say differs."""
+    phasors = (Phasor(component=Component.POSITIVE),)
+    return replace(config, stations=tuple(replace(s, phasors=phasors) for s in config.stations))
+
+
+@pytest.mark.parametrize("kinds", [(Kind.CFG2, Kind.CFG3), (Kind.CFG3, Kind.CFG2)])
+@pytest.mark.parametrize("trouble", ["bit", "outage", "change"])
+def test_a_device_that_sends_both_configurations_loses_no_frame(kinds, trouble):
+    decoder, sent, found = StreamDecoder(heeds_gaps=True, is_asked=False), [], []
+    for second in [0, 4, 8, 12, 16] if trouble != "outage" else [0, 4, 16, 20, 24]:
+        config = detailed(NEW if trouble == "change" and second > 4 else OLD)
+        found += fed(decoder, *(encode_configuration(config, kind) for kind in kinds))
+        config = detailed(NEW if trouble == "change" and second else OLD)
+        status = BIT * (trouble != "outage" and second > 0)
+        found += fed(decoder, content := frames(config, second, second + 4, status=status))
+        sent.append((config, content))
+    assert found == sent
+
+
+@pytest.mark.parametrize("stray_s", [-ORIGIN_S, -3600, -7, 7, 3600])
+@pytest.mark.parametrize("lasts_s", [0.1, 8])
+def test_wrong_stamps_are_no_gap(stray_s, lasts_s):
+    decoder, end_s = StreamDecoder(heeds_gaps=True, is_asked=False), 1 + lasts_s
+    stray = frames(OLD, 1, end_s, ORIGIN_S + stray_s)
+    sent = frames(OLD, 0, 1) + stray + frames(OLD, end_s, 12)
+    found = fed(decoder, encode_configuration(OLD), sent)
+    assert b"".join(content for _, content in found) == sent
+    assert fed(decoder, frames(NEW, 19, 20)) == []
+
+
+def test_a_gap_is_seen_after_the_clock_was_set_back():
+    decoder = StreamDecoder(heeds_gaps=True, is_asked=False)
+    fed(decoder, encode_configuration(OLD), frames(OLD, 3600, 3601), frames(OLD, 0, 1))
+    assert fed(decoder, frames(NEW, 70, 71)) == []
+
+
+@pytest.mark.parametrize("held_s", [0, 1])
+async def test_an_answer_from_before_a_change_does_not_vouch_for_later_frames(monkeypatch, held_s):
+    """The request is one of those that are sent while a bit is up, or follows an earlier edge."""
+    monkeypatch.setattr(streams, "ASK_AGAIN_S", 600 if held_s else 0.05)
+    device = Device(OLD)
+    device.before_answer = frames(OLD, 0, 1, status=0 if held_s else BIT)
+    async with device.on_tcp() as port, reading({"port": port}) as reader:
+        runs = await drained(reader, 10)
+        device.answers, device.commands = [], []
+        device.send(frames(OLD, 1, 2, status=BIT))
+        await until(
+            lambda: runs.extend(reader.drain(ORIGIN_S)) or Command.SEND_CFG2 in device.commands
+        )
+        device.config, device.answers = NEW, [Command.SEND_CFG2]
+        device.send(frames(NEW, 2, 3) + encode_configuration(OLD))
+        for tick in range(30, 400):
+            device.send(frames(NEW, tick / 10, tick / 10 + 0.1))
+            await asyncio.sleep(0.02)
+            runs += reader.drain(ORIGIN_S + tick / 10)
+            if runs[-1].times_s[-1] > ORIGIN_S + 3:
+                break
+    found = [layout_of(run.configuration).configuration for run in runs for _ in run.times_s]
+    assert found[:31] == [OLD] * 20 + [NEW] * 11
+
+
+def test_an_answer_vouches_for_the_frames_before_a_later_break():
+    decoder, held = StreamDecoder(), frames(OLD, 1, 2, status=BIT)
+    fed(decoder, encode_configuration(OLD), frames(OLD, 0, 1), held)
+    decoder.requests.add(Kind.CFG2, decoder.frames_seen)
+    assert fed(decoder, frames(NEW, 2, 3), encode_configuration(OLD)) == [(OLD, held)]
+    assert decoder.held_frames == 10
+
+
+def test_a_wrong_stamp_after_a_gap_does_not_end_the_wait():
+    decoder = StreamDecoder(heeds_gaps=True, is_asked=False)
+    fed(decoder, encode_configuration(OLD), frames(OLD, 0, 1))
+    assert fed(decoder, frames(NEW, 70, 71), frames(NEW, 900, 901), frames(NEW, 71, 72)) == []

@@ -163,27 +163,27 @@ def test_a_row_of_objects_over_a_row_of_variables(tmp_path, variable, values):
     head = [f"All calculations,{each('{}', '{}')}", "Time in s"]
     head = [head[0].replace(",", ";"), head[1] + f';"{variable}";"Loading in %"' * 3]
     columns = chain(*((row, 0 * row + 60) for row in values))
-    check(tmp_path, table(head, TIMES_S, *columns, delimiter=";"), start_s=0, nominal=60)
+    hints = {"nominal": 60} if "p.u." in variable else {}
+    check(tmp_path, table(head, TIMES_S, *columns, delimiter=";"), start_s=0, **hints)
 
 
 @pytest.mark.parametrize(
     ("name", "values", "hints"),
     [
-        ("{} speed", FREQUENCY_HZ / 60, {}),
-        ("SPD {}", DEVIATION_HZ / 60, {}),
-        ("{} freq (pu)", DEVIATION_HZ / 60, {}),
-        ("{} df (pu)", DEVIATION_HZ / 60, {}),
+        ("{} speed", FREQUENCY_HZ / 60, {"nominal": 60}),
+        ("SPD {}", DEVIATION_HZ / 60, {"nominal": 60}),
+        ("{} freq (pu)", DEVIATION_HZ / 60, {"nominal": 60}),
+        ("{} df (pu)", DEVIATION_HZ / 60, {"nominal": 60}),
         ("{} omega", FREQUENCY_HZ * 2 * np.pi, {}),
         ("{} speed (rad/s)", DEVIATION_HZ * 2 * np.pi, {}),
-        ("FREQ {}", DEVIATION_HZ / 60, {"unit": "pu"}),
-        ("{}", FREQUENCY_HZ / 60, {"unit": "pu"}),
+        ("FREQ {}", DEVIATION_HZ / 60, {"unit": "pu", "nominal": 60}),
+        ("{}", FREQUENCY_HZ / 60, {"unit": "pu", "nominal": 60}),
         ("{}", FREQUENCY_HZ * 1000, {"unit": "mhz"}),
         ("{} speed", 1 + DEVIATION_HZ / 50, {"nominal": 50}),
     ],
 )
 def test_a_simulators_units(tmp_path, name, values, hints):
-    hints = {"nominal": 60} | hints
-    expected = hints["nominal"] + DEVIATION_HZ
+    expected = hints.get("nominal", 60) + DEVIATION_HZ
     check(tmp_path, table([f"time,{each(name)}"], TIMES_S, *values), expected, 0, **hints)
 
 

@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import time
 
 import pytest
 from support.pmu import (
@@ -135,9 +136,8 @@ async def test_it_waits_for_a_device_and_reads_the_configuration_afresh_after_a_
     assert layout_of(runs[-1].configuration).configuration == device.config
 
 
-async def test_a_new_rate_is_read_once_when_the_change_bit_rises(monkeypatch):
-    monkeypatch.setattr(streams, "ASK_AGAIN_S", 600)
-    device = Device(CONFIG)
+async def test_a_new_rate_is_read_once_when_the_change_bit_rises():
+    device, began = Device(CONFIG), time.monotonic()
     async with device.on_tcp() as port, reading({"port": port}) as reader:
         await until(lambda: Command.START in device.commands)
         device.config = configuration(rate=60)
@@ -147,7 +147,8 @@ async def test_a_new_rate_is_read_once_when_the_change_bit_rises(monkeypatch):
             device.send(frames(device.config, second, second + 1, status=STAT_CONFIGURATION_CHANGE))
             runs = await drained(reader, 120 if second == 1 else 60)
             assert {layout_of(run.configuration).configuration.rate for run in runs} == {60}
-    assert device.commands.count(Command.SEND_CFG2) == 2
+    # While the bit stays up, one more request is due in every 2 s.
+    assert 2 <= device.commands.count(Command.SEND_CFG2) <= 2 + (time.monotonic() - began) // 2
 
 
 async def test_commands_by_tcp_and_data_by_udp():

@@ -1,12 +1,14 @@
 """One stream's frames in, batches with the configuration that decodes them out. No sockets."""
 
 from collections import deque
-from itertools import groupby, pairwise
+from itertools import groupby
+from typing import Literal
 
 import numpy as np
 
 from swingwatch.arrays import Flags
 from swingwatch.phasor.codec.components import leaves_a_choice
+from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, Layout, layout_of
 from swingwatch.phasor.codec.framing import (
     FIRST_FRAGMENT,
@@ -20,10 +22,12 @@ from swingwatch.phasor.codec.framing import (
     head_of,
     kind_of,
 )
+from swingwatch.phasor.requests import Requests
 
 MAX_HELD_BYTES = 16 << 20  # waiting for a configuration: a minute of 9 kB frames at 30 a second
 ABSENT_STATION = 0xFFFF  # some concentrators set every STAT bit
 GAP_S = 5  # between stamps. A device can restart in a longer one, or raise and drop its bit
+RETURN_S = 2  # stamps are compared in whole seconds
 STRAY_S = 86_400  # a longer step is a wrong stamp, such as one in 2036
 
 
@@ -35,6 +39,7 @@ class StreamDecoder:
     another size, or a gap that could hide an edge. After a break, data is held back until a
     configuration frame has come. If that is the same as before, it vouches for all held frames.
     If not, it vouches only for those that no break parts from the first frame after it.
+    An answer may be as old as its request, so it says nothing of the frames after a later break.
 
     A file that puts each configuration before its frames needs no such care, and turns
     `heeds_change_bit` off. A capture cannot ask or wait, so it leaves `heeds_gaps` off. Where
@@ -49,13 +54,19 @@ class StreamDecoder:
         self.wants_configuration = True
         self.undecodable_frames = 0
         self.error = ""  # what was wrong with the last configuration frame
+        self.requests = Requests()
+        self.frames_seen = 0
+        self.stale_answers = 0
         self._configuration = b""
+        self._forms: dict[Kind, Configuration] = {}  # of the layout in use, as far as they came
         self._layout: Layout | None = None
         self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame given out
-        self._second = 0  # of that frame, or of a later configuration
+        self._second: int | None = None  # of that frame, or of a later configuration
+        self._left_s: float | None = None  # where the stamps would be, had they not jumped
         self._fragments: list[bytes] = []
         self._held: deque[bytes] = deque()
         self._awaits_next = False  # whether the next frame decides about the held ones
+        self._holds_for_gap = False  # and for nothing else, so far
         self._batches: list[tuple[bytes, bytes]] = []
 
     @property
@@ -78,6 +89,10 @@ class StreamDecoder:
             return False
         return any(leaves_a_choice(s.phasors) for s in self._layout.configuration.stations)
 
+    def doubt(self) -> None:
+        """Holds the next frames until a configuration has come."""
+        self.wants_configuration, self._holds_for_gap = True, False
+
     def feed(self, frames: list[bytes]) -> list[tuple[bytes, bytes]]:
         """Returns (configuration, data frames) pairs, oldest first."""
         for head, alike in groupby(frames, head_of):
@@ -90,25 +105,63 @@ class StreamDecoder:
         return batches
 
     def _on_data(self, frames: list[bytes]) -> None:
-        layout, sure = self._layout, 0
+        self.frames_seen += len(frames)
+        layout = self._layout
         if layout and self._awaits_next:
             self._release_up_to(layout, frames[0])
-        if layout and not self.wants_configuration and len(frames[0]) == layout.frame_bytes:
-            sure = self._give_out_until_break(layout, frames)
-        if sure < len(frames):
-            self._hold(frames[sure:])
+        while layout and frames and len(frames[0]) == layout.frame_bytes:
+            if not self.wants_configuration:
+                frames = frames[self._give_out_until_break(layout, frames) :]
+            elif self._holds_for_gap:
+                frames = frames[self._hold_until_return(layout, frames) :]
+            else:
+                break
+        if frames:
+            self._holds_for_gap = False
+            self._hold(frames)
 
     def _give_out_until_break(self, layout: Layout, frames: list[bytes]) -> int:
+        """Returns how many it has dealt with."""
         content, sure = b"".join(frames), len(frames)
-        if self._heeds_gaps and self._second:
-            steps_s = (b - a for a, b in pairwise([self._second, *map(_second_of, frames)]))
-            sure = next((at for at, step_s in enumerate(steps_s) if GAP_S < step_s < STRAY_S), sure)
         if self._heeds_change_bit and (edges := _edges(layout, content, self._bits)[0]):
-            sure = min(sure, edges[0])
-        if sure:
-            self._second = _second_of(frames[sure - 1])
-            self._batches.append((self._configuration, content[: sure * layout.frame_bytes]))
-        return sure
+            sure = edges[0]
+        gap = next((at for at in range(sure) if self._follow(layout, frames[at]) == "gap"), sure)
+        if gap:
+            self._batches.append((self._configuration, content[: gap * layout.frame_bytes]))
+        if gap == len(frames):
+            return gap
+        self._holds_for_gap = gap < sure
+        self._hold(frames[gap : gap + 1])
+        return gap + 1
+
+    def _hold_until_return(self, layout: Layout, frames: list[bytes]) -> int:
+        """If the stamps come back to where they left off, they were wrong, and there was no gap."""
+        for at, frame in enumerate(frames):
+            if self._follow(layout, frame) == "return":
+                self._hold(frames[: at + 1])
+                self._holds_for_gap = False
+                if not _edges(layout, b"".join(self._held), self._bits)[0]:
+                    self.wants_configuration = False
+                    self._release(layout, 0)
+                return at + 1
+        self._hold(frames)
+        return len(frames)
+
+    def _follow(self, layout: Layout, frame: bytes) -> Literal["gap", "return", ""]:
+        """Takes the next frame's stamp, and says what kind of step it makes."""
+        if not self._heeds_gaps:
+            return ""
+        before, self._second = self._second, _second_of(frame)
+        if self._left_s is not None:
+            self._left_s += 1 / max(layout.configuration.rate, 1)
+        if before is None or abs(self._second - before) <= GAP_S:
+            return ""
+        if self._left_s is not None and abs(self._second - self._left_s) <= RETURN_S:
+            self._left_s = None
+            return "return"
+        if not self._holds_for_gap:
+            self._left_s = before
+        return "gap" if GAP_S < self._second - before < STRAY_S else ""
 
     def _hold(self, frames: list[bytes]) -> None:
         self.wants_configuration = True
@@ -130,18 +183,29 @@ class StreamDecoder:
             self._fragments = []
 
     def _on_configuration(self, configuration: bytes) -> None:
+        asked_after = self.requests.answer(kind := Kind(kind_of(configuration)))
         try:
             layout = layout_of(configuration)
         except FrameError as error:
-            self.error, self.wants_configuration = str(error), True
+            self.error = str(error)
+            self.doubt()
             return
-        if self.has_cfg3 and not self.wants_configuration and self._says_less(configuration):
+        before, is_same = self._layout, self._is_same(configuration)
+        if (vouched := self._first_break_since(layout, asked_after)) is not None:
+            self.stale_answers += 1
+            if before and is_same and vouched:
+                later = [self._held.pop() for _ in range(len(self._held) - vouched)]
+                self._release(before, 0)
+                self._held.extendleft(later)
+            self.doubt()
             return
-        self.error, self.wants_configuration = "", False
+        self.error, self.wants_configuration, self._holds_for_gap = "", False, False
         if self._second and 0 < _second_of(configuration) - self._second < STRAY_S:
             self._second = _second_of(configuration)
-        before = self._layout
-        if before and layout.configuration == before.configuration:  # a repeat is not stored again
+        self._forms = (self._forms if is_same else {}) | {kind: layout.configuration}
+        if before and is_same:  # a repeat is not stored again, and CFG-2 says less than CFG-3
+            if kind == Kind.CFG3 and layout.configuration != before.configuration:
+                self._configuration, self._layout = configuration, layout
             if not self._awaits_next:
                 self._release(layout, 0)
             return
@@ -156,10 +220,24 @@ class StreamDecoder:
         else:
             self._release(layout, self._last_break(layout, list(self._held)))
 
-    def _says_less(self, configuration: bytes) -> bool:
-        """Whether it is the CFG-2 form of the CFG-3 in use, as some devices send each minute."""
-        is_cfg2 = kind_of(configuration) == Kind.CFG2
-        return is_cfg2 and _outline(configuration) == _outline(self._configuration)
+    def _is_same(self, configuration: bytes) -> bool:
+        """Whether it describes the layout in use. Some devices send both CFG-2 and CFG-3."""
+        own = layout_of(configuration).configuration
+        if own in self._forms.values():
+            return True
+        if kind_of(configuration) in self._forms or self.wants_configuration:
+            return False
+        return _outline(configuration) == _outline(self._configuration)
+
+    def _first_break_since(self, layout: Layout, frames_seen: int | None) -> int | None:
+        """The place of the first held frame that follows both a break and so many frames."""
+        if frames_seen is None or not self._held or self._awaits_next:
+            return None
+        first = frames_seen - self.frames_seen + len(self._held)
+        breaks = [0] if self._layout else []
+        if len(self._held[0]) == layout.frame_bytes:
+            breaks += filter(None, self._breaks(layout, list(self._held)))
+        return min((at for at in breaks if at >= first), default=None)
 
     def _release_up_to(self, layout: Layout, following: bytes) -> None:
         fits = len(following) == layout.frame_bytes
@@ -167,10 +245,13 @@ class StreamDecoder:
         self._release(layout, self._last_break(layout, frames) if fits else len(self._held))
 
     def _last_break(self, layout: Layout, frames: list[bytes]) -> int:
-        edges = _edges(layout, b"".join(frames), self._bits)[0]
+        return max(self._breaks(layout, frames), default=0)
+
+    def _breaks(self, layout: Layout, frames: list[bytes]) -> list[int]:
+        bits = np.resize(self._bits, len(layout.configuration.stations))
         steps_s = np.diff([_second_of(frame) for frame in frames])
         gaps = np.flatnonzero((np.abs(steps_s) > GAP_S) & self._heeds_gaps) + 1
-        return int(max([0, *edges, *gaps]))
+        return [*_edges(layout, b"".join(frames), bits)[0], *gaps.tolist()]
 
     def _release(self, layout: Layout, doubtful: int) -> None:
         """Gives out the held frames, but for the first `doubtful`."""

@@ -10,7 +10,7 @@ from functools import partial
 
 from swingwatch.config import Stream
 from swingwatch.phasor.clock import ClockCheck
-from swingwatch.phasor.codec.framing import Command, FrameSplitter, encode_command, idcode_of
+from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind, encode_command, idcode_of
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
 from swingwatch.phasor.raw import RawRun
@@ -28,11 +28,13 @@ ANSWER_S = 1.0  # before the configuration is asked for again. It doubles each t
 CONFIGURATION_S = 30.0  # a busy concentrator may take this long, and starts over on each connection
 COMMAND_GAP_S = 0.25  # pypmu drops two commands that it reads together
 ASK_AGAIN_S = 2.0  # for the configuration, while a change bit is up
+UNANSWERED_S = 10.0  # the same, if the last request has had no answer
 POLL_S = 0.05  # during a handshake; and for UDP, where the kernel drops what does not fit
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.1, 2.0
 TROUBLE_SHOWN_S = 60.0
 MAX_UNDRAINED_BYTES = 16 << 20
 DEFAULT_DATA_PORT = 4713
+ANSWERS = {Command.SEND_CFG2: Kind.CFG2, Command.SEND_CFG3: Kind.CFG3}
 
 
 class StreamReader:
@@ -187,7 +189,8 @@ class StreamLink(Inbox):
                 # Each wake costs, and `read` notices a silence for as long as anyone drains.
                 idle_s = ASK_AGAIN_S if self._decoder.announces_change else 4 * SILENCE_S
                 await self._wait(POLL_S if self._port or self._outage else idle_s)
-                if self._decoder.announces_change and time.monotonic() > asked_at + ASK_AGAIN_S:
+                pause_s = UNANSWERED_S if self._decoder.requests.awaits_answer else ASK_AGAIN_S
+                if self._decoder.announces_change and time.monotonic() > asked_at + pause_s:
                     asked_at = time.monotonic()
                     self._send(self._request())
 
@@ -208,9 +211,17 @@ class StreamLink(Inbox):
         self._heard_at = time.monotonic()
 
     async def _ask(self, command: Command, answer_s: float) -> None:
-        if self._decoder.wants_configuration:
+        """Asks again at once if the answer may be from before a change."""
+        decoder, stale = self._decoder, -1
+
+        def is_waiting() -> bool:
+            return decoder.wants_configuration and decoder.stale_answers == stale
+
+        while decoder.wants_configuration and decoder.stale_answers > stale:
+            stale = decoder.stale_answers
             self._send(command)
-            await self._wait_while(lambda: self._decoder.wants_configuration, answer_s)
+            await self._wait_while(is_waiting, answer_s)
+            command = command if command in ANSWERS else self._request()
 
     async def _fetch_components(self) -> None:
         """CFG-3 is optional, and pypmu hangs up at the request. Only who answers is asked again."""
@@ -258,7 +269,7 @@ class StreamLink(Inbox):
             self._other_idcode = idcode_of(frames[0])
         if own:
             if self._port and time.monotonic() - self._received_at > SILENCE_S:
-                decoder.wants_configuration = True  # it may have come back with another layout
+                decoder.doubt()  # it may have come back with another layout
             self._received_at = time.monotonic()
         for configuration, content in decoder.feed(own):
             self._heard_at, self._outage, self._other_idcode = time.monotonic(), "", None
@@ -271,6 +282,8 @@ class StreamLink(Inbox):
 
     def _send(self, command: Command) -> None:
         frame = encode_command(self._stream.idcode, command, int(time.time()))
+        if command in ANSWERS and self._stream.transport != "udp-listen":
+            self._decoder.requests.add(ANSWERS[command], self._decoder.frames_seen)
         if self._connection:
             self._connection.send(frame)
         elif self._port and self._stream.transport == "udp":

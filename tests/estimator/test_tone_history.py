@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from support.estimates import swinging, verdict_of
 from support.swings import swings, tone
-from support.tracks import AREAS, FAULT, HOSTILE, HZ, QUIET, rung, swing
+from support.tracks import AREAS, FAULT, HOSTILE, HZ, OTHER_MODE, QUIET, TRAVELLING, rung, swing
 
 from bench.protocol import faults
 from bench.protocol.trial import warmed_up
@@ -14,6 +14,8 @@ from swingwatch.estimator import solve
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import LocalFit
 from swingwatch.estimator.solve import after_missed
+from swingwatch.simulator.scenario import load_scenario
+from swingwatch.simulator.world import World
 
 CUT, MISSED = {}, None  # a window in which no area is heard, and one that has no solve
 OVER_A_TONE = rung(4, mhz=60)
@@ -33,8 +35,8 @@ def told(*windows):
     return kind
 
 
-def over_swing(fits, areas=range(AREAS)):
-    return {area: replace(fit, over_swing=area in areas) for area, fit in fits.items()}
+def over_swing(fits, areas=range(AREAS), hz=HZ):
+    return {a: replace(fit, tones_hz=(hz,) * (a in areas)) for a, fit in swinging(fits).items()}
 
 
 @pytest.mark.parametrize("pct", [1.5, 3.5])
@@ -70,7 +72,7 @@ def test_and_while_areas_see_it_but_have_too_few_samples_to_vote():
 
 
 @pytest.mark.parametrize("gap", [CUT, MISSED])
-def test_after_a_gap_a_ringdown_is_withheld_if_the_areas_saw_a_swing_before_it(gap):
+def test_after_a_gap_a_ringdown_is_withheld_if_the_areas_saw_a_tone_before_it(gap):
     ringdown = [*FAULT[:2], OVER_A_TONE, OVER_A_TONE]
     flagged = [over_swing(fits) for fits in ringdown]
     assert told(QUIET, *[gap] * 8, *flagged) == "near_forced_tone"
@@ -79,15 +81,43 @@ def test_after_a_gap_a_ringdown_is_withheld_if_the_areas_saw_a_swing_before_it(g
     assert told(QUIET, *[gap] * 8, *flagged, *[QUIET] * 6, *flagged) == "natural"
 
 
-@pytest.mark.parametrize(("tone_mhz", "looks", "flag"), [(0, 1, False), (8, 1, True), (0, 0, True)])
-def test_an_area_says_whether_it_saw_a_calm_grid_before_a_disturbance(tone_mhz, looks, flag):
+@pytest.mark.parametrize("gap", [CUT, MISSED])
+def test_but_not_for_a_tone_at_another_frequency(gap):
+    assert told(QUIET, *[gap] * 8, over_swing(OVER_A_TONE, hz=OTHER_MODE[0])) == "natural"
+
+
+@pytest.mark.parametrize("missed", [swing(6, 90, error=1.0), rung(2, 60, 0.3, TRAVELLING)])
+def test_a_ringdown_whose_onset_was_missed_is_not_the_next_ones_tone(missed):
+    assert told(*[CUT] * 8, missed, *[QUIET] * 6, *FAULT, rung(4, mhz=20)) == "natural"
+
+
+@pytest.mark.parametrize(("tone_mhz", "looks", "count"), [(0, 1, 0), (8, 1, 1), (0, 0, 0)])
+def test_an_area_names_the_tones_that_it_saw_before_a_disturbance(tone_mhz, looks, count):
     monitor = Monitor()
     samples = swings({18.5: 60}) + tone(0.6, tone_mhz)
     for _ in range(looks):
         earlier = np.c_[np.full((len(samples), 60), np.nan), samples[:, :-60]]
-        assert not monitor.observe(26, earlier, None).over_swing
+        assert not monitor.observe(26, earlier, None).tones_hz
     fit = monitor.observe(28, samples, None)
-    assert (fit.state, fit.over_swing) == ("disturbance_in_progress", flag)
+    assert fit.state == "disturbance_in_progress"
+    assert fit.tones_hz == pytest.approx((0.6,) * count, abs=0.02)
+
+
+@pytest.mark.parametrize("start_s", [36, 44, 68])
+def test_a_cluster_that_starts_in_a_ringdown_or_is_cut_off_finds_no_tone_in_it(start_s):
+    world, memory, later_modes = World(load_scenario("default"), 6, 0), b"", 0
+    monitors = [Monitor(areas=6) for _ in range(6)]
+    for end in range(start_s + 2, start_s + 80, 2):
+        fits = {}
+        for area, monitor in enumerate(monitors):
+            samples = world.samples(area, end - 28, end).copy()
+            samples[:, : max(start_s - end + 28, 0) * 30] = np.nan
+            if (fit := monitor.observe(end, samples, None)) and not 30 < end - start_s < 46:
+                fits[area] = fit
+        verdict = verdict_of(fits, 1, range(6), reputation=memory)
+        memory, later_modes = verdict.reputation, later_modes + len(verdict.modes)
+        assert "near_forced_tone" not in [mode.reason for mode in verdict.withheld]
+    assert later_modes > 10
 
 
 def test_the_solve_after_an_outage_of_the_ledger_knows_of_the_gap(monkeypatch):

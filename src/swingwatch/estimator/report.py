@@ -31,7 +31,11 @@ from swingwatch.swing import same_swing_up_to_hz
 
 REPORT_FORMAT = 2
 STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded")
-STIRRED, REPEATED, AFTER_ONSET, OVER_SWING = 1, 2, 4, 8  # the bits of a report's flags
+STIRRED, REPEATED, AFTER_ONSET = 1, 2, 4  # the bits of a report's flags
+# The others place the tones that sounded at the last disturbance: at each of the report's swings,
+# or at none of them.
+TONE_BITS, UNPLACED_TONE = 16 << np.arange(MAX_SWINGS), 8
+TONE_REACH_HZ = 0.1  # a tone disturbs the fit of a mode that is this near
 MAX_DAMPING_PCT, MAX_ERROR_PCT, MAX_AMPLITUDE_MHZ = 60.0, 100.0, 1e4
 VOTE_LIMITS = {
     HZ: BAND_HZ,
@@ -101,7 +105,6 @@ def _clipped(swing: tuple[float, ...]) -> tuple[float, ...] | None:
 def encode_report(fit: LocalFit) -> bytes:
     """An honest report is always valid."""
     flags = STIRRED * fit.stirred | REPEATED * fit.repeated | AFTER_ONSET * fit.after_onset
-    flags |= OVER_SWING * fit.over_swing
     modes, swings = np.zeros((MAX_LOCAL_MODES, COLUMNS)), np.zeros(MAX_SWINGS, SWING)
     if len(fit.modes):
         rounded = fit.modes.astype(np.float32).astype(np.float64)
@@ -110,6 +113,10 @@ def encode_report(fit: LocalFit) -> bytes:
     clipped = filter(None, map(_clipped, fit.swings[:MAX_SWINGS].tolist()))
     for slot, swing in enumerate(clipped):
         swings[slot] = swing
+    for hz in fit.tones_hz:
+        apart_hz = np.where(swings["hz"] > 0, abs(swings["hz"] - hz), np.inf)
+        is_placed = apart_hz.min() < TONE_REACH_HZ / 2
+        flags |= int(TONE_BITS[apart_hz.argmin()]) if is_placed else UNPLACED_TONE
     fixed = REPORT_FORMAT, STATES.index(fit.state), flags, fit.means_hz, modes, swings
     report = np.array(fixed, REPORT)
     unwatched = UNWATCHED.pack(UNWATCHED_MARK, min(fit.unwatched, MAX_UNWATCHED))
@@ -151,7 +158,7 @@ class LocalEstimates:
     repeated: Flags
     unwatched: Ints  # sensors
     after_onset: Flags
-    over_swing: Flags
+    tone_bits: Ints
 
     @classmethod
     def read(cls, roster: list[int], reports: Mapping[int, bytes]) -> Self:
@@ -169,12 +176,12 @@ class LocalEstimates:
         means_hz[~(valid[:, None] & (abs(means_hz) < MAX_MEAN_HZ))] = np.nan
         heard = np.array([area in reports for area in roster], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
-        stirred, repeated, after_onset, over_swing = (
-            valid & (table["flags"] & bit > 0)
-            for bit in (STIRRED, REPEATED, AFTER_ONSET, OVER_SWING)
+        tone_bits = valid * (table["flags"] & (TONE_BITS.sum() | UNPLACED_TONE))
+        stirred, repeated, after_onset = (
+            valid & (table["flags"] & bit > 0) for bit in (STIRRED, REPEATED, AFTER_ONSET)
         )
         unwatched = valid * np.array([_split_tail(reports.get(a, b""))[0] for a in roster], int)
-        own = states, modes, swings, stirred, means_hz, repeated, unwatched, after_onset, over_swing
+        own = states, modes, swings, stirred, means_hz, repeated, unwatched, after_onset, tone_bits
         return cls(valid, heard & ~valid, *own)
 
     def unknown(self, hostile: int) -> int:
@@ -188,6 +195,11 @@ class LocalEstimates:
         swings_hz = self.swings["hz"]
         same = np.maximum(swings_hz, hz) <= same_swing_up_to_hz(np.minimum(swings_hz, hz))
         return int(np.count_nonzero((same & (swings_hz > 0)).any(1)))
+
+    def heard_a_tone_near(self, hz: float) -> int:
+        """How many areas say that one may lie beneath a ringdown there."""
+        is_near = abs(self.swings["hz"] - hz) < TONE_REACH_HZ
+        return int(np.count_nonzero(self.tone_bits & (is_near @ TONE_BITS | UNPLACED_TONE)))
 
     def in_state(self, *states: str) -> int:
         return sum(int((self.states == STATES.index(state)).sum()) for state in states)

@@ -6,7 +6,7 @@ from functools import cached_property
 
 import numpy as np
 
-from swingwatch.arrays import LEAD_S, RATE_HZ, STEP_S, WINDOW_S, Flags, Floats, Terminals, hann
+from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Flags, Floats, Terminals, hann
 from swingwatch.estimator.area.conditioning import (
     MIN_KNOWN,
     WINDOW,
@@ -51,20 +51,21 @@ class _Fitting:
 
 
 class _Prelude:
-    """Whether the grid was calm before the last disturbance. A coordinator may miss that."""
+    """The swings that were not dying away at the last disturbance. A coordinator may miss them."""
 
     def __init__(self) -> None:
-        self._end, self._was_calm, self._was_disturbed = 0, False, False
-        self._over_swing_ends = range(0)
+        self._end, self._ends = 0, range(0)
+        self._lasting_hz: tuple[float, ...] = ()  # in the last window, if that was undisturbed
+        self._tones_hz: tuple[float, ...] = ()
 
-    def over_swing(self, end: int, found: LocalFit, has_swings: bool) -> bool:
-        is_disturbed = found.state == "disturbance_in_progress"
+    def tones_hz(self, end: int, found: LocalFit, swings: Swings) -> tuple[float, ...]:
         if not 0 <= self._end - end < HISTORY_S:  # or else it is a revision
-            is_next = end == self._end + STEP_S
-            if is_disturbed and not (is_next and (self._was_calm or self._was_disturbed)):
-                self._over_swing_ends = range(end, end + LEAD_S + WINDOW_S)
-            self._end, self._was_calm, self._was_disturbed = end, not has_swings, is_disturbed
-        return end in self._over_swing_ends
+            is_disturbed = found.state == "disturbance_in_progress"
+            if is_disturbed and self._lasting_hz:
+                self._tones_hz, self._ends = self._lasting_hz, range(end, end + LEAD_S + WINDOW_S)
+            lasting = swings["hz"][swings["kind"] >= SUSTAINED].tolist()
+            self._end, self._lasting_hz = end, () if is_disturbed else tuple(lasting)
+        return self._tones_hz if end in self._ends else ()
 
 
 class Monitor:
@@ -112,7 +113,7 @@ class Monitor:
             stirred=stirred,
             means_hz=_means_hz(seconds_hz, known),
             flows=flows,
-            over_swing=self._prelude.over_swing(end, found, bool(seen_swings)),
+            tones_hz=self._prelude.tones_hz(end, found, swings),
             unwatched=unwatched,
         )
 

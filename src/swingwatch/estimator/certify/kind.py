@@ -70,7 +70,7 @@ def classify(
         track = structs.replace(track, origin="driven")
     # A ringdown that is withheld over a tone must not become the next disturbance's tone.
     if not (may_hide_a_tone or is_over_a_tone(track, tones)):
-        track = with_suspicion(track, struck)
+        track = with_suspicion(track, struck, _another_rings(track, others))
     if kind != "forced" or candidate.objection:
         candidate = with_tones(candidate, track, tones)
     if kind or candidate.objection:
@@ -158,17 +158,21 @@ def _is_rung(track: SwingTrack, others: list[Candidate], struck: bool) -> bool:
     if last.start_mhz < FAINT_MHZ and (last.error_pct > TOLERANCE_PCT or grows(last)):
         return False  # load noise sustains it as much as the disturbance does, or it began later
     errors = last.damping_pct / last.error_pct
-    another_rings = any(
-        abs(other.peak.hz - track.frequency_hz) > 1.5 * RESOLUTION_HZ
-        and other.peak.median_pct > ERRORS_IN_95 * other.error_pct
-        for other in others
-    )
+    another_rings = _another_rings(track, others)
     if struck:
         return another_rings or (_travel(last) <= 1 and errors > 1)
     # Where nobody saw one, as when a recording opens on a ringdown, it could be a fading tone.
     is_standing = (last.quadrature or 0) < STANDING
     needed = (1 if another_rings else 2 * ERRORS_IN_95) if is_standing else CLEAN_ERRORS
     return len(track.readings) < 3 and errors > needed
+
+
+def _another_rings(track: SwingTrack, others: list[Candidate]) -> bool:
+    return any(
+        abs(other.peak.hz - track.frequency_hz) > 1.5 * RESOLUTION_HZ
+        and other.peak.median_pct > ERRORS_IN_95 * other.error_pct
+        for other in others
+    )
 
 
 def _has_risen(track: SwingTrack) -> bool:

@@ -71,7 +71,7 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
     elif disturbed < 1 or measured:
         seen = [track for _, track in followed if track]
         history = carried_on(history, seen, lambda hz: estimates.swinging_at(hz) > hostile)
-        if not _follows_a_swing(estimates, hostile):
+        if np.count_nonzero(estimates.tone_bits) <= hostile:
             history = structs.replace(history, gap_s=0)
     return Survey(
         poll=poll,
@@ -137,7 +137,7 @@ def _follow(
             candidate = replace(candidate, objection=objection, margins_pct=margins)
         struck = history.span_s < WINDOW_S or _most_witnesses(estimates.after_onset, peak, hostile)
         # A tone may have begun while nobody was heard, and lie beneath this ringdown.
-        may_hide = history.gap_s >= FIRST_SPAN_S and _follows_a_swing(estimates, hostile)
+        may_hide = history.gap_s >= FIRST_SPAN_S and estimates.heard_a_tone_near(peak.hz) > hostile
         track = extended(track, candidate, history, hostile)
         candidate, track = classify(candidate, track, history.tones, measured, struck, may_hide)
     if has_died_away:
@@ -173,11 +173,6 @@ def _widened(candidate: Candidate, factor: float) -> Candidate:
 def _most_witnesses(flags: Flags, peak: Peak, hostile: int) -> bool:
     """Whether most of the honest ones have the flag. Liars alone can neither grant nor deny it."""
     return int(flags[peak.areas].sum()) > max(0.75 * (len(peak.areas) - hostile), hostile)
-
-
-def _follows_a_swing(estimates: LocalEstimates, hostile: int) -> bool:
-    """Whether the last disturbance may have come on top of one."""
-    return int(estimates.over_swing.sum()) > hostile
 
 
 def _disturbed(estimates: LocalEstimates, hostile: int) -> float:

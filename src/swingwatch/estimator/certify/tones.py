@@ -23,12 +23,12 @@ from swingwatch.estimator.tuning.certify import (
     TONE_BIAS,
     WANDER_PCT,
 )
-from swingwatch.swing import same_swing
+from swingwatch.swing import POORLY_DAMPED_PCT, same_swing
 
 RESOLUTION_HZ = 1 / WINDOW_S  # a window tells swings apart that differ by this
 
 
-def with_suspicion(track: SwingTrack, struck: bool) -> SwingTrack:
+def with_suspicion(track: SwingTrack, struck: bool, another_rings: bool) -> SwingTrack:
     """After a reading. A swing that is too large for load noise, and that nothing rang, is suspect.
 
     A tone that swells and fades reads as a decay for half of the time, and may sink out of sight.
@@ -36,7 +36,9 @@ def with_suspicion(track: SwingTrack, struck: bool) -> SwingTrack:
     if track.origin not in ("unknown", "swelling"):
         return structs.replace(track, suspect_s=0)
     is_loud = track.end_mhz > FAINT_MHZ and (_is_sharp(track) or not struck)
-    suspect_s = SUSPECT_S if is_loud else max(track.suspect_s - STEP_S, 0)
+    # A brisk decay, or a swing among other modes that ring, is a ringdown whose onset was missed.
+    is_ringdown = another_rings or track.readings[-1].damping_pct > POORLY_DAMPED_PCT
+    suspect_s = SUSPECT_S if is_loud and not is_ringdown else max(track.suspect_s - STEP_S, 0)
     return structs.replace(track, suspect_s=suspect_s)
 
 

@@ -236,3 +236,141 @@ def test_statuses_in_doubt_are_refused_until_told(tmp_path, statuses, code, pres
         read(path)
     assert_holds(recording := read(path, status=code), 60 + SWING_HZ, present)
     assert f"of which {np.count_nonzero(~np.array(present))} are bad" in recording.describe()[0]
+
+
+@pytest.mark.parametrize("names", ["ABCF", "FGPQ", ["2", "3", "4", "F"]])
+def test_stations_that_swing_more_than_one_named_f_are_kept(tmp_path, names):
+    hz = np.array(
+        [
+            60.013 + (row - 0.013) / (30 if n == "F" else 1)
+            for n, row in zip(names, SWING_HZ, strict=True)
+        ]
+    )
+    columns = {f"PMU {name}": row for name, row in zip(names, hz, strict=True)}
+    assert_holds(read(csv(tmp_path, {"time": TIMES_S} | columns)), hz)
+
+
+def test_a_column_that_may_be_a_second_frequency_of_its_station_is_refused_until_named(tmp_path):
+    columns = {"time": TIMES_S, "Ash F": 60.013 + (SWING_HZ[1] - 0.013) / 30}
+    with pytest.raises(UserError, match="add its unit"):
+        read(csv(tmp_path, columns | {"Ash North": WIDE["Ash"]}))
+    assert len(read(csv(tmp_path, columns | {"Ash North (Hz)": WIDE["Ash"]})).area_ids) == 2
+
+
+LATE_S = 55 + TIMES_S  # over the end of a minute
+POOR_TIMES = {
+    "step of 0.03": ((COUNT * 0.03).round(2), 0),
+    "step of 33 ms": (COUNT * 33, 0),
+    "hhmmss": ((221400 + LATE_S // 60 * 100 + LATE_S % 60).round(3), 80095),
+    "sample number": (COUNT + 60, 2),
+    "second of the minute": ((LATE_S % 60).round(3), 55),
+    "fraction of a day": (0.5 + TIMES_S / 86400, 43200),
+}
+
+
+@pytest.mark.parametrize("rows", [SOME, COUNT >= 0], ids=["some", "all"])
+@pytest.mark.parametrize("form", POOR_TIMES)
+def test_a_rate_rescues_poor_times(tmp_path, form, rows):
+    times, start_s = POOR_TIMES[form]
+    path = csv(tmp_path, {"Time": times} | WIDE, rows)
+    assert_holds(read(path, rate=30), 60 + SWING_HZ, rows, start_s)
+
+
+@pytest.mark.parametrize("decimals", [5, 6, 7])
+@pytest.mark.parametrize(("day", "start_s"), [(45000.5, (45000.5 - 25569) * 86400), (0.5, 43200)])
+def test_a_rate_rescues_rounded_day_numbers(tmp_path, decimals, day, start_s):
+    path = csv(tmp_path, {"Time": (day + TIMES_S / 86400).round(decimals)} | WIDE)
+    assert_holds(read(path, rate=30), 60 + SWING_HZ, start_s=start_s)
+
+
+def test_a_rounded_step_that_contradicts_the_rate_is_refused(tmp_path):
+    with pytest.raises(UserError, match="33 rows a second, and not 60"):
+        read(csv(tmp_path, {"time": (COUNT * 0.03).round(2)} | WIDE), rate=60)
+
+
+@pytest.mark.parametrize("name", ["time", "k"])
+@pytest.mark.parametrize(("times", "options"), [({"t": TIMES_S}, {}), ({}, {"rate": 30})])
+def test_a_name_on_a_frames_default_index_changes_nothing(name, times, options):
+    table = pd.DataFrame(times | {"Ash": WIDE["Ash"]}).rename_axis(name)
+    assert_holds(read(table, **options), 60 + SWING_HZ[:1])
+
+
+KEPT = np.flatnonzero(SOME)
+
+
+@pytest.mark.parametrize(
+    ("numbers", "rows"),
+    [
+        (COUNT, np.insert(KEPT, 100, KEPT[100])),
+        (COUNT, np.r_[KEPT[:150], KEPT[151], KEPT[150], KEPT[152:]]),
+        ((COUNT + 65536 - KEPT[np.flatnonzero(np.diff(KEPT) == 1)[150] + 1]) % 65536, KEPT),
+    ],
+    ids=["repeated", "swapped", "wrapping"],
+)
+def test_one_odd_sample_number_closes_no_gap(tmp_path, numbers, rows):
+    path = csv(tmp_path, pd.DataFrame({"sample": numbers} | WIDE).iloc[rows])
+    assert_holds(read(path, rate=30), 60 + SWING_HZ, SOME)
+
+
+def test_a_wild_sample_number_costs_its_own_row(tmp_path):
+    is_wild = np.isin(COUNT, KEPT[200])
+    path = csv(tmp_path, {"sample": np.where(is_wild, 999_999, COUNT)} | WIDE, SOME)
+    assert_holds(read(path, rate=30), 60 + SWING_HZ, SOME & ~is_wild)
+
+
+def test_one_missing_comtrade_stamp_closes_no_gap(tmp_path):
+    is_missing = np.isin(COUNT, KEPT[100])
+    path = comtrade(tmp_path, CHANNELS, np.where(is_missing, 2**32 - 1, TIMES_S * 1e6), SOME)
+    assert_holds(read(path), 60 + SWING_HZ, SOME & ~is_missing, ORIGIN_S)
+
+
+@pytest.mark.parametrize("options", [{}, {"rate": 30}])
+def test_repeated_comtrade_rows_count_once(tmp_path, options):
+    path = comtrade(tmp_path, CHANNELS, TIMES_S * 1e6, np.sort(np.r_[COUNT, COUNT[::12]]))
+    assert_holds(read(path, **options), 60 + SWING_HZ, start_s=ORIGIN_S)
+
+
+def test_comtrade_stamps_of_whole_seconds_keep_their_gaps_with_a_rate(tmp_path):
+    path = comtrade(tmp_path, CHANNELS, TIMES_S // 1 * 1e6, (TIMES_S < 4.5) | (TIMES_S >= 5))
+    assert_holds(read(path, rate=30), 60 + SWING_HZ, TIMES_S // 1 != 4, ORIGIN_S)
+
+
+@pytest.mark.parametrize("count", [60, 150])
+def test_many_stations_in_order_of_arrival_are_not_one_fast_sensor(tmp_path, count):
+    hz = ringdown(areas=count, seconds=SECONDS)[:, ::3]
+    columns = {"stream_id": np.resize(np.arange(count) + 61, hz.size), "frequency": hz.T.ravel()}
+    table = pd.DataFrame({"time": np.repeat(stamps(TIMES_S[::3]), count)} | columns)
+    table = table.sample(frac=1, random_state=0).sort_values("time", kind="stable")
+    assert len(read(csv(tmp_path, table)).area_ids) == count
+
+
+@pytest.mark.parametrize("order", [["time"], ["time", "stream_id"]])
+def test_ids_under_whole_seconds_are_refused_until_headed(tmp_path, order):
+    table = pd.DataFrame(slow_rows(stream_id=[61, 62, 70, 89]))
+    table = table.assign(time=table["time"].str[:19]).sort_values(order, kind="stable")
+    with pytest.raises(UserError, match=r"stream_id.*head it 'station'"):
+        read(csv(tmp_path, table))
+    assert len(read(csv(tmp_path, table.rename(columns={"stream_id": "station"}))).area_ids) == 4
+
+
+@pytest.mark.parametrize("values", [2, 3, 30])
+def test_noise_of_a_few_values_under_whole_seconds_names_no_station(tmp_path, values):
+    noise = np.random.default_rng(0).integers(values, size=len(COUNT))
+    columns = {"time": stamps(TIMES_S // 1), "rocof": noise, "frequency": 60 + SWING_HZ[0]}
+    assert_holds(read(csv(tmp_path, columns)), 60 + SWING_HZ[:1], start_s=ORIGIN_S)
+
+
+@pytest.mark.parametrize("best", [0, 64])
+def test_a_guess_of_opc_costs_no_live_station(tmp_path, best):
+    statuses = {f"{name}_Status": best if name == "Elm" else 192 for name in NAMES}
+    path = csv(tmp_path, {"time": TIMES_S} | WIDE | statuses)
+    with pytest.raises(UserError, match="--status decimal"):
+        read(path)
+    assert_holds(read(path, status="decimal"), 60 + SWING_HZ)
+
+
+@pytest.mark.parametrize("space", " '\N{NO-BREAK SPACE}\N{NARROW NO-BREAK SPACE}")
+def test_a_status_may_have_a_space_for_thousands(tmp_path, space):
+    statuses = np.select([IS_BAD, IS_SWINGING], [f"8{space}192", f"2{space}048"], "0")
+    path = csv(tmp_path, {"time": TIMES_S, "Status": statuses} | WIDE)
+    assert_holds(read(path), 60 + SWING_HZ, ~IS_BAD)

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from swingwatch.phasor.readers.header import HEAD_ROWS, Sheet, first_data_row
+from swingwatch.phasor.readers.header import HEAD_ROWS, Sheet, first_data_row, is_time_name
 from swingwatch.phasor.readers.source import BadFile, block_rows, open_binary, read_as
 
 
@@ -106,7 +106,8 @@ def parquet_sheets(path: Path) -> dict[str, Sheet]:
 
 def _flattened(frame: pd.DataFrame) -> pd.DataFrame:
     """Typed times become text, which keeps their zone or their lack of one."""
-    if frame.index.name or not isinstance(frame.index, pd.RangeIndex):
+    index = frame.index  # an even count says nothing, unless it counts time
+    if not isinstance(index, pd.RangeIndex) or (index.step != 1 and is_time_name(str(index.name))):
         levels = map(frame.index.get_level_values, range(frame.index.nlevels))
         names = [own.name or ("index" if own.dtype.kind == "i" else "time") for own in levels]
         frame = frame.reset_index(names=names, allow_duplicates=True)

@@ -19,6 +19,7 @@ SPELLINGS = {"v": "V", "kv": "kV", "a": "A", "amp": "A", "ka": "kA", "hz": "Hz",
 DEAD_HZ = 0, 65.536  # what PMUs without a signal report
 NOMINAL_BAND_HZ, MIXED_BAND_HZ = 2.5, 0.2
 SAME_GRID_HZ = 0.02  # between the medians of two frequencies
+SYMBOLS = "PQSUVI"  # of other quantities, as in Ash_P
 
 log = logging.getLogger(__name__)
 
@@ -226,14 +227,31 @@ def _strays(labelled: list[Column], unlabelled: list[Column]) -> dict[Column, No
         is_level = abs(column.typical - other.typical) < SAME_GRID_HZ + other.spread
         return is_level and bool(column.digest) and column.spread <= widest_hz
 
+    def ending(column: Column) -> tuple[str, str]:
+        station = _parent(name := column.label.station, names)
+        return station, name.removeprefix(station)[bool(station) :].upper()
+
+    # Beside PMU E and PMU G, PMU F is not the frequency of a station that has a power PMU P.
+    lettered = {station for station, end in map(ending, near) if end in ("E", "G")}
+
     def is_stray(column: Column) -> bool:
-        name = column.label.station
         if not live:
-            parent = stations.get(re.sub("[ _.:/-][A-Za-z]$", "", name), column)
+            parent = stations.get(re.sub("[ _.:/-][A-Za-z]$", "", column.label.station), column)
             return parent is not column and not follows(column, parent, 1 + parent.spread)
-        if own := stations.get(_parent(name, names)):  # its station has a frequency already
-            return not follows(column, own, 2 * own.spread)
-        return not any(follows(column, other, 1 + other.spread) for other in live)
+        station, end = ending(column)
+        if not (own := stations.get(station)):
+            return not any(follows(column, other, 1 + other.spread) for other in live)
+        if follows(column, own, 2 * own.spread):
+            return False
+        is_symbol = len(end) == 1 and end in SYMBOLS and station not in lettered
+        if is_symbol or not follows(column, own, 1 + own.spread):
+            return True
+        if len(end) == 1 or end.isdigit():  # another bus, which swings more
+            return False
+        raise BadFile(
+            f"{shown(column.label.name)} may be a frequency or another quantity:"
+            " add its unit to its heading, as in '(Hz)' or '(MW)'"
+        )
 
     return dict.fromkeys(filter(is_stray, near))
 

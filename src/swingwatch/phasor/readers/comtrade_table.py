@@ -75,13 +75,16 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSour
         raise BadFile("it has no samples")
     with np.errstate(all="ignore"):
         times_s = start_s + _elapsed_s(path.name, cfg, row_numbers, stamps, hints.rate)
-    if not (np.abs(times_s) < 1e12).all():
+    rows = np.flatnonzero(~np.isnan(times_s))
+    if len(rows) < len(times_s) / 2 or not (np.abs(times_s[rows]) < 1e12).all():
         raise BadFile("it gives neither a sample rate nor a time for each row")
+    if untimed := len(times_s) - len(rows):
+        log.warning("%s: left out %d rows that have no timestamp", path.name, untimed)
     if cfg.frequency in (50, 60):
         hints = replace(hints, nominal=hints.nominal or int(cfg.frequency))
     every = dict(enumerate([*labels.values(), *(Label(s, s, "status") for s in stations)]))
     matrix = Matrix(scratch, offset, (len(times_s), len(every)))
-    columns = columns_in(Series.of(matrix, np.arange(len(times_s)), times_s), every)
+    columns = columns_in(Series.of(matrix, rows, times_s[rows]), every)
     return tables(
         path.name, cfg.station_name or plain_name(path).stem, columns, hints, notes + doubts
     )
@@ -195,20 +198,29 @@ def _elapsed_s(
     rates = {rate for rate, _ in cfg.sample_rates}
     if len(rates) > 1:
         raise BadFile("its sample rate changes; export each part by itself")
-    wraps = np.r_[0, np.diff(stamps) < -(1 << 31)].cumsum()
-    stamps_s = (stamps + wraps * (1 << 32)) * cfg.time_base * cfg.timemult
+    known = np.isfinite(stamps) & (stamps != NO_TIMESTAMP)
+    wraps = (np.diff(stamps[known], prepend=0) < -(1 << 31)).cumsum()
+    stamps_s = np.full(len(stamps), np.nan)
+    stamps_s[known] = (stamps[known] + wraps * (1 << 32)) * cfg.time_base * cfg.timemult
     if not (rate := rates.pop()) > 0:
-        return np.asarray(stamps_s)
-    times_s = row_positions(numbers) / rate
-    steps_s = np.diff(stamps_s)
-    if np.isfinite(stamps_s).all() and (steps_s > 0).any():
-        # Rounded stamps, which repeat, may be off by their own step.
-        slack_s = usual_step(steps_s) * (steps_s == 0).any()
-        if np.ptp(stamps_s - times_s) > max(0.9 / rate, 1.01 * slack_s):
-            times_s = _by_stamps_s(stamps_s - stamps_s[0], times_s, rate, told_rate)
-    if (absent := round(times_s.max() * rate) + 1 - len(times_s)) > 0 and not told_rate:
+        return stamps_s
+    times_s, stamps_s = row_positions(numbers) / rate, stamps_s[known]
+    if (np.diff(stamps_s) > 0).any() and not _agree(stamps_s, times_s[known], rate):
+        counted_s, true_rate = times_s[known], told_rate or rate
+        times_s = np.full(len(known), np.nan)  # a row without a stamp has no sure place
+        times_s[known] = counted_s[0] * rate / true_rate + _by_stamps_s(
+            stamps_s - stamps_s[0], counted_s - counted_s[0], rate, told_rate
+        )
+    if (absent := round(np.nanmax(times_s) * rate) + 1 - len(times_s)) > 0 and not told_rate:
         log.warning("%s: %d rows are absent, and are left as gaps", name, absent)
     return np.asarray(times_s)
+
+
+def _agree(stamps_s: Floats, counted_s: Floats, rate: float) -> bool:
+    steps_s = np.diff(stamps_s)
+    # Rounded stamps, which repeat, may be off by their own step.
+    slack_s = usual_step(steps_s) * (np.mean(steps_s == 0) > TOLERATED_SHARE)
+    return bool(np.ptp(stamps_s - counted_s) <= max(0.9 / rate, 1.01 * slack_s))
 
 
 def _by_stamps_s(
@@ -217,7 +229,7 @@ def _by_stamps_s(
     """For stamps that disagree with the count of rows."""
     steps_s = np.diff(stamps_s)
     step_s = usual_step(steps_s)
-    if np.mean(steps_s <= 0) <= TOLERATED_SHARE:
+    if np.mean(steps_s < 0) <= TOLERATED_SHARE and np.mean(steps_s == 0) < 0.6:
         steps = np.rint(steps_s / step_s)
         is_even = np.abs(steps_s / step_s - steps).max() < 0.25
         # Writers mix up milliseconds, microseconds and nanoseconds, and some round the step.
@@ -226,12 +238,15 @@ def _by_stamps_s(
             is_exact = abs(step_s * rate - 1) < 1e-3  # then a long gap is measured, not counted
             steps = np.rint(steps_s * rate) if is_exact else steps
             return np.asarray(np.r_[0, steps.cumsum()] / rate)
-        if is_even and told_rate:
+        if is_even and told_rate and not _agree(stamps_s, counted_s * rate / told_rate, told_rate):
             return np.asarray(np.r_[0, steps.cumsum()] / told_rate)
         if not is_even and 0.5 < step_s * rate < 1.5:
             return stamps_s
     if told_rate:
-        return counted_s * rate / told_rate
+        counted_s = counted_s * rate / told_rate
+        # Stamps that span about the right time are too coarse, and not wrong: they show gaps.
+        is_sound = 0.5 < np.ptp(stamps_s) / np.ptp(counted_s) < 2
+        return stamps_s if is_sound and not _agree(stamps_s, counted_s, told_rate) else counted_s
     raise BadFile(
         f"it declares {rate:g} rows a second, but its timestamps disagree: give the true --rate"
     )

@@ -17,7 +17,7 @@ OPC_GOOD, OPC_UNCERTAIN = 192, 64
 SETTLED = 1 << 40  # added to a status whose spelling leaves no doubt about its base
 _GOOD = re.compile(r"good.*|ok|normal|valid|nan|")
 _PREFIXED = re.compile(r"0x([0-9a-f]{0,8})[0-9a-f]*")
-_THOUSANDS = re.compile(r"-?\d\d?[.,]\d{3}")
+_THOUSANDS = re.compile(r"-?\d\d?[.,\s'\N{RIGHT SINGLE QUOTATION MARK}]\d{3}")
 _BARE_HEX = re.compile(r"(?=.*\d)(?=.*[a-f])[0-9a-f]{1,8}|f{4,8}")
 
 
@@ -42,7 +42,9 @@ class StatusCells:
         codes = numbers(pd.Series(words, dtype=object)) if words else np.empty(0)
         has_no_decimals = any(map(str.isdigit, words))
         for at, word in enumerate(words):
-            if _THOUSANDS.fullmatch(word) and (has_no_decimals or not word.endswith("000")):
+            if _THOUSANDS.fullmatch(word) and (
+                has_no_decimals or not word.endswith((".000", ",000"))
+            ):
                 codes[at] = int(word[:-4] + word[-3:])
             elif _BARE_HEX.fullmatch(word):
                 codes[at], self._has_bare_hex = SETTLED + int(word, 16), True
@@ -73,10 +75,7 @@ class StatusCells:
                 return "decimal"
             if 2 * sum(self._counts[c] for c in plain if c >= OPC_GOOD) > self._counts.total():
                 return "opc"
-            raise BadFile(
-                f"{shown(name)} may hold OPC qualities or STAT words:"
-                " give --status opc or --status decimal"
-            )
+            raise opc_in_doubt(name)
         doubtful = plain[ruled_out("hex", plain) != ruled_out("decimal", plain)]
         if not len(doubtful) or ((plain < 0) | ((plain > 9999) & (plain < 65536))).any():
             return "decimal"
@@ -92,6 +91,12 @@ class StatusCells:
                 " give --status hex or --status decimal"
             )
         return "hex" if is_hex else "decimal"
+
+
+def opc_in_doubt(name: str) -> BadFile:
+    return BadFile(
+        f"{shown(name)} may hold OPC qualities or STAT words: give --status opc or --status decimal"
+    )
 
 
 def ruled_out(code: str, values: Floats) -> Flags:

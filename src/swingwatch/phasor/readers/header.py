@@ -1,7 +1,6 @@
 """A table's layout, from its first rows: which columns hold times, tags and values."""
 
 import re
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
@@ -10,11 +9,13 @@ import pandas as pd
 
 from swingwatch.arrays import Floats
 from swingwatch.phasor.readers.labels import FLAGS, Label, is_type, is_unit, read_label
-from swingwatch.phasor.readers.source import BadFile
+from swingwatch.phasor.readers.source import BadFile, shown
 from swingwatch.phasor.readers.stamps import numbers
+from swingwatch.phasor.readers.timeline import TOLERATED_SHARE
 
 Rows = Sequence[Sequence[str]]
 HEAD_ROWS = 100
+TAG_ROWS = 50_000  # enough for the ids of many stations to come round
 
 _NUMBER = re.compile(r"[-+\N{MINUS SIGN}]?(?:\d+[.,]?\d*|[.,]\d+)(?:e[-+]?\d+)?", re.IGNORECASE)
 _DATE = re.compile(r"\d{1,4}[-/.](?:\d{1,2}|[A-Za-z]{3})[-/.]\d{1,4}(?: 00:00:00)?")
@@ -84,8 +85,13 @@ def first_data_row(rows: Rows) -> int:
     raise BadFile("it has no rows with a time and a value" if is_data else "it is empty")
 
 
-def read_layout(above: Rows, data: Rows, rate: float | None) -> SheetLayout:
-    """All rows have one width. `above` may hold titles and notes as well as the header."""
+def is_time_name(heading: str) -> bool:
+    return bool(_TIME_NAME.match(heading))
+
+
+def read_layout(sheet: Sheet, rate: float | None) -> SheetLayout:
+    """All rows have one width."""
+    above, data = sheet.above, sheet.first
     zones = [" ".join(row) for row in above if re.match(r"(?i)\W*time[ _]?zone", row[0])]
     above = [row for row in above if sum(map(bool, row)) >= min(len(row), 2)]
     above = [[cell * bool(cell.strip("-")) for cell in row] for row in above]  # "-" is no unit
@@ -109,7 +115,10 @@ def read_layout(above: Rows, data: Rows, rate: float | None) -> SheetLayout:
     tags = _tag_columns(labels, data) if len(times) < 2 else []
     if len(times) == 1:
         others = [c for c in labels if labels[c].quantity in ("", "other") and c not in tags]
-        tags = _tag_by_values(data, times[0], tags, others + units) + tags
+        tags = (
+            _tag_by_values(sheet, times[0], tags, {c: headings[c] for c in others + units}, rate)
+            + tags
+        )
         units = [column for column in units if column not in tags]
     labels = {column: label for column, label in labels.items() if column not in tags}
     if tags and any(map(_is_plain, labels.values())):  # beside a value, only its quality matters
@@ -162,20 +171,37 @@ def _tag_columns(labels: dict[int, Label], data: Rows) -> list[int]:
     return sorted({*named, *texts[: not names_station]}, key=lambda c: (is_type(cells[c][0]), c))
 
 
-def _tag_by_values(data: Rows, time: list[int], tags: list[int], columns: list[int]) -> list[int]:
+def _tag_by_values(
+    sheet: Sheet, time: list[int], tags: list[int], headings: dict[int, str], rate: float | None
+) -> list[int]:
     """A column of ids, under any heading, that come round at each time and tell its rows apart."""
-    stamps = [row[time[-1]] for row in data]
-    if not any(re.search(r"\d[.,]\d*[1-9]|\d{12}", stamp) for stamp in stamps):
-        return []  # within whole seconds, such a column counts the frames
-    keys = [tuple(row[column] for column in time + tags) for row in data]
-    most = max(Counter(keys).values())
-    for column in columns if 1 < most <= len(data) / 2 else []:
-        cells = [row[column] for row in data]
-        are_ids = all(cell and not re.fullmatch(r"-?\d+[.,]\d*[1-9].*", cell) for cell in cells)
-        is_unique = len(set(zip(keys, cells, strict=True))) == len(set(map(tuple, data)))
-        if are_ids and is_unique and 1 < len(set(cells)) <= 1.25 * most:
+    keys, data = time + tags, sheet.first
+    columns = [c for c in headings if all(row[c] and not _has_fraction(row[c]) for row in data)]
+    if not columns or len({tuple(row[c] for c in keys) for row in data}) == len(data):
+        return []
+    rows = next(sheet.frames([]))[:TAG_ROWS].dropna(subset=keys)
+    stamps = map(str, rows[time[-1]].unique())
+    is_fine = any(re.search(r"\d[.,]\d*[1-9]|\d{12}", stamp) for stamp in stamps)
+    for column in columns:
+        counts = rows.groupby([*keys, column], sort=False).size()
+        at_once = counts.groupby(level=list(range(len(keys))), sort=False).size()
+        if len(at_once) < 2 or not 1 < (ids := rows[column].nunique()) <= 1.25 * at_once.max():
+            continue
+        if is_fine and len(counts) >= (1 - TOLERATED_SHARE) * len(rows.drop_duplicates()):
             return [column]
+        # Under rounded stamps it may also count the frames, or be a signal with few values.
+        is_steady = counts.quantile(0.98) <= counts.quantile(0.7) + 1
+        counts_frames = np.mean(np.diff(numbers(rows[column])) > 0) > 0.85 and counts.median() == 1
+        if is_steady and ids <= 1.25 * at_once.median() and not (counts_frames or rate):
+            raise BadFile(
+                f"rows that share a time look like several stations, named by"
+                f" {shown(headings[column])}: head it 'station', or give --rate if they are one"
+            )
     return []
+
+
+def _has_fraction(cell: str) -> bool:
+    return bool(re.fullmatch(r"-?\d+[.,]\d*[1-9].*", cell))
 
 
 def _repeats(data: Rows) -> bool:

@@ -21,7 +21,13 @@ from swingwatch.phasor.readers.source import (
     folded,
     shown,
 )
-from swingwatch.phasor.readers.stamps import HOUR_S, MINUTES_AND_SECONDS, TimeColumn, numbers
+from swingwatch.phasor.readers.stamps import (
+    HOUR_S,
+    MINUTES_AND_SECONDS,
+    TimeColumn,
+    numbers,
+    over_minutes,
+)
 from swingwatch.phasor.readers.table import tables
 from swingwatch.phasor.readers.timeline import (
     TOLERATED_ROWS,
@@ -37,7 +43,7 @@ log = logging.getLogger(__name__)
 class SheetReader:
     def __init__(self, name: str, sheet: Sheet, hints: Hints) -> None:
         self._name, self._sheet, self._hints = name, sheet, hints
-        self._layout = layout = read_layout(sheet.above, sheet.first, hints.rate)
+        self._layout = layout = read_layout(sheet, hints.rate)
         self._labels, self._notes = useful_columns(layout.labels)
         self._places = {column: place for place, column in enumerate(self._labels)}
         first = pd.DataFrame(np.array(sheet.first, object), dtype=object)
@@ -92,7 +98,7 @@ class SheetReader:
             if block.counts_rows:
                 times_s = row_positions(times_s) / rate
             elif self._hints.rate and (times.is_day_number or times_s[0] < UNIX_TIMES_S.start):
-                times_s = at_rate(times_s, rate)
+                times_s = at_rate(over_minutes(times_s), rate)
         elif block.has_minutes:
             times_s = at_rate(np.unwrap(readings[1], period=HOUR_S), rate) - readings[1, 0]
         else:  # a blank row is a sample too, unless it belongs to another tag

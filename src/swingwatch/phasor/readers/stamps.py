@@ -46,6 +46,18 @@ def numbers(cells: pd.Series) -> Floats:
     return values
 
 
+def over_minutes(times: Floats) -> Floats:
+    """Seconds, also from a clock's digits: the second of the minute, or 221459.967 for 22:14:59."""
+    ends = np.flatnonzero(np.abs(np.diff(times)) > 30)
+    before, after = times[ends] % 100, times[ends + 1] % 100
+    if not len(ends) or (times % 100 >= 60).any() or (before < 59).any() or (after >= 1).any():
+        return times
+    if times.max() < 60:
+        return np.unwrap(times, period=60)
+    clock_s = times // 10_000 * HOUR_S + times // 100 % 100 * 60 + times % 100
+    return np.unwrap(clock_s, period=DAY_S)
+
+
 class TimeColumn:
     """Its first cells settle its form. Dates are read last, when all can show their order."""
 

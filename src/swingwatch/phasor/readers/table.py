@@ -12,15 +12,17 @@ from swingwatch.arrays import UNIX_TIMES_S, Floats
 from swingwatch.phasor.frequency import deviation_from_angle, in_absolute_hz
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
 from swingwatch.phasor.readers.columns import Column, Wiring, nominal_of, quality_code, wire
-from swingwatch.phasor.readers.flags import ruled_out
+from swingwatch.phasor.readers.flags import OPC_GOOD, opc_in_doubt, ruled_out
 from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span, printable, shown
 from swingwatch.phasor.readers.timeline import (
     TOLERATED_SHARE,
     Series,
     TimeGrid,
     find_grid,
+    is_steady,
     joined,
     stretches,
+    usual_step,
 )
 from swingwatch.phasor.resample import columns_of
 
@@ -38,6 +40,7 @@ def tables(
     if all(math.isnan(wiring.main.largest) for wiring in wirings):
         raise BadFile(f"{shown(wirings[0].main.label.name)} holds no plain numbers")
     for wiring in wirings:
+        _check_statuses(wiring.main, hints.status)
         wiring.sensor = replace(wiring.sensor, station=printable(wiring.sensor.station or station))
     every = {wiring.main.series: wiring.main for wiring in wirings}
     longest = max(every, key=lambda series: len(series.rows))
@@ -59,13 +62,22 @@ def tables(
     return found
 
 
+def _check_statuses(main: Column, told: str | None) -> None:
+    """A guess of OPC must not cost a live station, as PMUs with good clocks send 0, 64 or 192."""
+    for flag in main.flags if main.digest and not told else []:
+        if flag.code == "opc" and flag.largest < OPC_GOOD:
+            raise opc_in_doubt(flag.label.name)
+
+
 def _check_grid(grid: TimeGrid, column: Column, told_rate: float | None) -> None:
     series = column.series
     if told_rate:
         is_dated = series.times_s[-1] >= UNIX_TIMES_S.start  # then their unit is no guess
-        if grid.kind == "even" and not is_dated and abs(grid.rate / told_rate - 1) > 0.02:
+        is_regular = grid.kind == "even" or is_steady(series.times_s)
+        rate = round(1 / usual_step(np.diff(series.times_s)))
+        if is_regular and not is_dated and abs(rate / told_rate - 1) > 0.02:
             raise BadFile(
-                f"its times give {grid.rate} rows a second, and not {told_rate:g}: leave out"
+                f"its times give {rate} rows a second, and not {told_rate:g}: leave out"
                 " --rate, or put the unit in the times' heading, as in 'time (min)'"
             )
     elif grid.kind == "rounded" and series.alternates(column.place, grid.rate * grid.tick_s):

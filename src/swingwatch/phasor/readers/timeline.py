@@ -19,6 +19,8 @@ TOLERATED_SHARE = 0.02  # of rows that are off the grid, or that repeat a time w
 TOLERATED_ROWS = 10  # such as a footer
 SURVEYED_ROWS = 500  # enough to see what its values are like
 LONGEST_STEP_S = 0.26  # between uneven rows; a longer one is a gap
+UNITS_S = 1, 1e-3, 1e-6, 86400  # of times whose heading names none
+ROUNDED_STEP = 0.15  # how far a step may be off, as 0.03 s is at 30 a second
 
 log = logging.getLogger(__name__)
 
@@ -170,23 +172,46 @@ def usual_step(steps: Floats) -> float:
 
 
 def row_positions(counts: Floats) -> Floats:
-    """From 0, by a count of any step, so that absent rows leave gaps. It must rise."""
-    if len(steps := np.diff(counts)) and (steps > 0).all():
-        return np.asarray(np.r_[0, np.rint(steps / usual_step(steps)).clip(1).cumsum()])
-    return np.arange(len(counts), dtype=np.float64)
+    """From 0, by a count of any step that mostly rises. Absent rows leave gaps."""
+    if not len(steps := np.diff(counts)) or not (steps > 0).mean() > 0.4 or np.isnan(steps).any():
+        return np.arange(len(counts), dtype=np.float64)
+    step = usual_step(steps)
+    # A fall is a wrap or a new start, unless a step beside it undoes it, as for a row out of order.
+    stays = -steps > np.maximum(np.r_[steps[1:], 0], np.r_[0, steps[:-1]]).clip(0)
+    wrapped, longest = steps + np.ptp(counts) + step, max(steps.max(), 5 * step)
+    is_restart = stays & (steps < -longest) & (counts[1:] <= counts.min() + longest)
+    steps = np.select([stays & (wrapped <= longest), is_restart], [wrapped, step], steps)
+    positions = np.r_[0, (np.sign(steps) * np.rint(np.abs(steps) / step).clip(1)).cumsum()]
+    return np.asarray(positions - positions.min())
+
+
+def is_steady(times: Floats) -> bool:
+    """Whether they rise by exact multiples of one step, as a count does."""
+    steps = np.diff(times)
+    if not len(steps) or (steps <= 0).mean() > TOLERATED_SHARE:
+        return False
+    steps = steps / usual_step(steps)
+    return bool(np.mean(np.abs(steps - np.rint(steps)) < 0.005) > 0.99)
 
 
 def at_rate(times_s: Floats, rate: float) -> Floats:
-    """Relative times as they are, unless --rate shows their unit, or they are too coarse."""
+    """Relative times as they are, unless --rate shows their form, or they are too coarse."""
     counted_s = np.arange(len(times_s)) / rate
     if not len(steps_s := np.diff(np.unique(times_s))):
         return counted_s
-    step_s = usual_step(steps_s)
-    if unit_s := next((u for u in (1e-3, 1e-6) if abs(step_s * u * rate - 1) < 0.05), None):
-        return times_s * unit_s
-    is_coarse = step_s * rate > 2 and abs(math.remainder(math.log10(step_s), 1)) > 0.01
-    if is_coarse and np.ptp(times_s - counted_s) <= steps_s.max() < 2 * step_s:
-        return np.asarray(times_s[0] + counted_s)
+    step, steady = usual_step(steps_s), is_steady(times_s)
+    for unit_s in UNITS_S:
+        own_s, rows = times_s * unit_s, step * unit_s * rate  # how many one step is worth
+        if abs(rows - 1) < (5e-4 if steady else 0.05):
+            return own_s
+        is_decimal = rows > 1.15 and abs(math.remainder(math.log10(step * unit_s), 1)) < 0.01
+        is_close = np.ptp(own_s - counted_s) <= 1.01 * step * unit_s < np.ptp(counted_s) / 4
+        if is_close and not is_decimal:  # those are spread over their stamps later
+            return np.asarray(own_s[0] + counted_s)
+    # They may count rows, or add up a rounded step.
+    fits = step == 1 or any(abs(step * unit * rate - 1) < ROUNDED_STEP for unit in UNITS_S[:-1])
+    if steady and fits and times_s.max() < UNIX_TIMES_S.start:
+        return np.asarray((times_s.min() / step + row_positions(times_s)) / rate)
     return times_s
 
 
@@ -211,9 +236,10 @@ def find_grid(series: Series, spans: list[Span], told_rate: float | None) -> Tim
         if rate >= max(MIN_RATE, 0.51 / tick_s) and abs(rate * tick_s - 1) > 0.15:
             return TimeGrid(checked_rate(rate), "rounded", tick_s=tick_s)
     if has_clashes:
+        remedy = "useless times must be removed" if told_rate else "rounded times need --rate"
         raise BadFile(
             f"{clashes} rows repeat a time with other values, as at {moment(clash_s)}: each station"
-            " needs its own column or a 'station' column, and rounded times need --rate"
+            f" needs its own column or a 'station' column, and {remedy}"
         )
     is_usual = (steps_s > usual_s / 2) & (steps_s < 1.6 * usual_s)
     rate = checked_rate(1 / usual_step(steps_s))

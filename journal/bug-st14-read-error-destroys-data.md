@@ -10,4 +10,4 @@
 
 **Test.** `tests/archive/test_read_errors.py`, which injects `EIO`.
 
-**Cost.** None in plain use. A log whose index is damaged is still salvaged only once, so a read that fails just then loses that copy.
+**Cost.** None in plain use. Reads that fail inside SQLite were overlooked: see [ST20](bug-st20-read-errors-erase-a-slot.md).

@@ -2,12 +2,15 @@
 
 import errno
 import os
+import shutil
+import sqlite3
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 from support.archive import eventually
 
-from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
 from swingwatch.archive.store.log import BatchLog
 
 
@@ -67,3 +70,60 @@ def test_a_read_error_at_the_start_of_a_log_does_not_empty_it(tmp_path, monkeypa
     monkeypatch.setattr(os, "pread", fail)
     BatchLog(path).close()
     assert path.read_bytes().endswith(b"a batch")
+
+
+def fail_as_sqlite_does(using):
+    """On an open connection, it reports EIO as damage."""
+    with pytest.raises(OSError, match="malformed"), using:
+        error = sqlite3.DatabaseError("database disk image is malformed")
+        error.sqlite_errorcode = sqlite3.SQLITE_CORRUPT
+        raise error
+
+
+@pytest.mark.parametrize("bad_at", [0, 12], ids=["the separator", "a batch"])
+async def test_a_log_that_is_set_aside_stays_until_all_of_it_was_read(rig, monkeypatch, bad_at):
+    rig.start()
+    await rig.store_three_copies(0, 5)
+    slot, pread = rig.held(rig.homes()[0])[0].slot, os.pread
+    with monkeypatch.context() as failing:
+        failing.setattr(os, "pread", lambda fd, n, at: fail() if at == bad_at else pread(fd, n, at))
+        for home in rig.homes():
+            fail_as_sqlite_does(rig.stores[home].disk.samples.using(slot))
+        for home in rig.homes():
+            await rig.stores[home].scrubber.salvage()
+    await eventually(lambda: not list(rig.root.glob("data/*/samples/*.damaged")))
+    assert await rig.replayed(0, 5) == rig.frames(0, 5)
+
+
+async def test_ranges_that_no_store_can_read_for_a_while_come_back(rig, impatient, monkeypatch):
+    rig.start()
+    await rig.store_three_copies(0, 5)
+    await rig.stop("area-0")
+    stores = list(rig.stores.values())
+    with monkeypatch.context() as failing:
+        failing.setattr(shutil, "copyfile", fail)
+        for store in stores:
+            fail_as_sqlite_does(store.disk.promises._using())
+        await eventually(
+            lambda: all(
+                peer.complete_in == store.disk.promises.incarnation
+                for store in stores
+                for peer in store.peers.all
+            )
+        )
+        with pytest.raises(ArchiveUnavailable):
+            await rig.ranges()
+    await rig.settled()
+    assert await rig.ranges() == [(0, 5)]
+    await eventually(lambda: not list(rig.root.glob("data/*/*.damaged*")))
+
+
+def test_a_log_takes_up_its_separator_again_once_it_can_be_read(tmp_path, monkeypatch):
+    with closing(BatchLog(path := tmp_path / "1.log")) as log:
+        log.append([b"a batch"])
+    with monkeypatch.context() as failing:
+        failing.setattr(os, "pread", fail)
+        log = BatchLog(path)
+    with closing(log):
+        log.append([b"a batch"])
+    assert path.read_bytes().count(path.read_bytes()[:8]) == 2

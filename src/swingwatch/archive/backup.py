@@ -49,7 +49,7 @@ class ArchiveCopy(StoreFolder):
             checklist.promised[area] = joined(promised + before.promised.get(area, []))
         for slot in tally.counts.keys() | before.batches.keys():
             checklist.batches[slot] = tally.counts[slot] | Counter(before.batches.get(slot, {}))
-        with suppress(OSError):  # which drops a damaged file
+        with suppress(OSError):  # which sets a damaged file aside
             self.promises.verify()
         self.promises.add(
             (a, *claim) for a, claims in checklist.promised.items() for claim in claims

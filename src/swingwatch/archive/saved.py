@@ -34,7 +34,7 @@ from swingwatch.archive.spans import (
 from swingwatch.archive.store.database import copy_of, require_format
 from swingwatch.archive.store.holds import read_holds
 from swingwatch.archive.store.log import BatchLog
-from swingwatch.archive.store.promises import Promises
+from swingwatch.archive.store.promises import rows_in
 from swingwatch.files import OWNER_ONLY, write_durably
 
 CHECKLIST_FILE = "checklist"
@@ -123,12 +123,13 @@ class SavedArchive:
         if (holds := read_holds(self.folder / "holds")) is None:
             self.damaged.append(self.folder / "holds")
         checklist.holds = holds or []
-        try:
-            with copy_of(self.folder / "promises.sqlite") as path, closing(Promises(path, 0)) as db:
-                for area, lane, start, end in db.changed_after(0, ALL_TIME[1])[0]:
-                    checklist.promised.setdefault(area, []).append((lane, start, end))
-        except OSError:
+        rows = None
+        with suppress(OSError):
+            rows = rows_in(self.folder / "promises.sqlite")
+        if rows is None:
             self.damaged.append(self.folder / "promises.sqlite")
+        for area, lane, start, end in rows or []:
+            checklist.promised.setdefault(area, []).append((lane, start, end))
         return checklist
 
 

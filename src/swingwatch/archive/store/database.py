@@ -43,7 +43,10 @@ def connect(path: Path, schema: str) -> sqlite3.Connection:
 
 
 def is_damage(error: Exception, path: Path) -> bool:
-    """False for a full or failing disk or an SQL error, which rebuilding would only make worse."""
+    """False for a full disk or an SQL error, which rebuilding would only make worse.
+
+    On an open connection SQLite reports a failed read as damage too, so the data may be sound.
+    """
     if not isinstance(error, sqlite3.Error):
         return isinstance(error, (TypeError, ValueError))  # a value of the wrong type in a row
     code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF

@@ -23,11 +23,10 @@ class BatchLog:
     def __init__(self, path: Path, is_read_only: bool = False) -> None:
         mode = "rb" if is_read_only else "a+b"
         self._file = open(path, mode, buffering=0, opener=open_private)  # noqa: SIM115
-        self._separator = self.read(0, SEPARATOR_BYTES) or b""
-        if len(self._separator) < SEPARATOR_BYTES:  # it is new, or its start cannot be read
-            self._separator = secrets.token_bytes(SEPARATOR_BYTES)
-            if self.size() < SEPARATOR_BYTES and not is_read_only:
-                self._file.truncate(0)
+        self.failed_reads = 0
+        if self.size() < SEPARATOR_BYTES and not is_read_only:
+            self._file.truncate(0)
+        self._separator = self.read(0, SEPARATOR_BYTES)
 
     def close(self) -> None:
         self._file.close()
@@ -38,8 +37,9 @@ class BatchLog:
     def append(self, blobs: Sequence[bytes]) -> list[int]:
         """Synced when it returns. Gives the offset of each."""
         at, offsets, parts = self.size(), list[int](), list[bytes]()
+        separator = self._find_separator()
         for blob in blobs:
-            parts += [self._separator, len(blob).to_bytes(LENGTH_BYTES), blob]
+            parts += [separator, len(blob).to_bytes(LENGTH_BYTES), blob]
             offsets.append(at + SEPARATOR_BYTES + LENGTH_BYTES)
             at = offsets[-1] + len(blob)
         unwritten = memoryview(b"".join(parts))
@@ -54,14 +54,20 @@ class BatchLog:
         try:
             return os.pread(self._file.fileno(), min(max(size, 0), MAX_BATCH_BYTES), offset)
         except OSError:
+            self.failed_reads += 1
             return None
+
+    def _find_separator(self) -> bytes:
+        """A new one if the log is empty, or for as long as its start cannot be read."""
+        self._separator = self._separator or self.read(0, SEPARATOR_BYTES)
+        return self._separator or secrets.token_bytes(SEPARATOR_BYTES)
 
     def whole_batches(self) -> Iterator[list[Batch]]:
         """Those that pass their checksum, found without an index, a megabyte at a time."""
-        header_bytes = SEPARATOR_BYTES + LENGTH_BYTES
+        header_bytes, separator = SEPARATOR_BYTES + LENGTH_BYTES, self._find_separator()
         for start in range(0, self.size(), SCAN_BYTES):
             chunk, at, batches = self.read(start, SCAN_BYTES + header_bytes) or b"", -1, []
-            while 0 <= (at := chunk.find(self._separator, at + 1)) < SCAN_BYTES:
+            while 0 <= (at := chunk.find(separator, at + 1)) < SCAN_BYTES:
                 size = int.from_bytes(chunk[at + SEPARATOR_BYTES : at + header_bytes])
                 with suppress(DamagedBatch):
                     batches.append(verify(self.read(start + at + header_bytes, size) or b""))

@@ -35,7 +35,9 @@ class StorePeers:
     @property
     def current(self) -> bool:
         """Any disk may be an old one, so a store vouches only after hearing from every other."""
-        return all(peer.complete_in == self._disk.promises.incarnation for peer in self.all)
+        promises = self._disk.promises
+        has_heard = all(peer.complete_in == promises.incarnation for peer in self.all)
+        return has_heard and not promises.awaits_salvage
 
     def absent(self) -> set[str]:
         """Not one whose answer is still on its way, behind samples on a slow link."""

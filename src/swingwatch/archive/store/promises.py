@@ -4,6 +4,7 @@ import contextlib
 import logging
 import secrets
 import sqlite3
+import time
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
@@ -11,8 +12,8 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-from swingwatch.archive.spans import AREA_LANE, Claim, Span, common
-from swingwatch.archive.store.database import connect, is_damage, parts_of
+from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Claim, Span, common
+from swingwatch.archive.store.database import connect, copy_of, is_damage, parts_of
 
 log = logging.getLogger(__name__)
 
@@ -24,6 +25,7 @@ CREATE INDEX by_end ON promises (area, lane, to_ms);
 """
 COLUMNS = "change, area, lane, from_ms, to_ms, crc"
 INSERT = "INSERT INTO promises VALUES (NULL, ?, ?, ?, ?, ?)"
+AWAITED_S = 3600.0  # after which a file that was set aside is taken to lie on a bad sector
 ROWS_PER_DAY = 40_000  # for each area, in its own lane and in the others; twice what one can need
 
 
@@ -41,6 +43,12 @@ class Promises:
         self._counted: set[int] = set()
         self._latest: dict[tuple[int, int], StoredRow] = {}  # of each area's own lane
         self._db: sqlite3.Connection | None = None
+        self.set_aside = {each: each.stat().st_ctime for each in path.parent.glob("*.damaged")}
+
+    @property
+    def awaits_salvage(self) -> bool:
+        """Stores that share a disk may all have set the same ranges aside."""
+        return any(abs(time.time() - at_s) < AWAITED_S for at_s in self.set_aside.values())
 
     def close(self) -> None:
         if self._db:
@@ -134,7 +142,7 @@ class Promises:
 
     @contextlib.contextmanager
     def _using(self) -> Iterator[sqlite3.Connection]:
-        """Raises OSError. A damaged file is dropped, as the other stores have all that it had."""
+        """Raises OSError. A file that seems damaged is set aside for the scrubber."""
         try:
             self._db = self._db or connect(self._path, SCHEMA)
             yield self._db
@@ -144,9 +152,23 @@ class Promises:
                 self.close()
                 log.error("%s is damaged, and will be copied again: %s", self._path, error)
                 self.incarnation = secrets.token_hex(8)
-                for part in parts_of(self._path):
-                    part.unlink(missing_ok=True)
+                aside = self._path.with_suffix(f".{self.incarnation}.damaged")
+                for part, target in zip(parts_of(self._path), parts_of(aside), strict=True):
+                    with contextlib.suppress(FileNotFoundError):
+                        part.rename(target)
+                self.set_aside[aside] = time.time()
             raise OSError(f"{self._path}: {error}") from error
+
+
+def rows_in(path: Path) -> list[Row] | None:
+    """Without changing the file. None if it is damaged. Raises OSError if it cannot be read."""
+    with copy_of(path) as copy, contextlib.closing(Promises(copy, 0)) as promises:
+        try:
+            return promises.changed_after(0, ALL_TIME[1])[0]
+        except OSError:
+            if promises.set_aside:
+                return None
+            raise
 
 
 def _touching(

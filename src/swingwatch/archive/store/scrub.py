@@ -9,20 +9,23 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from swingwatch.archive.store.database import is_damage
+from swingwatch.archive.store.database import is_damage, parts_of
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.log import BatchLog
+from swingwatch.archive.store.promises import rows_in
 
 log = logging.getLogger(__name__)
 
 CYCLE_S = 6 * 3600  # the disk is reread this often, or sooner while it holds little
 SLOWEST_BYTES_PER_S = 500_000
 REST_S = 30.0
+RETRY_S = (1.0, 600.0)  # the first and the longest wait to salvage a file again
 
 
 class Scrubber:
     def __init__(self, disk: StoreDisk) -> None:
         self._disk, self._samples = disk, disk.samples
+        self._retries: dict[Path, tuple[float, float]] = {}  # when, and the wait after that
 
     async def run(self) -> None:
         while True:
@@ -41,21 +44,43 @@ class Scrubber:
                 await self._pace(len(self._disk.sealed.get(name) or b""), paced)
 
     async def salvage(self) -> None:
-        """Saves what can still be read from the files that were set aside."""
-        for path in self._samples.folder.glob("*.damaged"):
-            slot = int(path.name.split(".")[0])
-            if slot < self._disk.first_slot and not self._disk.holds.is_confirmed:
-                continue
-            with _logged(), contextlib.closing(BatchLog(path)) as damaged:
-                for batches in damaged.whole_batches():
-                    if not self._disk.keeps(slot):
-                        break
-                    if self._disk.room_bytes <= 0:
-                        return
-                    wanted = self._disk.still_wanted(batches)
-                    self._disk.room_bytes -= self._samples.add(slot, wanted)
-                    await asyncio.sleep(0)
-                await asyncio.to_thread(path.unlink)
+        """Saves what it can from the files that were set aside. One stays until all of it has been
+        read, as a disk that failed for a moment may have sound data in it, and the last copy."""
+        files = dict.fromkeys(self._disk.promises.set_aside, self._salvage_ranges)
+        files |= dict.fromkeys(self._samples.folder.glob("*.damaged"), self._salvage_log)
+        self._retries = {path: retry for path, retry in self._retries.items() if path in files}
+        for path, save in files.items():
+            due_s, wait_s = self._retries.get(path, (0.0, RETRY_S[0]))
+            if time.monotonic() >= due_s:
+                try:
+                    await save(path)
+                except OSError as error:
+                    log.warning("%s cannot be salvaged yet: %s", path, error)
+                    self._retries[path] = time.monotonic() + wait_s, min(2 * wait_s, RETRY_S[1])
+
+    async def _salvage_ranges(self, path: Path) -> None:
+        rows = await asyncio.to_thread(rows_in, path)
+        self._disk.promises.add(self._disk.kept_parts(rows or []))
+        for part in parts_of(path):
+            part.unlink(missing_ok=True)
+        self._disk.promises.set_aside.pop(path, None)
+
+    async def _salvage_log(self, path: Path) -> None:
+        slot = int(path.name.split(".")[0])
+        if slot < self._disk.first_slot and not self._disk.holds.is_confirmed:
+            return
+        with contextlib.closing(BatchLog(path)) as damaged:
+            for batches in damaged.whole_batches():
+                if not self._disk.keeps(slot):
+                    break
+                if self._disk.room_bytes <= 0:
+                    return
+                wanted = self._disk.still_wanted(batches)
+                self._disk.room_bytes -= self._samples.add(slot, wanted)
+                await asyncio.sleep(0)
+        if damaged.failed_reads and self._disk.keeps(slot):
+            raise OSError("the disk cannot read all of it")
+        await asyncio.to_thread(path.unlink, missing_ok=True)
 
     def _scrubbed_s(self, slot: int) -> float:
         state = self._samples.states.get(slot)

@@ -291,7 +291,9 @@ class Store:
                 "its archive.held_bytes is less than it holds: "
                 "events' samples will be released once every store has that setting"
             )
-        if not self.peers.current:
+        if disk.promises.awaits_salvage:
+            problems.append("it could not read its acknowledged ranges, and is trying again")
+        elif not self.peers.current:
             problems.append("it has not heard from every other store since it started")
         return problems
 

@@ -37,7 +37,7 @@ async def trim_twice(*stores):
             await eventually(lambda store=store: store.trimmer._settled)
 
 
-async def test_a_store_that_is_away_costs_no_event_its_samples(rig):
+async def fill_the_budget(rig):
     areas = rig.config.area_ids()
     for area in areas:
         await rig.store_three_copies(0, EVENTS, area)
@@ -47,6 +47,11 @@ async def test_a_store_that_is_away_costs_no_event_its_samples(rig):
     assert fullest < len(areas)
     await hold_each_second(rig)
     await rig.let_expire()
+    return areas
+
+
+async def test_a_store_that_is_away_costs_no_event_its_samples(rig):
+    areas = await fill_the_budget(rig)
     rig.config.archive.absent_s = 0.3
     await rig.stop("store-0")
     await eventually(lambda: all(rig.held(name, area) for name in rig.stores for area in areas))
@@ -54,6 +59,20 @@ async def test_a_store_that_is_away_costs_no_event_its_samples(rig):
     for area in areas:
         assert await rig.replayed(0, EVENTS, area) == rig.frames(0, EVENTS)
     assert len(await rig.retained()) == EVENTS
+
+
+async def test_a_retirement_that_stores_only_hear_of_costs_no_event_its_samples(rig):
+    """The bundle that they lack may also add the stores that are to take over."""
+    areas = await fill_the_budget(rig)
+    newer = copy.deepcopy(rig.config)
+    newer.archive.retiring = ["store-0"]
+    await rig.stop("store-0")
+    others = dict(rig.stores)
+    rig.start("store-0", config=newer)
+    await eventually(lambda: all(rig.held(name, area) for name in others for area in areas))
+    await trim_twice(*others.values())
+    for area in areas:
+        assert await rig.replayed(0, EVENTS, area) == rig.frames(0, EVENTS)
 
 
 async def test_an_area_that_pads_an_event_loses_only_its_own_samples(rig):

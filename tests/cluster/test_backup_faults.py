@@ -8,6 +8,7 @@ import pytest
 from support.archive import eventually, flip, open_rig
 from support.ledger import append_refusals, live_ledger
 
+from swingwatch.archive.backup import ArchiveCopy
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.store.slots import Slots
@@ -214,6 +215,33 @@ async def test_a_restore_leaves_out_what_had_expired_unless_it_is_held(rig):
     assert await rig.replayed(0, 9) == rig.frames(3, 5)
     rig.origin_s += 2400
     assert await rig.replayed(0, 5) == rig.frames(0, 5)
+
+
+@pytest.mark.parametrize("is_first", [True, False], ids=["the first", "a later one"])
+async def test_the_events_that_a_backup_copied_before_it_was_cut_short_are_restored(
+    rig, monkeypatch, is_first
+):
+    def cut_short(*_):
+        raise InterruptedError
+
+    if not is_first:
+        await back_up_all(rig)
+        await append_refusals(rig.ledger, 6)
+    rig.origin_s -= 2400
+    await rig.store(0, 9)
+    await rig.hold("older-event", 3.5, 4.5)
+    rig.config.archive.retention_s = 10
+    save_config(rig.root, rig.config)
+    rig.config.archive.retention_s = 86_400
+    monkeypatch.setattr(ArchiveCopy, "_owed", cut_short)
+    with pytest.raises(InterruptedError):
+        await back_up_all(rig)
+    await lose_everything(rig)
+    with pytest.raises(UserError, match="was cut short"):
+        await restore(rig.backup, rig.root)
+    rig.start()
+    await rig.settled()
+    assert await rig.replayed(0, 9) == rig.frames(3, 5)
 
 
 async def test_a_restore_that_has_no_room_says_so_and_can_be_repeated(rig, monkeypatch):

@@ -32,7 +32,7 @@ from swingwatch.archive.spans import (
     unmet,
 )
 from swingwatch.archive.store.database import copy_of, require_format
-from swingwatch.archive.store.holds import read_holds
+from swingwatch.archive.store.holds import joined_by_name, read_holds
 from swingwatch.archive.store.log import BatchLog
 from swingwatch.archive.store.promises import rows_in
 from swingwatch.files import OWNER_ONLY, write_durably
@@ -77,6 +77,9 @@ class SavedArchive:
         self.checklist = (
             msgspec.msgpack.decode(content, type=Checklist) if content else self._infer_checklist()
         )
+        with suppress(OSError):  # a run that was cut short has its holds only in this file
+            newer = read_holds(folder / "holds") or []
+            self.checklist.holds = joined_by_name([*self.checklist.holds, *newer])
         self.slots = self.logs.keys() | self.checklist.batches.keys()
 
     def sealed(self, name: str) -> bytes | None:

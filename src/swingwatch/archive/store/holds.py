@@ -63,7 +63,7 @@ class Holds(HoldList):
 
     def merge(self, holds: Iterable[Hold]) -> None:
         """Synced when it returns."""
-        kept = _joined_by_name([*self.all, *holds])
+        kept = joined_by_name([*self.all, *holds])
         if kept != self.all or self._is_damaged:
             write_durably(self._path, with_checksum(msgspec.msgpack.encode(kept)), OWNER_ONLY)
             self._is_damaged = False
@@ -75,7 +75,7 @@ def applies(hold: Hold, area: int) -> bool:
     return is_named and not hold.released and not includes(hold.released_areas, area)
 
 
-def _joined_by_name(holds: Iterable[Hold]) -> list[Hold]:
+def joined_by_name(holds: Iterable[Hold]) -> list[Hold]:
     """One for each name, and no more than MAX_HOLDS that are in force."""
     by_name: dict[str, Hold] = {}
     for hold in holds:

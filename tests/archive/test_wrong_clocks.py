@@ -105,3 +105,20 @@ async def test_samples_that_are_acknowledged_after_a_long_stop_outlive_the_next_
     rig.skipped_s += DAY_S + 3 * HOUR_S
     await upkeep(rig)
     assert await rig.replayed(2, 4) == b""
+
+
+async def test_stores_that_are_stopped_every_night_keep_one_retention_of_running_time(rig):
+    kept_days = []
+    for day in range(7):
+        rig.start()
+        for hours in (8, 16):
+            await upkeep(rig)
+            await rig.store(round(rig.skipped_s) + 298, round(rig.skipped_s) + 299)
+            await upkeep(rig)
+            if hours == 16:
+                mornings = [(d * DAY_S + 298, d * DAY_S + 299) for d in range(day + 1)]
+                kept_days.append(sum([bool(await rig.replayed(*span)) for span in mornings]))
+                await rig.stop()
+            rig.skipped_s += hours * HOUR_S
+    assert kept_days[:3] == [1, 2, 3]
+    assert set(kept_days[3:]) <= {3, 4}

@@ -11,7 +11,7 @@ from pathlib import Path
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName
 from swingwatch.archive.limits import backlog_ms, first_kept_slot, room_bytes
 from swingwatch.archive.messages import Refusal
-from swingwatch.archive.spans import ALL_TIME, Span, common, merged
+from swingwatch.archive.spans import ALL_TIME, Span, clipped, common, merged
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.database import check_format
 from swingwatch.archive.store.holds import Holds
@@ -85,23 +85,26 @@ class StoreDisk(StoreFolder):
 
     def _resumed_s(self, newest_s: float) -> float:
         """The time from which expiry goes on after a start. What was spooled before a long stop
-        is acknowledged only after it, so further starts too must leave that stop uncounted."""
-        wall_s, resumed_s = self.clock.wall(), newest_s
-        has_stopped = wall_s - newest_s > MAX_EXTENT_MS / 1000
-        spent = []
-        for marker in self.folder.glob(f"{STOP_PREFIX}*"):
-            from_s, to_s = map(int, marker.name.removeprefix(STOP_PREFIX).split("-"))
-            if counts := to_s <= wall_s and newest_s < to_s + self.settings.retention_s:
-                resumed_s = min(resumed_s, from_s + max(0, newest_s - to_s))
-            spent += [marker] * (has_stopped or not counts)
-        stop = self.folder / f"{STOP_PREFIX}{int(resumed_s)}-{int(wall_s)}"
+        is acknowledged only after it, so no stop counts until the samples have gone on for a
+        retention since, over however many starts."""
+        wall_s, last_s = int(self.clock.wall()), int(newest_s)
+        markers = {path: _stop_of(path) for path in self.folder.glob(f"{STOP_PREFIX}*")}
+        stops = [stop for stop in markers.values() if stop[1] <= wall_s]
+        if wall_s - newest_s > MAX_EXTENT_MS / 1000:
+            stops.append((last_s, wall_s))
+        stops = [
+            stop
+            for stop in merged(stops)
+            if last_s - stop[1] - _length(stops, (stop[1], last_s)) < self.settings.retention_s
+        ]
+        wanted = {self.folder / f"{STOP_PREFIX}{from_s}-{to_s}" for from_s, to_s in stops}
         with suppress(OSError):  # a disk that cannot be written acknowledges nothing either
-            if has_stopped:
-                stop.touch(OWNER_ONLY)
-            for marker in set(spent) - {stop}:
+            for marker in wanted - markers.keys():
+                marker.touch(OWNER_ONLY)
+            for marker in markers.keys() - wanted:
                 marker.unlink()
             sync_folder(self.folder)
-        return resumed_s
+        return newest_s - _length(stops, (0, last_s))
 
     def check_in_place(self) -> None:
         """Files that are deleted or swapped while open go on taking writes, and lose them."""
@@ -165,3 +168,12 @@ class StoreDisk(StoreFolder):
             for marker in self.folder.glob(f"{EXPIRED_PREFIX}*"):
                 marker.unlink()
             (self.folder / f"{EXPIRED_PREFIX}{first_slot}").touch(OWNER_ONLY)
+
+
+def _stop_of(marker: Path) -> Span:
+    from_s, to_s = map(int, marker.name.removeprefix(STOP_PREFIX).split("-"))
+    return from_s, to_s
+
+
+def _length(spans: list[Span], bounds: Span) -> int:
+    return sum(end - start for start, end in clipped(spans, bounds))

@@ -126,12 +126,12 @@ class SavedArchive:
         if (holds := read_holds(self.folder / "holds")) is None:
             self.damaged.append(self.folder / "holds")
         checklist.holds = holds or []
-        rows = None
+        ranges = None
         with suppress(OSError):
-            rows = rows_in(self.folder / "promises.sqlite")
-        if rows is None:
+            ranges = rows_in(self.folder / "promises.sqlite")
+        if ranges is None:
             self.damaged.append(self.folder / "promises.sqlite")
-        for area, lane, start, end in rows or []:
+        for area, lane, start, end in ranges or []:
             checklist.promised.setdefault(area, []).append((lane, start, end))
         return checklist
 

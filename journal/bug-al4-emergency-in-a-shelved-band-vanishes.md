@@ -2,10 +2,16 @@
 
 **Found by** the model that tested the fixes to the alarms.
 
-**How it shows.** An emergency in a shelved band leaves the list when it ends, although nobody has seen it.
+**How it showed.** A tone in a shelved band rose to an emergency and fell back. The alarm ended as `shelved`, and left the list
+although nobody had seen it.
 
-**Cause.** It ends as `shelved` once only the small tone is left, and the book takes every `shelved` as seen by an operator.
+**Cause.** The book took every `shelved` as an operator's answer to that alarm, even if the shelving was older.
 
-**Open.** No fix has been tried.
+**Fix.** The book notes which alarms are up when their band or area is shelved, and forgets one that escalates. Only those leave
+the list unacknowledged. It goes by the log's order and by no clock, and a renewal does not count. Unconfirmed alarms follow the
+same rule.
 
-**Test.** `test_al4_*` in `tests/known/test_alarms.py`, which is expected to fail.
+**Test.** `tests/gateway/test_alarm_shelving.py`.
+
+**Cost.** The book has the new field `seen_by_shelving`. An alarm whose shelving was logged before the last snapshot of 0.5.0 may
+need one acknowledgement.

@@ -2,10 +2,16 @@
 
 **Found by** the model that tested the fixes to the alarms.
 
-**How it shows.** Shelving hides an earlier swing that comes in a revision, and renewing a shelving during an outage lifts it for that outage.
+**How it showed.** A swing whose frames came late raised no alarm if its band had been shelved in between. And a shelving that was
+renewed during an outage let the windows of that outage alarm.
 
-**Cause.** A finding is judged by the shelving at the newest window, and not at its own. A renewal replaces the time at which the shelving began, which has mattered since the fix of GW18.
+**Cause.** Revisions were judged by the shelving at the newest window. A renewal replaced the shelving's start, which the fix of
+GW18 had made count.
 
-**Open.** No fix has been tried.
+**Fix.** What a revision adds goes by the shelving at its own window's end. If it is shelved by now, it alarms only at a level
+that those windows had not reached, so the swing for which an operator shelved is not told again. A renewal keeps the start.
 
-**Test.** `test_al5_*` in `tests/known/test_alarms.py`, which is expected to fail.
+**Test.** `tests/gateway/test_alarm_shelving.py`.
+
+**Cost.** Such an alarm ends as `shelved` with the next window, and waits to be acknowledged. A late reading of low damping still
+goes by the present shelving.

@@ -2,10 +2,19 @@
 
 **Found by** the model that tested the fixes to the alarms.
 
-**How it shows.** A webhook receiver that recovers from errors can get `raised` after `cleared`.
+**How it showed.** A receiver answered 500 to everything, and recovered between two requests. It got `cleared`, and then `raised`.
 
-**Cause.** Since the fix of GW6, events that were passed over are sent again after a later one was taken.
+**Cause.** The fix of GW6 let a later change pass after three failures, with no evidence that the receiver was up.
 
-**Open.** No fix has been tried.
+**Fix.** A change passes only an event that is shown to be at fault (see AL1). If nothing can show that, it waits for five
+minutes, unless an escalation is waiting. When a passed event is taken after all, the later change is sent again, so that the last
+word is right.
 
-**Test.** `test_al6_*` in `tests/known/test_alarms.py`, which is expected to fail.
+**Tried or considered.** No sender can close that case: a receiver that fails on one event and one that is about to recover give
+the same answers until the later change is tried. To hold that change back for good is AL1, and to drop the earlier event is GW6.
+
+**Test.** `tests/gateway/test_alarm_webhook.py`.
+
+**Cost.** One case remains. The receiver fails on everything, there is nothing to repeat or the outage is over five minutes long,
+a change is allowed to pass, and the receiver recovers between just those two requests. A receiver that drops repeats then has two
+events out of order.

@@ -15,6 +15,8 @@ What is owed is now every event in the log without a note of delivery. A snapsho
 share. A snapshot that outgrew its entry would have stopped the log for good, so it now leaves out those 200, or is itself left
 out.
 
+AL1 and AL6 have since replaced this rule for which event may pass.
+
 **Considered and rejected.** If nothing ever passed, a receiver that cannot read `acknowledged` would never hear that the alarm
 escalated.
 

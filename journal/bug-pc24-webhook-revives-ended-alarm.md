@@ -1,11 +1,19 @@
 # PC24: the webhook shows an ended no_records as active
 
-**Found by** the model that checked clients' requests against every promise.
+**Found by** the model that checked clients' requests.
 
-**How it shows.** If `no_records` is acknowledged just as it clears, the webhook's last word is that it is active.
+**How it showed.** An operator acknowledged `no_records` just as it cleared. The webhook got `raised`, `cleared` and
+`acknowledged`, whose alarm had no end, so the receiver showed it as active for good.
 
-**Cause.** The webhook posts the alarm's changes before they have their place in the log. `acknowledge` sees only the log, and `cleared` is then logged after it under an id that was already posted.
+**Cause.** `no_records` is posted before it is logged. An acknowledgement could take the earlier place in the log, and `cleared`
+was then logged with other content under an id that had been posted.
 
-**Open.** No fix has been tried.
+**Fix.** If an acknowledgement has overtaken it, the event is logged under a new id, and so is posted again, last. Otherwise it is
+logged exactly as it was posted.
 
-**Test.** `test_pc24_*` in `tests/known/test_alarms.py`, which is expected to fail.
+**Tried or considered.** To log waiting events before an acknowledgement would not do, as the other gateway can take the
+acknowledgement.
+
+**Test.** `tests/gateway/test_alarm_webhook.py`.
+
+**Cost.** In that race the receiver gets `cleared` twice, and the first one's id is not in the log.

@@ -13,7 +13,7 @@ word is right.
 **Tried or considered.** No sender can close that case: a receiver that fails on one event and one that is about to recover give
 the same answers until the later change is tried. To hold that change back for good is AL1, and to drop the earlier event is GW6.
 
-**Test.** `tests/gateway/test_alarm_webhook.py`.
+**Test.** `tests/gateway/test_alarm_webhook.py`. The case that remains is `test_al6_*` in `tests/known/test_alarms.py`.
 
 **Cost.** One case remains. The receiver fails on everything, there is nothing to repeat or the outage is over five minutes long,
 a change is allowed to pass, and the receiver recovers between just those two requests. A receiver that drops repeats then has two

@@ -220,3 +220,21 @@ async def test_op26_gateways_do_not_fight_while_a_threshold_is_changed(rig):
     await one_by_one(rig, 60, **unseen)
     fights = [each for each in (await happenings(rig))[len(before) :] if each[0] != "updated"]
     assert len(fights) <= 2, fights
+
+
+@xfail_live(reason="AL6: a receiver that recovers at one exact moment gets two events out of order")
+async def test_al6_a_receiver_that_recovers_just_as_an_escalation_is_tried(rig, receiver):
+    """It has never taken an event, so no repeat can tell that it is down."""
+    has_recovered = False
+
+    def status_of(event):
+        nonlocal has_recovered
+        has_recovered |= event["event"] != "raised"
+        return 204 if has_recovered else 500
+
+    receiver.status_of = status_of
+    await rig.start(0)
+    rig.publish(mode(damping=4.0), count=3)
+    rig.publish(mode(damping=1.0), count=5)
+    await until(lambda: len(receiver.taken) >= 2 and not book(rig).owed)
+    assert receiver.taken[0]["event"] == "raised"

@@ -8,7 +8,7 @@
 
 **Fix.** The decoder knows how many frames had come at each request. An answer vouches only for the frames up to the first break after that, and the area asks again at once for the rest. Answers are paired with requests in order, so a lost request costs a round trip and no wrong frame. The repeated request waits up to 10 s for the last one's answer. A configuration's own timestamp was not used, because devices may leave it at 0.
 
-**Limit.** A device that also sends its configuration unasked, while an answer is delayed, makes that answer seem newer than it is.
+A configuration that is sent unasked can overtake a delayed answer, and be taken for it. So a return to a layout that another configuration has contradicted is believed only at the second answer.
 
 **Test.** `test_an_answer_from_before_a_change_does_not_vouch_for_later_frames` in `tests/phasor/test_layout_changes.py`.
 

@@ -158,8 +158,8 @@ def test_a_device_that_sends_both_configurations_loses_no_frame(kinds, trouble):
 def test_wrong_stamps_are_no_gap(stray_s, lasts_s):
     decoder, end_s = StreamDecoder(heeds_gaps=True, is_asked=False), 1 + lasts_s
     stray = frames(OLD, 1, end_s, ORIGIN_S + stray_s)
-    sent = frames(OLD, 0, 1) + stray + frames(OLD, end_s, 12)
-    found = fed(decoder, encode_configuration(OLD), sent)
+    fed(decoder, encode_configuration(OLD), frames(OLD, 0, 1))
+    found = fed(decoder, sent := stray + frames(OLD, end_s, 12))
     assert b"".join(content for _, content in found) == sent
     assert fed(decoder, frames(NEW, 19, 20)) == []
 
@@ -207,3 +207,18 @@ def test_a_wrong_stamp_after_a_gap_does_not_end_the_wait():
     decoder = StreamDecoder(heeds_gaps=True, is_asked=False)
     fed(decoder, encode_configuration(OLD), frames(OLD, 0, 1))
     assert fed(decoder, frames(NEW, 70, 71), frames(NEW, 900, 901), frames(NEW, 71, 72)) == []
+
+
+@pytest.mark.parametrize("unasked_at", [0, 1])
+def test_a_delayed_answer_does_not_undo_a_configuration_that_overtook_it(unasked_at):
+    decoder = StreamDecoder(heeds_gaps=True)
+    fed(decoder, frames(OLD, 0, 1, status=BIT), encode_configuration(OLD))
+    decoder.requests.add(Kind.CFG2, decoder.frames_seen)
+    arrivals = [frames(NEW, 1, 2)]
+    arrivals.insert(unasked_at, encode_configuration(NEW))
+    found = fed(decoder, *arrivals)
+    for second, answer in [(2, OLD), (3, NEW), (4, NEW)]:
+        decoder.requests.add(Kind.CFG2, decoder.frames_seen)
+        found += fed(decoder, encode_configuration(answer), frames(NEW, second, second + 1))
+    assert {config for config, _ in found} == {NEW}
+    assert b"".join(content for _, content in found) == frames(NEW, 1, 5)

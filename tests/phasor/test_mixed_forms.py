@@ -264,6 +264,7 @@ POOR_TIMES = {
     "hhmmss": ((221400 + LATE_S // 60 * 100 + LATE_S % 60).round(3), 80095),
     "sample number": (COUNT + 60, 2),
     "second of the minute": ((LATE_S % 60).round(3), 55),
+    "minutes": (TIMES_S / 60, 0),
     "fraction of a day": (0.5 + TIMES_S / 86400, 43200),
 }
 

@@ -59,6 +59,7 @@ class StreamDecoder:
         self.stale_answers = 0
         self._configuration = b""
         self._forms: dict[Kind, Configuration] = {}  # of the layout in use, as far as they came
+        self._superseded: list[Configuration] = []  # the forms that another has contradicted
         self._layout: Layout | None = None
         self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame given out
         self._second: int | None = None  # of that frame, or of a later configuration
@@ -191,6 +192,13 @@ class StreamDecoder:
             self.doubt()
             return
         before, is_same = self._layout, self._is_same(configuration)
+        if layout.configuration in self._superseded:  # it may have been overtaken, so ask once more
+            self._superseded = []
+            self.stale_answers += 1
+            self.doubt()
+            return
+        if not is_same and self._heeds_gaps and self._is_asked:
+            self._superseded = list(self._forms.values())
         if (vouched := self._first_break_since(layout, asked_after)) is not None:
             self.stale_answers += 1
             if before and is_same and vouched:

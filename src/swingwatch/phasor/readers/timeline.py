@@ -19,7 +19,7 @@ TOLERATED_SHARE = 0.02  # of rows that are off the grid, or that repeat a time w
 TOLERATED_ROWS = 10  # such as a footer
 SURVEYED_ROWS = 500  # enough to see what its values are like
 LONGEST_STEP_S = 0.26  # between uneven rows; a longer one is a gap
-UNITS_S = 1, 1e-3, 1e-6, 86400  # of times whose heading names none
+UNITS_S = 1, 1e-3, 1e-6, 60, 3600, 86400  # of times whose heading names none
 ROUNDED_STEP = 0.15  # how far a step may be off, as 0.03 s is at 30 a second
 
 log = logging.getLogger(__name__)

@@ -6,8 +6,10 @@
 
 **Cause.** Stores that still had the old bundle heard of the retirement, but not of the new stores. The three took over every area, counted those copies against `held_bytes`, and released holds for good.
 
-**Fix.** A store counts only the areas whose home it is by its own configuration. It still takes over from a store that it only hears is retiring.
+**Fix.** Copies for a retiring store count only once that store has been removed from the configuration, so a retirement can also be undone without loss. A store reports it if they will not fit then.
 
-**Test.** `test_a_retirement_that_stores_only_hear_of_costs_no_event_its_samples` in `tests/archive/test_held_room.py`.
+**Tried first.** Counting by the store's own `retiring` setting. A retirement that every store knew of, and that was then undone, still released events.
 
-**Cost.** Until it gets its bundle, a store may hold more than `held_bytes`, as it does for an absent store.
+**Test.** `test_a_retirement_that_is_under_way_costs_no_event_its_samples` in `tests/archive/test_held_room.py`.
+
+**Cost.** During a retirement, a store may hold more than `held_bytes`, as it does for an absent store.

@@ -61,18 +61,21 @@ async def test_a_store_that_is_away_costs_no_event_its_samples(rig):
     assert len(await rig.retained()) == EVENTS
 
 
-async def test_a_retirement_that_stores_only_hear_of_costs_no_event_its_samples(rig):
-    """The bundle that they lack may also add the stores that are to take over."""
+@pytest.mark.parametrize("told", [1, 4], ids=["one has the bundle", "all have it"])
+async def test_a_retirement_that_is_under_way_costs_no_event_its_samples(rig, told):
+    """It may be undone, or come with new stores that the others do not know yet."""
     areas = await fill_the_budget(rig)
     newer = copy.deepcopy(rig.config)
     newer.archive.retiring = ["store-0"]
-    await rig.stop("store-0")
-    others = dict(rig.stores)
-    rig.start("store-0", config=newer)
+    names = [f"store-{number}" for number in range(told)]
+    await rig.stop(*names)
+    rig.start(*names, config=newer)
+    others = {name: store for name, store in rig.stores.items() if name != "store-0"}
     await eventually(lambda: all(rig.held(name, area) for name in others for area in areas))
     await trim_twice(*others.values())
     for area in areas:
         assert await rig.replayed(0, EVENTS, area) == rig.frames(0, EVENTS)
+    assert "Raise it before" in str(others["store-1"].status().problems)
 
 
 async def test_an_area_that_pads_an_event_loses_only_its_own_samples(rig):

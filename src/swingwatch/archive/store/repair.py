@@ -14,7 +14,7 @@ from swingwatch.archive import messages
 from swingwatch.archive.batch import BatchName, digest_of
 from swingwatch.archive.copies import fetch
 from swingwatch.archive.links import R
-from swingwatch.archive.placement import areas_at, writable_stores
+from swingwatch.archive.placement import areas_at
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.peers import POLL_S, Peer, StorePeers
 from swingwatch.config import NodeContext
@@ -31,10 +31,9 @@ class Repairer:
         self.repaired_batches = 0
         self.caught_up_with: set[str] = set()
         self.retiring: list[str] = []
-        self.own_areas: set[int] = set()  # whose home it is by its own configuration
+        self.own_areas: set[int] = set()  # whose home it is when none is absent or retiring
+        self.future_areas: set[int] = set()  # and once the retiring stores have been removed
         self._name, self._stores = context.name, context.config.with_role("store")
-        # A retirement that it only hears of may come with new stores that it does not know.
-        self._configured = writable_stores(context.config)
         self._disk, self._peers = disk, peers
         self._placed_by: object = None
         self._holds_from: set[str] = set()
@@ -72,7 +71,8 @@ class Repairer:
         if (absent, retiring, areas) != self._placed_by:
             self._placed_by, self.retiring = (absent, retiring, areas), retiring
             staying = [node for node in self._stores if node.name not in retiring]
-            self.own_areas = areas_at(self._name, areas, self._configured)
+            self.own_areas = areas_at(self._name, areas, self._stores)
+            self.future_areas = areas_at(self._name, areas, staying)
             self._areas = areas_at(self._name, areas, [n for n in staying if n.name not in absent])
             # A cursor holds only for the set of areas that was copied under it.
             self._placement = b"%08x" % zlib.crc32(repr(sorted(self._areas)).encode())

@@ -291,6 +291,12 @@ class Store:
                 "its archive.held_bytes is less than it holds: "
                 "events' samples will be released once every store has that setting"
             )
+        future_bytes = sum(disk.held_usage[area] for area in self.repairer.future_areas)
+        if self.repairer.retiring and future_bytes > self.peers.held_bytes():
+            problems.append(
+                "its archive.held_bytes is too small to take over from the retiring stores. "
+                "Raise it before you remove them, or events' samples will be released"
+            )
         if disk.promises.awaits_salvage:
             problems.append("it could not read its acknowledged ranges, and is trying again")
         elif not self.peers.current:

@@ -59,7 +59,7 @@ class Trimmer:
 
     def _releases(self, slots: list[int], budget: int, areas: set[int]) -> list[Hold]:
         """Each area that is over its share gives up its least hold. Copies that were made for an
-        absent store do not count, as they are within that store's budget."""
+        absent or retiring store do not count, as they are within that store's budget."""
         usage = {area: self._disk.held_usage[area] for area in areas}
         share_bytes = _share(usage.values(), budget)
         ranked = sorted((hold for slot in slots for hold in self._holds.by_slot[slot]), key=worth)

@@ -172,3 +172,33 @@ async def test_after_what_may_be_a_suspend_no_estimate_is_current(rig, monkeypat
     set_clock(monkeypatch, 40)
     assert gateway.feed.is_late(estimate)
     assert (await rig.get("/v1/windows/latest")).json["reason"] == "time_in_doubt"
+
+
+async def test_an_estimate_is_late_while_the_samples_dispute_the_time(rig):
+    rig.publish(mode())
+    await rig.start(0)
+    await rig.settled()
+    gateway, estimate = rig.gateways[0], record(rig.end, mode())
+    hear(gateway, time_s=rig.now_s, samples_ahead_s=40)
+    assert gateway.feed.is_late(estimate)
+    hear(gateway, time_s=rig.now_s)
+    assert not gateway.feed.is_late(estimate)
+
+
+@pytest.mark.parametrize("slept_s", [0, 40], ids=["step", "suspend"])
+def test_a_jump_stays_in_doubt_until_a_coordinator_is_heard(monkeypatch, slept_s):
+    machine = SimpleNamespace(uptime_s=0.0, boot_s=1000.0)
+    machine.monotonic = lambda: machine.uptime_s
+    machine.time = lambda: machine.boot_s + machine.uptime_s
+    monkeypatch.setattr(clock, "time", machine)
+    cluster = clock.ClusterClock()
+    for source in "abc":
+        cluster.report(source, 1000)
+    assert not cluster.may_be_behind()
+    machine.boot_s += 40
+    assert cluster.may_be_behind()
+    cluster.report("a", 1000)  # it waited in the socket
+    machine.uptime_s = 3
+    assert cluster.may_be_behind()
+    cluster.report("a", 1003 + slept_s)
+    assert not cluster.may_be_behind() and cluster.now_s() == 1003 + slept_s

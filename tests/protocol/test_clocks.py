@@ -9,7 +9,9 @@ from bench.protocol.cluster import Cluster
 from bench.protocol.ledger import MemoryLedger
 from bench.protocol.network import Network
 from bench.protocol.trial import AREAS, START_S, fits
+from swingwatch.arrays import WINDOW_S
 from swingwatch.cluster.local import lay_out
+from swingwatch.protocol.area import Fitted
 
 HOUR_S, DAY_S = 3600, 24 * 3600
 ERRORS_S = [sign * size_s for size_s in (40, HOUR_S, 2 * DAY_S) for sign in (1, -1)]
@@ -19,10 +21,11 @@ each_moment = pytest.mark.parametrize("at_start", [True, False], ids=["start", "
 
 
 class Site:
-    def __init__(self, hosts, stamps_error_s=0.0):
+    def __init__(self, hosts, stamps_error_s=0.0, sample_wait_s=None):
         self.network = Network(Random(1), START_S)
         self.ledger = MemoryLedger(self.network, fencing=True)
         config, respondents = lay_out(AREAS, hosts, 0), [each for each, _ in fits()]
+        config.estimator.sample_wait_s = sample_wait_s or config.estimator.sample_wait_s
         self.cluster = Cluster(config, respondents, self.network, self.ledger)
         self.coordinators = list(self.cluster.coordinators.values())
         self.areas = list(self.cluster.areas.values())
@@ -69,6 +72,13 @@ class Site:
 
     def statuses(self):
         return [each.machine.status(each.steady_s) for each in self.coordinators]
+
+    def is_sure_of(self, time_s):
+        return all(
+            abs(status.cluster_time_s - time_s) < 0.7
+            and not (status.may_be_behind or status.samples_ahead_s)
+            for status in self.statuses()
+        )
 
     def says_that_the_samples_are_ahead_by(self, ahead_s):
         said_s = [status.samples_ahead_s for status in self.statuses()]
@@ -206,6 +216,50 @@ def test_frames_that_waited_in_a_socket_do_not_rule_a_suspend_out():
     for _ in range(8):
         site.wait(0.25)
         assert all(status.may_be_behind for status in site.statuses())
+
+
+@pytest.mark.parametrize(("late_s", "slow_s"), [(1.4, 2.6), (1.4, 1.5), (5, 8)])
+def test_a_slow_clock_that_is_put_right_is_followed_though_the_streams_are_late(late_s, slow_s):
+    site = Site(ONE_SERVER, -late_s, sample_wait_s=1.6)
+    site.set_clocks(site.nodes, -slow_s)
+    site.restart(site.nodes, 15)
+    site.wait(10)
+    site.set_clocks(site.nodes, 0)
+    site.wait(10)
+    assert site.is_sure_of(site.network.now_s)
+
+
+def test_a_short_suspend_is_followed_though_the_streams_are_late():
+    site = Site(ONE_SERVER, -5)
+    site.set_clocks(site.nodes, 6)
+    site.set_stamps(1)
+    site.wait(10)
+    assert site.is_sure_of(site.network.now_s + 6)
+
+
+@pytest.mark.parametrize("step_s", [5, 20, HOUR_S])
+@pytest.mark.parametrize("early_s", [0.5, 1.5])
+def test_samples_that_were_always_a_little_early_rule_a_suspend_out(early_s, step_s):
+    site = Site(ONE_SERVER)
+    site.set_clocks(site.nodes, -early_s)
+    site.restart(site.nodes, 5)
+    site.wait(10)
+    site.set_clocks(site.nodes, step_s)
+    site.wait(10)
+    assert site.is_sure_of(site.network.now_s - early_s) and site.answers()
+
+
+def test_no_estimate_is_recorded_from_reports_that_show_the_machine_was_paused():
+    site = Site(ONE_SERVER)
+    site.wait(1.5)
+    site.set_stamps(40)
+    for area in site.areas:  # it still has the samples from before the pause
+        area.fit = lambda subject, *_, area=area: Fitted(
+            site.cluster.respondent(site.areas.index(area), subject.end), WINDOW_S
+        )
+        area.complete_until = lambda *_: True
+    records = site.records_of_the_next(6)
+    assert len(records) == 3 and not any(record.modes for record in records)
 
 
 def test_liars_cannot_confirm_a_wrong_clock_or_dispute_a_right_one():

@@ -10,6 +10,7 @@ REMEMBERED_SECONDS = 4
 SOURCE_LIFETIME_S = 10.0
 JUMP_S = 1.0
 VERDICT_WITHIN_S = 1.0  # of a jump of the clocks, the coordinators say whether they share it
+QUEUED_S = 0.25  # what is read this soon after a jump may have been sent before it
 GUESS_ERROR_S = 3.0  # a guess may have waited this long to be read
 
 
@@ -18,13 +19,15 @@ class _Source:
     """A report that waited in a queue can only look too early, so the highest recent one counts."""
 
     heard_s: float = -math.inf
+    second_from_s: float = -math.inf
     best_of_each_second: deque[float] = field(
         default_factory=lambda: deque(maxlen=REMEMBERED_SECONDS)
     )
 
     def add(self, offset_s: float, heard_s: float) -> None:
-        if heard_s - self.heard_s >= 1:
-            self.heard_s = heard_s
+        self.heard_s = heard_s
+        if heard_s - self.second_from_s >= 1:
+            self.second_from_s = heard_s
             self.best_of_each_second.append(offset_s)
         else:
             self.best_of_each_second[-1] = max(self.best_of_each_second[-1], offset_s)
@@ -52,7 +55,13 @@ class ClusterClock:
         self._own_s = time.time() - time.monotonic()
         if self._own_s - before_s > JUMP_S:
             self._jumped_at_s = steady_s
-        return self.said_behind or steady_s - self._jumped_at_s < VERDICT_WITHIN_S
+        if self.said_behind or steady_s - self._jumped_at_s < VERDICT_WITHIN_S:
+            return True
+        return not self._heard_since_jump() and self._own_s - self.offset_s() > JUMP_S
+
+    def _heard_since_jump(self) -> list[_Source]:
+        since_s = self._jumped_at_s + QUEUED_S
+        return [source for source in self._sources.values() if source.heard_s > since_s]
 
     def report(self, source: str, time_s: float) -> None:
         heard_s = time.monotonic()
@@ -80,7 +89,7 @@ class ClusterClock:
         newest_s = max(source.heard_s for source in self._sources.values())
         offsets_s = [
             max(source.best_of_each_second)
-            for source in self._sources.values()
+            for source in self._heard_since_jump() or self._sources.values()
             if newest_s - source.heard_s < SOURCE_LIFETIME_S
         ]
         if len(offsets_s) % 2 == 0:

@@ -123,9 +123,9 @@ class Feed:
 
     def is_late(self, record: Record) -> bool:
         """Whether it would be late for a stream's client that got it now."""
-        end = record.window.end
-        is_old = self._deadlines.is_late(end, self.clock.now_s()) or self.clock.may_be_behind()
-        return can_be_late(record) and is_old
+        is_old = self._deadlines.is_late(record.window.end, self.clock.now_s())
+        is_in_doubt = self.clock.may_be_behind() or self.clock.samples_ahead_s is not None
+        return can_be_late(record) and (is_old or is_in_doubt)
 
     def is_current(self, record: Record) -> bool:
         return not self.doubt() and self._deadlines.is_current(record, self.clock.now_s())

@@ -68,12 +68,14 @@ class VotedClock:
     The machines may all share one wrong clock, so their vote only proposes a time.
     """
 
-    def __init__(self, coordinators: int, hostile_budget: int) -> None:
+    def __init__(self, coordinators: int, hostile_budget: int, sample_wait_s: float) -> None:
         self.is_confirmed = False  # until then, nothing may be recorded
         self.is_unanimous = False  # most votes are for it, and no machine is against
         self.samples_ahead_s: float | None = None  # only while the samples dispute it
         self.may_be_behind = False  # this machine is ahead of it, and may have been suspended
         self._most, self._hostile_budget = (coordinators + 2) // 2 + 1, hostile_budget
+        self._timely_s = sample_wait_s + MAX_LINK_DELAY_S
+        self._lead_s = 0.0  # of the samples over this time, before the machine's clock jumped
         self._time = Ratchet(memory=50)
         self._peers: dict[str, _Peer] = {}
         self._since_s = self._step_since_s = self._jumped_at_s = inf
@@ -108,9 +110,7 @@ class VotedClock:
             return False
         has_stepped = before_s is not None and abs(offset_s - before_s) > AGREEMENT_S
         self._note_jump(machines_s[0], offset_s, steady_s, areas)
-        timely = len(areas.in_step(offset_s, LATE_S))
-        is_disputed = timely <= self._hostile_budget < len(areas.each_samples_s) - timely
-        self.samples_ahead_s = median_low(areas.each_samples_s) - offset_s if is_disputed else None
+        self.compare(areas)
         if not self.is_confirmed:
             agreeing = _agreeing(machines_s, offset_s)
             has_most = (
@@ -121,6 +121,14 @@ class VotedClock:
                 offset_s, areas, steady_s - self._since_s, inf if has_stepped else unrecorded_s
             )
         return has_stepped
+
+    def compare(self, areas: AreaClocks) -> None:
+        """Notes whether the samples dispute the time."""
+        offset_s = self._time.offset_s
+        assert offset_s is not None
+        timely = len(areas.in_step(offset_s, LATE_S))
+        is_disputed = timely <= self._hostile_budget < len(areas.each_samples_s) - timely
+        self.samples_ahead_s = median_low(areas.each_samples_s) - offset_s if is_disputed else None
 
     def _follow(
         self, voted_s: float, steady_s: float, areas: AreaClocks, peers_s: list[float]
@@ -145,21 +153,32 @@ class VotedClock:
         not those that came early, as they do if they waited in a socket meanwhile."""
         if own_s - offset_s <= AGREEMENT_S:
             self._jumped_at_s, self.may_be_behind = inf, False
+            if self._step_since_s == inf:
+                self._lead_s = median_low(areas.in_step(offset_s) or [offset_s]) - offset_s
             return
         self._jumped_at_s = min(self._jumped_at_s, steady_s)
+        most_s = offset_s + max(0.0, self._lead_s) + MAX_LINK_DELAY_S
         ran_on = sum(
-            stamp_s > self._jumped_at_s + offset_s and each_s - offset_s <= MAX_LINK_DELAY_S
+            stamp_s > self._jumped_at_s + offset_s and each_s <= most_s
             for stamp_s, each_s in zip(areas.stamps_s, areas.each_samples_s, strict=True)
         )
         self.may_be_behind = ran_on <= self._hostile_budget
 
     def _backs(self, new_s: float, old_s: float, areas: AreaClocks, peers_s: list[float]) -> bool:
         """Whether the samples are for the step. A peer speaks for those that are not heard here."""
-        ayes = sum(abs(each - new_s) < abs(each - old_s) for each in areas.in_step(new_s))
-        noes = sum(abs(each - new_s) >= abs(each - old_s) for each in areas.in_step(old_s))
+        ayes = sum(self._is_for(each, new_s, old_s) for each in areas.in_step(new_s))
+        noes = sum(not self._is_for(each, new_s, old_s) for each in areas.in_step(old_s))
         if max(ayes, noes) > self._hostile_budget:
             return ayes > noes
         return _agreeing(peers_s, new_s) > 0
+
+    def _is_for(self, sample_s: float, new_s: float, old_s: float) -> bool:
+        """A late stream is nearer to a time that is behind, so a step ahead has more grounds."""
+        ahead_s, late_s = sample_s - old_s, new_s - sample_s
+        if abs(late_s) < abs(ahead_s):
+            return True
+        has_jumped = ahead_s > max(MAX_LINK_DELAY_S, self._lead_s + (new_s - old_s) / 2)
+        return new_s > old_s and (late_s <= self._timely_s or ahead_s > EARLY_S or has_jumped)
 
     def _has_passed(
         self, offset_s: float, areas: AreaClocks, waited_s: float, unrecorded_s: float

@@ -134,12 +134,14 @@ class Coordinator:
         """`pace` replaces the usual waits for reports and replies, for comparisons."""
         self.name, self.state = name, State.STARTING
         self.nearby_peers: Sequence[str] = ()  # a detour through these costs less than it saves
-        usual = report_pace(config.estimator.sample_wait_s)
+        usual = report_pace(wait_s := config.estimator.sample_wait_s)
         self._roster = Roster(config.area_ids(), config.hostile_budget, pace or usual)
         self._roster.lines = {node.number: node.lines for node in config.with_role("area")}
         self._round_pace = pace or ROUND_PACE
         self._peers = Peers(len(self._roster.ids))
-        self._clock = VotedClock(len(config.with_role("coordinator")), config.hostile_budget)
+        self._clock = VotedClock(
+            len(config.with_role("coordinator")), config.hostile_budget, wait_s
+        )
         self._ledger = LedgerView()
         self._term: Term | None = None
         self._missed = Missed(self._roster)
@@ -283,6 +285,8 @@ class Coordinator:
         self._step(attempt, now_s)
         if attempt.record is None:
             return attempt.due_at_s
+        if attempt.record.modes and self._are_samples_ahead():
+            term.attempt = None  # this machine may have been paused, so the estimate may be old
         self._go(State.RECORDING)
         return now_s  # the verdict took time, so look at the clock again
 
@@ -398,6 +402,11 @@ class Coordinator:
             self._ready.to_areas += [roster.tell_time(area, now_s) for area in owed]
         if is_due:
             roster.heard.forget_old(self._peers.last_window_end or 0, now_s)
+
+    def _are_samples_ahead(self) -> bool:
+        self._area_clocks = self._roster.clocks()
+        self._clock.compare(self._area_clocks)
+        return (self._clock.samples_ahead_s or 0.0) > 0
 
     @property
     def _tells_time(self) -> bool:

@@ -75,7 +75,10 @@ async def test_each_version_is_recomputed_from_the_samples_that_it_used(tmp_path
         assert not (await audit_record(rig.archive, first, without=[0])).conclusive
 
 
-async def test_repeated_votes_and_fits_left_out_are_recomputed_exactly(tmp_path, monkeypatch):
+@pytest.mark.parametrize("age_s", [2, 2.4], ids=["of a fit", "of a draft"])
+async def test_repeated_votes_and_fits_left_out_are_recomputed_exactly(
+    tmp_path, monkeypatch, age_s
+):
     async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
         rig.origin_s -= rig.origin_s % 8  # so that the same areas have their turns
         rig.start()
@@ -93,7 +96,10 @@ async def test_repeated_votes_and_fits_left_out_are_recomputed_exactly(tmp_path,
                     turns.fit(end, samples, condition(samples), late_s),
                 )
                 if earlier and area > 2:  # as release 0.5.0 did
-                    fits[area] = confirmed(earlier, 2, condition(samples))
+                    if age_s > 2:
+                        earlier = Turns(area, 40).draft(buffer.samples(end - 30, end - 2))
+                    fits[area] = confirmed(earlier, age_s, condition(samples))
+                    assert fits[area].age_s == age_s
                 shipper.mark(end, 1, run.arrival_s, ESTIMATOR, age_of(fits[area]))
             await rig.deliver(area)
             await eventually(lambda area=area: rig.ranges(area))

@@ -12,4 +12,4 @@ A keeper also seals for up to 30 s between two compactions, and a page of record
 
 **Test.** The last test of `tests/ledger/test_sealing.py`.
 
-**Cost.** Records that are sealed in this way have two copies until the third store returns.
+**Cost.** Records that are sealed in this way have two copies until the third store returns. That departs from the promise of three copies, on purpose: the alternative is a full ledger that records nothing.

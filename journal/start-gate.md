@@ -93,6 +93,7 @@ A rejoin deletes a copy O in favour of a new copy N. Every record that O held as
    If O shows no record, etcd's cluster id must be the same. Otherwise the keeper changes nothing, and waits.
 3. **N holds all that the running ledger had committed,** as the learner catches up before it is checked.
 4. **N is checked from its oldest record to its head,** with its index, alarm log and catalogue, before it votes. O is deleted after that. Records older than N's oldest are sealed, and the stores have verified them.
+   To show that, the catalogue must end just before N's oldest, or no other member that answers may still have the record before it.
 
 So N has every record up to r. After r, O holds at most the one append that nothing has yet built on. With at most one bad disk, the first proof puts that in N too if it was committed. With more, it can be lost without a word.
 
@@ -100,6 +101,7 @@ Two cases leave this order. Without room for both, step 4 is made on another vot
 since staying out would save nothing and would leave the ledger without a spare member.
 
 A member gives up its vote only while no other is rejoining. It first shows the phase `joining` and then asks the others, so of two that begin at once, at least one sees the other and steps back.
+A member whose rejoin is interrupted keeps its turn for 30 s while it tries again. After that, another may go first, but only if more than a majority of the members still vote.
 
 ### Disks that etcd cannot start on
 

@@ -1,14 +1,18 @@
 """One flipped bit in the database of one member. Readers must get the truth from another."""
 
 import re
+import signal
 
 import msgspec
 import pytest
-from support.ledger import append_refusals, flip, refusal, saved
+from support.ledger import append_refusals, eventually, flip, refusal, saved
 
-from swingwatch.ledger import keys
-from swingwatch.ledger.chain import Fenced, Unavailable
+from swingwatch.ledger import keys, scrub
+from swingwatch.ledger.chain import BrokenChain, Fenced, Unavailable
 from swingwatch.ledger.etcd import delete, past, put
+from swingwatch.ledger.members import has_quorum
+from swingwatch.ledger.presence import PRESENCE, Heartbeat, exchange_heartbeats
+from swingwatch.ledger.scrub import Copy
 from swingwatch.ledger.summed import mend_sums
 
 FIRST = "ledger-0"  # every client asks this member first
@@ -101,3 +105,35 @@ async def test_damage_is_not_called_final_while_a_member_is_away(cluster, ledger
     await ledger.etcd.transact([put(keys.record(3), b"{}")])
     with pytest.raises(Unavailable, match="no member with a sound copy"):
         await ledger.page(0)
+
+
+@pytest.mark.parametrize(("sequence", "is_read_afresh"), [(3, False), (1, False), (1, True)])
+async def test_a_damaged_key_of_a_record_is_found(
+    cluster, ledger, monkeypatch, sequence, is_read_afresh
+):
+    await append_refusals(ledger, 10)
+    await saved(cluster, ledger, FIRST)
+    node = cluster.config.named(FIRST)
+    await Copy(ledger.etcd, node).check()
+    monkeypatch.setattr(scrub.Scrub, "damage", "")  # or the member would mend itself meanwhile
+    flip(cluster, FIRST, keys.record(sequence), 4)
+    if is_read_afresh:  # etcd then builds its index from the file, as a learner does
+        cluster.signal(FIRST, signal.SIGKILL)
+        await eventually(lambda: has_quorum(ledger.etcd, node))
+    with pytest.raises(BrokenChain, match="record 1 is missing" if is_read_afresh else "key"):
+        await Copy(ledger.etcd, node).check()
+
+
+async def test_a_damaged_heartbeat_counts_as_absent(ledger):
+    good = msgspec.json.encode(own := Heartbeat(2.0, 1.0))
+    damaged = {b"a": good.replace(b'"at"', b'"au"'), b"b": good[:-1], b"\xe3": good}
+    await ledger.etcd.transact([put(PRESENCE + name, value) for name, value in damaged.items()])
+    assert await exchange_heartbeats(ledger.etcd, "gateway-0", own, 30) == {"gateway-0": own}
+
+
+async def test_the_alarm_log_is_read_without_the_mark_of_its_last_entry(ledger):
+    events = [await ledger.events.add(f"alarms/{n}", b"shelved") for n in range(2)]
+    await ledger.etcd.transact([delete(keys.LAST_EVENT)])  # as a copy of a damaged key lacks it
+    assert await ledger.events.after() == events
+    assert await ledger.events.after(events[0].position) == events[1:]
+    assert await ledger.events.after(events[1].position) == []

@@ -173,9 +173,40 @@ async def test_a_disk_is_kept_if_the_same_ledger_has_lost_its_records(cluster):
     assert cluster.keepers[A].disk.holdings().newest.sequence == 18
 
 
-async def test_a_follower_notices_that_the_ledger_went_back_to_a_backup(cluster, ledger):
+async def test_the_advice_leads_back_to_the_true_disks_after_a_needless_recovery(cluster, ledger):
+    await append_refusals(ledger, 5)
+    await cluster.stop(A)
+    head = await append_refusals(ledger, 5)
+    await cluster.stop(B, C)
+    put_away(cluster, "true")
+    put_back(cluster, "true", A)
+    cluster.start(A, B, C)
+    await complains(cluster, B, "ledger recover")
+    assert await operate(cluster, "recover", A, "--accept-loss") == 0
+    await cluster.voting()
+    await cluster.stop(B, C)
+    put_back(cluster, "true", B)
+    put_back(cluster, "true", C)
+    cluster.start(B, C)
+    await complains(cluster, B, f"move away the folder of {A}.")
+    await cluster.stop(A)
+    cluster.wipe(A)
+    cluster.start(A)
+    await cluster.voting()
+    async with cluster.client() as reader:
+        assert await reader.verify_chain() == head
+
+
+@pytest.mark.parametrize("has_read_the_head", [False, True])
+async def test_a_follower_notices_that_the_ledger_went_back_to_a_backup(
+    cluster, ledger, has_read_the_head
+):
     copy = LedgerCopy(head=await append_refusals(ledger, 5), entries=await ledger.page(0))
     await append_refusals(ledger, 5)
+    if has_read_the_head:  # at a revision that the restored ledger does not reach
+        for _ in range(10):
+            await ledger.etcd.transact([put(b"filler", b"")])
+        await ledger.head()
     async with aclosing(ledger.follow(0)) as entries:
         for _ in range(10):
             await anext(entries)
@@ -276,11 +307,45 @@ async def test_the_ledger_returns_after_etcd_could_not_start_for_a_while(tmp_pat
         assert await ledger.verify_chain() == head
 
 
-async def test_five_members_give_up_their_votes_one_at_a_time(tmp_path, monkeypatch):
+def five_members(root):
     description = describe_local(Simulated(areas=8), private_loopback_subnet(), 1)
     for machine in ("machine-3", "machine-4"):
         description.machines[machine].roles.append("ledger")
-    certify_all(tmp_path, config := configure(description, None))
+    certify_all(root, config := configure(description, None))
+    return config
+
+
+async def test_an_interrupted_rejoin_keeps_its_turn_but_not_for_ever(tmp_path, monkeypatch):
+    monkeypatch.setattr(keeper, "TURN_KEPT_S", 3600, raising=False)
+    async with live_ledger(tmp_path, five_members(tmp_path)) as cluster:
+        first, second, *_ = sorted(set(cluster.names) - {await cluster.leader()})
+        is_interrupted, may_retry = asyncio.Event(), asyncio.Event()
+
+        async def hold(*_):
+            await may_retry.wait()
+
+        async def add_learner(etcd, sponsor, node, real=keeper.members.add_learner):
+            if node.name != first or may_retry.is_set():
+                return await real(etcd, sponsor, node)
+            cluster.keepers[first]._replacement.check_may_begin = hold
+            is_interrupted.set()
+            raise scrub.Unavailable("the sponsor has stopped")
+
+        monkeypatch.setattr(keeper.members, "add_learner", add_learner)
+        await cluster.stop(first)
+        cluster.start(first)
+        await asyncio.wait_for(is_interrupted.wait(), PATIENCE_S)
+        await cluster.stop(second)
+        cluster.start(second)
+        await complains(cluster, second, f"waiting for {first} to rejoin first")
+        cluster.keepers[first]._turn_ends_s -= keeper.TURN_KEPT_S
+        await cluster.voting(second)
+        may_retry.set()
+        await cluster.voting()
+
+
+async def test_five_members_give_up_their_votes_one_at_a_time(tmp_path, monkeypatch):
+    config = five_members(tmp_path)
     catch_up, is_copied = keeper.catch_up, asyncio.Event()
 
     async def slowly(*arguments):

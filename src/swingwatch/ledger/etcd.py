@@ -252,15 +252,35 @@ class Etcd:
         answer = await self.ask_any(path, body, reply, timeout_s)
         if answer.header.revision < least_revision:
             self._pass_over()
+            if await self._has_gone_back(least_revision, timeout_s):
+                self._logged_revision = 0
             raise Unavailable(f"member {answer.header.member_id:x} answered from an old revision")
         return answer
+
+    async def _has_gone_back(self, revision: int, timeout_s: float) -> bool:
+        """After `recover` or `restore`, a majority is below it even when asked through the log."""
+        body, below = {"success": [delete(NOTHING)]}, 0
+        async with aclosing(self._all_answers("kv/txn", body, Outcome, timeout_s)) as answers:
+            async for answer in answers:
+                if answer.header.revision >= revision:
+                    return False
+                if (below := below + 1) > len(self.members) // 2:
+                    return True
+        return False
 
     async def _answers(
         self, path: str, body: Json, reply: type[Answer], timeout_s: float
     ) -> AsyncGenerator[Answer]:
         """Of all the members that give a current one, as they come."""
         least_revision = self._logged_revision
+        async with aclosing(self._all_answers(path, body, reply, timeout_s)) as answers:
+            async for answer in answers:
+                if answer.header.revision >= least_revision:
+                    yield answer
 
+    async def _all_answers(
+        self, path: str, body: Json, reply: type[Answer], timeout_s: float
+    ) -> AsyncGenerator[Answer]:
         async def ask(member: Node) -> Answer | None:
             with suppress(Unavailable):
                 return await self.ask(member, path, body, reply, timeout_s)
@@ -269,7 +289,7 @@ class Etcd:
         asks = [asyncio.create_task(ask(member)) for member in self.members]
         try:
             for each in asyncio.as_completed(asks):
-                if (answer := await each) and answer.header.revision >= least_revision:
+                if answer := await each:
                     yield answer
         finally:
             for task in asks:

@@ -55,8 +55,8 @@ class EventLog:
 
     async def after(self, position: int = 0, *, timeout_s: float = TIMEOUT_S) -> list[LoggedEvent]:
         last = await self._etcd.range(keys.LAST_EVENT, timeout_s=timeout_s)
-        if not any(pair.mod_revision > position for pair in last.kvs):
-            return []  # spares etcd a scan of every event
+        if any(pair.mod_revision == position for pair in last.kvs):
+            return []  # spares etcd a scan of every event. A mark that is damaged costs that scan
         found = await read_summed(
             self._etcd, *ALL_EVENTS, timeout_s, min_create_revision=position + 1
         )

@@ -47,6 +47,7 @@ class Report(Struct, kw_only=True):
         False  # it was restored or recovered from, and no other voter has joined it yet
     )
     records: int = 0  # that the disk is known to hold. It may have one append more
+    keeps_turn: bool = False  # its rejoin was interrupted a moment ago, and it tries again
     plan: StartPlan | None = None  # that it started under
     problem: str = ""
     outlook: Outlook | None = None
@@ -84,10 +85,7 @@ def decide(
     if everyone_is_here and recover_from in holders:
         return StartPlan("recover", {recover_from: stays[recover_from]})
     if failing:
-        return (
-            f"etcd cannot start on {' and '.join(failing)}, and is tried again. If a disk is "
-            "beyond repair, move that member's folder away"
-        )
+        return _advice_on(failing, others=list(logs), quorum=quorum)
     too_few = f"fewer than {quorum} disks hold the ledger ({', '.join(holders) or 'none'})"
     if len(holders) >= quorum:
         too_few = f"{' and '.join(holders)} hold different ledgers, or have not finished a rejoin"
@@ -97,6 +95,18 @@ def decide(
         f"{too_few}, but there has been one: bring the disks back, restore a backup, or see "
         "`swingwatch ledger found --help`"
     )
+
+
+def _advice_on(failing: list[str], others: list[str], quorum: int) -> str:
+    """A recovery removes the other members, so their old disks cannot start beside a new one."""
+    advice = "If a disk is beyond repair, move that member's folder away"
+    if others and len(failing) >= quorum:
+        advice = (
+            "If those disks were put back after `ledger recover`, they are sound: to return to "
+            f"them, move away the folder of {' and '.join(others)}. Otherwise, move away a folder "
+            "that is beyond repair"
+        )
+    return f"etcd cannot start on {' and '.join(failing)}, and is tried again. {advice}"
 
 
 def _most_advanced(logs: Mapping[str, LogEnd], quorum: int) -> list[str]:

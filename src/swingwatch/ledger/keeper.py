@@ -49,6 +49,7 @@ RETRY_S = 3.0  # with every keeper at the gate and no plan, before such a disk i
 STORES_S = 1.0  # for the stores to say that they hold sealed records, before a ledger is founded
 ELECTING_S = 1.2  # without a leader, before anything is suspected
 UNLOGGED_TERMS = 100  # elections that were lost leave no entry, but raise the members' terms
+TURN_KEPT_S = 30.0  # once a rejoin is interrupted. One that always fails must not keep others out
 STEADY_S = 30.0  # an etcd that ran this long did not fail to start
 
 
@@ -68,6 +69,7 @@ class Keeper:
         self._upkeep = Upkeep(context, ledger)
         self._order, self._instance = Order(), secrets.token_hex(8)
         self._failed_starts = 0
+        self._turn_ends_s = 0.0  # 0 unless a rejoin was interrupted since this member last voted
         self._stands_first, self._term_at_start = False, 1
         self._seen_index = 0  # the last that this etcd called committed
 
@@ -90,12 +92,17 @@ class Keeper:
         damage = self._scrub.damage and f"its copy is damaged: {self._scrub.damage}"
         problem = "; ".join(filter(None, [self.report.problem, damage, self._upkeep.problem]))
         return replace(
-            self.report, outlook=self.leadership.outlook(), problem=problem, instance=self._instance
+            self.report,
+            outlook=self.leadership.outlook(),
+            problem=problem,
+            instance=self._instance,
+            keeps_turn=time.monotonic() < self._turn_ends_s,
         )
 
     async def _admit_and_supervise(self) -> None:
         try:
             await self.admit()
+            self._turn_ends_s = 0.0
             while await self._supervise():
                 log.warning(
                     "%s: etcd has stopped; starting it again on the same log", self.node.name
@@ -103,6 +110,8 @@ class Keeper:
                 self.start_in_place()
         except (Unavailable, OSError) as error:
             self.process.stop()
+            if self.report.phase == "joining" and self.disk.is_mid_join():
+                self._turn_ends_s = self._turn_ends_s or time.monotonic() + TURN_KEPT_S
             self.report = Report(problem=self.report.problem)
             self._note_problem(str(error))
             await asyncio.sleep(PROBE_S * random.uniform(0.5, 1.5))  # two may want the same turn

@@ -26,7 +26,10 @@ def segment(last_sequence: int) -> bytes:
 
 
 def sequence_of(key: bytes) -> int:
-    return int(key.rpartition(b"/")[2])
+    """Raises ValueError unless it is exactly a record's key."""
+    if key != record(sequence := int(key.removeprefix(RECORDS))):
+        raise ValueError(f"{key!r} is not a record's key")
+    return sequence
 
 
 def slot(place: Slot) -> bytes:

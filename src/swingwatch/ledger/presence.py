@@ -1,5 +1,7 @@
 """A heartbeat in the ledger, for gateways: it is the one place that all of them can reach."""
 
+from contextlib import suppress
+
 import msgspec
 from msgspec import Struct
 
@@ -26,8 +28,12 @@ async def exchange_heartbeats(
 async def read_heartbeats(
     etcd: Etcd, *steps_before: Json, timeout_s: float = TIMEOUT_S
 ) -> dict[str, Heartbeat]:
-    """Raises Unavailable."""
+    """Skips a damaged one, as a live gateway soon writes another. Raises Unavailable."""
     steps = [*steps_before, read(PRESENCE, past(PRESENCE))]
     pairs = (await etcd.transact(steps, timeout_s=timeout_s)).pairs(-1)
-    decode = msgspec.json.Decoder(Heartbeat).decode
-    return {pair.key.removeprefix(PRESENCE).decode(): decode(pair.value) for pair in pairs}
+    beats = {}
+    for pair in pairs:
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):
+            name = pair.key.removeprefix(PRESENCE).decode()
+            beats[name] = msgspec.json.decode(pair.value, type=Heartbeat)
+    return beats

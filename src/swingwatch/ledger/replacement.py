@@ -56,14 +56,15 @@ class Replacement:
         is_last_spare = len(voters) - 1 <= len(self._etcd.members) // 2
         for node in (node for node in self._others if node.name in reports):
             has_vote = any(member.is_of(node) for member in voters)
-            if reports[node.name].phase == "joining" or (is_last_spare and not has_vote):
+            goes_first = not has_vote and (is_last_spare or reports[node.name].keeps_turn)
+            if reports[node.name].phase == "joining" or goes_first:
                 raise Unavailable(f"waiting for {node.name} to rejoin first")
 
     async def make_room(self, sponsor: Node) -> None:
         """Without room for both, the old copy goes once another member's is proved in its place."""
         size_bytes = (await self._status(sponsor)).db_size
         if not self._disk.has_room(size_bytes):
-            if not await self._sound_member():
+            if not await self._sound_member(prefer_leader=True):
                 raise Unavailable("there is no room for two copies, and the others' are damaged")
             await asyncio.to_thread(self._disk.drop_set_aside)
         if not self._disk.has_room(size_bytes):
@@ -79,7 +80,8 @@ class Replacement:
             log.error("%s: the new copy is damaged: %s", self._node.name, error)
             asks = (ask_keeper(self._context, node, Order(scrub=True)) for node in self._others)
             await asyncio.gather(*asks)
-            if sound := await self._sound_member():
+            # Some damage shows only in a copy of the leader's file, and not in its answers.
+            if sound := await self._sound_member(prefer_leader=False):
                 await self._give_lead_to(sound)
                 raise Unavailable(
                     f"the copy was damaged, and comes from {sound.name} now"
@@ -88,13 +90,13 @@ class Replacement:
             if kept := await asyncio.to_thread(self._disk.keep_set_aside, str(error)):
                 log.error("%s: every member's copy is damaged; keeping %s", self._node.name, kept)
 
-    async def _sound_member(self) -> Node | None:
-        """The leader, if its copy is sound. None if a quorum's copies are all damaged."""
+    async def _sound_member(self, *, prefer_leader: bool) -> Node | None:
+        """None if a quorum's copies are all damaged."""
         statuses = await asyncio.gather(*(members.status_of(self._etcd, n) for n in self._others))
         pairs = zip(self._others, statuses, strict=True)
         voters = [(node, s) for node, s in pairs if s and s.leader and not s.is_learner]
         damaged = 0
-        for node, _ in sorted(voters, key=lambda each: not each[1].is_leader):
+        for node, _ in sorted(voters, key=lambda each: each[1].is_leader != prefer_leader):
             try:
                 with suppress(Unavailable):
                     await Copy(self._etcd, node).check()

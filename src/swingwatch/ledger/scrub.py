@@ -52,8 +52,25 @@ class Copy:
             older = await self._read(keys.RECORDS, found.kvs[0].key, revision=at, count_only=True)
             if older.count:
                 raise BrokenChain(f"record {first} is missing")
+        if not first and entries:
+            await self._check_oldest(entries[0], at)
         await self._check_index(entries, at)
         return entries[-1].sequence + 1 if len(found.kvs) > PAGE_RECORDS else None
+
+    async def _check_oldest(self, oldest: Entry, at: int) -> None:
+        """If the catalogue does not list the record before it, no member may still have that."""
+        before, marks = oldest.sequence - 1, (await self._read(keys.SEALED, revision=at)).kvs
+        if not before or [pair.value for pair in marks] == [b"%d" % before]:
+            return
+
+        async def has_it(node: Node) -> bool:
+            with suppress(Unavailable):
+                found = await self._etcd.ask(node, "kv/range", {"key": keys.record(before)}, Range)
+                return any(Entry(before, p.value).hash == oldest.previous_hash for p in found.kvs)
+            return False
+
+        if any(await asyncio.gather(*(has_it(n) for n in self._etcd.members if n != self._node))):
+            raise BrokenChain(f"record {before} is missing")
 
     async def _check_index(self, entries: list[Entry], at: int) -> None:
         placed = sorted((entry.slot, entry.sequence) for entry in entries)

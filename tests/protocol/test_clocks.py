@@ -12,6 +12,7 @@ from bench.protocol.trial import AREAS, START_S, fits
 from swingwatch.arrays import WINDOW_S
 from swingwatch.cluster.local import lay_out
 from swingwatch.protocol.area import Fitted
+from swingwatch.protocol.messages import ClusterTime
 
 HOUR_S, DAY_S = 3600, 24 * 3600
 ERRORS_S = [sign * size_s for size_s in (40, HOUR_S, 2 * DAY_S) for sign in (1, -1)]
@@ -178,6 +179,34 @@ def test_machines_that_are_up_before_the_concentrator_do_not_record_the_future(
     site.set_stamps(0)
     site.wait(8)
     assert site.answers()
+
+
+@pytest.mark.parametrize("error_s", [0, 40, HOUR_S])
+@pytest.mark.parametrize("witness", ["areas", "disk"])
+def test_a_clock_that_ran_through_a_long_stop_confirms_only_the_right_time(witness, error_s):
+    site = Site(ONE_SERVER)
+    site.wait(32)
+    site.set_stamps(None)
+    site.set_clocks(site.nodes, error_s)
+    site.restart(site.coordinators if witness == "areas" else site.nodes, 100)
+    site.wait(1)
+    if witness == "disk":
+        for coordinator in site.coordinators:
+            coordinator.machine.recall_time(site.network.now_s - coordinator.steady_s)
+    site.wait(25)
+    assert site.refuses() == (error_s == 0)
+    assert [status.is_time_confirmed for status in site.statuses()] == [error_s == 0] * 3
+
+
+def test_liars_cannot_pass_for_areas_that_kept_the_time():
+    site = Site(ONE_SERVER)
+    site.set_stamps(None)
+    site.set_clocks(site.nodes, HOUR_S)
+    site.restart(site.nodes, 5)
+    site.wait(1)
+    liar = site.areas[0]
+    liar.machine.received(ClusterTime(liar.wall_s, None, True), liar.steady_s, liar.wall_s)
+    assert not site.records_of_the_next(30)
 
 
 def test_a_few_areas_with_right_stamps_confirm_the_time_though_most_are_behind():

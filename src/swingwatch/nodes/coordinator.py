@@ -1,18 +1,22 @@
-"""A coordinator's process. It keeps nothing on disk: the ledger holds all that must last."""
+"""A coordinator's process. The ledger holds all that must last, so it can do without its disk."""
 
 import asyncio
 import logging
 import time
 from collections.abc import Iterable
+from contextlib import suppress
+from math import inf
 
 import msgspec
 
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
+from swingwatch.files import read_at_most, write_durably
 from swingwatch.ledger.chain import Fenced, Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
+from swingwatch.protocol.clock import AGREEMENT_S
 from swingwatch.protocol.coordinator import Coordinator, State
 from swingwatch.protocol.messages import FromArea, FromPeer, ToArea
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
@@ -31,6 +35,7 @@ LIMITS_BY_ROLE = {
 STATUS_EVERY_S = 0.5
 RECENT_RECORDS = 256  # more than all the versions of the windows that can be revised
 NEARBY_S = 0.002
+TIME_FILE = "time.json"  # the confirmed time, less the monotonic clock
 
 _encode = msgspec.msgpack.Encoder().encode
 _from_area = msgspec.msgpack.Decoder(FromArea).decode
@@ -57,6 +62,9 @@ class CoordinatorNode:
     def __init__(self, context: NodeContext, pace: Pace | None = None) -> None:
         self._context = context
         self._coordinator = Coordinator(context.name, context.config, pace)
+        with suppress(msgspec.DecodeError):
+            saved = read_at_most(context.data_dir / TIME_FILE, 100)
+            self._coordinator.recall_time(msgspec.json.decode(saved, type=float))
         self._poller = Poller(self._poll)
         self._started_at_s = time.time()
         self._area_of = {node.name: node.number for node in context.config.with_role("area")}
@@ -75,6 +83,7 @@ class CoordinatorNode:
                         tasks.create_task(keep_linked(context, node, self._peers, PEER_LIMITS))
                 tasks.create_task(self._use_ledger(ledger))
                 tasks.create_task(self._report_status())
+                tasks.create_task(self._save_time())
                 tasks.create_task(self._poller.run())
         finally:
             server.close()
@@ -153,6 +162,24 @@ class CoordinatorNode:
             await asyncio.sleep(STATUS_EVERY_S)
             self._coordinator.nearby_peers = self.nearby_peers()
             self._send_status(self._watchers)
+
+    async def _save_time(self) -> None:
+        """With it, the next run can confirm its time though no samples come."""
+        path, saved_s = self._context.data_dir / TIME_FILE, inf
+
+        def save(offset_s: float) -> None:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            write_durably(path, msgspec.json.encode(offset_s))
+
+        while True:
+            await asyncio.sleep(STATUS_EVERY_S)
+            offset_s = self._coordinator.confirmed_offset_s()
+            if offset_s is not None and abs(offset_s - saved_s) > AGREEMENT_S:
+                saved_s = offset_s
+                try:
+                    await asyncio.to_thread(save, offset_s)
+                except OSError as error:
+                    log.warning("cannot save %s: %r", path, error)
 
     def _send_status(self, links: Iterable[Link]) -> None:
         if status := self._coordinator.status(time.monotonic()):

@@ -76,6 +76,7 @@ class Area:
         self._asked: dict[Subject, Fitted | None] = {}
         self._with_swings: deque[tuple[int, bool, bytes]] = deque(maxlen=MAX_KEPT_REPORTS)
         self._newest_epoch = 0
+        self._kept_offset_s: float | None = None  # confirmed time, less the monotonic clock
         self._awaited_samples_until_s = 0.0
 
     def poll(self, steady_s: float, wall_s: float) -> AreaReady:
@@ -91,13 +92,15 @@ class Area:
             if not complete and left_s > 0:
                 self._awaited_samples_until_s = now_s
                 return AreaReady([], steady_s + min(left_s, max(LOOK_AGAIN_S, (now_s - end) / 4)))
-            messages = self._close(end, now_s)
+            messages = self._close(end, now_s, steady_s)
         return AreaReady(messages, steady_s + end + STEP_S - FIRST_LOOK_S - now_s)
 
     def received(self, message: ToArea, steady_s: float, wall_s: float) -> FromArea | None:
         """The answer, for whichever coordinator sent it."""
         if isinstance(message, ClusterTime):
             self.clock.told(message.time_s, steady_s, wall_s)
+            if message.is_confirmed:
+                self._kept_offset_s = message.time_s - steady_s
             if (since_s := message.hand_over_since_s) is None:
                 return None
             return HandedOver([kept for kept in self._with_swings if kept[0] >= since_s])
@@ -108,7 +111,7 @@ class Area:
             return self._report(message.subject, self.clock.now(steady_s, wall_s))
         return self._reply(message)
 
-    def _close(self, end: int, now_s: float) -> list[tuple[str, FromArea]]:
+    def _close(self, end: int, now_s: float, steady_s: float) -> list[tuple[str, FromArea]]:
         self._closed_end, subject, samples = end, Subject("window", end), self._samples
         if subject in self._windows:  # the clock stepped back, and a window has one report
             return []
@@ -127,6 +130,7 @@ class Area:
             report = fitted.respondent.report if fitted else b""  # a liar's differ each time
             closed = WindowClosed(end, report, wall_s, newest_s, late_span_s, health)
             closed.late_reports, closed.is_behind = late_reports, is_behind
+            closed.kept_s = None if self._kept_offset_s is None else steady_s + self._kept_offset_s
             messages.append((coordinator, closed))
         self._keep(end, True, report)
         for late_end, late_report in late_reports:

@@ -49,6 +49,7 @@ class AreaClocks:
     samples_s: float | None = None
     each_samples_s: Sequence[float] = ()  # of every area whose streams run
     stamps_s: Sequence[float] = ()  # their newest, as times
+    kept_s: Sequence[float] = ()  # a confirmed time, of every area that has run since it had one
 
     def in_step(self, offset_s: float, late_s: float = OLDEST_PROOF_S) -> list[float]:
         """Those that a late stream explains."""
@@ -73,6 +74,7 @@ class VotedClock:
         self.is_unanimous = False  # most votes are for it, and no machine is against
         self.samples_ahead_s: float | None = None  # only while the samples dispute it
         self.may_be_behind = False  # this machine is ahead of it, and may have been suspended
+        self.kept_s: float | None = None  # the confirmed time of this coordinator's last run
         self._most, self._hostile_budget = (coordinators + 2) // 2 + 1, hostile_budget
         self._timely_s = sample_wait_s + MAX_LINK_DELAY_S
         self._lead_s = 0.0  # of the samples over this time, before the machine's clock jumped
@@ -190,12 +192,16 @@ class VotedClock:
             return True  # however many sensors are wrong, these must be heard
         if max(reached, behind) > hostile:
             return reached > hostile and reached + hostile >= behind
-        # With no samples but liars', a long stop cannot be told from clocks that are ahead.
-        return waited_s >= SAMPLES_WAIT_S and unrecorded_s - waited_s <= OLDEST_PROOF_S
+        # With no samples but liars', only a monotonic clock that ran through a long stop can tell
+        # it from clocks that are ahead. A reboot or a suspend can only leave such a clock behind.
+        is_kept = _agreeing(areas.kept_s, offset_s, OLDEST_PROOF_S) > hostile or (
+            self.kept_s is not None and abs(self.kept_s - offset_s) <= OLDEST_PROOF_S
+        )
+        return waited_s >= SAMPLES_WAIT_S and (is_kept or unrecorded_s - waited_s <= OLDEST_PROOF_S)
 
 
-def _agreeing(votes_s: Sequence[float], offset_s: float) -> int:
-    return sum(abs(vote_s - offset_s) <= AGREEMENT_S for vote_s in votes_s)
+def _agreeing(votes_s: Sequence[float], offset_s: float, within_s: float = AGREEMENT_S) -> int:
+    return sum(abs(vote_s - offset_s) <= within_s for vote_s in votes_s)
 
 
 def _agreed_s(votes_s: Sequence[float]) -> float | None:

@@ -399,7 +399,9 @@ class Coordinator:
             return
         if self._tells_time and (is_due or not told_time):
             owed = roster.owed_the_time(steady_s, now_s)
-            self._ready.to_areas += [roster.tell_time(area, now_s) for area in owed]
+            self._ready.to_areas += [
+                roster.tell_time(area, now_s, clock.is_confirmed) for area in owed
+            ]
         if is_due:
             roster.heard.forget_old(self._peers.last_window_end or 0, now_s)
 
@@ -414,11 +416,17 @@ class Coordinator:
 
     # These events only add to what is known. The next `poll` acts on it.
 
+    def recall_time(self, offset_s: float) -> None:
+        """Its last run's confirmed time, less the monotonic clock."""
+        self._clock.kept_s = offset_s
+
     def area_linked(self, area: int, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)
         self._roster.link_up(area, now_s)
         if now_s is not None and self._tells_time:
-            self._ready.to_areas.append(self._roster.tell_time(area, now_s))
+            self._ready.to_areas.append(
+                self._roster.tell_time(area, now_s, self._clock.is_confirmed)
+            )
 
     def area_unlinked(self, area: int, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)
@@ -475,6 +483,9 @@ class Coordinator:
     def peer_unlinked(self, peer: str, steady_s: float) -> None:
         if (now_s := self._clock.now(steady_s)) is not None:
             self._peers.link_down(peer, now_s)
+
+    def confirmed_offset_s(self) -> float | None:
+        return self._clock.now(0.0) if self._clock.is_confirmed else None
 
     def status(self, steady_s: float) -> CoordinatorStatus | None:
         if (now_s := self._clock.now(steady_s)) is None:

@@ -57,6 +57,7 @@ class WindowClosed(Message):
     # For earlier windows in which late samples show a swing: its end and a report, once each.
     late_reports: Annotated[list[tuple[int, bytes]], Meta(max_length=MAX_LATE_REPORTS)] = []
     is_behind: bool = False  # its machine was too busy for it to do all its work in time
+    kept_s: Time | None = None  # the last confirmed time that it was told, run on since
 
 
 class HandedOver(Message):
@@ -98,6 +99,7 @@ class Reply(Message):
 class ClusterTime(Message):
     time_s: float
     hand_over_since_s: float | None = None  # on a new link, it asks for `HandedOver`
+    is_confirmed: bool = False
 
 
 class Beat(Message):

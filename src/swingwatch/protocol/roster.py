@@ -28,9 +28,10 @@ class LinkedArea:
     behind_at_s: float = -inf
     is_out_of_step: bool = False  # the last window that it closed was not the current one
     health: Health = field(default_factory=Health)
-    # These two are from the coordinator's monotonic clock.
+    # These three are from the coordinator's monotonic clock.
     wall: Ratchet = field(default_factory=lambda: Ratchet(memory=5))
     sample_offset_s: float | None = None
+    kept_offset_s: float | None = None
 
     def has_all_of(self, end: int) -> bool:
         """A refit before then would be spent on a part of the window."""
@@ -118,6 +119,7 @@ class Roster:
         presence.newest_sample_s = inf if newest_s is None else newest_s
         presence.wall.add(said.wall_s - steady_s)
         presence.sample_offset_s = None if newest_s is None else newest_s - steady_s
+        presence.kept_offset_s = None if said.kept_s is None else said.kept_s - steady_s
         if now_s is not None:
             self.heard.add(area, said.end, True, said.report, now_s)
             for end, report in said.late_reports:
@@ -148,12 +150,12 @@ class Roster:
     def have_all_handed_over(self) -> bool:
         return len(self._handed_over) == len(self.ids)
 
-    def tell_time(self, area: int, now_s: float) -> tuple[int, ClusterTime]:
+    def tell_time(self, area: int, now_s: float, is_confirmed: bool) -> tuple[int, ClusterTime]:
         """The first time on a link, it also asks for the reports that may have been lost."""
         presence = self.linked[area]
         since_s = self.heard.wanted_since_s(now_s) if presence.told_time_at_s == -inf else None
         presence.told_time_at_s = now_s
-        return area, ClusterTime(now_s, since_s)
+        return area, ClusterTime(now_s, since_s, is_confirmed)
 
     def is_time_for_clocks(self, now_s: float) -> bool:
         """True once a window, between solves: that is how often the areas say their time."""
@@ -166,7 +168,8 @@ class Roster:
         samples = [p.sample_offset_s for p in present if p.sample_offset_s is not None]
         medians = [median_low(v) if 2 * len(v) > len(self.ids) else None for v in (walls, samples)]
         stamps_s = [p.newest_sample_s for p in present if p.sample_offset_s is not None]
-        return AreaClocks(medians[0], medians[1], samples, stamps_s)
+        kept_s = [p.kept_offset_s for p in present if p.kept_offset_s is not None]
+        return AreaClocks(medians[0], medians[1], samples, stamps_s, kept_s)
 
     def forget_times(self) -> None:
         """Cluster time has stepped, so every area must be told, and hand over again."""

@@ -1,0 +1,24 @@
+# TM4: after a restart with most streams down, nothing was recorded and a swing raised no alarm
+
+**Found by** the model that fixed the clocks, and shown on real processes by the tester of those fixes, also a model. The fixes of [LG2](bug-lg2-wrong-clock-records-the-future.md) and CO15 caused it. It is fixed in part.
+
+**How it showed.** A server with ten areas was stopped for 35 s, and nine streams were still down at its start. No window got a record, and a swing of 200 mHz in the tenth area raised no alarm but `no_records`. Release 0.5.0 recorded it.
+
+**Cause.** After a stop of over 30 s, only the samples of more than f areas could confirm the time.
+
+**Fix.** A monotonic clock that ran through the stop is a witness too. Each coordinator saves its confirmed time, less the monotonic clock, in `time.json`. Each area keeps the last confirmed time that it was told, and reports it.
+If no samples come for 10 s, the machines' time is confirmed when it is within 30 s of the coordinator's own kept time, or of those of more than f areas. A reboot or a suspend can only leave a kept time behind, so it never vouches for the future.
+
+**Tests.** `test_a_clock_that_ran_through_a_long_stop_confirms_only_the_right_time` and `test_liars_cannot_pass_for_areas_that_kept_the_time` in `tests/protocol/test_clocks.py`, and `tests/protocol/test_kept_time.py`.
+
+**Cost.** A coordinator writes one small file at its start and after each step of the time. It works without it. `ClusterTime` and `WindowClosed` each have a new optional field. An area may get its first confirmed time only 30 s after the cluster's start.
+
+**Still open.** If every coordinator's machine was rebooted, and all but f of the areas were restarted, as in a power cut of the one server, no witness is left. The same holds for the first start after an upgrade from 0.5.0 in which everything was stopped.
+Nothing is then recorded until more than f areas have samples. Clients get `overdue` and `no_records`, and the gap is filled afterwards. `tests/known/test_time.py` shows it.
+
+No rule can safely record the current window then. Take a right clock after an hour's stop, with f honest areas. Then take a clock that is an hour ahead after a short stop, with f areas that lie or share that clock. The coordinators get the same
+messages, ledger and files in both. Whatever records in the first case records an hour of the future in the second, which is CO15. That cannot be taken back and stops the service for the hour, so the older bug was the worse one.
+
+**Rejected.** Running cluster time on from the last record. That never records the future, but the areas' samples would be early by it, and their swings would enter no window.
+
+**Left to try.** Coordinators without a confirmed time could pass reported swings to the gateways, for an alarm that needs no record. An operator could also be given a way to vouch for the time.

@@ -12,4 +12,4 @@ counted then, and those may all be liars'.
 **Test.** `test_machines_that_are_up_before_the_concentrator_do_not_record_the_future` in `tests/protocol/test_clocks.py`.
 
 **Cost.** If all coordinators were down for over 30 s, and at most f areas have samples, nothing is recorded until more have. Clients get `overdue` and the alarm `no_records`, and the
-gap is filled afterwards. A swing that only those few areas see meanwhile raises no alarm at the time.
+gap is filled afterwards. A swing that only those few areas see meanwhile raises no alarm at the time. [TM4](bug-tm4-few-areas-after-a-restart.md) has since ended that cost wherever a monotonic clock ran through the stop.

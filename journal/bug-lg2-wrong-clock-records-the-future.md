@@ -19,7 +19,7 @@ use the frames. After a step a coordinator starts afresh, as its waits were by t
 samples come: after a power cut the server is up before its concentrator, which is just when its clock is likeliest to be wrong.
 
 **Cost.** After all coordinators restart, the first record waits for the areas' next report, which is up to 2 s. With no samples it waits 10 s. A cluster whose coordinators were all stopped for
-over 30 s, and which has no samples, records nothing until they come. Its clients get `overdue` in place of `too_few_areas`, and the gap is filled later.
+over 30 s, and which has no samples, records nothing until they come. Its clients get `overdue` in place of `too_few_areas`, and the gap is filled later ([TM4](bug-tm4-few-areas-after-a-restart.md) narrows that).
 `Beat` and `CoordinatorStatus` have new optional fields.
 
 **What no fix can reach.** Sensors that share the wrong clock confirm it. A new ledger with no samples has only the machines' word. A start with the clock less than 30 s ahead

@@ -12,6 +12,6 @@
 
 **Cost.** One more pass over the areas' clocks for each estimate. Its time was not measured.
 
-**Still open.** No clock on the machine shows the pause, so the estimate from before it stays current until the areas' next reports have been compared and the gateways have heard, which is up to about 3.5 s.
+**Still open.** When the tester's case was rerun, the stream sent no old `record`, but `latest` was old for about 1 s. No clock on the machine shows the pause, so the estimate from before it stays current until the areas' next reports have been compared and the gateways have heard, which is up to about 3.5 s.
 A window that closes before the new frames have come can be recorded too. Areas could shorten that by reporting a jump of their streams at once, which was not tried. The moment before the first new frame cannot be helped.
 `tests/known/test_time.py` shows it.

@@ -94,3 +94,17 @@ def test_es24_interpolated_values_give_no_mode_that_the_grid_lacks(run):
         return np.array([np.interp(world.t, world.t[::15], row[::15]) for row in hz])
 
     assert not [m for r in run(world, interpolated) for m in r.modes if m.frequency_hz > 1]
+
+
+def swelling(world):
+    return 1 + 0.8 * np.sin(2 * np.pi * (world.t / world.draw(15, 30) + world.draw(0, 1)))
+
+
+@xfail_mostly(reason="ES25: a tone that swells and fades quickly is published as a mode")
+def test_es25_a_quickly_swelling_tone_is_no_natural_mode(run):
+    world = grid(150, seed=21)
+    hz = (world.main.mean_hz + world.fast.mean_hz) / 2
+    world.force(hz, world.draw(8, 20), swelling(world))
+    world.blow(world.draw(85, 110), world.draw(40, 100))
+    modes = [mode for record in run(world) for mode in record.modes if mode.kind == "natural"]
+    assert not [mode.damping_pct for mode in modes if abs(mode.frequency_hz - hz) < 0.04]

@@ -280,6 +280,24 @@ def test_a_machine_starts_although_the_certificate_of_a_node_that_left_has_expir
         dispatch(["node", f"--dir={installed}"])
 
 
+def test_node_leaves_the_operators_own_keys_alone(init, root):
+    init()
+    own = bundle_of(root, "coast") / "certificates/company/api-2027.key"
+    own.parent.mkdir()
+    own.write_text("a secret")
+    with pytest.raises(UserError, match="does not have that address"):
+        dispatch(["node", f"--dir={bundle_of(root, 'coast')}"])
+    assert own.exists()
+
+
+def test_rekeying_the_operator_revokes_its_token_under_any_name(init, root):
+    init()
+    (root / "token").write_text(leaked := add_token(root, "scripts", "operator"))
+    init()
+    init(EXAMPLE, "--rekey=operator")
+    assert holder_of(bundle_of(root, "north"), leaked) is None
+
+
 def test_a_trial_keeps_its_grid_when_init_runs_again(init, root):
     trial, plan = (DEPLOY / "trial.toml").read_text(), root / "simulation" / "plan.json"
     assert init(trial).area_ids() == list(range(40))

@@ -112,6 +112,17 @@ async def test_a_crowd_shares_its_reads_of_a_far_ledger(rig, path):
     assert len(trips) < 400 / 8
 
 
+async def test_silent_connections_leave_descriptors_for_other_clients(rig, monkeypatch):
+    monkeypatch.setattr(connections, "STRANGER_S", 1e6)
+    with monkeypatch.context() as at_its_start:
+        at_its_start.setattr("resource.getrlimit", lambda _: (20, 20))
+        await rig.start(0)
+    silent = [await send(rig, b"") for _ in range(30)]
+    assert await read_to_the_end(silent[0][0]) == b""
+    for _, writer in silent:
+        writer.close()
+
+
 async def test_an_areas_certificate_does_not_pass_for_a_gateways(rig):
     url, authority = use_tls(rig)
     files = NodeContext(rig.root, rig.config, "area-0").credentials()

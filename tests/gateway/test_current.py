@@ -178,16 +178,14 @@ async def test_follow_does_not_take_its_time_from_heartbeats_that_lag():
     assert got[0].age_s >= 10
 
 
-@pytest.mark.parametrize(
-    ("wall_ahead_s", "error_s"), [(0, 0), (3600, 0.1), (-3600, 0.1)], ids=["right", "fast", "slow"]
-)
-def test_a_slow_first_heartbeat_never_makes_the_time_too_early(monkeypatch, wall_ahead_s, error_s):
+@pytest.mark.parametrize("wall_ahead_s", [0, -2, 3600, -3600])
+def test_a_slow_first_heartbeat_never_makes_the_time_too_early(monkeypatch, wall_ahead_s):
     """It was asked for at 996.9, sent at 997 and heard at 1000."""
     clocks = SimpleNamespace(monotonic=lambda: 50.0, time=lambda: 1000.0 + wall_ahead_s)
     monkeypatch.setattr(stream_time, "time", clocks)
     known = stream_time.StreamTime()
     known.measured(997.0, asked_s=46.9)
-    assert known.now_s() == pytest.approx(1000 + error_s)
+    assert known.now_s() == pytest.approx(1000.1)
     assert known.heard(995.0)
     known.measured(900.0, asked_s=50.0)  # the gateway's own clock has been corrected
     assert known.now_s() == pytest.approx(900)
@@ -203,14 +201,49 @@ def test_a_slow_round_trip_does_not_undo_a_quick_one(monkeypatch):
     assert known.now_s() == pytest.approx(1000)
 
 
+def test_the_time_does_not_sink_on_a_link_that_lags_for_hours(monkeypatch):
+    elapsed_s = 0.0
+    clocks = SimpleNamespace(monotonic=lambda: elapsed_s, time=lambda: 1000 + elapsed_s)
+    monkeypatch.setattr(stream_time, "time", clocks)
+    known = stream_time.StreamTime()
+    known.measured(1000.0, asked_s=0.0)
+    for elapsed_s in range(10, 20_000, 10):
+        known.heard(994.0 + elapsed_s)
+        known.measured(994.0 + elapsed_s, asked_s=elapsed_s - 6.01)
+    assert known.now_s() == pytest.approx(1000 + elapsed_s, abs=0.01)
+
+
+async def test_follow_gets_what_it_called_overdue_while_its_first_request_was_held_up(
+    rig, monkeypatch
+):
+    rig.publish(count=5)  # the first closes after the client has started
+    await rig.start(0)
+    released = asyncio.Event()
+
+    async def held_up(*arguments):
+        await released.wait()
+        async with aclosing(read_stream(*arguments)) as events:
+            async for event in events:
+                yield event
+
+    monkeypatch.setattr("swingwatch.gateway.follow.read_stream", held_up)
+    async with collected(follow(rig.urls[:1])) as items:
+        end = (await until(lambda: items))[0].window.end
+        rig.publish(count=30)
+        await rig.settled()
+        released.set()
+        got = await until(lambda: [each for each in items if isinstance(each, Published)])
+    assert got[0].record.window.end == end
+
+
 async def test_follow_misses_no_record_if_it_loses_its_gateway_before_the_first(rig):
     rig.publish(count=5)
     await rig.start(0)
     async with collected(follow(rig.urls[:1])) as items:
         await subscribed(rig, 0)
+        await asyncio.sleep(0.2)
         await rig.stop(0)
         missed = rig.publish()
-        rig.now_s = rig.end  # so that it closed since the client started, however quick this is
         await rig.start(0)
         await until(lambda: any(getattr(each, "body", None) == missed.body for each in items))
 

@@ -103,6 +103,21 @@ async def test_an_index_that_cannot_be_trusted_is_worked_out_again(rig, fault, m
     assert reply.json["events"] == folded(rig)
 
 
+async def test_an_index_that_is_emptied_during_a_request_does_not_say_that_there_is_no_event(rig):
+    a_busy_hour(rig)
+    await rig.start(0)
+    await listed(rig)
+    index = rig.gateways[0].events
+    find = index._find
+
+    def emptied_first(connection, *arguments):
+        index._clear(connection)
+        return find(connection, *arguments)
+
+    index._find = emptied_first
+    assert (await rig.get("/v1/events")).status == 503
+
+
 async def test_a_lagging_gateway_says_so_but_answers_for_the_past(rig, monkeypatch):
     a_busy_hour(rig)
     await rig.start(0)

@@ -1,17 +1,21 @@
 """One folder a machine, with the configuration and only the keys that it needs."""
 
+import re
 from collections.abc import Collection
 from pathlib import Path
+from typing import get_args
 
 from swingwatch.cluster.certificates import OPERATOR, certify_all, revoke, trusts_of
 from swingwatch.cluster.description import API_CERTIFICATE, API_KEY
 from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, TOKEN_FILE, own_machine
 from swingwatch.cluster.placement import leaving
-from swingwatch.config import CONFIG_FILE, ClusterConfig, NodeContext, save_config
+from swingwatch.config import CONFIG_FILE, ClusterConfig, NodeContext, Role, save_config
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, write_durably
-from swingwatch.gateway.tokens import TOKENS_FILE, add_token, load_holders, revoke_token
+from swingwatch.gateway.tokens import TOKENS_FILE, add_token, holder_of, load_holders, revoke_token
 from swingwatch.simulator.setup import FOLDER as SIMULATION_FOLDER
+
+ISSUED = re.compile(rf"({'|'.join(get_args(Role))})-\d+\.(key|pem)")
 
 
 def bundle_of(root: Path, machine: str) -> Path:
@@ -32,10 +36,8 @@ def deploy(
     revoked = sorted({*gone, *rekey})
     config.revoked = sorted({*config.revoked, *revoke(root, config, revoked)})
     certify_all(root, config, renew=renew)
-    if OPERATOR in rekey:  # whoever has its key has the token that lies beside it
-        if _has_token(root):
-            revoke_token(root, OPERATOR)
-        (root / TOKEN_FILE).unlink(missing_ok=True)
+    if OPERATOR in rekey:
+        _revoke_operators_token(root)
     if config.gateway.tls_certificate and not (_has_token(root) or (root / TOKEN_FILE).exists()):
         token = add_token(root, OPERATOR, "operator")
         write_durably(root / TOKEN_FILE, f"{token}\n".encode(), mode=OWNER_ONLY)
@@ -50,6 +52,16 @@ def deploy(
     return revoked
 
 
+def _revoke_operators_token(root: Path) -> None:
+    """Whoever has its key has the token beside it. The file or the name may have been changed."""
+    files = [path for path in (root, bundle_of(root, OPERATOR)) if (path / TOKEN_FILE).exists()]
+    holders = (holder_of(root, (path / TOKEN_FILE).read_text().strip()) for path in files)
+    leaked = {holder.name for holder in holders if holder} | {OPERATOR}
+    for name in leaked & {holder.name for holder in load_holders(root)}:
+        revoke_token(root, name)
+    (root / TOKEN_FILE).unlink(missing_ok=True)
+
+
 def _has_token(root: Path) -> bool:
     return any(holder.name == OPERATOR for holder in load_holders(root))
 
@@ -58,9 +70,9 @@ def remove_stale_secrets(bundle: Path, config: ClusterConfig) -> None:
     """Those of nodes that have left this machine, as copying a bundle to it deletes nothing."""
     own = [node for node in config.nodes if node.machine == own_machine(bundle)]
     names = {node.name for node in own}
-    issued = (
-        path for end in ("key", "pem") for path in bundle.glob(f"certificates/*/*-[0-9]*.{end}")
-    )
+    folders = (bundle / "certificates" / trust for trust in trusts_of(OPERATOR))
+    files = (path for folder in folders for path in folder.glob("*"))
+    issued = (path for path in files if ISSUED.fullmatch(path.name))
     named = [bundle / path for path in _named_files(config)]
     stale = [path for path in issued if path.stem not in names and path not in named]
     if all(node.role != "gateway" for node in own):

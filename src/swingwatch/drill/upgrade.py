@@ -31,6 +31,7 @@ from swingwatch.drill.recorder import Recorder
 from swingwatch.drill.report import OUTAGE_REASONS, DrillReport, summarize
 from swingwatch.drill.runner import HISTORY_FILE
 from swingwatch.errors import UserError
+from swingwatch.estimator.turns import OLDEST_FIT_S
 
 log = logging.getLogger(__name__)
 
@@ -64,7 +65,7 @@ def _drill(program: list[str], *steps: Step) -> tuple[DrillReport, int]:
         path = site.folder / HISTORY_FILE
         with closing(site), closing(HistoryFile(path)) as history:
             asyncio.run(_record(site, history, steps))
-        judgement = judge(site.root, load_history(path), [range(AREAS + 1)])
+        judgement = judge(site.root, load_history(path), [range(AREAS + 1)], OLDEST_FIT_S)
     lost = _lost_to_the_upgrade(judgement.seen)
     log.info("this upgrade lost %d windows: %s", lost.total(), dict(lost))
     return summarize(judgement, AREAS), lost.total()

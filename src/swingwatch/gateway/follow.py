@@ -75,11 +75,14 @@ def open_session(token: str | None = None, authority: Path | None = None) -> aio
 
 
 async def read_stream(
-    session: aiohttp.ClientSession, url: str, after_sequence: int | None = None, missed_s: float = 0
+    session: aiohttp.ClientSession,
+    url: str,
+    after_sequence: int | None = None,
+    first_end: int | None = None,
 ) -> AsyncGenerator[StreamEvent, None]:
     """One connection's events, unfiltered. Raises UserError where trying again cannot help."""
     headers = {} if after_sequence is None else {"Last-Event-ID": str(after_sequence)}
-    query = f"?missed_s={missed_s:.3f}" if missed_s and after_sequence is None else ""
+    query = f"?first_end={first_end}" if first_end and after_sequence is None else ""
     async with session.get(f"{url.rstrip('/')}/v1/stream{query}", headers=headers) as response:
         if response.status in (401, 403):
             raise UserError(f"{url} needs a valid token")
@@ -125,6 +128,8 @@ class _Merger:
         self.urls = list(dict.fromkeys(urls))
         self.unread: asyncio.Queue[Published | Overdue | UserError] = asyncio.Queue()
         self._sequence = after_sequence
+        self._owed_end: int | None = None  # the first window that a stream with no position owes
+        self._has_called_overdue = False
         self._times = {url: StreamTime() for url in self.urls}
         self._lags = {url: asyncio.Event() for url in self.urls}
         self._clock = ClusterClock()
@@ -138,7 +143,7 @@ class _Merger:
         reported = ""
         while True:
             try:
-                await self._read(session, url, is_retry=bool(reported))
+                await self._read(session, url)
                 continue
             except aiohttp.ClientConnectorCertificateError as error:
                 trouble = f"{url}: {error.certificate_error}"
@@ -155,17 +160,22 @@ class _Merger:
             self._connected.discard(url)
             await asyncio.sleep(RECONNECT_S)
 
-    async def _read(self, session: aiohttp.ClientSession, url: str, is_retry: bool) -> None:
-        """Returns if the stream began past our position, and must be asked for the gap."""
+    async def _read(self, session: aiohttp.ClientSession, url: str) -> None:
+        """Returns if the stream began past our position or a window that we are owed, and
+        must be asked for the gap."""
         asked_s: float | None = time.monotonic()
-        missed_s = time.monotonic() - self._started_s if is_retry else 0
-        async with aclosing(read_stream(session, url, self._sequence, missed_s)) as events:
+        first_end = self._owed_end
+        async with aclosing(read_stream(session, url, self._sequence, first_end)) as events:
             async for event in events:
                 self._connected.add(url)
                 self._refusing.discard(url)
                 await self._room()
                 if event.name == "time":
                     self._note_time(url, float(event.data), asked_s)
+                    if asked_s is not None and self._sequence is None:
+                        if self._owed_end != first_end and self._has_called_overdue:
+                            return
+                        self._owed_end = self._owed_end or self._first_end(self._clock.now_s())
                     asked_s = None
                 elif event.name in ("record", "late") and event.id is not None:
                     if self._sequence is None or event.id == self._sequence + 1:
@@ -223,6 +233,7 @@ class _Merger:
             await self._room()
             now_s = self._clock.now_s()
             for end in self._deadlines.newly_overdue(now_s, self._first_end(now_s)):
+                self._owed_end, self._has_called_overdue = min(self._owed_end or end, end), True
                 self.unread.put_nowait(
                     overdue(end, "not_recorded" if self._connected else "no_word_from_gateways")
                 )

@@ -4,7 +4,6 @@ import math
 import time
 
 MOST_LAG_S = 0.5  # a heartbeat that is further behind is a reason to measure again
-DRIFT = 1e-4  # of one machine's clock against another's
 
 
 class StreamTime:
@@ -13,24 +12,23 @@ class StreamTime:
 
     def __init__(self) -> None:
         self._offset_s = -math.inf  # the gateway's time, less this machine's monotonic clock
-        self._heard_s = time.monotonic()
 
     def now_s(self) -> float:
         return time.monotonic() + self._offset_s
 
     def measured(self, time_s: float, asked_s: float) -> None:
         """The gateway said `time_s` between `asked_s`, on the monotonic clock, and now."""
-        now_s = self._heard_s = time.monotonic()
+        now_s = time.monotonic()
         least_s, most_s = time_s - now_s, time_s - asked_s
         own_s = time.time() - now_s
         if math.isfinite(self._offset_s):  # a slow round trip must not undo a quick one
             self._offset_s = min(max(self._offset_s, least_s), most_s)
+        elif most_s - least_s <= MOST_LAG_S and least_s <= own_s <= most_s:
+            self._offset_s = own_s
         else:  # the latest possible time lets nothing old pass as current
-            self._offset_s = own_s if least_s <= own_s <= most_s else most_s
+            self._offset_s = most_s
 
     def heard(self, time_s: float) -> bool:
         """Takes a later heartbeat. Returns whether it lags: the link or the time is then wrong."""
-        now_s, before_s = time.monotonic(), self._heard_s
-        self._offset_s = max(self._offset_s - DRIFT * (now_s - before_s), time_s - now_s)
-        self._heard_s = now_s
+        self._offset_s = max(self._offset_s, time_s - time.monotonic())
         return self.now_s() - time_s > MOST_LAG_S

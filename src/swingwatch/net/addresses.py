@@ -1,7 +1,13 @@
 """Hosts, ports and URLs."""
 
+import errno
 import ipaddress
+import random
 import socket
+
+FREE_PORTS = range(14_000, 21_000)
+MOST_RESERVED = 64
+_reservations: list[socket.socket] = []
 
 
 def is_loopback(host: str) -> bool:
@@ -12,8 +18,21 @@ def is_loopback(host: str) -> bool:
 
 
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return int(probe.getsockname()[1])
+    """One that Linux lends to no outgoing connection, and that no other process gets from here."""
+    for port in random.SystemRandom().sample(FREE_PORTS, 100):
+        reservation = socket.socket(socket.AF_UNIX)
+        try:
+            reservation.bind(f"\0swingwatch free port {port}")
+            with socket.socket() as probe:
+                probe.bind(("127.0.0.1", port))
+        except OSError:
+            reservation.close()
+            continue
+        _reservations.append(reservation)
+        if len(_reservations) > MOST_RESERVED:
+            _reservations.pop(0).close()
+        return port
+    raise OSError(errno.EADDRINUSE, "no free port was found")
 
 
 def https_url(host: str, port: int) -> str:

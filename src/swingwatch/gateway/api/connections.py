@@ -7,6 +7,7 @@ address that has the most of it, so one host cannot crowd out the others.
 
 import asyncio
 import logging
+import resource
 import socket
 import ssl
 import time
@@ -23,6 +24,7 @@ from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS
 log = logging.getLogger(__name__)
 
 MOST_CONNECTIONS = 2 * MOST_SUBSCRIBERS
+SPARE_DESCRIPTORS = 256  # for the ledger, the stores and files
 MOST_STRANGERS = 512  # that have a place
 STRANGER_S = 10.0  # to finish a request and read its answer
 SAFE_S = 2.0  # a stranger that is this new is not put out, so a crowd of good clients gets in
@@ -96,6 +98,8 @@ class _Strangers:
 class Connections:
     def __init__(self) -> None:
         self._open: dict[object, _Connection] = {}  # by aiohttp's protocol
+        descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._most = min(MOST_CONNECTIONS, max(descriptors - SPARE_DESCRIPTORS, descriptors // 2))
         self._strangers, self._placed = _Strangers(), _Strangers()
         self._queues = WeakValueDictionary[str, asyncio.Lock]()  # for a place, by address
         self._held_bytes: dict[asyncio.Transport, int] = {}  # the longest unread first
@@ -136,7 +140,7 @@ class Connections:
                 log.warning("cannot accept a client: %s", error)
                 await asyncio.sleep(1)
                 continue
-            if len(self._open) < MOST_CONNECTIONS:
+            if len(self._open) < self._most:
                 keep(accepted, peer)
             elif self._strangers.count:
                 self._set_deadline(next(iter(self._strangers.most_crowded())), 0)

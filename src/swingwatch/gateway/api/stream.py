@@ -6,8 +6,7 @@ from socket import IPPROTO_TCP
 
 from aiohttp import HttpVersion11, web
 
-from swingwatch.arrays import STEP_S
-from swingwatch.gateway.api.routes import Instant, Problem, Routes, Whole, parsed
+from swingwatch.gateway.api.routes import Problem, Routes, Second, Whole, parsed
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.delivery import STALLED_S, UNDELIVERED_S, drop_if_undelivered
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
@@ -28,12 +27,12 @@ CHECK_POSITION_S = 0.25
 
 @routes.add("/v1/stream", "text/event-stream", at_once=None)
 async def stream(
-    gateway: Gateway, request: web.Request, after: str = "", missed_s: Instant = 0
+    gateway: Gateway, request: web.Request, after: str = "", first_end: Second = 0
 ) -> object:
     """Server-sent events: `record` (a Record, with its sequence as id), `late` (the same, for an
     estimate that is not current) and `overdue` (an Overdue). To resume after a record, give its id
-    as the header Last-Event-ID or as `after`. A client that has no id yet says in `missed_s` for
-    how long it has been waiting."""
+    as the header Last-Event-ID or as `after`. A client that has no id yet may name the window to
+    begin with in `first_end`."""
     feed, transport = gateway.feed, request.transport
     if transport is None or transport.is_closing():
         raise ConnectionResetError
@@ -51,11 +50,11 @@ async def stream(
     subscriber = Subscriber(transport, request.version >= HttpVersion11, position)
     try:
         transport.set_write_buffer_limits(QUEUED_BYTES)
-        owed_end = latest_end(feed.clock.now_s() - (missed_s or OVERDUE_AFTER_S))
-        owed_end, due = owed_end + STEP_S * bool(missed_s), feed.overdue()
+        owed_end = first_end or latest_end(feed.clock.now_s() - OVERDUE_AFTER_S)
+        due = feed.overdue()
         await response.write(heartbeat(feed.clock.now_s()) + (overdue_event(due) if due else b""))
         feed.subscribers.all[subscriber] = None
-        if position is None and (missed_s or not feed.started.is_set()):
+        if position is None and (first_end or not feed.started.is_set()):
             subscriber.sequence = NOT_PLACED  # the ledger may be well ahead of it
             subscriber.sequence = await feed.place_before(owed_end)
         await feed.started.wait()

@@ -82,6 +82,7 @@ class EventIndex:
 
     async def find(self, query: Query) -> list[Event]:
         """Raises Behind, DiskTrouble or Unavailable."""
+        wanted = 0
         if not await self._database.run(lambda _: self._state.tracker.is_final_until(query.to_s)):
             wanted = (await self._feed.head()).sequence
             deadline_s = time.monotonic() + CATCH_UP_S
@@ -90,7 +91,7 @@ class EventIndex:
                     read = f"{self._state.sequence} of {wanted} records"
                     raise Behind(f"this gateway is working out the events, and has read {read}")
                 await asyncio.sleep(LOOK_EVERY_S)
-        return await self._database.run(self._find, query)
+        return await self._database.run(self._find, query, wanted)
 
     async def get(self, event_id: str) -> Event | None:
         """Also finds an event by another gateway's id for it. The id comes from the first sighting,
@@ -145,8 +146,11 @@ class EventIndex:
             raise DiskTrouble("this gateway's index of events is not ready")
         return self._state
 
-    def _find(self, connection: Connection, query: Query) -> list[Event]:
+    def _find(self, connection: Connection, query: Query, wanted: int) -> list[Event]:
         tracker = self._loaded(connection).tracker
+        has_read = 0 < wanted <= self._state.sequence or tracker.is_final_until(query.to_s)
+        if not has_read and self._state.sequence < self._feed.sequence:
+            raise Behind("this gateway is working out the events again")  # since `find` looked
         self._unsettled = self._unsettled or tracker.unsettled()
         first, last = query.bounds()
         events = {

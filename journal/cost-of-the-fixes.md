@@ -1,0 +1,16 @@
+# What the fixes cost in cores and delay
+
+`./run bench delay --duration 90 --seed 7311` ran 400 areas under attack on an otherwise idle 32-core AMD EPYC machine. Release 0.5.0 (dee86e9)
+and 651ec69, which has the fixes of the worst bugs, took turns three times. Each run had 36 answered windows, so its p99 is nearly its worst.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Cores, without the sensors | 3.99, 4.17, 3.98 | 5.28, 5.36, 5.26 |
+| Of those, the areas | 3.41, 3.58, 3.41 | 4.67, 4.74, 4.66 |
+| p99 delay, s | 0.218, 0.236, 0.208 | 0.227, 0.226, 0.215 |
+| Answered, of the answerable modes | 71 of 71, three times | 73 of 74, 70 of 71, 73 of 74 |
+| Misleading modes | 0 | 0 |
+| MiB of the gateways; of one area | 62; 17.3 | 69; 17.9 |
+
+The areas take a third more. The likely cause is that each now fits every window, where it used to repeat its votes (AD10), but the fixes were not
+timed one by one. [The estimates' own table](estimates-after-the-fixes.md) has the cost in answers.

@@ -1,0 +1,16 @@
+# AL12: an emergency waits over a minute behind two events that fail
+
+**Found by** the model that tested the fixes of AL1 to AL8. **Rank 2.** It breaks the promise in `docs/alarms.md` that the next change passes an event
+at once when that event is at fault.
+
+**Steps.** Run `up` with a webhook whose receiver answers 500 to `acknowledged` and `updated`, and takes the rest. Six areas swing
+by 10 mHz. Acknowledge the alert, and raise the swing to 45 mHz. The emergency is posted 72 s after it is logged.
+
+**Cause.** A line is tried only when its first event is due. Once that one is known to be at fault, it is due every 15 s, and a
+probe that succeeds brings forward only the event that it was for. The second event needs six tries to be found at fault, so
+each further such event should cost about as long again.
+
+**Repeats.** Two of two. If only `acknowledged` fails, the emergency comes at once. It is new with the fixes of AL1 and AL6:
+release 0.5.0 took 5 s.
+
+**Open.** No fix has been tried. The test is `test_al12_*` in `tests/known/test_alarms_after_fixes.py`.

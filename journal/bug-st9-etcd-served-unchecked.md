@@ -18,3 +18,6 @@ Asking two members for everything would have needed no new format. It was reject
 **Cost.** The head has a field `checksum`, the leader's mark ends with its epoch, and each alarm entry and catalogue line has a key under `1/sum/`. Nodes of 0.5.0 ignore all three. A read of records also carries the head, of about 4 kB.
 
 **What is left.** If a flip changes an index key and that etcd then restarts, the key is absent there until the keeper's check, which begins 2 s after each start, has found it.
+
+One of the six cases that first showed it searches etcd's file for the head's old bytes, which now carry a checksum, so it times out. Adapted to
+the new bytes, with its assertions kept, it passes like the other five.

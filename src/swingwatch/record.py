@@ -63,6 +63,7 @@ class Withheld(Struct, kw_only=True):
     may_be_poorly_damped: bool = False
     amplitude_mhz: float | None = None
     damping_range_pct: tuple[float, float] | None = None
+    falling_from_pct: float | None = None  # if only a fall withholds it: the figure, now too safe
     span_s: int | None = None
     source_areas: list[int] = []
     source: Source | None = None

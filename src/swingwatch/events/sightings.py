@@ -48,6 +48,7 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     confirmed: bool = True  # more areas report it than may lie
     damping_pct: float | None = None  # only if certified
     damping_range_pct: tuple[float, float] | None = None  # if certified, its interval
+    falling_from_pct: float | None = None  # it would be certified at this, but for a fall
     may_be_poorly_damped: bool = False
     has_changed: bool = False  # an ambient mode that has lately become louder or quieter
     offset_mhz: float | None = None
@@ -171,6 +172,7 @@ def _of_withheld(mode: Withheld, record: Record) -> Sighting:
         size=Size(mode.amplitude_mhz or 0.0),
         loudest=Size(mode.amplitude_mhz or 0.0),
         damping_range_pct=backed,
+        falling_from_pct=mode.falling_from_pct,
         may_be_poorly_damped=mode.may_be_poorly_damped and bool(mode.span_s),  # 0.2.0 had no span
         has_changed=mode.reason == "changing",
         source_areas=mode.source_areas,

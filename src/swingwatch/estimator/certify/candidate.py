@@ -26,6 +26,7 @@ class Candidate:
     margins_pct: tuple[float, float]  # of the 95% interval, below the damping and above it
     may_be_poorly_damped: bool
     forced: bool = False
+    falling_from_pct: float | None = None  # its certified damping, if only a fall withholds it
     is_listed: bool = True  # when withheld: false if the votes do not show that there is a mode
     span_s: int | None = None  # of the samples, where modes differ in that
 

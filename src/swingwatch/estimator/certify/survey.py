@@ -130,7 +130,8 @@ def _follow(
         # The evidence of a fall fades before the reading has followed it.
         falling_s = FALLING_S if is_falling(peak, hostile) else max(track.falling_s - STEP_S, 0)
         track = structs.replace(track, falling_s=falling_s)
-        if falling_s or (fails_check(peak, hostile) and not is_borne_out):
+        has_failed, unfallen = fails_check(peak, hostile) and not is_borne_out, candidate
+        if falling_s or has_failed:
             below_pct, above_pct = candidate.margins_pct
             margins = max(below_pct, peak.median_pct), above_pct  # it may have no damping left
             objection = candidate.objection or "model_fails"
@@ -139,6 +140,9 @@ def _follow(
         # A tone may have begun while nobody was heard, and lie beneath this ringdown.
         may_hide = history.gap_s >= FIRST_SPAN_S and estimates.heard_a_tone_near(peak.hz) > hostile
         track = extended(track, candidate, history, hostile)
+        if falling_s and not has_failed:
+            unfallen, _ = classify(unfallen, track, history.tones, measured, struck, may_hide)
+            candidate = replace(candidate, falling_from_pct=_certified_pct(unfallen))
         candidate, track = classify(candidate, track, history.tones, measured, struck, may_hide)
     if has_died_away:
         track = died_away(track)  # so what lives on there is something else
@@ -146,6 +150,13 @@ def _follow(
         candidate = _widened(candidate, error_pct / own_error_pct)
     is_listed = _is_worth_listing(candidate, has_died_away, estimates, hostile)
     return replace(candidate, is_listed=is_listed), track if is_measured else None
+
+
+def _certified_pct(candidate: Candidate) -> float | None:
+    """A damping at which it may be published as a natural mode, and so within P4's bounds."""
+    if candidate.objection or candidate.forced or candidate.certificate is None:
+        return None
+    return round(float(np.clip(candidate.peak.median_pct, *candidate.certificate.box.pct)), 3)
 
 
 def _is_worth_listing(

@@ -235,6 +235,8 @@ def _joined(conditions: Sequence[Condition], alarm: Alarm) -> Condition | None:
     level = max(raises, min(holds, alarm.rank))
     bearing = [each for each in conditions if each.holds >= level]
     lasting = [c for c in bearing if c.raises or _gravity(c.statement) <= _gravity(alarm)]
+    if raises > alarm.rank:  # an old figure may hold an alarm up, but does not say why it rises
+        lasting = [each for each in lasting if each.raises]
     return Condition(raises, holds, max((c.statement for c in lasting or bearing), key=_gravity))
 
 

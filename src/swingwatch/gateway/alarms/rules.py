@@ -234,19 +234,22 @@ def level_by_damping(damping_pct: float, settings: GatewaySettings) -> Level:
 def finding_in_window(seen: Sighting, settings: GatewaySettings) -> Finding | None:
     """The sighting is a confirmed one. A good damping is a finding too, as it clears alarms."""
     kind, judged_pct = cast(Kind, seen.kind), None
+    figure_pct = seen.falling_from_pct if seen.damping_pct is None else seen.damping_pct
     if seen.listed_as != "notice" and seen.damping_range_pct:
         # A swing gets the benefit of the doubt, but a large one with a certified figure gets less.
         judged_pct = seen.damping_range_pct[1]
-        if seen.damping_pct is not None and is_large(seen.size, settings):
-            judged_pct = max(seen.damping_pct, judged_pct - LARGE_DOUBT_PCT)
+        if figure_pct is not None and is_large(seen.size, settings):
+            judged_pct = max(figure_pct, judged_pct - LARGE_DOUBT_PCT)
         kind = "withheld" if seen.damping_pct is None else "low_damping"
     if kind not in RULES:
         return None
     if kind == "withheld" and seen.kind == "growing":
         kind = "growing"
     hz, size = seen.frequency_hz, seen.size
-    raises, holds = (level_by_size(kind, hz, size, settings, x) for x in (1, MARGIN_FACTOR))
-    windows, if_small = RULES[kind].windows, RULES[kind].windows_if_small
+    # A figure that is withheld as too safe still warns as it would have, but clears nothing.
+    rule: Kind = kind if seen.falling_from_pct is None else "low_damping"
+    raises, holds = (level_by_size(rule, hz, size, settings, x) for x in (1, MARGIN_FACTOR))
+    windows, if_small = RULES[rule].windows, RULES[rule].windows_if_small
     if if_small and not raises and is_worth_an_alarm(hz, size, settings):
         raises, holds, windows = ALERT, max(holds, ALERT), if_small
     if judged_pct is None:

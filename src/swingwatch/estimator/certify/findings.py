@@ -29,11 +29,14 @@ def describe_mode(root: Root, roster_size: int, hostile: int) -> Mode:
 
 
 def list_withheld(survey: Survey, roots: list[Root], swinging: bool) -> list[Withheld]:
-    """Load noise that happens to swell fits as poor damping, so that needs a swing somewhere."""
+    """Load noise that happens to swell fits as poor damping, so that needs a swing somewhere. A
+    mode that only its fall keeps from being published is listed all the same."""
     withheld: list[Withheld] = []
     told_hz = [root.hz for root in roots]
     for candidate in (each for each in survey.candidates if each.is_listed):
-        if _is_new(candidate.peak.hz, told_hz) and (swinging or not candidate.may_be_poorly_damped):
+        is_backed = swinging or candidate.falling_from_pct is not None
+        is_credible = is_backed or not candidate.may_be_poorly_damped
+        if is_credible and _is_new(candidate.peak.hz, told_hz):
             told_hz.append(candidate.peak.hz)
             withheld.append(
                 Withheld(

@@ -60,7 +60,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(options: argparse.Namespace) -> int:
     if options.name == "upgrade":
-        return _show(upgrade.roll_out(options.old), options)
+        return _upgrade(options)
     if options.name not in ("record", "check"):
         return _drill(options)
     if options.dir is None:
@@ -79,22 +79,44 @@ def run(options: argparse.Namespace) -> int:
     return 0
 
 
+def _upgrade(options: argparse.Namespace) -> int:
+    if options.old and not shutil.which(options.old):
+        raise UserError(f"{options.old} is not a program: name an installation's bin/python")
+    if options.faults or options.plant:
+        raise UserError("`drill upgrade` takes neither --faults nor --plant")
+    grid = _grid(options, "hostile")
+    root = _new_folder(options)
+    log.info("upgrading %d areas, in %s", grid.areas, root)
+    return _keep_if_failed(root, _show(upgrade.roll_out(options.old, root, grid), options), options)
+
+
 def _drill(options: argparse.Namespace) -> int:
-    if options.dir and options.dir.exists() and any(options.dir.iterdir()):
-        raise UserError(f"{options.dir} is not empty, and a drill wipes disks: name a new folder")
     plant = PLANTS.get(options.plant)
-    scenario = options.scenario or (plant.scenario if plant else "hostile")
-    load_playable(scenario)  # so that a bad one leaves no folder behind
+    grid = _grid(options, plant.scenario if plant else "hostile")
     if reason := sandbox.why_unavailable():
         log.warning("no partitions or full disks: %s", reason)
     name = options.name or (plant.shown_by if plant else "short")
     count = options.faults or (plant.faults if plant else None)
     kinds = schedule(name, count, options.seed, sandboxed=not reason)
-    grid = Simulated(areas=options.areas, scenario=scenario, seed=options.seed)
-    root = (options.dir or Path(tempfile.mkdtemp(prefix="swingwatch-drill-"))).resolve()
+    root = _new_folder(options)
     log.info("%d faults on %d areas, in %s", len(kinds), grid.areas, root)
     run_drill(root, grid, kinds, plant, sandboxed=not reason)
-    status = _check(root, root / HISTORY_FILE, options)
+    return _keep_if_failed(root, _check(root, root / HISTORY_FILE, options), options)
+
+
+def _grid(options: argparse.Namespace, usual_scenario: str) -> Simulated:
+    scenario = options.scenario or usual_scenario
+    load_playable(scenario)  # so that a bad one leaves no folder behind
+    return Simulated(areas=options.areas, scenario=scenario, seed=options.seed)
+
+
+def _new_folder(options: argparse.Namespace) -> Path:
+    if options.dir and options.dir.exists() and any(options.dir.iterdir()):
+        raise UserError(f"{options.dir} is not empty, and a drill wipes disks: name a new folder")
+    return (options.dir or Path(tempfile.mkdtemp(prefix="swingwatch-drill-"))).resolve()
+
+
+def _keep_if_failed(root: Path, status: int, options: argparse.Namespace) -> int:
     if status == 0 and options.dir is None:
         shutil.rmtree(root)
     return status

@@ -4,11 +4,11 @@ Each machine is a `swingwatch node` with its own bundle and loopback address.
 """
 
 import asyncio
+import json
 import logging
 import shutil
 import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Sequence
@@ -20,6 +20,7 @@ from swingwatch.archive.client import Archive
 from swingwatch.arrays import DEADLINE_S, WINDOW_S
 from swingwatch.cluster.bundles import bundle_of
 from swingwatch.cluster.certificates import OPERATOR
+from swingwatch.cluster.description import Simulated
 from swingwatch.cluster.local import private_loopback_subnet
 from swingwatch.cluster.readiness import wait_until_healthy
 from swingwatch.config import NodeContext, load_config
@@ -35,7 +36,6 @@ from swingwatch.estimator.turns import OLDEST_FIT_S
 
 log = logging.getLogger(__name__)
 
-AREAS = 40
 MACHINES = [f"m{number}" for number in range(10)]
 NEWCOMER = "new"
 UPGRADE = "upgrade"
@@ -43,12 +43,11 @@ MOST_LOST_WINDOWS = 10  # in the order that the manual gives
 Step = Callable[["Site", Recorder, AsyncExitStack], Awaitable[None]]
 
 
-def roll_out(old_python: str | None) -> DrillReport:
-    if old_python and not shutil.which(old_python):
-        raise UserError(f"{old_python} is not a program: name an installation's bin/python")
+def roll_out(old_python: str | None, root: Path, grid: Simulated) -> DrillReport:
+    """Each order of upgrade leaves its deployment and its history in a folder under `root`."""
     program = [old_python or sys.executable, "-m", "swingwatch"]
-    report, _ = _drill(program, _upgrade_in_turn, _change_everything)
-    at_once, lost = _drill(program, _upgrade_at_once)
+    report, _ = _drill(Site(root / "in-turn", program, grid), _upgrade_in_turn, _change_everything)
+    at_once, lost = _drill(Site(root / "at-once", program, grid), _upgrade_at_once)
     for promise, breaches in at_once.broken.items():
         report.broken[promise] += breaches
     report.kinds |= {name: tally for name, tally in at_once.kinds.items() if UPGRADE in name}
@@ -58,17 +57,16 @@ def roll_out(old_python: str | None) -> DrillReport:
     return report
 
 
-def _drill(program: list[str], *steps: Step) -> tuple[DrillReport, int]:
+def _drill(site: "Site", *steps: Step) -> tuple[DrillReport, int]:
     """On a new deployment. Also gives the number of windows that its upgrade lost."""
-    with tempfile.TemporaryDirectory(prefix="swingwatch-upgrade-") as folder:
-        site = Site(Path(folder), program)
-        path = site.folder / HISTORY_FILE
-        with closing(site), closing(HistoryFile(path)) as history:
-            asyncio.run(_record(site, history, steps))
-        judgement = judge(site.root, load_history(path), [range(AREAS + 1)], OLDEST_FIT_S)
+    site.folder.mkdir(parents=True)
+    path, areas = site.folder / HISTORY_FILE, site.grid.areas
+    with closing(site), closing(HistoryFile(path)) as history:
+        asyncio.run(_record(site, history, steps))
+    judgement = judge(site.root, load_history(path), [range(areas + 1)], OLDEST_FIT_S)
     lost = _lost_to_the_upgrade(judgement.seen)
     log.info("this upgrade lost %d windows: %s", lost.total(), dict(lost))
-    return summarize(judgement, AREAS), lost.total()
+    return summarize(judgement, areas), lost.total()
 
 
 def _lost_to_the_upgrade(seen: Seen) -> Counter[str]:
@@ -85,8 +83,9 @@ def _lost_to_the_upgrade(seen: Seen) -> Counter[str]:
 
 
 class Site:
-    def __init__(self, folder: Path, program: list[str]) -> None:
+    def __init__(self, folder: Path, program: list[str], grid: Simulated) -> None:
         self.folder, self.root, self.program = folder, folder / "init", program
+        self.grid = grid
         self.services = {
             "coordinator": [0, 1, 2],
             "ledger": [0, 1, 2],
@@ -104,7 +103,9 @@ class Site:
             raise UserError(f"`init` failed: {done.stderr.strip().splitlines()[-1:]}")
 
     def _describe(self, newcomer: list[str] | None, area: bool) -> Iterator[str]:
-        yield f'api = "network"\nsimulation = {{ areas = {AREAS}, scenario = "hostile" }}'
+        yield 'api = "network"'
+        for key in ("areas", "scenario", "seed"):
+            yield f"simulation.{key} = {json.dumps(getattr(self.grid, key), ensure_ascii=False)}"
         yield f'machines.grid = {{ host = "{self._subnet}.100", roles = ["sensors"] }}'
         for n in range(len(MACHINES)):
             roles = [
@@ -116,7 +117,8 @@ class Site:
             yield f'machines.{NEWCOMER} = {{ host = "{self._subnet}.99", roles = {newcomer} }}'
         if area:
             stream = f'{{ host = "{self._subnet}.100", port = 7415, idcode = 1 }}'
-            yield f'areas = [{{ id = {AREAS}, machine = "{NEWCOMER}", streams = [{stream}] }}]'
+            number = self.grid.areas
+            yield f'areas = [{{ id = {number}, machine = "{NEWCOMER}", streams = [{stream}] }}]'
 
     def install(self, machine: str) -> Path:
         return shutil.copytree(

@@ -107,6 +107,8 @@ def _drill(options: argparse.Namespace) -> int:
 def _grid(options: argparse.Namespace, usual_scenario: str) -> Simulated:
     scenario = options.scenario or usual_scenario
     load_playable(scenario)  # so that a bad one leaves no folder behind
+    if Path(scenario).is_file():  # a description would take it from its own folder
+        scenario = str(Path(scenario).resolve())
     return Simulated(areas=options.areas, scenario=scenario, seed=options.seed)
 
 

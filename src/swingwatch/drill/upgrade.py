@@ -40,6 +40,9 @@ MACHINES = [f"m{number}" for number in range(10)]
 NEWCOMER = "new"
 UPGRADE = "upgrade"
 MOST_LOST_WINDOWS = 10  # in the order that the manual gives
+# Two ringdowns. The one that was under way at the start says nothing of an upgrade: no area saw
+# its disturbance, so its modes may pass for tones and be withheld.
+MIXED_S = 72
 Step = Callable[["Site", Recorder, AsyncExitStack], Awaitable[None]]
 
 
@@ -180,6 +183,7 @@ async def _upgrade_at_once(site: Site, recorder: Recorder, _: AsyncExitStack) ->
     """A gateway's machine, and then all others at once, so two releases never vote together."""
     context = site.operator()
     await _roll(site, recorder, f"{UPGRADE} one", context, MACHINES[:1])
+    await asyncio.sleep(MIXED_S)
     from_s, recorder.one_failure_at_most = time.time(), False
     await asyncio.gather(*(asyncio.to_thread(site.restart, machine) for machine in MACHINES[1:]))
     await _until_healthy(context)

@@ -161,6 +161,9 @@ class SimulatedArea(Process):
     def newest_s(self) -> float | None:
         return None if self.stamps_error_s is None else self.network.now_s + self.stamps_error_s
 
+    def glance_s(self, now_s: float) -> float | None:
+        return self.newest_s()
+
     def take_late_reports(self) -> list[tuple[int, bytes]]:
         return []
 

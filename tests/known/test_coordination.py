@@ -1,17 +1,13 @@
 """Open bugs of the coordinators and the areas, in simulated time."""
 
 import copy
-from random import Random
 
 import pytest
 from support.known import xfail_always
 
 from bench.notices.cluster import QUIET, fit_of
 from bench.protocol import faults
-from bench.protocol.cluster import Cluster
-from bench.protocol.ledger import MemoryLedger
-from bench.protocol.network import Network
-from bench.protocol.trial import CONFIG, START_S, warmed_up
+from bench.protocol.trial import CONFIG, warmed_up
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING
 from swingwatch.protocol.timing import latest_end
@@ -35,57 +31,6 @@ def test_lg9_a_cluster_that_was_stopped_for_two_weeks_answers_within_a_minute():
     network.run_until(network.now_s + 60)
     behind_s = network.now_s - ledger.head.last_window_end
     assert behind_s < 4, f"the newest record is still {behind_s / DAY_S:.1f} days old"
-
-
-@xfail_always(reason="LG15: no first record until half the areas run")
-def test_lg15_a_new_ledger_records_a_swing_while_half_the_areas_have_not_started():
-    network = Network(Random(1), START_S)
-    cluster = Cluster(CONFIG, [{}], network, MemoryLedger(network, fencing=True))
-    cluster.respondent = lambda area, end: SWINGING if area < 3 else QUIET
-    for process in (*cluster.coordinators.values(), *list(cluster.areas.values())[:5]):
-        cluster.start(process)
-    network.run_until(START_S + 120)
-    assert any(entry.record().notices for _, entry in cluster.ledger.written), "no record in 120 s"
-
-
-@xfail_always(reason="LG16: a wait of 2 s or more silences a late area")
-def test_lg16_an_area_closes_its_windows_whatever_the_wait_for_samples():
-    """If `init` comes to refuse a wait of 2 s or more, test that instead."""
-    cluster = warmed_up(seed=1)
-    network, area = cluster.network, cluster.areas[3]
-    cluster.config = copy.deepcopy(CONFIG)
-    cluster.config.estimator.sample_wait_s = 2.5
-    area.complete_until = lambda end, now_s: network.now_s >= end + 2.1  # a slow stream
-    closed = []
-    area.take_late_reports = lambda: closed.append(network.now_s) or []
-    area.start()
-    network.run_until(network.now_s + 60)
-    assert closed, "it closed no window in 60 s"
-
-
-@xfail_always(reason="LG11: areas ignore the epochs of a recovered ledger")
-def test_lg11_areas_answer_the_coordinators_of_a_recovered_ledger():
-    cluster = warmed_up(seed=1)
-    network, ledger = cluster.network, cluster.ledger
-    cluster.respondent = lambda area, end: QUIET
-    network.run_until(network.now_s + 10)
-    old_disk = ledger.head, copy.copy(ledger._slots), list(ledger.written)
-
-    faults.crash(cluster, cluster.leader(), 2)  # two ordinary failovers that the old disk misses
-    network.run_until(network.now_s + 10)
-    faults.crash(cluster, cluster.leader(), 2)
-    network.run_until(network.now_s + 20)
-    assert ledger.head.last_ambient_end > network.now_s - 15
-
-    for coordinator in cluster.coordinators.values():
-        faults.crash(cluster, coordinator, 5)
-    network.run_until(network.now_s + 2)
-    ledger.head, ledger._slots, ledger.written = old_disk
-    network.run_until(network.now_s + 300)
-
-    assert ledger.head.last_window_end > network.now_s - 4
-    age_s = network.now_s - ledger.head.last_ambient_end
-    assert age_s < 15, f"the last ambient record is {age_s:.0f} s old"
 
 
 def ambient_records_in_48_s(late_s):

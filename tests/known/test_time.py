@@ -8,18 +8,6 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING
 
 
-@xfail_always(reason="TM3: a pause shows only in the areas' next reports")
-def test_tm3_the_time_is_in_doubt_as_soon_as_a_paused_machine_has_new_samples():
-    cluster = warmed_up(seed=1)
-    network = cluster.network
-    network.run_until(network.now_s // 2 * 2 + 3.2)
-    for area in cluster.areas.values():
-        area.stamps_error_s = 40
-    network.run_until(network.now_s + 0.5)
-    statuses = [each.machine.status(each.steady_s) for each in cluster.coordinators.values()]
-    assert all(status.samples_ahead_s or status.may_be_behind for status in statuses)
-
-
 @xfail_always(reason="TM4: after a power cut, f areas cannot confirm the time")
 def test_tm4_the_swing_of_the_only_area_with_samples_is_recorded_after_a_power_cut():
     cluster = warmed_up(seed=1)

@@ -3,12 +3,11 @@
 import time
 
 from support.archive import eventually
-from support.known import xfail_live, xfail_mostly
+from support.known import xfail_live
 
 from swingwatch.archive.backup import ArchiveCopy
 from swingwatch.archive.restore import fill_stores
 from swingwatch.archive.saved import SavedArchive
-from swingwatch.protocol.clock import AreaClocks, VotedClock
 
 HOUR_S = 3600
 
@@ -73,25 +72,3 @@ async def test_st25_samples_that_had_not_expired_at_a_backup_are_restored(
     stores.start()
     await stores.settled()
     assert frames and await stores.replayed(*first) == frames
-
-
-@xfail_mostly(reason="TM7: streams that have just died outvote those that show a pause")
-def test_tm7_two_dead_streams_do_not_hide_a_pause_that_eight_others_show():
-    clock = VotedClock(coordinators=3, hostile_budget=1, sample_wait_s=0.5)
-    clock.vote(0.0, 0.0, AreaClocks(0.0, 0.0, [0.0] * 10, [0.0] * 10), unrecorded_s=0.0)
-    clock.compare(AreaClocks(0.0, 20.0, [-2.0] * 2 + [20.0] * 8))
-    assert clock.samples_ahead_s
-
-
-@xfail_mostly(reason="TM8: the samples' usual lead is forgotten while the streams are down")
-def test_tm8_samples_that_return_with_their_usual_lead_rule_a_suspend_out():
-    clock = VotedClock(coordinators=3, hostile_budget=0, sample_wait_s=0.5)
-    for steady_s in range(60):
-        step_s, samples = HOUR_S * (steady_s >= 28), 0 if 20 <= steady_s < 30 else 4
-        clock.peer_said("peer", steady_s + step_s, None, steady_s)
-        areas = AreaClocks(
-            step_s, 0.5 if samples else None, [0.5] * samples, [steady_s + 0.5] * samples
-        )
-        clock.vote(steady_s, steady_s + step_s, areas, unrecorded_s=0.0)
-    assert clock.is_confirmed
-    assert not clock.may_be_behind

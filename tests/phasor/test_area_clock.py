@@ -8,6 +8,7 @@ from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import ClockCheck, StreamsClock
 from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.streams import Inbox
 
 NOW_S = 1_800_000_000
 
@@ -65,3 +66,21 @@ def test_a_dead_or_frozen_stream_tells_no_time():
     for second in range(2, 8):
         clock.add(run_of(config, frames(config, 0.9, 1), arrival_s=ORIGIN_S + second))
     assert clock.time_s(ORIGIN_S + 7) is None
+
+
+@pytest.mark.parametrize("has_died", [True, False])
+def test_a_stream_that_died_as_another_jumped_does_not_hide_the_jump(has_died):
+    config, clock = configuration(), StreamsClock()
+    for stream in "ab":
+        clock.add(run_of(config, frames(config, 0, 1), stream=stream))
+    stamps_s = {"a": ORIGIN_S + 41} | ({} if has_died else {"b": ORIGIN_S + 1.4})
+    assert clock.glance_s(stamps_s, ORIGIN_S + 1.4) == ORIGIN_S + (41 if has_died else 1.4)
+
+
+def test_a_glance_gives_the_last_stamp_and_takes_no_frame():
+    config, inbox = configuration(), Inbox("a")
+    assert inbox.last_stamp_s() is None
+    for second in range(2):
+        inbox.keep(encode_configuration(config), frames(config, second, second + 1))
+    assert inbox.last_stamp_s() == pytest.approx(ORIGIN_S + 2 - 1 / 30, abs=0.01)
+    assert len(inbox.take_batches()) == 2

@@ -11,6 +11,7 @@ from bench.protocol.network import Network
 from bench.protocol.trial import AREAS, START_S, fits
 from swingwatch.arrays import WINDOW_S
 from swingwatch.cluster.local import lay_out
+from swingwatch.phasor.clock import RUNNING_S
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import ClusterTime
 
@@ -308,3 +309,73 @@ def test_an_area_that_was_paused_knows_the_time_when_it_wakes():
     site.wait(105 + 6)
     time_s = area.machine.clock.now(area.steady_s, area.wall_s)
     assert time_s == pytest.approx(site.network.now_s, abs=0.5)
+
+
+@pytest.mark.parametrize("phase_s", [0.1, 0.5, 0.9, 1.2, 1.55, 1.9])
+def test_the_time_is_in_doubt_as_soon_as_a_paused_machine_has_new_samples(phase_s):
+    site = Site(ONE_SERVER)
+    site.wait(phase_s)
+    site.set_stamps(40)
+    site.wait(0.55)
+    assert site.says_that_the_samples_are_ahead_by(40)
+
+
+@pytest.mark.parametrize("dead", [2, 4, 8])
+def test_streams_that_died_in_a_pause_do_not_hide_it(dead):
+    site = Site(ONE_SERVER)
+    site.wait(1.5)
+    paused_at_s, network = site.network.now_s, site.network
+    site.set_stamps(20)
+    for number, area in enumerate(site.areas):  # each still has the samples from before the pause
+        area.fit = lambda subject, *_, number=number: Fitted(
+            site.cluster.respondent(number, subject.end), WINDOW_S
+        )
+        if number < dead:
+            area.newest_s = lambda: paused_at_s if network.now_s < paused_at_s + RUNNING_S else None
+        else:
+            area.complete_until = lambda *_: True
+    assert not any(record.modes for record in site.records_of_the_next(1.5))
+    for _ in range(20):
+        assert site.says_that_the_samples_are_ahead_by(20)
+        assert not any(record.modes for record in site.records_of_the_next(0.5))
+
+
+@pytest.mark.parametrize("wrong", [1, 2, 4])
+def test_a_jump_of_some_areas_stamps_is_no_dispute(wrong):
+    site = Site(ONE_SERVER)
+    for area in site.areas[:wrong]:
+        area.stamps_error_s = 40
+    for _ in range(40):
+        site.wait(0.25)
+        assert site.is_sure_of(site.network.now_s)
+
+
+def test_streams_that_run_on_outvote_any_number_that_jumped():
+    site = Site(ONE_SERVER)
+    for area in site.areas[2:]:
+        area.stamps_error_s = 40
+    site.wait(10)
+    assert site.is_sure_of(site.network.now_s)
+
+
+@pytest.mark.parametrize("step_s", [20, HOUR_S])
+def test_samples_that_return_with_their_usual_lead_rule_a_suspend_out(step_s):
+    site = Site(ONE_SERVER, 0.5)
+    site.wait(4)
+    site.set_stamps(None)
+    site.wait(8)
+    site.set_clocks(site.nodes, step_s)
+    site.wait(2)
+    site.set_stamps(0.5)
+    site.wait(3)
+    assert site.is_sure_of(site.network.now_s)
+
+
+def test_early_samples_rule_a_long_suspend_out_though_their_lead_was_never_seen():
+    site = Site(ONE_SERVER, stamps_error_s=None)
+    site.wait(10)
+    site.set_clocks(site.nodes, HOUR_S)
+    site.wait(2)
+    site.set_stamps(0.5)
+    site.wait(8)
+    assert site.is_sure_of(site.network.now_s)

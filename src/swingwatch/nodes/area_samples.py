@@ -181,6 +181,9 @@ class AreaSamples:
     def newest_s(self) -> float | None:
         return self._streams_clock.time_s(self._collected_at_s)
 
+    def glance_s(self, now_s: float) -> float | None:
+        return self._streams_clock.glance_s(self.reader.waiting_stamps_s(), now_s)
+
     def take_late_span_s(self) -> tuple[float, float] | None:
         span_s, self._late_span_s = self._late_span_s, None
         return span_s

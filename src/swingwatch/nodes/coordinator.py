@@ -71,6 +71,7 @@ class CoordinatorNode:
         self._areas: dict[int, Link] = {}
         self._peers = PeerLinks()
         self._watchers: set[Link] = set()
+        self._doubts = False
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
 
     async def run(self) -> None:
@@ -90,6 +91,9 @@ class CoordinatorNode:
 
     def _poll(self, steady_s: float, wall_s: float) -> float:
         ready = self._coordinator.poll(steady_s, wall_s)
+        doubted, self._doubts = self._doubts, self._coordinator.doubts_its_time
+        if self._doubts and not doubted:  # until the gateways hear, they call old records current
+            self._send_status(self._watchers)
         for peer, message in ready.to_one_peer:
             if link := self._peers.open.get(peer):
                 link.send(_encode(message))

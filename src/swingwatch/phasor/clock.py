@@ -1,6 +1,7 @@
 """Judges the streams' timestamps against the area's own clock, either of which may be wrong."""
 
 import math
+from collections.abc import Mapping
 from itertools import groupby
 
 import numpy as np
@@ -21,15 +22,34 @@ class StreamsClock:
 
     def __init__(self) -> None:
         self._newest: dict[str, tuple[float, float]] = {}  # its last stamp, and when that rose
+        self._jumped_at_s = -math.inf  # when some stream's stamps last became early
 
     def add(self, run: RawRun) -> None:
-        stamp_s = run.times_s[-1]
-        before_s, rose_at_s = self._newest.get(run.stream, (run.times_s[0], -math.inf))
-        self._newest[run.stream] = stamp_s, run.arrival_s if stamp_s > before_s else rose_at_s
+        self._newest.setdefault(run.stream, (run.times_s[0], -math.inf))
+        self._see(run.stream, run.times_s[-1], run.arrival_s)
+
+    def glance_s(self, stamps_s: Mapping[str, float], now_s: float) -> float | None:
+        """`time_s`, with the last stamps of the frames that have not been added yet."""
+        for stream in stamps_s.keys() & self._newest.keys():
+            self._see(stream, stamps_s[stream], now_s)
+        return self.time_s(now_s)
+
+    def _see(self, stream: str, stamp_s: float, now_s: float) -> None:
+        before_s, rose_at_s = self._newest[stream]
+        if stamp_s - now_s > EARLY_S >= before_s - rose_at_s:
+            self._jumped_at_s = now_s
+        self._newest[stream] = stamp_s, now_s if stamp_s > before_s else rose_at_s
 
     def time_s(self, now_s: float) -> float | None:
-        """That of the running stream which is nearest to `now_s`."""
-        running_s = [each for each, at_s in self._newest.values() if abs(now_s - at_s) < RUNNING_S]
+        """That of the running stream which is nearest to `now_s`.
+
+        One that has not moved since another jumped may have died while this machine was paused.
+        """
+        running_s = [
+            stamp_s
+            for stamp_s, at_s in self._newest.values()
+            if abs(now_s - at_s) < RUNNING_S and not at_s < self._jumped_at_s <= now_s
+        ]
         return min(running_s, key=lambda stamp_s: abs(stamp_s - now_s), default=None)
 
 

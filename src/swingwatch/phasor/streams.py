@@ -10,6 +10,7 @@ from functools import partial
 
 from swingwatch.config import Stream
 from swingwatch.phasor.clock import ClockCheck
+from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind, encode_command, idcode_of
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
@@ -72,6 +73,12 @@ class StreamReader:
             self.meters[run.stream].add(run)
         return runs
 
+    def waiting_stamps_s(self) -> dict[str, float]:
+        """The last stamp of each stream that has frames for `drain`."""
+        for link in self._links:
+            link.read()
+        return {i.name: s for i in self._inboxes if (s := i.last_stamp_s()) is not None}
+
     def problems(self) -> list[str]:
         found = [f"{inbox.name}: {text}" for inbox in self._inboxes for text in inbox.problems()]
         return found + self._clock.problems()
@@ -95,6 +102,13 @@ class Inbox:
         if self._undrained_bytes <= 2 * MAX_UNDRAINED_BYTES:
             self._undrained_bytes += len(content)
             self._batches.append((configuration, content))
+
+    def last_stamp_s(self) -> float | None:
+        if not self._batches:
+            return None
+        configuration, content = self._batches[-1]
+        layout = layout_of(configuration)
+        return layout.stamps_s(content[-layout.frame_bytes :])[-1]
 
     def take_batches(self) -> list[tuple[bytes, bytes]]:
         batches, self._batches, self._undrained_bytes = self._batches, [], 0

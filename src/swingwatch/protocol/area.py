@@ -5,9 +5,12 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
+from msgspec.structs import replace
+
 from swingwatch.arrays import RATE_HZ, STEP_S
 from swingwatch.estimator.consensus.participant import Respondent, answer
 from swingwatch.estimator.report import REPORT
+from swingwatch.phasor.clock import EARLY_S
 from swingwatch.protocol.clock import AreaClock
 from swingwatch.protocol.messages import (
     MAX_KEPT_REPORTS,
@@ -28,6 +31,8 @@ from swingwatch.protocol.timing import BEHIND_S, latest_end
 
 FIRST_LOOK_S = 1 / RATE_HZ - 0.006  # before the end: just after the window's last frame is due
 LOOK_AGAIN_S = 0.008
+LONGEST_WAIT_S = 1.9  # for samples: the next window is then due, and the leader's wait is over
+GLANCE_S = 0.4  # between windows, at the streams' stamps: no clock shows that a machine was paused
 KEPT_WINDOWS = 3
 
 
@@ -53,6 +58,9 @@ class Samples(Protocol):
     def newest_s(self) -> float | None:
         """The time by its streams' stamps, right or wrong. None if they have stopped."""
 
+    def glance_s(self, now_s: float) -> float | None:
+        """The same, but with the frames that wait to be taken in."""
+
     def take_late_span_s(self) -> tuple[float, float] | None: ...
 
     def take_late_reports(self) -> list[tuple[int, bytes]]: ...
@@ -69,7 +77,7 @@ class Area:
         read_wall_s: Callable[[], float],
     ) -> None:
         self.clock = AreaClock()
-        self._coordinators, self._sample_wait_s = coordinators, sample_wait_s
+        self._coordinators, self._sample_wait_s = coordinators, min(sample_wait_s, LONGEST_WAIT_S)
         self._samples, self._read_wall_s = samples, read_wall_s
         self._closed_end: int | None = None
         self._windows: dict[Subject, Respondent] = {}
@@ -77,7 +85,8 @@ class Area:
         self._with_swings: deque[tuple[int, bool, bytes]] = deque(maxlen=MAX_KEPT_REPORTS)
         self._newest_epoch = 0
         self._kept_offset_s: float | None = None  # confirmed time, less the monotonic clock
-        self._awaited_samples_until_s = 0.0
+        self._awaited_samples_until_s = self._glanced_at_s = 0.0
+        self._timely_reports: list[tuple[str, WindowClosed]] = []  # the last, unless it was early
 
     def poll(self, steady_s: float, wall_s: float) -> AreaReady:
         """Closes a window if one is due."""
@@ -85,15 +94,30 @@ class Area:
         end = latest_end(now_s + FIRST_LOOK_S)
         if self._closed_end is None:  # an earlier run of this area may have reported it already
             self._closed_end = end
-        messages = []
+        messages = self._glance(now_s, wall_s)
         if end != self._closed_end:
             complete = self._samples.complete_until(end, now_s)
             left_s = end + self._sample_wait_s - now_s
             if not complete and left_s > 0:
                 self._awaited_samples_until_s = now_s
-                return AreaReady([], steady_s + min(left_s, max(LOOK_AGAIN_S, (now_s - end) / 4)))
-            messages = self._close(end, now_s, steady_s)
-        return AreaReady(messages, steady_s + end + STEP_S - FIRST_LOOK_S - now_s)
+                wait_s = min(left_s, max(LOOK_AGAIN_S, (now_s - end) / 4))
+                return AreaReady(messages, steady_s + wait_s)
+            messages += self._close(end, now_s, steady_s)
+        due_s = end + STEP_S - FIRST_LOOK_S
+        if self._timely_reports and self._glanced_at_s + 1.25 * GLANCE_S < due_s:
+            due_s = self._glanced_at_s + GLANCE_S
+        return AreaReady(messages, steady_s + due_s - now_s)
+
+    def _glance(self, now_s: float, wall_s: float) -> list[tuple[str, FromArea]]:
+        """If the stamps have jumped ahead, it says so at once, by sending its last report again."""
+        if not self._timely_reports or 0 <= now_s - self._glanced_at_s < 0.9 * GLANCE_S:
+            return []
+        self._glanced_at_s, newest_s = now_s, self._samples.glance_s(now_s)
+        if newest_s is None or newest_s <= now_s + EARLY_S:
+            return []
+        sent, self._timely_reports = self._timely_reports, []
+        news = {"wall_s": wall_s, "newest_sample_s": newest_s, "late_span_s": None}
+        return [(coordinator, replace(said, **news)) for coordinator, said in sent]
 
     def received(self, message: ToArea, steady_s: float, wall_s: float) -> FromArea | None:
         """The answer, for whichever coordinator sent it."""
@@ -103,6 +127,7 @@ class Area:
                 self._kept_offset_s = message.time_s - steady_s
             if (since_s := message.hand_over_since_s) is None:
                 return None
+            self._newest_epoch = 0  # the link is new, and a recovered ledger's epoch may be lower
             return HandedOver([kept for kept in self._with_swings if kept[0] >= since_s])
         if message.epoch < self._newest_epoch:
             return None
@@ -125,7 +150,7 @@ class Area:
         late_reports = samples.take_late_reports()
         wall_s = self._read_wall_s()  # afresh, or the fit's time would read as an offset
         is_behind = late_s() > BEHIND_S or bool(fitted and fitted.is_overloaded)
-        messages: list[tuple[str, FromArea]] = []
+        messages: list[tuple[str, WindowClosed]] = []
         for coordinator in self._coordinators:
             report = fitted.respondent.report if fitted else b""  # a liar's differ each time
             closed = WindowClosed(end, report, wall_s, newest_s, late_span_s, health)
@@ -135,7 +160,9 @@ class Area:
         self._keep(end, True, report)
         for late_end, late_report in late_reports:
             self._keep(late_end, False, late_report)
-        return messages
+        is_timely = newest_s is not None and newest_s <= now_s + EARLY_S
+        self._timely_reports, self._glanced_at_s = messages if is_timely else [], now_s
+        return [*messages]
 
     def _keep(self, end: int, is_first: bool, report: bytes) -> None:
         """No coordinator may have got it, and a swing must reach the record all the same."""

@@ -10,8 +10,8 @@ from dataclasses import dataclass
 from math import inf
 from statistics import median_low
 
-from swingwatch.arrays import LATE_S
-from swingwatch.phasor.clock import EARLY_S
+from swingwatch.arrays import LATE_S, STEP_S
+from swingwatch.phasor.clock import EARLY_S, RUNNING_S
 
 log = logging.getLogger(__name__)
 
@@ -23,6 +23,7 @@ SAMPLES_WAIT_S = 10.0  # at a start, after which the streams are taken to be dow
 # Samples or a record of this age still confirm a time, as refits can use streams that are so late.
 # It is therefore also the most by which a wrong clock can run the ledger ahead.
 OLDEST_PROOF_S = 30.0
+DEAD_STREAM_S = RUNNING_S + 2 * STEP_S  # its last stamp may pass for timely here for this long
 
 
 class Ratchet:
@@ -50,6 +51,7 @@ class AreaClocks:
     each_samples_s: Sequence[float] = ()  # of every area whose streams run
     stamps_s: Sequence[float] = ()  # their newest, as times
     kept_s: Sequence[float] = ()  # a confirmed time, of every area that has run since it had one
+    stalled_s: Sequence[float] = ()  # those of `each_samples_s` that have just fallen back
 
     def in_step(self, offset_s: float, late_s: float = OLDEST_PROOF_S) -> list[float]:
         """Those that a late stream explains."""
@@ -80,7 +82,7 @@ class VotedClock:
         self._lead_s = 0.0  # of the samples over this time, before the machine's clock jumped
         self._time = Ratchet(memory=50)
         self._peers: dict[str, _Peer] = {}
-        self._since_s = self._step_since_s = self._jumped_at_s = inf
+        self._since_s = self._step_since_s = self._jumped_at_s = self._early_since_s = inf
 
     def now(self, steady_s: float) -> float | None:
         """None until most of the votes at hand have agreed. After that it runs on, even alone."""
@@ -88,7 +90,7 @@ class VotedClock:
 
     @property
     def is_settled(self) -> bool:
-        is_steady = self._step_since_s == self._jumped_at_s == inf
+        is_steady = self._step_since_s == self._jumped_at_s == self._early_since_s == inf
         return self.is_confirmed and self.samples_ahead_s is None and is_steady
 
     def peer_said(self, peer: str, wall_s: float, time_s: float | None, steady_s: float) -> None:
@@ -112,7 +114,7 @@ class VotedClock:
             return False
         has_stepped = before_s is not None and abs(offset_s - before_s) > AGREEMENT_S
         self._note_jump(machines_s[0], offset_s, steady_s, areas)
-        self.compare(areas)
+        self.compare(areas, steady_s)
         if not self.is_confirmed:
             agreeing = _agreeing(machines_s, offset_s)
             has_most = (
@@ -124,13 +126,24 @@ class VotedClock:
             )
         return has_stepped
 
-    def compare(self, areas: AreaClocks) -> None:
-        """Notes whether the samples dispute the time."""
-        offset_s = self._time.offset_s
+    def compare(self, areas: AreaClocks, steady_s: float) -> None:
+        """Notes whether the samples dispute the time.
+
+        Any f + 1 timely streams settle that, but only once they cannot be streams that died while
+        this machine was paused.
+        """
+        offset_s, hostile = self._time.offset_s, self._hostile_budget
         assert offset_s is not None
         timely = len(areas.in_step(offset_s, LATE_S))
-        is_disputed = timely <= self._hostile_budget < len(areas.each_samples_s) - timely
-        self.samples_ahead_s = median_low(areas.each_samples_s) - offset_s if is_disputed else None
+        running = timely - sum(-LATE_S <= each - offset_s <= EARLY_S for each in areas.stalled_s)
+        early_s = [each for each in areas.each_samples_s if each - offset_s > EARLY_S]
+        self._early_since_s = min(self._early_since_s, steady_s) if len(early_s) > hostile else inf
+        if 0 <= steady_s - self._early_since_s < DEAD_STREAM_S and len(early_s) > running:
+            self.samples_ahead_s = median_low(early_s) - offset_s
+        elif timely <= hostile < len(areas.each_samples_s) - timely:
+            self.samples_ahead_s = median_low(areas.each_samples_s) - offset_s
+        else:
+            self.samples_ahead_s = None
 
     def _follow(
         self, voted_s: float, steady_s: float, areas: AreaClocks, peers_s: list[float]
@@ -155,11 +168,15 @@ class VotedClock:
         not those that came early, as they do if they waited in a socket meanwhile."""
         if own_s - offset_s <= AGREEMENT_S:
             self._jumped_at_s, self.may_be_behind = inf, False
-            if self._step_since_s == inf:
-                self._lead_s = median_low(areas.in_step(offset_s) or [offset_s]) - offset_s
+            in_step_s = areas.in_step(offset_s)
+            if self._step_since_s == inf and len(in_step_s) > self._hostile_budget:
+                self._lead_s = median_low(in_step_s) - offset_s
             return
         self._jumped_at_s = min(self._jumped_at_s, steady_s)
         most_s = offset_s + max(0.0, self._lead_s) + MAX_LINK_DELAY_S
+        # The usual lead may be unknown. No late stream explains these, and none waited so long.
+        if steady_s - self._jumped_at_s > DEAD_STREAM_S:
+            most_s = max(most_s, min(offset_s + EARLY_S, own_s - OLDEST_PROOF_S))
         ran_on = sum(
             stamp_s > self._jumped_at_s + offset_s and each_s <= most_s
             for stamp_s, each_s in zip(areas.stamps_s, areas.each_samples_s, strict=True)

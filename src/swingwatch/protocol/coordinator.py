@@ -150,6 +150,7 @@ class Coordinator:
         self._relaying_for: str | None = None
         self._to_relay: list[tuple[int, Reply]] = []
         self._beat_at_s = self._relinked_at_s = -inf
+        self._ready_since_s = inf
         self._area_clocks = AreaClocks()
 
     def poll(self, steady_s: float, wall_s: float) -> Ready:
@@ -180,6 +181,7 @@ class Coordinator:
         match self.state, self._term:
             case State.STARTING, _:
                 self._relinked_at_s = now_s + relink_s(len(self._roster.ids))
+                self._ready_since_s = inf
                 return self._go(State.STANDBY)
             case State.STANDBY, _:
                 return self._stand_by(now_s)
@@ -203,8 +205,7 @@ class Coordinator:
             self._relinked_at_s = max(self._relinked_at_s, now_s + WHOLE_SOLVE_S)
             self._ledger.confirm(now_s - STEP_S, now_s)
             return inf
-        last_end = self._peers.last_window_end
-        end = latest_end(now_s + EARLY_S) if last_end is None else last_end + STEP_S
+        end = self._next_end(now_s)
         due_s = end - EARLY_S if now_s < end - EARLY_S else self._take_over_at_s(end, now_s)
         if now_s - end > REVISABLE_S / 2 and not self._roster.have_all_handed_over:
             due_s = max(due_s, self._relinked_at_s)
@@ -219,6 +220,13 @@ class Coordinator:
             self._ledger.request(Claim(head))
             self._go(State.CANDIDATE)
         return inf
+
+    def _next_end(self, now_s: float) -> int:
+        """In a new ledger, that of the window which was due when it, or the leader, began."""
+        if (last_end := self._peers.last_window_end) is not None:
+            return last_end + STEP_S
+        self._ready_since_s = min(self._ready_since_s, now_s)
+        return latest_end(max(self._ready_since_s, self._peers.epoch_since_s) + EARLY_S)
 
     def _take_over_at_s(self, end: int, now_s: float) -> float:
         peers, begin_at_s = self._peers, self._begin_at_s(end, now_s)
@@ -285,7 +293,7 @@ class Coordinator:
         self._step(attempt, now_s)
         if attempt.record is None:
             return attempt.due_at_s
-        if attempt.record.modes and self._are_samples_ahead():
+        if attempt.record.modes and self._are_samples_ahead(now_s):
             term.attempt = None  # this machine may have been paused, so the estimate may be old
         self._go(State.RECORDING)
         return now_s  # the verdict took time, so look at the clock again
@@ -387,7 +395,7 @@ class Coordinator:
         clock, roster, told_time = self._clock, self._roster, self._tells_time
         now_s = clock.now(steady_s)
         is_due = now_s is None or roster.is_time_for_clocks(now_s)
-        if is_due or not clock.is_settled:
+        if is_due or roster.have_samples_jumped or not clock.is_settled:
             self._area_clocks = roster.clocks()
         unrecorded_s = inf if now_s is None else self._ledger.unrecorded_s(now_s)
         if clock.vote(steady_s, wall_s, self._area_clocks, unrecorded_s):
@@ -405,9 +413,9 @@ class Coordinator:
         if is_due:
             roster.heard.forget_old(self._peers.last_window_end or 0, now_s)
 
-    def _are_samples_ahead(self) -> bool:
+    def _are_samples_ahead(self, now_s: float) -> bool:
         self._area_clocks = self._roster.clocks()
-        self._clock.compare(self._area_clocks)
+        self._clock.compare(self._area_clocks, now_s - (self._clock.now(0.0) or 0.0))
         return (self._clock.samples_ahead_s or 0.0) > 0
 
     @property
@@ -483,6 +491,10 @@ class Coordinator:
     def peer_unlinked(self, peer: str, steady_s: float) -> None:
         if (now_s := self._clock.now(steady_s)) is not None:
             self._peers.link_down(peer, now_s)
+
+    @property
+    def doubts_its_time(self) -> bool:
+        return self._clock.may_be_behind or self._clock.samples_ahead_s is not None
 
     def confirmed_offset_s(self) -> float | None:
         return self._clock.now(0.0) if self._clock.is_confirmed else None

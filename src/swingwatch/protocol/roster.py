@@ -7,7 +7,7 @@ from statistics import median_low
 
 from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.estimator.certify.sources import Lines
-from swingwatch.protocol.clock import AreaClocks, Ratchet
+from swingwatch.protocol.clock import MAX_LINK_DELAY_S, AreaClocks, Ratchet
 from swingwatch.protocol.heard import Heard
 from swingwatch.protocol.messages import ClusterTime, HandedOver, Health, PassedOn, WindowClosed
 from swingwatch.protocol.quorum import Quorum
@@ -27,6 +27,7 @@ class LinkedArea:
     newest_sample_s: float = inf  # if it has not said
     behind_at_s: float = -inf
     is_out_of_step: bool = False  # the last window that it closed was not the current one
+    has_stalled: bool = False  # its streams are further behind than at its last report
     health: Health = field(default_factory=Health)
     # These three are from the coordinator's monotonic clock.
     wall: Ratchet = field(default_factory=lambda: Ratchet(memory=5))
@@ -65,6 +66,7 @@ class Roster:
         self._heard_at_s: OrderedDict[int, float] = OrderedDict()  # the oldest first
         self._handed_over: set[int] = set()
         self._clocks_end = 0
+        self.have_samples_jumped = False  # in some area, since `clocks` was called
         self._recorded_end = 0
 
     def link_up(self, area: int, now_s: float | None) -> None:
@@ -118,7 +120,7 @@ class Roster:
         presence.health, newest_s = said.health, said.newest_sample_s
         presence.newest_sample_s = inf if newest_s is None else newest_s
         presence.wall.add(said.wall_s - steady_s)
-        presence.sample_offset_s = None if newest_s is None else newest_s - steady_s
+        self._note_samples(presence, None if newest_s is None else newest_s - steady_s)
         presence.kept_offset_s = None if said.kept_s is None else said.kept_s - steady_s
         if now_s is not None:
             self.heard.add(area, said.end, True, said.report, now_s)
@@ -136,6 +138,12 @@ class Roster:
                 if presence.has_all_of(end):
                     self.late_by_end[end].add(area)
         return self.reports_of(said.end, now_s).add(area, said.report, now_s)
+
+    def _note_samples(self, presence: LinkedArea, offset_s: float | None) -> None:
+        before_s, presence.sample_offset_s = presence.sample_offset_s, offset_s
+        moved_s = 0.0 if offset_s is None or before_s is None else offset_s - before_s
+        presence.has_stalled = moved_s < -MAX_LINK_DELAY_S
+        self.have_samples_jumped |= moved_s > STEP_S
 
     def handed_over(self, area: int, said: HandedOver, now_s: float) -> None:
         self._handed_over.add(area)
@@ -163,13 +171,14 @@ class Roster:
         return end != self._clocks_end
 
     def clocks(self) -> AreaClocks:
-        present = self.linked.values()
+        present, self.have_samples_jumped = self.linked.values(), False
         walls = [p.wall.offset_s for p in present if p.wall.offset_s is not None]
         samples = [p.sample_offset_s for p in present if p.sample_offset_s is not None]
         medians = [median_low(v) if 2 * len(v) > len(self.ids) else None for v in (walls, samples)]
         stamps_s = [p.newest_sample_s for p in present if p.sample_offset_s is not None]
         kept_s = [p.kept_offset_s for p in present if p.kept_offset_s is not None]
-        return AreaClocks(medians[0], medians[1], samples, stamps_s, kept_s)
+        stalled_s = [s for p in present if p.has_stalled and (s := p.sample_offset_s) is not None]
+        return AreaClocks(medians[0], medians[1], samples, stamps_s, kept_s, stalled_s)
 
     def forget_times(self) -> None:
         """Cluster time has stepped, so every area must be told, and hand over again."""

@@ -144,6 +144,7 @@ class Record(Struct, kw_only=True):
     unwatched_areas: list[int] = []  # those that have such sensors
     solver: Solver | None = None
     decided_at: float | None = None  # cluster time, in Unix seconds
+    missed_from: int | None = None  # after a long stop: the first end of a run that this refuses
     # The ledger sets these two when it appends.
     sequence: int | None = None
     previous_hash: str | None = None

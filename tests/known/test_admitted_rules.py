@@ -1,17 +1,12 @@
 """Open bugs of the alarm rules, the alarm log and the coordinators."""
 
 import msgspec
-import pytest
 from support.alarms import Shift, book, happenings
 from support.gateway import until
 from support.known import xfail_always, xfail_live
 from support.records import mode, notice
 
-from bench.protocol.cluster import Cluster
-from bench.protocol.trial import warmed_up
 from swingwatch.arrays import STEP_S
-from swingwatch.cluster.local import lay_out
-from swingwatch.errors import UserError
 from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.log import Page
 from swingwatch.gateway.recent import KEPT_RECORDS
@@ -46,26 +41,3 @@ async def test_ad45_a_gateway_of_0_4_0_reads_every_alarm_that_a_new_one_logs(rig
     for event in rig.shared.events:
         older.apply(msgspec.json.decode(event.value, type=Page).change)
     assert list(older.alarms) == list(book(rig).alarms)
-
-
-@pytest.mark.slow
-@xfail_always(reason="SS14: with 8,000 areas, coordinators crash after an outage")
-def test_ss14_8000_areas_are_refused_or_get_records_after_nine_minutes_down():
-    try:
-        config = lay_out(8000, "127.0.0", 0)
-    except UserError:
-        return
-    config.hostile_budget = 1  # so that the four areas that run can confirm the time
-    old = warmed_up(seed=1)
-    network, ledger = old.network, old.ledger
-    for node in (*old.coordinators.values(), *old.areas.values()):
-        old.kill(node, noticed=True)
-    network.run_until(network.now_s + 530)
-    cluster, crash = Cluster(config, [{}], network, ledger), None
-    for node in (*cluster.coordinators.values(), *list(cluster.areas.values())[:4]):
-        cluster.start(node)
-    try:
-        network.run_until(network.now_s + 150)
-    except ValueError as error:
-        crash = error
-    assert ledger.head.last_window_end > network.now_s - 4, crash

@@ -137,3 +137,14 @@ async def test_the_alarm_log_is_read_without_the_mark_of_its_last_entry(ledger):
     assert await ledger.events.after() == events
     assert await ledger.events.after(events[0].position) == events[1:]
     assert await ledger.events.after(events[1].position) == []
+
+
+async def test_a_heartbeat_with_a_wrong_figure_or_name_counts_as_absent(ledger):
+    await exchange_heartbeats(ledger.etcd, "a", own := Heartbeat(2.0, 1.0, True), 30)
+    good = (await ledger.etcd.range(PRESENCE + b"a")).kvs[0].value
+    stored = {b"a": good.replace(b"2.0", b"3.0"), b"b": good, b"old": b'{"at":2,"started_at":1}'}
+    await ledger.etcd.transact([put(PRESENCE + name, value) for name, value in stored.items()])
+    assert await exchange_heartbeats(ledger.etcd, "c", own, 30) == {
+        "c": own,
+        "old": Heartbeat(2.0, 1.0),
+    }

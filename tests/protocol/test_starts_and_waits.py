@@ -1,6 +1,7 @@
 """Records go on in a new or recovered ledger, after a long stop, and with late streams."""
 
 import copy
+from itertools import pairwise
 from random import Random
 
 import pytest
@@ -11,6 +12,7 @@ from bench.protocol.cluster import Cluster
 from bench.protocol.ledger import MemoryLedger
 from bench.protocol.network import Network
 from bench.protocol.trial import CONFIG, START_S, warmed_up
+from swingwatch.cluster.local import lay_out
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING
 
@@ -74,3 +76,37 @@ def test_a_new_ledger_with_few_areas_has_one_leader_and_misses_no_window(started
     network.run_until(START_S + 40)
     assert {entry.record().reason for _, entry in cluster.ledger.written} == {"too_few_areas"}
     assert cluster.ledger.head.epoch == 1
+
+
+def after_a_stop(for_s, config=CONFIG):
+    old = warmed_up(seed=1)
+    network, ledger = old.network, old.ledger
+    for node in (*old.coordinators.values(), *old.areas.values()):
+        old.kill(node, noticed=True)
+    network.run_until(network.now_s + for_s)
+    ledger.slow_s = 0.1  # an append between sites, by docs/ledger.md
+    cluster = Cluster(config, [{}], network, ledger)
+    for node in (*cluster.coordinators.values(), *list(cluster.areas.values())[:10]):
+        cluster.start(node)
+    return cluster
+
+
+@pytest.mark.parametrize("for_s", [3000, 4000, 14 * DAY_S])
+def test_records_are_current_soon_after_any_stop_and_every_window_has_one(for_s):
+    cluster = after_a_stop(for_s)
+    network, written = cluster.network, cluster.ledger.written
+    network.run_until(network.now_s + 12)
+    assert network.now_s - cluster.ledger.head.last_window_end < 4
+    firsts = [entry.record() for _, entry in written if entry.slot[::2] == ("window", 1)]
+    for before, record in pairwise(firsts):
+        assert (record.missed_from or record.window.end) == before.window.end + 2
+    assert sum(record.missed_from is not None for record in firsts) == (for_s > 3600)
+
+
+@pytest.mark.slow
+def test_the_refusals_of_8000_areas_fit_in_their_appends():
+    config = lay_out(8000, "127.0.0", 0)
+    config.hostile_budget = 1  # so that the areas that run can confirm the time
+    cluster = after_a_stop(530, config)
+    cluster.network.run_until(cluster.network.now_s + 60)
+    assert cluster.ledger.head.last_window_end > cluster.network.now_s - 4

@@ -1,7 +1,7 @@
 """The rules of an append, with no sockets and no clock."""
 
 import hashlib
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -64,6 +64,7 @@ class _Link(Struct):
     version: int
     sequence: int
     previous_hash: str
+    missed_from: int | None = None
 
 
 _decode_link = msgspec.json.Decoder(_Link).decode
@@ -93,6 +94,17 @@ class Entry(Struct, frozen=True):
 
     def record(self) -> Record:
         return msgspec.json.decode(self.body, type=Record)
+
+    def for_each_window(self, from_end: int, to_end: int) -> Iterator["Entry"]:
+        """Of that span. In a run, a window's bytes differ from the stored ones only in `window`."""
+        link = _decode_link(self.body)
+        own, stored = link.window, msgspec.json.encode(link.window)
+        first = max(link.missed_from or own.end, from_end + from_end % STEP_S)
+        for end in range(first, min(own.end, to_end) + 1, STEP_S):
+            window = msgspec.json.encode(Window(own.start + end - own.end, end))
+            yield (
+                self if end == own.end else Entry(self.sequence, self.body.replace(stored, window))
+            )
 
 
 class Append(Struct, frozen=True):
@@ -132,13 +144,13 @@ def plan_append(head: Head, records: Sequence[Record], state: bytes) -> Append:
         slots[slot] = None
         placed = replace(record, sequence=after.sequence + 1, previous_hash=after.hash)
         entries.append(Entry(after.sequence + 1, msgspec.json.encode(placed)))
-        after = _advance(after, entries[-1], slot)
+        after = _advance(after, entries[-1], slot, record.missed_from)
     if len(state) + sum(len(entry.body) for entry in entries) > MAX_APPEND_BYTES:
         raise ValueError(f"an append takes at most {MAX_APPEND_BYTES} bytes")
     return Append(head, after, entries, list(slots), revised)
 
 
-def _advance(head: Head, entry: Entry, slot: Slot) -> Head:
+def _advance(head: Head, entry: Entry, slot: Slot, missed_from: int | None) -> Head:
     if slot.version < 1 or slot.end < 0 or slot.end % STEP_S:
         raise ValueError(f"{slot} needs a positive version and an even end")
     head = replace(head, sequence=entry.sequence, hash=entry.hash)
@@ -149,7 +161,7 @@ def _advance(head: Head, entry: Entry, slot: Slot) -> Head:
         raise Fenced(f"{slot} is not after {last_end}")
     if slot.series == "ambient":
         return replace(head, last_ambient_end=slot.end)
-    if last_end is not None and slot.end != last_end + STEP_S:
+    if last_end is not None and min(missed_from or slot.end, slot.end) != last_end + STEP_S:
         raise ValueError(f"{slot} leaves a gap after {last_end}")
     return replace(head, last_window_end=slot.end)
 
@@ -163,6 +175,7 @@ def check_next(head: Head, entry: Entry) -> Head:
             raise BrokenChain(f"record {number} is missing or out of place")
         if link.previous_hash != head.hash:
             raise BrokenChain(f"record {number} does not carry the hash of record {number - 1}")
-        return _advance(head, entry, Slot(link.series, link.window.end, link.version))
+        slot = Slot(link.series, link.window.end, link.version)
+        return _advance(head, entry, slot, link.missed_from)
     except (msgspec.DecodeError, ValueError, Fenced) as error:
         raise BrokenChain(f"record {number}: {error}") from None

@@ -5,9 +5,11 @@ import secrets
 from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import aclosing
 from functools import partial
+from itertools import islice
 from typing import Self
 
 from swingwatch.archive.client import Archive
+from swingwatch.arrays import STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import (
@@ -207,13 +209,32 @@ class Ledger:
         def pick(index: Index) -> Index:
             return [(slot, at) for slot, at in index if version in (None, slot.version)][-1:]
 
-        return next(iter(await self._look_up(series, end, end, 1, pick, timeout_s)), None)
+        found = await self._look_up(series, end, end, 1, pick, timeout_s)
+        if not found and version in (None, 1):
+            run = await self._run_past(series, end, timeout_s)
+            return run and next(run.for_each_window(end, end), None)
+        return next(iter(found), None)
 
     async def between(
         self, series: Series, from_end: int, to_end: int, limit: int, timeout_s: float = TIMEOUT_S
     ) -> list[Entry]:
         """The first `limit` records with from_end <= end <= to_end, by end and then version."""
-        return await self._look_up(series, from_end, to_end, limit, lambda i: i[:limit], timeout_s)
+        stored = partial(
+            self._look_up, series, from_end, to_end, limit, lambda i: i[:limit], timeout_s
+        )
+        entries = await stored()
+        is_whole = len(entries) >= limit or (entries and entries[-1].slot.end > to_end - STEP_S)
+        if not is_whole and (run := await self._run_past(series, to_end, timeout_s)):
+            entries = [*await stored(), run]  # afresh, as all up to the run may have landed since
+        each = (one for entry in entries for one in entry.for_each_window(from_end, to_end))
+        return list(islice(each, max(limit, 0)))
+
+    async def _run_past(self, series: Series, end: int, timeout_s: float) -> Entry | None:
+        """The refusal of a run of missed windows that begins by `end` and goes on after it."""
+        if series != "window":
+            return None
+        later = await self._look_up(series, end + 1, keys.LAST_END, 1, lambda i: i[:1], timeout_s)
+        return next((entry for entry in later if any(entry.for_each_window(0, end))), None)
 
     async def verify_chain(self) -> Head:
         """Checks every record, sealed or not, up to the head it returns. Raises BrokenChain."""

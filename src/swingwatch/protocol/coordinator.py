@@ -311,6 +311,9 @@ class Coordinator:
             term.weights = attempt.weights
             self._append(term, [attempt.record, *late], attempt.reputation, now_s)
             return inf
+        if run := self._missed.run(term.end, now_s):
+            self._append(term, [run], after_missed(term.head.state, MAX_APPEND), now_s)
+            return inf
         last_end = max(now_s - LAST_APPEND_S, term.end)  # time may have stepped back
         last_end = min(last_end, term.background.last_safe_end(term.end, now_s))
         ends = range(term.end, int(last_end) + 1, STEP_S)[: MAX_APPEND - MAX_UNWRITTEN]

@@ -11,7 +11,7 @@ from swingwatch.estimator.model import HZ
 from swingwatch.estimator.report import LocalEstimates, has_report_size
 from swingwatch.estimator.solve import notices_beside
 from swingwatch.protocol.messages import has_swing
-from swingwatch.protocol.timing import REVISABLE_S, UNRECORDED_KEPT_S
+from swingwatch.protocol.timing import HEARD_FOR_S, REVISABLE_S
 from swingwatch.record import Notice, Record
 
 log = logging.getLogger(__name__)
@@ -82,7 +82,7 @@ class Heard:
 
     def wanted_since_s(self, now_s: float) -> float:
         """Later windows have no record yet, or can be revised: an outage does not age them."""
-        return max(min(self._recorded_end, now_s) - REVISABLE_S, now_s - UNRECORDED_KEPT_S)
+        return max(min(self._recorded_end, now_s) - REVISABLE_S, now_s - HEARD_FOR_S)
 
     def forget_old(self, recorded_end: int, now_s: float) -> None:
         self._recorded_end = recorded_end

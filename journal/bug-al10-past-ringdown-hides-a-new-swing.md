@@ -12,4 +12,11 @@ which is half an hour on a calm grid.
 
 **Repeats.** Three of three. Without the ringdown, area 2 raises an alert. Release 0.5.0 has it too.
 
-**Open.** No fix has been tried. The test is `test_al10_*` in `tests/known/test_alarms_after_fixes.py`.
+**Fix.** An alarm counts with no more than the largest size that was confirmed at its frequency from 30 s before the claim's window on. That also ends
+two neighbours: a ringdown whose last reading was still large, and a steady swing that has shrunk since its alarm was logged.
+
+**Tried or considered.** The newest figures alone would not do, as those of `low_damping` are a past reading too. The 30 s go by each claim's own window, or a liar's late report could bring the old size back.
+
+**Test.** `test_a_ringdown_that_is_over_*` and `test_a_swing_that_has_shrunk_*` in `tests/gateway/test_alarm_hidden.py`.
+
+**Cost.** While `low_damping` is up on a calm grid, a swing that too few areas see to confirm it raises an unconfirmed alarm beside it.

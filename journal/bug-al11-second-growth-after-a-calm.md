@@ -11,4 +11,11 @@ stays up for two minutes after the last.
 
 **Repeats.** Two of two. With a steady 25 mHz in place of the calm, the alarm escalates. Release 0.5.0 has it too.
 
-**Open.** No fix has been tried. The test is `test_al11_*` in `tests/known/test_alarms_after_fixes.py`.
+**Fix.** For an acknowledged alarm, 10 s in which the area was heard and did not grow end a growth, as a steady spell does. Windows that were missed, or in
+which the area was silent, do not count, since the growth may have gone on in them.
+
+**Tried or considered.** To announce it for an alarm that nobody has acknowledged let 40 liars log 411 changes in the decoys' test, whose limit is 336. That alarm is still calling, and is `updated` when its size doubles.
+
+**Test.** `test_a_second_growth_after_a_calm_*` in `tests/gateway/test_alarm_growth.py`.
+
+**Cost.** A swing that comes and goes must be acknowledged each time that it grows.

@@ -12,4 +12,12 @@ size that has doubled also go by mHz alone.
 
 **Repeats.** Three of three, one with the later rise. With area 1 calm, the alarm says 400 MW. Release 0.5.0 has it too.
 
-**Open.** No fix has been tried. The test is `test_al9_*` in `tests/known/test_alarms_after_fixes.py`.
+**Fix.** One function, `exceeds` in `gateway/alarms/rules.py`, compares sizes in mHz and in MW, and all three places use it. MW under the
+noticeable size do not count. An alarm whose figures are a mode's has no MW, and counts with those that are confirmed of its swing.
+
+**Tried or considered.** One figure for both, as a share of the large size, would still let "45 mHz, 0 MW" stand for 400 MW. To update an
+unconfirmed alarm whenever either figure doubles would let a liar trade one for the other in every window. So the other must not have fallen, or the graver of the two must have doubled.
+
+**Test.** `test_an_alarm_of_few_megawatts_*` in `tests/gateway/test_alarm_hidden.py`, and the tests of megawatts in `test_alarm_growth.py`.
+
+**Cost.** An area whose power swings over four times as much as is confirmed has an unconfirmed alarm beside the confirmed one. That can be the source of a forced swing.

@@ -47,3 +47,42 @@ def test_a_liar_who_starts_to_grow_again_and_again_is_announced_every_two_minute
     for _ in range(30):  # ten minutes
         said += shift.windows(4, lone("growing", 25)) + shift.windows(6, lone("sustained", 25))
     assert len(said) <= 5
+
+
+@pytest.mark.parametrize("calm_windows", [6, 15, 50])
+def test_a_second_growth_after_a_calm_must_be_acknowledged(calm_windows):
+    shift = Shift()
+    shift.windows(8, lone("growing", 25))
+    shift.acknowledge()
+    shift.windows(calm_windows)
+    assert shift.windows(15, lone("growing", 30)) == ["escalated unconfirmed alert"]
+
+
+@pytest.mark.parametrize("gap", [{"silent": [0]}, {"reason": "missed_deadline"}])
+def test_growth_that_goes_on_while_its_area_is_unheard_keeps_its_acknowledgement(gap):
+    shift = Shift()
+    shift.windows(8, lone("growing", 25))
+    shift.acknowledge()
+    shift.windows(8, **gap)
+    shift.windows(2)
+    assert not any("unconfirmed" in each for each in shift.windows(15, lone("growing", 30)))
+
+
+@pytest.mark.parametrize("confirmed", [True, False])
+def test_megawatts_that_have_doubled_are_posted(confirmed):
+    def swing(mw):
+        return notice("sustained", 0.8, 25, areas=[0], confirmed=confirmed, amplitude_mw=mw)
+
+    shift = Shift()
+    shift.windows(10, swing(1))
+    assert shift.windows(5, swing(9)) == []
+    for mw in 30, 400:
+        assert [each.split()[0] for each in shift.windows(5, swing(mw))] == ["updated"]
+
+
+def test_a_liar_cannot_fill_the_log_by_trading_one_size_for_the_other():
+    shift, said = Shift(), []
+    for mhz, mw in [(100, 0), (1, 250)] * 50:
+        lie = notice("sustained", 0.8, mhz, areas=[0], confirmed=False, amplitude_mw=mw)
+        said += shift.windows(1, lie)
+    assert said == ["raised unconfirmed alert"]

@@ -3,7 +3,7 @@ of 40, nor to lateness or to other areas that agree."""
 
 import pytest
 from support.alarms import Shift
-from support.records import notice, record
+from support.records import mode, notice, record
 from support.scenes import alarms_of, records_of, swinging, told
 
 from bench.notices.cluster import START, Conduct, fit_of, play
@@ -14,6 +14,7 @@ from swingwatch.gateway.alarms import judge
 from swingwatch.gateway.alarms.alarm import Statement, ended, raised
 from swingwatch.gateway.alarms.book import MOST_ENDED, Book, ShelvedBand
 from swingwatch.gateway.alarms.rules import Level
+from swingwatch.record import Claim
 
 LIARS = range(4)
 BAND = ShelvedBand(from_hz=0.75, to_hz=0.85, at=START, until=START + 3600, by="day")
@@ -213,3 +214,55 @@ def test_an_alarm_does_not_stand_for_late_claims_from_before_it_rose():
     assert shift.windows(16) == ["cleared growing emergency"]
     said = [each for end in ends for each in shift.see(record(end, own, version=2))]
     assert said == ["raised unconfirmed alert"]
+
+
+def powers(mhz, mw, confirmed_mw):
+    """Areas 2 and 1 swing alike in frequency, and f is 1."""
+    claims = [Claim(2, 0.6, mhz, mw, 60.0), Claim(1, 0.6, mhz, confirmed_mw, 60.0)]
+    figures = {"amplitude_mw": mw, "confirmed_mhz": mhz, "confirmed_mw": confirmed_mw}
+    return notice("sustained", 0.6, mhz, areas=[2, 1], claims=claims, **figures)
+
+
+@pytest.mark.parametrize("windows_before", [0, 20])
+@pytest.mark.parametrize(("mhz", "confirmed_mw"), [(6, 0), (6, None), (45, 0), (6, 60)])
+def test_an_alarm_of_few_megawatts_does_not_stand_for_400(mhz, confirmed_mw, windows_before):
+    shift = Shift()
+    shift.windows(windows_before, powers(mhz, confirmed_mw, confirmed_mw), hostile_budget=1)
+    said = shift.windows(90, powers(mhz, 400, confirmed_mw), hostile_budget=1)
+    assert not any("cleared" in each for each in said)
+    own = [alarm for alarm in shift.book.active() if not alarm.confirmed]
+    assert [(a.areas, a.level, a.amplitude_mw) for a in own] == [([2], "alert", 400)]
+
+
+@pytest.mark.parametrize(("mw", "confirmed_mw"), [(9, 0), (150, 40), (None, None)])
+def test_an_alarm_stands_for_megawatts_that_are_few_or_like_its_own(mw, confirmed_mw):
+    shift = Shift()
+    shift.windows(30, powers(6, mw, confirmed_mw), hostile_budget=1)
+    assert [alarm.kind for alarm in shift.book.active()] == ["sustained"]
+
+
+def test_a_modes_alarm_counts_with_the_megawatts_that_are_confirmed_of_its_swing():
+    shift, ringing = Shift(), notice("oscillating", 0.6, 10, amplitude_mw=30)
+    own = notice("poorly_damped", 0.6, 12, areas=[2], confirmed=False, amplitude_mw=40)
+    assert shift.windows(10, mode(0.6, 4), ringing, own) == ["raised low_damping alert"]
+
+
+@pytest.mark.parametrize("is_acknowledged", [True, False])
+@pytest.mark.parametrize(("hz", "last_mhz"), [(0.64, 4), (0.6, 4), (0.6, 150)])
+def test_a_ringdown_that_is_over_does_not_stand_for_a_new_swing(hz, last_mhz, is_acknowledged):
+    shift, own = Shift(), notice("sustained", hz, 60, areas=[2], confirmed=False)
+    shift.windows(3, mode(0.6, 2.0, amplitude=150))
+    shift.windows(3, mode(0.6, 2.0, amplitude=last_mhz))
+    if is_acknowledged:
+        shift.acknowledge()
+    shift.windows(20)
+    assert shift.windows(5, own) == ["raised unconfirmed alert"]
+    assert shift.see(record(shift.end - 44, version=2)) == []  # a revision from the ringdown's time
+
+
+def test_a_swing_that_has_shrunk_does_not_stand_for_an_area_at_its_old_size():
+    shift, hum = Shift(), notice("sustained", 0.6, 11)
+    shift.windows(10, notice("sustained", 0.6, 150))
+    shift.windows(20, hum)
+    own = notice("sustained", 0.6, 100, areas=[2], confirmed=False)
+    assert shift.windows(10, hum, own) == ["raised unconfirmed alert"]

@@ -6,6 +6,7 @@ from typing import Literal
 from msgspec import Struct, json
 from msgspec.structs import asdict, replace
 
+from swingwatch.events.sightings import Size
 from swingwatch.gateway.alarms.rules import RULES, Kind, Level, LevelName
 from swingwatch.record import Series, Source
 
@@ -35,6 +36,10 @@ class Statement(Struct, kw_only=True):
 
     def __post_init__(self) -> None:
         self.title, self.runbook = RULES[self.kind].title, RULES[self.kind].runbook
+
+    @property
+    def size(self) -> Size:
+        return Size(self.amplitude_mhz or 0.0, self.amplitude_mw)
 
 
 class Alarm(Statement, kw_only=True):

@@ -6,8 +6,9 @@ from itertools import islice
 from typing import NamedTuple
 
 from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.config import GatewaySettings
 from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, uncertainty
-from swingwatch.events.sightings import Sighting, Size, gravest, same_place
+from swingwatch.events.sightings import Sighting, gravest, same_place
 from swingwatch.events.tracker import Swing
 from swingwatch.events.words import Names, area_names, size_words, source_words
 from swingwatch.gateway.alarms.alarm import Statement
@@ -15,6 +16,7 @@ from swingwatch.gateway.alarms.evidence import Evidence, Look
 from swingwatch.gateway.alarms.rules import (
     AMBIENT_LASTS_S,
     BLIND_WITHIN_S,
+    DISPUTED_FACTOR,
     HOLD_S,
     RECORDS_TO_CLEAR,
     RULES,
@@ -22,13 +24,13 @@ from swingwatch.gateway.alarms.rules import (
     Finding,
     Kind,
     Level,
+    exceeds,
 )
 from swingwatch.gateway.alarms.shelf import Shelf
 from swingwatch.record import REFUSALS, Series
 from swingwatch.swing import same_swing
 
 WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # that give an alarm's text, and that must agree
-DISPUTED_FACTOR = 4.0  # a swing's loudest area is seldom this far above its confirmed size
 UNRESOLVED = "withheld", "poorly_damped", "sustained"
 TESTS_OF_AREAS = HOLD_S // STEP_S
 
@@ -199,7 +201,8 @@ class Conditions:
         fitted = min(said, key=lambda each: uncertainty(each.sighting))
         is_swinging = kind != "low_damping" and lead.swing is not None
         naming = lead.swing.source_at(self._evidence.now) if lead.swing and is_swinging else None
-        statement = statement_of(kind, lead.sighting, naming, self._names, fitted)
+        settings = self._evidence.settings
+        statement = statement_of(kind, lead.sighting, naming, self._names, settings, fitted)
         statement.event = lead.swing.id if lead.swing else None
         if look is not None and look.series == "ambient":
             statement.series = "ambient"
@@ -231,8 +234,7 @@ def _gravest_span(
 
 
 def is_silenced(said: Statement, shelf: Shelf) -> bool:
-    size = Size(said.amplitude_mhz or 0.0, said.amplitude_mw)
-    return said.kind in SWING_KINDS and shelf.silences_confirmed(said.frequency_hz, size)
+    return said.kind in SWING_KINDS and shelf.silences_confirmed(said.frequency_hz, said.size)
 
 
 def _without_echoes(said: list[Finding]) -> list[Finding]:
@@ -269,12 +271,19 @@ def persistent_level(windows: Iterable[Sequence[Finding]]) -> Level:
 
 
 def statement_of(
-    kind: Kind, seen: Sighting, naming: Sighting | None, names: Names, fitted: Finding | None = None
+    kind: Kind,
+    seen: Sighting,
+    naming: Sighting | None,
+    names: Names,
+    settings: GatewaySettings,
+    fitted: Finding | None = None,
 ) -> Statement:
     size, areas = seen.size, seen.areas[: None if kind == "split" else MOST_CONFIRMED_AREAS]
     damping = fitted.sighting if fitted and kind != "forced" else None
     figures = [f"{seen.frequency_hz:.2f} Hz"] * bool(seen.frequency_hz)
-    figures += ["at least " * (seen.loudest.mhz > size.mhz) + size_words(size.mhz, size.mw)]
+    figures += [
+        "at least " * exceeds(seen.loudest, size, 1, settings) + size_words(size.mhz, size.mw)
+    ]
     figures += [f"{seen.offset_mhz:+.0f} mHz from the rest"] if seen.offset_mhz else []
     if damping and damping.damping_range_pct:
         span = "{:.1f} to {:.1f}%".format(*damping.damping_range_pct)
@@ -282,9 +291,10 @@ def statement_of(
         figures += [f"damping {span}" if pct is None else f"damping {pct:.1f}% ({span})"]
     name = f" of {fitted.mode_name}" if fitted and fitted.mode_name and damping else ""
     text = f"{RULES[kind].title}{name}: {', '.join(figures)}."
-    if seen.loudest.mhz > DISPUTED_FACTOR * size.mhz and areas:
-        claimed = size_words(seen.loudest.mhz, seen.loudest.mw)
-        text += f" Unconfirmed, up to {claimed} in {area_names(areas[:1], names)}."
+    if exceeds(seen.loudest, size, DISPUTED_FACTOR, settings) and areas:
+        text += f" Unconfirmed, up to {size_words(seen.loudest.mhz, seen.loudest.mw)}"
+        is_loudest = seen.loudest.mhz > DISPUTED_FACTOR * size.mhz  # the areas are in order of mHz
+        text += f" in {area_names(areas[:1], names)}." if is_loudest else "."
     if naming is not None:
         text += f" Likeliest source: {source_words(naming.source_areas, naming.source, names)}."
     elif areas and seen.confirmed:

@@ -1,10 +1,10 @@
 """When a confirmed alarm stands for an area's own claim, which then raises no alarm itself."""
 
-from swingwatch.events.sightings import same_place
+from swingwatch.events.sightings import Size
 from swingwatch.gateway.alarms.alarm import Alarm, Statement
-from swingwatch.gateway.alarms.conditions import DISPUTED_FACTOR, is_beside
+from swingwatch.gateway.alarms.conditions import is_beside
 from swingwatch.gateway.alarms.evidence import Evidence
-from swingwatch.gateway.alarms.rules import HOLD_S, SWING_KINDS, Level
+from swingwatch.gateway.alarms.rules import DISPUTED_FACTOR, HOLD_S, SWING_KINDS, Level, exceeds
 from swingwatch.swing import same_swing
 
 
@@ -15,26 +15,46 @@ class Cover:
         self._said, self._evidence = confirmed, evidence
         self._is_swing, self._hz = confirmed.kind in SWING_KINDS, confirmed.frequency_hz or 0.0
         is_seen = isinstance(confirmed, Alarm) and confirmed.acknowledged_at is not None
-        sizes_mhz = [confirmed.amplitude_mhz or 0.0]
-        if isinstance(confirmed, Alarm) and confirmed.rank == Level.EMERGENCY and not is_seen:
-            # It is still calling the operator, if perhaps by a graver kind at a smaller size.
-            found = (f.sighting for look in evidence.windows(HOLD_S) for f in look.findings)
-            sizes_mhz += [each.size.mhz for each in found if same_place(each.place_hz, self._hz)]
-        # A faint echo of a swing, which liars can help to confirm, does not tell it.
-        self._most_mhz = DISPUTED_FACTOR * max(sizes_mhz)
+        is_emergency = isinstance(confirmed, Alarm) and confirmed.rank == Level.EMERGENCY
+        self._is_calling = is_emergency and not is_seen
         # An alarm that was acknowledged as a steady swing's calls nobody to one that grows.
         self._tells_growth = confirmed.kind == "growing" or not is_seen
+        self._sizes: dict[int, Size] = {}
 
-    def tells(self, area: int, hz: float | None, mhz: float, is_growing: bool) -> bool:
+    def tells(self, area: int, hz: float | None, size: Size, is_growing: bool, end: int) -> bool:
+        """For a claim of the window that ends at `end`."""
+        if not self.is_at(area, hz):
+            return False
+        if hz is None:
+            return True
+        # A faint echo of a swing, which liars can help to confirm, does not tell it.
+        is_echo = exceeds(size, self._size_at(end), DISPUTED_FACTOR, self._evidence.settings)
+        return not is_echo and (self._tells_growth or not is_growing)
+
+    def is_at(self, area: int, hz: float | None) -> bool:
         """A split has no frequency."""
         if hz is None:
             return self._said.kind == "split" and area in self._said.areas
-        if not self._is_swing or mhz > self._most_mhz or (is_growing and not self._tells_growth):
-            return False
-        return same_swing(self._hz, hz) or (is_beside(self._said, hz) and self._may_stray(area))
+        return self._is_swing and (
+            same_swing(self._hz, hz) or (is_beside(self._said, hz) and self._may_stray(area))
+        )
 
     def gap_hz(self, hz: float) -> float:
         return abs(self._hz - hz)
+
+    def _size_at(self, end: int) -> Size:
+        """An alarm outlasts its swing, so it counts with no more than was confirmed about then. An
+        emergency that is still calling counts with all of that, whichever kind it gives."""
+        if end not in self._sizes:
+            looks = self._evidence.windows(self._evidence.now - end + HOLD_S)
+            near = [size for look in looks for hz, size in look.sizes if same_swing(hz, self._hz)]
+            mhz = max((each.mhz for each in near), default=0.0)
+            mw = max((each.mw or 0.0 for each in near), default=0.0)
+            if not self._is_calling:
+                stated = self._said.size  # a mode's figures have no MW
+                mhz, mw = min(mhz, stated.mhz), mw if stated.mw is None else min(mw, stated.mw)
+            self._sizes[end] = Size(mhz, mw)
+        return self._sizes[end]
 
     def _may_stray(self, area: int) -> bool:
         """Whether its reading beside the alarm may be a rough one of the alarm's own swing: a model

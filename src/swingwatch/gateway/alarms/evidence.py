@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event, Tracker
-from swingwatch.events.sightings import Sighting, is_blind, sightings_in, witness_reach_hz
+from swingwatch.events.sightings import Sighting, Size, is_blind, sightings_in, witness_reach_hz
 from swingwatch.gateway.alarms import rules
 from swingwatch.gateway.alarms.claims import Claims
 from swingwatch.gateway.alarms.rules import UNCONFIRMED_HOLD_S, Finding, Kind, Level
@@ -32,6 +32,7 @@ class Look(NamedTuple):
     version: int
     hostile_budget: int
     findings: list[Finding]  # confirmed
+    sizes: list[tuple[float, Size]]  # of every confirmed swing, by its frequency
     large_hz: list[float]  # where a confirmed size is large
     claims: Claims
     unshelved: dict[object, list[Finding | None]]  # what each set of bands leaves of the findings
@@ -43,11 +44,14 @@ class Look(NamedTuple):
     silent: frozenset[int]
     excluded: list[int] | None  # None if it tested nobody
 
+    def hears(self, area: int) -> bool:
+        return self.sees_grid and area not in self.silent
+
 
 class Evidence:
     def __init__(self, settings: GatewaySettings) -> None:
         self.tracker = Tracker()
-        self._settings = settings
+        self.settings = settings
         self._looks: list[Look] = []  # oldest first
         self.last_added: Look | None = None
         self.replaced: Look | None = None  # the version before the one that was added last
@@ -96,7 +100,7 @@ class Evidence:
         del self._looks[:-REMEMBERED_RECORDS]
         if len(self._looks) > UNCONFIRMED_HOLD_S:  # there can be thousands of claims in each window
             old = self._looks[-UNCONFIRMED_HOLD_S - 1]
-            self._looks[-UNCONFIRMED_HOLD_S - 1] = old._replace(claims=Claims(None, self._settings))
+            self._looks[-UNCONFIRMED_HOLD_S - 1] = old._replace(claims=Claims(None, self.settings))
 
     @property
     def now(self) -> int:
@@ -124,19 +128,20 @@ class Evidence:
         troubles: list[Kind] = []
         if is_window and is_blind(record):
             troubles.append("overloaded" if record.reason == "overloaded" else "blind")
-        if is_window and rules.is_partly_unseen(record, self._settings):
+        if is_window and rules.is_partly_unseen(record, self.settings):
             troubles.append("unseen")
         sizes_mhz = [mode.amplitude_mhz for mode in record.modes]
         sizes_mhz += [mode.amplitude_mhz or 0 for mode in record.withheld]
         excluded = [exclusion.area for exclusion in record.excluded]
         confirmed = [each for each in sightings_in(record) if each.confirmed]
-        claims = Claims(record if is_window else None, self._settings)
+        claims = Claims(record if is_window else None, self.settings)
         return Look(
             series=record.series,
             window=record.window,
             version=record.version,
             hostile_budget=record.hostile_budget,
             findings=list(self._findings(record, confirmed, claims)),
+            sizes=[(each.frequency_hz, each.size) for each in confirmed if each.kind != "split"],
             large_hz=[each.frequency_hz for each in confirmed if self._is_large(each)],
             claims=claims,
             unshelved={},
@@ -150,14 +155,14 @@ class Evidence:
         )
 
     def _is_large(self, seen: Sighting) -> bool:
-        settings = rules.settings_at(seen.frequency_hz, self._settings)
+        settings = rules.settings_at(seen.frequency_hz, self.settings)
         return seen.kind != "split" and rules.is_large(seen.size, settings)
 
     def _findings(
         self, record: Record, sightings: list[Sighting], claims: Claims
     ) -> Iterator[Finding]:
         for each in sightings:
-            settings = rules.settings_at(each.frequency_hz, self._settings)
+            settings = rules.settings_at(each.frequency_hz, self.settings)
             band = band_at(each.frequency_hz, settings.modes)
             is_window = record.series == "window"
             judge = rules.finding_in_window if is_window else rules.finding_in_ambient
@@ -172,7 +177,7 @@ class Evidence:
     def _as_witnessed(self, found: Finding, claims: Claims, hostile: int) -> Finding | None:
         """Each figure of a notice has more than `hostile` witnesses. So their own claims say no
         less, unless they have other thresholds, or the finding takes two figures together."""
-        seen, settings = found.sighting, self._settings
+        seen, settings = found.sighting, self.settings
         hz, reach_hz = seen.frequency_hz, witness_reach_hz(seen.frequency_hz)
         by_size = replace(seen, size=replace(seen.size, over_ambient=None))
         plain = rules.finding_in_window(by_size, rules.settings_at(hz, settings))

@@ -31,6 +31,7 @@ from swingwatch.gateway.alarms.rules import (
     Finding,
     Kind,
     Level,
+    exceeds,
 )
 from swingwatch.gateway.alarms.shelf import Shelf
 from swingwatch.record import Record
@@ -117,13 +118,16 @@ class Judge:
 
     def _is_stray_of(self, alarm: Alarm, condition: Condition) -> bool:
         """Whether the alarm stands for all its witnesses, or leaves too few to confirm it."""
-        hz, mhz = condition.statement.frequency_hz, condition.statement.amplitude_mhz or 0.0
+        said, now = condition.statement, self.evidence.now
+        hz, end = said.frequency_hz, said.seen_at or now
         if not condition.is_placed_roughly or alarm.rank < condition.raises:
             return False
         if not is_beside(alarm, hz) or self.evidence.last_added is None:
             return False
         cover = Cover(alarm, self.evidence)
-        untold = sum(not cover.tells(area, hz, mhz, False) for area in set(condition.witnesses))
+        untold = sum(
+            not cover.tells(area, hz, said.size, False, end) for area in set(condition.witnesses)
+        )
         return untold <= self.evidence.last_added.hostile_budget
 
     def _paired(self, book: Book, shelf: Shelf) -> list[Pair]:
@@ -179,7 +183,7 @@ class Judge:
             return None
         if holds < alarm.rank:
             return restated("eased", alarm, said, holds, now)
-        is_news = _is_news(said, alarm, now)
+        is_news = _is_news(said, alarm, now, self._settings)
         return restated("updated", alarm, said, alarm.rank, now) if is_news else None
 
     def _end(self, alarm: Alarm) -> AlarmEvent | None:
@@ -259,12 +263,12 @@ def _is_new_danger(said: Statement, alarm: Alarm) -> bool:
     return (is_graver and said.kind == "growing") or (is_other and bool(alarm.acknowledged_at))
 
 
-def _is_news(said: Statement, alarm: Alarm, now: int) -> bool:
+def _is_news(said: Statement, alarm: Alarm, now: int, settings: GatewaySettings) -> bool:
     if said.kind not in SWING_KINDS:
         changed = len(set(said.areas) ^ set(alarm.areas))
         is_due = said.kind == "areas_excluded" and now - alarm.changed_at >= RENAME_AREAS_EVERY_S
         return changed >= (1 if is_due else max(1, len(alarm.areas)))
-    has_grown = (said.amplitude_mhz or 0.0) > NEWS_FACTOR * (alarm.amplitude_mhz or 0.0)
+    has_grown = exceeds(said.size, alarm.size, NEWS_FACTOR, settings)
     # It follows a wandering swing before that is out of reach.
     has_moved = abs((said.frequency_hz or 0.0) - (alarm.frequency_hz or 0.0)) > SAME_SWING_HZ / 2
     is_other = said.kind != alarm.kind or said.source_areas[:1] != alarm.source_areas[:1]

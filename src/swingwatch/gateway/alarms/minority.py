@@ -6,11 +6,10 @@ area's alarm, nor keep more than a few alarms each up."""
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import islice, pairwise
-from math import inf
 
 from msgspec.structs import asdict, replace
 
-from swingwatch.arrays import WINDOW_S
+from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import Size, same_place
 from swingwatch.events.words import Names, area_names
@@ -28,6 +27,7 @@ from swingwatch.gateway.alarms.rules import (
     UNCONFIRMED_HOLD_S,
     Finding,
     Level,
+    exceeds,
 )
 from swingwatch.gateway.alarms.shelf import Shelf
 from swingwatch.swing import same_swing
@@ -88,11 +88,12 @@ class Minority:
 
         def is_covered(area: int) -> bool:
             hz = _hz_of(area, alarm)
-            if not (near := [each for each in covers if each.tells(area, hz, 0.0, False)]):
+            if not (near := [each for each in covers if each.is_at(area, hz)]):
                 return False
-            mhz = max(size.mhz for _, size in self._figures(area, alarm))
+            sizes = [size for _, size in self._figures(area, alarm)]
+            size = Size(max(each.mhz for each in sizes), max(each.mw or 0.0 for each in sizes))
             is_growing = any(each.kind == "growing" for each in self._last_of(area, alarm))
-            return any(each.tells(area, hz, mhz, is_growing) for each in near)
+            return any(each.tells(area, hz, size, is_growing, self._evidence.now) for each in near)
 
         return all(map(is_covered, areas))
 
@@ -119,8 +120,9 @@ class Minority:
                     if not cover.tells(
                         each.area,
                         None if is_split else each.frequency_hz,
-                        each.amplitude_mhz,
+                        Size(each.amplitude_mhz, each.amplitude_mw),
                         is_growing,
+                        seen.window.end,
                     )
                 ]
             for each in claims:
@@ -154,9 +156,13 @@ class Minority:
         since = max(told_at, now - UNCONFIRMED_HOLD_S)
         said = (f.sighting.end for f in self._claims(_area(claim), alarm) if f.kind == "growing")
         steady = [f.sighting.end for f in self._claims(_area(claim), alarm) if f.kind != "growing"]
+        # A swing that comes and goes is no news to an alarm that is still calling.
+        looks = self._evidence.windows(UNCONFIRMED_HOLD_S) if alarm.acknowledged_at else []
+        heard = [each.window.end for each in looks if each.hears(_area(claim))]
         ends = sorted({since, end, *(at for at in said if since < at < end)})
         return any(
-            last - first > STEADY_S and any(first < at < last for at in steady)
+            (last - first > STEADY_S and any(first < at < last for at in steady))
+            or sum(first < at < last for at in heard) * STEP_S >= STEADY_S
             for first, last in pairwise(ends)
         )
 
@@ -179,7 +185,7 @@ class Minority:
             for alarm in cleared
             if alarm.raised_at - HOLD_S * is_confirmed <= seen.end <= alarm.changed_at - HOLD_S
         )
-        figures = _area(claim), seen.place_hz, seen.size.mhz, self._grows(claim)
+        figures = _area(claim), seen.place_hz, seen.size, self._grows(claim), seen.end
         return any(each.tells(*figures) for each in (*covers, *were_up))
 
     def _is_silenced(self, area: int, alarm: Alarm, shelf: Shelf) -> bool:
@@ -190,7 +196,7 @@ class Minority:
     def _figures(self, area: int, alarm: Alarm) -> list[tuple[float | None, Size]]:
         """Of the area's last claims. If it has long been silent, they are the alarm's."""
         last = (each.sighting for each in self._last_of(area, alarm))
-        stated = _hz_of(area, alarm), Size(alarm.amplitude_mhz or 0.0, alarm.amplitude_mw)
+        stated = _hz_of(area, alarm), alarm.size
         return [(each.place_hz, each.size) for each in last] or [stated]
 
     def _last_of(self, area: int, alarm: Alarm) -> list[Finding]:
@@ -210,9 +216,18 @@ class Minority:
         return [claim for area in areas for claim in islice(self._claims(area, alarm), 1)]
 
     def _gravity(self, claim: Finding) -> tuple[Level, float]:
-        size, settings = claim.sighting.size, self._settings
-        shares = size.mhz / settings.large_swing_mhz, (size.mw or 0) / settings.large_swing_mw
-        return claim.raises, max(shares)
+        return claim.raises, self._share_of_large(claim.sighting.size)
+
+    def _share_of_large(self, size: Size) -> float:
+        settings = self._settings
+        return max(size.mhz / settings.large_swing_mhz, (size.mw or 0) / settings.large_swing_mw)
+
+    def _has_doubled(self, size: Size, stated: Size) -> bool:
+        """A liar must not fill the log by trading its mHz for MW and back."""
+        if self._share_of_large(size) > NEWS_FACTOR * self._share_of_large(stated):
+            return True
+        has_fallen = size.mhz < stated.mhz or (size.mw or 0) < (stated.mw or 0)
+        return not has_fallen and exceeds(size, stated, NEWS_FACTOR, self._settings)
 
     def _rise(self, heard: list[Finding], up: list[Alarm], book: Book) -> AlarmEvent:
         """Raises the gravest claim, with the others about that swing, or adds them to its alarm.
@@ -268,8 +283,9 @@ class Minority:
         if now == alarm.changed_at:
             return None
         loudest = max(self._last_claims(alarm, still), key=self._gravity, default=None)
-        mhz = loudest.sighting.size.mhz if loudest else 0.0
-        has_grown = mhz > NEWS_FACTOR * (alarm.amplitude_mhz or inf)
+        has_grown = (
+            loudest and alarm.amplitude_mhz and self._has_doubled(loudest.sighting.size, alarm.size)
+        )
         has_left = still != alarm.areas and now - alarm.raised_at >= UNCONFIRMED_HOLD_S
         if not (has_grown or has_left):
             return None
@@ -287,12 +303,12 @@ class Minority:
         if all_of:
             seeing = islice((look for look in looks if look.sees_grid), windows)
             return sum(area in look.silent for look in seeing) == windows
-        return any(area in look.silent or not look.sees_grid for look in islice(looks, windows))
+        return not all(look.hears(area) for look in islice(looks, windows))
 
     def _stated(self, claim: Finding, areas: Sequence[int]) -> Statement:
         swing = self._evidence.tracker.swing_near(claim.sighting)
         naming = swing.source_at(self._evidence.now) if swing else None
-        said = statement_of(claim.kind, claim.sighting, naming, self._names)
+        said = statement_of(claim.kind, claim.sighting, naming, self._names, self._settings)
         said.kind, said.areas = "unconfirmed", list(areas)
         said.text = f"Unconfirmed, from {area_names(areas, self._names)} alone. {said.text}"
         said.event = swing.id if swing and swing.is_event() else None

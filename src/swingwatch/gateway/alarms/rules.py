@@ -40,6 +40,7 @@ RECORDS_TO_CLEAR = 3
 LAPSE_WINDOWS = 1800 // STEP_S
 ROOM_OF_AN_AREA = 2
 NEWS_FACTOR = 2  # an alarm is restated when its swing has grown this much
+DISPUTED_FACTOR = 4.0  # a swing's loudest area is seldom this far above its confirmed size
 MARGIN_PCT, MARGIN_FACTOR = 0.5, 2.0  # in damping and in size, for an alarm to stay up
 LARGE_DOUBT_PCT = 1.0  # how far above a threshold a large swing's interval may reach
 SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks stay under it
@@ -188,6 +189,15 @@ def is_large(size: Size, settings: GatewaySettings, factor: float = 1) -> bool:
 def is_noticeable(size: Size, settings: GatewaySettings, factor: float = 1) -> bool:
     mhz, mw = factor * size.mhz, factor * (size.mw or 0)
     return mhz >= settings.least_uncertified_mhz or mw >= settings.least_uncertified_mw
+
+
+def exceeds(size: Size, other: Size, factor: float, settings: GatewaySettings) -> bool:
+    """Whether it is over so many times the other, in mHz or in MW that are noticeable."""
+    if size.mhz > factor * other.mhz:
+        return True
+    if size.mw is None or other.mw is None:
+        return False
+    return size.mw > factor * other.mw and size.mw >= settings.least_uncertified_mw
 
 
 def is_worth_an_alarm(

@@ -7,14 +7,16 @@
 **Cause.** The fix of GW6 let a later change pass after three failures, with no evidence that the receiver was up.
 
 **Fix.** A change passes only an event that is shown to be at fault (see AL1). If nothing can show that, it waits for five
-minutes, unless an escalation is waiting. When a passed event is taken after all, the later change is sent again, so that the last
-word is right.
+minutes, unless an escalation is waiting. When a passed event is taken after all, the later change is sent again under a new id, so that the last
+word is right. With the same id, as at first, a receiver that drops repeats was left with the older state.
 
 **Tried or considered.** No sender can close that case: a receiver that fails on one event and one that is about to recover give
 the same answers until the later change is tried. To hold that change back for good is AL1, and to drop the earlier event is GW6.
+A probe that is no event only moves the question: a receiver may fail on probes and on one event. To carry the earlier event inside the later one keeps the order, but
+a receiver that was written for 0.5.0 would lose it.
 
 **Test.** `tests/gateway/test_alarm_webhook.py`. The case that remains is `test_al6_*` in `tests/known/test_alarms.py`.
 
 **Cost.** One case remains. The receiver fails on everything, there is nothing to repeat or the outage is over five minutes long,
-a change is allowed to pass, and the receiver recovers between just those two requests. A receiver that drops repeats then has two
-events out of order.
+a change is allowed to pass, and the receiver recovers between just those two requests. It then gets the later
+change twice, before the earlier event and after it.

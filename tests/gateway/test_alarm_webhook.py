@@ -146,6 +146,32 @@ async def test_a_change_that_overtook_an_event_in_vain_is_sent_again_after_it(ri
         await acknowledged_and_escalated(rig)
         await until(lambda: not book(rig).owed)
     assert [each["event"] for each in taken][-3:] == ["raised", "acknowledged", "escalated"]
+    assert story(taken)[-3:] == ["raised", "acknowledged", "escalated"]
+
+
+@pytest.mark.parametrize("status", [400, 500, None])
+async def test_an_emergency_waits_out_no_interval_of_the_events_that_fail(rig, monkeypatch, status):
+    """Their intervals have grown to hours."""
+    tries = []
+
+    def status_of(event):
+        tries.append(event["event"])
+        return status if event["event"] in ("acknowledged", "updated") else 204
+
+    async with receiver(rig, status_of) as taken:
+        await rig.start(0)
+        rig.publish(notice("sustained", 0.6, 6), count=5)
+        await until(lambda: taken)
+        await acknowledge(rig, book(rig).active()[0].id, add_token(rig.root, "day", "operator"))
+        await until(lambda: tries.count("acknowledged") >= 20)
+        monkeypatch.setattr(webhook, "RETRY_S", (0.02, 9999))
+        tried = len(tries)
+        await until(lambda: len(tries) > tried)
+        rig.publish(notice("sustained", 0.6, 15), count=5)
+        await until(lambda: "updated" in tries)
+        rig.publish(notice("sustained", 0.6, 25), count=5)
+        await until(lambda: "escalated" in story(taken) and not book(rig).owed)
+    assert story(taken) == ["raised", "escalated"]
 
 
 async def test_the_last_word_on_an_ended_alarm_is_that_it_has_ended(rig, monkeypatch):

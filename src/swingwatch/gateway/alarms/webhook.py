@@ -12,10 +12,12 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
+from itertools import takewhile
 from typing import Literal
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.alarms.book import Book, Delivered
@@ -30,6 +32,7 @@ TAKE_OVER_AFTER_S = 8.0
 RETRY_S = (0.5, 15.0)
 FAILURES_TO_PASS = 3
 LONGEST_DOUBT_S = 300.0  # whether the receiver or the event is at fault
+AGAIN = ".again"  # ends the id of a change that is sent once more, after one that it overtook
 ROUND_S = 0.5  # a backlog is sent in rounds, so that a new alarm need not wait for all of it
 
 # `down` says nothing of the event. `failed` is the receiver's own error, which the event may cause.
@@ -97,10 +100,13 @@ class Webhook:
             for key, (event, by) in waiting.items()
         }
         lines: dict[str, list[Delivery]] = {}
-        for each in self._deliveries.values():
+        for key, each in self._deliveries.items():
             if not each.is_done:
-                lines.setdefault(each.event.alarm.id, []).append(each)
-        due = (line for line in lines.values() if line[0].due_s <= now_s)
+                (line := lines.setdefault(each.event.alarm.id, [])).append(each)
+                if key not in known:  # it need not wait out the intervals of those before it
+                    for earlier in takewhile(lambda e: e.failures, line):
+                        earlier.due_s = min(earlier.due_s, each.due_s)
+        due = (line for line in lines.values() if _due_s(line) <= now_s)
         return sorted(due, key=lambda line: (line[0].failures, not line[-1].event.alarm.confirmed))
 
     async def _send(self, session: aiohttp.ClientSession, line: list[Delivery]) -> Outcome:
@@ -110,11 +116,12 @@ class Webhook:
         for place, each in enumerate(line):
             if (outcome := await self._try(session, each)) in ("taken", "down"):
                 break
-            if each.failures < FAILURES_TO_PASS or not (later := line[place + 1 :]):
+            if not (later := line[place + 1 :]):
                 break
-            if not each.is_at_fault:
+            has_lasted = each.failures >= FAILURES_TO_PASS
+            if not each.is_at_fault and (has_lasted or _is_pressing(later)):
                 await self._probe(session, each)
-            if not _may_pass(each, later):
+            if not (has_lasted and _may_pass(each, later)):
                 break
             passed.append(each)
         if outcome != "taken":
@@ -124,7 +131,8 @@ class Webhook:
             again = await self._try(session, earlier)
             earlier.is_done = again != "down"
             if again in ("taken", "down"):
-                is_last_word = False  # so the later change is sent again, after this one
+                # So the later change is sent again after this one, and must not look like a repeat.
+                is_last_word, each.event = False, replace(each.event, id=each.event.id + AGAIN)
                 break
             log.error("gave up %s, as the webhook took a later change instead", earlier.event.id)
         each.is_done = is_last_word
@@ -159,6 +167,7 @@ class Webhook:
         delivery.failures += 1
         if outcome == "down":
             delivery.failing_since_s = delivery.taken_before = None
+            delivery.is_at_fault = False
         else:
             delivery.failing_since_s = delivery.failing_since_s or now_s
             delivery.failures_while_up += delivery.taken_before not in (None, self._taken)
@@ -199,12 +208,21 @@ class Webhook:
         return next((Delivered(key) for key in book.owed if key in done), None)
 
 
+def _due_s(line: Sequence[Delivery]) -> float:
+    """An event that is at fault is tried first, but its long intervals hold up no later one."""
+    return min(line[0].due_s, next((each for each in line if not each.is_at_fault), line[0]).due_s)
+
+
+def _is_pressing(later: Sequence[Delivery]) -> bool:
+    return any(each.event.event == "escalated" for each in later)
+
+
 def _may_pass(failing: Delivery, later: Sequence[Delivery]) -> bool:
     """A receiver that is down may come back at any moment, and would then get the later change
     first. So that waits, unless the event is at fault, or nothing can tell and it cannot wait."""
     if failing.is_at_fault:
         return True
     is_long = time.monotonic() - (failing.failing_since_s or time.monotonic()) > LONGEST_DOUBT_S
-    is_pressing = any(each.event.event == "escalated" for each in later)
+    is_pressing = _is_pressing(later)
     # Repeats that fail say that the receiver is down, but some receivers fail on every repeat.
     return (is_long and is_pressing) if failing.is_probed else (is_long or is_pressing)

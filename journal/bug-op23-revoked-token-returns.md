@@ -1,11 +1,13 @@
-# OP23: the next bundle brings a revoked token back
+# OP23: the next bundle brought a revoked token back
 
 **Found by** the model that tested the operator's tools.
 
-**How it shows.** A token that was revoked only on the gateways' machines works again after the next bundle is copied.
+**How it showed.** A token that was revoked only on the gateways' machines worked again after the next bundle was copied. `token list` in the operator's bundle printed nothing, and succeeded.
 
-**Cause.** `token revoke` accepts a machine's folder, and the next bundle overwrites its `tokens.json`.
+**Cause.** `token` accepted any folder, and each bundle replaces `tokens.json`.
 
-**Open.** No fix has been tried.
+**Fix.** `revoke` also writes the token's hash into `revoked-tokens`, which no bundle has, and the gateway honours both files. `token` refuses a bundle that no gateway reads, and says which steps remain.
 
-**Test.** `test_op23_*` in `tests/known/test_machines.py`, which is expected to fail.
+**Test.** `test_op23_*` in `tests/cluster/test_init.py`.
+
+**Cost.** One more file, of 65 bytes for each revoked token. A gateway that is added later knows only what was revoked in the folder of `init`, which the command and the manual say.

@@ -1,12 +1,21 @@
 """Adds, lists and revokes tokens for the gateways' API."""
 
 import argparse
+import sys
 from pathlib import Path
 from typing import get_args
 
+from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, own_machine
 from swingwatch.config import load_config
 from swingwatch.errors import UserError
 from swingwatch.gateway.tokens import TokenRole, add_token, load_holders, revoke_token
+
+_STILL_TO_DO = {
+    "init": "This takes effect once you run `init` again, and copy the gateways' bundles.",
+    "add": "It works only on this machine, and only until the next bundle is copied here.",
+    "revoke": "It is revoked only on this machine. Do the same on each other gateway's machine, "
+    "and in the folder that `init` wrote.",
+}
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -22,7 +31,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(options: argparse.Namespace) -> None:
-    load_config(options.dir)
+    gateways = load_config(options.dir).with_role("gateway")
+    is_bundle = (options.dir / MACHINE_FILE).exists()
+    if is_bundle and own_machine(options.dir) not in (node.machine for node in gateways):
+        raise UserError(f"no gateway reads {options.dir}: use the folder that `init` wrote")
     if options.action == "list":
         for holder in load_holders(options.dir):
             print(f"{holder.role:8}  {holder.name}")
@@ -32,3 +44,5 @@ def run(options: argparse.Namespace) -> None:
         print(add_token(options.dir, options.name, options.role))
     else:
         revoke_token(options.dir, options.name)
+    if options.action != "list" and (is_bundle or (options.dir / BUNDLES).exists()):
+        print(_STILL_TO_DO[options.action if is_bundle else "init"], file=sys.stderr)

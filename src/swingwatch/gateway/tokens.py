@@ -1,8 +1,12 @@
 """API tokens. Only their hashes are stored."""
 
+import fcntl
 import hashlib
 import logging
+import os
 import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import lru_cache
 from pathlib import Path
 from typing import Literal
@@ -17,6 +21,7 @@ from swingwatch.files import write_durably
 log = logging.getLogger(__name__)
 
 TOKENS_FILE = "tokens.json"
+REVOKED_FILE = "revoked-tokens"  # no bundle has it, so copying one here undoes no revocation
 TOKENS_FORMAT = 1
 TokenRole = Literal["viewer", "operator"]
 
@@ -34,25 +39,47 @@ class _TokensFile(Struct, forbid_unknown_fields=True):
 
 def load_holders(root: Path) -> list[Holder]:
     try:
-        return load_versioned(root / TOKENS_FILE, _TokensFile, TOKENS_FORMAT).holders
+        holders = load_versioned(root / TOKENS_FILE, _TokensFile, TOKENS_FORMAT).holders
     except FileNotFoundError:
         return []
+    revoked = _revoked(root)
+    return [holder for holder in holders if holder.sha256.encode() not in revoked]
 
 
 def add_token(root: Path, name: str, role: TokenRole) -> str:
-    holders = load_holders(root)
-    if any(holder.name == name for holder in holders):
-        raise UserError(f"{name!r} has a token already: revoke it first")
-    token = secrets.token_urlsafe(32)
-    _save(root, [*holders, Holder(name, role, _digest(token))])
+    with _changing(root) as holders:
+        if any(holder.name == name for holder in holders):
+            raise UserError(f"{name!r} has a token already: revoke it first")
+        token = secrets.token_urlsafe(32)
+        _save(root, [*holders, Holder(name, role, _digest(token))])
     return token
 
 
 def revoke_token(root: Path, name: str) -> None:
-    holders = load_holders(root)
-    if all(holder.name != name for holder in holders):
-        raise UserError(f"{name!r} has no token")
-    _save(root, [holder for holder in holders if holder.name != name])
+    with _changing(root) as holders:
+        if not (digests := {holder.sha256.encode() for holder in holders if holder.name == name}):
+            raise UserError(f"{name!r} has no token")
+        kept = [holder for holder in holders if holder.name != name]
+        _save(root, kept)
+        write_durably(root / REVOKED_FILE, b"\n".join(sorted(_revoked(root) | digests)) + b"\n")
+
+
+def _revoked(root: Path) -> set[bytes]:
+    try:
+        return set((root / REVOKED_FILE).read_bytes().split())
+    except FileNotFoundError:
+        return set()
+
+
+@contextmanager
+def _changing(root: Path) -> Iterator[list[Holder]]:
+    """One command at a time, or each would undo the other's change."""
+    folder = os.open(root, os.O_RDONLY)
+    try:
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        yield load_holders(root)
+    finally:
+        os.close(folder)
 
 
 def _save(root: Path, holders: list[Holder]) -> None:
@@ -68,15 +95,18 @@ def holder_of(root: Path, token: str) -> Holder | None:
     """It follows the file, so that adding or revoking a token needs no restart."""
     try:
         status = (root / TOKENS_FILE).stat()
-    except OSError:
+        return _holders_by_digest(root, status.st_ino, status.st_mtime_ns).get(_digest(token))
+    except FileNotFoundError:
         return None
-    return _holders_by_digest(root, status.st_ino, status.st_mtime_ns).get(_digest(token))
+    except OSError as error:  # not remembered, so the next request reads again
+        log.error("a token is refused, as the tokens cannot be read: %s", error)
+        return None
 
 
 @lru_cache(maxsize=1)
 def _holders_by_digest(root: Path, *file_version: int) -> dict[str, Holder]:
     try:
         return {holder.sha256: holder for holder in load_holders(root)}
-    except (UserError, OSError) as error:
+    except UserError as error:
         log.error("no token is accepted until this is put right: %s", error)
         return {}

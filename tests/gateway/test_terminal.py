@@ -4,11 +4,14 @@ import asyncio
 import sys
 from subprocess import PIPE
 
-from support.gateway import PATIENCE_S
+from support.alarms import book
+from support.gateway import PATIENCE_S, until
 from support.records import mode, notice, record, withheld
 
+from swingwatch.cli import terminal
 from swingwatch.cli.terminal import Terminal
-from swingwatch.gateway.alarms.alarm import Alarm
+from swingwatch.gateway.alarms.alarm import Alarm, Statement, raised, restated
+from swingwatch.gateway.alarms.rules import Level
 from swingwatch.gateway.follow import Published
 from swingwatch.gateway.lines import COLUMNS, outline
 
@@ -91,3 +94,36 @@ async def test_watch_shows_an_alarm_from_whichever_gateway_answers(rig):
     finally:
         watch.kill()
         await watch.wait()
+
+
+async def test_cl20_watch_prints_an_alarm_that_ended_while_it_was_cut_off(rig, monkeypatch, capsys):
+    monkeypatch.setattr(terminal, "ASK_EVERY_S", 0.05)
+    rig.publish(count=5)
+    await rig.start(0, 1)
+    watching = asyncio.create_task(terminal.Terminal(is_json=False).follow_alarms(rig.urls[:1]))
+    try:
+        await asyncio.sleep(0.3)
+        await rig.stop(0)
+        rig.publish(notice("growing", amplitude=50), count=10)
+        await until(lambda: book(rig, 1).active())
+        rig.publish(count=60)
+        await until(lambda: not book(rig, 1).active())
+        await rig.start(0)
+        await rig.settled()
+        await asyncio.sleep(1)
+    finally:
+        watching.cancel()
+    assert (await rig.get("/v1/alarms")).json["alarms"]
+    assert "1.13 Hz" in capsys.readouterr().out
+
+
+def test_cl20_an_emergency_that_eased_between_two_polls_is_shown(capsys):
+    said = Statement(kind="growing", text="It grows.")
+    first = raised(said, Level.ALERT, 1000, [])
+    peak = restated("escalated", first.alarm, said, Level.EMERGENCY, 1002)
+    eased = restated("eased", peak.alarm, said, Level.ALERT, 1060)
+    screen = terminal.Terminal(is_json=False)
+    screen.show_alarms([first.alarm])
+    screen.show_alarms([eased.alarm], [first, peak, eased])
+    words = [" ".join(line.split()[2:4]) for line in capsys.readouterr().out.splitlines()]
+    assert words == ["ALERT raised:", "EMERGENCY updated:", "ALERT updated:"]

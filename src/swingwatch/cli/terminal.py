@@ -10,10 +10,13 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from swingwatch.gateway.alarms.alarm import Alarm
+from swingwatch.config import Table
+from swingwatch.errors import UserError
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.gateway.follow import Late, Published, open_session
 from swingwatch.gateway.lines import COLUMNS, describe, gist, moment, outline
 from swingwatch.gateway.overdue import Overdue, has_samples
+from swingwatch.ledger.events import KEPT_EVENTS
 from swingwatch.phasor.readers.source import printable
 from swingwatch.record import Record
 
@@ -22,6 +25,7 @@ log = logging.getLogger(__name__)
 WINDOWS_REMEMBERED = 60
 UNCONFIRMED_SHOWN = 2  # at a time, so that liars cannot fill the screen
 ASK_EVERY_S = 1.0
+EVENTS_A_POLL = 8
 UNREAD_FOR_S = 10  # a gateway that is starting cannot answer yet
 COLOURS = {"alert": "\x1b[1;33m", "emergency": "\x1b[1;31m"}
 PLAIN = "\x1b[0m"
@@ -29,6 +33,27 @@ PLAIN = "\x1b[0m"
 
 class _Alarms(msgspec.Struct):
     alarms: list[Alarm]  # the most pressing first
+
+
+class _Log(msgspec.Struct):
+    events: list[AlarmEvent]  # the oldest first
+
+
+async def _get(session: aiohttp.ClientSession, url: str, shape: type[Table]) -> Table:
+    async with session.get(url, raise_for_status=True) as response:
+        return msgspec.json.decode(await response.read(), type=shape)
+
+
+async def _events_after(
+    session: aiohttp.ClientSession, url: str, last: AlarmEvent | None
+) -> list[AlarmEvent]:
+    for limit in (EVENTS_A_POLL, KEPT_EVENTS):
+        events = (await _get(session, f"{url}/v1/alarms/log?limit={limit}", _Log)).events
+        if last in events:
+            return events[len(events) - events[::-1].index(last) :]
+        if len(events) < limit:
+            break
+    return [event for event in events if last is None or event.at > last.at]
 
 
 def as_json(item: Published | Overdue) -> bytes:
@@ -47,7 +72,7 @@ class Terminal:
 
     def show(self, item: Published | Overdue) -> None:
         if self._is_json:
-            print(as_json(item).decode(), flush=True)
+            self._print(as_json(item).decode())
         elif isinstance(item, Late):
             lead = f"LATE, {item.age_s:.1f} s old and not current: "
             if item.series == "window":
@@ -82,15 +107,23 @@ class Terminal:
         if self._ambient != before:
             self._say(start + (self._ambient or "no mode is measured now"))
 
-    def show_alarms(self, alarms: Sequence[Alarm]) -> None:
-        """Says what differs from the last call."""
+    def show_alarms(self, alarms: Sequence[Alarm], events: Sequence[AlarmEvent] = ()) -> None:
+        """Says what differs from the last call, and what `events` show to have passed unseen."""
         before, self._up = self._up, {each.id: each for each in alarms if each.ended_at is None}
-        changes = [(each, "ended") for each in before.values() if each.id not in self._up]
+        peaks: dict[str, Alarm] = {}
+        for alarm in (event.alarm for event in events if event.event in ("raised", "escalated")):
+            shown = (each[alarm.id] for each in (before, self._up, peaks) if alarm.id in each)
+            if all(alarm.rank > each.rank for each in shown):
+                peaks[alarm.id] = alarm
+        changes = [(each, "updated" if each.id in before else "raised") for each in peaks.values()]
+        before |= peaks
+        changes += [(each, "ended") for each in before.values() if each.id not in self._up]
         for alarm in self._up.values():
             known = before.get(alarm.id)
             if known is None or (known.level, known.changed_at) != (alarm.level, alarm.changed_at):
                 changes.append((alarm, "updated" if known else "raised"))
-        folded = [alarm.id for alarm, _ in changes if not alarm.confirmed][UNCONFIRMED_SHOWN:]
+        unconfirmed = dict.fromkeys(alarm.id for alarm, _ in changes if not alarm.confirmed)
+        folded = list(unconfirmed)[UNCONFIRMED_SHOWN:]
         for alarm, change in (each for each in changes if each[0].id not in folded):
             text = printable(alarm.text)  # it may hold a station's name, which an area chose
             if change == "ended":
@@ -105,22 +138,35 @@ class Terminal:
         self, urls: Sequence[str], token: str | None = None, authority: Path | None = None
     ) -> None:
         """For ever. JSON has records only, as programs that read it expect."""
-        failures = 0
+        failures, has_begun = 0, False
+        last: AlarmEvent | None = None
         async with open_session(token, authority) as session:
             while not self._is_json:
                 try:
-                    url = f"{urls[failures % len(urls)].rstrip('/')}/v1/alarms"
-                    async with session.get(url, raise_for_status=True) as response:
-                        read = msgspec.json.decode(await response.read(), type=_Alarms)
+                    url = urls[failures % len(urls)].rstrip("/")
+                    if not has_begun:
+                        log_now = await _get(session, f"{url}/v1/alarms/log?limit=1", _Log)
+                        last, has_begun = next(iter(log_now.events), None), True
+                    events = await _events_after(session, url, last)
+                    read = await _get(session, f"{url}/v1/alarms", _Alarms)
                 except (aiohttp.ClientError, OSError, msgspec.DecodeError):
                     if (failures := failures + 1) == UNREAD_FOR_S / ASK_EVERY_S:
                         log.warning("no gateway gives the alarms, so changes to them are not shown")
                 else:
                     failures %= len(urls)  # stays with the gateway that answers
-                    self.show_alarms(read.alarms)
+                    last = events[-1] if events else last
+                    self.show_alarms(read.alarms, events)
                 await asyncio.sleep(ASK_EVERY_S)
 
     def _say(self, text: str, level: str = "") -> None:
         text = textwrap.fill(self._prefix + text, COLUMNS, subsequent_indent=" " * 11)
         is_coloured = level in COLOURS and sys.stdout.isatty()
-        print(COLOURS[level] + text + PLAIN if is_coloured else text, flush=True)
+        self._print(COLOURS[level] + text + PLAIN if is_coloured else text)
+
+    def _print(self, line: str) -> None:
+        try:
+            print(line, flush=True)
+        except BrokenPipeError:
+            raise
+        except OSError as error:
+            raise UserError(f"the output cannot be written: {error.strerror}") from None

@@ -69,6 +69,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The frames of {{ $labels.stream }} come too late for first estimates."}
+      - alert: SwingwatchCertificateExpires
+        expr: min(swingwatch_certificate_expiry_seconds) - time() < 60 * 86400
+        labels: {severity: warning}
+        annotations: {summary: A certificate expires within 60 days. Run `init --renew`.}
       - alert: SwingwatchWebhookBehind
         expr: max(swingwatch_webhook_backlog) > 0
         for: 2m

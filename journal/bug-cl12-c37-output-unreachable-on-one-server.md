@@ -1,11 +1,13 @@
-# CL12: on one server, the C37.118 output listens only on loopback
+# CL12: on one server, the C37.118 output listened only on loopback
 
 **Found by** the model that tested the clients and connectors.
 
-**How it shows.** With `up`, the C37.118 output listens only on loopback, whatever `allow` says.
+**How it showed.** With `up`, a receiver that `allow` named could not connect.
 
-**Cause.** It listens on the gateway's own host, which on one server is always a loopback address.
+**Cause.** The output listened on the gateway's own host, which on one server is a loopback address.
 
-**Open.** No fix has been tried.
+**Fix.** If `allow` names another machine, such a gateway also listens on all of the server's addresses. The two gateways share the port, so a receiver gets whichever is running. `up` refuses to start if another cluster shares it, since a receiver would then get either grid.
 
-**Test.** `test_cl12_*` in `tests/known/test_up.py`, which is expected to fail.
+**Test.** `test_cl12_*` in `tests/cluster/test_one_server.py`.
+
+**Cost.** A server whose file already had `allow` now accepts those receivers.

@@ -1,11 +1,13 @@
-# GW24: clients accept a gateway's revoked key
+# GW24: clients accepted a gateway's revoked key
 
 **Found by** the model that mended GW13.
 
-**How it shows.** A gateway's leaked key still passes for that gateway with clients, even after `init --rekey`.
+**How it showed.** A gateway's leaked key still passed for that gateway with clients, even after `init --rekey`.
 
-**Cause.** Clients have no list of revoked certificates.
+**Cause.** Clients had no list of revoked certificates.
 
-**Open.** No fix has been tried.
+**Fix.** Once something is revoked, the cluster's `authority.pem` also holds a revocation list that the authority has signed. `watch`, `follow` and `status` check it. It is in that file because a client is given no other.
 
-**Test.** `test_gw24_*` in `tests/known/test_gateway.py`, which is expected to fail.
+**Test.** `test_gw24_*` in `tests/gateway/test_access.py`: the old key is refused, and the new one is accepted.
+
+**Cost.** Each client needs the new file, which `init` says. A client that keeps the old one cannot know of the revocation, as the authority is offline and whoever holds the key would not tell. Browsers read no such list, so the manual advises a certificate of the operator's own for them.

@@ -1,11 +1,13 @@
-# OP13: machines that are named like nodes cannot start
+# OP13: machines that were named like nodes could not start
 
 **Found by** the model that tested the operator's tools.
 
-**How it shows.** Machines that are named like nodes, such as `store-1`, pass `init` and cannot start.
+**How it showed.** Machines named `store-1` to `store-3` passed `init`, and two of them exited with advice that was wrong.
 
-**Cause.** `node` selects the nodes whose name or machine equals the bundle's machine.
+**Cause.** `node` ran every node whose name or machine equalled the bundle's machine.
 
-**Open.** No fix has been tried.
+**Fix.** A bundle runs its machine's nodes. A name that is given means the node of that name if it is on this machine, and otherwise the machine.
 
-**Test.** `test_op13_*` in `tests/known/test_machines.py`, which is expected to fail.
+**Test.** `test_op13_*` in `tests/cluster/test_changes.py`.
+
+**Cost.** None.

@@ -1,14 +1,20 @@
 """Shares the tests among worker processes, so that real clusters do not starve each other."""
 
+import ctypes
 import itertools
 import os
+import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
+from support.site import Site
 
 # Before any test imports numpy: the package limits BLAS to one thread, and on a busy machine
 # more threads make a two-second test take minutes.
 import swingwatch  # noqa: F401
 
+CLONE_NEWNET = 0x40000000
 CORES = len(os.sched_getaffinity(0))
 MOST_WORKERS = 8
 CORES_A_CLUSTER = 3
@@ -40,3 +46,36 @@ def pytest_collection_modifyitems(items):
         if item.get_closest_marker("slow"):
             group = f"slow-{next(slow_tests) % LANES}"
         item.add_marker(pytest.mark.xdist_group(group))
+
+
+@pytest.fixture
+def folder(tmp_path):
+    """For what is too large to keep."""
+    yield tmp_path
+    shutil.rmtree(tmp_path, ignore_errors=True)
+
+
+@pytest.fixture
+def site(folder):
+    site = Site(folder)
+    yield site
+    site.stop(*site.running)
+
+
+@pytest.fixture
+def ip():
+    """Moves the test into a network of its own, and gives the means to change that."""
+
+    def ip(*commands):
+        for command in commands:
+            subprocess.run(["ip", *command.split()], check=True)
+
+    libc = ctypes.CDLL(None)
+    with Path("/proc/thread-self/ns/net").open() as usual:
+        if not shutil.which("ip") or libc.unshare(CLONE_NEWNET):
+            pytest.skip("it needs `ip`, and root's right to make a network namespace")
+        try:
+            ip("link set lo up")
+            yield ip
+        finally:
+            libc.setns(usual.fileno(), CLONE_NEWNET)

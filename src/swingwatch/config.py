@@ -123,6 +123,11 @@ class C37Output(Settings, kw_only=True):
         for network in self.allow:
             ipaddress.ip_network(network)  # its ValueError names the entry
 
+    def open_addresses(self) -> list[str]:
+        """Where one server must listen, so that the other machines in `allow` can reach it."""
+        others = (each for each in map(ipaddress.ip_network, self.allow) if not each.is_loopback)
+        return sorted({str(type(network.network_address)(0)) for network in others})
+
 
 class GatewaySettings(Settings, kw_only=True):
     alert_below_pct: float = 5.0

@@ -305,3 +305,40 @@ def test_a_trial_keeps_its_grid_when_init_runs_again(init, root):
     init(trial, "--renew")
     assert plan.stat().st_mtime_ns == written_ns
     assert (bundle_of(root, "grid") / plan.relative_to(root)).read_bytes() == plan.read_bytes()
+
+
+@pytest.mark.parametrize(
+    ("setting", "named"),
+    [
+        ("gateway.large_swing_mw = inf", "gateway.large_swing_mw cannot be inf"),
+        (
+            "gateway.modes = [{name = 'a', from_hz = 0.1, to_hz = 0.2, large_swing_mw = nan}]",
+            "gateway.modes.large_swing_mw cannot be nan",
+        ),
+        ("estimator.sample_wait_s = -1", "sample_wait_s must be at least 0"),
+        ("ledger.heartbeat_ms = 1000", "heartbeat_ms must be at most 600"),
+        ("ledger.quota_mib = 0", "quota_mib must be at least 1"),
+    ],
+)
+def test_ss12_a_setting_that_cannot_run_is_refused_and_not_saved(init, root, setting, named):
+    before = init()
+    with pytest.raises(UserError, match=named):
+        init(f"{setting}\n{EXAMPLE}")
+    assert load_config(root) == before
+
+
+def test_op23_no_bundle_brings_back_a_token_that_was_revoked_on_its_machine(init, root, tmp_path):
+    init()
+    desk, other = (add_token(root, name, "operator") for name in ("desk", "other"))
+    init()
+    shutil.copytree(bundle_of(root, "north"), machine := tmp_path / "north")
+    dispatch(["token", "revoke", "desk", f"--dir={machine}"])
+    init(EXAMPLE, "--renew")
+    shutil.copytree(bundle_of(root, "north"), machine, dirs_exist_ok=True)
+    assert holder_of(machine, desk) is None and holder_of(machine, other)
+
+
+def test_op23_tokens_are_not_managed_where_no_gateway_reads_them(init, root):
+    init()
+    with pytest.raises(UserError, match="no gateway reads"):
+        dispatch(["token", "list", f"--dir={bundle_of(root, 'operator')}"])

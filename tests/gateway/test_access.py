@@ -1,11 +1,16 @@
 import asyncio
+import shutil
 import sys
+from contextlib import aclosing
+from datetime import timedelta
 from subprocess import PIPE
 
 import pytest
 from support.gateway import mode
 
 from swingwatch.cli.main import dispatch
+from swingwatch.cluster import certificates
+from swingwatch.cluster.certificates import certify_all, revoke
 from swingwatch.config import NodeContext, save_config
 from swingwatch.errors import UserError
 from swingwatch.gateway.api import access
@@ -115,3 +120,40 @@ async def test_watch_prints_records_as_served(rig):
     finally:
         watch.kill()
         await watch.wait()
+
+
+async def test_gw24_a_client_refuses_a_gateways_key_that_was_replaced(rig):
+    folder = rig.root / "certificates" / "cluster"
+    for suffix in ("pem", "key"):
+        shutil.copy(folder / f"gateway-0.{suffix}", rig.root / f"leaked.{suffix}")
+    rig.config.revoked = sorted(revoke(rig.root, rig.config, ["gateway-0"]))
+    certify_all(rig.root, rig.config)
+    assert (folder / "gateway-0.key").read_bytes() != (rig.root / "leaked.key").read_bytes()
+    rig.config.gateway.tls_certificate, rig.config.gateway.tls_key = "leaked.pem", "leaked.key"
+    token, url = add_token(rig.root, "desk", "operator"), rig.urls[0].replace("http", "https")
+    rig.publish(mode())
+    await rig.start(0)
+    async with aclosing(follow([url], 0, token=token, authority=folder / "authority.pem")) as items:
+        with pytest.raises(UserError, match="certificate"):
+            await anext(items)
+
+
+async def test_gw24_a_client_accepts_the_key_that_replaced_a_revoked_one(rig):
+    folder = rig.root / "certificates" / "cluster"
+    rig.config.revoked = sorted(revoke(rig.root, rig.config, ["gateway-0"]))
+    certify_all(rig.root, rig.config)
+    files = (str(folder / f"gateway-0.{suffix}") for suffix in ("pem", "key"))
+    rig.config.gateway.tls_certificate, rig.config.gateway.tls_key = files
+    token, url = add_token(rig.root, "desk", "operator"), rig.urls[0].replace("http", "https")
+    rig.publish(mode())
+    await rig.start(0)
+    async with aclosing(follow([url], 0, token=token, authority=folder / "authority.pem")) as items:
+        assert await anext(items)
+
+
+async def test_ss6_a_gateway_warns_of_a_certificate_that_expires_soon(rig, monkeypatch):
+    monkeypatch.setattr(certificates, "CERTIFICATE_LIFE", timedelta(days=80))
+    certify_all(rig.root, rig.config, renew=True)
+    await rig.start(0)
+    assert "init --renew" in str((await rig.get("/v1/cluster")).json["problems"])
+    assert b"swingwatch_certificate_expiry_seconds " in (await rig.get("/metrics")).body

@@ -158,8 +158,10 @@ def test_it_stays_on_loopback_unless_others_are_allowed():
     closed, opened = (
         ResultServer(C37Output(allow=allow), [], float, None) for allow in ([], ["192.0.2.0/28"])
     )
-    assert closed.listening_host("192.0.2.1") == "127.0.0.1" and not closed.allows("192.0.2.9")
-    assert opened.listening_host("192.0.2.1") == "192.0.2.1"
+    assert closed.listening_hosts("192.0.2.1") == ["127.0.0.1"] and not closed.allows("192.0.2.9")
+    assert opened.listening_hosts("192.0.2.1") == ["192.0.2.1"]
+    assert closed.listening_hosts("127.4.5.2") == ["127.4.5.2"]
+    assert opened.listening_hosts("127.4.5.2") == ["127.4.5.2", "0.0.0.0"]
     assert opened.allows("192.0.2.9") and not opened.allows("192.0.2.16")
     with pytest.raises(msgspec.ValidationError, match="historian"):
         msgspec.convert({"allow": ["historian"]}, C37Output)

@@ -6,9 +6,7 @@ from signal import SIGKILL
 
 import pytest
 from support.known import xfail_live
-from support.site import ALL_ROLES, within
-
-from swingwatch.gateway.tokens import holder_of
+from support.site import within
 
 pytestmark = pytest.mark.slow
 
@@ -82,45 +80,3 @@ def test_op12_the_manuals_loop_grows_the_ledger_to_five(site):
     site.init()
     site.install("operator")
     assert site.roll(*"deabc", seconds=30) is None
-
-
-@xfail_live(reason="OP21: the manual's loop cannot replace a dead machine with a store")
-def test_op21_the_manuals_loop_replaces_a_dead_machine(site):
-    site.machines["c"] = ["ledger", "store"]
-    site.launch()
-    site.stop("c", how=SIGKILL)
-    time.sleep(10)
-    site.machines["d"] = site.machines.pop("c")
-    site.init()
-    site.install("operator")
-    assert site.roll(*"dab", seconds=45) is None
-
-
-def assert_all_start(site):
-    site.start(*site.machines)
-    within(10, site.ended)
-    assert [site.printed(name)[-200:] for name in site.ended()] == []
-    assert site.wait(60) is None
-
-
-@xfail_live(reason="OP13: machines that are named like nodes cannot start")
-def test_op13_machines_that_are_named_like_nodes_start_or_are_refused(site):
-    services = [role for role in ALL_ROLES if role != "store"]
-    site.machines |= {"a": services, "b": services, "c": ["ledger"]}
-    site.machines |= {f"store-{number}": ["store"] for number in (1, 2, 3)}
-    if site.command("init", site.describe(), "--dir", site.root)[0] == 0:
-        site.install()
-        assert_all_start(site)
-
-
-@xfail_live(reason="OP23: the next bundle brings a revoked token back")
-def test_op23_a_token_that_was_revoked_on_its_machine_stays_revoked(site):
-    site.init()
-    token = site.must("token", "add", "desk", "--role", "operator", "--dir", site.root).split()[0]
-    site.init()
-    site.install()
-    assert holder_of(site.folder / "a", token)
-    site.must("token", "revoke", "desk", "--dir", site.folder / "a")
-    site.init("--renew")
-    site.install()
-    assert holder_of(site.folder / "a", token) is None

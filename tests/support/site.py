@@ -166,9 +166,9 @@ class Site:
         self.start(*self.machines)
         self.must("status", "--dir", self.operator, "--wait", 90)
 
-    def wait(self, seconds=90):
+    def wait(self, seconds=90, *options):
         """What `status --wait` complains of, or None if it passes."""
-        status, text = self.command("status", "--dir", self.operator, "--wait", seconds)
+        status, text = self.command("status", "--dir", self.operator, "--wait", seconds, *options)
         return text[-300:] if status else None
 
     def roll(self, *machines, seconds=90):

@@ -11,7 +11,8 @@ from tqdm import tqdm
 from swingwatch.archive.client import Archive
 from swingwatch.arrays import STEP_S
 from swingwatch.cli.arguments import instant
-from swingwatch.config import NodeContext, load_config
+from swingwatch.cluster.preflight import operator_of
+from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger.chain import BrokenChain, Unavailable
 from swingwatch.ledger.client import Ledger
@@ -36,7 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(options: argparse.Namespace) -> None:
-    context = NodeContext(options.dir, load_config(options.dir), "operator")
+    context = operator_of(options.dir)
     if options.window is None and (options.version is not None or options.without):
         raise UserError("--version and --without need --window")
     if options.window is not None and (options.window % STEP_S or not 0 < options.window < 1e11):

@@ -5,9 +5,8 @@ import asyncio
 from pathlib import Path
 
 from swingwatch.cluster.backup import back_up
-from swingwatch.cluster.certificates import OPERATOR
+from swingwatch.cluster.preflight import operator_of
 from swingwatch.cluster.readiness import require_operator
-from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
 from swingwatch.ledger.chain import BrokenChain, Unavailable
 
@@ -22,7 +21,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(options: argparse.Namespace) -> None:
-    context = NodeContext(options.dir, load_config(options.dir), OPERATOR)
+    context = operator_of(options.dir)
     require_operator(context)
     try:
         head = asyncio.run(back_up(context, options.to, held_only=options.held_only))

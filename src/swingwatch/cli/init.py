@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from swingwatch.cluster.bundles import deploy, gateway_files
-from swingwatch.cluster.certificates import OPERATOR, first_expiry
+from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.cores import cores_needed
 from swingwatch.cluster.description import Description, Simulated, configure
 from swingwatch.cluster.layout import BUNDLES
@@ -14,6 +14,7 @@ from swingwatch.cluster.preflight import claim_folder
 from swingwatch.config import CONFIG_FILE, ClusterConfig, load_config, load_toml
 from swingwatch.drill.scripted_faults import load_playable
 from swingwatch.errors import UserError
+from swingwatch.net.certificates import first_expiry
 from swingwatch.simulator.scenario import scenario_names
 from swingwatch.simulator.setup import has_simulation, load_simulation, save_simulation
 
@@ -80,5 +81,7 @@ def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
     print(f"Cores that each machine needs in a ringdown: {needs}.")
     if revoked:
         print(f"Revoked, as each machine gets its new bundle: the keys of {', '.join(revoked)}.")
+    if config.gateway.tls_certificate and any(name.startswith("gateway-") for name in revoked):
+        print("Give each client the new authority.pem, which lists the revoked certificates.")
     print(f"The first certificate expires on {first_expiry(root):%Y-%m-%d}.")
     print(f"Copy each folder in {root / BUNDLES} to its machine, and run `swingwatch node` there.")

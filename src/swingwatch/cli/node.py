@@ -4,21 +4,20 @@ import argparse
 import logging
 import os
 from collections.abc import Mapping
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from pathlib import Path
 
 from swingwatch.cluster.bundles import remove_stale_secrets
-from swingwatch.cluster.certificates import first_expiry, trusts_of
+from swingwatch.cluster.certificates import trusts_of
 from swingwatch.cluster.layout import MACHINE_FILE, own_machine
 from swingwatch.cluster.preflight import check_machine, claim_folder
 from swingwatch.cluster.supervisor import Runner, Supervisor
 from swingwatch.config import ClusterConfig, Node, NodeContext, load_config
 from swingwatch.errors import UserError
+from swingwatch.net.certificates import first_expiry, renewal_notice
 from swingwatch.simulator.setup import load_simulation
 
 log = logging.getLogger(__name__)
-
-RENEWAL_NOTICE = timedelta(days=90)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -31,7 +30,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(options: argparse.Namespace) -> int:
     root, config = options.dir, load_config(options.dir)
     name = options.name or own_machine(root)
-    nodes = [node for node in config.nodes if name in (node.name, node.machine)]
+    # A machine may be named like a node that runs elsewhere.
+    nodes = [node for node in config.nodes if node.name == options.name and _is_here(root, node)]
+    nodes = nodes or [node for node in config.nodes if node.machine == name]
+    nodes = nodes or [node for node in config.nodes if node.name == options.name]
     if not nodes:
         raise UserError(f"the cluster has no node or machine named {name!r}")
     if (root / MACHINE_FILE).exists():
@@ -45,6 +47,10 @@ def run(options: argparse.Namespace) -> int:
         return supervisor.run()
 
 
+def _is_here(root: Path, node: Node) -> bool:
+    return not (root / MACHINE_FILE).exists() or node.machine == own_machine(root)
+
+
 def _check_certificates(root: Path, config: ClusterConfig, nodes: list[Node]) -> None:
     certified = [(node, trust) for node in nodes for trust in trusts_of(node.role)]
     for node, trust in certified:
@@ -52,11 +58,10 @@ def _check_certificates(root: Path, config: ClusterConfig, nodes: list[Node]) ->
             raise UserError(f"{root} has no key for {node.name}: use the bundle of {node.machine}")
     if not certified:
         return
-    expiry, advice = first_expiry(root), "run `init --renew`, and copy the new bundle here"
-    if expiry < datetime.now(UTC):
-        raise UserError(f"a certificate in {root} expired on {expiry:%Y-%m-%d}: {advice}")
-    if expiry < datetime.now(UTC) + RENEWAL_NOTICE:
-        log.warning("a certificate expires on %s: %s", expiry.date(), advice)
+    if notice := renewal_notice(expiry := first_expiry(root)):
+        if expiry < datetime.now(UTC):
+            raise UserError(f"a certificate in {root} {notice}")
+        log.warning("a certificate %s", notice)
 
 
 def _simulated_liars(root: Path, config: ClusterConfig) -> Mapping[str, Runner]:

@@ -14,7 +14,8 @@ from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans, UncertainRanges
 from swingwatch.archive.export import NoSamples, export, partial_name
 from swingwatch.cli.arguments import instant
-from swingwatch.config import NodeContext, load_config
+from swingwatch.cluster.preflight import operator_of
+from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.timeline import moment
@@ -49,7 +50,7 @@ def run(options: argparse.Namespace) -> None:
         raise UserError("--to must be later than --from")
     if options.quarantined and options.out.suffix.lower() != ".c37":
         raise UserError("quarantined frames have no place in time, so --out must end in .c37")
-    asyncio.run(_replay(NodeContext(options.dir, load_config(options.dir), "operator"), options))
+    asyncio.run(_replay(operator_of(options.dir), options))
 
 
 async def _replay(context: NodeContext, options: argparse.Namespace) -> None:

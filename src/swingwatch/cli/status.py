@@ -8,13 +8,14 @@ from pathlib import Path
 import msgspec
 
 from swingwatch.cli.arguments import between
-from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.cores import shortage
 from swingwatch.cluster.layout import own_machine
+from swingwatch.cluster.preflight import operator_of
 from swingwatch.cluster.readiness import require_operator, wait_until_healthy
 from swingwatch.cluster.survey import NodeStatus, area_statuses, survey, troubles
-from swingwatch.config import NodeContext, load_config
+from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
+from swingwatch.net.certificates import first_expiry, renewal_notice
 from swingwatch.phasor.readers.source import printable
 from swingwatch.protocol.status import AreaStatus
 
@@ -35,13 +36,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="S",
         help="first wait this long until the cluster can afford to lose a machine, or fail",
     )
+    # Without it, no wait can pass in the middle of a move. It has no gain to measure, and is off as
+    # it excuses a store that is behind. Use it while a store or a coordinator moves:
+    # journal/bug-op21-loop-cannot-replace-a-dead-machine.md.
+    parser.add_argument(
+        "--not-yet",
+        nargs="*",
+        default=[],
+        metavar="MACHINE",
+        help="with --wait: these still have their bundles from before a node moved",
+    )
 
 
 def run(options: argparse.Namespace) -> None:
-    context = NodeContext(options.dir, load_config(options.dir), OPERATOR)
+    context = operator_of(options.dir)
+    if notice := renewal_notice(first_expiry(options.dir)):
+        log.warning("a certificate %s", notice)
+    if unknown := set(options.not_yet) - {node.machine for node in context.config.nodes}:
+        raise UserError(f"the cluster has no machine named {min(unknown)!r}")
     if options.wait is not None:
         require_operator(context)
-        if problems := asyncio.run(wait_until_healthy(context, options.wait)):
+        waiting = wait_until_healthy(context, options.wait, not_yet=options.not_yet)
+        if problems := asyncio.run(waiting):
             raise UserError(f"the cluster is not healthy: {problems}")
     nodes = asyncio.run(survey(context))
     if options.json:

@@ -20,7 +20,7 @@ from swingwatch.cluster.local import (
     load_local,
     resume_local,
 )
-from swingwatch.cluster.preflight import check_machine, claim_folder
+from swingwatch.cluster.preflight import check_machine, claim_folder, reserve_c37_port
 from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.survey import changes_in_trouble, gateway_urls
 from swingwatch.config import ClusterConfig, NodeContext, load_config, load_toml, save_config
@@ -81,7 +81,8 @@ def run(options: argparse.Namespace) -> int:
                 "the recording plays once, and ends in %.0f s", simulation.ends_s - time.time()
             )
         terminal = Terminal(options.json, "REPLAY " * simulation.replay)
-        return supervisor.run(options.duration, partial(_attend, simulation, terminal))
+        attend = partial(_attend, simulation, terminal)
+        return supervisor.run(options.duration, attend, only_shows=True)
 
 
 def _run_on_streams(options: argparse.Namespace) -> int:
@@ -91,12 +92,13 @@ def _run_on_streams(options: argparse.Namespace) -> int:
     root = options.dir or Path("swingwatch-data", options.streams.stem)
     config = lay_out_server(load_toml(options.streams, OneServer), load_local(root), options.port)
     claim_folder(root)
-    with check_machine(root, install_local(root, config), config.nodes):
+    with check_machine(root, install_local(root, config), config.nodes) as reserved:
+        reserve_c37_port(config, reserved)
         _announce(root, config)
         log.warning("%s", ONE_SERVER)
         log.info("%d of %d areas may lie", config.hostile_budget, len(config.area_ids()))
         show = partial(_show, Terminal(options.json))
-        return Supervisor(root, config, config.nodes).run(options.duration, show)
+        return Supervisor(root, config, config.nodes).run(options.duration, show, only_shows=True)
 
 
 def _announce(root: Path, config: ClusterConfig) -> None:

@@ -14,7 +14,8 @@ from swingwatch.archive.restore import fill_stores
 from swingwatch.archive.saved import SavedArchive
 from swingwatch.cluster.bundles import gateway_files
 from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, own_machine
-from swingwatch.cluster.preflight import PRIVATE_FOLDERS, claim_folder
+from swingwatch.cluster.local import move_aside
+from swingwatch.cluster.preflight import PRIVATE_FOLDERS, claim_folder, is_copy_running
 from swingwatch.cluster.presence import holder
 from swingwatch.config import CONFIG_FILE, NodeContext, load_config
 from swingwatch.errors import UserError
@@ -87,7 +88,7 @@ async def restore(folder: Path, root: Path) -> Head:
             path = folder / SETUP_FOLDER / name
             if not path.is_file() or digest_of(path.read_bytes()) != digest:
                 losses.append(f"{path} is damaged or missing")
-    written = [Path(name) for name in (*PRIVATE_FOLDERS, "founded")]
+    written = [Path(name) for name in (*PRIVATE_FOLDERS, "founded", CONFIG_FILE, "authority")]
     try:
         claim_folder(root)
         if not (root / CONFIG_FILE).exists() and (setup := folder / SETUP_FOLDER).exists():
@@ -114,6 +115,10 @@ async def _restore_nodes(root: Path, records: LedgerCopy, saved: SavedArchive) -
     here = [NodeContext(root, config, n.name) for n in config.nodes if machine in (None, n.machine)]
     for context in here:
         _check_is_free(context)
+    if is_copy_running(root, config):
+        log.info("the original is running, so this copy gets addresses of its own")
+        config = move_aside(root, config)
+        here = [NodeContext(root, config, context.name) for context in here]
     expect_restore(here)
     if stores := [context for context in here if context.node.role == "store"]:
         log.info("restoring %s", ", ".join(store.name for store in stores))

@@ -15,9 +15,11 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from swingwatch.config import ClusterConfig, Credentials, NodeContext
 from swingwatch.files import OWNER_ONLY, write_durably
+from swingwatch.net.certificates import read_certificate, revocation_list
 from swingwatch.net.tls import authority_name
 
 Trust = Literal["cluster", "ledger"]
+Span = tuple[datetime, datetime]
 OPERATOR = "operator"
 AUTHORITY_LIFE = timedelta(days=20 * 365)
 CERTIFICATE_LIFE = timedelta(days=2 * 365)
@@ -50,7 +52,18 @@ class Authority:
         pem = path.read_bytes()
         return cls(x509.load_pem_x509_certificate(pem), _load_key(pem))
 
-    def issue(self, name: str, host: str | None, files: Credentials) -> None:
+    @property
+    def span(self) -> Span:
+        return _span_of(self.certificate)
+
+    def published(self, revoked: list[str]) -> bytes:
+        """What a client is given to trust. The list goes with it, as a client has no other."""
+        if not revoked:
+            return _pem(self.certificate)
+        listing = revocation_list(revoked, self.certificate.subject, self.key)
+        return _pem(self.certificate) + listing.public_bytes(serialization.Encoding.PEM)
+
+    def issue(self, name: str, host: str | None, files: Credentials, span: Span) -> None:
         """Keeps an existing key: a node that starts during a renewal never sees half a pair."""
         if files.key.exists():
             key = _load_key(files.key.read_bytes())
@@ -59,7 +72,7 @@ class Authority:
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
         signer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         certificate = (
-            _draft(name, key, CERTIFICATE_LIFE, is_authority=False)
+            _draft(name, key, span, is_authority=False)
             .issuer_name(self.certificate.subject)
             .add_extension(signer, critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
@@ -69,21 +82,28 @@ class Authority:
         write_durably(files.certificate, _pem(certificate))
 
 
-def certify_all(root: Path, config: ClusterConfig, *, renew: bool = False) -> None:
-    """Issues the certificates that are missing or name another host, or with `renew` all."""
+def certify_all(
+    root: Path, config: ClusterConfig, *, renew: bool = False, lasting: bool = False
+) -> None:
+    """Issues the certificates that are missing or name another host, or with `renew` all.
+
+    `lasting` ones last as long as their authority. A shorter life protects nothing where the
+    authority's key lies beside theirs.
+    """
     authorities = {trust: Authority.open(root, trust) for trust in trusts_of(OPERATOR)}
     for trust, authority in authorities.items():
         path = NodeContext(root, config, OPERATOR).credentials(trust).authority
         path.parent.mkdir(parents=True, exist_ok=True)
-        write_durably(path, _pem(authority.certificate))
+        write_durably(path, authority.published(config.revoked if trust == "cluster" else []))
 
     def certify(name: str, role: str, own_host: str | None) -> None:
         for trust in trusts_of(role):
             host = own_host if KNOWN_BY_HOST[trust] == role else None
             files = NodeContext(root, config, name).credentials(trust)
-            if renew or not _is_for(files.certificate, name, host):
+            span = authorities[trust].span if lasting else None
+            if renew or not _is_for(files.certificate, name, host, span):
                 _remember_serial(root, name, files.certificate)
-                authorities[trust].issue(name, host, files)
+                authorities[trust].issue(name, host, files, span or _from_now(CERTIFICATE_LIFE))
 
     certify(OPERATOR, OPERATOR, None)
     with ThreadPoolExecutor(WRITERS) as writers:
@@ -102,16 +122,21 @@ def revoke(root: Path, config: ClusterConfig, names: Iterable[str]) -> set[str]:
     return set(_read(root / "authority" / "revoked").split())
 
 
-def first_expiry(root: Path) -> datetime:
-    paths = (root / "certificates").glob("*/*.pem")
-    return min(read_certificate(path).not_valid_after_utc for path in paths)
-
-
-def _is_for(path: Path, name: str, host: str | None) -> bool:
+def _is_for(path: Path, name: str, host: str | None, span: Span | None) -> bool:
     if not path.exists():
         return False
-    names = read_certificate(path).extensions.get_extension_for_class(x509.SubjectAlternativeName)
-    return set(names.value) == set(_names(name, host))
+    certificate = read_certificate(path)
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+    return set(names.value) == set(_names(name, host)) and span in (None, _span_of(certificate))
+
+
+def _span_of(certificate: x509.Certificate) -> Span:
+    return certificate.not_valid_before_utc, certificate.not_valid_after_utc
+
+
+def _from_now(life: timedelta) -> Span:
+    now = datetime.now(UTC)
+    return now - BACKDATING, now + life
 
 
 def _remember_serial(root: Path, name: str, certificate: Path) -> None:
@@ -132,20 +157,15 @@ def _read(path: Path) -> str:
     return path.read_text() if path.exists() else ""
 
 
-def read_certificate(path: Path) -> x509.Certificate:
-    return x509.load_pem_x509_certificate(path.read_bytes())
-
-
 def _new_authority_pem(trust: Trust) -> bytes:
     name, key = authority_name(trust), _new_key()
-    draft = _draft(name, key, AUTHORITY_LIFE, is_authority=True).issuer_name(_subject(name))
-    return _key_pem(key) + _pem(draft.sign(key, hashes.SHA256()))
+    draft = _draft(name, key, _from_now(AUTHORITY_LIFE), is_authority=True)
+    return _key_pem(key) + _pem(draft.issuer_name(_subject(name)).sign(key, hashes.SHA256()))
 
 
 def _draft(
-    name: str, key: ec.EllipticCurvePrivateKey, life: timedelta, *, is_authority: bool
+    name: str, key: ec.EllipticCurvePrivateKey, span: Span, *, is_authority: bool
 ) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
     usage = x509.KeyUsage(
         digital_signature=True,
         key_cert_sign=is_authority,
@@ -162,8 +182,8 @@ def _draft(
         .subject_name(_subject(name))
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - BACKDATING)
-        .not_valid_after(now + life)
+        .not_valid_before(span[0])
+        .not_valid_after(span[1])
         .add_extension(x509.BasicConstraints(ca=is_authority, path_length=None), critical=True)
         .add_extension(usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)

@@ -1,5 +1,6 @@
 """The short TOML description of a deployment. docs/deployment.md is its manual."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable
 from itertools import count
@@ -30,6 +31,7 @@ from swingwatch.config import (
     default_hostile_budget,
 )
 from swingwatch.errors import UserError
+from swingwatch.ledger.process import OWN_ELECTION_MS
 from swingwatch.phasor.readers.source import folded
 
 API_CERTIFICATE, API_KEY = "certificates/api.pem", "certificates/api.key"
@@ -171,6 +173,7 @@ def _check(description: Description) -> None:
         if area.id in simulated:
             raise UserError(f"area {area.id} has the id of a simulated area")
     _check_stations(description.areas)
+    _check_settings(description)
     for role in ("sensors", "simulated-areas"):
         if bool(description.having(role)) != bool(description.simulation):
             raise UserError(f"[simulation] and a machine with the role {role!r} need each other")
@@ -180,6 +183,33 @@ def _check(description: Description) -> None:
         raise UserError('tls_certificate is for api = "network"')
     if description.api_port in Ports(description.first_port).internal:
         raise UserError(f"api_port {description.api_port} is a port that the nodes use")
+
+
+def _check_settings(description: Description) -> None:
+    """Here, and not in their types, so that a folder that was saved with one still opens."""
+    _check_finite(msgspec.to_builtins(description), "")
+    ledger = description.ledger
+    election_ms = max(ledger.election_ms, OWN_ELECTION_MS)
+    for name, value, least, most in [
+        ("estimator.sample_wait_s", description.estimator.sample_wait_s, 0, math.inf),
+        # etcd needs five heartbeats in its own election's time, which is at most 50 s.
+        ("ledger.election_ms", ledger.election_ms, 0, 50_000),
+        ("ledger.heartbeat_ms", ledger.heartbeat_ms, 1, election_ms // 5),
+        ("ledger.quota_mib", ledger.quota_mib, 1, 1 << 20),
+    ]:
+        if not least <= value <= most:
+            bound = f"at least {least}" if value < least else f"at most {most}"
+            raise UserError(f"{name} must be {bound}, not {value}")
+
+
+def _check_finite(value: object, name: str) -> None:
+    """TOML has `inf` and `nan`, and the JSON that they would be saved in has not."""
+    if isinstance(value, float) and not math.isfinite(value):
+        raise UserError(f"{name} cannot be {value}: for no limit, give a large number")
+    for key, inner in value.items() if isinstance(value, dict) else ():
+        _check_finite(inner, f"{name}.{key}".lstrip("."))
+    for inner in value if isinstance(value, list) else ():
+        _check_finite(inner, name)
 
 
 def _check_stations(areas: list[PlacedArea]) -> None:

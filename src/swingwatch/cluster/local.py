@@ -27,6 +27,8 @@ from swingwatch.cluster.placement import check_hostile_budget
 from swingwatch.config import (
     CONFIG_FILE,
     ClusterConfig,
+    Node,
+    Stream,
     default_hostile_budget,
     load_config,
     save_config,
@@ -49,7 +51,7 @@ def create_local(root: Path, areas: int, port: int) -> ClusterConfig:
 
 def install_local(root: Path, config: ClusterConfig) -> ClusterConfig:
     config.with_role("gateway")[0].host = "127.0.0.1"
-    certify_all(root, config)
+    certify_all(root, config, lasting=True)
     save_config(root, config)
     return config
 
@@ -65,9 +67,7 @@ def resume_local(root: Path, config: ClusterConfig, port: int | None) -> Cluster
     for gateway in gateways:
         gateway.port = port or gateway.port
     Ports(config.with_role("coordinator")[0].port, gateways[0].port).give_to_areas(areas, areas)
-    if config != load_config(root):
-        save_config(root, config)
-    return config
+    return install_local(root, config)
 
 
 def lay_out_server(
@@ -94,6 +94,18 @@ def lay_out_server(
     config = configure(description, before)
     check_hostile_budget(config)
     return config
+
+
+def move_aside(root: Path, config: ClusterConfig) -> ClusterConfig:
+    """Gives a folder that has no ledger yet addresses of its own."""
+    old, new = config.with_role("coordinator")[0].host.rpartition(".")[0], private_loopback_subnet()
+    is_simulated = bool(config.with_role("sensors"))
+    streams = [stream for node in config.nodes for stream in node.streams if is_simulated]
+    placed: list[Node | Stream] = [*config.nodes, *streams]
+    for each in placed:
+        if each.host.startswith(f"{old}."):
+            each.host = new + each.host.removeprefix(old)
+    return install_local(root, config)
 
 
 def private_loopback_subnet() -> str:

@@ -10,9 +10,11 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
+from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.cores import shortage
+from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE
 from swingwatch.cluster.presence import claim, holder
-from swingwatch.config import ClusterConfig, Node
+from swingwatch.config import ClusterConfig, Node, NodeContext, load_config
 from swingwatch.errors import UserError
 from swingwatch.ledger.binary import find_etcd
 
@@ -68,6 +70,43 @@ def allow_descriptors(config: ClusterConfig) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, MOST_DESCRIPTORS)), hard))
 
 
+def reserve_c37_port(config: ClusterConfig, held: ExitStack) -> None:
+    """One server's gateways share it, and must not share it with another cluster's."""
+    if (output := config.gateway.c37) and output.open_addresses():
+        try:
+            _hold_name("*", output.port, held)
+        except OSError:
+            raise UserError(f"another cluster serves C37.118 on port {output.port}") from None
+
+
+def operator_of(root: Path) -> NodeContext:
+    """For a command that asks the nodes of the cluster in `root`."""
+    config = load_config(root)
+    is_running = any(holder(root, path.stem) for path in (root / "run").glob("supervisor*.lock"))
+    if not is_running and is_copy_running(root, config):
+        raise UserError(
+            f"no node runs in {root}, and those of a copy of it would answer in their place"
+        )
+    return NodeContext(root, config, OPERATOR)
+
+
+def is_copy_running(root: Path, config: ClusterConfig) -> bool:
+    """For a folder of `up` that is stopped. A copy has the same addresses and keys."""
+    if (root / BUNDLES).exists() or (root / MACHINE_FILE).exists():
+        return False
+    with ExitStack() as briefly:
+        try:
+            for node in config.with_role("coordinator"):
+                _hold_name(node.host, node.port, briefly)
+        except OSError as error:
+            return error.errno == errno.EADDRINUSE
+    return False
+
+
+def _hold_name(host: str, port: int, held: ExitStack) -> None:
+    held.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0swingwatch {host}:{port}")
+
+
 def _reserve(node: Node, port: int, held: ExitStack) -> None:
     """Bound but not listening: the node can still bind it, and outgoing connections cannot."""
     try:
@@ -76,7 +115,7 @@ def _reserve(node: Node, port: int, held: ExitStack) -> None:
         reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reserved.bind(address)
         # Another supervisor could do the same, so the port also gets a name that only one can hold.
-        held.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0swingwatch {address[0]}:{port}")
+        _hold_name(str(address[0]), port, held)
     except OSError as error:
         cause = {
             errno.EADDRINUSE: "the port is already in use",

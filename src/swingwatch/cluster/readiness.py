@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Collection
 
 import aiohttp
 
@@ -39,8 +40,14 @@ def operator_session(context: NodeContext) -> aiohttp.ClientSession:
     return open_session(token, context.credentials().authority if is_own else None)
 
 
-async def wait_until_healthy(context: NodeContext, patience_s: float = PATIENCE_S) -> str | None:
-    """Returns the problems that remain after `patience_s`, or None if there are none."""
+async def wait_until_healthy(
+    context: NodeContext, patience_s: float = PATIENCE_S, *, not_yet: Collection[str] = ()
+) -> str | None:
+    """Returns the problems that remain after `patience_s`, or None if there are none.
+
+    The machines in `not_yet` have the bundles from before a move, so they cannot find what moved.
+    """
+    unaware = {node.name for node in context.config.nodes if node.machine in not_yet}
     give_up_s = time.monotonic() + patience_s
     async with (
         Etcd(context) as etcd,
@@ -49,8 +56,8 @@ async def wait_until_healthy(context: NodeContext, patience_s: float = PATIENCE_
     ):
         while True:
             findings = await asyncio.gather(
-                _coordinators(context),
-                _stores(context, archive),
+                _coordinators(context, unaware),
+                _stores(context, archive, unaware),
                 *(_member(context, etcd, member) for member in etcd.members),
                 gateway_problems(context, session),
             )
@@ -60,14 +67,18 @@ async def wait_until_healthy(context: NodeContext, patience_s: float = PATIENCE_
             await asyncio.sleep(0.2)
 
 
-async def _coordinators(context: NodeContext) -> list[str]:
+async def _coordinators(context: NodeContext, unaware: set[str]) -> list[str]:
     statuses = {status.name: status for status in await coordinator_statuses(context)}
     leaders, areas = sum(s.leading for s in statuses.values()), len(context.config.area_ids())
     problems = [] if leaders == 1 else [f"{leaders} coordinators lead"]
+    aware_areas = sum(node.name not in unaware for node in context.config.with_role("area"))
     for node in context.config.with_role("coordinator"):
         if node.name not in statuses:
             problems.append(f"{node.name} does not answer")
-        elif (heard := statuses[node.name].areas_connected) < areas:
+            continue
+        status = statuses[node.name]
+        due = areas if status.leading or node.name in unaware else aware_areas
+        if (heard := status.areas_connected) < due:
             problems.append(f"{node.name} hears {heard} of {areas} areas")
     return problems
 
@@ -82,13 +93,14 @@ async def _member(context: NodeContext, etcd: Etcd, member: Node) -> list[str]:
     return [f"{member.name} has a damaged copy of the ledger"] if is_damaged else []
 
 
-async def _stores(context: NodeContext, archive: Archive) -> list[str]:
+async def _stores(context: NodeContext, archive: Archive, unaware: set[str]) -> list[str]:
     health, names = await archive.health(), {n.name for n in context.config.with_role("store")}
     problems = [f"{name} does not answer" for name in health.unreachable]
     for store in health.stores:
+        is_behind = not store.current or names - {store.name, *store.caught_up_with}
         if store.room_bytes <= 0:
             problems.append(f"{store.name} is full")
-        elif not store.current or names - {store.name, *store.caught_up_with}:
+        elif is_behind and store.name not in unaware:
             problems.append(f"{store.name} has not caught up")
         elif unknown := sorted(set(context.config.archive.retiring) - set(store.retiring)):
             problems.append(

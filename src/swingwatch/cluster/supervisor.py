@@ -4,9 +4,11 @@ import asyncio
 import logging
 import math
 import os
+import select
 import signal
 import sys
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from importlib import import_module
@@ -36,6 +38,8 @@ AREAS_PER_FORK_SERVER = 250  # a fork takes up to 10 ms, so several processes sh
 FEWEST_FOR_A_FORK_SERVER = 32  # with fewer areas, it takes more memory than it saves
 FORKS_PER_TURN = 20  # between looks at signals
 COMPANION = "operator"
+READER_LEFT = 128 + signal.SIGPIPE  # as in `up | head`
+MOST_UNTOLD = 1000
 
 
 class Orders(msgspec.Struct):
@@ -74,12 +78,22 @@ class Supervisor:
         self._start_at_s = dict.fromkeys([*self._fork_servers, *self._roles], 0.0)
         self._running: dict[int, str] = {}
         self._companion_status: int | None = None
+        self._restarts_companion = False
+        self._untold: deque[str] = deque(maxlen=MOST_UNTOLD)
 
-    def run(self, duration_s: float = math.inf, companion: Runner | None = None) -> int:
+    def run(
+        self,
+        duration_s: float = math.inf,
+        companion: Runner | None = None,
+        *,
+        only_shows: bool = False,
+    ) -> int:
         """Returns an exit status after SIGINT, SIGTERM, the duration or the companion's end.
 
         The companion is a process that acts as the operator, and keeps our standard output.
+        One that `only_shows` is restarted as a node is, unless its reader has left.
         """
+        self._restarts_companion = only_shows
         signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         linux.adopt_orphans()
@@ -103,6 +117,7 @@ class Supervisor:
         trim_at_s = 0.0
         while self._companion_status is None and (now_s := time.monotonic()) < until_s:
             self._start_due(now_s)
+            self._tell()
             if now_s >= trim_at_s:
                 trim_at_s = now_s + TRIM_LOGS_S
                 for name in self._roles:
@@ -120,19 +135,27 @@ class Supervisor:
                 self._fork(name)
                 del self._start_at_s[name]
             except OSError as error:
-                log.error("cannot start %s: %s", name, error.strerror)
+                self._untold.append(f"cannot start {name}: {error.strerror}")
                 self._start_at_s[name] = now_s + RESTART_S
 
     def _note_death(self, name: str, status: int) -> None:
-        if name == COMPANION:
+        if name == COMPANION and (status == READER_LEFT or not self._restarts_companion):
             self._companion_status = status if status >= 0 else 128 - status
             return
         path = logs.log_path(self._root, name)
         cause = signal.strsignal(-status) if status < 0 else "it was told to stop"
         if status > 0:
-            cause = f"{logs.last_line(path)} ({path})"
-        log.warning("%s ended, and restarts in %g s: %s", name, RESTART_S, cause)
+            cause = "it failed" if name == COMPANION else f"{logs.last_line(path)} ({path})"
+        who = "the display" if name == COMPANION else name
+        self._untold.append(f"{who} ended, and restarts in {RESTART_S:g} s: {cause}")
         self._start_at_s[name] = time.monotonic() + RESTART_S
+
+    def _tell(self) -> None:
+        """Only as fast as the output takes it: a terminal that is held must stop no restart."""
+        output = select.poll()
+        output.register(2, select.POLLOUT)
+        while self._untold and output.poll(0):
+            log.warning("%s", self._untold.popleft())
 
     def _reap(self) -> list[tuple[str, int]]:
         ended = []
@@ -224,7 +247,7 @@ def _be_child(parent_pid: int, context: NodeContext, runner: Runner) -> NoReturn
         uvloop.run(run_until_told(context, runner))
         status = 0
     except BrokenPipeError:
-        status = 128 + signal.SIGPIPE
+        status = READER_LEFT
     except UserError as error:
         log.error("%s", error)
     except BaseException:

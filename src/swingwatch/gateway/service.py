@@ -28,6 +28,7 @@ from swingwatch.gateway.report.reporter import Reporter
 from swingwatch.gateway.shared_read import SharedRead
 from swingwatch.gateway.waveforms import WaveformReader
 from swingwatch.ledger.client import Ledger
+from swingwatch.net.certificates import first_expiry, renewal_notice
 from swingwatch.record import Record, Series
 
 log = logging.getLogger(__name__)
@@ -56,6 +57,7 @@ class Gateway:
         self.waveforms = WaveformReader(archive)
         self.reporter = Reporter(context, self.feed, self.waveforms)
         self._alarm_copy = AlarmCopy(self.database)
+        self.expiry = first_expiry(context.root)
         self._failures: dict[str, str] = {}
         self.is_hidden = False  # it has TLS for the network, but listens only on loopback
 
@@ -172,6 +174,8 @@ class Gateway:
         if not self.knows_alarms():
             problems.append("This gateway has not read the alarms yet.")
         problems += self._failures.values()
+        if notice := renewal_notice(self.expiry):
+            problems.append(f"A certificate on this gateway's machine {notice}.")
         if self.alarms.webhook is not None and self.alarms.webhook.is_failing:
             problems.append("The webhook is not taking alarms.")
         return problems + (self.health.archive.problems if self.health.archive else [])

@@ -6,13 +6,12 @@ import socket
 import subprocess
 from collections.abc import Mapping
 from contextlib import suppress
-from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 
 import msgspec
 from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from swingwatch.config import Node, NodeContext
@@ -22,6 +21,7 @@ from swingwatch.ledger.chain import MAX_APPEND_BYTES
 from swingwatch.ledger.etcd import MAX_STEPS
 from swingwatch.linux import die_with
 from swingwatch.net.addresses import https_url
+from swingwatch.net.certificates import revocation_list
 
 PORT_TRIES = 60
 PORT_RETRY_S = 0.05
@@ -171,13 +171,9 @@ def _state(task: str) -> str:
 
 def _revocation_list(serials: list[str]) -> bytes:
     """etcd reads only the serial numbers from it, so any key may sign it."""
-    now = datetime.now(UTC)
-    entry = x509.RevokedCertificateBuilder().revocation_date(now)
-    entries = [entry.serial_number(int(serial, 16)).build() for serial in serials]
     issuer = x509.Name.from_rfc4514_string("CN=keeper")
-    listing = x509.CertificateRevocationListBuilder(issuer, now, now, [], entries)
-    signed = listing.sign(ec.generate_private_key(ec.SECP256R1()), hashes.SHA256())
-    return signed.public_bytes(serialization.Encoding.DER)
+    listing = revocation_list(serials, issuer, ec.generate_private_key(ec.SECP256R1()))
+    return listing.public_bytes(serialization.Encoding.DER)
 
 
 def _may_inherit(variable: str) -> bool:

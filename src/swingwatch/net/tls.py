@@ -42,6 +42,8 @@ def gateway_trust(authority: Path) -> ssl.SSLContext:
     """For a client of the API that trusts this PEM file in place of the system's."""
     context = ssl.create_default_context(cafile=authority)
     context.sslobject_class = _ToGateway
+    if context.cert_store_stats()["crl"]:  # with no list, this flag would refuse every certificate
+        context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
     return context
 
 

@@ -75,14 +75,19 @@ class ResultServer:
     def allows(self, address: str) -> bool:
         return any(ipaddress.ip_address(address) in network for network in self._allowed)
 
-    def listening_host(self, own_host: str) -> str:
+    def listening_hosts(self, own_host: str) -> list[str]:
         """C37.118 has no authentication, so it stays on this machine unless others are allowed."""
-        return own_host if self._output.allow or own_host.startswith("127.") else "127.0.0.1"
+        if not own_host.startswith("127."):
+            return [own_host if self._output.allow else "127.0.0.1"]
+        return [own_host, *self._output.open_addresses()]
 
     async def run(self, own_host: str) -> None:
-        host, port, rate = self.listening_host(own_host), self._output.port, self._output.rate
-        listener = await asyncio.get_running_loop().create_server(lambda: _Client(self), host, port)
-        log.info("serving C37.118 at %s:%d", host, port)
+        hosts, port, rate = self.listening_hosts(own_host), self._output.port, self._output.rate
+        # One server's gateways share its own addresses, so a receiver gets whichever is running.
+        listener = await asyncio.get_running_loop().create_server(
+            lambda: _Client(self), hosts, port, reuse_port=len(hosts) > 1
+        )
+        log.info("serving C37.118 on port %d of %s", port, " and ".join(hosts))
         sent = 0
         try:
             while True:

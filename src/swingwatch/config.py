@@ -17,6 +17,7 @@ Role = Literal["area", "coordinator", "ledger", "store", "gateway", "sensors", "
 SixteenBits = Annotated[int, msgspec.Meta(ge=0, le=65535)]
 CONFIG_FORMAT = 1
 CONFIG_FILE = "cluster.json"
+SIMULATION_PLAN = Path("simulation", "plan.json")
 MOST_TOML_CHARACTERS = 4_000_000
 Table = TypeVar("Table")
 

@@ -15,12 +15,15 @@ import pytest
 from support.site import backdated, within
 
 from swingwatch.cluster.presence import holder
+from swingwatch.estimator.area.ambient.history import History
+from swingwatch.estimator.area.ambient.trace import newest_piece
 from swingwatch.net.addresses import free_port
 from swingwatch.net.certificates import first_expiry
 from swingwatch.phasor.codec.framing import Command, encode_command
 
 pytestmark = pytest.mark.slow
 
+RECORDING = Path(__file__).parents[2] / "examples" / "ringdown.csv.gz"
 AREA = '[[areas]]\nid = 0\nstreams = [{ host = "127.0.0.1", port = 9, idcode = 1 }]\n'
 _AS_0_5_0 = """
 import pathlib, sys
@@ -114,3 +117,18 @@ def test_ss5_the_monitor_outlasts_the_process_that_prints(site):
     assert within(15, lambda: "the display ended" in site.printed("up"))
     shown = len(site.printed("up"))
     assert within(30, lambda: len(site.printed("up")) > shown) and not site.ended()
+
+
+def test_op27_a_recording_gets_no_ambient_history_from_the_grid_that_ran_before(site):
+    def pieces():
+        path, newest = site.root / "data/area-0/ambient.trace", newest_piece(time.time())
+        history = History(1200, path.read_bytes() if path.exists() else b"")
+        return {number for number in history.numbers(newest) if number in history}
+
+    site.up("--areas", 12)
+    assert within(90, lambda: len(pieces()) >= 3)
+    site.stop("up")
+    of_the_other_grid = pieces()
+    site.up("--play", RECORDING)
+    assert within(60, lambda: pieces() - of_the_other_grid)
+    assert min(of_the_other_grid) + 1 not in pieces()

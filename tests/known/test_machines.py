@@ -1,7 +1,6 @@
 """Open bugs in running a cluster of several machines."""
 
 import shutil
-import time
 from signal import SIGKILL
 
 import pytest
@@ -9,25 +8,6 @@ from support.known import xfail_live
 from support.site import within
 
 pytestmark = pytest.mark.slow
-
-
-@xfail_live(reason="OP25: status --wait passes while areas are still silent")
-def test_op25_no_window_is_lost_if_each_reboot_waits_for_status(site):
-    grid = "grid = { sensors_per_area = 6, least_damping_pct = 5.8, ambient_mhz = 0.25 }"
-    (site.folder / "grid.toml").write_text(grid)
-    site.areas, site.scenario = 12, "grid.toml"
-    site.launch()
-    time.sleep(15)
-    start_s = time.time()
-    for machine in "abc":
-        site.stop(machine)
-        time.sleep(15)
-        site.start(machine)
-        site.wait()
-    time.sleep(4)
-    firsts = [r for (end, version), r in site.records().items() if version == 1 and end > start_s]
-    lost = [r for r in firsts if r["reason"] == "too_few_areas" and len(r["silent"]) < 12]
-    assert [record["silent"] for record in lost] == []
 
 
 @xfail_live(reason="OP2: a moved member and its successor eject each other")

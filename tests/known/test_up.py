@@ -2,34 +2,12 @@
 
 import resource
 import time
-from pathlib import Path
 
 import pytest
 from support.known import xfail_live
 from support.site import within
 
-from swingwatch.estimator.area.ambient.history import History
-from swingwatch.estimator.area.ambient.trace import newest_piece
-
 pytestmark = pytest.mark.slow
-
-RECORDING = Path(__file__).parents[2] / "examples" / "ringdown.csv.gz"
-
-
-@xfail_live(reason="OP27: the ambient history of another grid is kept")
-def test_op27_a_recording_gets_no_ambient_history_from_the_grid_that_ran_before(site):
-    def pieces():
-        path, newest = site.root / "data/area-0/ambient.trace", newest_piece(time.time())
-        history = History(1200, path.read_bytes() if path.exists() else b"")
-        return {number for number in history.numbers(newest) if number in history}
-
-    site.up("--areas", 12)
-    assert within(90, lambda: len(pieces()) >= 3)
-    site.stop("up")
-    of_the_other_grid = pieces()
-    site.up("--play", RECORDING)
-    assert within(60, lambda: pieces() - of_the_other_grid)
-    assert min(of_the_other_grid) + 1 not in pieces()
 
 
 def works_or_stops(site):

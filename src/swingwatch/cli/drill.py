@@ -11,10 +11,10 @@ from pathlib import Path
 import msgspec
 
 from swingwatch.cli.arguments import between
-from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.description import Simulated
+from swingwatch.cluster.preflight import operator_of
 from swingwatch.cluster.readiness import require_operator, serves_others
-from swingwatch.config import NodeContext, load_config
+from swingwatch.config import load_config
 from swingwatch.drill import sandbox, upgrade
 from swingwatch.drill.faults import KINDS
 from swingwatch.drill.judge import judge
@@ -65,7 +65,7 @@ def run(options: argparse.Namespace) -> int:
         return _drill(options)
     if options.dir is None:
         raise UserError(f"`drill {options.name}` needs --dir")
-    context = NodeContext(options.dir, load_config(options.dir), OPERATOR)
+    context = operator_of(options.dir)
     load_simulation(options.dir)
     path = options.history or options.dir / HISTORY_FILE
     if options.name == "check":

@@ -11,7 +11,11 @@ from swingwatch.cli.arguments import between
 from swingwatch.cluster.cores import shortage
 from swingwatch.cluster.layout import own_machine
 from swingwatch.cluster.preflight import operator_of
-from swingwatch.cluster.readiness import require_operator, wait_until_healthy
+from swingwatch.cluster.readiness import (
+    require_operator,
+    wait_until_healthy,
+    wait_until_restartable,
+)
 from swingwatch.cluster.survey import NodeStatus, area_statuses, survey, troubles
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
@@ -56,7 +60,7 @@ def run(options: argparse.Namespace) -> None:
         raise UserError(f"the cluster has no machine named {min(unknown)!r}")
     if options.wait is not None:
         require_operator(context)
-        waiting = wait_until_healthy(context, options.wait, not_yet=options.not_yet)
+        waiting = wait_until_restartable(context, options.wait, options.not_yet)
         if problems := asyncio.run(waiting):
             raise UserError(f"the cluster is not healthy: {problems}")
     nodes = asyncio.run(survey(context))

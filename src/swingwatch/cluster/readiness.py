@@ -10,7 +10,7 @@ from swingwatch.archive.client import Archive
 from swingwatch.cluster.description import API_CERTIFICATE
 from swingwatch.cluster.gateway_check import gateway_problems
 from swingwatch.cluster.layout import TOKEN_FILE
-from swingwatch.cluster.survey import coordinator_statuses
+from swingwatch.cluster.survey import area_statuses, coordinator_statuses
 from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session
@@ -18,8 +18,10 @@ from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.members import has_quorum, status_of
 from swingwatch.ledger.reports import ask_keeper
 from swingwatch.net.addresses import is_loopback
+from swingwatch.protocol.status import AreaStatus
 
 PATIENCE_S = 90.0
+POLL_S = 0.2
 
 
 def require_operator(context: NodeContext) -> None:
@@ -64,7 +66,28 @@ async def wait_until_healthy(
             problems = "; ".join(finding for found in findings for finding in found)
             if not problems or time.monotonic() > give_up_s:
                 return problems or None
-            await asyncio.sleep(0.2)
+            await asyncio.sleep(POLL_S)
+
+
+async def wait_until_restartable(
+    context: NodeContext, patience_s: float, not_yet: Collection[str]
+) -> str | None:
+    """As `wait_until_healthy`, and until the areas that have just started can vote."""
+    give_up_s = time.monotonic() + patience_s
+    while True:
+        left_s = give_up_s - time.monotonic()
+        problems = await wait_until_healthy(context, left_s, not_yet=not_yet)
+        problems = problems or _starting(await area_statuses(context))
+        if not problems or time.monotonic() > give_up_s:
+            return problems
+        await asyncio.sleep(POLL_S)
+
+
+def _starting(areas: list[AreaStatus]) -> str | None:
+    if not areas:
+        return "no coordinator lists the areas"
+    count = sum(area.is_starting or not area.connected for area in areas)
+    return f"{count} areas have only just started, and cannot vote yet" if count else None
 
 
 async def _coordinators(context: NodeContext, unaware: set[str]) -> list[str]:

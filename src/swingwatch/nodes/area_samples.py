@@ -28,6 +28,7 @@ from swingwatch.linux import return_freed_memory
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_late import LateWatch
 from swingwatch.nodes.area_levels import LevelsFile
+from swingwatch.nodes.area_source import forget_other_source
 from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import AGREEMENT_S, StreamsClock
@@ -55,13 +56,15 @@ class AreaSamples:
         self.reader, self.shipper = AreaStreams(context), Shipper(context)
         self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S + OLDEST_FIT_S)
         self._configured = {line.terminal for line in context.node.lines}
+        trace, levels = context.data_dir / "ambient.trace", context.data_dir / "ambient.levels"
+        forget_other_source(context, [trace, levels])
         self.ambient = AreaAmbient(
             context.node.number,
             context.config.estimator.ambient_window_s,
-            context.data_dir / "ambient.trace",
+            trace,
             self._buffer.samples,
         )
-        self._levels = LevelsFile(context.data_dir / "ambient.levels", context.node.number)
+        self._levels = LevelsFile(levels, context.node.number)
         self._monitor = Monitor(self._levels.read(), len(context.config.area_ids()))
         self._turns = Turns(context.node.number, len(context.config.area_ids()))
         self._late = LateWatch(self._look_again, self._buffer.is_whole_until)

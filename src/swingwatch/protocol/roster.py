@@ -18,6 +18,7 @@ LIVE_FOR_S = STEP_S + 1.0
 TELL_TIME_EVERY_S = 30.0
 WRONG_CLOCK_S = 0.25
 BEHIND_SHOWN_S = 60.0
+STARTING_WINDOWS = WINDOW_S // STEP_S  # an area that reports nothing by then has no samples
 
 
 @dataclass
@@ -28,6 +29,7 @@ class LinkedArea:
     behind_at_s: float = -inf
     is_out_of_step: bool = False  # the last window that it closed was not the current one
     has_stalled: bool = False  # its streams are further behind than at its last report
+    starting_windows: int = STARTING_WINDOWS  # left, or 0 once it has reported
     health: Health = field(default_factory=Health)
     # These three are from the coordinator's monotonic clock.
     wall: Ratchet = field(default_factory=lambda: Ratchet(memory=5))
@@ -117,6 +119,7 @@ class Roster:
         """True if the wait for its window has changed."""
         presence = self.linked.get(area) or self.linked.setdefault(area, LinkedArea())
         presence.has_data = bool(said.report) and said.end > self._recorded_end
+        presence.starting_windows = 0 if said.report else max(presence.starting_windows - 1, 0)
         presence.health, newest_s = said.health, said.newest_sample_s
         presence.newest_sample_s = inf if newest_s is None else newest_s
         presence.wall.add(said.wall_s - steady_s)
@@ -206,7 +209,7 @@ class Roster:
             if presence := self.linked.get(status.area):
                 status.connected, health = True, presence.health
                 status.sensors, status.usable_sensors = health.sensors, health.usable_sensors
-                status.problems = health.problems
+                status.problems, status.is_starting = health.problems, presence.starting_windows > 0
                 status.ailing, status.streams = health.ailing, health.streams
                 status.is_behind = presence.behind_at_s >= now_s - BEHIND_SHOWN_S
                 if (offset_s := presence.wall.offset_s) is not None:

@@ -16,6 +16,7 @@ class AreaStatus(Struct, array_like=True):
     ailing: list[tuple[str, str]] = []  # its first unusable sensors and their states: untrusted too
     streams: list[Delivery] = []  # its worst first
     is_behind: bool = False  # it says that it has been short of processor time in the last minute
+    is_starting: bool = False  # it has just linked up, and has too few samples to report yet
 
 
 class CoordinatorStatus(Struct):

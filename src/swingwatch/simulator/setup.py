@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, STEP_S
-from swingwatch.config import Line, load_versioned
+from swingwatch.config import SIMULATION_PLAN, Line, load_versioned
 from swingwatch.errors import UserError
 from swingwatch.files import make_private, write_durably
 from swingwatch.phasor.codec.configuration import Configuration
@@ -25,7 +25,8 @@ if TYPE_CHECKING:  # its readers are slow to import
     from swingwatch.phasor.recording import Recording
 
 SIMULATION_FORMAT = 1
-FOLDER, PLAN_FILE, GRID_FILE = "simulation", "plan.json", "grid.npz"
+FOLDER, PLAN_FILE = SIMULATION_PLAN.parts
+GRID_FILE = "grid.npz"
 
 
 class _Plan(msgspec.Struct):

@@ -1,0 +1,35 @@
+"""What an area has learnt of one grid must not be taken for another's."""
+
+import hashlib
+import logging
+from collections.abc import Sequence
+from pathlib import Path
+
+from swingwatch.config import SIMULATION_PLAN, NodeContext
+from swingwatch.files import read_at_most
+
+log = logging.getLogger(__name__)
+
+SOURCE_FILE = "ambient.source"
+MAX_FILE_BYTES = 1 << 20
+
+
+def forget_other_source(context: NodeContext, learnt: Sequence[Path]) -> None:
+    """Deletes `learnt` if a stream or station is gone, or the simulation is another."""
+    plan, marker = context.root / SIMULATION_PLAN, context.data_dir / SOURCE_FILE
+    grid = read_at_most(plan, MAX_FILE_BYTES)
+    names = (f"{s.name}/{station}" for s in context.node.streams for station in s.stations or [""])
+    sources = {hashlib.sha256(name.encode() + grid).hexdigest().encode() for name in names}
+    if (before := set(read_at_most(marker, MAX_FILE_BYTES).split())) == sources:
+        return
+    try:
+        for path in filter(Path.exists, learnt):
+            # Release 0.5.0 left no marker.
+            is_older = not before and grid and path.stat().st_mtime < plan.stat().st_mtime
+            if before - sources or is_older:
+                log.info("the area's source has changed, so %s is learnt again", path.name)
+                path.unlink()
+        marker.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        marker.write_bytes(b"\n".join(sorted(sources)))
+    except OSError as error:
+        log.warning("cannot note the area's source: %s", error)

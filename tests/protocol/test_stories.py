@@ -1,6 +1,7 @@
 """One situation a test, on the simulated network."""
 
 from collections import defaultdict
+from itertools import chain
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from swingwatch.drill.liars import make_liar
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import SWING, SWING_KINDS, LocalFit
 from swingwatch.estimator.solve import Solve
+from swingwatch.ledger.keys import LAST_END
 from swingwatch.protocol.area import Area, Fitted
 from swingwatch.protocol.timing import latest_end
 
@@ -187,7 +189,8 @@ def test_hours_of_outage_are_filled_in_order_and_answers_resume(cluster):
     for process in processes:
         cluster.start(process)
     wait(cluster, 6)
-    slots = [entry.slot for _, entry in cluster.ledger.written]
+    found = (entry.for_each_window(0, LAST_END) for _, entry in cluster.ledger.written)
+    slots = [each.slot for each in chain.from_iterable(found)]
     ends = [slot.end for slot in slots if (slot.series, slot.version) == ("window", 1)]
     assert ends == list(range(ends[0], latest_end(cluster.network.now_s - 0.5) + 1, 2))
     assert versions(cluster, ends[-1])[0].status == "estimate"

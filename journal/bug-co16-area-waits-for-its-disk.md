@@ -6,6 +6,8 @@
 
 **Cause.** `LevelsFile.tend` and `AreaAmbient._save` write on the event loop.
 
-**Open.** No fix has been tried.
+**Fix.** Both write from a thread (`nodes/side_writer.py`), one write at a time. A write that is due meanwhile is skipped, and the next one writes the whole file.
 
-**Test.** `test_co16_*` in `tests/known/test_streams.py`, which is expected to fail.
+**Test.** `tests/estimator/test_hanging_disk.py`.
+
+**Cost.** A brief thread for each write. A write that is under way when the area stops may be lost, as in a power cut.

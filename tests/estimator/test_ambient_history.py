@@ -1,4 +1,5 @@
 import struct
+import time
 import zlib
 
 import numpy as np
@@ -49,6 +50,8 @@ def tended(path, samples, from_s, until_s):
     area = AreaAmbient(5, 1200, path, samples)
     for now_s in range(from_s, until_s):
         area.tend(now_s)
+        while area.writer.is_busy:
+            time.sleep(0.001)
     return area
 
 

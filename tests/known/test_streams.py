@@ -1,9 +1,7 @@
 """Open bugs in reading PMUs and concentrators."""
 
 import asyncio
-import os
 import socket
-import threading
 from contextlib import AsyncExitStack
 
 import msgspec
@@ -17,7 +15,6 @@ from swingwatch.cluster.description import OneServer
 from swingwatch.cluster.local import install_local, lay_out_server
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
-from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.nodes.splitter import AreaStreams, Splitter
 from swingwatch.phasor.buffer import SampleBuffer
@@ -164,21 +161,3 @@ async def test_cl19_a_station_that_its_concentrator_leaves_out_is_unwatched(tmp_
 def test_cl22_a_stream_that_two_areas_list_without_stations_is_refused():
     with pytest.raises(UserError):
         laid_out({}, {})
-
-
-@xfail_always(reason="CO16: an area waits for its own disk")
-async def test_co16_an_area_goes_on_while_a_write_to_its_disk_hangs(tmp_path, monkeypatch):
-    has_gone_on, writes = threading.Event(), []
-
-    def hang(descriptor, content, offset):
-        writes.append(has_gone_on.wait(1))
-        return len(content)
-
-    def samples(from_s, to_s):
-        return np.random.default_rng(0).normal(60, 1e-3, (3, round(30 * (to_s - from_s))))
-
-    monkeypatch.setattr(os, "pwrite", hang)
-    AreaAmbient(0, 1200, tmp_path / "ambient.trace", samples).tend(ORIGIN_S)
-    has_gone_on.set()
-    await until(lambda: writes)
-    assert writes == [True]

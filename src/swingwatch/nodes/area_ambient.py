@@ -4,6 +4,7 @@ import logging
 import math
 import os
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from swingwatch.arrays import STEP_S
@@ -13,6 +14,7 @@ from swingwatch.estimator.area.ambient.trace import PIECE_S, Samples, make_piece
 from swingwatch.estimator.area.ambient.votes import with_phases
 from swingwatch.estimator.model import LocalFit
 from swingwatch.files import read_at_most
+from swingwatch.nodes.side_writer import SideWriter
 from swingwatch.protocol.timing import EARLY_S
 
 log = logging.getLogger(__name__)
@@ -34,7 +36,9 @@ class AreaAmbient:
         self.own, self.partner = History(span_s, stored), History(span_s)
         self.share: Callable[[bytes], object] = len  # given each new slot of its own trace
         self.newest: int | None = None  # the number of the piece that was due last
-        self._file_is_whole, self._warned = False, False
+        self.writer = SideWriter("the ambient history")
+        self._pieces_made = 0
+        self._pieces_saved: int | None = None  # as of the last write that left the file whole
         self._fit: AmbientFit | None = None
         self._fitted = 0  # the number of its last piece
 
@@ -66,20 +70,19 @@ class AreaAmbient:
         return with_phases(self._fit.local, self.own, end - 2 * WAIT_S), span_s
 
     def _save(self, offset: int, content: bytes) -> None:
-        """Never synced, so it does not wait for the disk. A power cut costs a gap in the trace."""
-        if self._path is None:
+        """Never synced. A power cut costs a gap in the trace."""
+        self._pieces_made += 1
+        if self._path is None or self.writer.is_busy:
             return
-        if not self._file_is_whole:
+        if self._pieces_saved != self._pieces_made - 1:
             offset, content = 0, self.own.to_bytes()
-        self._file_is_whole = False
+        self.writer.start(partial(self._write, self._path, offset, content, self._pieces_made))
+
+    def _write(self, path: Path, offset: int, content: bytes, pieces: int) -> None:
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
-            self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
-            try:
-                self._file_is_whole = os.pwrite(descriptor, content, offset) == len(content)
-            finally:
-                os.close(descriptor)
-        except OSError as error:
-            if not self._warned:
-                log.warning("a restart would lose the ambient history: %s", error)
-            self._warned = True
+            if os.pwrite(descriptor, content, offset) == len(content):
+                self._pieces_saved = pieces
+        finally:
+            os.close(descriptor)

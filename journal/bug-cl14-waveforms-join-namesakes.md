@@ -6,6 +6,8 @@
 
 **Cause.** `Traces.put` numbers namesakes by their row in each piece of 30 s, and a stream with no frames in a piece has no row.
 
-**Open.** No fix has been tried.
+**Fix.** A trace is known by its stream, IDCODE and name, which are the same in every piece. A line's is known by its stream and name. A namesake gets the number of its trace.
 
-**Test.** `test_cl14_*` in `tests/known/test_gateway.py`, which is expected to fail.
+**Test.** `tests/gateway/test_namesakes.py`.
+
+**Cost.** A station whose stream changes its address within the span has two traces.

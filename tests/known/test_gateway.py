@@ -1,11 +1,9 @@
 """Open bugs of the gateway and its clients."""
 
-from support import pmu
 from support.known import xfail_live
 from support.records import mode
 
 from swingwatch.config import NamedMode
-from swingwatch.phasor.codec.configuration import Configuration, Station
 
 
 @xfail_live(reason="GW21: modes get the wrong name and number")
@@ -35,23 +33,3 @@ async def test_gw21_a_steady_mode_keeps_its_number_while_others_come_and_go(rig)
     rows = (await rig.get("/v1/trend")).json["rows"]
     assert rows[0]["end"] == first_end
     assert {row["modes"][0]["id"] for row in rows} == {1}
-
-
-@xfail_live(reason="CL14: waveforms joins stations of one name")
-async def test_cl14_each_trace_holds_the_samples_of_one_station(rig):
-    """Three PMUs have their maker's name. They read 60.01, 60.02 and 60.03 Hz, and one stops."""
-    start_s = pmu.ORIGIN_S
-
-    def runs_of(area, from_s, to_s):
-        for number in (1, 2, 3):
-            config = Configuration(number, (Station("STATION A", number),), 30)
-            span = from_s - start_s, min(to_s - start_s, 25 if number == 1 else 99)
-            if span[0] < span[1]:
-                frames = pmu.frames(config, *span, frequency_hz=60 + number / 100)
-                yield pmu.run_of(config, frames, stream=str(number))
-
-    rig.stores.runs_of = runs_of
-    await rig.start(0)
-    read = (await rig.get(f"/v1/areas/0/waveforms?from={start_s}&to={start_s + 45}")).json
-    sources = [{round(hz, 2) for hz in each["frequency_hz"] if hz} for each in read["stations"]]
-    assert sorted(map(sorted, sources)) == [[60.01], [60.02], [60.03]]

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Hashable, Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
 from itertools import islice
@@ -35,13 +35,22 @@ class Traces:
     samples: int
     places: dict[str, int] = field(default_factory=dict)  # of all, kept or not
     kept: dict[str, Floats] = field(default_factory=dict)
+    _names: dict[Hashable, str] = field(default_factory=dict)
 
-    def put(self, names: Sequence[str], rows: Floats, span: slice) -> None:
+    def put(
+        self, keys: Sequence[Hashable], names: Sequence[str], rows: Floats, span: slice
+    ) -> None:
+        """A key is the same in every piece, whichever others are there."""
         counts = Counter(names)
-        for number, (name, row) in enumerate(zip(names, rows, strict=True), 1):
-            name = name if name and counts[name] == 1 else f"{name} #{number}"
-            if 0 <= self.places.setdefault(name, len(self.places)) - self.first < MOST_TRACES:
-                self.kept.setdefault(name, np.full(self.samples, np.nan))[span] = row
+        for key, given, row in zip(keys, names, rows, strict=True):
+            if (name := self._names.get(key)) is None:
+                name = given if given and counts[given] == 1 else f"{given} #{len(self.places) + 1}"
+                while name in self.places:
+                    name += f" #{len(self.places) + 1}"
+                self._names[key], self.places[name] = name, len(self.places)
+            if 0 <= self.places[name] - self.first < MOST_TRACES:
+                trace = self.kept.setdefault(name, np.full(self.samples, np.nan))
+                trace[span] = np.fmax(trace[span], row)
 
 
 @dataclass
@@ -130,13 +139,16 @@ def _decode_into(read: Waveforms, runs: list[RawRun], from_s: int, to_s: int) ->
     buffer, padded = SampleBuffer(keep_s=PIECE_S + 3 * EDGE_S), (from_s - EDGE_S, to_s + EDGE_S)
     for run in runs:
         buffer.add(run)
-    names, samples_hz = buffer.named_samples(*padded)
-    if not names:
+    sensors, samples_hz = buffer.keyed_samples(*padded)
+    if not sensors:
         return
     inner = np.s_[:, EDGE_S * RATE_HZ : -EDGE_S * RATE_HZ]
     span = slice((from_s - read.start_s) * RATE_HZ, (to_s - read.start_s) * RATE_HZ)
     known = np.isfinite(samples_hz[inner]).any(axis=0)
     read.frequency_hz[span][known] = np.nanmedian(samples_hz[inner][:, known], axis=0)
-    read.stations_hz.put(names, samples_hz[inner], span)
-    if terminals := buffer.terminals(*padded):
-        read.lines_mw.put(terminals.names, terminals.mw[inner], span)
+    # A station whose rate changes keeps its trace.
+    keys = [(stream, idcode, name, repeat) for stream, ((idcode, name, _, _), repeat) in sensors]
+    read.stations_hz.put(keys, [name for _, _, name, _ in keys], samples_hz[inner], span)
+    if metered := buffer.keyed_terminals(*padded):
+        lines, terminals = metered
+        read.lines_mw.put(lines, terminals.names, terminals.mw[inner], span)

@@ -23,7 +23,7 @@ from swingwatch.phasor.quality import (
 )
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.resample import first_index, reach_s
-from swingwatch.phasor.track import Track
+from swingwatch.phasor.track import SensorKey, Track
 
 MAX_CONFIGURATIONS = 4  # kept for one stream
 LIVE_S = 3.0  # a stream this far behind the others is not waited for
@@ -80,21 +80,28 @@ class SampleBuffer:
         It depends only on the frames stamped in the span, and not on their order of arrival. It
         has a row for each sensor of each stream that has a frame in the span.
         """
-        return self.named_samples(start_s, end_s)[1]
+        return self.keyed_samples(start_s, end_s)[1]
 
-    def named_samples(self, start_s: float, end_s: float) -> tuple[list[str], Floats]:
-        """The same, with each row's station."""
+    def keyed_samples(
+        self, start_s: float, end_s: float
+    ) -> tuple[list[tuple[str, SensorKey]], Floats]:
+        """The same, with each row's stream and station."""
         parts = [
             (stream, track.keys, track.samples(start_s, end_s))
             for stream, track in self._tracks_in(start_s, end_s)
         ]
         if not parts:
             return [], np.empty((0, first_index(end_s, RATE_HZ) - first_index(start_s, RATE_HZ)))
-        keys, samples = _merged(parts)
-        return [name for (_, name, _, _), _ in keys], samples
+        return _merged(parts)
 
     def terminals(self, start_s: float, end_s: float) -> Terminals | None:
         """Each current with its voltage, chosen as `samples` does. None if there is no current."""
+        return (self.keyed_terminals(start_s, end_s) or (None, None))[1]
+
+    def keyed_terminals(
+        self, start_s: float, end_s: float
+    ) -> tuple[list[tuple[str, tuple[str, int]]], Terminals] | None:
+        """The same, with each row's stream and terminal."""
         parts = [
             (stream, track.terminal_keys, track.terminals(start_s, end_s))
             for stream, track in self._tracks_in(start_s, end_s)
@@ -103,7 +110,7 @@ class SampleBuffer:
         if not parts:
             return None
         keys, readings = _merged(parts)
-        return Terminals(tuple([name for name, _ in keys]), *readings)
+        return keys, Terminals(tuple([name for _, (name, _) in keys]), *readings)
 
     def terminal_names(self) -> list[str]:
         return [name for feed in self._feeds.values() for name in feed.layout.terminal_names]
@@ -190,10 +197,11 @@ class SampleBuffer:
         return [feed for feed in feeds if abs(feed.newest_s - reference_s) < LIVE_S]
 
 
-def _merged(parts: list[tuple[str, list[Key], Floats]]) -> tuple[list[Key], Floats]:
+def _merged(parts: list[tuple[str, list[Key], Floats]]) -> tuple[list[tuple[str, Key]], Floats]:
     """Joins the values [..., key, sample] of each stream and configuration, a row for each key."""
     if len(parts) == 1:
-        return parts[0][1:]
+        stream, keys, values = parts[0]
+        return [(stream, key) for key in keys], values
     rows: dict[tuple[str, Key], int] = {}
     places = [
         [rows.setdefault((stream, key), len(rows)) for key in keys] for stream, keys, _ in parts
@@ -202,7 +210,7 @@ def _merged(parts: list[tuple[str, list[Key], Floats]]) -> tuple[list[Key], Floa
     merged = np.full((*quantities, len(rows), count), np.nan)
     for place, (*_, values) in zip(places, parts, strict=True):
         merged[..., place, :] = np.fmax(merged[..., place, :], values)
-    return [key for _, key in rows], merged
+    return list(rows), merged
 
 
 def _has_usable_rate(layout: Layout) -> bool:

@@ -6,6 +6,10 @@
 
 **Cause.** A release has only its own estimator, so any difference is put down to the other one.
 
-**Open.** No fix has been tried. The test shows the record of another release.
+**Fix.** Each release may be 1 point and 0.02 Hz out, and liars may add as much again. A mode that is further than those three from one that the recomputation certifies no longer has that excuse, and `audit` says that the record does not match its samples. The allowance is reasoned, and not measured.
 
-**Test.** `test_ad33_*` in `tests/known/test_admitted_storage.py`, which is expected to fail.
+**Still open.** A smaller difference needs the other release's estimator, as the manual says. Ambient records are not recomputed. Areas store no marks for them, so it is not known which pieces of its own and its partner's trace an area had. `analyze` on 20 minutes of replayed files gives an ambient estimate to compare by eye.
+
+**Test.** The last in `tests/archive/test_audit.py`. `test_ad33_*` in `tests/known/test_admitted_storage.py` shows what is open.
+
+**Cost.** None.

@@ -197,3 +197,17 @@ def test_a_mode_is_not_compared_with_its_certified_neighbour():
     assert (found.recomputed, found.certified, found.agrees) == (own[0], False, True)
     found = compare(Estimate(0.459, 4.3), verdict)
     assert (found.recomputed, found.certified, found.agrees) == (neighbour, True, False)
+
+
+async def test_a_record_of_another_release_that_is_far_off_is_shown_to_be_false(
+    tmp_path, monkeypatch
+):
+    async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
+        rig.origin_s -= rig.origin_s % 2
+        rig.start()
+        await rig.settled()
+        record, _ = await publish(rig, old_areas=AREAS)
+        for damping_pct, is_proven in ((6.5, False), (12.0, True)):  # it is 4%
+            record.modes[0].damping_pct = damping_pct
+            audit = await audit_record(rig.archive, record)
+            assert (audit.agrees, audit.conclusive) == (False, is_proven)

@@ -26,6 +26,7 @@ from swingwatch.record import SAME_MODE_HZ, Mode, Record
 AREAS_AT_ONCE = 8
 AREA_BYTES = 512 << 20  # of one window's frames
 MARK_S = 0.002  # a mark is filed at the window's end, just outside the window
+RELEASES_APART = 3  # tolerances: one for the error of each release, and one for liars
 
 
 class Estimate(Struct):
@@ -91,7 +92,8 @@ async def audit_record(
     matched = [mode.recomputed for mode in modes if mode.certified]
     refitted = sum(estimator != ESTIMATOR for estimator in estimators.values())
     changed = len(areas_used(record)) - len(respondents)
-    if not all(mode.agrees for mode in modes):  # another fit can explain a difference, not a match
+    # Another fit can explain a small difference, and not a match.
+    if not all(mode.agrees for mode in modes) and not any(map(_is_far_off, modes)):
         changed += refitted
     return Audit(
         window_end=record.window.end,
@@ -118,12 +120,23 @@ def compare(published: Mode, verdict: Verdict) -> Comparison:
     same = [mode for mode in verdict.modes if own in (None, _nearest(mode, verdict.own_estimates))]
     certified = _nearest(published, same)
     reference = certified or own
-    agrees = (
-        reference is not None
-        and abs(reference.frequency_hz - published.frequency_hz) <= TOLERANCE_HZ
-        and abs(reference.damping_pct - published.damping_pct) <= TOLERANCE_PCT
-    )
+    agrees = reference is not None and _is_within(_plain(published), reference, 1)
     return Comparison(_plain(published), reference, certified is not None, agrees)
+
+
+def _is_far_off(mode: Comparison) -> bool:
+    return (
+        mode.certified
+        and mode.recomputed is not None
+        and not _is_within(mode.published, mode.recomputed, RELEASES_APART)
+    )
+
+
+def _is_within(one: Estimate, other: Estimate, tolerances: int) -> bool:
+    return (
+        abs(one.frequency_hz - other.frequency_hz) <= tolerances * TOLERANCE_HZ
+        and abs(one.damping_pct - other.damping_pct) <= tolerances * TOLERANCE_PCT
+    )
 
 
 async def _participant(archive: Archive, area: int, record: Record) -> tuple[Participant, int]:

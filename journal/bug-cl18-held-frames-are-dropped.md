@@ -6,8 +6,10 @@
 
 **Cause.** The decoder held 2 MiB, which was 23 s of that stream, and dropped the oldest frames.
 
-**Fix.** It now holds 16 MiB, which is a minute of 9 kB frames at 30 a second. **Still open:** frames beyond that, frames that are held when a connection breaks, and frames that could have either of two layouts are not stored, and a replay does not say so. `status` reports the first and the last kind. A whole fix needs a stored form for frames without a configuration, and a way for the splitter to pass on frames that it cannot divide. It was not tried.
+**Fix.** It now holds 16 MiB, which is a minute of 9 kB frames at 30 a second. A frame that has waited from one reading to the next is also stored as a quarantined frame with no configuration (`phasor/unread.py`). It is so kept if the decoder drops it, the connection breaks, or the area dies. `replay` names its stream, and `--quarantined` gives it.
 
-**Test.** The last test of `tests/phasor/test_layout_changes.py`. `tests/known/test_held_frames.py` shows what is open.
+**Still open.** A splitter stores no such frames. Without their configuration it cannot divide them, and whole frames would give an area the other areas' stations. No area has received them, so P5 does not cover them, and `status` reports them.
 
-**Cost.** Up to 14 MiB more memory for a stream that waits.
+**Test.** `tests/phasor/test_unread_frames.py`, and the last test of `tests/phasor/test_layout_changes.py`. `tests/known/test_held_frames.py` shows what is open.
+
+**Cost.** Up to 14 MiB more memory for a stream that waits. Frames whose configuration comes late are stored twice. Release 0.5.0 cannot export those copies with `--quarantined`.

@@ -6,6 +6,10 @@
 
 **Cause.** `FrameCopy` tells streams apart by IDCODE alone, and the file has no trace of the address.
 
-**Open.** No fix has been tried.
+**Fix.** At each change between two such streams, the file has a header frame that says whose frames follow, and the configuration again (`phasor/twins.py`). `analyze` keeps them apart by it. No other file changes.
 
-**Test.** `test_cl24_*` in `tests/known/test_samples.py`, which is expected to fail.
+**Rejected.** A file for each stream, which the API could not serve.
+
+**Test.** `test_pmus_with_one_idcode_and_configuration_stay_apart` in `tests/archive/test_export.py`.
+
+**Cost.** Another program must heed those header frames to tell the two apart.

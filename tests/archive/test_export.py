@@ -11,18 +11,21 @@ import numpy as np
 import pandas as pd
 import pytest
 from support import pmu
-from support.archive import SENSORS
+from support.archive import SENSORS, eventually
 
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.export import NoSamples, stream_export
 from swingwatch.cli.main import dispatch
 from swingwatch.errors import UserError
-from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
+from swingwatch.phasor.codec.framing import FrameSplitter
+from swingwatch.phasor.recording import open_recording
+from swingwatch.phasor.unread import UnreadFrames
 
 
-async def replay(rig, from_text, to_text, out, area=0):
+async def replay(rig, from_text, to_text, out, area=0, *more):
     given = {"dir": rig.root, "area": area, "from": from_text, "to": to_text, "out": out}
-    await asyncio.to_thread(dispatch, ["replay", *(f"--{k}={v}" for k, v in given.items())])
+    await asyncio.to_thread(dispatch, ["replay", *(f"--{k}={v}" for k, v in given.items()), *more])
 
 
 async def streamed(rig, kind, start_s=0, end_s=100):
@@ -90,3 +93,56 @@ async def test_a_client_that_leaves_early_stops_the_export(rig, kind):
     async with aclosing(stream_export(rig.archive, 0, 0, 1e12, kind)) as chunks:
         assert await anext(chunks)
     await asyncio.wait_for(asyncio.get_running_loop().shutdown_default_executor(), 20)
+
+
+async def replayed_as(rig, out, area, runs, *more):
+    for run in runs:
+        rig.shipper(area).add(run)
+    await rig.deliver(area)
+    await eventually(lambda: rig.ranges(area))
+    await replay(rig, rig.origin_s, rig.origin_s + 6, out, area, *more)
+
+
+async def test_pmus_with_one_idcode_and_configuration_stay_apart(rig, tmp_path):
+    rig.start()
+    await rig.settled()
+    config, sent_hz = pmu.configuration(1), {"a": 60.01, "b": 60.02, "c": 60.03}
+    runs = [
+        pmu.run_of(config, pmu.frames(config, at, at + 2, rig.origin_s, frequency_hz=hz), stream)
+        for at in (0, 2, 4)
+        for stream, hz in sent_hz.items()
+    ]
+    await replayed_as(rig, tmp_path / "a.c37", 0, runs)
+    recording = open_recording([tmp_path / "a.c37"])
+    read_hz = [recording.samples(a, rig.origin_s, rig.origin_s + 6)[0] for a in recording.area_ids]
+    np.testing.assert_allclose(read_hz, np.repeat([[*sent_hz.values()]], 180, 0).T, atol=1e-4)
+
+
+@pytest.mark.parametrize("suffix", ["c37", "csv", "cfg"])
+async def test_replays_of_several_areas_are_read_as_those_areas(rig, tmp_path, suffix):
+    rig.start()
+    await rig.settled()
+    files = [tmp_path / f"{name}.{suffix}" for name in ("west", "east")]
+    for area, file in enumerate(files):
+        stations = tuple(Station(f"SIM {area}.{n}", 10 * area + n) for n in range(3))
+        config = Configuration(area + 1, stations, 30)
+        noisy_hz = np.random.default_rng(area).normal(60, 1e-3, (3, 180))
+        frames = pmu.frames(config, 0, 6, rig.origin_s, frequency_hz=noisy_hz)
+        await replayed_as(rig, file, area, [pmu.run_of(config, frames)])
+    recording = open_recording(files[::-1])
+    assert recording.area_ids == [0, 1]
+    assert recording.sensor_names(1) == ["SIM 1.0", "SIM 1.1", "SIM 1.2"]
+    assert len(open_recording(files[:1]).area_ids) == 3
+
+
+async def test_frames_with_no_configuration_are_named_and_can_be_had(rig, tmp_path, caplog):
+    rig.start()
+    await rig.settled()
+    unread = UnreadFrames("b")
+    unread.add(FrameSplitter().feed(rig.frames(0, 2)))
+    runs = [rig.run_of(0, 6), *unread.take(rig.origin_s + 2), *unread.take(rig.origin_s + 4)]
+    await replayed_as(rig, out := tmp_path / "a.c37", 0, runs)
+    assert out.read_bytes() == encode_configuration(SENSORS) + rig.frames(0, 6)
+    assert "stream 'b' sent frames that had to wait" in caplog.text
+    await replayed_as(rig, out, 0, [], "--quarantined")
+    assert out.read_bytes() == rig.frames(0, 2)

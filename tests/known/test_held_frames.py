@@ -1,16 +1,15 @@
-import pytest
-from support.pmu import configuration, frames
+from support.known import xfail_always
 
-from swingwatch.phasor.codec.configuration import Phasor, encode_configuration
-from swingwatch.phasor.codec.framing import FrameSplitter
-from swingwatch.phasor.decoder import StreamDecoder
+from swingwatch.config import Stream
+from swingwatch.phasor.codec.framing import FrameSplitter, idcode_of
+from swingwatch.phasor.streams import StreamLink
+from swingwatch.phasor.transport import DatagramPorts
+from tests.phasor.test_unread_frames import DATA
 
 
-@pytest.mark.xfail(
-    reason="CL18: frames that wait too long for a configuration are not stored", strict=True
-)
-def test_every_frame_that_was_received_is_given_out_to_be_stored():
-    config = configuration(250, phasors=(Phasor(),) * 8)
-    content = frames(config, 0, 40)
-    batches = StreamDecoder().feed(FrameSplitter().feed(content + encode_configuration(config)))
-    assert sum(len(data) for _, data in batches) == len(content)
+@xfail_always(reason="CL18: a splitter stores no frames that get no configuration")
+def test_cl18_a_shared_concentrators_frames_are_kept_although_no_configuration_comes():
+    stream = Stream(host="127.0.0.1", port=4712, idcode=idcode_of(DATA), stations=["A"])
+    link = StreamLink(stream, DatagramPorts())
+    link._on_bytes(FrameSplitter(), DATA)
+    assert link.take_batches() or (link.unread and link.unread.take(0) + link.unread.take(9))

@@ -17,6 +17,7 @@ from swingwatch.cli.arguments import instant
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
+from swingwatch.phasor.area_notes import note_area
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.timeline import moment
 
@@ -41,7 +42,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--quarantined",
         action="store_true",
-        help="instead, the frames with absurd timestamps that arrived in that span",
+        help="instead, the frames of that span that had absurd timestamps or no configuration",
     )
 
 
@@ -55,12 +56,13 @@ def run(options: argparse.Namespace) -> None:
 
 async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
     area, from_s, to_s = options.area, options.from_s, options.to_s
-    frames, repeats = 0, _Repeats()
+    frames, repeats, unread = 0, _Repeats(), set[str]()
 
     async def counted(archive: Archive, last_s: float) -> AsyncGenerator[RawRun]:
         nonlocal frames
         first_s = None
-        async with aclosing(archive.replay(area, from_s, to_s, options.quarantined)) as runs:
+        replay = archive.replay(area, from_s, to_s, options.quarantined, unread.add)
+        async with aclosing(replay) as runs:
             with tqdm(unit=" s of samples", leave=False, disable=None) as bar:
                 async for raw in runs:
                     first_s = first_s or raw.arrival_s
@@ -86,10 +88,19 @@ async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
                 f"area {area} has no {kind} in that span (acknowledged: {held})"
             ) from None
         except MissingSpans as missing:
+            if frames:
+                note_area(partial_name(options.out), area)
             rest = f"; the rest is in {partial_name(options.out)}" if frames else ""
             raise UserError(f"{missing}{rest}") from None
         finally:
             repeats.report()
+            for stream in sorted(unread):
+                log.warning(
+                    "stream %r sent frames that had to wait for a configuration: any that got "
+                    "none are not in the file, and --quarantined gives them",
+                    stream,
+                )
+    note_area(options.out, area)
     print(f"{frames} frames written to {options.out}", file=sys.stderr)
 
 

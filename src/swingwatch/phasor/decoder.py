@@ -23,6 +23,7 @@ from swingwatch.phasor.codec.framing import (
     kind_of,
 )
 from swingwatch.phasor.requests import Requests
+from swingwatch.phasor.unread import UnreadFrames
 
 MAX_HELD_BYTES = 16 << 20  # waiting for a configuration: a minute of 9 kB frames at 30 a second
 ABSENT_STATION = 0xFFFF  # some concentrators set every STAT bit
@@ -47,10 +48,14 @@ class StreamDecoder:
     """
 
     def __init__(
-        self, heeds_change_bit: bool = True, heeds_gaps: bool = False, is_asked: bool = True
+        self,
+        heeds_change_bit: bool = True,
+        heeds_gaps: bool = False,
+        is_asked: bool = True,
+        unread: UnreadFrames | None = None,
     ) -> None:
         self._heeds_change_bit, self._heeds_gaps = heeds_change_bit, heeds_gaps
-        self._is_asked = is_asked
+        self._is_asked, self._unread = is_asked, unread
         self.wants_configuration = True
         self.undecodable_frames = 0
         self.error = ""  # what was wrong with the last configuration frame
@@ -166,6 +171,8 @@ class StreamDecoder:
 
     def _hold(self, frames: list[bytes]) -> None:
         self.wants_configuration = True
+        if self._unread:
+            self._unread.add(frames)
         if self._held and len(self._held[0]) != len(frames[0]):
             self.undecodable_frames += len(self._held)
             self._held.clear()
@@ -266,6 +273,8 @@ class StreamDecoder:
         held, self._held, self._awaits_next = list(self._held), deque(), False
         sure = [frame for frame in held[doubtful:] if len(frame) == layout.frame_bytes]
         self.undecodable_frames += len(held) - len(sure)
+        if self._unread:
+            self._unread.discard(sure)
         if sure:
             content = b"".join(sure)
             self._bits, self._second = _edges(layout, content, self._bits)[1], _second_of(sure[-1])

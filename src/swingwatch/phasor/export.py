@@ -3,7 +3,7 @@
 import csv
 import io
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from functools import reduce
@@ -12,10 +12,12 @@ from typing import Any
 import numpy as np
 
 from swingwatch.arrays import Floats, Ints
+from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import idcode_of
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.frames import FrameStore, station_names
+from swingwatch.phasor.twins import twin_header
 
 SLICE_S = 10
 ROWS_AT_ONCE, VALUES_AT_ONCE = 600, 1 << 20
@@ -35,14 +37,20 @@ class FrameCopy:
     """The frames byte for byte, each stream's after the configuration that decodes them."""
 
     def __init__(self) -> None:
-        self._current: dict[int, bytes] = {}
+        self._current: dict[int, tuple[int, Configuration]] = {}  # by IDCODE: which twin, and how
+        self._twins: defaultdict[Configuration, dict[str, int]] = defaultdict(dict)
 
     def encode(self, run: RawRun) -> bytes:
-        known = self._current.get(idcode := idcode_of(run.configuration))
-        if known and layout_of(known).configuration == layout_of(run.configuration).configuration:
+        if not run.configuration:
             return run.frames
-        self._current[idcode] = run.configuration
-        return run.configuration + run.frames
+        configuration = layout_of(run.configuration).configuration
+        twins, idcode = self._twins[configuration], idcode_of(run.configuration)
+        twin = twins.setdefault(run.stream, len(twins) + 1)
+        before, self._current[idcode] = self._current.get(idcode, (1, None)), (twin, configuration)
+        if before == (twin, configuration):
+            return run.frames
+        header = b"" if before[0] == twin else twin_header(idcode, twin)
+        return header + run.configuration + run.frames
 
 
 def spreadsheet_text(name: str) -> str:

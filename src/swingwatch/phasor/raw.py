@@ -7,11 +7,11 @@ class RawRun(Struct):
     """Consecutive data frames of one stream that were read at the same moment."""
 
     stream: str
-    configuration: bytes  # the CFG-2 frame, or the CFG-3 frame or fragments
+    configuration: bytes  # the CFG-2 frame, or the CFG-3 frame or fragments. Empty if unknown
     arrival_s: float
     frames: bytes  # whole data frames back to back, all of one size
     times_s: list[float]  # each frame's own timestamp
-    quarantined: bool = False  # absurd timestamps: kept, but never used for windows
+    quarantined: bool = False  # absurd timestamps, or no configuration: never used for windows
 
     def between(self, start_s: float, end_s: float) -> "RawRun":
         """The same run with only the frames stamped in [start_s, end_s), which may be none."""

@@ -13,6 +13,7 @@ import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Floats, Terminals
 from swingwatch.errors import UserError
+from swingwatch.phasor.area_notes import noted_areas
 from swingwatch.phasor.readers.source import (
     MAX_SENSORS,
     Hints,
@@ -52,7 +53,7 @@ class Recording:
         area_map: dict[str, str] | None = None,
         longest_s: int = WEEK_S,
     ) -> None:
-        """Without a map, each station is an area."""
+        """Without a map, replays of several areas keep them. Otherwise each station is one."""
         sensors, self._summaries = _Sensors(), defaultdict[str, dict[Path, None]](dict)
         for path, source in sources:
             sensors.add(path, source)
@@ -241,8 +242,9 @@ def _group(rows: list[_Row], mapping: dict[str, str] | None) -> dict[str, list[_
     """A map may name a station, a column or a whole file."""
     areas: dict[str, list[_Row]] = defaultdict(list)
     unmapped = []
+    noted = {} if mapping else noted_areas({row.path for row in rows})
     for row in rows:
-        if area := _mapped(row, mapping) if mapping else row.station:
+        if area := _mapped(row, mapping) if mapping else noted.get(row.path, row.station):
             areas[area].append(row)
         else:
             unmapped.append(row.station)

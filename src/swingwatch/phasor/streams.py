@@ -23,6 +23,7 @@ from swingwatch.phasor.transport import (
     read_connection,
     resolve,
 )
+from swingwatch.phasor.unread import UnreadFrames
 
 SILENCE_S = 5.0  # without a data frame for this long, a stream is connected afresh
 ANSWER_S = 1.0  # before the configuration is asked for again. It doubles each time
@@ -79,6 +80,10 @@ class StreamReader:
             link.read()
         return {i.name: s for i in self._inboxes if (s := i.last_stamp_s()) is not None}
 
+    def take_unread(self, now_s: float) -> list[RawRun]:
+        """After `drain`: frames that still have no configuration, which are only to be stored."""
+        return [run for link in self._links if link.unread for run in link.unread.take(now_s)]
+
     def problems(self) -> list[str]:
         found = [f"{inbox.name}: {text}" for inbox in self._inboxes for text in inbox.problems()]
         return found + self._clock.problems()
@@ -127,7 +132,9 @@ class StreamLink(Inbox):
         self._splitter = FrameSplitter()  # the connection's; datagrams have their own
         self._port: DatagramPort | None = None
         self._device: Address = ()
-        self._decoder = _decoder_for(stream)
+        # A splitter cannot tell whose stations such frames hold, and so gives them to no area.
+        self.unread = None if stream.stations else UnreadFrames(stream.name)
+        self._decoder = self._new_decoder()
         self._attention = asyncio.Event()
         self._failure: OSError | None = None
         self._outage = "not connected yet"
@@ -175,7 +182,7 @@ class StreamLink(Inbox):
 
     async def _open(self, resources: ExitStack) -> None:
         stream = self._stream
-        self._decoder, self._failure, self._other_idcode = _decoder_for(stream), None, None
+        self._decoder, self._failure, self._other_idcode = self._new_decoder(), None, None
         resources.callback(self._forget_sockets)
         family, self._device = await resolve(stream.host, stream.port)
         if stream.transport != "tcp":
@@ -310,9 +317,9 @@ class StreamLink(Inbox):
     def _forget_sockets(self) -> None:
         self._connection = self._port = None
 
-
-def _decoder_for(stream: Stream) -> StreamDecoder:
-    return StreamDecoder(heeds_gaps=True, is_asked=stream.transport != "udp-listen")
+    def _new_decoder(self) -> StreamDecoder:
+        is_asked = self._stream.transport != "udp-listen"
+        return StreamDecoder(heeds_gaps=True, is_asked=is_asked, unread=self.unread)
 
 
 def _listen_port(stream: Stream) -> int:

@@ -25,6 +25,7 @@ from swingwatch.phasor.readers.source import (
 )
 from swingwatch.phasor.readers.timeline import stretches
 from swingwatch.phasor.track import Track
+from swingwatch.phasor.twins import twin_named
 from swingwatch.phasor.validity import SampleFault, faults
 
 READ_BYTES = 1 << 16
@@ -171,10 +172,19 @@ class _FrameSource(SensorSource):
 
 
 def _frames_in(path: Path) -> Iterator[tuple[str, list[bytes]]]:
-    splitter = FrameSplitter()
+    splitter, twins = FrameSplitter(), dict[int, int]()
+
+    def sender_of(frame: bytes) -> int:
+        if twin := twin_named(frame):
+            twins[idcode_of(frame)] = twin
+        return twins.get(idcode_of(frame), 1)
+
+    def by_sender(frames: list[bytes]) -> Iterator[tuple[str, list[bytes]]]:
+        return ((str(sender), list(own)) for sender, own in groupby(frames, sender_of))
+
     with open_binary(path) as file:
         while content := file.read(READ_BYTES):
-            yield "", splitter.feed(content)
-    yield "", splitter.finish()
+            yield from by_sender(splitter.feed(content))
+    yield from by_sender(splitter.finish())
     if splitter.skipped_bytes:
         log.warning("%s: skipped %d damaged bytes", path.name, splitter.skipped_bytes)

@@ -1,0 +1,44 @@
+"""Frames that wait for a configuration, which are stored too, in case none comes."""
+
+from collections import deque
+from collections.abc import Iterable
+from itertools import groupby
+
+from swingwatch.phasor.raw import RawRun
+
+PATIENCE_S = 1.5  # a device that is asked answers sooner, and then nothing is stored twice
+MAX_UNTAKEN_BYTES = 32 << 20  # as for frames that can be read
+
+
+class UnreadFrames:
+    """They outlive a connection, and whatever its decoder drops."""
+
+    def __init__(self, stream: str) -> None:
+        self._stream = stream
+        self._new: list[bytes] = []
+        self._new_bytes = 0
+        self._dated: deque[tuple[float, list[bytes]]] = deque()
+
+    def add(self, frames: Iterable[bytes]) -> None:
+        for frame in frames:
+            if self._new_bytes < MAX_UNTAKEN_BYTES:
+                self._new.append(frame)
+                self._new_bytes += len(frame)
+
+    def discard(self, frames: Iterable[bytes]) -> None:
+        read = set(frames)
+        for waiting in (self._new, *(frames for _, frames in self._dated)):
+            waiting[:] = [frame for frame in waiting if frame not in read]
+
+    def take(self, now_s: float) -> list[RawRun]:
+        """Those that have waited too long, filed by their arrival."""
+        if self._new:
+            self._dated.append((now_s, self._new))
+        self._new, self._new_bytes = [], 0
+        runs = []
+        while self._dated and abs(now_s - self._dated[0][0]) > PATIENCE_S:
+            at_s, frames = self._dated.popleft()
+            for _, alike in groupby(sorted(frames, key=len), len):
+                own = list(alike)
+                runs.append(RawRun(self._stream, b"", at_s, b"".join(own), [at_s] * len(own), True))
+        return runs

@@ -6,6 +6,10 @@
 
 **Cause.** A store that has not caught up cannot vouch that nothing else was acknowledged, for the same reason as in [AD51](bug-ad51-second-restart-stops-the-ledger.md).
 
-**Open.** No fix has been tried.
+**Fix.** Before a reader shows a range, it gives it to the stores of all but one machine, which it has just heard from anyway. Of any two stores that vouch, one so has it. A store that starts while one machine is down therefore vouches once it has the ranges of two that do, on different machines. Its own disk may be old or empty.
 
-**Test.** `test_ad54_*` in `tests/known/test_admitted_storage.py`, which is expected to fail.
+**Still open.** With three stores, or if two of four restart together, only one can vouch, and it may be the one that missed a range. The others cannot tell their disks from older copies, so 503 is the only right answer. If a store refuses the write, a range is still shown once it is on two machines, and the stores pass it on within a second.
+
+**Test.** `test_a_store_that_restarts_while_another_is_down_vouches_again` and the next in `tests/archive/test_faults.py`. `test_ad54_*` in `tests/known/test_admitted_storage.py` shows what is open.
+
+**Cost.** `acknowledged` may wait for the sync of one more store. `Polled` has a new field.

@@ -6,6 +6,8 @@
 
 **Cause.** The bound must stay, and nothing reports that it is reached.
 
-**Open.** The fix of [ST3](bug-st3-absent-store-erases-events.md) ended the releases that a store's absence caused. No warning has been tried.
+**Fix.** A store reports a problem once events take 80% of `held_bytes`. It counts the holds of all areas from when they are made, which is a day before they need the space. After a release it names the event for a day, or until it restarts. The console shows these problems, and `/metrics` counts them, as for a disk that is filling.
 
-**Test.** `test_ad57_*` in `tests/known/test_samples.py`, which is expected to fail. It asks only for a problem in a store's status.
+**Test.** The last two in `tests/archive/test_held_room.py`.
+
+**Cost.** A cluster that has filled the space, and is content to lose the oldest events, shows the problem for good.

@@ -6,6 +6,6 @@
 
 **Cause.** `up` keeps every store on one disk, and treats each as a machine of its own.
 
-**Open.** No fix has been tried. None is possible without a second disk.
+**Open.** No fix is possible with one disk: whatever is written only to it is gone with it. Refusing to acknowledge there would end replays' guarantees against crashes and damaged files, and save nothing. With several disks, each `data/store-N` can be a symbolic link to one of its own, and the loss of one disk then loses nothing. The manual now says both.
 
-**Test.** `test_ad58_*` in `tests/known/test_admitted_storage.py`, which is expected to fail.
+**Test.** `test_stores_whose_folders_link_to_other_disks_survive_the_loss_of_one` in `tests/archive/test_faults.py`. `test_ad58_*` in `tests/known/test_admitted_storage.py` is expected to fail.

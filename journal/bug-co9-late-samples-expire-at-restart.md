@@ -6,7 +6,7 @@
 
 **Cause.** A store does not count a stop until it has run for a retention, so it takes samples from before the stop. Only its memory held that lag.
 
-**Fix.** A stop of over 5 minutes is kept in a file's name, `stopped.FROM-TO`. Later starts leave it uncounted too, until the samples have gone on for a retention (`StoreDisk._resumed_s`).
+**Fix.** A stop of over 5 minutes is kept in a file's name, `stopped.FROM-TO`. Later starts leave it uncounted too, until the samples have gone on for a retention (`StoreDisk._resume`).
 
 **Test.** `test_samples_that_are_acknowledged_after_a_long_stop_outlive_the_next_restart` in `tests/archive/test_wrong_clocks.py`.
 

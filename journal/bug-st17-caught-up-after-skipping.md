@@ -6,6 +6,10 @@
 
 **Cause.** Repair drops what an area's share has no room for, and its cursor moves past it for good.
 
-**Open.** No fix has been tried.
+**Fix.** The cursor on the disk never passes a skipped batch. The store names the areas in a problem, has not caught up, and goes through the slot again once the area has room, or has got batches there in another way.
 
-**Test.** `test_st17_*` in `tests/known/test_samples.py`, which is expected to fail.
+**Limit.** A liar can send each store other batches, so that none has room for them all. That must not hold up every `status --wait`. So if the area has used up its share on the other store too, the problem is reported but the store counts as caught up.
+
+**Test.** `test_a_store_that_skipped_batches_says_so_and_copies_them_once_it_can` in `tests/archive/test_room.py`.
+
+**Cost.** `Polled` has a new field.

@@ -6,6 +6,8 @@
 
 **Cause.** Opening an idle index in WAL mode must create its `-shm` file.
 
-**Open.** No fix has been tried.
+**Fix.** If that fails, the file is opened with an exclusive lock, for which SQLite needs no such file.
 
-**Test.** `test_st18_*` in `tests/known/test_samples.py`, which is expected to fail.
+**Test.** The last in `tests/archive/test_room.py`.
+
+**Cost.** The scrubber cannot check that index's structure until it has been closed and opened in the usual way.

@@ -6,7 +6,7 @@
 
 **Cause.** One marker held the sum of all the stops that expiry leaves uncounted, and each new stop began its wait afresh.
 
-**Fix.** Each stop has its own marker, which goes once the samples have gone on for a retention since, summed over starts (`StoreDisk._resumed_s`). A store so keeps up to 25.25 h of running time, which is what its disk is sized for.
+**Fix.** Each stop has its own marker, which goes once the samples have gone on for a retention since, summed over starts (`StoreDisk._resume`). A store so keeps up to 25.25 h of running time, which is what its disk is sized for.
 
 **Test.** `test_stores_that_are_stopped_every_night_keep_one_retention_of_running_time` in `tests/archive/test_wrong_clocks.py`.
 

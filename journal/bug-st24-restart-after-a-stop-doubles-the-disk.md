@@ -1,6 +1,6 @@
 # ST24: after a long stop, one more restart keeps up to two days of samples
 
-**Found by** the second tester of the time and store fixes, a model. It is what the fix of [ST21](bug-st21-nightly-stops-keep-samples.md) left. It is open, with rank 2.
+**Found by** the second tester of the time and store fixes, a model. It is what the fix of [ST21](bug-st21-nightly-stops-keep-samples.md) left.
 
 **Promise.** Samples stay for up to 25.25 h, not counting stops ([archive](../docs/archive.md#disk)). Disks are sized for that, and a full store refuses new samples. No disk was filled in this test.
 
@@ -10,4 +10,10 @@
 
 **Repeats.** Two runs of two. Without the restart, they were gone at 27 h. In release 0.5.0 they were gone at 27 h with it.
 
-**Test.** `test_st24_a_restart_after_a_long_stop_does_not_put_off_expiry` in `tests/known/test_time_and_stores_after_fixes.py`.
+**Fix.** The clock is given each stop that does not count yet, with the running time that it has left (`StoreClock.resume`, `archive/store/stops.py`). A stop now waits for the retention and the backlog, which also gives a sample that is acknowledged up to an hour after the start its whole 24 h. That was a cost of [CO9](bug-co9-late-samples-expire-at-restart.md).
+
+**The bound.** Release 0.5.0 kept samples for 25.25 h by the calendar. A store now keeps 25.25 h *of samples*, which needs the same disk. The calendar's bound cannot be had together with P5. Take one server whose sensors follow its clock. "It was stopped for 60 h" and "it started with its clock 60 h ahead" give every process the same clock, files and frames, until someone puts the clock right. A store that deletes in the first case deletes in the second, which was [ST2](bug-st2-clock-ahead-deletes-samples.md). With sensors that have their own GPS, their stamps could confirm a stop early. That was rejected: a store cannot know that they have, and the only gain is an earlier deletion.
+
+**Test.** `tests/archive/test_stops.py`.
+
+**Cost.** Samples from before a stop stay for up to an hour longer. If the areas run while all the stores are stopped, up to `backlog_s` of their samples come on top of the 25.25 h for a day.

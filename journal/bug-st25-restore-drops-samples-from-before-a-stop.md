@@ -1,6 +1,6 @@
 # ST25: `restore` leaves out unexpired samples from before a long stop, and says nothing
 
-**Found by** the second tester of the time and store fixes, a model. It is open, with rank 3, as the samples are over 24 h old by the calendar and the backup keeps them.
+**Found by** the second tester of the time and store fixes, a model.
 
 **Promise.** `restore` leaves out only the samples that had expired by the last `backup`, and says what is lacking ([deployment](../docs/deployment.md)).
 
@@ -11,4 +11,8 @@ By the code, that also drops samples that were spooled before the stop and ackno
 
 **Repeats.** Two runs of two. After a stop of 6 h, they were restored. In release 0.5.0 they had expired before the backup.
 
-**Test.** `test_st25_samples_that_had_not_expired_at_a_backup_are_restored` in `tests/known/test_time_and_stores_after_fixes.py`.
+**Fix.** The stores tell `backup` of their stops, and it keeps them as they do, before it copies any samples. `restore` leaves them uncounted by the stores' own rule, and gives them to the stores that it fills, which would otherwise have deleted those samples at their first start.
+
+**Test.** The last in `tests/archive/test_stops.py`, with backups 0, 22 and 26 h after the stop.
+
+**Cost.** `Described` has a new last field, and a backup has an empty file for each recent stop. Release 0.5.0 ignores both.

@@ -61,7 +61,7 @@ async def test_a_store_is_cleared_for_removal_only_once_the_others_have_its_samp
     async with Archive(operator) as archive:
 
         async def is_healthy(context):
-            return not await _stores(context, archive)
+            return not await _stores(context, archive, set())
 
         await eventually(lambda: is_healthy(rig.context("operator")))
         assert not await is_healthy(operator)

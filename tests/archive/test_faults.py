@@ -9,6 +9,7 @@ from support.archive import eventually
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, UncertainRanges
+from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.cluster.local import certify_all
 from swingwatch.config import Node
 from swingwatch.errors import UserError
@@ -225,3 +226,53 @@ async def test_a_second_store_on_the_same_folder_is_refused(rig):
 async def test_with_no_store_there_is_no_answer(rig):
     with pytest.raises(ArchiveUnavailable, match="no store answers"):
         await rig.replayed(0, 1)
+
+
+@pytest.mark.parametrize("disk", ["its own", "an empty one"])
+async def test_a_store_that_restarts_while_another_is_down_vouches_again(rig, impatient, disk):
+    rig.start()
+    down, restarted, third = rig.homes()
+    await rig.store_three_copies(0, 4)
+    await rig.stop(down)
+    for name in (restarted, third):
+        await (rig.stop(name) if disk == "its own" or name == third else rig.wipe(name))
+        rig.start(name)
+        await eventually(lambda name=name: rig.stores[name].peers.current, 10)
+        assert await rig.ranges() == [(0, 4)]
+        assert await rig.replayed(-2, 6) == rig.frames(0, 4)
+
+
+async def test_a_range_that_was_shown_is_on_the_stores_that_a_new_disk_relies_on(
+    rig, impatient, monkeypatch
+):
+    """The stores do not pass ranges on to each other in time."""
+    rig.start()
+    await rig.settled()
+    down, emptied, _ = rig.homes()
+    with monkeypatch.context() as slow:
+        slow.setattr(StoreDisk, "kept_parts", lambda disk, rows: [])
+        for name in (down, emptied):
+            rig.stores[name].disk.promises.add(
+                [(0, 0, *(1000 * (rig.origin_s + s) for s in (0, 4)))]
+            )
+        assert await rig.ranges() == [(0, 4)]
+        await rig.stop(down)
+        await rig.wipe(emptied)
+    rig.start(emptied)
+    await rig.settled()
+    assert await rig.ranges() == [(0, 4)]
+
+
+async def test_stores_whose_folders_link_to_other_disks_survive_the_loss_of_one(rig, tmp_path):
+    (rig.root / "data").mkdir(exist_ok=True)
+    for node in rig.config.with_role("store"):
+        (disk := tmp_path / f"disk-of-{node.name}").mkdir()
+        rig.context(node.name).data_dir.symlink_to(disk)
+    rig.start()
+    await rig.store_three_copies(0, 4)
+    await rig.stop()
+    shutil.rmtree(lost := tmp_path / f"disk-of-{rig.homes()[0]}")
+    lost.mkdir()
+    rig.start()
+    await rig.settled()
+    assert await rig.replayed(0, 4) == rig.frames(0, 4)

@@ -179,3 +179,31 @@ async def test_a_held_frame_whose_every_copy_is_lost_is_named(rig):
     with pytest.raises(MissingSpans, match="acknowledged samples are missing") as missing:
         await rig.replayed(0, 9)
     assert [rig.relative(span) for span in missing.value.spans] == [(4, 5)]
+
+
+async def test_the_stores_say_that_an_event_has_lost_its_samples_for_lack_of_room(rig):
+    await rig.store_three_copies(0, 5)
+    rig.config.archive.held_bytes = rig.stores[rig.homes()[0]].disk.samples.usage[0] // 2
+    for second in range(5):
+        await rig.hold(f"event-{second}", second + 0.1, second + 0.9)
+    await rig.let_expire()
+
+    async def has_lost_some():
+        return await rig.frames_found(0, 5) < 150
+
+    await eventually(has_lost_some)
+    assert any("deleted samples of event-" in str(s.status().problems) for s in rig.stores.values())
+
+
+async def test_the_stores_warn_before_events_fill_their_space(rig):
+    rig.origin_s -= rig.origin_s % 600 - 10
+    await rig.store_three_copies(0, 5)
+    store = rig.stores[rig.homes()[0]]
+    used_bytes = store.disk.samples.usage[0]
+    await rig.hold("event", -10, 590)
+    assert "space for" not in str(store.status().problems)
+    rig.config.archive.held_bytes = round(1.1 * used_bytes)
+    await eventually(lambda: "will lose samples" in str(store.status().problems))
+    await rig.let_expire()
+    assert "will lose samples" in str(store.status().problems)
+    assert await rig.frames_found(0, 5) == 150

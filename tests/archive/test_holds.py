@@ -1,11 +1,17 @@
 """Samples that are kept beyond the retention, and who may read a store's files."""
 
+import itertools
+import random
 import stat
 
+import msgspec
 import pytest
 from support.archive import eventually
 
 from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.archive.messages import Hold
+from swingwatch.archive.spans import without
+from swingwatch.archive.store.holds import HoldList, joined_by_name
 from swingwatch.archive.store.slots import Slots
 
 TWO_DAYS_S = 48 * 3600
@@ -122,3 +128,32 @@ async def test_only_their_owner_can_read_samples_and_that_goes_for_old_ones_too(
     rig.start()
     rig.shipper()
     assert open_to_others() == []
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["the earlier last", "the later last"])
+async def test_holds_of_one_name_add_up_however_far_apart(rig, order):
+    rig.start()
+    spans = [(0, 5), (-2400, -2395)]
+    for span in spans:
+        await rig.store(*span)
+    for span in spans[::order]:
+        await rig.hold("study", *span)
+    await rig.let_expire()
+    assert [await rig.frames_found(*span) for span in spans] == [150, 150]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_stores_that_got_holds_in_any_order_come_to_one_list_that_covers_them_all(seed):
+    chance = random.Random(seed)
+    starts_ms = [chance.randrange(6_000_000) for _ in range(8)]
+    holds = [Hold("x" * 128, at, at + chance.randrange(1, 1_800_000), None, 0) for at in starts_ms]
+    lists = [[], [], []]
+    for own in lists:
+        for hold in chance.sample(holds, len(holds)):
+            own[:] = joined_by_name([*own, hold])
+    for _ in range(3):
+        for one, other in itertools.permutations(lists, 2):
+            one[:] = joined_by_name(one + other)
+    assert lists[0] == lists[1] == lists[2] == joined_by_name(lists[0])
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(lists[0]), type=list[Hold]) == lists[0]
+    assert not without(HoldList(holds).spans(0), HoldList(lists[0]).spans(0))

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 
 import msgspec
 import pytest
@@ -10,8 +11,9 @@ from support.archive import eventually
 
 from swingwatch.archive import batch as batches
 from swingwatch.archive import messages
-from swingwatch.archive.batch import Contents, make_batch
+from swingwatch.archive.batch import Contents, Mark, make_batch
 from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.limits import Allowance
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.store.promises import Promises
 from swingwatch.phasor.raw import RawRun
@@ -105,3 +107,33 @@ def test_shattered_ranges_are_bounded_and_can_still_grow(tmp_path, monkeypatch):
     assert promises.within(1, (35, 1000)) == [(0, 40, 45)]
     assert promises.within(0, (0, 1000)) == [(0, 7, 8)]
     promises.close()
+
+
+@pytest.mark.slow
+async def test_forty_areas_that_keep_to_their_limits_cannot_keep_a_store_busy(rig):
+    """One area sends what it may send in 20 minutes, and then asks as often as it may."""
+    rig.config.archive.area_bytes_per_s = 10**9  # so that the 20 minutes pass quickly
+    rig.start("store-0")
+    store, at_ms, busy_s = rig.stores["store-0"], rig.origin_s * 1000, 0.0
+    store._work[1] = Allowance(1e9, 1e9)  # likewise
+    liar = StoreLinks(rig.context("area-1"), 1 << 20)
+    liar.dial([liar.stores["store-0"]])
+    try:
+        for number in range(120_000):
+            batch = make_batch(1, at_ms, at_ms + 1, [], Contents([], [Mark(number, 1, 0.0)]))
+            if number % 500:
+                liar.tell("store-0", messages.encode(messages.Put(batch.blob)))
+            else:
+                await liar.ask("store-0", messages.Put(batch.blob), 30)
+        await asyncio.sleep(1)
+        store._work[1] = Allowance(100, 500)  # as released
+        for _ in range(12):
+            started_s = time.process_time()
+            await liar.ask("store-0", messages.Find(1, (at_ms + 200_000, at_ms + 200_001)), 0.5)
+            busy_s += time.process_time() - started_s
+            await asyncio.sleep(0.7)
+    finally:
+        await liar.close()
+    assert 40 * busy_s / (12 * 0.7) < 0.2, (
+        "this share of the store's time would go to 40 such areas"
+    )

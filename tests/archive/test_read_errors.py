@@ -4,14 +4,16 @@ import errno
 import os
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import pytest
 from support.archive import eventually
 
+from swingwatch.archive.batch import Contents, make_batch
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
 from swingwatch.archive.store.log import BatchLog
+from swingwatch.archive.store.slots import Slots
 
 
 def fail(*_):
@@ -127,3 +129,21 @@ def test_a_log_takes_up_its_separator_again_once_it_can_be_read(tmp_path, monkey
     with closing(log):
         log.append([b"a batch"])
     assert path.read_bytes().count(path.read_bytes()[:8]) == 2
+
+
+@pytest.mark.parametrize("is_all_bad", [False, True], ids=["its start", "all of it"])
+def test_a_batch_that_a_log_takes_while_unreadable_is_found_without_the_index(
+    tmp_path, monkeypatch, is_all_bad
+):
+    batches = [make_batch(0, at, at + 1, [], Contents([], [])) for at in range(3)]
+    with closing(Slots(tmp_path)) as slots:
+        slots.add(0, batches[:2])
+    pread = os.pread
+    with monkeypatch.context() as failing, closing(Slots(tmp_path)) as slots:
+        failing.setattr(
+            os, "pread", lambda fd, n, at: fail() if is_all_bad or not at else pread(fd, n, at)
+        )
+        with pytest.raises(OSError, match="separator") if is_all_bad else nullcontext():
+            slots.add(0, batches[2:])
+    with closing(BatchLog(tmp_path / "0.log")) as log:
+        assert list(log.whole_batches()) == [batches[: 2 if is_all_bad else 3]]

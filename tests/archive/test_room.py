@@ -1,7 +1,10 @@
 """Expiry, clocks and full disks."""
 
+import asyncio
+import resource
+
 import pytest
-from support.archive import eventually
+from support.archive import eventually, open_rig
 
 from swingwatch.archive.store.clock import StoreClock
 
@@ -86,3 +89,57 @@ async def test_a_full_disk_stops_acknowledgements_loudly_and_deletes_nothing(rig
     await rig.deliver()
     assert await rig.replayed(0, 7) == rig.frames(0, 7)
     assert (await rig.archive.health()).acknowledging
+
+
+async def test_a_store_that_skipped_batches_says_so_and_copies_them_once_it_can(
+    tmp_path, monkeypatch
+):
+    """Area 0 is the large one. The new disk is smaller, but has room for everything twice over."""
+    async with open_rig(tmp_path, monkeypatch, areas=20) as rig:
+        rig.start()
+        for _ in range(2):
+            await rig.store_three_copies(0, 20)
+            rig.origin_s -= 1200
+        replaced = rig.homes()[0]
+        needed = rig.stores[replaced].disk.samples.usage.total()
+        sizes = {replaced: 2 * needed}
+
+        def room_bytes(folder, _):
+            store = rig.stores.get(folder.name)
+            return sizes.get(folder.name, 1 << 30) - (
+                store.disk.samples.usage.total() if store else 0
+            )
+
+        await rig.wipe(replaced)
+        monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", room_bytes)
+        for _ in range(2):  # a restart does not make it forget
+            rig.start(replaced)
+            status = rig.stores[replaced].status
+            await eventually(lambda s=status: "all the samples of areas [0]" in str(s().problems))
+            assert len(status().caught_up_with) < 3
+            await rig.stop(replaced)
+        rig.start(replaced)
+        store = rig.stores[replaced]
+        await eventually(lambda: any(store.repairer.short_of_room.values()))
+        sizes.clear()
+        await eventually(lambda: len(store.status().caught_up_with) == 3)
+        assert store.disk.samples.usage.total() == needed
+        assert "cannot copy" not in str(store.status().problems)
+
+
+@pytest.mark.slow
+async def test_samples_can_be_replayed_from_a_disk_that_is_quite_full(rig):
+    """A limit of 0 on the size of files stands for the full disk of one server."""
+    rig.start()
+    await rig.settled()
+    await rig.store_three_copies(0, 5)
+    await asyncio.sleep(1)
+    for store in rig.stores.values():
+        store.disk.samples.close()  # as after ten idle seconds
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        count = await rig.frames_found(0, 5)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert count == 150

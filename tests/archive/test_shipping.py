@@ -1,6 +1,9 @@
 """From an area to the stores and back."""
 
+import asyncio
+
 import msgspec
+import numpy as np
 import pytest
 from support import pmu
 from support.archive import SENSORS, eventually
@@ -8,6 +11,8 @@ from support.archive import SENSORS, eventually
 from swingwatch.archive.batch import Mark
 from swingwatch.archive.reader import PageReader
 from swingwatch.errors import UserError
+from swingwatch.phasor.codec.configuration import Phasor
+from swingwatch.phasor.codec.framing import HEADER, checksum
 
 
 async def test_acknowledged_frames_replay_byte_for_byte_with_their_arrival_times(rig):
@@ -186,3 +191,31 @@ async def test_an_unknown_area_and_a_backwards_span_are_named(rig):
         await rig.archive.acknowledged(9)
     with pytest.raises(UserError, match="must end after it starts"):
         await rig.replayed(5, 1)
+
+
+def noisy(frames, rng):
+    """These 60 frames of 100 stations, with a random last byte in every number."""
+    rows = np.frombuffer(frames, np.uint8).reshape(60, -1)[:, :-2].copy()
+    stations = rows[:, HEADER.size :].reshape(60, 100, -1).copy()
+    stations[..., 5::4] = rng.integers(0, 256, stations[..., 5::4].shape)
+    rows[:, HEADER.size :] = stations.reshape(60, -1)
+    return b"".join(body + checksum(body).to_bytes(2) for body in map(bytes, rows))
+
+
+@pytest.mark.slow
+async def test_a_large_area_keeps_its_samples_while_the_stores_are_away(rig, monkeypatch):
+    """It has 500 stations with 12 noisy phasors each, at 60 frames a second."""
+    monkeypatch.setattr("swingwatch.archive.shipper.SPOOL_AFTER_S", 1.5)  # as released
+    rig.config.archive.area_bytes_per_s = 10**7
+    config = pmu.configuration(100, 60, phasors=tuple(Phasor(f"V{n}") for n in range(12)))
+    rng, shipper = np.random.default_rng(0), rig.shipper()
+    for second in range(6):
+        for stream in "abcde":
+            frames = noisy(pmu.frames(config, second, second + 1, rig.origin_s), rng)
+            shipper.add(pmu.run_of(config, frames, stream))
+        shipper.ship()
+        await asyncio.sleep(1)
+    rig.start()
+    await rig.settled()
+    await rig.deliver()
+    assert await rig.frames_found(0, 6) == 5 * 6 * 60, shipper.problems()

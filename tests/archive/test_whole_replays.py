@@ -70,18 +70,7 @@ async def test_more_batches_than_one_listing_holds_are_all_read(rig, monkeypatch
     assert await rig.replayed(0, 12) == rig.frames(0, 12)
 
 
-@pytest.mark.parametrize(
-    "count",
-    [
-        70,
-        pytest.param(
-            600,
-            marks=pytest.mark.xfail(
-                raises=MissingSpans, strict=True, reason="ST8: over 512 hide them"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("count", [70, 600])
 async def test_bad_batches_hide_no_samples(rig, tmp_path, count):
     rig.start()
     await rig.store(0, 5, area=1)

@@ -281,3 +281,21 @@ async def test_a_folder_is_not_a_backup_because_it_has_an_archive(rig):
     (rig.backup / "archive" / "minutes.txt").touch()
     with pytest.raises(UserError, match="neither empty nor a backup"):
         await back_up_all(rig)
+
+
+@pytest.mark.parametrize("new_records", [0, 3])
+async def test_a_backup_that_is_cut_short_again_and_again_says_so(rig, monkeypatch, new_records):
+    def cut_short(*_):
+        raise InterruptedError
+
+    await back_up_all(rig)
+    await rig.store(5, 9)
+    monkeypatch.setattr(ArchiveCopy, "_update_slot", cut_short)
+    for _ in range(3):
+        if new_records:
+            await append_refusals(rig.ledger, new_records)
+        with pytest.raises(InterruptedError):
+            await back_up_all(rig)
+    await lose_everything(rig)
+    with pytest.raises(UserError, match="was cut short"):
+        await restore(rig.backup, rig.root)

@@ -1,23 +1,22 @@
 """Open bugs of the ledger, the stores and audits, on real etcd and real stores."""
 
+import argparse
 import asyncio
 import shutil
 import signal
 from contextlib import suppress
 
 import pytest
-from msgspec.structs import replace
 from support.known import xfail_live
 from support.ledger import append_refusals, live_ledger
 
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
+from swingwatch.cli import audit
 from swingwatch.cluster.backup import back_up
 from swingwatch.drill.planted import ungated
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.events import KEPT_EVENTS
 from swingwatch.ledger.keeper import Keeper
-from swingwatch.offline.audit import audit_record
-from tests.archive.test_audit import AREAS, publish
 from tests.ledger.test_keeper import A, B, C, copy_disk
 
 pytestmark = pytest.mark.slow
@@ -34,16 +33,6 @@ async def replayed(stores, from_s, to_s):
         return await stores.replayed(from_s, to_s)
     except (ArchiveUnavailable, MissingSpans) as error:
         return str(error)
-
-
-@xfail_live(reason="AD33: an audit proves nothing about a window of another release")
-@pytest.mark.parametrize("stores", [AREAS], indirect=True)
-async def test_ad33_an_audit_proves_that_an_older_releases_record_is_false(stores):
-    stores.origin_s -= stores.origin_s % 2
-    record, _ = await publish(stores, old_areas=AREAS)
-    false = replace(record, modes=[replace(record.modes[0], damping_pct=12.0)])  # it is 4%
-    audit = await audit_record(stores.archive, false)
-    assert (audit.agrees, audit.conclusive) == (False, True)
 
 
 @xfail_live(reason="AD44: older alarms and acknowledgements are in no backup")
@@ -88,19 +77,6 @@ async def test_ad51_two_sound_members_go_on_after_one_of_them_restarts(folder):
         assert await head_within(ledger, 15) == head
 
 
-@xfail_live(reason="AD54: replays fail if one store restarts while another is down")
-async def test_ad54_a_replay_is_answered_after_a_store_restarts_while_another_is_down(stores):
-    down, restarted, _ = stores.homes()
-    await stores.store_three_copies(0, 4)
-    assert await replayed(stores, -2, 4) == stores.frames(0, 4)
-    await stores.stop(down, restarted)
-    stores.start(restarted)
-    await asyncio.sleep(3)
-    found = await replayed(stores, -2, 4)
-    assert isinstance(found, bytes), found
-    assert found == stores.frames(0, 4)
-
-
 @xfail_live(reason="AD58: on one server, acknowledged samples do not survive its disk")
 async def test_ad58_what_one_server_acknowledges_survives_the_loss_of_its_disk(stores):
     """The stores are laid out as by `up`."""
@@ -110,3 +86,20 @@ async def test_ad58_what_one_server_acknowledges_survives_the_loss_of_its_disk(s
     stores.start()
     await stores.settled()
     assert await replayed(stores, 0, 4) == stores.frames(0, 4)
+
+
+@xfail_live(reason="AD33: `audit` cannot recompute an ambient record")
+def test_ad33_an_audit_can_be_asked_for_an_ambient_record():
+    parser = argparse.ArgumentParser()
+    audit.add_arguments(parser)
+    assert "ambient" in parser.format_help()
+
+
+@xfail_live(reason="AD54: replays fail if two stores restart together while another is down")
+async def test_ad54_a_replay_is_answered_after_two_stores_restart_while_another_is_down(stores):
+    down, *restarted = stores.homes()
+    await stores.store_three_copies(0, 4)
+    await stores.stop(down, *restarted)
+    stores.start(*restarted)
+    await asyncio.sleep(1)
+    assert await replayed(stores, -2, 4) == stores.frames(0, 4)

@@ -9,7 +9,7 @@ import time
 from support import pmu
 
 from swingwatch.archive.client import Archive
-from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.placement import homes, writable_stores
 from swingwatch.archive.shipper import Shipper
@@ -192,11 +192,20 @@ class Rig:
         span = (self.origin_s + start_s, self.origin_s + end_s)
         return b"".join([run.frames async for run in self.archive.replay(area, *span)])
 
+    async def frames_found(self, from_s, to_s, area=0):
+        """How many frames a replay gives, whether or not it then says that some are missing."""
+        count = 0
+        with contextlib.suppress(MissingSpans):
+            async for run in self.archive.replay(
+                area, self.origin_s + from_s, self.origin_s + to_s
+            ):
+                count += len(run.times_s)
+        return count
+
     def held(self, name, area=0):
         origin_ms = self.origin_s * 1000
-        return self.stores[name].disk.samples.find(
-            area, (origin_ms - 1, origin_ms + 600_000), 10_000
-        )
+        span = origin_ms - 1, origin_ms + 600_000
+        return list(self.stores[name].disk.samples.find(area, span, 10_000))
 
     async def lose(self, at_s, area=0):
         """Destroys every copy of the batch that holds that instant."""

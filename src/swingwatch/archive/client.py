@@ -42,6 +42,7 @@ from swingwatch.archive.spans import (
     unmet,
     without,
 )
+from swingwatch.arrays import STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.phasor.raw import RawRun
@@ -66,6 +67,7 @@ class Inventory:
     expired_before_ms: int
     slots: set[int]  # that any store has
     has_left: bool  # the area is no longer in the cluster
+    stops: list[Span]  # in seconds, which expiry may not count yet
 
 
 class Archive:
@@ -98,11 +100,17 @@ class Archive:
         return in_seconds(spans)
 
     async def replay(
-        self, area: int, from_s: float, to_s: float, quarantined: bool = False
+        self,
+        area: int,
+        from_s: float,
+        to_s: float,
+        quarantined: bool = False,
+        on_unread: Callable[[str], object] = len,
     ) -> AsyncGenerator[RawRun]:
         """All that can be had, and then MissingSpans if that was not all that is acknowledged.
 
-        With `quarantined`, gives instead the frames with absurd times that arrived in the span.
+        With `quarantined`, gives instead the frames with absurd times that arrived in the span,
+        and those that waited for a configuration. Without, `on_unread` gets the latter's streams.
         """
         sorter = Sorter()
         async with aclosing(self._parts(area, from_s, to_s)) as parts:
@@ -112,6 +120,9 @@ class Archive:
                     runs = [run for run in runs if start_s <= run.arrival_s < end_s]
                     runs.sort(key=lambda run: run.arrival_s)
                 else:
+                    for run in contents.runs:
+                        if not run.configuration and start_s <= run.arrival_s < end_s + STEP_S:
+                            on_unread(run.stream)
                     runs = sorter.add(contents.runs, start_s, settled_s, end_s)
                 for run in runs:
                     yield run
@@ -156,8 +167,8 @@ class Archive:
         async with aclosing(scan.over(_pages(asked, inventory.slots))) as parts:
             async for page, reader in parts:
                 start_s, end_s = max(from_s, page[0] / 1000), min(to_s, page[1] / 1000)
-                if pending := reader.copies.pending:
-                    settled_s = max(start_s, pending[0].start_ms / 1000)
+                if reader.copies.pending:
+                    settled_s = max(start_s, reader.settled_ms / 1000)
                     yield start_s, settled_s, end_s, reader.take_part()
                     continue
                 found = joined(found + reader.claims)
@@ -355,18 +366,22 @@ class Archive:
         return "; ".join(causes)
 
     async def _write_back(self, area: int, spans: list[Span], known: dict[str, list[Span]]) -> None:
-        """Puts `spans` on two machines, so that a range once shown is never taken back."""
+        """Puts `spans` on two machines at least, so that a range once shown is never taken back.
+        It waits for all but one machine, on which a store that starts relies."""
         holders = {store for store, held in known.items() if not without(spans, held)}
 
         def enough(done: Mapping[str, Done]) -> bool:
             return self._links.are_independent(holders | done.keys())
 
-        if not spans or enough({}):
+        def is_everywhere(done: Mapping[str, Done]) -> bool:
+            return enough(done) and not self._silence(holders | done.keys())
+
+        if not spans or is_everywhere({}):
             return
         lacking = merged(span for held in known.values() for span in without(spans, held))
         for first in range(0, len(lacking), MAX_CLAIMS):
             claims = [(AREA_LANE, *span) for span in lacking[first : first + MAX_CLAIMS]]
-            done = await self._links.ask_all(messages.Promise(area, claims), Done, enough)
+            done = await self._links.ask_all(messages.Promise(area, claims), Done, is_everywhere)
             if not enough(done):
                 raise ArchiveUnavailable(f"area {area}'s ranges are recorded on only one machine")
 
@@ -390,7 +405,8 @@ def _inventory(descriptions: dict[str, Described]) -> Inventory:
     kept = merged([unexpired, *(reduce(common, held) if held else [])])  # one may know of a release
     promised = claims_within((claim for reply in replies for claim in reply.promised), kept)
     slots = {slot for reply in replies for slot in reply.slots}
-    return Inventory(promised, kept, unexpired[0], slots, all(r.has_left for r in replies))
+    stops = merged(stop for reply in replies for stop in reply.stops)
+    return Inventory(promised, kept, unexpired[0], slots, all(r.has_left for r in replies), stops)
 
 
 def _pages(span: Span, slots: set[int]) -> Iterator[Span]:

@@ -48,6 +48,7 @@ class Copies:
         self._links, self._area = links, area
         self._failed: set[str] = set()
         self._holders: dict[BatchName, list[str]] = {}
+        self._stored_us: dict[BatchName, int] = {}  # when a store first took each
         self._arrived: dict[BatchName, Batch] = {}
         self._given: set[BatchName] = set()
 
@@ -65,6 +66,9 @@ class Copies:
                 if name not in self._given and is_wanted(name):
                     self._holders[name].append(store)
         self.pending = deque(sorted(self._holders, key=_order))
+
+    def put_first_stored_first(self) -> None:
+        self.pending = deque(sorted(self.pending, key=lambda name: self._stored_us.get(name, 0)))
 
     async def take(self) -> Batch | None:
         """The first of `pending`, or None if no store gives it."""
@@ -94,13 +98,19 @@ class Copies:
     async def _all_names(self, store: str, span: Span, found: Found) -> list[BatchName]:
         """A listing that is full goes on in the next. Stores of 0.5.0 only repeat it."""
         names = found.names
+        self._note_stored(found)
         while len(found.names) == MAX_NAMES:
             more = await self._links.ask(store, Find(self._area, span, after=names[-1]))
             if not isinstance(more, Found) or more.names == found.names or len(names) > MOST_LISTED:
                 self.heard.discard(store)
                 break
             found, names = more, names + more.names
+            self._note_stored(found)
         return names
+
+    def _note_stored(self, found: Found) -> None:
+        for name, at_us in zip(found.names, found.sequences, strict=False):  # 0.5.0 gives none
+            self._stored_us[name] = min(at_us, self._stored_us.get(name, at_us))
 
 
 def _order(name: BatchName) -> tuple[int, int, bytes]:

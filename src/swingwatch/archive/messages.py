@@ -70,14 +70,19 @@ class Described(_DescribedAsReleased, tag="Description", kw_only=True):
     areas: list[int] | None = []
     held: list[Span] | None = None  # kept beyond the retention. None if it cannot say
     has_left: bool = False  # the area is not in its configuration
+    stops: list[Span] = []  # in seconds, which expiry may not count yet
 
 
 class Find(_AboutSpan, kw_only=True):
     after: BatchName | None = None  # the last of a listing that was full
 
 
-class Found(StoreMessage):
+class _FoundAsReleased(StoreMessage):
     names: list[BatchName]
+
+
+class Found(_FoundAsReleased, kw_only=True):
+    sequences: list[int] = []  # when the store took each, in microseconds
 
 
 class Fetch(StoreMessage):
@@ -112,6 +117,9 @@ class Polled(_PolledAsReleased, kw_only=True):
     sampled_areas: list[Span] | None = None  # the ids of those of which it has samples, as ranges
     retiring: list[str] = []  # as in its own settings
     held_bytes: int = 0  # likewise
+    stops: list[Span] = []  # as in `Described`
+    greedy_areas: list[int] = []  # they have used up their share of its disk
+    current: bool = False  # as in `Described`
 
 
 class Tail(StoreMessage):

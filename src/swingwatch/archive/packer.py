@@ -10,11 +10,11 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from swingwatch.archive.batch import MAX_CLAIMS, Batch, Contents, Mark, make_batch
-from swingwatch.archive.spans import AREA_LANE, Span, clipped, joined, merged, without
+from swingwatch.archive.spans import AREA_LANE, Span, joined, merged, without
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun
 
-STRAGGLER_MS = 400  # the area's ranges wait for a stream that is at most this far behind the rest
+STRAGGLER_MS = 400  # a batch waits for a stream that is at most this far behind the rest
 GAP_SPACING_MS = 5000  # a gap this soon after another is bridged, which bounds the ranges
 GROUP_S = 200  # frames further apart than this go in different batches
 CONTENT_BYTES = 1 << 20
@@ -36,7 +36,8 @@ class _Draft:
 
 
 class Packer:
-    """A batch that claims a span in the area's lane holds every stream's frames for that span."""
+    """The first batch with frames of a span claims it in the area's lane. Any later batch claims
+    it in the lanes of its own streams."""
 
     def __init__(self, area: int) -> None:
         self._area = area
@@ -57,16 +58,18 @@ class Packer:
                 self._held.append(run.between(cut_s, math.inf))
         due = [run for run in due if run.times_s]
         quarantined = [run for run in runs if run.quarantined]
-        return [self._finish(draft, cut_s) for draft in _group(due, quarantined, marks)]
+        return [self._finish(draft) for draft in _group(due, quarantined, marks)]
 
-    def _finish(self, draft: _Draft, cut_s: float) -> Batch:
+    def ends_ms(self) -> dict[str, int]:
+        """How far each stream has been packed."""
+        return {name: stream.end_ms for name, stream in self._streams.items()}
+
+    def _finish(self, draft: _Draft) -> Batch:
         spans_by_stream: defaultdict[str, list[Span]] = defaultdict(list)
         for run in draft.runs:
             if not run.quarantined:
                 spans_by_stream[run.stream] += self._spans_of(run)
         covered = merged(span for spans in spans_by_stream.values() for span in spans)
-        if math.isfinite(cut_s):
-            covered = clipped(covered, (0, round(cut_s * 1000)))
         fresh = without(covered, self._claimed)
         self._claimed = merged(self._claimed + fresh)[-CLAIMED_SPANS:]
         claims = [(AREA_LANE, *span) for span in fresh]

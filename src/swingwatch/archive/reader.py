@@ -19,6 +19,9 @@ log = logging.getLogger(__name__)
 
 PART_BYTES = 96 << 20  # of frames in memory. A page with more is read in several parts
 PAGE_BYTES = 8 << 30  # bounds the work that a liar can cause. An area cannot read as much
+# After this much, the rest is read in the order in which it was stored, so that an area that has
+# been taken over cannot bury what it stored before.
+SOUND_BYTES = PAGE_BYTES // 4
 
 
 def memory_bytes(contents: Contents) -> int:
@@ -41,6 +44,11 @@ class PageReader:
     def is_overfull(self) -> bool:
         return self._page_bytes > PAGE_BYTES
 
+    @property
+    def settled_ms(self) -> int:
+        """No pending batch starts earlier."""
+        return min(name.start_ms for name in self.copies.pending)
+
     async def read(self, span: Span, enough: Callable[[dict[str, Found]], bool]) -> None:
         """Adds to the part. A store that is slower than `enough` others is not waited for."""
         await self.copies.look(span, enough)
@@ -53,7 +61,10 @@ class PageReader:
             if self.is_overfull:
                 copies.unfetched.add(copies.pending.popleft())
             elif batch := await copies.take():
+                was_sound = self._page_bytes <= SOUND_BYTES
                 self._unpack(batch)
+                if was_sound and self._page_bytes > SOUND_BYTES:
+                    copies.put_first_stored_first()
                 await asyncio.sleep(0)
         self.claims = joined(self.claims)
 
@@ -66,6 +77,8 @@ class PageReader:
         try:
             contents = contents_of(batch)
             for run in contents.runs:
+                if run.quarantined and not run.configuration:
+                    continue
                 if len(run.frames) != layout_of(run.configuration).frame_bytes * len(run.times_s):
                     raise DamagedBatch("its frames do not fit their configuration")
         except (DamagedBatch, FrameError) as error:

@@ -9,11 +9,12 @@ from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch
 from swingwatch.archive.limits import first_kept_slot, room_bytes
 from swingwatch.archive.placement import homes, writable_stores
 from swingwatch.archive.saved import WRITE_BYTES, SavedArchive, Tally
-from swingwatch.archive.spans import ALL_TIME, Span, claims_within, merged
+from swingwatch.archive.spans import ALL_TIME, Span, claims_within, length_of, merged
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.holds import HoldList
 from swingwatch.archive.store.slot import ROW_COST_BYTES
+from swingwatch.archive.store.stops import waits_s
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 
@@ -41,8 +42,9 @@ class _Filling:
         self._stores = writable_stores(any_store.config)
         self._holds = HoldList(saved.checklist.holds)
         # This machine's clock alone could be ahead, and the backup's newest slot could be a liar's.
-        taken_ms = min(round(time.time() * 1000), max(saved.slots, default=0) * SLOT_MS)
-        self._first_slot = first_kept_slot(self._settings, taken_ms)
+        taken_s = min(round(time.time()), max(saved.slots, default=0) * SLOT_MS // 1000)
+        uncounted_s = length_of(waits_s(saved.stops, taken_s, self._settings), (0, taken_s))
+        self._first_slot = first_kept_slot(self._settings, 1000 * (taken_s - uncounted_s))
         kept = (s for s in saved.slots if s >= self._first_slot or s in self._holds.by_slot)
         self._slots = sorted(kept, reverse=True)
         self._homes: dict[int, list[str]] = {}
@@ -52,6 +54,7 @@ class _Filling:
         saved, tally = self._saved, Tally()
         for disk in self._disks.values():  # first, so that a store that is left short knows it
             disk.holds.merge(saved.checklist.holds)
+            disk.stops.add(saved.stops)
             disk.promises.add(
                 (area, *claim)
                 for area, claims in saved.checklist.promised.items()

@@ -35,6 +35,7 @@ from swingwatch.archive.store.database import copy_of, require_format
 from swingwatch.archive.store.holds import joined_by_name, read_holds
 from swingwatch.archive.store.log import BatchLog
 from swingwatch.archive.store.promises import rows_in
+from swingwatch.archive.store.stops import Stops
 from swingwatch.files import OWNER_ONLY, write_durably
 
 CHECKLIST_FILE = "checklist"
@@ -80,6 +81,7 @@ class SavedArchive:
         with suppress(OSError):  # a run that was cut short has its holds only in this file
             newer = read_holds(folder / "holds") or []
             self.checklist.holds = joined_by_name([*self.checklist.holds, *newer])
+        self.stops = Stops(folder).all
         self.slots = self.logs.keys() | self.checklist.batches.keys()
 
     def sealed(self, name: str) -> bytes | None:

@@ -20,11 +20,12 @@ from swingwatch.archive.links import AreaLinks
 from swingwatch.archive.messages import Done, Promise, Put, Refusal, Refused, Reply, encode
 from swingwatch.archive.packer import Packer
 from swingwatch.archive.placement import COPIES_TO_ACKNOWLEDGE, homes, writable_stores
+from swingwatch.archive.ranges import Ranges
 from swingwatch.archive.reader import PageReader, in_time_order
 from swingwatch.archive.spans import AREA_LANE, Claim, joined
 from swingwatch.archive.spool import BatchSpool
 from swingwatch.arrays import GOLDEN_RATIO, STEP_S
-from swingwatch.config import NodeContext
+from swingwatch.config import ArchiveSettings, NodeContext
 from swingwatch.phasor.raw import RawRun
 
 PHASES_S = (0.5, 0.8)  # when in each window areas ship: after the solve, and long before the next
@@ -35,7 +36,8 @@ BUSY_BYTES = 4096  # a link with more still to send is given no batch, so its qu
 BUSY_PAUSE_S = 0.02
 SPOOL_AFTER_S = 1.5
 IN_FLIGHT = 20  # batches at once, and so a second while catching up
-IN_MEMORY_BYTES = 2 << 20
+IN_MEMORY_S = 8  # of samples at the highest rate, which is time enough to spool them
+BACKLOG_S = 1  # as much is taken off the spool at once
 INBOX_BYTES = 32 << 20
 RELOAD_PAUSE_S = 0.7  # keeps within what a store lets an area ask of it
 HAND_OVER_S = 1.0
@@ -74,8 +76,10 @@ class Shipper:
             Packer(self._area),
             BatchSpool(context.data_dir / "spool", settings),
         )
+        self._ranges = Ranges(self._spool.sizes)
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it
         self._allowances = {node.name: Allowance(rate, 2 * rate) for node in self._stores}
+        self._bytes_per_s = max(settings.area_bytes_per_s, ArchiveSettings().area_bytes_per_s)
         self._runs: list[RawRun] = []
         self._marks: list[Mark] = []
         self._inbox_bytes = 0
@@ -153,7 +157,8 @@ class Shipper:
         self._struggling = bool(self._shipments)
         self._links.urgent = self._struggling or len(self._links.up) < COPIES_TO_ACKNOWLEDGE
         for batch in self._packer.pack(runs, marks):
-            self._shipments[next(self._links.ids)] = _Shipment(batch, time.monotonic())
+            self._take_on(batch, time.monotonic())
+        self._follow_streams(runs)
         self._due_before = next(self._links.ids)
         self._sent_this_round.clear()
         self._send()
@@ -213,6 +218,18 @@ class Shipper:
         while self._shipments and self._links.up and time.monotonic() < give_up_s:
             await asyncio.sleep(HAND_OVER_S / 10)
         await asyncio.sleep(HAND_OVER_S / 5)  # for the last acknowledgement to leave
+
+    def _take_on(self, batch: Batch, since_s: float) -> None:
+        self._shipments[next(self._links.ids)] = _Shipment(batch, since_s)
+        self._ranges.expect(batch)
+
+    def _follow_streams(self, runs: list[RawRun]) -> None:
+        names = {shipment.batch.name for shipment in self._shipments.values()}
+        self._ranges.note_drops(lambda name: name in names or name in self._spool.sizes)
+        self._ranges.follow((r.stream for r in runs if not r.quarantined), self._packer.ends_ms())
+        if self._links.are_independent(self._links.up) and (due := self._ranges.take_due()):
+            self._recent.append(due)
+            self._promise(self._links.up)
 
     def _send(self) -> None:
         """New samples first, and on each link only as fast as it carries them."""
@@ -288,7 +305,7 @@ class Shipper:
                 self._too_old.add(shipment.batch.name)
         if self._links.are_independent(shipment.synced):
             self._finish(reply.id)
-            self._recent.append(shipment.batch.claims)
+            self._recent.append(self._ranges.stored(shipment.batch))
             self._promise(shipment.synced)
         elif self._links.are_independent(shipment.out_of_time):
             self._finish(reply.id)
@@ -326,7 +343,7 @@ class Shipper:
                 self._links.up.keys() - shipment.refusals.keys()
             )
             is_surplus = spooled and rank >= IN_FLIGHT and not is_under_way
-            if is_surplus or (rank > 2 and kept_bytes > IN_MEMORY_BYTES):
+            if is_surplus or (rank > 2 and kept_bytes > IN_MEMORY_S * self._bytes_per_s):
                 del self._shipments[number]
                 self._note_dropped(0 if spooled else 1)
 
@@ -356,7 +373,7 @@ class Shipper:
         names: list[BatchName] = []
         # One that a store calls too old may wait for a second opinion, and holds up no other.
         sizes = [len(each.batch.blob) for each in self._shipments.values() if not each.out_of_time]
-        room = IN_MEMORY_BYTES // 4 - sum(sizes)
+        room = BACKLOG_S * self._bytes_per_s - sum(sizes)
         self._too_old = {
             name for name in self._too_old if name in taken or name in self._spool.sizes
         }
@@ -368,7 +385,7 @@ class Shipper:
                 names.append(name)
                 room -= self._spool.sizes[name]
         for batch in await self._spool.load(names):
-            self._shipments[next(self._links.ids)] = _Shipment(batch, time.monotonic() + 1)
+            self._take_on(batch, time.monotonic() + 1)
         unreadable = [name for name in names if self._spool.is_lost(name)]
         self._note_dropped(len(unreadable))
         await self._spool.remove(unreadable)

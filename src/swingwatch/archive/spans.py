@@ -45,6 +45,10 @@ def clipped(spans: Iterable[Span], bounds: Span) -> list[Span]:
     return merged((max(start, bounds[0]), min(end, bounds[1])) for start, end in spans)
 
 
+def length_of(spans: Iterable[Span], bounds: Span) -> int:
+    return sum(end - start for start, end in clipped(spans, bounds))
+
+
 def common(spans: list[Span], others: list[Span]) -> list[Span]:
     return without(spans, without(spans, others))
 

@@ -55,6 +55,8 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
             if not any((context.root / name).exists() for name in (BUNDLES, MACHINE_FILE)):
                 parts = [*map(Path, SETUP), *gateway_files(context.root, context.config)]
                 setup = _copy_setup(context.root, parts, folder / SETUP_FOLDER)
+            copy.saved.checklist.head_hash = None  # until this run ends, even with no new record
+            copy.saved.checklist.save(archive)
             content = with_checksum(msgspec.msgpack.encode(records))
             write_durably(folder / LEDGER_FILE, content, OWNER_ONLY)
             checklist, losses = await copy.update(ledger.archive, held_only=held_only)

@@ -2,7 +2,7 @@
 
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 HEARD_FOR_S = 30.0
 SAMPLES_LAG_S = 30.0  # from a sample's timestamp until a store knows that it is acknowledged
@@ -32,13 +32,19 @@ class StoreClock:
     def has_samples(self) -> bool:
         return self._sampled_s is not None
 
+    def resume(self, stops: Iterable[tuple[float, float]]) -> None:
+        """Before the first `sampled`. For each stop that is not to count yet: the time at which
+        the store would have started without it and the later ones, and for how long that holds."""
+        self._look()
+        for start_s, wait_s in sorted(stops, reverse=True):
+            self._hold_back(start_s, wait_s)
+
     def sampled(self, newest_s: float) -> None:
         """The samples have reached that time. A stop cannot be told from a jump of the clock, so
         the store takes it that it started when the first samples that it knows of ended."""
         if self._sampled_s is None:
             self._look()
-            if (offset_s := round(newest_s - self._started_s)) < self._offsets[0][1]:
-                self._offsets.appendleft((self._started_s, offset_s))
+            self._hold_back(newest_s, self._retention_s)
             self._highest_offset_s = max(self._highest_offset_s, newest_s - self._uptime())
         self._sampled_s = newest_s
 
@@ -64,9 +70,15 @@ class StoreClock:
 
     def possible_s(self) -> tuple[float, float]:
         """The earliest and the latest time that it could be. An area drops what is refused."""
-        times_s = [self._lowest_s(), self._uptime() + self._highest_offset_s]
+        reached_s = min(self.wall(), self._sampled_s or 0.0)  # by both the clock and the samples
+        times_s = [max(self._lowest_s(), reached_s), self._uptime() + self._highest_offset_s]
         times_s += [wall_s for wall_s, _ in self._others()]
         return min(times_s), max(times_s)
+
+    def _hold_back(self, start_s: float, wait_s: float) -> None:
+        offset_s = round(start_s - self._started_s)
+        if offset_s < self._offsets[0][1]:
+            self._offsets.appendleft((self._started_s + wait_s - self._retention_s, offset_s))
 
     def _lowest_s(self) -> float:
         return self._look() + self._offsets[0][1] - 1

@@ -17,17 +17,31 @@ DAMAGE_CODES = {sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CO
 DAMAGE_MESSAGES = re.compile(
     r"no such (table|column)|has \d+ columns|does not match any PRIMARY KEY|unsupported file format"
 )
+NO_SHARED_MEMORY = {sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE}
 WRITE_VERSION_AT, NEWEST_WRITE_VERSION = 18, 2  # in a SQLite file's header
 
 
 def connect(path: Path, schema: str) -> sqlite3.Connection:
-    """Every commit is synced."""
+    """Every commit is synced. It can be read on a disk that is quite full."""
     if new := not path.exists():
         path.touch(OWNER_ONLY)  # SQLite gives its other files the same mode
+    try:
+        connection = _connect(path, schema, "NORMAL")
+    except sqlite3.OperationalError as error:
+        if error.sqlite_errorcode not in NO_SHARED_MEMORY:
+            raise
+        connection = _connect(path, schema, "EXCLUSIVE")  # it needs no file of shared memory
+    if new:
+        sync_folder(path.parent)
+    return connection
+
+
+def _connect(path: Path, schema: str, locking: str) -> sqlite3.Connection:
     connection = sqlite3.connect(path)
     connection.text_factory = bytes
     try:
         connection.executescript(
+            f"PRAGMA locking_mode = {locking};"
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF;"
             "PRAGMA cell_size_check = ON; PRAGMA wal_autocheckpoint = 4000;"
             "PRAGMA journal_size_limit = 33554432;"
@@ -37,8 +51,6 @@ def connect(path: Path, schema: str) -> sqlite3.Connection:
     except BaseException:
         connection.close()
         raise
-    if new:
-        sync_folder(path.parent)
     return connection
 
 

@@ -11,19 +11,19 @@ from pathlib import Path
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName
 from swingwatch.archive.limits import backlog_ms, first_kept_slot, room_bytes
 from swingwatch.archive.messages import Refusal
-from swingwatch.archive.spans import ALL_TIME, Span, clipped, common, merged
+from swingwatch.archive.spans import ALL_TIME, Span, common, length_of, merged
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.database import check_format
 from swingwatch.archive.store.holds import Holds
 from swingwatch.archive.store.promises import Promises, Row
 from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.archive.store.slots import Slots
+from swingwatch.archive.store.stops import Stops, waits_s
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, make_private, open_private, sync_folder
 
 EXPIRED_PREFIX = "first-slot."  # a file's name, where no flipped bit in the data can reach it
-STOP_PREFIX = "stopped."
 FUTURE_MS = 1_200_000
 REPAIR_SHARE = 1.25  # repair may exceed an area's share by this much, as stores differ a little
 
@@ -37,6 +37,7 @@ class StoreFolder:
         self.promises = Promises(folder / "promises.sqlite", retention_s)
         self.sealed = SealedFiles(folder / "sealed")
         self.holds = Holds(folder / "holds")
+        self.stops = Stops(folder)
 
     def close(self) -> None:
         self.samples.close()
@@ -77,34 +78,31 @@ class StoreDisk(StoreFolder):
             if ends_ms := sorted(self.promises.newest_ms(self.areas), reverse=True):
                 newest_s = ends_ms[: self._hostile_budget + 1][-1] / 1000
                 if not self.clock.has_samples:
-                    self.clock.sampled(self._resumed_s(newest_s))
+                    self._resume(int(newest_s))
                 self.clock.sampled(newest_s)
         first_ms, last_ms = (round(time_s * 1000) for time_s in self.clock.possible_s())
         earliest_ms = max(first_ms - backlog_ms(self.settings), self.expired_before_ms)
         self.accepted_ms = (earliest_ms, last_ms + FUTURE_MS)
 
-    def _resumed_s(self, newest_s: float) -> float:
-        """The time from which expiry goes on after a start. What was spooled before a long stop
-        is acknowledged only after it, so no stop counts until the samples have gone on for a
-        retention since, over however many starts."""
-        wall_s, last_s = int(self.clock.wall()), int(newest_s)
-        markers = {path: _stop_of(path) for path in self.folder.glob(f"{STOP_PREFIX}*")}
-        stops = [stop for stop in markers.values() if stop[1] <= wall_s]
-        if wall_s - newest_s > MAX_EXTENT_MS / 1000:
-            stops.append((last_s, wall_s))
-        stops = [
-            stop
-            for stop in merged(stops)
-            if last_s - stop[1] - _length(stops, (stop[1], last_s)) < self.settings.retention_s
-        ]
-        wanted = {self.folder / f"{STOP_PREFIX}{from_s}-{to_s}" for from_s, to_s in stops}
+    def _resume(self, newest_s: int) -> None:
+        """Lets expiry go on after a start from where it was, over however many stops."""
+        wall_s, least_s = int(self.clock.wall()), MAX_EXTENT_MS // 1000
+        # If neither the clock nor the samples have reached its end, a clock was ahead.
+        stops = [stop for stop in self.stops.all if stop[1] <= max(wall_s, newest_s + least_s)]
+        if wall_s - newest_s > least_s:
+            stops.append((newest_s, wall_s))
+        waits = waits_s(merged(stops), newest_s, self.settings)
+        self.clock.resume(
+            (newest_s - length_of(waits, (stop[0], newest_s)), wait_s)
+            for stop, wait_s in waits.items()
+        )
         with suppress(OSError):  # a disk that cannot be written acknowledges nothing either
-            for marker in wanted - markers.keys():
-                marker.touch(OWNER_ONLY)
-            for marker in markers.keys() - wanted:
-                marker.unlink()
-            sync_folder(self.folder)
-        return newest_s - _length(stops, (0, last_s))
+            self.stops.replace(list(waits))
+
+    def learn_stops(self, stops: list[Span]) -> None:
+        """A new disk takes them from the other stores, along with its first ranges."""
+        if not self.clock.has_samples:
+            self.stops.add(stops)
 
     def check_in_place(self) -> None:
         """Files that are deleted or swapped while open go on taking writes, and lose them."""
@@ -131,6 +129,9 @@ class StoreDisk(StoreFolder):
         """Of its share. What is held has a budget of its own."""
         return self.samples.usage[area] - self.held_usage[area]
 
+    def greedy_areas(self) -> list[int]:
+        return sorted(a for a in self.samples.usage if self.used_bytes(a) >= self.share_bytes)
+
     def keeps(self, slot: int) -> bool:
         return slot >= self.first_slot or slot in self.holds.by_slot or not self.holds.is_confirmed
 
@@ -153,7 +154,11 @@ class StoreDisk(StoreFolder):
     def may_repair(self, name: BatchName, beyond_share: bool) -> bool:
         if name.slot < self.first_slot:
             return self.holds.covers(name)
-        return beyond_share or self.used_bytes(name.area) < REPAIR_SHARE * self.share_bytes
+        return beyond_share or self.has_room_for(name.area)
+
+    def has_room_for(self, area: int) -> bool:
+        """To repair its samples."""
+        return self.used_bytes(area) < REPAIR_SHARE * self.share_bytes
 
     async def expire(self) -> None:
         if (now_s := self.clock.surely_past_s()) is None:
@@ -168,12 +173,3 @@ class StoreDisk(StoreFolder):
             for marker in self.folder.glob(f"{EXPIRED_PREFIX}*"):
                 marker.unlink()
             (self.folder / f"{EXPIRED_PREFIX}{first_slot}").touch(OWNER_ONLY)
-
-
-def _stop_of(marker: Path) -> Span:
-    from_s, to_s = map(int, marker.name.removeprefix(STOP_PREFIX).split("-"))
-    return from_s, to_s
-
-
-def _length(spans: list[Span], bounds: Span) -> int:
-    return sum(end - start for start, end in clipped(spans, bounds))

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from swingwatch.archive.batch import (
     MAX_EXTENT_MS,
@@ -20,6 +21,8 @@ from swingwatch.archive.spans import Span, includes, merged
 from swingwatch.files import OWNER_ONLY, write_durably
 
 log = logging.getLogger(__name__)
+
+NAME_CHARS = 119  # which leaves room for a tag within a `SealedName`
 
 
 class HoldList:
@@ -76,9 +79,14 @@ def applies(hold: Hold, area: int) -> bool:
 
 
 def joined_by_name(holds: Iterable[Hold]) -> list[Hold]:
-    """One for each name, and no more than MAX_HOLDS that are in force."""
+    """One for each name, and no more than MAX_HOLDS that are in force. Of two that are too far
+    apart to be joined, the later gets a name of its own."""
     by_name: dict[str, Hold] = {}
-    for hold in holds:
+    for given in sorted(holds, key=lambda hold: hold.from_ms):
+        hold = replace(given, to_ms=min(given.to_ms, given.from_ms + MAX_HOLD_MS))
+        while hold.to_ms > by_name.get(hold.name, hold).from_ms + MAX_HOLD_MS:
+            tag = digest_of(f"{hold.name} {hold.from_ms}".encode()).hex()[:8]
+            hold = replace(hold, name=f"{hold.name[:NAME_CHARS]}.{tag}")
         by_name[hold.name] = _joined(hold, by_name.get(hold.name, hold))
     ranked = sorted(by_name.values(), key=worth, reverse=True)
     released = sorted((h for h in ranked if h.released), key=lambda hold: -hold.from_ms)
@@ -105,8 +113,7 @@ def worth(hold: Hold) -> tuple[int, int, str]:
 
 
 def _joined(one: Hold, other: Hold) -> Hold:
-    from_ms = min(one.from_ms, other.from_ms)
-    to_ms = min(max(one.to_ms, other.to_ms), from_ms + MAX_HOLD_MS)
+    from_ms, to_ms = min(one.from_ms, other.from_ms), max(one.to_ms, other.to_ms)
     areas = None if one.areas is None or other.areas is None else sorted({*one.areas, *other.areas})
     rank, released = max(one.rank, other.rank), one.released or other.released
     released_areas = [] if released else merged(one.released_areas + other.released_areas)

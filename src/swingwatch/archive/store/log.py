@@ -24,6 +24,7 @@ class BatchLog:
         mode = "rb" if is_read_only else "a+b"
         self._file = open(path, mode, buffering=0, opener=open_private)  # noqa: SIM115
         self.failed_reads = 0
+        self.known_offset = 0  # of some batch, whose separator serves if the first cannot be read
         if self.size() < SEPARATOR_BYTES and not is_read_only:
             self._file.truncate(0)
         self._separator = self.read(0, SEPARATOR_BYTES)
@@ -37,7 +38,12 @@ class BatchLog:
     def append(self, blobs: Sequence[bytes]) -> list[int]:
         """Synced when it returns. Gives the offset of each."""
         at, offsets, parts = self.size(), list[int](), list[bytes]()
-        separator = self._find_separator()
+        if not blobs:
+            return []
+        if not (
+            separator := self._find_separator() if at else secrets.token_bytes(SEPARATOR_BYTES)
+        ):
+            raise OSError("the log's separator cannot be read, and no batch is found without it")
         for blob in blobs:
             parts += [separator, len(blob).to_bytes(LENGTH_BYTES), blob]
             offsets.append(at + SEPARATOR_BYTES + LENGTH_BYTES)
@@ -45,8 +51,8 @@ class BatchLog:
         unwritten = memoryview(b"".join(parts))
         while unwritten:
             unwritten = unwritten[self._file.write(unwritten) :]
-        if blobs:
-            os.fdatasync(self._file.fileno())
+        self._separator = separator
+        os.fdatasync(self._file.fileno())
         return offsets
 
     def read(self, offset: int, size: int) -> bytes | None:
@@ -57,14 +63,18 @@ class BatchLog:
             self.failed_reads += 1
             return None
 
-    def _find_separator(self) -> bytes:
-        """A new one if the log is empty, or for as long as its start cannot be read."""
+    def _find_separator(self) -> bytes | None:
         self._separator = self._separator or self.read(0, SEPARATOR_BYTES)
-        return self._separator or secrets.token_bytes(SEPARATOR_BYTES)
+        if not self._separator and self.known_offset:
+            at = self.known_offset - SEPARATOR_BYTES - LENGTH_BYTES
+            self._separator = self.read(at, SEPARATOR_BYTES)
+        return self._separator
 
     def whole_batches(self) -> Iterator[list[Batch]]:
         """Those that pass their checksum, found without an index, a megabyte at a time."""
         header_bytes, separator = SEPARATOR_BYTES + LENGTH_BYTES, self._find_separator()
+        if not separator:
+            return
         for start in range(0, self.size(), SCAN_BYTES):
             chunk, at, batches = self.read(start, SCAN_BYTES + header_bytes) or b"", -1, []
             while 0 <= (at := chunk.find(separator, at + 1)) < SCAN_BYTES:

@@ -24,6 +24,7 @@ class Peer:
     settled: Polled | None = None
     merged_into: str = ""  # our own incarnation that has had its promises up to `latest`
     complete_in: str = ""  # and the one that has had all of them
+    vouched_in: str = ""  # and the one that has had them while the peer was current
 
 
 class StorePeers:
@@ -34,9 +35,15 @@ class StorePeers:
 
     @property
     def current(self) -> bool:
-        """Any disk may be an old one, so a store vouches only after hearing from every other."""
-        promises = self._disk.promises
-        has_heard = all(peer.complete_in == promises.incarnation for peer in self.all)
+        """Any disk may be an old one, so a store vouches only after hearing from every other.
+
+        It can do without one machine if two others vouch. Readers show a range only once they have
+        given it to all but one machine, so one of those two has it.
+        """
+        promises, are_independent = self._disk.promises, self.links.are_independent
+        unheard = [p.node.name for p in self.all if p.complete_in != promises.incarnation]
+        vouching = [p.node.name for p in self.all if p.vouched_in == promises.incarnation]
+        has_heard = not unheard or (are_independent(vouching) and not are_independent(unheard))
         return has_heard and not promises.awaits_salvage
 
     def absent(self) -> set[str]:
@@ -95,6 +102,7 @@ class StorePeers:
             peer.heard_s, peer.settled = time.monotonic(), last or reply
             self._disk.clock.hear(peer.node.machine, reply.clock_s, reply.trusted_clock_s)
             try:
+                self._disk.learn_stops(reply.stops)
                 self._disk.promises.add(self._disk.kept_parts(reply.promises))
             except OSError as error:
                 if not failing:
@@ -106,4 +114,6 @@ class StorePeers:
                 if reply.more_promises:
                     continue
                 peer.complete_in = ours
+                if reply.current:
+                    peer.vouched_in = ours
             await asyncio.sleep(POLL_S)

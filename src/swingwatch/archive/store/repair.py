@@ -30,6 +30,7 @@ class Repairer:
     def __init__(self, context: NodeContext, disk: StoreDisk, peers: StorePeers) -> None:
         self.repaired_batches = 0
         self.caught_up_with: set[str] = set()
+        self.short_of_room: dict[str, set[int]] = {}  # by store: the areas that it cannot copy
         self.retiring: list[str] = []
         self.own_areas: set[int] = set()  # whose home it is when none is absent or retiring
         self.future_areas: set[int] = set()  # and once the retiring stores have been removed
@@ -88,7 +89,7 @@ class Repairer:
         if (polled := peer.settled) is None:
             return False
         self._place()
-        until_s = time.monotonic() + TURN_S
+        until_s, short = time.monotonic() + TURN_S, set[int]()
         for slot, tip in sorted(polled.tips.items(), reverse=True) if self._areas else []:
             while tip and self._disk.keeps(slot):
                 source = self._placement + peer.node.name.encode()
@@ -97,41 +98,55 @@ class Repairer:
                 if slot < self._disk.first_slot:
                     source += self._disk.holds.digest_at(slot)
                 state = self._disk.samples.state(slot)
+                first, areas = state.skipped.get(source, (0, {}))
+                if state.cursors.get(source, 0) >= tip and any(
+                    self._disk.has_room_for(area) or state.usage[area] != size_bytes
+                    for area, size_bytes in areas.items()
+                ):
+                    state.cursors[source] = first
+                    del state.skipped[source]
                 if (reached := state.cursors.get(source, 0)) >= tip:
+                    short.update(areas)
                     break
                 if self._disk.room_bytes <= 0 or time.monotonic() > until_s:
                     return False
                 tail = await self._ask(peer, messages.Tail(slot, reached, tip), messages.Tailed)
                 if tail.reached < tip:
                     self.caught_up_with.discard(peer.node.name)
-                await self._copy(peer, slot, tail.names)
+                for area in await self._copy(peer, slot, tail.names):
+                    state.skipped.setdefault(source, (reached, {}))[1][area] = state.usage[area]
                 if self._disk.samples.states.get(slot) is state:  # no damage was found meanwhile
                     self._advance(slot, source, tail.reached, newest=slot >= max(polled.tips))
             await asyncio.sleep(0)
-        return polled.surveyed
+        self.short_of_room[peer.node.name] = short
+        # A liar can send each store other batches, and must not keep them from ever catching up.
+        return polled.surveyed and short.issubset(polled.greedy_areas)
 
     def _advance(self, slot: int, source: bytes, reached: int, newest: bool) -> None:
-        """A cursor that is behind costs only some listing, so most moves are not worth a sync."""
-        cursors = self._disk.samples.state(slot).cursors
-        if newest and reached >> 24 == cursors.get(source, 0) >> 24:  # within 17 s of each other
-            cursors[source] = reached
+        """A cursor that is behind costs only some listing, so most moves are not worth a sync.
+        The one on the disk never passes a batch that was skipped."""
+        state = self._disk.samples.state(slot)
+        is_near = reached >> 24 == state.cursors.get(source, 0) >> 24  # within 17 s of each other
+        if (newest and is_near) or source in state.skipped:
+            state.cursors[source] = reached
         else:
             self._disk.samples.add(slot, [], {source: reached})
 
-    async def _copy(self, peer: Peer, slot: int, names: list[BatchName]) -> None:
+    async def _copy(self, peer: Peer, slot: int, names: list[BatchName]) -> set[int]:
+        """Gives the areas whose share has no room for some of these."""
         if not self._disk.keeps(slot):
-            return
+            return set()
         is_last_chance = peer.node.name in self.retiring  # so no area's share is a limit
-        wanted = [
-            n for n in names if n.area in self._areas and self._disk.may_repair(n, is_last_chance)
-        ]
-        wanted = self._disk.samples.missing(slot, wanted)
+        lacking = self._disk.samples.missing(slot, [n for n in names if n.area in self._areas])
+        wanted = [name for name in lacking if self._disk.may_repair(name, is_last_chance)]
+        skipped = set(lacking).difference(wanted) if slot >= self._disk.first_slot else set()
         share = max(FEWEST_A_FETCH, math.ceil(len(wanted) / FETCHES_AT_ONCE))
         parts = [wanted[first : first + share] for first in range(0, len(wanted), share)]
         fetches = [self._fetch(peer, slot, part) for part in parts]
         for failure in await asyncio.gather(*fetches, return_exceptions=True):
             if failure is not None:
                 raise failure
+        return {name.area for name in skipped}
 
     async def _fetch(self, peer: Peer, slot: int, names: list[BatchName]) -> None:
         """A batch that the peer has lost is listed again once the peer has mended it."""

@@ -31,6 +31,7 @@ PROMISES_PER_POLL = 5000
 AREA_WORK_PER_S = 100  # messages, and fractions of one for each claim or name in them
 ITEMS_PER_MESSAGE = 4
 AREA_NAMES = 256  # in one listing, which is plenty for a window
+AREA_LISTING_S = (0.001, 0.005)  # of the processor's time: in each second, and at once
 CLOCK_ERROR_S = 60.0
 READERS = (messages.Describe, messages.Find, messages.Fetch, messages.Promise, messages.GetStatus)
 SEALED_READERS = (messages.GetSealed, messages.ListSealed)
@@ -68,6 +69,7 @@ class Store:
             lambda: Allowance(AREA_WORK_PER_S, 5 * AREA_WORK_PER_S)
         )
         self._reading: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(rate, 60 * rate))
+        self._listing: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(*AREA_LISTING_S))
 
     async def run(self) -> None:
         context = self._context
@@ -143,9 +145,8 @@ class Store:
                 return self._promise(link, request)
             case messages.Describe():
                 return self._describe(request)
-            case messages.Find(area=area, span=span, after=after):
-                limit = AREA_NAMES if link.role == "area" else messages.MAX_NAMES
-                return messages.Found(disk.samples.find(area, span, limit, after))
+            case messages.Find():
+                return self._find(link, request)
             case messages.Fetch():
                 return self._fetch(link, request)
             case messages.PeerPoll():
@@ -179,6 +180,7 @@ class Store:
             current=self.peers.current,
             stores=list(self.peers.links.stores),
             has_left=area not in disk.areas,
+            stops=disk.stops.all,
             held=clipped(disk.holds.spans(area), request.span) if disk.holds.is_confirmed else None,
         )
         if request.with_areas:
@@ -206,6 +208,17 @@ class Store:
         ]
         self.intake.add_promises(rows, (link, request.id))
         return None
+
+    def _find(self, link: Link, request: messages.Find) -> Reply:
+        """An area pays for the time that its listings take, which tiny batches can make long."""
+        area, is_area = request.area, link.role == "area"
+        if is_area and not self._listing[area].spend(0):
+            return Refused("busy")
+        started_s, limit = time.thread_time(), AREA_NAMES if is_area else messages.MAX_NAMES
+        found = self.disk.samples.find(area, request.span, limit, request.after)
+        if is_area:
+            self._listing[area].spend(time.thread_time() - started_s)
+        return messages.Found(list(found), sequences=list(found.values()))
 
     def _fetch(self, link: Link, request: messages.Fetch) -> Reply:
         blobs, size = [], 0
@@ -237,6 +250,9 @@ class Store:
             sampled_areas=ranges_of(disk.samples.usage),
             retiring=disk.settings.retiring,
             held_bytes=disk.settings.held_bytes,
+            stops=disk.stops.all,
+            greedy_areas=disk.greedy_areas(),
+            current=self.peers.current,
         )
 
     def _tail(self, request: messages.Tail) -> Reply:
@@ -282,8 +298,13 @@ class Store:
             problems.append(
                 f"at this rate its disk is full in {hours:.1f} h, before samples expire"
             )
-        if greedy := [a for a in disk.samples.usage if disk.used_bytes(a) >= disk.share_bytes]:
-            problems.append(f"areas {sorted(greedy)} have used up their share of its disk")
+        if greedy := disk.greedy_areas():
+            problems.append(f"areas {greedy} have used up their share of its disk")
+        if short := sorted(set().union(*self.repairer.short_of_room.values())):
+            problems.append(
+                f"it cannot copy all the samples of areas {short}, which so lack a copy. "
+                "Give it more space, or raise archive.largest_share"
+            )
         if abs(disk.clock.wall() - disk.clock.consensus_s()) > CLOCK_ERROR_S:
             problems.append("its clock is more than a minute from the other stores'")
         if disk.settings.held_bytes < min(disk.held_usage.total(), self.peers.held_bytes()):
@@ -291,6 +312,7 @@ class Store:
                 "its archive.held_bytes is less than it holds: "
                 "events' samples will be released once every store has that setting"
             )
+        problems.append(self.trimmer.problem())
         future_bytes = sum(disk.held_usage[area] for area in self.repairer.future_areas)
         if self.repairer.retiring and future_bytes > self.peers.held_bytes():
             problems.append(

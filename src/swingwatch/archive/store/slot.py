@@ -1,5 +1,6 @@
 """The batches that start within the same ten minutes: a log, and a SQLite index of it."""
 
+import sqlite3
 import time
 from collections import Counter
 from collections.abc import Container, Iterable, Sequence
@@ -39,11 +40,13 @@ class SlotFile:
         with ExitStack() as opened:
             self._db = opened.enter_context(closing(connect(path, SCHEMA)))
             self._log = opened.enter_context(closing(BatchLog(log_path)))
-            query = "SELECT at + size FROM batches ORDER BY sequence DESC LIMIT 1"
+            query = "SELECT at + size, at FROM batches ORDER BY sequence DESC LIMIT 1"
             if (last := self._db.execute(query).fetchone()) is None:
                 sync_folder(path.parent)
             elif last[0] > self._log.size():
                 raise ValueError("the log is shorter than its index")
+            else:
+                self._log.known_offset = last[1]
             self.close = opened.pop_all().close
 
     def tip(self) -> int:
@@ -104,15 +107,17 @@ class SlotFile:
         row = self._db.execute(query, _key(name)).fetchone()
         return row and (row[0], self._log.read(row[1], row[2]))
 
-    def find(self, area: int, span: Span, limit: int, after: BatchName | None) -> list[BatchName]:
+    def find(
+        self, area: int, span: Span, limit: int, after: BatchName | None
+    ) -> dict[BatchName, int]:
         last = _key(after)[1:] if after else (span[0] - MAX_EXTENT_MS, 1 << 62, b"")
         rows = self._db.execute(
-            "SELECT area, start_ms, end_ms, digest FROM batches "
+            "SELECT sequence, area, start_ms, end_ms, digest FROM batches "
             "WHERE area = ? AND start_ms < ? AND end_ms > ? "
             "AND (start_ms, end_ms, digest) > (?, ?, ?) ORDER BY start_ms, end_ms, digest LIMIT ?",
             (area, span[1], span[0], *last, limit),
         )
-        return msgspec.convert(rows.fetchall(), list[BatchName])
+        return {name: sequence for sequence, name in _numbered(rows)}
 
     def names_after(self, sequence: int, until: int, limit: int) -> list[tuple[int, BatchName]]:
         rows = self._db.execute(
@@ -120,7 +125,11 @@ class SlotFile:
             "WHERE sequence > ? AND sequence <= ? ORDER BY sequence LIMIT ?",
             (sequence, until, limit),
         )
-        return msgspec.convert([(row[0], row[1:]) for row in rows], list[tuple[int, BatchName]])
+        return _numbered(rows)
+
+
+def _numbered(rows: sqlite3.Cursor) -> list[tuple[int, BatchName]]:
+    return msgspec.convert([(row[0], row[1:]) for row in rows], list[tuple[int, BatchName]])
 
 
 def _key(name: BatchName) -> tuple[int, int, int, bytes]:

@@ -36,6 +36,9 @@ class SlotState:
     tip: int
     cursors: Cursors
     usage: Counter[int] = field(repr=False)
+    # By source: where repair first passed batches over for lack of room, and whose they were,
+    # each with its usage then.
+    skipped: dict[bytes, tuple[int, dict[int, int]]] = field(default_factory=dict)
 
 
 class Slots:
@@ -148,14 +151,14 @@ class Slots:
 
     def find(
         self, area: int, span: Span, limit: int, after: BatchName | None = None
-    ) -> list[BatchName]:
-        """In order of time, from the one that follows `after`."""
+    ) -> dict[BatchName, int]:
+        """Each one's sequence number, in order of time, from the one that follows `after`."""
         first, last = (span[0] - MAX_EXTENT_MS) // SLOT_MS, span[1] // SLOT_MS
-        names: list[BatchName] = []
+        names: dict[BatchName, int] = {}
         for slot in range(first, min(last, first + 3) + 1):
             if slot in self.slots:
                 with self.using(slot) as file:
-                    names += file.find(area, span, limit - len(names), after)
+                    names |= file.find(area, span, limit - len(names), after)
         return names
 
     def walk(self, slot: int) -> Iterator[list[BatchName]]:

@@ -11,9 +11,9 @@ from contextlib import closing
 
 from msgspec.structs import replace
 
-from swingwatch.archive.batch import BatchName
+from swingwatch.archive.batch import SLOT_MS, BatchName
 from swingwatch.archive.messages import Hold
-from swingwatch.archive.spans import ranges_of
+from swingwatch.archive.spans import length_of, ranges_of
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.holds import applies, worth
 from swingwatch.archive.store.peers import StorePeers
@@ -23,6 +23,8 @@ from swingwatch.archive.store.slots import Slots
 log = logging.getLogger(__name__)
 
 BATCHES_PER_STEP = 256
+NEARLY_FULL = 0.8
+RELEASE_SHOWN_S = 86_400.0
 UNREADABLE_S = 3600.0  # for which a held batch that cannot be read or replaced stops a trim
 
 
@@ -33,6 +35,33 @@ class Trimmer:
         self._drafts = disk.folder / "trimming"
         self._settled: object = None
         self._ranges_cut: object = None
+        self._released: tuple[float, str] = (-math.inf, "")  # when, and the last hold
+
+    def problem(self) -> str:
+        """Says so before events lose their samples for lack of room, and afterwards."""
+        at_s, name = self._released
+        if time.monotonic() - at_s < RELEASE_SHOWN_S:
+            return (
+                f"its space for events is full, so it has deleted samples of {name}. "
+                "Raise archive.held_bytes, or replay the events that you need"
+            )
+        if self._expected_bytes() > NEARLY_FULL * self._peers.held_bytes():
+            return (
+                f"events take over {NEARLY_FULL:.0%} of its space for them, and will lose samples "
+                "when that is full. Raise archive.held_bytes, or replay the events that you need"
+            )
+        return ""
+
+    def _expected_bytes(self) -> float:
+        """What is held, and what the holds of all areas will add as their samples expire."""
+        areas, first_slot = self._repairer.own_areas, self._disk.first_slot
+        size_bytes = float(sum(self._disk.held_usage[area] for area in areas))
+        for slot, holds in self._holds.by_slot.items():
+            if slot >= first_slot and (state := self._samples.states.get(slot)):
+                spans = ((hold.from_ms, hold.to_ms) for hold in holds if hold.areas is None)
+                if held_ms := length_of(spans, (slot * SLOT_MS, (slot + 1) * SLOT_MS)):
+                    size_bytes += held_ms / SLOT_MS * sum(state.usage[area] for area in areas)
+        return size_bytes
 
     async def trim(self) -> None:
         """Does nothing unless the holds, the expired slots or the budget have changed."""
@@ -70,6 +99,7 @@ class Trimmer:
             ) is not None:
                 least[at].append(area)
         for at, losers in least.items():
+            self._released = time.monotonic(), ranked[at].name
             log.info(
                 "released %s for areas %s, as archive.held_bytes is used up",
                 ranked[at].name,

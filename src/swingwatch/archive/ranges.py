@@ -1,0 +1,57 @@
+"""Decides when an area may acknowledge a span: once all its streams' frames of it are stored."""
+
+import time
+from collections.abc import Callable, Iterable
+
+from swingwatch.archive.batch import Batch, BatchName
+from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Claim, Span, clipped, merged, without
+
+SILENT_S = 7.0  # a stream is connected afresh after 5 s, and is packed up to 2 s later
+LATEST_MS = 60_000  # a stream that is further behind enters no window, and is not waited for
+SPANS_KEPT = 1024
+
+
+class Ranges:
+    """The frames themselves never wait. Only the acknowledgement of their time does."""
+
+    def __init__(self, spooled: Iterable[BatchName]) -> None:
+        # The spans for which a batch that is not stored yet has late frames, or may have.
+        self._awaited = {name: [(name.start_ms, name.end_ms)] for name in spooled}
+        self._lost: list[Span] = []  # those of batches that were dropped
+        self._owed: list[Span] = []  # stored, but not acknowledged yet
+        self._heard_s: dict[str, float] = {}
+        self._whole_until_ms = ALL_TIME[1]
+
+    def expect(self, batch: Batch) -> None:
+        if late := [(start, end) for lane, start, end in batch.claims if lane != AREA_LANE]:
+            self._awaited[batch.name] = late
+        else:
+            self._awaited.pop(batch.name, None)
+
+    def follow(self, heard: Iterable[str], ends_ms: dict[str, int]) -> None:
+        """Takes the streams that have just sent frames, and how far each has been packed."""
+        now_s = time.monotonic()
+        self._heard_s |= dict.fromkeys(heard, now_s)
+        live_ms = [end for name, end in ends_ms.items() if now_s - self._heard_s[name] < SILENT_S]
+        awaited_ms = [end for end in live_ms if max(live_ms) - end <= LATEST_MS]
+        self._whole_until_ms = min(awaited_ms) if live_ms and len(ends_ms) > 1 else ALL_TIME[1]
+
+    def note_drops(self, is_waiting: Callable[[BatchName], bool]) -> None:
+        for name in [name for name in self._awaited if not is_waiting(name)]:
+            self._lost = merged(self._lost + self._awaited.pop(name))[-SPANS_KEPT:]
+
+    def stored(self, batch: Batch) -> list[Claim]:
+        """Gives what can now be acknowledged."""
+        self._awaited.pop(batch.name, None)
+        own = [(start, end) for lane, start, end in batch.claims if lane == AREA_LANE]
+        self._owed = merged(self._owed + own)[-SPANS_KEPT:]
+        return [claim for claim in batch.claims if claim[0] != AREA_LANE] + self.take_due()
+
+    def take_due(self) -> list[Claim]:
+        self._owed = without(self._owed, self._lost)
+        if not (due := clipped(self._owed, (0, self._whole_until_ms))):
+            return []
+        awaited = (span for spans in self._awaited.values() for span in spans)
+        due = without(due, merged(s for s in awaited if s[0] < due[-1][1] and s[1] > due[0][0]))
+        self._owed = without(self._owed, due)
+        return [(AREA_LANE, *span) for span in due]

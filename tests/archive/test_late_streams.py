@@ -1,0 +1,98 @@
+"""A range is acknowledged only once every stream's frames of it are stored."""
+
+import contextlib
+
+import pytest
+from support import pmu
+from support.archive import SENSORS, eventually
+
+from swingwatch.archive import ranges
+from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.packer import Packer
+from swingwatch.archive.spans import AREA_LANE, by_lane, in_seconds
+
+
+async def test_a_range_covers_the_frames_of_a_stream_that_is_a_second_late(rig):
+    rig.start()
+    await rig.settled()
+    shipper = rig.shipper()
+    await eventually(lambda: len(shipper._links.up) == 3)
+    for stream, until_s in (("a", 4), ("b", 4), ("c", 3)):
+        shipper.add(rig.run_of(0, until_s, stream=stream))
+    shipper.ship()
+    shipper.ship = lambda: None  # its machine will fail before the next shipment
+    shipper.add(rig.run_of(3, 4, stream="c"))  # the area receives the rest
+    ((_, to_s),) = await eventually(rig.ranges)
+    await rig.stop("area-0")
+
+    with contextlib.suppress(MissingSpans):
+        runs = [
+            run async for run in rig.archive.replay(0, rig.origin_s, rig.origin_s + to_s - 0.01)
+        ]
+        assert sum(len(run.times_s) for run in runs if run.stream == "c") == 30 * to_s
+
+
+def test_the_ranges_have_no_gap_while_one_stream_never_stopped():
+    """The area's other stream is 18 s behind, and then fails."""
+
+    def run(stream, from_s):
+        return pmu.run_of(SENSORS, pmu.frames(SENSORS, from_s, from_s + 2), stream)
+
+    packer, claims = Packer(0), []
+    for second in range(20, 60, 2):
+        runs = [run("a", second), run("b", second - 18)][: 2 if second < 50 else 1]
+        claims += [claim for batch in packer.pack(runs, []) for claim in batch.claims]
+    spans = in_seconds(by_lane(claims)[AREA_LANE])
+    ranges = [(round(start - pmu.ORIGIN_S), round(end - pmu.ORIGIN_S)) for start, end in spans]
+    assert any(start <= 20 and end >= 60 for start, end in ranges), ranges
+
+
+async def shows(rig, expected):
+    async def is_shown():
+        await rig.deliver()
+        return await rig.ranges() == expected
+
+    await eventually(is_shown, 10)
+
+
+async def test_frames_are_stored_at_once_and_their_range_follows_the_late_stream(rig, monkeypatch):
+    monkeypatch.setattr(ranges, "SILENT_S", 600)
+    rig.start()
+    await rig.settled()
+    shipper = rig.shipper()
+    for stream, until_s in (("a", 20), ("b", 20), ("late", 2)):
+        shipper.add(rig.run_of(0, until_s, stream=stream))
+    await shows(rig, [(0, 2)])
+    assert await rig.frames_found(0, 20) == 42 * 30
+    shipper.add(rig.run_of(2, 9, stream="late"))
+    await shows(rig, [(0, 9)])
+    monkeypatch.setattr(ranges, "SILENT_S", 0)  # it has failed
+    await shows(rig, [(0, 20)])
+
+
+async def test_a_stream_that_is_minutes_behind_holds_no_range_back(rig, monkeypatch):
+    monkeypatch.setattr(ranges, "SILENT_S", 600)
+    rig.start()
+    await rig.settled()
+    for stream, from_s in (("a", 0), ("b", 0), ("astray", -400)):
+        rig.shipper().add(rig.run_of(from_s, from_s + 2, stream=stream))
+    await shows(rig, [(-400, -398), (0, 2)])
+
+
+@pytest.mark.parametrize("fate", ["stored", "dropped", "spooled before a restart"])
+def test_a_span_that_is_packed_in_two_batches_waits_for_both(monkeypatch, fate):
+    monkeypatch.setattr("swingwatch.archive.packer.CONTENT_BYTES", len(pmu.frames(SENSORS, 0, 2)))
+    runs = [pmu.run_of(SENSORS, pmu.frames(SENSORS, 0, 2), stream) for stream in "ab"]
+    first, second = Packer(0).pack(runs, [])
+    if fate == "spooled before a restart":
+        gate = ranges.Ranges([first.name, second.name])
+    else:
+        gate = ranges.Ranges([])
+        gate.expect(second)
+    gate.expect(first)
+    assert gate.stored(first) == []
+    if fate == "dropped":
+        gate.note_drops(lambda name: False)
+        assert gate.take_due() == []
+    else:
+        assert gate.stored(second) == second.claims + first.claims

@@ -16,7 +16,10 @@ from support.archive import SENSORS, eventually
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.export import NoSamples, stream_export
 from swingwatch.cli.main import dispatch
+from swingwatch.config import Stream
 from swingwatch.errors import UserError
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
 from swingwatch.phasor.codec.framing import FrameSplitter
 from swingwatch.phasor.recording import open_recording
@@ -146,3 +149,18 @@ async def test_frames_with_no_configuration_are_named_and_can_be_had(rig, tmp_pa
     assert "stream 'b' sent frames that had to wait" in caplog.text
     await replayed_as(rig, out, 0, [], "--quarantined")
     assert out.read_bytes() == rig.frames(0, 2)
+
+
+async def test_an_area_stores_frames_whose_connection_broke_before_their_configuration(rig):
+    rig.config.named("area-0").streams = [Stream(host="127.0.0.1", port=1, idcode=SENSORS.idcode)]
+    rig.start()
+    await rig.settled()
+    area = AreaSamples(rig.context("area-0"), Participant)
+    area.shipper, (link,) = rig.shipper(), area.reader._links
+    link._on_bytes(FrameSplitter(), rig.frames(0, 2))
+    link._decoder = link._new_decoder()
+    for at_s in (2, 4):
+        area.complete_until(rig.origin_s, rig.origin_s + at_s)
+    await rig.deliver()
+    runs = rig.archive.replay(0, rig.origin_s, rig.origin_s + 5, quarantined=True)
+    assert [run.frames async for run in runs] == [rig.frames(0, 2)]

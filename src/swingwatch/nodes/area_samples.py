@@ -102,6 +102,8 @@ class AreaSamples:
             self.shipper.add(run)
             if not run.quarantined and min(run.times_s) < self._fitted_until_s:
                 self._note_late([t for t in run.times_s if t < self._fitted_until_s])
+        for run in self.reader.take_unread(self._collected_at_s):
+            self.shipper.add(run)
 
     async def reload(self, now_s: float) -> None:
         async for runs in self.shipper.reload(now_s - FIT_SPAN_S, now_s):

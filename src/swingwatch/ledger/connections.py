@@ -1,12 +1,15 @@
 """HTTP requests to etcd's members, on connections that are kept.
 
 Cancelling a request closes its connection, and the next one then costs a slow member a handshake.
-So a request that nobody waits for any more is left to finish.
+So a request that nobody waits for any more is left to finish, unless its answer is large: that
+would take the link from the answers that are wanted.
 """
 
 import asyncio
+import time
 from collections.abc import AsyncGenerator, Callable, Iterable
 from functools import partial
+from math import inf
 from typing import Any
 
 import aiohttp
@@ -19,8 +22,38 @@ from swingwatch.net.tls import tls_context
 LINGER_S = 12.0  # etcd gives up on a request after 5 s and twice its own election timer
 MAX_ABANDONED = 48
 SILENT_STREAM_S = 6.0
+LARGE_BYTES = 16 << 10  # more than a handshake costs
+LONGEST_ANSWER_S = 120.0
 
-Attempt = asyncio.Task[bytes | Unavailable]
+
+class Attempt:
+    """One request to one member, and how much of its answer has come."""
+
+    def __init__(self, member: Node, request: Callable[[], Any], timeout_s: float) -> None:
+        self.member, self.is_abandoned = member, False
+        self.began_s, self.heard_s, self.received_bytes = inf, -inf, 0  # of the answer
+        self.task = asyncio.create_task(self._answer(request, max(timeout_s, LINGER_S)))
+
+    async def _answer(self, request: Callable[[], Any], silence_s: float) -> bytes | Unavailable:
+        pieces, now_s = [], asyncio.get_running_loop().time
+        last_s = now_s() + silence_s + LONGEST_ANSWER_S
+        try:
+            async with asyncio.timeout(silence_s) as patience, request() as response:
+                async for piece in response.content.iter_any():
+                    pieces.append(piece)
+                    self.heard_s = time.monotonic()
+                    self.began_s = min(self.began_s, self.heard_s)
+                    self.received_bytes += len(piece)
+                    patience.reschedule(min(now_s() + silence_s, last_s))
+                    is_large = self.received_bytes > LARGE_BYTES
+                    if self.is_abandoned and is_large and not response.content.is_eof():
+                        raise ConnectionAbortedError
+        except (aiohttp.ClientError, OSError) as error:
+            return Unavailable(f"{self.member.name}: {str(error) or 'no answer'}")
+        answer = b"".join(pieces)
+        if response.ok:
+            return answer
+        return Unavailable(f"{self.member.name}: {answer[:200].decode(errors='replace').strip()}")
 
 
 class Connections:
@@ -43,25 +76,27 @@ class Connections:
 
     async def close(self) -> None:
         for attempt in self._abandoned:
-            attempt.cancel()
+            attempt.task.cancel()
         await self._session.close()
 
     def send(
         self, member: Node, path: str, payload: bytes, timeout_s: float, headers: Any = None
     ) -> Attempt:
         request = partial(self._request, member, path, payload, headers=headers)
-        attempt = asyncio.create_task(_answer(member, request, timeout_s))
-        self._dialling[attempt] = member.name
-        attempt.add_done_callback(lambda done: self._dialling.pop(done, None))
+        attempt = Attempt(member, request, timeout_s)
+        self._dialling[attempt.task] = member.name
+        attempt.task.add_done_callback(lambda done: self._dialling.pop(done, None))
         return attempt
 
     def is_dialling(self, member: Node) -> bool:
         return member.name in self._dialling.values()
 
     def abandon(self, attempts: Iterable[Attempt]) -> None:
-        self._abandoned = [each for each in (*self._abandoned, *attempts) if not each.done()]
+        self._abandoned = [each for each in (*self._abandoned, *attempts) if not each.task.done()]
+        for each in self._abandoned:
+            each.is_abandoned = True
         while len(self._abandoned) > MAX_ABANDONED:
-            self._abandoned.pop(0).cancel()
+            self._abandoned.pop(0).task.cancel()
 
     async def stream(self, member: Node, path: str, payload: bytes) -> AsyncGenerator[bytearray]:
         """Lines of any length. Raises OSError or aiohttp.ClientError if it breaks or stalls."""
@@ -81,16 +116,3 @@ class Connections:
 
     async def _note_connected(self, *_: object) -> None:
         self._dialling.pop(asyncio.current_task(), None)
-
-
-async def _answer(
-    member: Node, request: Callable[[], Any], timeout_s: float
-) -> bytes | Unavailable:
-    try:
-        async with asyncio.timeout(max(timeout_s, LINGER_S)), request() as response:
-            answer: bytes = await response.read()
-    except (aiohttp.ClientError, OSError) as error:
-        return Unavailable(f"{member.name}: {str(error) or 'no answer'}")
-    if not response.ok:
-        return Unavailable(f"{member.name}: {answer[:200].decode(errors='replace').strip()}")
-    return answer

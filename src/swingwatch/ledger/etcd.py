@@ -2,9 +2,11 @@
 
 import asyncio
 import logging
+import time
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
+from math import inf
 from typing import Any, Self, TypeVar
 
 import aiohttp
@@ -28,6 +30,8 @@ TIMES_KEPT = 3
 EAGER_HEDGES = 15  # enough to span an election; later ones are spaced out
 LATE_HEDGE_S = 0.5
 SLOWEST_BYTES_PER_S = 2e6  # a large request gets this long before it is sent again
+ARRIVING_S = 1.0  # the longest pause in an answer that counts as still arriving
+RACE_S = 0.3  # for which large answers share the link, before only the fastest goes on
 REWATCH_S = 0.2
 WAITING_BATCHES = 8
 COMPARISONS = 3
@@ -114,7 +118,7 @@ def holds(key: bytes, value: bytes) -> Json:
 
 
 class Etcd:
-    """Every call raises Unavailable if it gets no good answer in time."""
+    """Every call raises Unavailable if it gets no good answer, or part of one, in time."""
 
     def __init__(self, context: NodeContext) -> None:
         self.members = context.config.with_role("ledger")
@@ -308,36 +312,45 @@ class Etcd:
     ) -> bytes:
         attempt = self._connections.send(member, path, payload, timeout_s, headers)
         try:
-            if not await _first_done([attempt], timeout_s):
-                raise Unavailable(f"{member.name}: no answer")
+            wait_s = timeout_s
+            while not await _first_done([attempt], wait_s):
+                if (wait_s := attempt.heard_s + timeout_s - time.monotonic()) <= 0:
+                    raise Unavailable(f"{member.name}: no answer")
         finally:
             self._connections.abandon([attempt])
-        if isinstance(answer := attempt.result(), Unavailable):
+        if isinstance(answer := attempt.task.result(), Unavailable):
             raise answer
         return answer
 
     async def _hedge(self, path: str, payload: bytes, timeout_s: float) -> bytes:
+        """An answer that is still arriving is waited for, and nobody is asked twice meanwhile."""
         attempts: dict[Attempt, int] = {}
         problem, first, size = "no member answered", self._preferred, len(self.members)
-        now_s = asyncio.get_running_loop().time
+        now_s = time.monotonic
         started_s, next_s, turn = now_s(), 0.0, 0
         deadline_s = started_s + timeout_s
         slow_disks_s = HEDGE_RATIO * (min(self._took_s[path]) - HEDGE_S)
         try:
-            while now_s() < deadline_s:
+            while True:
+                heard_s = max((attempt.heard_s for attempt in attempts), default=-inf)
+                if now_s() >= (give_up_s := max(deadline_s, heard_s + timeout_s)):
+                    break
                 if now_s() >= next_s:
+                    self._drop_the_slower(attempts)
                     index = (first + turn) % size
                     member = self.members[index]
-                    if index not in attempts.values() or not self._connections.is_dialling(member):
+                    is_needless = turn >= size and now_s() - heard_s < ARRIVING_S
+                    is_busy = index in attempts.values() and self._connections.is_dialling(member)
+                    if now_s() < deadline_s and not is_needless and not is_busy:
                         attempts[self._connections.send(member, path, payload, timeout_s)] = index
                     turn += 1
                     pause_s = max(slow_disks_s, HEDGE_S if turn < EAGER_HEDGES else LATE_HEDGE_S)
                     next_s = now_s() + pause_s + len(payload) / SLOWEST_BYTES_PER_S
-                for task in await _first_done(list(attempts), min(next_s, deadline_s) - now_s()):
-                    index, answer = attempts.pop(task), task.result()
+                for done in await _first_done(list(attempts), min(next_s, give_up_s) - now_s()):
+                    index, answer = attempts.pop(done), done.task.result()
                     if isinstance(answer, bytes):
                         self._preferred = index
-                        self._took_s[path].append(now_s() - started_s)
+                        self._took_s[path].append(min(done.began_s, now_s()) - started_s)
                         return answer
                     problem = str(answer)
                     if turn % size:  # a refusal passes the turn on at once, but for one lap only
@@ -346,6 +359,13 @@ class Etcd:
             raise Unavailable(f"the ledger gave no answer in {timeout_s:g} s: {problem}")
         finally:
             self._connections.abandon(attempts)
+
+    def _drop_the_slower(self, attempts: dict[Attempt, int]) -> None:
+        now_s = time.monotonic()
+        racing = [a for a in attempts if a.began_s + RACE_S < now_s < a.heard_s + ARRIVING_S]
+        for slower in sorted(racing, key=lambda attempt: attempt.received_bytes)[:-1]:
+            del attempts[slower]
+            self._connections.abandon([slower])
 
     async def _keep_watching(
         self, member: Node, prefix: bytes, batches: asyncio.Queue[list[Pair]]
@@ -375,9 +395,9 @@ async def insist(request: Callable[[], Awaitable[Reply]]) -> Reply:
         await asyncio.sleep(HEDGE_S)
 
 
-async def _first_done(tasks: list[Attempt], timeout_s: float) -> set[Attempt]:
-    if not tasks:
+async def _first_done(attempts: list[Attempt], timeout_s: float) -> list[Attempt]:
+    if tasks := [attempt.task for attempt in attempts]:
+        await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+    else:
         await asyncio.sleep(timeout_s)
-        return set()
-    done, _ = await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
-    return done
+    return [attempt for attempt in attempts if attempt.task.done()]

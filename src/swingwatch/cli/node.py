@@ -34,10 +34,12 @@ def run(options: argparse.Namespace) -> int:
     nodes = [node for node in config.nodes if node.name == options.name and _is_here(root, node)]
     nodes = nodes or [node for node in config.nodes if node.machine == name]
     nodes = nodes or [node for node in config.nodes if node.name == options.name]
-    if not nodes:
-        raise UserError(f"the cluster has no node or machine named {name!r}")
     if (root / MACHINE_FILE).exists():
         remove_stale_secrets(root, config)
+    if not nodes and not options.name:
+        raise UserError(f"the machine {name} has no nodes any more: disable its service")
+    if not nodes:
+        raise UserError(f"the cluster has no node or machine named {name!r}")
     _check_certificates(root, config, nodes)
     claim_folder(root, f"supervisor-of-{name}")
     os.sync()  # a bundle that was just copied here would not survive a power cut

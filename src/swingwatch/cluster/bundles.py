@@ -48,7 +48,8 @@ def deploy(
         _write_bundle(root, machine, _contents(root, config, machine), secrets)
     for left in (root / BUNDLES).iterdir():
         if left.is_dir() and left.name not in machines:
-            _remove_secrets(left, secrets, keep=())
+            # With its old configuration, the machine would start its former nodes again.
+            _write_bundle(root, left.name, {Path(CONFIG_FILE): root / CONFIG_FILE}, secrets)
     return revoked
 
 

@@ -2,10 +2,15 @@
 
 **Found by** the model that reviewed the ledger's code.
 
-**How it shows.** A ledger that filled up while the stores were away takes no records for long after they return.
+**How it showed.** A ledger that filled up while the stores were away takes no records for long after they return.
 
 **Cause.** Upkeep seals one segment, and then waits for a compaction of etcd's whole database.
 
-**Open.** A keeper now seals for up to 30 s between two compactions, which shortens the wait. With a sixteenth of the default quota it was over 60 s, and is now 43 s, in one run on a busy machine. The default quota was not measured.
+**Fix.** etcd frees nothing until it has compacted its whole database, so no order of the steps can be quick. Its own quota is now a quarter above `quota_mib`. The leading keeper stops the writes at `quota_mib`, and only while sealing fails.
+It lets them go on as soon as one segment is sealed, and the reserve holds the new records until the first compaction.
 
-**Test.** `test_lg10_*` in `tests/known/test_ledger.py`, which is expected to fail.
+**Tried first.** Sealing for 30 s between two compactions shortened the wait to 43 s at a sixteenth of the default quota. That stays, as it empties the ledger sooner.
+
+**Test.** `test_a_full_ledger_takes_records_as_soon_as_one_segment_is_sealed` in `tests/ledger/test_sealing.py`. No compaction or defragmentation is allowed in it.
+
+**Cost.** etcd's database may be a quarter larger than `quota_mib`. A writer that uses up the reserve before the first compaction waits as before.

@@ -104,3 +104,24 @@ async def test_records_are_sealed_on_two_of_three_stores_and_get_their_third_cop
         await eventually(
             lambda: asyncio.sleep(0, stores.stores["store-2"].disk.sealed.names >= sealed)
         )
+
+
+@pytest.mark.slow
+async def test_a_full_ledger_takes_records_as_soon_as_one_segment_is_sealed(stores, monkeypatch):
+    """At the default quota, a compaction or a defragmentation of a full ledger takes minutes."""
+    stores.config.ledger.quota_mib = 16
+    monkeypatch.setattr("swingwatch.archive.links.SEALED_S", 0.5)
+    async with live_ledger(stores.root, stores.config) as cluster, cluster.client() as ledger:
+        full = await fill(cluster, ledger)
+        await asyncio.sleep(2)  # any round that began before that has ended
+        with pytest.raises(Unavailable):
+            await ledger.append(full, [refusal(full.sequence - 1)], b"", timeout_s=1)
+        for step in ("_compact", "_defragment_if_wasteful"):
+
+            async def never_frees_room(*_):
+                pass
+
+            monkeypatch.setattr(upkeep.Upkeep, step, never_frees_room)
+        stores.start()
+        head = await ledger.append(full, [refusal(full.sequence - 1)], b"", timeout_s=30)
+        assert await ledger.verify_chain() == head

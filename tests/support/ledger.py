@@ -9,12 +9,15 @@ import signal
 from contextlib import asynccontextmanager, suppress
 
 import psutil
+from msgspec.structs import replace
 from support.waiting import wait_until
 
 from swingwatch.cli import ledger as command
-from swingwatch.cluster.local import create_local
+from swingwatch.cluster.certificates import certify_all
+from swingwatch.cluster.description import Simulated, configure
+from swingwatch.cluster.local import create_local, describe_local, private_loopback_subnet
 from swingwatch.config import NodeContext, load_config
-from swingwatch.ledger import keeper
+from swingwatch.ledger import keeper, upkeep
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.etcd import put
@@ -25,6 +28,7 @@ from swingwatch.record import Record, Window
 FIRST_END = 1_800_000_000
 PATIENCE_S = 60
 keeper.STORES_S = 0.1  # most tests start no store, and would wait for one before each founding
+upkeep.REVISABLE_S = 60  # or each test of sealing would need 300 more records
 
 
 def refusal(number, version=1, series="window", areas=4):
@@ -39,6 +43,11 @@ def refusal(number, version=1, series="window", areas=4):
         hostile_budget=areas // 10,
         silent=list(range(areas)),
     )
+
+
+def after_loss(head):
+    """The same head, once `recover` or `restore` has started from it."""
+    return replace(head, lost_after=head.last_window_end)
 
 
 async def eventually(condition):
@@ -133,6 +142,14 @@ async def live_ledger(root, config=None):
         for name in cluster.names:  # 128 MB each, and pytest keeps old folders
             shutil.rmtree(cluster.context(name).data_dir, ignore_errors=True)
         shutil.rmtree(root / "founded", ignore_errors=True)
+
+
+def five_members(root):
+    description = describe_local(Simulated(areas=8), private_loopback_subnet(), 1)
+    for machine in ("machine-3", "machine-4"):
+        description.machines[machine].roles.append("ledger")
+    certify_all(root, config := configure(description, None))
+    return config
 
 
 async def complains(cluster, name, words):

@@ -17,6 +17,7 @@ from swingwatch.cluster.presence import claim, holder
 from swingwatch.config import ClusterConfig, Node, NodeContext, load_config
 from swingwatch.errors import UserError
 from swingwatch.ledger.binary import find_etcd
+from swingwatch.ledger.process import check_address_space
 
 log = logging.getLogger(__name__)
 
@@ -56,6 +57,7 @@ def check_machine(root: Path, config: ClusterConfig, nodes: Sequence[Node]) -> E
                 _reserve(node, port, briefly if node.role == "area" else reserved)
     if any(node.role == "ledger" for node in nodes):
         find_etcd()
+        check_address_space(config.ledger)
     return reserved
 
 

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterable
 from contextlib import suppress
+from urllib.parse import urlsplit
 
 from msgspec import Struct, field
 
@@ -15,6 +16,7 @@ from swingwatch.ledger.wal import protobuf
 
 PROBE_TIMEOUT_S = 2.0  # a read can wait for four syncs
 HAND_OVER_S = 0.5
+ALARM = "maintenance/alarm"
 TIMEOUT_NOW = 14  # the type of Raft's message that makes a follower stand at once
 
 
@@ -33,6 +35,10 @@ class Status(Struct, rename="camel"):
     def is_leader(self) -> bool:
         return self.leader == self.header.member_id
 
+    @property
+    def is_full(self) -> bool:
+        return any("NOSPACE" in error for error in self.errors)
+
 
 class Member(Struct):
     id: int = field(name="ID")
@@ -47,6 +53,15 @@ class Member(Struct):
 class _Members(Struct):
     members: list[Member] = []
     member: Member | None = None
+
+
+class _Alarm(Struct):
+    member: int = field(name="memberID", default=0)
+    alarm: str = ""
+
+
+class _Alarms(Struct):
+    alarms: list[_Alarm] = []
 
 
 async def status_of(etcd: Etcd, node: Node) -> Status | None:
@@ -81,6 +96,20 @@ async def transfer_lead(etcd: Etcd, leader: Node, member_id: int) -> None:
     await etcd.ask(leader, "maintenance/transfer-leadership", request, Json, HAND_OVER_S)
 
 
+async def refuse_writes(etcd: Etcd, node: Node, own: Status) -> None:
+    """As etcd does at its quota."""
+    request = {"action": "ACTIVATE", "memberID": str(own.header.member_id), "alarm": "NOSPACE"}
+    await etcd.ask(node, ALARM, request, Json)
+
+
+async def allow_writes(etcd: Etcd, node: Node) -> None:
+    """Clears etcd's alarms for its quota."""
+    for alarm in (await etcd.ask(node, ALARM, {"action": "GET"}, _Alarms)).alarms:
+        if alarm.alarm == "NOSPACE":
+            request = {"action": "DEACTIVATE", "memberID": str(alarm.member), "alarm": "NOSPACE"}
+            await etcd.ask(node, ALARM, request, Json)
+
+
 async def leading_member(context: NodeContext) -> str | None:
     async with Etcd(context) as etcd:
         statuses = await asyncio.gather(*(status_of(etcd, node) for node in etcd.members))
@@ -94,6 +123,28 @@ async def leading_member(context: NodeContext) -> str | None:
 
 async def list_members(etcd: Etcd, sponsor: Node) -> list[Member]:
     return (await etcd.ask(sponsor, "cluster/member/list", {}, _Members)).members
+
+
+async def announce(etcd: Etcd, node: Node, own: Status) -> bool:
+    """True if etcd has the node's peer address. A disk that was moved still has its old one."""
+    for member in await list_members(etcd, node):
+        if member.id == own.header.member_id and member.peer_urls != [peer_url(node)]:
+            request = {"ID": str(member.id), "peerURLs": [peer_url(node)]}
+            await etcd.ask(node, "cluster/member/update", request, _Members)
+            return False
+    return True
+
+
+async def live_namesake(etcd: Etcd, sponsor: Node, node: Node) -> str | None:
+    """The peer address of a member that has this node's name, and listens somewhere else."""
+    for member in await list_members(etcd, sponsor):
+        if member.name == node.name and peer_url(node) not in member.peer_urls:
+            address = urlsplit(member.peer_urls[0])
+            with suppress(OSError):
+                async with asyncio.timeout(PROBE_TIMEOUT_S):
+                    (await asyncio.open_connection(address.hostname, address.port))[1].close()
+                return address.netloc
+    return None
 
 
 async def remove_identities(etcd: Etcd, sponsor: Node, node: Node, alive: Iterable[Node]) -> None:

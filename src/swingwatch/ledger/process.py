@@ -2,19 +2,21 @@
 
 import asyncio
 import os
+import resource
 import socket
 import subprocess
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from urllib.parse import quote
 
 import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from swingwatch.config import Node, NodeContext
+from swingwatch.config import LedgerSettings, Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.files import write_durably
 from swingwatch.ledger.chain import MAX_APPEND_BYTES
@@ -26,7 +28,26 @@ from swingwatch.net.certificates import revocation_list
 PORT_TRIES = 60
 PORT_RETRY_S = 0.05
 OWN_ELECTION_MS = 3000  # longer than a slow sync. The keepers call elections sooner
+MOST_ELECTION_MS = 50_000  # that etcd accepts
+RESERVE = 1 / 4  # of the quota, for the records that come while a full ledger is being sealed
+MAPPED_RATIO = 1.1  # of etcd's map of its database, to its quota
+RUNTIME_BYTES = 2 << 30  # of address space, that etcd takes beside that map
 SNAPSHOT_ENTRIES = 1000  # etcd holds the log in memory back to 5,000 entries before its snapshot
+
+
+def hard_quota_bytes(settings: LedgerSettings) -> int:
+    """etcd's own. The keepers stop the writes at `quota_mib`, unless records are being sealed."""
+    return int((settings.quota_mib << 20) * (1 + RESERVE))
+
+
+def check_address_space(settings: LedgerSettings) -> None:
+    """A member that is sent a copy maps the old database and the new one at once."""
+    needed_bytes = 2 * MAPPED_RATIO * hard_quota_bytes(settings) + RUNTIME_BYTES
+    if 0 <= (limit_bytes := resource.getrlimit(resource.RLIMIT_AS)[0]) < needed_bytes:
+        raise UserError(
+            f"etcd needs {needed_bytes / 2**30:.1f} GiB of address space, but the limit is "
+            f"{limit_bytes / 2**30:.1f} GiB: raise `ulimit -v`, or lower `quota_mib`"
+        )
 
 
 def peer_url(node: Node) -> str:
@@ -131,8 +152,8 @@ class EtcdProcess:
             "initial-advertise-peer-urls": peer_url(node),
             "pre-vote": "true",
             "heartbeat-interval": settings.heartbeat_ms,
-            "election-timeout": max(settings.election_ms, OWN_ELECTION_MS),
-            "quota-backend-bytes": settings.quota_mib << 20,
+            "election-timeout": min(max(settings.election_ms, OWN_ELECTION_MS), MOST_ELECTION_MS),
+            "quota-backend-bytes": hard_quota_bytes(settings),
             "max-txn-ops": MAX_STEPS,
             "max-request-bytes": MAX_APPEND_BYTES + (1 << 20),
             "snapshot-count": SNAPSHOT_ENTRIES,
@@ -144,7 +165,9 @@ class EtcdProcess:
             "strict-reconfig-check": "false",
             # A peer is known by its certificate, whichever address it dials from.
             "experimental-peer-skip-client-san-verification": "true",
-            "log-outputs": self.log_file,
+            "log-outputs": quote(
+                bytes(self.log_file)
+            ),  # etcd splits it at commas, as a list of URLs
             "enable-log-rotation": "true",
             "log-rotation-config-json": '{"maxsize": 2, "maxbackups": 1}',
         }

@@ -3,16 +3,17 @@
 import asyncio
 import logging
 import time
+from contextlib import suppress
 
 import msgspec
-from msgspec import Struct, field
 
 from swingwatch.config import NodeContext
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Entry, Head, Unavailable, check_next
 from swingwatch.ledger.client import PAGE_RECORDS, Ledger
 from swingwatch.ledger.etcd import Json, delete, read, written
-from swingwatch.ledger.members import Status, status_of
+from swingwatch.ledger.members import Status, allow_writes, refuse_writes, status_of
+from swingwatch.ledger.process import hard_quota_bytes
 from swingwatch.ledger.sealed import Segment, catalogue_writes, segments_after
 from swingwatch.ledger.summed import mend_sums
 
@@ -24,21 +25,14 @@ SEALED_ABOVE = 1 / 16  # of the quota
 URGENT_ABOVE = 1 / 4  # of the quota: two copies do, and the stores make the third when they can
 SEALING_S = 30.0  # between two compactions, each of which goes through the whole database
 WASTE_ALLOWED = 1 / 4  # of the quota; below that, etcd reuses free pages and needs no defragmenting
+ROOM = 1 / 16  # of the quota, that etcd must have left before writes go on
 SEGMENT_RECORDS = 512  # a lookup fetches a whole segment
 SEGMENT_BYTES = 16 << 20
 UNSEALED_RECORDS = 64  # always stay in etcd
-REVISABLE_S = 60  # newer windows stay too, as a revision needs the version before it there
+REVISABLE_S = 600  # newer windows stay too, as a revision needs the version before it there
+URGENT_REVISABLE_S = 60  # as a small quota may not hold so many
 SLOW_TIMEOUT_S = 120.0
 DEFRAGMENT_TURN_S = 10
-
-
-class _Alarm(Struct):
-    member: int = field(name="memberID", default=0)
-    alarm: str = ""
-
-
-class _Alarms(Struct):
-    alarms: list[_Alarm] = []
 
 
 class Upkeep:
@@ -47,10 +41,28 @@ class Upkeep:
     def __init__(self, context: NodeContext, ledger: Ledger) -> None:
         self._node, self._ledger, self._etcd = context.node, ledger, ledger.etcd
         self._quota_bytes = context.config.ledger.quota_mib << 20
-        self._compacted_at = 0
+        self._roomy_bytes = hard_quota_bytes(context.config.ledger) - self._quota_bytes * ROOM
+        self._compacted_at, self._cannot_seal = 0, False
         self.is_defragmenting, self.problem = False, ""
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_small())
+            tasks.create_task(self._keep_the_reserve())
+
+    async def _keep_the_reserve(self) -> None:
+        """etcd frees no room until it has compacted its whole database. So writes stop early while
+        nothing can be sealed, and what is left lets them go on as soon as something can."""
+        while True:
+            await asyncio.sleep(ROUND_S)
+            status = await status_of(self._etcd, self._node) if self._cannot_seal else None
+            is_open = status and status.is_leader and not status.is_full
+            if status and is_open and status.db_size_in_use > self._quota_bytes:
+                log.warning("the ledger is full, and takes no records until the stores return")
+                with suppress(Unavailable):
+                    await refuse_writes(self._etcd, self._node, status)
+
+    async def _keep_small(self) -> None:
         while True:
             await asyncio.sleep(ROUND_S)
             try:
@@ -66,33 +78,45 @@ class Upkeep:
         status = await status_of(self._etcd, self._node)
         if status is None or status.is_learner or not status.leader:
             return
-        is_full = any("NOSPACE" in error for error in status.errors)
+        is_full = status.is_full
         await self._defragment_if_wasteful(status, is_full)
         if not status.is_leader:
+            self._cannot_seal = False
             return
-        if is_full or status.header.revision >= self._compacted_at + COMPACT_AFTER_REVISIONS:
+        excess_bytes = status.db_size_in_use - self._quota_bytes * SEALED_ABOVE
+        is_urgent = status.db_size_in_use > self._quota_bytes * URGENT_ABOVE
+        due_revision = self._compacted_at + (1 if is_full else COMPACT_AFTER_REVISIONS)
+        must_seal = status.db_size_in_use > self._quota_bytes * (1 - ROOM)
+        if status.header.revision >= due_revision and not (
+            is_full and must_seal and self._cannot_seal
+        ):
             await self._compact(status.header.revision)
             if not is_full:
                 await self._ledger.events.trim()
                 await mend_sums(self._etcd, SLOW_TIMEOUT_S)
-        if is_full:
-            await self._disarm_if_roomy()
-        else:
-            await self.catalogue()
-        excess_bytes = status.db_size_in_use - self._quota_bytes * SEALED_ABOVE
-        is_urgent = status.db_size_in_use > self._quota_bytes * URGENT_ABOVE
+        if is_full and not must_seal:
+            is_full = not await self._disarm_if_roomy()
         stop_s = time.monotonic() + SEALING_S
-        while excess_bytes > 0 and time.monotonic() < stop_s:
-            if not (sealed_bytes := await self.seal(is_urgent=is_urgent)):
-                break
+        while True:
+            try:
+                if not is_full:
+                    await self.catalogue()
+                sealed_bytes = await self.seal(is_urgent=is_urgent) if excess_bytes > 0 else 0
+            except Exception:
+                self._cannot_seal = True
+                raise
+            self._cannot_seal = False
+            is_full = is_full and not await self._disarm_if_roomy()
+            if not sealed_bytes:
+                return
             excess_bytes, self._compacted_at = excess_bytes - sealed_bytes, 0
-            if not is_full:
-                await self.catalogue()
+            if time.monotonic() > stop_s:
+                return
 
     async def seal(self, *, is_urgent: bool = False) -> int:
         """Moves the oldest bodies to the stores, and gives their size. It puts no key, so it works
         on a full quota."""
-        entries = await self._oldest_segment()
+        entries = await self._oldest_segment(URGENT_REVISABLE_S if is_urgent else REVISABLE_S)
         if not entries:
             return 0
         segment = await asyncio.to_thread(_checked_segment, entries)
@@ -118,7 +142,7 @@ class Upkeep:
             if not done.succeeded:
                 return
 
-    async def _oldest_segment(self) -> list[Entry]:
+    async def _oldest_segment(self, kept_s: int) -> list[Entry]:
         """Empty unless there is a whole one, so that every keeper cuts at the same place."""
         head = await self._ledger.peek_head()
         stop = head.sequence - UNSEALED_RECORDS
@@ -134,7 +158,7 @@ class Upkeep:
                 room_bytes -= len(entry.body)
                 if room_bytes <= 0 or len(entries) == SEGMENT_RECORDS:
                     age_s = (head.last_window_end or 0) - max(each.slot.end for each in entries)
-                    return [] if 0 <= age_s <= REVISABLE_S else entries
+                    return [] if 0 <= age_s <= kept_s else entries
         return []
 
     async def _compact(self, revision: int) -> None:
@@ -157,20 +181,13 @@ class Upkeep:
             finally:
                 self.is_defragmenting = False
 
-    async def _disarm_if_roomy(self) -> None:
+    async def _disarm_if_roomy(self) -> bool:
         statuses = await asyncio.gather(*(status_of(self._etcd, n) for n in self._etcd.members))
-        if any(s and s.db_size > self._quota_bytes * (1 - WASTE_ALLOWED / 2) for s in statuses):
-            return
-        path = "maintenance/alarm"
-        for alarm in (await self._etcd.ask(self._node, path, {"action": "GET"}, _Alarms)).alarms:
-            if alarm.alarm == "NOSPACE":
-                request = {
-                    "action": "DEACTIVATE",
-                    "memberID": str(alarm.member),
-                    "alarm": "NOSPACE",
-                }
-                await self._etcd.ask(self._node, path, request, Json)
-        log.info("etcd is below its quota again, and takes writes")
+        if any(s and s.db_size > self._roomy_bytes for s in statuses):
+            return False
+        await allow_writes(self._etcd, self._node)
+        log.info("etcd has room again, and takes writes")
+        return True
 
 
 def _checked_segment(entries: list[Entry]) -> Segment:

@@ -2,10 +2,12 @@
 
 **Found by** the model that tested the operator's tools.
 
-**How it shows.** After `ledger recover` at a new address, no other member can join.
+**How it showed.** After `ledger recover` at a new address, no other member can join.
 
 **Cause.** etcd keeps the member's old peer address, which is handed to each joiner.
 
-**Open.** No fix has been tried.
+**Fix.** Once its etcd has a leader, each keeper compares its peer address in etcd with the configuration's, and corrects it.
 
-**Test.** `test_op11_*` in `tests/known/test_machines.py`, which is expected to fail.
+**Test.** `test_the_others_join_a_disk_that_was_recovered_at_a_new_address` in `tests/ledger/test_recovery.py`.
+
+**Cost.** One more request at each start of etcd.

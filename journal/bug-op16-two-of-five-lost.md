@@ -2,10 +2,12 @@
 
 **Found by** the model that tested the operator's tools.
 
-**How it shows.** With two of five ledger machines gone, no command restarts the other three.
+**How it showed.** With two of five ledger machines gone, no command restarts the other three.
 
 **Cause.** An order names one lost member, and `ledger lost` needs all the others to answer.
 
-**Open.** No fix has been tried.
+**Fix.** `ledger lost` takes several names, as long as a majority of the keepers answers. If one of two is named, its message gives the command with both. Every entry is on three of five disks, so one of the three that remain has it.
 
-**Test.** `test_op16_*` in `tests/known/test_machines.py`, which is expected to fail.
+**Test.** `test_three_members_of_five_*` in `tests/ledger/test_recovery.py`.
+
+**Cost.** None. With two members lost, nothing is left to make up for an old disk, which the command's help says. A keeper of 0.5.0 does not understand an order with two names.

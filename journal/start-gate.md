@@ -67,7 +67,8 @@ The rule is the same with three in place of two: start the three most advanced l
 the first. At most two starters are behind M, so every quorum of starters holds M's equal. An entry is on
 three disks, so one bad disk and one member declared lost still leave an intact holder. `test_gate.py` checks
 both together. We did not use that slack to restart without asking for the fifth keeper: two groups of four
-could then plan at once, and the proof would have to cover their union.
+could then plan at once, and the proof would have to cover their union. With two members declared lost, the other three all start. One of them has each entry,
+unless that disk is bad.
 
 etcd takes one learner at a time. With three members that never mattered. With five, a member that died
 while copying would have kept every other out, so a joining keeper removes any learner whose keeper is silent.
@@ -81,6 +82,12 @@ A disk that then starts alone is marked so until a second voter has joined it. E
 
 The mark is outside `data/`, because the likely way to lose every disk at once is a volume that is not mounted. The stores are asked, but not waited for:
 a first start would otherwise need them all. A founding that slips through destroys nothing, by the next rule.
+
+### After a loss
+
+`recover` and `restore` start from a disk that may lack committed entries. Its keeper first runs etcd where no client can reach it, and marks the head with the last window that it has. Only then does it note that the disk is alone,
+so a crash in between leaves the order to be given again. Every member was stopped when the plan was made, so no lost record is of a window that ends later. The ledger serves no sooner than 2.5 s after that,
+and a leader starts with the newest window that has closed. So that window is later than every lost one, provided that the cluster's time was not wrong then. The ledger refuses all versions of the windows up to the mark.
 
 ## Replacing a copy
 
@@ -103,6 +110,19 @@ since staying out would save nothing and would leave the ledger without a spare 
 A member gives up its vote only while no other is rejoining. It first shows the phase `joining` and then asks the others, so of two that begin at once, at least one sees the other and steps back.
 A member whose rejoin is interrupted keeps its turn for 30 s while it tries again. After that, another may go first, but only if more than a majority of the members still vote.
 
+### A disk that fails during a rejoin
+
+A member that begins to rejoin notes a point of the log, and has voted for no entry after it. Before its removal, the point is the end of its own log. After that, it is what the sponsor had committed.
+Once its new copy has been checked, it may be promoted at any moment, so from then on the end of that copy counts too.
+
+Suppose that too few logs are left for the first rule, that every member but one has either a log or such a point, and that the best log M is at or past all the points. Then M starts alone. Take a committed entry `e`.
+
+1. If a rejoining member voted for `e`, then `e` is at or before its point, and M holds it by step 1 of the first proof.
+2. Otherwise `e` was stored on a quorum of the other members. That is at least two disks, of which at most one is bad. The intact one has a log, and M ranks at or above it.
+
+A quorum of one exists only while a disk is marked as alone, and then the loss of that disk is the loss of the only copy. Starting alone commits the rest of M's log, which nobody was told had failed.
+Nothing is lost, so the head gets no mark of a loss.
+
 ### Disks that etcd cannot start on
 
 Such a disk reports no log, and so counts as the bad one. If that leaves too few for a plan, its keeper reports the log again after 3 s, under a new stay. That is an ordinary arrival at the gate, so the first proof holds.
@@ -110,7 +130,7 @@ Such a disk reports no log, and so counts as the bad one. If that leaves too few
 ## What the obvious version would have got wrong
 
 - **Counting a learner's log.** It can outrank a voter's, and a learner with one voter is no quorum, so
-  the restart would wait for ever. A disk in mid-rejoin reports no log, and counts as the one bad disk.
+  the restart would wait for ever. A disk in mid-rejoin reports no log, but only where it left.
 - **Ending the rejoin at promotion.** etcd promotes a learner that is only close to the leader, and
   saves a new commit index only with a later entry. The keeper sends one empty write through its own
   member before it calls the disk a voter's.

@@ -68,6 +68,14 @@ class Faults:
         shutil.rmtree(self._rig.context(name).data_dir)
         self._start(name)
 
+    async def empty_disk_during_a_rejoin(self) -> None:
+        rejoining, lost = self._chance.sample(self._rig.members, 2)
+        self._restart(rejoining)
+        await asyncio.sleep(self._chance.uniform(0.2, 2))
+        self._rig.kill(rejoining, lost)
+        shutil.rmtree(self._rig.context(lost).data_dir)
+        self._start(rejoining, lost)
+
     async def old_disk(self) -> None:
         name = self._chance.choice(self._rig.members)
         folder, copy = self._rig.context(name).data_dir, self._rig.root / "copy"

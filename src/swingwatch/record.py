@@ -145,6 +145,7 @@ class Record(Struct, kw_only=True):
     solver: Solver | None = None
     decided_at: float | None = None  # cluster time, in Unix seconds
     missed_from: int | None = None  # after a long stop: the first end of a run that this refuses
-    # The ledger sets these two when it appends.
+    # The ledger sets these when it appends.
+    gap_after: int | None = None  # the windows between that end and this one may have been lost
     sequence: int | None = None
     previous_hash: str | None = None

@@ -4,13 +4,14 @@ import shutil
 
 import pytest
 from support.archive import eventually, open_rig
-from support.ledger import FIRST_END, append_refusals, live_ledger, refusal
+from support.ledger import FIRST_END, after_loss, append_refusals, live_ledger, refusal
 
 from swingwatch.archive.errors import UncertainRanges
 from swingwatch.cli.main import dispatch
 from swingwatch.cluster.backup import LEDGER_FILE, back_up, restore
 from swingwatch.errors import UserError
 from swingwatch.ledger import keys, upkeep
+from swingwatch.ledger.chain import Fenced
 from swingwatch.ledger.members import has_quorum
 
 A, B, C = (f"ledger-{number}" for number in range(3))
@@ -57,11 +58,13 @@ async def test_a_lost_cluster_comes_back_with_the_same_bytes_and_goes_on(rig, mo
     await restore(rig.backup, rig.root)
     rig.start()
     async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
-        assert await ledger.verify_chain() == head
+        assert await ledger.verify_chain() == after_loss(head)
         assert await ledger.between("window", FIRST_END, FIRST_END + 2000, 1000) == records
         assert [event.key for event in await ledger.events.after()] == ["alarm-0", "alarm-1"]
         head = await append_refusals(ledger, 1)
-        assert (await ledger.append(head, [refusal(799, version=2)], b"")).sequence == 802
+        with pytest.raises(Fenced):  # a client may hold a second version that was lost
+            await ledger.append(head, [refusal(799, version=2)], b"")
+        assert (await ledger.append(head, [refusal(800, version=2)], b"")).sequence == 802
         assert not cluster.keepers[A].disk.restored.exists()
     await rig.settled()
     assert await rig.ranges() == [(0, 6)]

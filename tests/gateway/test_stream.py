@@ -1,5 +1,6 @@
 import asyncio
 import json
+from contextlib import aclosing
 from unittest.mock import Mock
 
 import pytest
@@ -194,6 +195,24 @@ async def test_follow_refuses_to_resume_in_another_clusters_ledger(rig):
     await rig.start(0)
     with pytest.raises(UserError, match="has no record 7"):
         await anext(follow(rig.urls[:1], 7))
+
+
+async def test_follow_stops_if_the_ledger_has_lost_a_record_that_it_gave(rig):
+    await rig.start(0)
+    kept, end = rig.publish(), rig.end
+    head = rig.shared.head
+    rig.publish(mode())
+    async with aclosing(follow(rig.urls[:1], 0)) as items:
+        while getattr(await anext(items), "sequence", 0) != kept.sequence + 1:
+            pass
+        await rig.stop(0)
+        rig.shared.head, rig.shared.entries, rig.end = head, [kept], end
+        rig.publish(count=3)
+        await rig.start(0)
+        with pytest.raises(UserError, match="has lost record 2"):
+            async with asyncio.timeout(10):
+                async for _ in items:
+                    pass
 
 
 async def test_a_record_that_cannot_be_understood_is_passed_on_and_never_looks_healthy(rig):

@@ -91,23 +91,6 @@ def test_ad8_every_window_of_a_swing_has_its_notice_although_the_areas_are_starv
     assert lacking() == []
 
 
-@xfail_live(reason="AD52: a restored ledger uses a window and version again")
-def test_ad52_a_window_and_version_keep_their_content_after_a_restore(site):
-    def by_name(found):
-        return {(each["window"]["end"], each["version"]): each for each in found}
-
-    started(site)
-    site.must("backup", "--dir", site.root, "--to", site.folder / "backup", "--held-only")
-    time.sleep(6)
-    served = by_name(records(site))
-    site.stop("up")
-    shutil.rmtree(site.root)
-    site.must("restore", site.folder / "backup", "--dir", site.root, "--accept-loss")
-    started(site)
-    again = by_name(records(site))
-    assert [name for name in served if again.get(name, served[name]) != served[name]] == []
-
-
 @xfail_live(reason="AD59: frames that come while an area restarts are never stored")
 def test_ad59_an_areas_restart_leaves_no_gap_in_its_samples(site):
     def ranges_past(time_s):

@@ -54,3 +54,21 @@ def test_a_segment_gives_back_the_same_bytes_or_says_that_it_is_damaged():
     segment.blocks[0] = segment.blocks[0][:-1] + bytes([segment.blocks[0][-1] ^ 1])
     with pytest.raises(BrokenChain):
         segment.block_from(entries[0].sequence)
+
+
+def test_after_a_loss_the_next_window_may_leave_a_gap_and_nothing_older_is_written():
+    marked = replace(HEAD, lost_after=HEAD.last_window_end)
+    records = [refusal(9), refusal(9, series="ambient"), refusal(10)]
+    append, head = plan_append(marked, records, b""), HEAD
+    for entry in append.entries:
+        head = check_next(head, entry)
+    assert [entry.record().gap_after for entry in append.entries] == [FIRST_END, None, None]
+    revision = replace(append.entries[0].record(), version=2)
+    assert plan_append(append.after, [revision], b"").entries[0].record().gap_after is None
+    for before in (marked, append.after):
+        with pytest.raises(Fenced):
+            plan_append(before, [refusal(0, version=2)], b"")
+    with pytest.raises(Fenced):
+        plan_append(append.after, [refusal(5)], b"")
+    with pytest.raises(ValueError, match="gap"):
+        plan_append(append.after, [refusal(12)], b"")

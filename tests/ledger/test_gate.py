@@ -105,3 +105,20 @@ def test_a_plan_binds_one_stay_and_nobody_plans_while_another_runs():
     spare = Report(phase="waiting", stay="9")
     assert not is_stranded(plan, {"b": Report(phase="waiting", stay="2"), "c": spare})
     assert is_stranded(plan, {"b": Report(phase="waiting", stay="3"), "c": spare})
+
+
+def rejoining(left):
+    return Report(phase="waiting", has_history=True, left_at=waiting(left).log)
+
+
+def test_the_last_voter_starts_alone_only_if_it_reaches_where_the_others_left():
+    empty, short, long = waiting(()), waiting((1, 2)), waiting((1, 2, 2))
+    plan = decide({"a": long, "b": empty, "c": rejoining((1, 2, 2))})
+    assert (plan.kind, list(plan.starters)) == ("recover", ["a"])
+    assert decide({"a": long, "b": short, "c": rejoining((1, 2))}).kind == "restart"
+    for voter in (short, empty, waiting((1, 4), cluster=9)):
+        assert isinstance(decide({"a": voter, "b": empty, "c": rejoining((1, 2, 2))}), str)
+    assert isinstance(decide({"a": long, "c": rejoining((1, 2))}), str)
+    five = {"a": short, "b": long, "c": empty, "d": rejoining((1, 2)), "e": rejoining((1, 2))}
+    assert list(gate.decide(five, 5).starters) == ["b"]
+    assert isinstance(gate.decide(five | {"e": empty}, 5), str)

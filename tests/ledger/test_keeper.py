@@ -9,7 +9,7 @@ import socket
 from contextlib import ExitStack
 
 import pytest
-from support.ledger import append_refusals, complains, eventually, live_ledger, operate
+from support.ledger import after_loss, append_refusals, complains, eventually, live_ledger, operate
 
 from bench.commands.slow_disks import slow_syncs
 from swingwatch.cluster.certificates import certify_all
@@ -295,5 +295,5 @@ async def test_an_operator_gives_up_a_machine_and_then_two_disks(cluster, ledger
         await operate(cluster, "recover", B, "--accept-loss")
     assert await operate(cluster, "recover", A, "--accept-loss") == 0
     await identities(cluster, ledger)
-    assert await ledger.verify_chain() == head
+    assert await ledger.verify_chain() == after_loss(head)
     assert head.sequence == 20

@@ -10,9 +10,11 @@ import pytest
 from support.archive import open_rig
 from support.ledger import (
     PATIENCE_S,
+    after_loss,
     append_refusals,
     complains,
     eventually,
+    five_members,
     flip,
     live_ledger,
     operate,
@@ -21,9 +23,6 @@ from support.ledger import (
 )
 
 from swingwatch.cluster import readiness
-from swingwatch.cluster.certificates import certify_all
-from swingwatch.cluster.description import Simulated, configure
-from swingwatch.cluster.local import describe_local, private_loopback_subnet
 from swingwatch.errors import UserError
 from swingwatch.ledger import disk, keeper, keys, scrub
 from swingwatch.ledger.backup import LedgerCopy, expect_restore, make_disk
@@ -250,7 +249,7 @@ async def test_a_restore_never_ends_in_an_empty_ledger(cluster, restored):
         return
     await cluster.voting()
     async with cluster.client() as ledger:
-        assert await ledger.verify_chain() == head
+        assert await ledger.verify_chain() == after_loss(head)
 
 
 async def test_a_stop_just_after_a_restore_needs_no_operator(cluster, ledger, monkeypatch):
@@ -287,7 +286,7 @@ async def test_a_survivor_that_is_older_than_the_backup_cannot_be_chosen(cluster
     assert await operate(cluster, "recover", A, "--accept-loss") == 0
     await cluster.voting()
     async with cluster.client() as reader:
-        assert await reader.verify_chain() == head
+        assert await reader.verify_chain() == after_loss(head)
 
 
 async def test_the_ledger_returns_after_etcd_could_not_start_for_a_while(tmp_path, monkeypatch):
@@ -305,14 +304,6 @@ async def test_the_ledger_returns_after_etcd_could_not_start_for_a_while(tmp_pat
         trouble.unlink()
         await cluster.voting()
         assert await ledger.verify_chain() == head
-
-
-def five_members(root):
-    description = describe_local(Simulated(areas=8), private_loopback_subnet(), 1)
-    for machine in ("machine-3", "machine-4"):
-        description.machines[machine].roles.append("ledger")
-    certify_all(root, config := configure(description, None))
-    return config
 
 
 async def test_an_interrupted_rejoin_keeps_its_turn_but_not_for_ever(tmp_path, monkeypatch):
@@ -410,4 +401,4 @@ async def test_a_copy_that_was_set_aside_can_be_the_last_disk(cluster, monkeypat
     assert await operate(cluster, "recover", C, "--accept-loss") == 0
     await cluster.voting()
     async with cluster.client() as ledger:
-        assert await ledger.verify_chain() == head
+        assert await ledger.verify_chain() == after_loss(head)

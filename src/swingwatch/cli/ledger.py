@@ -22,13 +22,13 @@ from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers
 PATIENCE_S = 60
 POLL_S = 0.2
 LOST = (
-    "Lets the other members restart without one whose machine is gone. No record is lost, "
+    "Lets the other members restart without those whose machines are gone. No record is lost, "
     "unless one of their disks was also restored from an older copy."
 )
 RECOVER = (
     "Starts the ledger again from the only disk that still holds it. All keepers must be "
-    "running. Records that only the lost disks held are gone, and their windows will be "
-    "recorded afresh under the same version."
+    "running. Records that only the lost disks held are gone, and their windows stay without "
+    "a record."
 )
 FOUND = (
     "Starts an empty ledger in place of one that is gone from every disk and has no backup. All "
@@ -48,7 +48,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     actions = parser.add_subparsers(dest="action", required=True, metavar="ACTION")
     show = actions.add_parser("status", help="what each member is doing, and why")
     show.add_argument("--json", action="store_true")
-    lost = actions.add_parser("lost", help="stop waiting for a member", description=LOST)
+    lost = actions.add_parser("lost", help="stop waiting for members", description=LOST)
     recover = actions.add_parser("recover", help="start from the last disk", description=RECOVER)
     found = actions.add_parser("found", help="start an empty ledger", description=FOUND)
     for action in (recover, found):
@@ -62,8 +62,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     install.add_argument("archive", type=Path, nargs="?", help="default: download it")
     install.add_argument("--to", type=Path, metavar="DIR", help="on PATH; default: your cache")
     install.add_argument("--sha256", help="of the archive, as `ledger download` printed it")
-    for action in (lost, recover):
-        action.add_argument("member", help="such as ledger-2")
+    lost.add_argument("members", nargs="+", metavar="member", help="such as ledger-2")
+    recover.add_argument("members", nargs=1, metavar="member", help="such as ledger-0")
     for action in (show, lost, recover, found):
         action.add_argument("--dir", type=Path, required=True, help="the cluster's folder")
 
@@ -99,17 +99,17 @@ async def perform(options: argparse.Namespace) -> int:
     async with Etcd(context) as etcd:
         if options.action == "status":
             return await _show(context, etcd, as_json=options.json)
-        member = None if options.action == "found" else context.config.named(options.member)
-        if member and member.role != "ledger":
-            raise UserError(f"{member.name} is not a ledger member")
+        named = [context.config.named(name) for name in getattr(options, "members", [])]
+        if others := [node.name for node in named if node.role != "ledger"]:
+            raise UserError(f"{others[0]} is not a ledger member")
         if await _any_quorum(etcd):
             raise UserError("the ledger has a quorum; a replacement member joins it by itself")
-        if member is None:
+        if not named:
             await _found(context, etcd, accept_loss=options.accept_loss)
         elif options.action == "lost":
-            await _declare_lost(context, etcd, member)
+            await _declare_lost(context, etcd, {node.name for node in named})
         else:
-            await _recover(context, etcd, member, accept_loss=options.accept_loss)
+            await _recover(context, etcd, named[0], accept_loss=options.accept_loss)
     print("The ledger has a quorum again.")
     return 0
 
@@ -156,14 +156,22 @@ def _cell(value: object) -> str:
     return "-" if value is None else str(value)
 
 
-async def _declare_lost(context: NodeContext, etcd: Etcd, member: Node) -> None:
+async def _declare_lost(context: NodeContext, etcd: Etcd, lost: set[str]) -> None:
     reports = await ask_keepers(context, etcd.members)
-    if member.name in reports:
-        raise UserError(f"{member.name} is not lost: its keeper answers")
-    others = [node for node in etcd.members if node != member]
-    if absent := [node.name for node in others if node.name not in reports]:
-        raise UserError(f"the keeper of {' and '.join(absent)} does not answer either")
-    await _order_until_quorum(context, etcd, others, Order(lost=member.name))
+    if alive := lost & reports.keys():
+        raise UserError(f"{min(alive)} is not lost: its keeper answers")
+    if len(reports) <= len(etcd.members) // 2:
+        raise UserError(
+            f"only {len(reports)} of {len(etcd.members)} keepers answer: start the others, even on "
+            "empty disks, and see `swingwatch ledger recover --help`"
+        )
+    others = [node for node in etcd.members if node.name not in lost]
+    if absent := {node.name for node in others} - reports.keys():
+        raise UserError(
+            f"the keeper of {min(absent)} does not answer either. If it is gone too, name both: "
+            f"`swingwatch ledger lost {' '.join(sorted(lost | absent))}`"
+        )
+    await _order_until_quorum(context, etcd, others, Order(lost=" ".join(sorted(lost))))
 
 
 async def _all_reports(context: NodeContext, etcd: Etcd) -> dict[str, Report]:

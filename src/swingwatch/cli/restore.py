@@ -10,7 +10,7 @@ from swingwatch.ledger.chain import Unavailable
 
 LOSS = (
     "if the ledger is gone, what was recorded after the backup is lost, "
-    "and those windows are recorded again as refusals"
+    "and those windows stay without a record"
 )
 
 

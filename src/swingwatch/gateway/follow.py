@@ -32,6 +32,7 @@ from swingwatch.gateway.overdue import (
     tick,
 )
 from swingwatch.gateway.stream_time import StreamTime
+from swingwatch.ledger.chain import Entry
 from swingwatch.net.tls import gateway_trust
 from swingwatch.protocol.timing import latest_end
 from swingwatch.record import Record
@@ -128,6 +129,7 @@ class _Merger:
         self.urls = list(dict.fromkeys(urls))
         self.unread: asyncio.Queue[Published | Overdue | UserError] = asyncio.Queue()
         self._sequence = after_sequence
+        self._hash: str | None = None  # of the last record
         self._owed_end: int | None = None  # the first window that a stream with no position owes
         self._has_called_overdue = False
         self._times = {url: StreamTime() for url in self.urls}
@@ -203,7 +205,9 @@ class _Merger:
     def _accept(self, sequence: int, body: bytes, url: str, *, is_late: bool) -> None:
         received_s, now_s = time.time(), self._clock.now_s()
         record = decode_record(body)
-        self._sequence = sequence
+        if self._hash and record.previous_hash not in (None, self._hash):
+            raise UserError(f"{url} serves a ledger that has lost record {self._sequence}")
+        self._sequence, self._hash = sequence, Entry(sequence, body).hash
         item = Published(record, body, sequence, url, received_s)
         is_late |= can_be_late(record) and self._deadlines.is_late(record.window.end, now_s)
         self._deadlines.see(record)

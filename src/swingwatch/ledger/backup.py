@@ -6,7 +6,6 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
 
 from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.config import NodeContext
@@ -15,15 +14,14 @@ from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Entry, Head
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
-from swingwatch.ledger.etcd import Etcd, Json, put
+from swingwatch.ledger.etcd import Json, put
 from swingwatch.ledger.events import LoggedEvent, event_writes
-from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
+from swingwatch.ledger.process import joining_flags, peer_url
+from swingwatch.ledger.recovery import PATIENCE_S, run_apart
 from swingwatch.ledger.sealed import Summary, catalogue_writes, segments_after
 from swingwatch.ledger.stored import head_writes, leader_mark, record_writes
-from swingwatch.net.addresses import free_port
 
 RECORDS_A_WRITE = 64
-PATIENCE_S = 30.0
 
 
 class LedgerCopy(Struct, kw_only=True):
@@ -65,21 +63,11 @@ def expect_restore(machine: Sequence[NodeContext]) -> None:
 
 
 async def make_disk(context: NodeContext, copy: LedgerCopy, binary: Path) -> None:
-    """Runs etcd alone on spare loopback ports, where no node of the cluster can reach it."""
     node, disk = context.node, Disk(context)
-    apart = replace(node, host="127.0.0.1", port=free_port(), peer_port=free_port())
-    alone = replace(context.config, nodes=[apart])
-    context = NodeContext(context.root, alone, context.name)
-    process = EtcdProcess(context, binary, disk.begin_restore())
     founding = joining_flags({node.name: peer_url(node)}, token=secrets.token_hex(8))
-    process.start(founding | {"initial-advertise-peer-urls": peer_url(node)})
-    try:
-        async with Etcd(context) as etcd:
-            await etcd.range(keys.NOTHING, timeout_s=PATIENCE_S)
-            for steps in _writes(copy):  # each only once, as fences count how often a key was put
-                await etcd.ask(apart, "kv/txn", {"success": steps}, Json, PATIENCE_S)
-    finally:
-        process.stop()
+    async with run_apart(context, binary, disk.begin_restore(), founding) as etcd:
+        for steps in _writes(copy):  # each only once, as fences count how often a key was put
+            await etcd.ask(etcd.members[0], "kv/txn", {"success": steps}, Json, PATIENCE_S)
     disk.finish_restore(copy.head.newest)
 
 

@@ -44,6 +44,12 @@ class Head(Struct, frozen=True, kw_only=True):
     last_window_end: int | None = None
     last_ambient_end: int | None = None
     state: bytes = b""
+    lost_after: int | None = None  # the last window that the latest `recover` or `restore` kept
+
+    @property
+    def follows_loss(self) -> bool:
+        """Clients may hold lost records of the next windows, so the writer must skip those."""
+        return self.lost_after is not None and self.lost_after == self.last_window_end
 
     @property
     def newest(self) -> Mark:
@@ -65,6 +71,7 @@ class _Link(Struct):
     sequence: int
     previous_hash: str
     missed_from: int | None = None
+    gap_after: int | None = None
 
 
 _decode_link = msgspec.json.Decoder(_Link).decode
@@ -138,19 +145,25 @@ def plan_append(head: Head, records: Sequence[Record], state: bytes) -> Append:
             raise Fenced(f"{slot} is in the append twice")
         if slot.version > MAX_VERSIONS:
             raise Fenced(f"{slot} is beyond the {MAX_VERSIONS} versions that a window may have")
+        if head.lost_after is not None and slot.end <= head.lost_after:
+            raise Fenced(f"{slot} may have been in the records that were lost")
         earlier = slot._replace(version=slot.version - 1)
         if slot.version != 1 and earlier not in slots:
             revised.append(earlier)
         slots[slot] = None
         placed = replace(record, sequence=after.sequence + 1, previous_hash=after.hash)
+        if slot.version > 1:  # a revision starts as a copy of the version before it
+            placed.gap_after = None
+        elif after.follows_loss and slot.series == "window":
+            placed.gap_after = after.lost_after
         entries.append(Entry(after.sequence + 1, msgspec.json.encode(placed)))
-        after = _advance(after, entries[-1], slot, record.missed_from)
+        after = _advance(after, entries[-1], slot, placed)
     if len(state) + sum(len(entry.body) for entry in entries) > MAX_APPEND_BYTES:
         raise ValueError(f"an append takes at most {MAX_APPEND_BYTES} bytes")
     return Append(head, after, entries, list(slots), revised)
 
 
-def _advance(head: Head, entry: Entry, slot: Slot, missed_from: int | None) -> Head:
+def _advance(head: Head, entry: Entry, slot: Slot, record: Record | _Link) -> Head:
     if slot.version < 1 or slot.end < 0 or slot.end % STEP_S:
         raise ValueError(f"{slot} needs a positive version and an even end")
     head = replace(head, sequence=entry.sequence, hash=entry.hash)
@@ -161,7 +174,8 @@ def _advance(head: Head, entry: Entry, slot: Slot, missed_from: int | None) -> H
         raise Fenced(f"{slot} is not after {last_end}")
     if slot.series == "ambient":
         return replace(head, last_ambient_end=slot.end)
-    if last_end is not None and min(missed_from or slot.end, slot.end) != last_end + STEP_S:
+    first_end = min(record.missed_from or slot.end, slot.end)
+    if last_end is not None and first_end != last_end + STEP_S and record.gap_after != last_end:
         raise ValueError(f"{slot} leaves a gap after {last_end}")
     return replace(head, last_window_end=slot.end)
 
@@ -176,6 +190,6 @@ def check_next(head: Head, entry: Entry) -> Head:
         if link.previous_hash != head.hash:
             raise BrokenChain(f"record {number} does not carry the hash of record {number - 1}")
         slot = Slot(link.series, link.window.end, link.version)
-        return _advance(head, entry, slot, link.missed_from)
+        return _advance(head, entry, slot, link)
     except (msgspec.DecodeError, ValueError, Fenced) as error:
         raise BrokenChain(f"record {number}: {error}") from None

@@ -32,6 +32,8 @@ class Disk:
         self.etcd = folder / "etcd"
         self._set_aside = folder / "set-aside"
         self._joining = folder / "joining"
+        self._left = folder / "left"  # the log's end when this member gave up its vote
+        self._proved = self.etcd / "proved"  # marks a learner's copy that may have been promoted
         self._draft = folder / ".restoring"
         self.restored = self.etcd / "restored"  # marks a disk made from a backup, until it starts
         self.alone = self.etcd / "alone"  # marks the only voter, from then or from a recovery on
@@ -57,6 +59,24 @@ class Disk:
         with suppress(OSError):
             return read_log_end(self._set_aside) if self.is_mid_join() else None
         return None
+
+    def left_at(self) -> LogEnd | None:
+        """Once it has begun to rejoin: no later entry can have been committed by its vote."""
+        with suppress(OSError):
+            if content := checked(read_at_most(self._left, NEWEST_BYTES)):
+                left = msgspec.msgpack.decode(content, type=LogEnd)
+                if self.is_mid_join() and not self._proved.exists():
+                    return left
+                if (own := read_log_end(self.etcd)) and (self.is_mid_join() or own <= left):
+                    return max(left, own)
+        return None
+
+    def note_left(self, left_at: LogEnd) -> None:
+        try:
+            self.folder.mkdir(parents=True, exist_ok=True)
+            write_durably(self._left, with_checksum(msgspec.msgpack.encode(left_at)))
+        except OSError:  # a full disk must still be able to rejoin
+            self._left.unlink(missing_ok=True)
 
     def holdings(self) -> Holdings:
         """Of the copy that last voted. One that cannot be read holds nothing."""
@@ -113,11 +133,15 @@ class Disk:
             self.etcd.rename(self._set_aside)
         self.clear()
 
+    def note_proved(self) -> None:
+        write_durably(self._proved, b"")
+
     def begin_copy(self) -> None:
         write_durably(self._joining, b"")
 
     def finish_join(self) -> None:
         self._joining.unlink(missing_ok=True)
+        self._left.unlink(missing_ok=True)
         sync_folder(self.folder)
         self.drop_set_aside()
 

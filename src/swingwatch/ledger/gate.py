@@ -39,6 +39,7 @@ class Report(Struct, kw_only=True):
     stay: str = ""  # random, and new each time that it comes to the gate with etcd stopped
     log: LogEnd | None = None  # as of this stay; None if empty, damaged or half-way through a join
     set_aside: LogEnd | None = None  # of the copy that last voted, if it is half-way through a join
+    left_at: LogEnd | None = None  # once it has begun to rejoin: it has voted for no later entry
     is_failing: bool = False  # the disk has a copy, but that cannot be read or etcd cannot start
     has_history: bool = False  # the disk, its mark or the stores show that there has been a ledger
     is_empty: bool = False  # the disk itself does not
@@ -63,7 +64,7 @@ def decide(
 ) -> StartPlan | str:
     """A plan, or why there is none.
 
-    The reports held at one instant. Only a member that an operator declared lost may be missing.
+    The reports held at one instant. Only members that an operator declared lost may be missing.
     """
     if busy := sorted(name for name, report in reports.items() if report.phase != "waiting"):
         return f"waiting for a quorum, or for {' and '.join(busy)} to stop"
@@ -80,7 +81,9 @@ def decide(
     holders = [name for name in stays if reports[name].log or reports[name].set_aside]
     alone = [name for name in logs if reports[name].is_alone]
     rivals = logs if alone else holders  # a copy is set aside only for a ledger that has it all
-    if not failing and all(name in alone or reports[name].is_restored for name in rivals):
+    if last := _last_voter(reports, size):
+        recover_from = last
+    elif not failing and all(name in alone or reports[name].is_restored for name in rivals):
         recover_from = max(rivals, key=lambda n: (reports[n].records, n in alone), default=None)
     if everyone_is_here and recover_from in holders:
         return StartPlan("recover", {recover_from: stays[recover_from]})
@@ -95,6 +98,20 @@ def decide(
         f"{too_few}, but there has been one: bring the disks back, restore a backup, or see "
         "`swingwatch ledger found --help`"
     )
+
+
+def _last_voter(reports: Mapping[str, Report], size: int) -> str | None:
+    """The disk that has every entry, if only one is bad and the others had given up their votes."""
+    left = [report.left_at for report in reports.values() if report.left_at and not report.log]
+    if not left or len({end.cluster for end in left}) > 1:
+        return None
+    logs = [
+        (r.log, name) for name, r in reports.items() if r.log and r.log.cluster == left[0].cluster
+    ]
+    if not logs or len(logs) + len(left) < size - 1:
+        return None
+    best, name = max(logs)
+    return name if best >= max(left) else None
 
 
 def _advice_on(failing: list[str], others: list[str], quorum: int) -> str:

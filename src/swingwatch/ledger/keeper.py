@@ -30,6 +30,7 @@ from swingwatch.ledger.gate import SIZES, Report, StartPlan, decide, is_stranded
 from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
+from swingwatch.ledger.recovery import mark_loss
 from swingwatch.ledger.replacement import Replacement
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
 from swingwatch.ledger.scrub import Scrub
@@ -60,7 +61,7 @@ class Keeper:
             raise UserError(f"the ledger needs 3 or 5 members, not {self._size}")
         self.context, self.node, self.etcd = context, context.node, ledger.etcd
         self.others = [node for node in self.etcd.members if node.name != context.name]
-        self.disk = Disk(context)
+        self.disk, self._binary = Disk(context), binary
         self.process = EtcdProcess(context, binary, self.disk.etcd)
         self.report = Report()
         self._archive, self._scrub = ledger.archive, Scrub(self.etcd, self.node)
@@ -132,7 +133,7 @@ class Keeper:
             if self.disk.fingerprint() != fingerprint:
                 raise OSError(f"{self.disk.etcd} changed while etcd was stopped")
             if isinstance(plan, StartPlan) and self.node.name in plan.starters:
-                return self._start_under(plan)
+                return await self._start_under(plan)
             if sponsor := await self._sponsor():
                 if await self._may_join(sponsor, holdings, reports):
                     return await self._join(sponsor)
@@ -158,6 +159,7 @@ class Keeper:
             stay=secrets.token_hex(8),
             log=log_end,
             set_aside=await asyncio.to_thread(self.disk.set_aside_log),
+            left_at=await asyncio.to_thread(self.disk.left_at),
             is_failing=is_failing,
             has_history=has_history
             or self.disk.founded.exists()
@@ -210,9 +212,9 @@ class Keeper:
         return plan_for(self.node.name, self.report.stay, again)
 
     def _expected(self) -> list[Node]:
-        return [node for node in self.others if node.name != self._order.lost]
+        return [node for node in self.others if node.name not in self._order.lost.split()]
 
-    def _start_under(self, plan: StartPlan) -> None:
+    async def _start_under(self, plan: StartPlan) -> None:
         end = self.report.log or self.report.set_aside
         self._term_at_start = end.term if end else 1
         self.report = Report(phase="running", plan=plan)
@@ -220,6 +222,10 @@ class Keeper:
         if plan.kind == "recover":
             log.warning("%s: starting a cluster from this disk alone", self.node.name)
             self.disk.undo_join()
+            if self._order.recover or self.disk.restored.exists():
+                await mark_loss(self.context, self._binary, self.disk.etcd)
+                end = await asyncio.to_thread(read_log_end, self.disk.etcd)
+                self._term_at_start = end.term if end else 1
             write_durably(self.disk.alone, b"")
             self.disk.restored.unlink(missing_ok=True)
             commit_whole_log(self.disk.etcd)
@@ -242,8 +248,7 @@ class Keeper:
         reports = await ask_keepers(self.context, self.others)
         await self._replacement.check_turn(sponsor, reports)  # now that the others see this phase
         alive = [node for node in self.others if node.name in reports]
-        await members.remove_identities(self.etcd, sponsor, self.node, alive)
-        await asyncio.to_thread(self.disk.begin_join)
+        await self._replacement.give_up_vote(sponsor, alive)
         await self._replacement.make_room(sponsor)
         self.disk.begin_copy()
         log.info("%s: copying the ledger from %s as a learner", self.node.name, sponsor.name)
@@ -301,6 +306,7 @@ class Keeper:
         """True if etcd needs a restart. False if it must stop, to rejoin or for a new plan."""
         heard_at_s = quorum_at_s = time.monotonic()
         has_answered = False  # etcd answers nothing until it has seen a quorum
+        has_address = False
         while True:
             await asyncio.sleep(PROBE_S)
             if self._stands_first:
@@ -320,6 +326,10 @@ class Keeper:
                 self._order, self.report = Order(), Report(phase="running", plan=self.report.plan)
                 if status.raft_term > FOUNDING_TERM:
                     self._note_founded()
+                with suppress(Unavailable):
+                    has_address = has_address or await members.announce(
+                        self.etcd, self.node, status
+                    )
                 if self.disk.alone.exists():
                     await self._note_company()
                 if self._scrub.damage and not status.is_leader and await self._can_be_spared():

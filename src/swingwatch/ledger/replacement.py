@@ -6,7 +6,7 @@ old one is known to have held, and shows no damage.
 
 import asyncio
 import logging
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
 from swingwatch.config import Node, NodeContext
@@ -17,6 +17,7 @@ from swingwatch.ledger.disk import Disk, Holdings
 from swingwatch.ledger.gate import Report
 from swingwatch.ledger.reports import Order, ask_keeper
 from swingwatch.ledger.scrub import Copy
+from swingwatch.ledger.wal import LogEnd
 
 log = logging.getLogger(__name__)
 
@@ -38,6 +39,8 @@ class Replacement:
             )
         if not self._disk.has_room(status.db_size, counting_copies=True):
             raise Unavailable(self._disk.lack_of_room())
+        if old.cluster and (url := await members.live_namesake(self._etcd, sponsor, self._node)):
+            raise Unavailable(f"{self._node.name} also runs at {url}: stop one of the two")
 
     async def _has_all_of(self, old: Holdings, cluster: int) -> bool:
         if old.newest is None:
@@ -70,6 +73,15 @@ class Replacement:
         if not self._disk.has_room(size_bytes):
             raise Unavailable(self._disk.lack_of_room())
 
+    async def give_up_vote(self, sponsor: Node, alive: Iterable[Node]) -> None:
+        if own := (await asyncio.to_thread(self._disk.inspect))[0]:
+            await asyncio.to_thread(self._disk.note_left, own)  # the keeper may die in between
+        await members.remove_identities(self._etcd, sponsor, self._node, alive)
+        status = await self._status(sponsor)
+        left_at = LogEnd(status.raft_term, status.raft_index, status.header.cluster_id)
+        await asyncio.to_thread(self._disk.note_left, left_at)
+        await asyncio.to_thread(self._disk.begin_join)
+
     async def prove(self) -> None:
         """Checks the learner's copy. If that is damaged, so probably is the leader's."""
         copy = Copy(self._etcd, self._node)
@@ -89,6 +101,7 @@ class Replacement:
             # Staying out would save no record, and the old copy may be the last sound one.
             if kept := await asyncio.to_thread(self._disk.keep_set_aside, str(error)):
                 log.error("%s: every member's copy is damaged; keeping %s", self._node.name, kept)
+        self._disk.note_proved()
 
     async def _sound_member(self, *, prefer_leader: bool) -> Node | None:
         """None if a quorum's copies are all damaged."""

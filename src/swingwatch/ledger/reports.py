@@ -21,7 +21,7 @@ class Order(Struct, kw_only=True):
     """Empty for a plain question. Only an operator's order has any effect on the gate."""
 
     stay: str = ""  # of the keeper that it is for: an order never outlives that wait
-    lost: str = ""  # do not wait for this member
+    lost: str = ""  # do not wait for these members, whose names are separated by spaces
     recover: bool = False  # start a cluster from this disk alone
     found: bool = False  # start an empty ledger, although there has been one
     scrub: bool = False  # look for damage now. Another keeper may ask for this too

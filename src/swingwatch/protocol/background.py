@@ -39,7 +39,7 @@ class Background:
         """What revisions need from the ledger. A new leader records a window first."""
         end = head.last_window_end
         if self._revisions is None and self._memory_before and end is not None:
-            return ReadRecent(end - REVISABLE_S, end)
+            return ReadRecent(max(end - REVISABLE_S, (head.lost_after or 0) + STEP_S), end)
         return None
 
     def choose(self, head: Head, now_s: float) -> Ask | None:

@@ -336,12 +336,19 @@ class Coordinator:
                 log.info("leading in epoch %d", answer.epoch)
                 self._term = Term(answer, latest_end(now_s + EARLY_S), Background(self._roster))
             self._go(State.WAITING if self._term else State.STANDBY)
+        knew_of_loss = not self._term or self._term.head.follows_loss
+        if isinstance(answer, Head) and answer.follows_loss and not knew_of_loss:
+            self._term = None  # all that it remembers is of the lost ledger
+            self._go(State.STANDBY)
         if term := self._term:
             term.background.answered(request, answer)
             if isinstance(answer, Head) and answer.epoch == term.head.epoch:
                 term.head, last_end = answer, answer.last_window_end
                 self._roster.recorded(last_end or 0)
-                if last_end is not None and last_end + STEP_S != term.end:
+                if last_end is not None and answer.follows_loss and term.end > last_end:
+                    skipped = min((term.end - last_end) // STEP_S - 1, MAX_APPEND)
+                    term.head = replace(answer, state=after_missed(answer.state, skipped))
+                elif last_end is not None and last_end + STEP_S != term.end:
                     term.end, term.attempt = last_end + STEP_S, None
                     self._go(State.WAITING)
 

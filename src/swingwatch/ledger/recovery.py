@@ -1,0 +1,64 @@
+"""Work on a member's disk that no other node may see until it is done."""
+
+import asyncio
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from swingwatch.arrays import STEP_S
+from swingwatch.config import NodeContext
+from swingwatch.ledger import members
+from swingwatch.ledger.chain import BrokenChain, Unavailable
+from swingwatch.ledger.etcd import Etcd, Json
+from swingwatch.ledger.process import EtcdProcess, peer_url
+from swingwatch.ledger.scrub import Copy
+from swingwatch.ledger.stored import head_writes
+from swingwatch.ledger.wal import commit_whole_log
+from swingwatch.net.addresses import free_port
+
+PATIENCE_S = 30.0
+POLL_S = 0.05
+PAUSE_S = STEP_S + 0.5  # a window closes in this time, which the lost ledger cannot have recorded
+ANY_SIZE_BYTES = 8 << 30  # etcd's largest quota
+
+
+@asynccontextmanager
+async def run_apart(
+    context: NodeContext, binary: Path, folder: Path, flags: Mapping[str, object]
+) -> AsyncIterator[Etcd]:
+    """Runs etcd alone on spare loopback ports, where no node of the cluster can reach it."""
+    apart = replace(context.node, host="127.0.0.1", port=free_port(), peer_port=free_port())
+    alone = NodeContext(context.root, replace(context.config, nodes=[apart]), context.name)
+    process = EtcdProcess(alone, binary, folder)
+    process.start({**flags, "initial-advertise-peer-urls": peer_url(context.node)})
+    try:
+        async with Etcd(alone) as etcd:
+            give_up_s = asyncio.get_running_loop().time() + PATIENCE_S
+            while not await members.has_quorum(etcd, apart):
+                if not process.is_alive() or asyncio.get_running_loop().time() > give_up_s:
+                    raise Unavailable(f"etcd does not start on {folder}: {process.last_words()}")
+                await asyncio.sleep(POLL_S)
+            yield etcd
+    finally:
+        process.stop()
+
+
+async def mark_loss(context: NodeContext, binary: Path, folder: Path) -> None:
+    """Notes in the head that later records may have been lost, so that no writer uses their
+    windows and versions again. Every member must be stopped."""
+    pause = asyncio.create_task(asyncio.sleep(PAUSE_S))
+    commit_whole_log(folder)
+    flags = {"force-new-cluster": "true", "quota-backend-bytes": ANY_SIZE_BYTES}
+    async with run_apart(context, binary, folder, flags) as etcd:
+        [node] = etcd.members
+        try:
+            head = await Copy(etcd, node).head()
+        except BrokenChain as error:
+            raise Unavailable(f"{folder} cannot be recovered from: {error}") from None
+        if head.sequence:
+            await members.allow_writes(etcd, node)  # a full ledger must take the mark too
+            steps = head_writes(replace(head, lost_after=head.last_window_end))
+            await etcd.ask(node, "kv/txn", {"success": steps}, Json, PATIENCE_S)
+    await pause

@@ -1,0 +1,69 @@
+"""The manual's steps for the ledger, with the product's own commands."""
+
+import resource
+import shutil
+import time
+from functools import partial
+
+import pytest
+from support.site import fetch, within
+
+pytestmark = pytest.mark.slow
+
+
+def test_a_window_and_version_keep_their_content_after_a_restore(site):
+    def started():
+        site.up("--areas", 4)
+        assert within(60, lambda: (site.latest() or {}).get("contributing"))
+
+    def records():
+        url = f"http://127.0.0.1:{site.port}/v1/windows?from=0&to={time.time():.0f}&limit=500"
+        found = within(10, lambda: fetch(url))["records"]
+        return {(each["window"]["end"], each["version"]): each for each in found}
+
+    started()
+    site.must("backup", "--dir", site.root, "--to", site.folder / "backup", "--held-only")
+    time.sleep(6)
+    served = records()
+    site.stop("up")
+    shutil.rmtree(site.root)
+    site.must("restore", site.folder / "backup", "--dir", site.root, "--accept-loss")
+    started()
+    again = records()
+    assert [name for name in served if again.get(name, served[name]) != served[name]] == []
+    assert served.keys() - again.keys()
+    assert sum(bool(each["gap_after"]) for each in again.values()) == 1
+    assert "chain intact" in site.must("audit", "--dir", site.root)
+
+
+def test_a_member_that_is_moved_off_a_machine_of_its_own_joins_once(site):
+    site.machines |= {"c": ["store", "simulated-areas"], "old": ["ledger"]}
+    site.launch()
+    site.machines |= {"old": [], "new": ["ledger"]}
+    site.init()
+    site.install("operator")
+    site.restart("old")
+    site.restart("new")
+    assert within(30, site.ended) == ["old"]
+    assert "has no nodes any more" in site.printed("old")
+    assert not list((site.folder / "old").rglob("ledger-2.key"))
+    assert site.wait(60) is None
+    assert 1 <= site.log("new", "ledger-2").count("copying the ledger") <= 2
+
+
+def test_the_manuals_steps_grow_the_ledger_to_five(site):
+    site.launch()
+    site.machines |= {"d": ["ledger"], "e": ["ledger"]}
+    site.init()
+    site.install("operator", "d", "e")
+    site.start("d", "e")
+    assert site.wait(60) is None
+    assert site.roll(*"abc") is None
+
+
+@pytest.mark.parametrize("limit_gib", [4, 8])
+def test_up_works_under_a_cap_on_the_address_space_or_says_why_not(site, limit_gib):
+    cap = partial(resource.setrlimit, resource.RLIMIT_AS, [limit_gib << 30] * 2)
+    site.up("--areas", 4, preexec_fn=cap)
+    within(60, lambda: site.latest() or site.ended())
+    assert site.latest() if limit_gib == 8 else "ulimit -v" in site.printed("up")

@@ -4,7 +4,7 @@ import asyncio
 import socket
 import struct
 import time
-from contextlib import aclosing, asynccontextmanager
+from contextlib import aclosing, asynccontextmanager, closing
 from types import SimpleNamespace
 
 import pytest
@@ -231,6 +231,7 @@ async def test_follow_gets_what_it_called_overdue_while_its_first_request_was_he
         end = (await until(lambda: items))[0].window.end
         rig.publish(count=30)
         await rig.settled()
+        rig.now_s = time.time()  # or the client's clock would be a minute slow
         released.set()
         got = await until(lambda: [each for each in items if isinstance(each, Published)])
     assert got[0].record.window.end == end
@@ -272,3 +273,64 @@ async def test_a_stream_beyond_a_slow_ledger_is_ended(rig):
     rig.links[0].cut = False
     await until(lambda: not rig.gateways[0].feed.subscribers.all)
     writer.close()
+
+
+@pytest.mark.parametrize("clock_ahead_s", [0, 60, -3600])
+async def test_follow_begins_with_its_first_window_if_no_gateway_answered_at_first(
+    rig, monkeypatch, clock_ahead_s
+):
+    """It starts a second after a window has ended."""
+    rig.publish(count=21)
+    await rig.start(0)
+    await rig.settled()
+    rig.now_s, steady_s = rig.end + 1.0, time.monotonic()
+    clocks = SimpleNamespace(monotonic=lambda: steady_s, time=lambda: rig.now_s + clock_ahead_s)
+    for module in ("follow", "clock", "stream_time"):
+        monkeypatch.setattr(f"swingwatch.gateway.{module}.time", clocks)
+    released = asyncio.Event()
+
+    async def refused_at_first(*arguments):
+        if not released.is_set():
+            raise ConnectionRefusedError
+        async with aclosing(read_stream(*arguments)) as events:
+            async for event in events:
+                yield event
+
+    monkeypatch.setattr("swingwatch.gateway.follow.read_stream", refused_at_first)
+    owed_end = rig.end + 2
+    async with collected(follow(rig.urls[:1])) as items:
+        await asyncio.sleep(0.1)
+        waited = 3 if clock_ahead_s else 1  # long enough to call one overdue, or not
+        rig.publish(count=waited)
+        rig.now_s, steady_s = rig.end + 1.0, steady_s + 2 * waited
+        await rig.settled()
+        await asyncio.sleep(0.3)
+        released.set()
+        await subscribed(rig, 0)
+        rig.publish()
+        got = await until(lambda: [each for each in items if isinstance(each, Published)])
+    assert got[0].record.window.end == owed_end
+
+
+async def test_the_time_that_a_connection_takes_does_not_age_the_records(rig):
+    async def slow_to_connect(reader, writer):
+        await asyncio.sleep(2)
+        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", rig.nodes[0].port)
+        await asyncio.gather(pipe(reader, far_writer), pipe(far_reader, writer))
+
+    async def pipe(reader, writer):
+        with closing(writer):
+            while chunk := await reader.read(1 << 16):
+                writer.write(chunk)
+
+    rig.publish(count=5)
+    await rig.start(0)
+    await rig.settled()
+    relay = await asyncio.start_server(slow_to_connect, "127.0.0.1", port := free_port())
+    rig.now_s = rig.end + 4.2  # the next window's estimate will be 2.2 s old
+    with closing(relay):
+        async with collected(follow([f"http://127.0.0.1:{port}"], 5)) as items:
+            await subscribed(rig, 0)
+            rig.publish(mode())
+            got = await until(lambda: [e for e in items if isinstance(e, Published | Late)])
+    assert isinstance(got[0], Published)

@@ -11,7 +11,8 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from swingwatch.config import Node, NodeContext, load_config
+from swingwatch.cluster.preflight import operator_of
+from swingwatch.config import Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger import binary, release
 from swingwatch.ledger.etcd import Etcd
@@ -95,7 +96,7 @@ def _install(path: Path | None, digest: str | None, folder: Path | None) -> int:
 
 
 async def perform(options: argparse.Namespace) -> int:
-    context = NodeContext(options.dir, load_config(options.dir), "operator")
+    context = operator_of(options.dir)
     async with Etcd(context) as etcd:
         if options.action == "status":
             return await _show(context, etcd, as_json=options.json)

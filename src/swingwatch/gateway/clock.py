@@ -67,6 +67,11 @@ class ClusterClock:
         heard_s = time.monotonic()
         self._sources.setdefault(source, _Source()).add(time_s - heard_s, heard_s)
 
+    def replace(self, source: str, time_s: float) -> None:
+        """As `report`, for a source whose time has been corrected for the queue already."""
+        self._sources.pop(source, None)
+        self.report(source, time_s)
+
     def guess(self, node: str, time_s: float) -> None:
         """Another node's unconfirmed time. Most of these can outvote this machine's clock."""
         self._guesses_s[node] = time_s - time.monotonic()

@@ -34,7 +34,7 @@ from swingwatch.gateway.overdue import (
 from swingwatch.gateway.stream_time import StreamTime
 from swingwatch.ledger.chain import Entry
 from swingwatch.net.tls import gateway_trust
-from swingwatch.protocol.timing import latest_end
+from swingwatch.protocol.timing import EARLY_S, latest_end
 from swingwatch.record import Record
 
 log = logging.getLogger(__name__)
@@ -96,6 +96,12 @@ async def read_stream(
             yield event
 
 
+async def _connect(session: aiohttp.ClientSession, url: str) -> None:
+    """Leaves a connection open for the next request, so that it takes one round trip alone."""
+    async with session.head(f"{url.rstrip('/')}/healthz"):
+        pass
+
+
 async def follow(
     urls: Sequence[str],
     after_sequence: int | None = None,
@@ -131,7 +137,6 @@ class _Merger:
         self._sequence = after_sequence
         self._hash: str | None = None  # of the last record
         self._owed_end: int | None = None  # the first window that a stream with no position owes
-        self._has_called_overdue = False
         self._times = {url: StreamTime() for url in self.urls}
         self._lags = {url: asyncio.Event() for url in self.urls}
         self._clock = ClusterClock()
@@ -165,6 +170,8 @@ class _Merger:
     async def _read(self, session: aiohttp.ClientSession, url: str) -> None:
         """Returns if the stream began past our position or a window that we are owed, and
         must be asked for the gap."""
+        if not self._times[url].is_known:
+            await _connect(session, url)
         asked_s: float | None = time.monotonic()
         first_end = self._owed_end
         async with aclosing(read_stream(session, url, self._sequence, first_end)) as events:
@@ -173,11 +180,11 @@ class _Merger:
                 self._refusing.discard(url)
                 await self._room()
                 if event.name == "time":
-                    self._note_time(url, float(event.data), asked_s)
-                    if asked_s is not None and self._sequence is None:
-                        if self._owed_end != first_end and self._has_called_overdue:
+                    self._note_time(url, time_s := float(event.data), asked_s)
+                    if asked_s is not None and self._sequence is None and first_end is None:
+                        self._owed_end = self._owed_end or self._first_end(time_s)
+                        if time_s > self._owed_end - EARLY_S:
                             return
-                        self._owed_end = self._owed_end or self._first_end(self._clock.now_s())
                     asked_s = None
                 elif event.name in ("record", "late") and event.id is not None:
                     if self._sequence is None or event.id == self._sequence + 1:
@@ -189,8 +196,9 @@ class _Merger:
     async def keep_measuring(self, session: aiohttp.ClientSession, url: str) -> None:
         """A new stream begins with a heartbeat, so opening one is a round trip."""
         while await self._lags[url].wait():
-            asked_s = time.monotonic()
             with suppress(UserError, StopAsyncIteration, *_FAILURES):  # `listen` reports these
+                await _connect(session, url)
+                asked_s = time.monotonic()
                 async with aclosing(read_stream(session, url)) as events:
                     self._note_time(url, float((await anext(events)).data), asked_s)
             self._lags[url].clear()
@@ -200,7 +208,7 @@ class _Merger:
             self._times[url].measured(time_s, asked_s)
         elif self._times[url].heard(time_s):
             self._lags[url].set()
-        self._clock.report(url, self._times[url].now_s())
+        self._clock.replace(url, self._times[url].now_s())
 
     def _accept(self, sequence: int, body: bytes, url: str, *, is_late: bool) -> None:
         received_s, now_s = time.time(), self._clock.now_s()
@@ -237,7 +245,6 @@ class _Merger:
             await self._room()
             now_s = self._clock.now_s()
             for end in self._deadlines.newly_overdue(now_s, self._first_end(now_s)):
-                self._owed_end, self._has_called_overdue = min(self._owed_end or end, end), True
                 self.unread.put_nowait(
                     overdue(end, "not_recorded" if self._connected else "no_word_from_gateways")
                 )

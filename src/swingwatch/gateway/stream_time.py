@@ -13,6 +13,10 @@ class StreamTime:
     def __init__(self) -> None:
         self._offset_s = -math.inf  # the gateway's time, less this machine's monotonic clock
 
+    @property
+    def is_known(self) -> bool:
+        return math.isfinite(self._offset_s)
+
     def now_s(self) -> float:
         return time.monotonic() + self._offset_s
 
@@ -21,7 +25,7 @@ class StreamTime:
         now_s = time.monotonic()
         least_s, most_s = time_s - now_s, time_s - asked_s
         own_s = time.time() - now_s
-        if math.isfinite(self._offset_s):  # a slow round trip must not undo a quick one
+        if self.is_known:  # a slow round trip must not undo a quick one
             self._offset_s = min(max(self._offset_s, least_s), most_s)
         elif most_s - least_s <= MOST_LAG_S and least_s <= own_s <= most_s:
             self._offset_s = own_s

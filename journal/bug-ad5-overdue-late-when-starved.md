@@ -2,10 +2,14 @@
 
 **Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it.
 
-**How it shows.** On a starved machine, both gateways said `overdue` only after 4.39 s. A gateway that shares a core with eight busy processes of higher priority said it up to 13 s after the window's end.
+**How it showed.** On a starved machine, both gateways said `overdue` only after 4.39 s. A gateway that shares a core with eight busy processes of higher priority said it up to 13 s after the window's end.
 
-**Cause.** The gateway has only a fraction of a second to spare, and needs the processor to speak.
+**Cause.** The gateway needs the processor to speak, and has half a second to spare.
 
-**Open.** No fix has been tried. A process that gets no processor time cannot keep any deadline, but a higher priority might protect it. Three stalls at high load (AD7) are unexplained, and no test shows them.
+**Measured.** With no coordinator running, a gateway of four areas uses 25 ms of processor time a window. In the test, eight busy processes of a far higher priority leave it 3.6 ms. The kernel decides when it gets those, so no
+order of its own work can keep a deadline. `watch`, on another core, said `overdue` after 3.50 to 3.51 s for all 13 windows of the same run, because clients keep the deadlines themselves.
+
+**Open.** No fix is possible inside the gateway. A process cannot raise its own priority without privilege, and the test lowers it from outside. The product's own areas already run below it.
+A higher `CPUWeight` in the service files could protect it from other services, and was not tried. Three stalls at high load (AD7) are still unexplained, and no test shows them.
 
 **Test.** `test_ad5_*` in `tests/known/test_admitted_up.py`, which is expected to fail.

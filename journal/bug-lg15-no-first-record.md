@@ -2,10 +2,12 @@
 
 **Found by** the model that reviewed the ledger's code.
 
-**How it shows.** A new cluster records nothing until over half of its areas run.
+**How it showed.** A new cluster records nothing until over half of its areas run.
 
-**Cause.** With no last window, `Coordinator._stand_by` moves on at 1.9 s, before its last resort at 2 s.
+**Cause.** With no last window, `Coordinator._stand_by` moved on to the next window at 1.9 s, before its last resort at 2 s.
 
-**Open.** No fix has been tried.
+**Fix.** In a new ledger, a standby keeps to the window that was due when its time was confirmed. Once it knows of a leader, it goes by the window that was due then, or it would depose each new leader before its first record.
 
-**Test.** `test_lg15_*` in `tests/known/test_coordination.py`, which is expected to fail.
+**Tests.** The two tests of a new ledger in `tests/protocol/test_starts_and_waits.py`.
+
+**Cost.** A new cluster whose areas start slowly begins its ledger with `too_few_areas` refusals.

@@ -1,6 +1,6 @@
 # TM3: after a virtual machine was paused, old estimates were sent as current
 
-**Found by** the tester of the time fixes, a model. Release 0.5.0 had it too, for longer. It is fixed in part.
+**Found by** the tester of the time fixes, a model. Release 0.5.0 had it too, for longer.
 
 **How it showed.** Both clocks of a server stood still for 40 s. After that, the stream sent three new estimates that were 40 s old as `record`, and `latest` gave an old one for 1.6 s.
 
@@ -12,6 +12,12 @@
 
 **Cost.** One more pass over the areas' clocks for each estimate. Its time was not measured.
 
-**Still open.** When the tester's case was rerun, the stream sent no old `record`, but `latest` was old for about 1 s. No clock on the machine shows the pause, so the estimate from before it stays current until the areas' next reports have been compared and the gateways have heard, which is up to about 3.5 s.
-A window that closes before the new frames have come can be recorded too. Areas could shorten that by reporting a jump of their streams at once, which was not tried. The moment before the first new frame cannot be helped.
-`tests/known/test_time.py` shows it.
+**Second fix.** After that, the estimate from before the pause stayed current until the areas' next reports had been compared and the gateways had heard, for up to 3.5 s. An area now looks at the stamps of its waiting frames every 0.4 s,
+without taking them in. If they have jumped ahead, it sends its last report again with the new time, which a coordinator of 0.5.0 also reads. The coordinator compares at its next beat, and tells the gateways at once.
+`test_the_time_is_in_doubt_as_soon_as_a_paused_machine_has_new_samples` in `tests/protocol/test_clocks.py` shows it at six moments of a window.
+
+**Its cost.** Four more wakes a window. Under `up` with 40 areas on three cores of a busy machine, an area used 22.8 ms of processor time a window, and 19.6 ms without them (one run each).
+The tester's case then gave one old answer, at the moment of resuming, and none 0.3 s later.
+
+**What no fix can reach.** No clock on the machine shows the pause, so nothing can tell it before the first new frame. The looks and the beat add up to 0.5 s to that. Shortening it would take a wake of every area for every frame.
+`tests/known/test_time.py` shows what is left.

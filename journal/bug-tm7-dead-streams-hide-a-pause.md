@@ -1,14 +1,19 @@
 # TM7: streams that die as a machine is paused let it publish old estimates
 
-**Found by** the second tester of the time and store fixes, a model. It gets past the fix of [TM3](bug-tm3-paused-machine-sends-old-estimates.md). It is open, with rank 2.
+**Found by** the second tester of the time and store fixes, a model. It gets past the fix of [TM3](bug-tm3-paused-machine-sends-old-estimates.md).
 
-**Promise.** A stale estimate is never published in a window's place (P3). [Architecture](../docs/architecture.md#time) says that no estimate is recorded while all but f of the areas' samples are early, which leaves this case out.
+**Promise.** A stale estimate is never published in a window's place (P3).
 
 **Steps.** Run `up` with ten areas and a ringdown. Silence two streams, and stop both of the server's clocks and its processes for 20 s. After it resumed, the stream sent two new estimates that were 21 s old as `record`.
 `latest` and `/healthz` gave 200, and `/v1/swings` said `well`, for over 5 s.
 
-**Cause.** `VotedClock.compare` sees no dispute while more than f areas are timely, however many are early. A dead stream tells the time for 3 s more by the paused clock (`RUNNING_S`), and its last stamp looks timely. So f + 1 dead streams outvote all the others.
+**Cause.** `VotedClock.compare` saw no dispute while more than f areas were timely, however many were early. A dead stream tells the time for 3 s more by the paused clock, and its last stamp looks timely.
 
-**Repeats.** Two runs of two, the second with one dead stream of four. With no dead stream, no old estimate was sent, and `latest` gave 503 after 1.2 s. Release 0.5.0 was not run, but has TM3 whole.
+**Fix.** For 7 s after more than f areas have become early, they dispute the time if they outnumber the timely areas whose streams have not fallen back. After that, dead streams tell no time, and any f + 1 timely ones settle it as before.
+Within one area, a stream that has not moved since another jumped no longer speaks for it.
 
-**Test.** `test_tm7_two_dead_streams_do_not_hide_a_pause_that_eight_others_show` in `tests/known/test_time_and_stores_after_fixes.py`.
+**Tests.** `test_streams_that_died_in_a_pause_do_not_hide_it` and the two after it in `tests/protocol/test_clocks.py`, and `tests/phasor/test_area_clock.py`.
+
+**Rejected.** A dispute whenever more than f areas jump. Under ten areas f is 0, so one sensor's clock would blind the monitor. A lasting dispute by a majority would bring CO13 back.
+
+**Cost.** If most areas' sensors jump ahead together, the monitor is blind for 7 s. If most streams died in the pause, it shows only with the next window's reports, up to 2.5 s later.

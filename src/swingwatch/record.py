@@ -142,6 +142,7 @@ class Record(Struct, kw_only=True):
     silent: list[int] = []
     unwatched_sensors: int | None = None  # in the areas that are not silent, by their own count
     unwatched_areas: list[int] = []  # those that have such sensors
+    unfitted_areas: list[int] = []  # those not silent that had no time to fit, and gave no votes
     solver: Solver | None = None
     decided_at: float | None = None  # cluster time, in Unix seconds
     missed_from: int | None = None  # after a long stop: the first end of a run that this refuses

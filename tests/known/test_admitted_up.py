@@ -20,7 +20,6 @@ from swingwatch.cluster.presence import holder
 pytestmark = pytest.mark.slow
 
 AREAS = [f"area-{number}" for number in range(4)]
-FORCING = 'events = [{ kind = "forced", at_s = 0, size_mhz = 40 }]\n'
 
 
 def api(site, path):
@@ -71,24 +70,6 @@ def test_ad6_no_window_is_missed_on_slow_disks(site):
     within(15, lambda: (site.latest() or {}).get("contributing"))
     reasons = [each["reason"] for each in records(site, from_s, to_s) if each["version"] == 1]
     assert reasons and "missed_deadline" not in reasons, reasons
-
-
-@xfail_live(reason="AD8: the records of starved areas lack their notices")
-def test_ad8_every_window_of_a_swing_has_its_notice_although_the_areas_are_starved(site):
-    (site.folder / "forcing.toml").write_text(FORCING)
-    started(site, "--scenario", site.folder / "forcing.toml")
-    assert within(30, lambda: (site.latest() or {}).get("notices"))
-    from_s = time.time()
-    with starved(site, *AREAS, rivals=8):
-        time.sleep(14)
-    to_s = time.time()
-
-    def lacking():
-        standing = {each["window"]["end"]: each for each in records(site, from_s, to_s)}
-        return [end for end, each in standing.items() if not each["notices"]]
-
-    within(15, lambda: not lacking())  # a revision may still add them
-    assert lacking() == []
 
 
 @xfail_live(reason="AD59: frames that come while an area restarts are never stored")

@@ -8,6 +8,16 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING
 
 
+@xfail_always(reason="TM3: a pause shows only once the areas have looked at new frames")
+def test_tm3_the_time_is_in_doubt_the_moment_that_a_paused_machine_resumes():
+    cluster = warmed_up(seed=1)
+    network = cluster.network
+    for area in cluster.areas.values():
+        area.stamps_error_s = 40
+    network.run_until(network.now_s + 0.05)
+    assert all(each.machine.doubts_its_time for each in cluster.coordinators.values())
+
+
 @xfail_always(reason="TM4: after a power cut, f areas cannot confirm the time")
 def test_tm4_the_swing_of_the_only_area_with_samples_is_recorded_after_a_power_cut():
     cluster = warmed_up(seed=1)

@@ -8,7 +8,7 @@ from bench.notices.cluster import START, Conduct, fit_of, play
 from swingwatch.estimator import solve
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.flows import Flow, SwingFlows
-from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
+from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED, LocalFit
 from swingwatch.protocol import attempt
 
 AREAS, HOSTILE, WINDOWS = 140, 14, 4
@@ -165,3 +165,10 @@ def test_a_refit_is_judged_with_the_tracks_of_its_own_time(monkeypatch):
     assert played(dict.fromkeys(range(40, AREAS), ringing)).refits
     used = [memory for report, memory in memories if report == ringing(3).respondent.report]
     assert len(used) == 2 and used[0] == used[1]
+
+
+def test_an_area_that_had_no_time_to_fit_is_named():
+    ringing = Conduct(reporting(votes=[(0.5, 7, 0.2, 30)]))
+    busy = Conduct(Participant(LocalFit("overloaded")))
+    record = played(dict.fromkeys(range(AREAS), ringing) | {4: busy}, windows=1).standing()[0]
+    assert record.modes and record.unfitted_areas == [4]

@@ -110,3 +110,23 @@ def test_the_refusals_of_8000_areas_fit_in_their_appends():
     cluster = after_a_stop(530, config)
     cluster.network.run_until(cluster.network.now_s + 60)
     assert cluster.ledger.head.last_window_end > cluster.network.now_s - 4
+
+
+@pytest.mark.parametrize(
+    ("late_s", "ledger_s"), [(0.9, 0), (1.3, 0), (1.85, 0), (1.85, 0.2), (0, 0.9), (0.4, 0.9)]
+)
+def test_the_ambient_series_goes_on_while_every_window_is_recorded_late(late_s, ledger_s):
+    cluster = warmed_up(seed=1)
+    network, ledger = cluster.network, cluster.ledger
+    cluster.respondent = lambda area, end: QUIET
+    cluster.config = copy.deepcopy(CONFIG)
+    cluster.config.estimator.sample_wait_s, ledger.slow_s = 1.9, ledger_s
+    for area in cluster.areas.values():
+        area.complete_until = lambda end, now_s: network.now_s >= end + late_s
+        area.start()
+    network.run_until(network.now_s + 20)
+    before = len(ledger.written)
+    network.run_until(network.now_s + 48)
+    records = [entry.record() for _, entry in ledger.written[before:]]
+    assert sum(record.series == "ambient" for record in records) >= 5
+    assert {record.reason for record in records if record.series == "window"} == {"quiet"}

@@ -36,7 +36,13 @@ from swingwatch.estimator.consensus.constraints import Constraints
 from swingwatch.estimator.consensus.exchange import Exchange
 from swingwatch.estimator.consensus.memory import Memory, decode_memory
 from swingwatch.estimator.consensus.plan import encode_targets
-from swingwatch.estimator.report import LocalEstimates, flows_of, has_report_size, is_foreign
+from swingwatch.estimator.report import (
+    STATES,
+    LocalEstimates,
+    flows_of,
+    has_report_size,
+    is_foreign,
+)
 from swingwatch.record import Exclusion, Mode, Notice, Record, Series, Withheld
 
 log = logging.getLogger(__name__)
@@ -203,6 +209,7 @@ class Solve:
             contributing=[area for area in self._areas(heard) if area not in reasons],
             excluded=[Exclusion(area, reasons[area]) for area in sorted(reasons)],
             silent=self._areas(~heard),
+            unfitted=self._areas(estimates.states == STATES.index("overloaded")),
             unwatched={
                 a: n for a, n in zip(roster, estimates.unwatched.tolist(), strict=True) if n
             },

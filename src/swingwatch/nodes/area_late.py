@@ -1,10 +1,13 @@
-"""Looks again at the windows for which samples came late, and reports what they had hidden."""
+"""Looks again at the windows that were skipped, or whose samples came late, and reports swings."""
 
+from collections import deque
 from collections.abc import Callable
 
 from swingwatch.arrays import LATE_S, STEP_S
 from swingwatch.estimator.model import LocalFit, Swings
 from swingwatch.estimator.report import encode_report
+from swingwatch.protocol.messages import MAX_LATE_REPORTS
+from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.swing import same_swing
 
 NOTABLY_LARGER = 1.5  # a late sensor's swing, than the one that was told
@@ -20,12 +23,20 @@ class LateWatch:
         self._look, self._is_whole = look, is_whole
         self._told: dict[int, Swings] = {}  # by the end of each window that can still be added to
         self._lacking: set[int] = set()
-        self._reports: list[tuple[int, bytes]] = []
+        self._reports: deque[tuple[int, bytes]] = deque(maxlen=REVISABLE_S // STEP_S)
+        self._skipped: list[int] = []  # the area had no processor time as they closed
+        self._last_end: int | None = None
+        self._may_catch_up = 0  # windows, before the next one closes
 
     def closed(self, end: int, fit: LocalFit | None) -> None:
         self._told = {old: told for old, told in self._told.items() if 0 < end - old <= LATE_S}
         self._told[end] = (fit or LocalFit("quiet")).swings
         self._lacking &= self._told.keys()
+        first = max((self._last_end or end) + STEP_S, end - REVISABLE_S)
+        self._skipped = [old for old in self._skipped if 0 < end - old <= REVISABLE_S]
+        self._skipped += range(first, end, STEP_S)
+        # While it still skips windows, catching up would cost it more of them.
+        self._last_end, self._may_catch_up = end, 0 if first < end else MAX_LATE_REPORTS
 
     def came_late(self, time_s: float) -> None:
         self._lacking |= {end for end in self._told if end > time_s}
@@ -38,10 +49,13 @@ class LateWatch:
                 told, fit = self._told.pop(end), self._look(end)
                 if fit and not all(_was_told(swing, told) for swing in fit.swings):
                     self._reports.append((end, encode_report(fit)))
+        while self._skipped and self._may_catch_up:
+            end, self._may_catch_up = self._skipped.pop(0), self._may_catch_up - 1
+            if (fit := self._look(end)) and len(fit.swings):
+                self._reports.append((end, encode_report(fit)))
 
     def take_reports(self) -> list[tuple[int, bytes]]:
-        reports, self._reports = self._reports[-(LATE_S // STEP_S + 1) :], []
-        return reports
+        return [self._reports.popleft() for _ in range(min(len(self._reports), MAX_LATE_REPORTS))]
 
 
 def _was_told(swing: Swings, told: Swings) -> bool:

@@ -12,8 +12,10 @@ import msgspec
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
 from swingwatch.files import read_at_most, write_durably
-from swingwatch.ledger.chain import Fenced, Unavailable
+from swingwatch.ledger import keys
+from swingwatch.ledger.chain import BrokenChain, Fenced, Slot, Unavailable
 from swingwatch.ledger.client import Ledger
+from swingwatch.ledger.stored import index_in
 from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
 from swingwatch.protocol.clock import AGREEMENT_S
@@ -21,6 +23,7 @@ from swingwatch.protocol.coordinator import Coordinator, State
 from swingwatch.protocol.messages import FromArea, FromPeer, ToArea
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
 from swingwatch.protocol.timing import Pace
+from swingwatch.record import Record
 
 log = logging.getLogger(__name__)
 
@@ -204,7 +207,23 @@ async def _perform(ledger: Ledger, request: LedgerRequest, leads: bool) -> Ledge
         return await ledger.append(
             request.head, request.records, request.reputation, timeout_s=wait_s
         )
-    entries = await ledger.between("window", request.from_end, request.to_end, RECENT_RECORDS)
+    read = _read_unsealed if request.is_old else _read_standing
+    return await read(ledger, request.from_end, request.to_end)
+
+
+async def _read_unsealed(ledger: Ledger, from_end: int, to_end: int) -> list[Record]:
+    """Neither the stores nor damage to an old record may hold the leader up."""
+    start, stop = (keys.slot(Slot("window", end, 0)) for end in (from_end, to_end + 1))
+    try:
+        slots = index_in((await ledger.etcd.range(start, stop)).kvs, "window", start, stop)
+        first = min((slot.end for slot in slots if slot.version == 1), default=None)
+        return [] if first is None else await _read_standing(ledger, first, to_end)
+    except BrokenChain as error:
+        raise Unavailable(str(error)) from None
+
+
+async def _read_standing(ledger: Ledger, from_end: int, to_end: int) -> list[Record]:
+    entries = await ledger.between("window", from_end, to_end, RECENT_RECORDS)
     highest = {entry.slot.end: entry for entry in entries}
     return [entry.record() for entry in highest.values()]
 

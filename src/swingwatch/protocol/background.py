@@ -3,7 +3,7 @@
 from itertools import count
 from math import inf
 
-from swingwatch.arrays import STEP_S
+from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.attempt import Attempt
 from swingwatch.protocol.messages import Ask, Reported, Subject
@@ -15,6 +15,7 @@ from swingwatch.record import Record
 
 AMBIENT_EVERY_S = 8  # under 10, so that a slow solve still refreshes it within 10 s
 GIVE_UP_S = 4.0
+OLD_READ_S = 30  # of windows at once, so that no window waits long behind the read
 READ_TRIES = 3  # then a gap is filled without the revisions that were owed before it
 
 
@@ -28,6 +29,9 @@ class Background:
         self._without_votes: set[int] = set()
         self._give_up_at_s = inf
         self._ambient_tried_end = self._failed_reads = 0
+        self._prompt_end: int | None = None  # of the last window that left time before the next
+        self._may_read_old = True  # false from a failed read until the next append
+        self.is_late = False  # the attempt began late, and goes on beside the next window's
 
     @property
     def due_at_s(self) -> float:
@@ -42,12 +46,19 @@ class Background:
             return ReadRecent(max(end - REVISABLE_S, (head.lost_after or 0) + STEP_S), end)
         return None
 
+    def unread_old(self, head: Head) -> ReadRecent | None:
+        """Older windows are read only if areas report swings in them."""
+        first = (head.lost_after or 0) + STEP_S
+        if self._revisions and self._may_read_old and (end := self._revisions.unread_end(first)):
+            return ReadRecent(max(end - OLD_READ_S, first), end, is_old=True)
+        return None
+
     def choose(self, head: Head, now_s: float) -> Ask | None:
         """What must be asked of the areas to begin the next, if there is one."""
         if now_s > self._give_up_at_s:
             self.attempt = None
         end = head.last_window_end
-        if self.attempt or end is None or now_s > end + BACKGROUND_UNTIL_S:
+        if end is None or not self._has_time(end, now_s) or self.attempt:
             return None
         number = (head.epoch, next(self._numbers))
         if end >= max(head.last_ambient_end or 0, self._ambient_tried_end) + AMBIENT_EVERY_S:
@@ -63,8 +74,16 @@ class Background:
         self.attempt = Attempt(subject, head, self._roster, reports)
         if subject.series == "window":  # today's tracks would misjudge an old window's swings
             self.attempt.reputation = self._memory_before[subject.end]
-        self._give_up_at_s = now_s + GIVE_UP_S
+        self._give_up_at_s, self.is_late = now_s + GIVE_UP_S, now_s > end + BACKGROUND_UNTIL_S
         return Ask(head.epoch, subject)
+
+    def _has_time(self, end: int, now_s: float) -> bool:
+        """One late window leaves none. Where all are late, this work must still have its turn."""
+        if self._prompt_end is None or now_s <= end + BACKGROUND_UNTIL_S:
+            self._prompt_end = end
+            return now_s <= end + BACKGROUND_UNTIL_S
+        are_all_late = end - self._prompt_end > STEP_S and now_s < end + DEADLINE_S
+        return are_all_late and not self._roster.is_overloaded(since_s=end - STEP_S)
 
     def _can_refit(self, old: Record) -> bool:
         """Without the swings' history, a ringdown over a tone would pass for a mode.
@@ -89,6 +108,16 @@ class Background:
         """What is worth appending. Late swings need no attempt, so no solve can hold them up."""
         if late := self.late_swings(now_s):
             return late
+        return self._take_solved(now_s)
+
+    def take_beside(self, late_swings: list[Record], now_s: float) -> list[Record]:
+        """A late attempt's result, for a window's append. A refit may clash with late swings."""
+        attempt = self.attempt if self.is_late else None
+        if attempt and attempt.record and not (late_swings and attempt.subject.series == "window"):
+            return self._take_solved(now_s)
+        return []
+
+    def _take_solved(self, now_s: float) -> list[Record]:
         attempt, self.attempt = self.attempt, None
         record = attempt.record if attempt else None
         if attempt and record and record.series == "window":
@@ -120,6 +149,12 @@ class Background:
     def answered(self, request: LedgerRequest, answer: LedgerAnswer) -> None:
         if isinstance(request, AppendRecords):
             self._remember(request)
+            self._may_read_old = True
+        if isinstance(request, ReadRecent) and request.is_old:
+            self._may_read_old = isinstance(answer, list)
+            if self._revisions and isinstance(answer, list):
+                self._revisions.read(answer, range(request.from_end, request.to_end + 1, STEP_S))
+            return
         if isinstance(request, ReadRecent):
             self._failed_reads = self._failed_reads + 1 if answer is None else 0
         if isinstance(request, ReadRecent) and isinstance(answer, list):

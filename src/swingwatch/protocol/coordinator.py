@@ -77,6 +77,7 @@ from swingwatch.protocol.timing import (
     READS_AN_APPEND,
     REVISABLE_S,
     ROUND_PACE,
+    SLOW_LEDGER_S,
     WHOLE_SOLVE_S,
     Pace,
     latest_end,
@@ -170,6 +171,9 @@ class Coordinator:
         else:
             while (due_s := self._run_state(now_s)) == AGAIN:
                 pass
+            is_beside = self.state in (State.GATHERING, State.RECORDING)
+            if is_beside and self._term and self._term.background.is_late:
+                due_s = min(due_s, self._step_background(self._term.background, now_s))
             poll_at_s = min(self._beat_at_s, steady_s + max(0.0, due_s - now_s))
         ready, self._ready = self._ready, Ready()
         ready.to_ledger, ready.poll_at_s = self._ledger.take_request(), poll_at_s
@@ -263,17 +267,27 @@ class Coordinator:
         background = term.background
         if (read := background.unread(term.head)) and self._ledger.confirm(-inf, now_s):
             self._ledger.request(read)
-        if now_s >= term.end - EARLY_S:
-            return self._go(State.GATHERING)
         if ask := background.choose(term.head, now_s):
             self._ready.to_areas += [(area, ask) for area in self._roster.linked]
-        if (attempt := background.attempt) and now_s >= attempt.reports.quorum.closes_at_s:
-            self._step(attempt, now_s)
+        if now_s >= term.end - EARLY_S:
+            return self._go(State.GATHERING)
+        self._step_background(background, now_s)
+        is_slow = self._ledger.read_s > SLOW_LEDGER_S
         if not background.has_results(now_s):
             term.idle_at_s = now_s
+            read = None if is_slow else background.unread_old(term.head)
+            if read and self._ledger.confirm(-inf, now_s):
+                self._ledger.request(read)
+        elif is_slow and background.is_late and background.attempt:
+            pass  # the results go with the next window's record
         elif self._may_append(now_s) and (records := background.take_results(now_s)):
             self._append(term, records, term.head.state, now_s)
         return min(background.due_at_s, term.end - EARLY_S)
+
+    def _step_background(self, background: Background, now_s: float) -> float:
+        if (attempt := background.attempt) and now_s >= attempt.reports.quorum.closes_at_s:
+            self._step(attempt, now_s)
+        return background.due_at_s
 
     def _gather(self, term: Term, now_s: float) -> float:
         if now_s >= term.end + LAST_APPEND_S:
@@ -308,6 +322,7 @@ class Coordinator:
         attempt, is_behind = term.attempt, now_s - term.idle_at_s > STEP_S / 2
         if attempt and attempt.record and now_s < term.end + LAST_APPEND_S:
             late = term.background.late_swings(now_s) if is_behind else []
+            late += term.background.take_beside(late, now_s)
             term.weights = attempt.weights
             self._append(term, [attempt.record, *late], attempt.reputation, now_s)
             return inf
@@ -493,8 +508,9 @@ class Coordinator:
         if beat.leading_epoch < self._peers.epoch:
             return
         if self._passing_on_for != (spell := (beat.leading_epoch, now_s // PASS_ON_AGAIN_S)):
+            is_new = not self._passing_on_for or self._passing_on_for[0] != beat.leading_epoch
             self._passing_on_for = spell
-            self._roster.heard.pass_on_afresh()
+            self._roster.heard.pass_on_afresh(old_too=is_new)
         if reports := self._roster.heard.pass_on(set(beat.unheard)):
             self._ready.to_one_peer.append((leader, PassedOn(reports)))
 

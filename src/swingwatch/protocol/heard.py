@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from itertools import compress
+from itertools import compress, islice
 
 from swingwatch.arrays import STEP_S
 from swingwatch.estimator.certify.sources import Lines
@@ -18,13 +18,14 @@ log = logging.getLogger(__name__)
 
 # At each of these times after its end, a window gains one turn to have late swings added. Liars
 # can use up a turn, but then an honest area's swing goes into the next. The third is for samples
-# that are 10 s late, and the last for areas that were cut off.
-TURNS_S = (0.9, 2.9, 12.9, REVISABLE_S - 3.1)
+# that are 10 s late, and the last two for areas that were cut off.
+TURNS_S = (0.9, 2.9, 12.9, REVISABLE_S - 3.1, HEARD_FOR_S - 3.1)
 # Listing a window's swings takes time in proportion to its notices, whose number liars set. A step
 # begins no further window after this many, so that the leader's beats leave in between.
 NOTICES_A_STEP = 100
 REPORTS_A_NOTICE = 100  # reading that many takes about as long
 PASSED_AT_ONCE = 200
+THINNED_AT_ONCE = 8
 
 
 @dataclass
@@ -34,12 +35,14 @@ class _Window:
     first: dict[int, bytes] = field(default_factory=dict)
     late: dict[int, bytes] = field(default_factory=dict)  # from samples that came after the first
     passed_on: dict[bool, set[int]] = field(default_factory=lambda: {True: set(), False: set()})
+    taken: int = 0  # reports so far, those that have been forgotten included
+    is_old: bool = False  # it has a record and can get no refit, so only swings still matter
 
 
 class Heard:
     def __init__(self) -> None:
         self._windows: dict[int, _Window] = {}  # by end
-        self._recorded_end = 0
+        self._old_before_s = 0.0
         self._work = 0.0
 
     @property
@@ -51,11 +54,11 @@ class Heard:
         self._work = 0.0
 
     def ends(self) -> list[int]:
-        return sorted(self._windows)
+        return sorted(end for end, each in self._windows.items() if each.first or each.late)
 
     def count(self, end: int) -> int:
         window = self._windows.get(end)
-        return len(window.first) + len(window.late) if window else 0
+        return window.taken if window else 0
 
     def pass_on(self, areas: set[int]) -> list[tuple[int, int, bool, bytes]]:
         """Some of their reports that have a swing, the newest first, and each only once."""
@@ -70,22 +73,30 @@ class Heard:
                 break
         return found
 
-    def pass_on_afresh(self) -> None:
+    def pass_on_afresh(self, *, old_too: bool) -> None:
         for window in self._windows.values():
-            window.passed_on = {True: set(), False: set()}
+            if old_too or not window.is_old:
+                window.passed_on = {True: set(), False: set()}
 
     def add(self, area: int, end: int, is_first: bool, report: bytes, now_s: float) -> None:
         is_wanted = end % STEP_S == 0 and self.wanted_since_s(now_s) < end < now_s + 1
-        if is_wanted and has_report_size(report):
-            window = self._windows.get(end) or self._windows.setdefault(end, _Window())
-            (window.first if is_first else window.late).setdefault(area, report)
+        is_old = end < self._old_before_s
+        if is_wanted and has_report_size(report) and (not is_old or has_swing(report)):
+            window = self._windows.get(end) or self._windows.setdefault(end, _Window(is_old=is_old))
+            reports = window.first if is_first else window.late
+            window.taken += area not in reports
+            reports.setdefault(area, report)
 
     def wanted_since_s(self, now_s: float) -> float:
-        """Later windows have no record yet, or can be revised: an outage does not age them."""
-        return max(min(self._recorded_end, now_s) - REVISABLE_S, now_s - HEARD_FOR_S)
+        return now_s - HEARD_FOR_S
 
     def forget_old(self, recorded_end: int, now_s: float) -> None:
-        self._recorded_end = recorded_end
+        """An outage makes no window old. Those that its end does are thinned a few at a time."""
+        self._old_before_s = min(recorded_end, now_s) - REVISABLE_S
+        aged = (w for end, w in self._windows.items() if end < self._old_before_s and not w.is_old)
+        for window in islice(aged, THINNED_AT_ONCE):
+            window.first = {area: r for area, r in window.first.items() if has_swing(r)}
+            window.is_old = True
         oldest_s = self.wanted_since_s(now_s)
         self._windows = {
             end: each for end, each in self._windows.items() if oldest_s <= end < now_s + 2
@@ -96,11 +107,15 @@ class Heard:
         window = self._of(record)
         return window.first.keys() & record.silent, len(window.late)
 
-    def without_votes(self, record: Record) -> set[int]:
-        """The silent areas whose late reports need no solve. The others' votes await a refit."""
+    def without_votes(self, record: Record) -> dict[int, int]:
+        """The silent areas whose late reports need no solve, each with its unwatched sensors.
+
+        The others' votes await a refit.
+        """
         areas = sorted(self.uncounted(record)[0])
         estimates = LocalEstimates.read(areas, self._of(record).first)
-        return set(compress(areas, estimates.valid & ~estimates.modes[..., HZ].any(1)))
+        counts = zip(areas, estimates.unwatched.tolist(), strict=True)
+        return dict(compress(counts, estimates.valid & ~estimates.modes[..., HZ].any(1)))
 
     def notices(
         self, record: Record, lines: Lines, refits: Mapping[int, bytes] | None = None

@@ -31,6 +31,7 @@ class ReadRecent:
 
     from_end: int
     to_end: int
+    is_old: bool = False  # then those are left out that are sealed, as they cannot be revised
 
 
 LedgerRequest = ReadHead | Claim | AppendRecords | ReadRecent

@@ -8,18 +8,19 @@ and each has its own limit, so that neither can use up the other.
 2. Refits, `MAX_REFITS` at most. Every area fits again, so liars' news alone orders none.
 
 A window's version is never above 1 + `MAX_REFITS` + its turns so far, whoever wrote the earlier
-ones. So no failover renews a limit, and the last turn always has a version left.
+ones. So no failover renews a limit. The last version of all is kept for the last turn.
 """
 
 from bisect import bisect_right
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from swingwatch.ledger.chain import MAX_VERSIONS
 from swingwatch.protocol.heard import TURNS_S
 from swingwatch.protocol.roster import Roster
-from swingwatch.protocol.timing import REVISABLE_S
+from swingwatch.protocol.timing import HEARD_FOR_S, REVISABLE_S
 from swingwatch.record import Record
 
 MAX_REFITS = 2
@@ -45,9 +46,12 @@ class _Window:
     unwritten: Record | None = None
     counted: tuple[set[int], int] = field(default_factory=lambda: (set(), 0))
     turns_used: int = 0
+    settled_at: int = 0  # its count of reports, when those last had nothing that was not counted
 
     def has_room(self, now_s: float) -> bool:
-        return self.standing.version <= MAX_REFITS + self._turns(now_s)
+        turns = self._turns(now_s)
+        most = MAX_VERSIONS if turns == len(TURNS_S) else MAX_VERSIONS - 1
+        return self.standing.version < min(1 + MAX_REFITS + turns, most)
 
     def has_turn(self, now_s: float) -> bool:
         return self.turns_used < self._turns(now_s) and self.has_room(now_s)
@@ -59,7 +63,7 @@ class _Window:
         if self.unwritten and self.unwritten is not record:  # a refit took its version
             assert self.unwritten.version == record.version, "P1: versions come one at a time"
             self.counted, self.turns_used = (set(), 0), self.turns_used - 1
-        self.standing, self.unwritten = record, None
+        self.standing, self.unwritten, self.settled_at = record, None, 0
 
 
 class Revisions:
@@ -69,21 +73,44 @@ class Revisions:
         """`refits` has the windows that this leader recorded, by their ends."""
         self._roster, self._refits = roster, {} if refits is None else refits
         self._windows: dict[int, _Window] = {}  # by end
-        for record in sorted(records, key=lambda record: record.version):
-            self.published(record)
-        for end, window in self._windows.items():
-            ordered = self._refits[end].ordered if end in self._refits else MAX_REFITS
-            window.turns_used = max(0, window.standing.version - 1 - ordered)
+        self._sought: set[int] = set()  # old windows that the ledger was asked for
+        self._newest_end = 0
+        self.read(records)
+
+    def read(self, records: list[Record], sought: Iterable[int] = ()) -> None:
+        """Takes windows from the ledger. Any `sought` that it left out are not asked for again."""
+        self._sought = {end for end in (*self._sought, *sought) if self._is_kept(end)}
+        for record in sorted(records, key=lambda record: -record.version):
+            if record.series == "window" and (end := record.window.end) not in self._windows:
+                # Unknown refits count as one, or failovers would give liars the last two turns.
+                ordered = self._refits[end].ordered if end in self._refits else MAX_REFITS - 1
+                self._windows[end] = _Window(
+                    record, turns_used=max(0, record.version - 1 - ordered)
+                )
+                self._newest_end = max(self._newest_end, end)
+
+    def unread_end(self, first_end: int) -> int | None:
+        """The newest old window from there on in which areas report a swing, and that it lacks."""
+        ends = (e for e in self._roster.heard.ends() if first_end <= e and self._is_old(e))
+        unread = (end for end in ends if end not in self._windows and end not in self._sought)
+        return max(filter(self._is_kept, unread), default=None)
 
     def published(self, record: Record) -> None:
         if record.series == "window":
             self._windows.setdefault(record.window.end, _Window(record)).published(record)
-            for end in [end for end in self._windows if record.window.end - end > REVISABLE_S]:
-                del self._windows[end]
+            self._newest_end = max(self._newest_end, record.window.end)
+            self._windows = {e: w for e, w in self._windows.items() if self._is_kept(e)}
+
+    def _is_old(self, end: int) -> bool:
+        return self._newest_end - end > REVISABLE_S
+
+    def _is_kept(self, end: int) -> bool:
+        return self._newest_end - end <= HEARD_FOR_S
 
     def with_late_swings(self, now_s: float) -> list[Record]:
-        """They are offered again until they are published."""
-        heard, windows = self._roster.heard, [self._windows[end] for end in sorted(self._windows)]
+        """They are offered again until they are published. Old windows hold up no recent one."""
+        ends = sorted(self._windows, key=lambda end: (self._is_old(end), end))
+        heard, windows = self._roster.heard, [self._windows[end] for end in ends]
         unwritten = sum(window.unwritten is not None for window in windows)
         for window in windows:
             if unwritten < MAX_UNWRITTEN and not heard.needs_rest and self._is_due(window, now_s):
@@ -94,14 +121,19 @@ class Revisions:
         return [window.unwritten for window in windows if window.unwritten]
 
     def oldest_due_end(self, now_s: float) -> int | None:
-        """Of the windows whose late reports have not been looked at, or not been written."""
-        windows = sorted(self._windows.items())
+        """Of the recent windows whose late reports have not been looked at, or not been written."""
+        windows = sorted(each for each in self._windows.items() if not self._is_old(each[0]))
         return next((e for e, w in windows if w.unwritten or self._is_due(w, now_s)), None)
 
     def _is_due(self, window: _Window, now_s: float) -> bool:
-        if window.unwritten or not window.has_turn(now_s):
+        heard = self._roster.heard
+        count = heard.count(window.standing.window.end)
+        if window.unwritten or count == window.settled_at or not window.has_turn(now_s):
             return False
-        return self._roster.heard.uncounted(window.standing) != window.counted
+        areas, late_reports = heard.uncounted(window.standing)
+        if areas <= window.counted[0] and late_reports <= window.counted[1]:
+            window.settled_at = count
+        return window.settled_at != count
 
     def next_refit(self, now_s: float) -> Record | None:
         """The oldest record that more than f honest areas have something new to say about.
@@ -146,15 +178,16 @@ class Revisions:
         new.notices = old.notices + added
         if new.reason == "quiet" and new.notices:
             new.reason = "unmeasured_swing"
-        heard_late = self._roster.heard.without_votes(new) if new.reason in WITHOUT_VOTES else set()
+        heard_late = self._roster.heard.without_votes(new) if new.reason in WITHOUT_VOTES else {}
         new.silent = [area for area in new.silent if area not in heard_late]
         new.contributing = sorted([*new.contributing, *heard_late])
         assert new.notices[: len(old.notices)] == old.notices, "P6: revisions only add"
-        return new if added or estimate is not old or self._were_warning(heard_late) else None
+        return new if added or estimate is not old or self._were_warning({*heard_late}) else None
 
     def _were_warning(self, areas: set[int]) -> bool:
         """Silence ends no alarm, so it is news that such an area has been heard and is calm."""
-        notices = (notice for each in self._windows.values() for notice in each.standing.notices)
+        recent = (each for end, each in self._windows.items() if not self._is_old(end))
+        notices = (notice for each in recent for notice in each.standing.notices)
         return any(n.kind != "oscillating" and not areas.isdisjoint(n.areas) for n in notices)
 
 

@@ -11,6 +11,7 @@ WHOLE_SOLVE_S = 1.0
 LEDGER_GRACE_S = 0.25  # for a leader to send its append again, and have it committed
 READS_AN_APPEND = 4  # in time: a slow ledger must answer a read first, and a write takes longer
 HEAD_LASTS_S = 0.5
+SLOW_LEDGER_S = 0.25  # for a read: requests that can wait must then not come before a window's
 LAST_REPORTS_S = 0.08  # how much longer a solve with no rounds waits for every live area
 # Measured from a window's end.
 EARLY_S = 0.1  # its last frame is stamped before the end, so reports may be too

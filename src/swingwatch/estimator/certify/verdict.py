@@ -27,6 +27,7 @@ class Verdict:
     excluded: list[Exclusion]
     silent: list[int]
     unwatched: dict[int, int]  # sensors, by area; absent means none
+    unfitted: list[int]
     weights: dict[int, float]  # of every area that opened, from 0 to 1
     reputation: bytes
     rounds: int  # those that the coordinator worked out by itself included
@@ -47,4 +48,5 @@ class Verdict:
             silent=self.silent,
             unwatched_sensors=sum(self.unwatched.values()),
             unwatched_areas=sorted(self.unwatched),
+            unfitted_areas=self.unfitted,
         )

@@ -2,10 +2,14 @@
 
 **Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it.
 
-**How it shows.** One fall of 24 in ambient damping raised no alarm in 10 minutes. A mode that is certified at 1% after 8%, beside one that is over twice as loud, raises none in that time either.
+**How it showed.** One fall of 24 in ambient damping raised no alarm in 10 minutes. A mode that is certified at 1% after 8%, beside one that is over twice as loud, raises none in that time either.
 
 **Cause.** For the faint mode, `_is_main_mode` in `alarms/evidence.py` asks for half of the loudest mode's size, unless the band is named. Why the one fall of 24 was missed is not known.
 
-**Open.** No fix has been tried. The rule keeps an ordinary day's narrow peaks from raising alarms.
+**Fix.** A mode that was surely well damped for most of the last half hour alarms at any size once its low damping is certified.
 
-**Test.** `test_ad21_*` in `tests/known/test_admitted_rules.py`, which is expected to fail.
+**Test.** `test_a_faint_mode_that_falls_*` in `tests/gateway/test_alarm_main_modes.py`.
+
+**Cost.** The recordings of mains sockets raise no more alarms than before.
+
+**Open.** A faint mode whose low damping is withheld still needs half of the loudest mode's size. The one fall of 24 has not been run again.

@@ -2,10 +2,12 @@
 
 **Found by** the model that tried the console as an operator would.
 
-**How it shows.** In `forced`, a second confirmed event lies inside the forced one, from 88 s to 104 s. The tester saw it as poorly damped, and the test sees it as sustained.
+**How it showed.** In `forced`, a second confirmed event lies inside the forced one, from 88 s to 104 s. The tester saw it as poorly damped, and the test sees it as sustained.
 
 **Cause.** After a short circuit, the tone's notices stray from 0.726 to 0.686 Hz, and the tracker begins another swing for them.
 
-**Open.** No fix has been tried.
+**Fix.** It is that of GW10: a swing keeps its certified frequency for 20 s, and stray notices go to it first. A forced event's frequency is now the certified one, and not that of its largest notice.
 
-**Test.** `test_cn18_*` in `tests/known/test_console_events.py`, which is expected to fail.
+**Test.** `test_one_forcing_is_one_event` in `tests/events/test_scenarios.py`.
+
+**Cost.** None was seen. Gateways work out their events again once.

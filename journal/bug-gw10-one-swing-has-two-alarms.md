@@ -2,10 +2,13 @@
 
 **Found by** the model that reviewed the gateway's code.
 
-**How it shows.** One forced swing can have two alarms.
+**How it showed.** One forced swing can have two alarms.
 
 **Cause.** An alarm takes the frequency of the largest notice, and the judge matches alarms by that alone.
 
-**Open.** No fix has been tried.
+**Fix.** For 20 s after a tone was certified, its swing and its alarm have the certified frequency, and notices that are the same swing go to it first. A certified tone takes over an
+alarm beside it that rough notices raised, if those have stopped and the tone's level is as high. If that alarm was acknowledged, it must be again.
 
-**Test.** `test_gw10_*` in `tests/known/test_alarms.py`, which is expected to fail.
+**Test.** `tests/gateway/test_alarm_one_swing.py`.
+
+**Cost.** The alarm of a tone that wanders lags by up to 20 s while the tone is not certified.

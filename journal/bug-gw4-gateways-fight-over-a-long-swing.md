@@ -2,10 +2,13 @@
 
 **Found by** the model that reviewed the gateway's code.
 
-**How it shows.** After one gateway restarts during a swing of over an hour, the gateways restate its alarm in turn, and clear its acknowledgement.
+**How it showed.** After one gateway restarts during a swing of over an hour, the gateways restate its alarm in turn, and clear its acknowledgement.
 
 **Cause.** A swing's kind and id depend on its whole life, but a gateway that starts reads only 2,400 records. `_is_new_danger` takes another event id for another swing.
 
-**Open.** No fix has been tried.
+**Fix.** A swing counts as driven for 20 minutes after it was last certified as forced, which is less than any gateway has read before it decides. A gateway
+that started in the middle of a swing keeps the event id that the alarm has.
 
-**Test.** `test_gw4_*` in `tests/known/test_alarms.py`, which is expected to fail.
+**Test.** `test_an_acknowledgement_stands_when_a_gateway_restarts_*` in `tests/gateway/test_alarm_restarts.py`.
+
+**Cost.** A tone that has not been certified for 20 minutes is renamed `sustained`, which needs no new acknowledgement.

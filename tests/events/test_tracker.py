@@ -1,6 +1,7 @@
 import random
 
 import msgspec
+import pytest
 from support.records import mode, notice, record, withheld
 
 from swingwatch.events import Tracker, find_events
@@ -163,3 +164,23 @@ def test_a_station_that_is_its_own_area_is_named_once():
     for terminal, words in [("Ash", "Ash"), ("Ash/Line 2", "Ash (Line 2)"), ("Elm", "Ash (Elm)")]:
         source = Source(area=1, terminal=terminal, margin=3, corroborated=True)
         assert source_words([1], source, {1: "Ash"}) == words
+
+
+@pytest.mark.parametrize(
+    ("kind", "missed", "count"),
+    [("sustained", 100, 1), ("sustained", 400, 2), ("oscillating", 20, 2)],
+)
+def test_only_a_steady_swing_is_one_event_through_an_outage_of_minutes(kind, missed, count):
+    swing, gap = notice(kind, amplitude=30), range(120, 120 + 2 * missed, 2)
+    records = windows(*[[swing]] * 10) + [record(end, reason="missed_deadline") for end in gap]
+    records += windows(*calm(3), *[[swing]] * 10, *calm(20), first_end=gap.stop)
+    events = find_events(records)
+    assert [event.cut_short for event in events] == [True] * (count - 1) + [False]
+
+
+def test_a_liar_cannot_put_the_peak_in_a_faint_window():
+    def swing(sure_mhz, loudest_mhz):
+        return [notice("sustained", amplitude=loudest_mhz, confirmed_mhz=sure_mhz)]
+
+    (event,) = find_events(windows(swing(2, 500), swing(30, 40), swing(28, 60), swing(9, 9)))
+    assert event.peak_at == 104

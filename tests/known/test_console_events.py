@@ -1,20 +1,14 @@
-"""Open bugs of events and alarms, on the simulator's own scenarios with 12 areas and seed 0."""
+"""An open bug of the estimates, on the simulator's own scenarios with 12 areas and seed 0."""
 
 import json
 
 import msgspec
 import numpy as np
 import pytest
-from msgspec.structs import replace
-from support.known import xfail_always, xfail_mostly
-from support.records import mode, notice, record, withheld
+from support.known import xfail_mostly
 
 import swingwatch
 from swingwatch.arrays import RATE_HZ
-from swingwatch.config import GatewaySettings
-from swingwatch.events.sightings import sightings_in
-from swingwatch.events.tracker import find_events
-from swingwatch.gateway.alarms.judge import UnattendedAlarms, alarm_events
 from swingwatch.record import Record
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
@@ -23,7 +17,6 @@ pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("simulated events")]
 
 AREAS = 12
 TONE_HZ, FORCED_UNTIL_S = 0.708, 130
-FAULTS_S = 7, 43, 79, 115
 
 
 def world_of(name):
@@ -49,73 +42,6 @@ def forced(tmp_path_factory):
 
 def near(entries, hz, within_hz=0.03):
     return [each for each in entries if abs((each.frequency_hz or 0) - hz) <= within_hz]
-
-
-@xfail_mostly(reason="CN1: a gap renames a growing swing, and clears its acknowledgement")
-def test_cn1_a_growing_swing_stays_acknowledged_through_a_gap(tmp_path):
-    """The damping is -1% from 80 s on, and the operator acknowledges just before the gap."""
-    alarms = UnattendedAlarms(GatewaySettings(), {})
-    for window in records_of(tmp_path, world_of("unstable"), 120, gap_s=(100, 110)):
-        list(alarms.add(window))
-        if window.window.end == 100:
-            assert [alarm.kind for alarm in alarms.book.active()] == ["growing"]
-            (seen,) = alarms.book.active()
-            alarms.book.alarms[seen.id] = replace(seen, acknowledged_at=100, acknowledged_by="day")
-    assert alarms.book.alarms[seen.id].acknowledged_by == "day"
-
-
-@xfail_mostly(reason="CN3: a ringdown is counted into a tone's size")
-def test_cn3_a_fault_does_not_double_the_size_of_a_steady_tone(forced):
-    """The tone has 25 mHz in the second loudest area, and 60 in the loudest."""
-    alarms = near((each.alarm for each in alarm_events(forced, GatewaySettings(), {})), TONE_HZ)
-    assert max(alarm.amplitude_mhz for alarm in alarms) < 75
-
-
-@xfail_mostly(reason="CN10: one event spans several faults")
-def test_cn10_each_fault_starts_its_own_ringdowns(forced):
-    """A window may still hold the last ringdown for some seconds after the next fault."""
-    ringdowns = [event for event in find_events(forced) if event.kind == "ringdown" and event.end]
-    joined = [e for e in ringdowns if any(e.start < at_s < e.end - 20 for at_s in FAULTS_S)]
-    assert [(event.frequency_hz, event.start, event.end) for event in joined] == []
-
-
-@xfail_mostly(reason="CN11: an event's peak points to the wrong record")
-def test_cn11_the_peaks_record_holds_the_peak(forced):
-    by_end = {each.window.end: sightings_in(each) for each in forced}
-
-    def share_held(event):
-        seen = near(by_end[event.peak_at], event.frequency_hz, 0.06)
-        return max(each.loudest.mhz for each in seen) / event.peak_mhz
-
-    assert min(map(share_held, find_events(forced))) >= 0.8
-
-
-@xfail_mostly(reason="CN15: a restart splits a forced event")
-def test_cn15_a_forcing_that_goes_on_through_a_restart_is_one_event(tmp_path):
-    """The cluster is stopped from 76 s to 100 s, and the windows between are missed."""
-    records = [
-        record(each.window.end, reason="missed_deadline") if 76 < each.window.end <= 100 else each
-        for each in records_of(tmp_path, world_of("forced"), FORCED_UNTIL_S, gap_s=(76, 100))
-    ]
-    events = [event for event in near(find_events(records), TONE_HZ) if event.confirmed]
-    assert len(events) == 1, [(event.kind, event.start, event.end) for event in events]
-
-
-@xfail_always(reason="CN17: a forced event starts 20 s before its forcing")
-def test_cn17_a_forced_event_does_not_start_with_a_faint_reading_of_the_ringdown_before():
-    """The frequencies and sizes are those that `up` recorded. The forcing starts at 400 s."""
-    said = {380: [withheld(0.7536, 0.565)], 386: [withheld(0.7574, 1.789)]}
-    said[404] = [notice("oscillating", 0.7294, 30.2)]
-    said[406] = [notice("oscillating", 0.7139, 39.3)]
-    tone = [mode(TONE_HZ, 0, kind="forced"), notice("sustained", TONE_HZ, 30)]
-    records = (record(end, *said.get(end, tone * (end > 406))) for end in range(370, 440, 2))
-    assert min(event.start for event in find_events(records) if event.kind == "forced") >= 400
-
-
-@xfail_mostly(reason="CN18: one forcing is filed as two dangerous events")
-def test_cn18_one_forcing_is_one_event(forced):
-    events = [event for event in near(find_events(forced), TONE_HZ) if event.confirmed]
-    assert [event.kind for event in events] == ["forced"]
 
 
 @xfail_mostly(reason="PC13: a mode is published between two true ones")

@@ -6,14 +6,13 @@ import numpy as np
 from support.known import xfail_always
 from support.scenes import QUIET, alarms_of, records_of, told, voting
 
-from bench.notices.cluster import START, Conduct, fit_of, play
+from bench.notices.cluster import Conduct, fit_of, play
 from swingwatch.config import Line
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.flows import Flow, SwingFlows
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import SUSTAINED
 from swingwatch.estimator.solve import Solve
-from swingwatch.record import Window
 
 ROSTER, LIARS = range(40), range(4)
 
@@ -146,24 +145,3 @@ def test_li9_one_drifting_clock_and_the_liars_are_no_split_grid():
     windows = [window(number) for number in range(10)]
     assert not alarms_of(records_of(windows, liars_absent=True))
     assert not told(confirmed(alarms_of(records_of(windows))))
-
-
-@xfail_always(reason="LI14: liars hide an ambient emergency by their amplitudes")
-def test_li14_liars_cannot_hide_the_ambient_emergency_of_a_mode_that_all_areas_certify():
-    """400 areas see modes of 8% and 2%. The 40 liars change nothing but their own amplitudes."""
-    shape = np.linspace(0.01, 1, 400)[np.random.default_rng(1).permutation(400)]
-
-    def levels(lie_mhz: tuple[float, float] | None) -> list[str]:
-        sent = {}
-        for area, size in enumerate(shape):
-            healthy_mhz, poor_mhz = lie_mhz if lie_mhz and area < 40 else (size, 0.85 * size)
-            votes = [(0.3, 8, 0.8, healthy_mhz, 0, 1 / 3), (0.6, 2, 0.3, poor_mhz, 0, 1 / 3)]
-            sent[area] = Participant(replace(voting(votes), state="too_uncertain"))
-        verdict = solve_in_process("ambient", range(400), 40, sent)
-        assert [round(mode.damping_pct) for mode in verdict.modes] == [8, 2]
-        ends = range(START, START + 800, 8)
-        records = [verdict.as_record(Window(end - 1200, end)) for end in ends]
-        return [event.alarm.level for event in alarms_of(records)]
-
-    assert levels(None) == ["emergency"]
-    assert levels((9, 0)) == ["emergency"]

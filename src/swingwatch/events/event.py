@@ -1,14 +1,19 @@
 """An event, and the running totals from which it is told."""
 
 from collections.abc import Sequence
+from operator import itemgetter
 
 from msgspec import Struct
 
-from swingwatch.events.sightings import GRAVITY, Kind, Sighting, Size, gravest
+from swingwatch.events.sightings import DISPUTED_FACTOR, GRAVITY, Kind, Sighting, Size, gravest
 from swingwatch.record import Series, Source
 
 WINDOWS_TO_COUNT = 3  # a kind that no model certifies must last this long to describe an event
 FAINT_WINDOWS = 12  # longer than a window, so that one burst of noise cannot fill them
+TONE_KEPT_S = 20  # a fault stays in the windows for this long
+DRIVEN_S = (
+    1200  # since a tone was certified. Every gateway has read that far back, however new it is
+)
 MOST_SOURCES, MOST_CONFIRMED_AREAS = 3, 5
 
 
@@ -39,6 +44,8 @@ class Peak(Struct):
 
     sighting: Sighting
     loudest: Size
+    at: int  # the window with the loudest mHz, unless too few areas bear that out
+    at_mhz: float
 
 
 class Totals(Struct):
@@ -46,6 +53,7 @@ class Totals(Struct):
     kinds: dict[Kind, int] = {}  # in how many windows each applied
     windows_standing_out: int = 0
     forced_in_a_row: int = 0
+    tones: list[Sighting] = []  # the last two that were certified as forced
     peak: Peak | None = None
     forced_peak: Peak | None = None  # while it was a steady tone, and no fault rang beside it
     sharpest: Sighting | None = None
@@ -59,6 +67,7 @@ class Totals(Struct):
         self.windows_standing_out += any(each.stands_out for each in sightings)
         self.kinds |= {kind: self.kinds.get(kind, 0) + 1 for kind in kinds}
         self.forced_in_a_row = self.forced_in_a_row + 1 if "forced" in kinds else 0
+        self.tones = (self.tones + [s for s in sightings if s.kind == "forced"][:1])[-2:]
         self.peak = _higher(self.peak, sightings)
         if self.forced_in_a_row >= WINDOWS_TO_COUNT:
             self.forced_peak = _higher(self.forced_peak, sightings)
@@ -77,9 +86,14 @@ class Totals(Struct):
             return "forced"
         return "ringdown" if kind == "oscillating" and self.is_certified() else kind
 
-    def is_driven(self) -> bool:
+    def is_driven(self, end: int) -> bool:
         """Then what a fit reads as it starts or stops is no mode's damping."""
-        return self.kinds.get("forced", 0) > 1
+        return len(self.tones) > 1 and end - self.tones[0].end < DRIVEN_S
+
+    def tone_hz(self, end: int) -> float | None:
+        """A model places a tone far better than its notices do, which stray after a fault."""
+        is_recent = self.tones and end - self.tones[-1].end <= TONE_KEPT_S
+        return self.tones[-1].frequency_hz if is_recent else None
 
     def is_certified(self) -> bool:
         return self.sharpest is not None and self.sharpest.damping_pct is not None
@@ -98,6 +112,7 @@ class Totals(Struct):
         assert peak is not None, "a swing is seen before it is told"
         sharpest = None if kind == "forced" else self.sharpest
         certified = sharpest if self.is_certified() else None
+        placed = self.tones[-1] if kind == "forced" else certified or peak.sighting
         votes = self.source_votes
         # An area that a few stray windows named is no source.
         named = [area for area in votes if 2 * votes[area] >= max(votes.values())]
@@ -107,10 +122,10 @@ class Totals(Struct):
             start=start,
             end=None,
             kind=kind,
-            frequency_hz=(certified or peak.sighting).frequency_hz,
+            frequency_hz=placed.frequency_hz,
             peak_mhz=peak.loudest.mhz,
             peak_mw=peak.loudest.mw,
-            peak_at=peak.sighting.end,
+            peak_at=peak.at,
             confirmed_mhz=peak.sighting.size.mhz if confirmed else None,
             damping_pct=certified.damping_pct if certified else None,
             damping_range_pct=sharpest.damping_range_pct if sharpest and not certified else None,
@@ -137,6 +152,15 @@ def _higher(peak: Peak | None, sightings: Sequence[Sighting]) -> Peak:
     sizes = [each.loudest for each in sightings] + ([peak.loudest] if peak else [])
     megawatts = [each.mw for each in sizes if each.mw is not None]
     loudest = Size(max(each.mhz for each in sizes), max(megawatts, default=None))
-    if peak is None or present_size(largest) > present_size(peak.sighting):
-        return Peak(largest, loudest)
-    return Peak(peak.sighting, loudest)
+    if peak is None:
+        return Peak(largest, loudest, largest.end, _borne_out_mhz(sightings))
+    mhz, at = max(
+        (peak.at_mhz, peak.at), (_borne_out_mhz(sightings), largest.end), key=itemgetter(0)
+    )
+    return Peak(max(peak.sighting, largest, key=present_size), loudest, at, mhz)
+
+
+def _borne_out_mhz(sightings: Sequence[Sighting]) -> float:
+    """Liars must not lead a report away from the swing."""
+    sure_mhz = max(each.size.mhz for each in sightings)
+    return min(max(each.loudest.mhz for each in sightings), DISPUTED_FACTOR * sure_mhz)

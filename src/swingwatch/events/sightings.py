@@ -21,6 +21,7 @@ Kind = Literal[
 ]
 GRAVITY: dict[Kind, int] = {kind: rank for rank, kind in enumerate(get_args(Kind))}
 STANDS_OUT = 10.0  # times the ambient level, which noise does not reach
+DISPUTED_FACTOR = 4.0  # a swing's loudest area is seldom this far above its confirmed size
 ROUNDING_HZ = 2e-5  # between two frequencies of a record
 # These refusals describe the grid. Every other one means that the monitor could not see.
 GRID_REASONS = frozenset({"quiet", "disturbance_in_progress", "too_uncertain", "unmeasured_swing"})

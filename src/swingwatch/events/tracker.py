@@ -18,10 +18,11 @@ from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place,
 from swingwatch.record import Record, Series
 from swingwatch.swing import same_swing
 
-TRACKER_VERSION = 3  # raise it when the same records would give other events
+TRACKER_VERSION = 4  # raise it when the same records would give other events
 GAP_S: dict[Series, int] = {"window": WINDOW_S, "ambient": 180}  # unseen for longer, it has ended
 REVISABLE_S = 90  # coordinators revise only the last minute
 EARLY_WORD_S = 60  # how long before its confirmation a minority may have seen a swing
+LONGEST_BLIND_S = 600  # a steady swing that is there before and after an outage this long is one
 FRESH_DISTURBANCE = 3.0  # a dying swing that falls and then jumps by this factor is a new one
 
 
@@ -35,13 +36,21 @@ class Swing(Struct, kw_only=True, eq=False):
     frequency_hz: float  # the newest, which follows a swing that wanders
     struck_at: int | None = None  # from here on, it is a new disturbance's swing
     seen_gone: bool = False  # a window that saw the grid has not named it
+    blind_s: int = 0  # since its last window, in which it may have gone on unseen
     recent: dict[int, list[Sighting]] = {}  # of the windows that may still be revised, by end
     settled: Totals = msgspec.field(default_factory=Totals)  # of the windows before those
     totals: Totals = msgspec.field(default_factory=Totals)  # of all
 
     def lasts_at(self, end: int) -> bool:
-        is_near = self.start - GAP_S[self.series] <= end <= self.last + GAP_S[self.series]
+        is_near = self.start - GAP_S[self.series] <= end <= self.ends_by
         return is_near and (self.struck_at is None or end < self.struck_at)
+
+    @property
+    def ends_by(self) -> int:
+        return self.last + GAP_S[self.series] + self.blind_s
+
+    def is_dying(self) -> bool:
+        return GRAVITY[self.totals.kind()] <= GRAVITY["poorly_damped"]
 
     @property
     def place_hz(self) -> float | None:
@@ -79,19 +88,27 @@ class Swing(Struct, kw_only=True, eq=False):
         for at in [end] if is_newest else self.recent:
             self.totals.add(self.recent[at])
         if sightings and end >= self.last:
-            self.last, self.seen_gone = end, False
+            self.last, self.seen_gone, self.blind_s = end, False, 0
             # It moves only with all its sightings, so that liars cannot lead it from an honest one.
             hz = max(sightings, key=lambda s: (s.listed_as == "mode", s.size.mhz)).frequency_hz
+            hz = self.totals.tone_hz(end) or hz
             if all(same_swing(hz, each.frequency_hz) for each in sightings):
                 self.frequency_hz = hz
 
-    def is_disturbed_again(self, end: int, sightings: list[Sighting]) -> bool:
+    def is_disturbed_again(self, end: int, sightings: list[Sighting], disturbed_at: int) -> bool:
+        """`disturbed_at` is the first window of the newest disturbance that the records name."""
         peak, before = self.totals.peak, self.recent.get(self.last)
         if self.series == "ambient" or end <= self.last or not (peak and before):
             return False
+        if not self.is_dying():
+            return False
+        if self.confirmed and self.start < disturbed_at < end:
+            return True
         before_mhz, now_mhz = (max(each.size.mhz for each in said) for said in (before, sightings))
-        is_dying = GRAVITY[self.totals.kind()] <= GRAVITY["poorly_damped"]
-        return is_dying and FRESH_DISTURBANCE * before_mhz < min(peak.sighting.size.mhz, now_mhz)
+        if end - self.last > STEP_S and not self.totals.windows_standing_out:
+            # A faint reading, perhaps of the ringdown before, is not the start of a loud swing.
+            return FRESH_DISTURBANCE * peak.sighting.size.mhz < now_mhz
+        return FRESH_DISTURBANCE * before_mhz < min(peak.sighting.size.mhz, now_mhz)
 
     def covers(self, frequency_hz: float, gravity: int) -> bool:
         """Whether it stands for an unconfirmed swing of that frequency and gravity."""
@@ -104,10 +121,13 @@ class Tracker(Struct):
 
     swings: list[Swing] = []  # those that a record could still change
     newest_end: dict[Series, int] = {}
+    disturbed: tuple[int, int] = (0, 0)  # the first and last window of the newest disturbance
 
     def add(self, record: Record) -> list[Event]:
         """Returns the events that no later record can change."""
         series, end = record.series, record.window.end
+        if series == "window" and end > self.newest_end.get(series, 0):
+            self._pass_time(record)
         newest_end = self.newest_end[series] = max(end, self.newest_end.get(series, end))
         if end < newest_end - REVISABLE_S:
             return []
@@ -128,7 +148,10 @@ class Tracker(Struct):
         return self._settle()
 
     def live(self) -> list[Swing]:
-        return [swing for swing in self.swings if swing.lasts_at(self._now(swing.series))]
+        lasting = (swing for swing in self.swings if swing.lasts_at(self._now(swing.series)))
+        return [
+            each for each in lasting if self._now(each.series) <= each.last + GAP_S[each.series]
+        ]
 
     def swing_of(self, sighting: Sighting) -> Swing | None:
         """The sighting must be in a record that has been added."""
@@ -153,6 +176,17 @@ class Tracker(Struct):
         """The ambient series may stop while windows go on."""
         return max(self.newest_end.get(series, 0), self.newest_end.get("window", 0))
 
+    def _pass_time(self, record: Record) -> None:
+        end, (first, last) = record.window.end, self.disturbed
+        if record.reason == "disturbance_in_progress":
+            self.disturbed = first if end - last <= WINDOW_S // 2 else end, end
+        passed_s = end - self.newest_end.get("window", end)
+        if (blind_s := passed_s - (0 if is_blind(record) else STEP_S)) > 0:
+            for swing in self.swings:
+                is_steady = swing.confirmed and swing.series == "window" and not swing.is_dying()
+                if is_steady and swing.lasts_at(end - passed_s):
+                    swing.blind_s = min(swing.blind_s + blind_s, LONGEST_BLIND_S)
+
     def _follow(self, series: Series, end: int, sightings: list[Sighting], confirmed: bool) -> None:
         own = [s for s in self.swings if (s.series, s.confirmed) == (series, confirmed)]
         seen: dict[Swing, list[Sighting]] = {swing: [] for swing in own if end in swing.recent}
@@ -162,7 +196,7 @@ class Tracker(Struct):
                 insort(own, swing := self._begin(series, end, each), key=_order)
             seen.setdefault(swing, []).append(each)
         for swing, said in seen.items():
-            if said and swing.is_disturbed_again(end, said):
+            if said and swing.is_disturbed_again(end, said, self.disturbed[0]):
                 swing.struck_at, swing.seen_gone = end, True
                 self._begin(series, end, said[0]).take(end, said)
             else:
@@ -206,7 +240,7 @@ class Tracker(Struct):
             revisable_from = self._now(swing.series) - REVISABLE_S
             for end in [end for end in swing.recent if end < min(revisable_from, swing.last)]:
                 swing.settled.add(swing.recent.pop(end))
-            if swing.last + GAP_S[swing.series] < revisable_from:
+            if swing.ends_by < revisable_from:
                 final.append(swing)
         self.swings = [swing for swing in self.swings if swing not in final]
         return [swing.as_event(has_ended=True) for swing in final if swing.is_event()]
@@ -220,7 +254,12 @@ def _nearest(swings: list[Swing], sighting: Sighting) -> Swing | None:
     """`swings` are in the order of `_order`, as liars can send hundreds of sightings."""
     hz, at = sighting.frequency_hz, bisect_left(swings, _order(sighting), key=_order)
     near = (s for s in swings[max(0, at - 2) : at + 2] if same_place(s.place_hz, sighting.place_hz))
-    return min(near, key=lambda s: (s.start > sighting.end, abs(s.frequency_hz - hz)), default=None)
+
+    def distance(swing: Swing) -> tuple[bool, bool, float]:
+        is_its_tone = sighting.listed_as == "notice" and swing.totals.tone_hz(sighting.end)
+        return swing.start > sighting.end, not is_its_tone, abs(swing.frequency_hz - hz)
+
+    return min(near, key=distance, default=None)
 
 
 def _is_followed(sighting: Sighting, series: Series) -> bool:

@@ -5,10 +5,12 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, uncertainty
-from swingwatch.events.sightings import Sighting, gravest, same_place
+from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, gravest, same_place
 from swingwatch.events.tracker import Swing
 from swingwatch.events.words import Names, area_names, size_words, source_words
 from swingwatch.gateway.alarms.alarm import Statement
@@ -16,7 +18,6 @@ from swingwatch.gateway.alarms.evidence import Evidence, Look
 from swingwatch.gateway.alarms.rules import (
     AMBIENT_LASTS_S,
     BLIND_WITHIN_S,
-    DISPUTED_FACTOR,
     HOLD_S,
     RECORDS_TO_CLEAR,
     RULES,
@@ -31,6 +32,7 @@ from swingwatch.record import REFUSALS, Series
 from swingwatch.swing import same_swing
 
 WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # that give an alarm's text, and that must agree
+TONE_S = 10  # a tone's size is the middle one of this time
 UNRESOLVED = "withheld", "poorly_damped", "sustained"
 TESTS_OF_AREAS = HOLD_S // STEP_S
 
@@ -93,7 +95,7 @@ class Conditions:
             for each in look.findings:
                 is_measured = look.series == "ambient" or each.sighting.damping_pct is not None
                 is_near = is_measured and same_swing(each.sighting.frequency_hz, frequency_hz)
-                if is_near and not (each.swing and each.swing.totals.is_driven()):
+                if is_near and not (each.swing and each.swing.totals.is_driven(look.window.end)):
                     yield look, each
 
     def _of_swing(self, windows: list[list[Finding]]) -> Condition:
@@ -102,19 +104,28 @@ class Conditions:
         holds = max(each.holds for said in windows for each in said)
         level = min(raises or holds, max(each.holds for each in windows[0]))
         bearing = [own for said in windows if (own := [f for f in said if f.holds >= level])]
-        bearing = [_without_echoes(said) for said in bearing[:WINDOWS_TO_WORD]]
+        recent = [_without_echoes(said) for said in bearing[: TONE_S // STEP_S]]
+        bearing = recent[:WINDOWS_TO_WORD]
         counts = Counter(kind for said in bearing for kind in {each.kind for each in said})
         kind = gravest(counts, WINDOWS_TO_RENAME, [*SWING_KINDS, "split"])
         said = next(said for said in bearing if kind in {each.kind for each in said})
-        is_driven = any(f.swing and f.swing.totals.is_driven() for own in windows for f in own)
+        swings = list(dict.fromkeys(f.swing for own in windows for f in own if f.swing))
+        end = windows[0][0].sighting.end
+        is_driven = any(swing.totals.is_driven(end) for swing in swings)
         if kind != "growing" and ("forced" in counts or is_driven):
-            kind, said = "forced", [f for f in bearing[0] if f.kind != "growing"] or said
+            kind, said = "forced", _usual_of_tone(recent) or said
         else:
             said = [each for each in said if each.kind == kind]
-        is_certified = any(each.sighting.listed_as == "mode" for each in said)
+        is_certified = any(
+            f.sighting.listed_as == "mode" for f in (bearing[0] if kind == "forced" else said)
+        )
         is_rough = kind in UNRESOLVED or (kind == "forced" and not is_certified)
         witnesses = [area for own in windows for each in own for area in each.sighting.areas]
-        return Condition(raises, holds, self._stated(kind, said), is_rough, witnesses)
+        tones_hz = (swing.totals.tone_hz(end) for swing in swings if kind == "forced")
+        statement = self._stated(kind, said, tone_hz=next(filter(None, tones_hz), None))
+        if kind == "forced":
+            statement.seen_at = bearing[0][0].sighting.end
+        return Condition(raises, holds, statement, is_rough, witnesses)
 
     def _of_late_swings(self, shelf: Shelf) -> Iterator[Condition]:
         """What a revision adds is judged with the windows around its own, however late it comes.
@@ -195,14 +206,21 @@ class Conditions:
             said = Statement(kind="areas_excluded", text=text, areas=areas, seen_at=now)
             yield Condition(raises, Level.ALERT, said)
 
-    def _stated(self, kind: Kind, said: Sequence[Finding], look: Look | None = None) -> Statement:
+    def _stated(
+        self,
+        kind: Kind,
+        said: Sequence[Finding],
+        look: Look | None = None,
+        tone_hz: float | None = None,
+    ) -> Statement:
         """`said` is of one window. A source is named only while the newest records name it."""
         lead = max(said, key=lambda each: present_size(each.sighting))
         fitted = min(said, key=lambda each: uncertainty(each.sighting))
         is_swinging = kind != "low_damping" and lead.swing is not None
         naming = lead.swing.source_at(self._evidence.now) if lead.swing and is_swinging else None
         settings = self._evidence.settings
-        statement = statement_of(kind, lead.sighting, naming, self._names, settings, fitted)
+        seen = replace(lead.sighting, frequency_hz=tone_hz or lead.sighting.frequency_hz)
+        statement = statement_of(kind, seen, naming, self._names, settings, fitted)
         statement.event = lead.swing.id if lead.swing else None
         if look is not None and look.series == "ambient":
             statement.series = "ambient"
@@ -243,6 +261,18 @@ def _without_echoes(said: list[Finding]) -> list[Finding]:
     least_mhz = max((each.sighting.size.mhz for each in notices), default=0) / DISPUTED_FACTOR
     echoes = [f for f in notices if f.sighting.size.mhz < least_mhz and f.kind != "growing"]
     return [each for each in said if each not in echoes]
+
+
+def _usual_of_tone(windows: list[list[Finding]]) -> list[Finding]:
+    """The window of the middle size. For a moment after a fault, a notice at a tone's frequency
+    takes in the modes beside it."""
+    steady = [own for said in windows if (own := [f for f in said if f.kind != "growing"])]
+    since = steady[0][0].sighting.end - TONE_S if steady else 0
+    recent = [said for said in steady if said[0].sighting.end > since]
+    if len(recent) < WINDOWS_TO_WORD:
+        return next(iter(recent), [])
+    recent.sort(key=lambda said: max(present_size(each.sighting) for each in said))
+    return recent[len(recent) // 2]
 
 
 def outlasts_its_swing(series: Series, damping_range_pct: tuple[float, float] | None) -> bool:

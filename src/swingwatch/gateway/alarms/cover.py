@@ -1,10 +1,12 @@
 """When a confirmed alarm stands for an area's own claim, which then raises no alarm itself."""
 
-from swingwatch.events.sightings import Size
+from functools import partial
+
+from swingwatch.events.sightings import DISPUTED_FACTOR, Size
 from swingwatch.gateway.alarms.alarm import Alarm, Statement
 from swingwatch.gateway.alarms.conditions import is_beside
-from swingwatch.gateway.alarms.evidence import Evidence
-from swingwatch.gateway.alarms.rules import DISPUTED_FACTOR, HOLD_S, SWING_KINDS, Level, exceeds
+from swingwatch.gateway.alarms.evidence import Evidence, Look
+from swingwatch.gateway.alarms.rules import HOLD_S, SWING_KINDS, Level, exceeds
 from swingwatch.swing import same_swing
 
 
@@ -19,10 +21,12 @@ class Cover:
         self._is_calling = is_emergency and not is_seen
         # An alarm that was acknowledged as a steady swing's calls nobody to one that grows.
         self._tells_growth = confirmed.kind == "growing" or not is_seen
-        self._sizes: dict[int, Size] = {}
+        self._sizes: dict[int | None, Size] = {}
 
-    def tells(self, area: int, hz: float | None, size: Size, is_growing: bool, end: int) -> bool:
-        """For a claim of the window that ends at `end`."""
+    def tells(
+        self, area: int, hz: float | None, size: Size, is_growing: bool, end: int | None = None
+    ) -> bool:
+        """For a claim of the window that ends at `end`, or else for all of the area's last."""
         if not self.is_at(area, hz):
             return False
         if hz is None:
@@ -42,19 +46,31 @@ class Cover:
     def gap_hz(self, hz: float) -> float:
         return abs(self._hz - hz)
 
-    def _size_at(self, end: int) -> Size:
+    def _size_at(self, own_end: int | None) -> Size:
         """An alarm outlasts its swing, so it counts with no more than was confirmed about then. An
         emergency that is still calling counts with all of that, whichever kind it gives."""
-        if end not in self._sizes:
+        if own_end not in self._sizes:
+            end = self._evidence.now if own_end is None else own_end
             looks = self._evidence.windows(self._evidence.now - end + HOLD_S)
-            near = [size for look in looks for hz, size in look.sizes if same_swing(hz, self._hz)]
-            mhz = max((each.mhz for each in near), default=0.0)
-            mw = max((each.mw or 0.0 for each in near), default=0.0)
+            mhz, mw = self._largest_in(looks)
             if not self._is_calling:
                 stated = self._said.size  # a mode's figures have no MW
                 mhz, mw = min(mhz, stated.mhz), mw if stated.mw is None else min(mw, stated.mw)
-            self._sizes[end] = Size(mhz, mw)
-        return self._sizes[end]
+            if self._said.kind == "forced" and own_end is not None:
+                # It leaves a fault's moment out of its figures, and that is no swing of one area.
+                own = self._largest_in([each for each in looks if each.window.end == end])
+                mhz, mw = max(mhz, own[0]), max(mw, own[1])
+            self._sizes[own_end] = Size(mhz, mw)
+        return self._sizes[own_end]
+
+    def _largest_in(self, looks: list[Look]) -> tuple[float, float]:
+        is_near = (
+            partial(is_beside, self._said)
+            if self._said.kind == "forced"
+            else partial(same_swing, self._hz)
+        )
+        near = [size for look in looks for hz, size in look.sizes if is_near(hz)]
+        return max((s.mhz for s in near), default=0), max((s.mw or 0 for s in near), default=0)
 
     def _may_stray(self, area: int) -> bool:
         """Whether its reading beside the alarm may be a rough one of the alarm's own swing: a model

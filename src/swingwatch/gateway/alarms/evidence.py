@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Iterator
-from itertools import takewhile
+from itertools import islice, takewhile
 from statistics import median
 from typing import NamedTuple
 
@@ -13,12 +13,13 @@ from swingwatch.events import Event, Tracker
 from swingwatch.events.sightings import Sighting, Size, is_blind, sightings_in, witness_reach_hz
 from swingwatch.gateway.alarms import rules
 from swingwatch.gateway.alarms.claims import Claims
-from swingwatch.gateway.alarms.rules import UNCONFIRMED_HOLD_S, Finding, Kind, Level
+from swingwatch.gateway.alarms.rules import LAPSE_WINDOWS, UNCONFIRMED_HOLD_S, Finding, Kind, Level
 from swingwatch.gateway.identity import band_at
-from swingwatch.record import Record, Series, Window
+from swingwatch.record import Mode, Record, Series, Window
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 REMEMBERED_RECORDS = 1200
+MOST_REMEMBERED = 4 * REMEMBERED_RECORDS  # while so many are missed that no alarm could lapse
 UNJUDGED = "The alarm rules failed on a record. The gateway has logged why."
 # Of the loudest ambient mode's usual amplitude: for any mode, and for one that was well damped.
 MAIN_MODE_SHARE, FALLEN_MODE_SHARE = 0.75, 0.5
@@ -40,7 +41,7 @@ class Look(NamedTuple):
     reason: str | None
     sees_grid: bool  # so any swing would be in the record
     areas: int
-    loudest_mhz: float  # of its modes
+    loudest_mhz: float  # of its ambient modes, and no more than the honest areas give
     silent: frozenset[int]
     excluded: list[int] | None  # None if it tested nobody
 
@@ -53,6 +54,7 @@ class Evidence:
         self.tracker = Tracker()
         self.settings = settings
         self._looks: list[Look] = []  # oldest first
+        self.first_end = 0  # of the records that it has read
         self.last_added: Look | None = None
         self.replaced: Look | None = None  # the version before the one that was added last
 
@@ -62,6 +64,7 @@ class Evidence:
         if self.replaced and self.replaced.version >= record.version:
             self.last_added = None
             return []
+        self.first_end = self.first_end or record.window.end
         final = self.tracker.add(record)
         self.last_added = self._look(record)
         self._put(record, self.last_added)
@@ -97,7 +100,13 @@ class Evidence:
 
     def _put(self, record: Record, look: Look) -> None:
         self._looks[self._slot(record)] = [look]
-        del self._looks[:-REMEMBERED_RECORDS]
+        # A low damping holds its alarm for as long as all the readings that raised it are here.
+        needed = LAPSE_WINDOWS + rules.RULES["low_damping"].windows - 1
+        spare = sum(each.sees_grid for each in self._looks) - needed
+        while len(self._looks) > REMEMBERED_RECORDS:
+            if spare < self._looks[0].sees_grid and len(self._looks) <= MOST_REMEMBERED:
+                break
+            spare -= self._looks.pop(0).sees_grid
         if len(self._looks) > UNCONFIRMED_HOLD_S:  # there can be thousands of claims in each window
             old = self._looks[-UNCONFIRMED_HOLD_S - 1]
             self._looks[-UNCONFIRMED_HOLD_S - 1] = old._replace(claims=Claims(None, self.settings))
@@ -111,7 +120,8 @@ class Evidence:
 
     def ambient_readings(self) -> Iterator[Look]:
         """The ambient records that list any mode, the newest first."""
-        return (look for look in self.newest_first("ambient") if look.loudest_mhz)
+        looks = islice(self.newest_first(), REMEMBERED_RECORDS)
+        return (look for look in looks if look.series == "ambient" and look.loudest_mhz)
 
     def windows(self, within_s: int) -> list[Look]:
         """The windows of those last seconds, the newest first."""
@@ -130,8 +140,6 @@ class Evidence:
             troubles.append("overloaded" if record.reason == "overloaded" else "blind")
         if is_window and rules.is_partly_unseen(record, self.settings):
             troubles.append("unseen")
-        sizes_mhz = [mode.amplitude_mhz for mode in record.modes]
-        sizes_mhz += [mode.amplitude_mhz or 0 for mode in record.withheld]
         excluded = [exclusion.area for exclusion in record.excluded]
         confirmed = [each for each in sightings_in(record) if each.confirmed]
         claims = Claims(record if is_window else None, self.settings)
@@ -149,7 +157,7 @@ class Evidence:
             reason=record.reason,
             sees_grid=is_window and not is_blind(record),
             areas=len(record.contributing) + len(excluded) + len(record.silent),
-            loudest_mhz=max(sizes_mhz, default=0),
+            loudest_mhz=0 if is_window else _loudest_mhz(record),
             silent=frozenset(record.silent),
             excluded=excluded if excluded or record.status == "estimate" else None,
         )
@@ -169,7 +177,7 @@ class Evidence:
             if (found := judge(each, settings)) and each.listed_as == "notice" and is_window:
                 found = self._as_witnessed(found, claims, record.hostile_budget)
             if found:
-                if found.raises and not (is_window or band or self._is_main_mode(each, sightings)):
+                if found.raises and not (is_window or band or self._is_main_mode(each, record)):
                     found = found._replace(raises=Level.NONE)
                 name = band.name if band else ""
                 yield found._replace(swing=self.tracker.swing_of(each), mode_name=name)
@@ -191,12 +199,15 @@ class Evidence:
             return found
         return rules.finding_of_witnesses(seen, claims.witnesses_of(seen), hostile, settings)
 
-    def _is_main_mode(self, mode: Sighting, beside: list[Sighting]) -> bool:
+    def _is_main_mode(self, mode: Sighting, record: Record) -> bool:
         """An ordinary day holds faint, narrow peaks that come and go. A main mode is about as
-        loud as the loudest usually is, or is not far below and has usually been well damped."""
+        loud as the loudest usually is. One that has usually been well damped may be fainter, and
+        of any size if it is certified."""
         earlier = list(self.ambient_readings())
         usual_mhz = median([look.loudest_mhz for look in earlier] or [0])
-        loudest_mhz = max(usual_mhz, *(each.size.mhz for each in beside))
+        loudest_mhz = max(usual_mhz, _loudest_mhz(record))
+        own = (each for each in record.modes if each.frequency_hz == mode.frequency_hz)
+        mhz = max([mode.size.mhz, *(_honest_mhz(each, record.hostile_budget)[1] for each in own)])
         well_damped = [
             each
             for each in (found.sighting for look in earlier for found in look.findings)
@@ -204,9 +215,25 @@ class Evidence:
             and (each.damping_range_pct or [0])[0] >= WELL_DAMPED_PCT
         ]
         if 2 * len(well_damped) > len(earlier):
-            return mode.size.mhz >= FALLEN_MODE_SHARE * loudest_mhz
-        is_comparable = len(beside) > 1 or mode.damping_pct is not None
-        return is_comparable and mode.size.mhz >= MAIN_MODE_SHARE * loudest_mhz
+            return mode.damping_pct is not None or mhz >= FALLEN_MODE_SHARE * loudest_mhz
+        is_comparable = len(record.modes) + len(record.withheld) > 1 or mode.damping_pct is not None
+        return is_comparable and mhz >= MAIN_MODE_SHARE * loudest_mhz
+
+
+def _loudest_mhz(record: Record) -> float:
+    certified = (_honest_mhz(each, record.hostile_budget)[0] for each in record.modes)
+    return max([*certified, *(each.amplitude_mhz or 0 for each in record.withheld)], default=0)
+
+
+def _honest_mhz(mode: Mode, hostile: int) -> tuple[float, float]:
+    """The least and the most that its amplitude would be without the liars. That is a quartile of
+    the witnesses, which liars can move by some ranks either way. Its shape has those ranks."""
+    sizes = sorted(filter(None, mode.shape[::2]), reverse=True)
+    if len(sizes) <= hostile:
+        return mode.amplitude_mhz, mode.amplitude_mhz
+    stated, honest = (hostile + max(len(sizes) - n * hostile, 0) // 4 for n in (1, 2))
+    scale = mode.amplitude_mhz / sizes[stated]
+    return scale * sizes[min(honest + hostile, len(sizes) - 1)], scale * sizes[honest]
 
 
 def _place(look: Look | Record) -> tuple[int, Series]:

@@ -2,16 +2,19 @@
 active alarms, so every gateway reaches the same one, whenever it started."""
 
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain
+from itertools import chain, islice
 
 from msgspec.structs import replace
 
+from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
+from swingwatch.events.sightings import DISPUTED_FACTOR
 from swingwatch.events.words import Names, area_names
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
 from swingwatch.gateway.alarms.book import Book, ShelvedBand
 from swingwatch.gateway.alarms.conditions import (
+    UNRESOLVED,
     Condition,
     Conditions,
     is_beside,
@@ -145,13 +148,33 @@ class Judge:
                 own[alarm.id].append(each)
             else:
                 others.append(each)
+        for each in [each for each in others if each.raises and each.statement.kind == "forced"]:
+            if early := next((a for a in alarms if _is_placed_by(each, a, own[a.id])), None):
+                own[early.id] = [each]
+                others.remove(each)
         paired: list[Pair] = []
         for alarm in alarms:
             poor = self._conditions.of_damping(alarm)[0] if alarm.kind in SWING_KINDS else None
             if poor and not is_silenced(poor.statement, shelf):
                 own[alarm.id].append(poor)
-            paired.append((alarm, _joined(own[alarm.id], alarm)))
+            if (now := _joined(own[alarm.id], alarm)) and self._may_still_grow(alarm, now):
+                now = now._replace(statement=alarm)
+            paired.append((alarm, now))
         return paired + [(None, each) for each in others]
+
+    def _may_still_grow(self, alarm: Alarm, now: Condition) -> bool:
+        """Windows that hold a gap or a fault call a growing swing steady, so that must last."""
+        said = now.statement
+        is_renamed = alarm.kind == "growing" and said.kind == "sustained"
+        if not (is_renamed and now.raises <= alarm.rank <= now.holds):
+            return False
+        if exceeds(said.size, alarm.size, DISPUTED_FACTOR, self._settings) or _is_new_source(
+            said, alarm
+        ):
+            return False
+        seeing = (look for look in self.evidence.newest_first("window") if look.sees_grid)
+        found = (each for look in islice(seeing, HOLD_S // STEP_S) for each in look.findings)
+        return any(each.kind == "growing" and _supports(each, alarm) for each in found)
 
     def _is_shelved(self, alarm: Alarm, shelf: Shelf) -> bool:
         """Nothing holds it up. It is shelved if something that is silenced would, or if an operator
@@ -175,6 +198,8 @@ class Judge:
         if condition is None:
             return self._end(alarm) if now - alarm.raised_at >= HOLD_S else None
         raises, holds, said = condition[:3]
+        if self._is_older_name(alarm.event, said.event):
+            said = replace(said, event=alarm.event)
         is_fresh = now - (said.seen_at or now) < RESTATE_EVERY_S or said.kind == "low_damping"
         is_new_danger = holds >= alarm.rank and is_fresh and _is_new_danger(said, alarm)
         if raises > alarm.rank or is_new_danger:
@@ -185,6 +210,13 @@ class Judge:
             return restated("eased", alarm, said, holds, now)
         is_news = _is_news(said, alarm, now, self._settings)
         return restated("updated", alarm, said, alarm.rank, now) if is_news else None
+
+    def _is_older_name(self, event: str | None, own: str | None) -> bool:
+        """An event's id begins with its start, which a gateway that started later has not read."""
+        if event is None or own is None:
+            return False
+        start, own_start = (int(each.partition("-")[0]) for each in (event, own))
+        return start < self.evidence.first_end <= own_start <= self.evidence.first_end + WINDOW_S
 
     def _end(self, alarm: Alarm) -> AlarmEvent | None:
         """No recent window supports the alarm. But it is not cleared while its areas are silent."""
@@ -254,12 +286,24 @@ def _supports(found: Finding, alarm: Alarm) -> bool:
     return bool(found.holds) and _is_about(alarm, found.kind, found.sighting.frequency_hz)
 
 
+def _is_placed_by(tone: Condition, alarm: Alarm, own: Sequence[Condition]) -> bool:
+    """Whether rough notices raised it, which have stopped since a tone beside it is certified."""
+    said = tone.statement
+    if alarm.kind not in UNRESOLVED or tone.is_placed_roughly or tone.raises < alarm.rank:
+        return False
+    ages_s = ((said.seen_at or 0) - (each.statement.seen_at or 0) for each in own)
+    return is_beside(alarm, said.frequency_hz) and all(age_s >= STEP_S * 2 for age_s in ages_s)
+
+
+def _is_new_source(said: Statement, alarm: Alarm) -> bool:
+    named = alarm.sources_named
+    return bool(named and said.source_areas and said.source_areas[0] not in named)
+
+
 def _is_new_danger(said: Statement, alarm: Alarm) -> bool:
     """Whether it starts to grow, or is not the swing or source that the operator saw."""
-    named = alarm.sources_named
-    is_new_source = bool(named and said.source_areas and said.source_areas[0] not in named)
     is_graver = _gravity(said) > _gravity(alarm)
-    is_other = is_new_source or (is_graver and said.event != alarm.event)
+    is_other = _is_new_source(said, alarm) or (is_graver and said.event != alarm.event)
     return (is_graver and said.kind == "growing") or (is_other and bool(alarm.acknowledged_at))
 
 

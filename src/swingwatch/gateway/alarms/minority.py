@@ -93,7 +93,7 @@ class Minority:
             sizes = [size for _, size in self._figures(area, alarm)]
             size = Size(max(each.mhz for each in sizes), max(each.mw or 0.0 for each in sizes))
             is_growing = any(each.kind == "growing" for each in self._last_of(area, alarm))
-            return any(each.tells(area, hz, size, is_growing, self._evidence.now) for each in near)
+            return any(each.tells(area, hz, size, is_growing) for each in near)
 
         return all(map(is_covered, areas))
 

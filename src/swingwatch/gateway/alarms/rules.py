@@ -40,7 +40,6 @@ RECORDS_TO_CLEAR = 3
 LAPSE_WINDOWS = 1800 // STEP_S
 ROOM_OF_AN_AREA = 2
 NEWS_FACTOR = 2  # an alarm is restated when its swing has grown this much
-DISPUTED_FACTOR = 4.0  # a swing's loudest area is seldom this far above its confirmed size
 MARGIN_PCT, MARGIN_FACTOR = 0.5, 2.0  # in damping and in size, for an alarm to stay up
 LARGE_DOUBT_PCT = 1.0  # how far above a threshold a large swing's interval may reach
 SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks stay under it

@@ -1,0 +1,46 @@
+"""Which ambient modes raise alarms, whatever liars say of their amplitudes."""
+
+from dataclasses import replace
+
+import numpy as np
+from support.alarms import Shift
+from support.records import mode
+from support.scenes import alarms_of, voting
+
+from bench.notices.cluster import START
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.record import Window
+
+
+def test_liars_cannot_hide_the_ambient_emergency_of_a_mode_that_all_areas_certify():
+    """400 areas see modes of 8% and 2%. The 40 liars change nothing but their own amplitudes."""
+    shape = np.linspace(0.01, 1, 400)[np.random.default_rng(1).permutation(400)]
+
+    def levels(lie_mhz: tuple[float, float] | None) -> list[str]:
+        sent = {}
+        for area, size in enumerate(shape):
+            healthy_mhz, poor_mhz = lie_mhz if lie_mhz and area < 40 else (size, 0.85 * size)
+            votes = [(0.3, 8, 0.8, healthy_mhz, 0, 1 / 3), (0.6, 2, 0.3, poor_mhz, 0, 1 / 3)]
+            sent[area] = Participant(replace(voting(votes), state="too_uncertain"))
+        verdict = solve_in_process("ambient", range(400), 40, sent)
+        assert [round(mode.damping_pct) for mode in verdict.modes] == [8, 2]
+        ends = range(START, START + 800, 8)
+        records = [verdict.as_record(Window(end - 1200, end)) for end in ends]
+        return [event.alarm.level for event in alarms_of(records)]
+
+    assert levels(None) == ["emergency"]
+    assert levels((9, 0)) == ["emergency"]
+
+
+def test_a_faint_mode_that_falls_from_8_to_1_percent_raises_an_alarm():
+    """Under the same load noise, it grows by the root of the ratio of its dampings."""
+    shift, loud = Shift(), mode(0.16, 7, amplitude=1.2)
+    shift.ambient(20, loud, mode(0.6, 8, amplitude=0.2))
+    assert shift.ambient(60, loud, mode(0.6, 1, amplitude=0.2 * 8**0.5))
+
+
+def test_a_faint_peak_that_was_never_well_damped_raises_none():
+    shift, loud = Shift(), mode(0.16, 7, amplitude=1.2)
+    shift.ambient(20, loud)
+    assert shift.ambient(60, loud, mode(0.6, 1, amplitude=0.55)) == []

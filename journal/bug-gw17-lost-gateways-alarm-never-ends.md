@@ -2,10 +2,15 @@
 
 **Found by** the model that reviewed the gateway's code.
 
-**How it shows.** The `no_records` alarm of a gateway that is gone for good never ends.
+**How it showed.** The `no_records` alarm of a gateway that is gone for good never ends.
 
 **Cause.** Only that gateway's own `SilenceAlarm` ends it.
 
-**Open.** No fix has been tried.
+**Fix.** The other gateways end it as `lapsed` once its gateway's heartbeat is 30 minutes old, or one minute if that gateway is no longer configured. They first listen for 10 s, since all
+heartbeats are old after an outage of the ledger.
 
-**Test.** `test_gw17_*` in `tests/known/test_alarms.py`, which is expected to fail.
+**Tried or considered.** The configuration alone would not do. While a gateway is added, the others do not know it yet.
+
+**Test.** `test_the_alarm_of_a_gateway_that_has_left_*` and `test_a_gateway_that_is_heard_*` in `tests/gateway/test_alarm_restarts.py`.
+
+**Cost.** Each gateway reads the heartbeats once more every 2 s.

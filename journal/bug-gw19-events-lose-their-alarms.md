@@ -2,10 +2,12 @@
 
 **Found by** the model that reviewed the gateway's code.
 
-**How it shows.** After damage to a gateway's history file, events lack their alarms until it restarts.
+**How it showed.** After damage to a gateway's history file, events lack their alarms until it restarts.
 
 **Cause.** `AlarmCopy` remembers the newest change that it copied when the file is set aside.
 
-**Open.** No fix has been tried.
+**Fix.** `AlarmCopy` asks the file for its newest change each time, and copies what follows it.
 
-**Test.** `test_gw19_*` in `tests/known/test_alarms.py`, which is expected to fail.
+**Test.** `test_an_event_keeps_its_alarms_after_the_history_file_was_damaged` in `tests/gateway/test_alarm_restarts.py`.
+
+**Cost.** It takes one more query every 5 s.

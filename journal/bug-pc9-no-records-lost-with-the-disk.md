@@ -2,10 +2,16 @@
 
 **Found by** the model that checked clients' requests against every promise.
 
-**How it shows.** A `no_records` alarm that is not yet in the ledger is lost with its gateway's disk. The webhook gets `raised`, the log never has the alarm, and no `cleared` follows.
+**How it showed.** A `no_records` alarm that is not yet in the ledger is lost with its gateway's disk. The webhook gets `raised`, the log never has the alarm, and no `cleared` follows.
 
 **Cause.** `SilenceAlarm` keeps the only copy on that disk.
 
-**Open.** No fix has been tried.
+**Fix.** While all is well, a gateway with a webhook reserves the id of its next `no_records` in the alarm log, and keeps it on its disk. If it finds a
+reservation that its disk does not know, it logs and posts `cleared` for that id. So the log has the alarm, and the receiver can close it.
 
-**Test.** `test_pc9_*` in `tests/known/test_alarms.py`, which is expected to fail.
+**Tried or considered.** Gateways have no link to each other but the ledger, and one that is cut off may reach nothing but the webhook. So no copy of the alarm itself can be promised.
+
+**Test.** `test_an_alarm_that_was_posted_outlives_its_gateways_disk` in `tests/gateway/test_alarm_restarts.py`.
+
+**Cost.** Each reservation is an entry of the log. A gateway that has lost its disk cannot know whether it raised the alarm, so it always posts `cleared`, which waits to be acknowledged.
+The time at which it rose is lost. Nothing ends an alarm that was never logged if its gateway never comes back, or if it was raised before the gateway had ever reached the ledger.

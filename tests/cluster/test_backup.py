@@ -140,3 +140,20 @@ def test_a_restore_needs_the_loss_accepted_and_a_backup(tmp_path):
         dispatch(command)
     with pytest.raises(UserError, match="is not a backup"):
         dispatch([*command, "--accept-loss"])
+
+
+@pytest.mark.slow
+async def test_a_backup_has_the_oldest_acknowledgement(rig):
+    values = [b"acknowledged by the day desk", *[b"{}"] * 30]
+    async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 1)
+        for number, value in enumerate(values):
+            await ledger.events.add(f"alarms/{number}", value)
+            await ledger.events.trim(kept=20)
+        assert len(await ledger.events.after()) <= 21
+        await back_up_all(rig, held_only=True)
+    await lose_everything(rig)
+    await restore(rig.backup, rig.root)
+    rig.start()
+    async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
+        assert [event.value for event in await ledger.events.whole()] == values

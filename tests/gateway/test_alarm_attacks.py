@@ -85,12 +85,14 @@ async def test_the_fullest_book_fits_an_entry_of_the_log():
         areas = chance.sample(range(1000), 100)
         said = Statement(kind="unconfirmed", text=chance.randbytes(60).hex(), areas=areas)
         change = raised(said, Level.ALERT, number, ())
-        change.alarm.area_levels = dict.fromkeys(areas, "alert")
+        change.alarm.area_levels = {area: chance.choice(["advisory", "alert"]) for area in areas}
         hz = chance.uniform(0.1, 5)
         change.alarm.area_hz = {a: round(hz + chance.uniform(-0.03, 0.03), 5) for a in areas}
         change.alarm.area_grew_at = {a: 1_799_000_000 + 2 * chance.randrange(60) for a in areas}
         changes = [ended("cleared", change.alarm, number) if number > 200 else change]
-        if number == 2 * log.SNAPSHOT_EVERY:  # this entry has both the book and the most changes
+        if (
+            number == 2 * log.SNAPSHOT_EVERY
+        ):  # this entry has the book, and many changes are waiting
             changes = [ended("cleared", change.alarm, number + n) for n in range(log.MOST_CHANGES)]
             book = alarms.book.copy()
         await alarms.commit(lambda _: changes.pop() if changes else None)  # noqa: B023

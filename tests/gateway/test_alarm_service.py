@@ -112,6 +112,7 @@ async def test_a_ringdown_while_no_gateway_ran_still_raises_its_alarm(rig):
 
 async def test_the_changes_of_one_record_share_an_entry_of_the_log(rig):
     await rig.start(0, 1)
+    await until(lambda: all(each.alarms.log.may_share_entries for each in rig.gateways.values()))
     claims = [notice(hz=0.3 * n, amplitude=30, areas=[n], confirmed=False) for n in range(1, 13)]
     rig.publish(*claims, count=4)
     await until(lambda: len(book(rig, 0).active()) == len(book(rig, 1).active()) == 12)

@@ -12,10 +12,8 @@ from support.ledger import append_refusals, live_ledger
 
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
 from swingwatch.cli import audit
-from swingwatch.cluster.backup import back_up
 from swingwatch.drill.planted import ungated
 from swingwatch.ledger.chain import Unavailable
-from swingwatch.ledger.events import KEPT_EVENTS
 from swingwatch.ledger.keeper import Keeper
 from tests.ledger.test_keeper import A, B, C, copy_disk
 
@@ -33,21 +31,6 @@ async def replayed(stores, from_s, to_s):
         return await stores.replayed(from_s, to_s)
     except (ArchiveUnavailable, MissingSpans) as error:
         return str(error)
-
-
-@xfail_live(reason="AD44: older alarms and acknowledgements are in no backup")
-async def test_ad44_a_backup_has_the_oldest_acknowledgement(stores, folder):
-    oldest = b"acknowledged by the day desk"
-    async with live_ledger(stores.root, stores.config) as cluster, cluster.client() as ledger:
-        await append_refusals(ledger, 1)
-        await ledger.events.add("alarms/0", oldest, timeout_s=30)
-        for first in range(1, KEPT_EVENTS + 1, 20):
-            keys = (f"alarms/{number}" for number in range(first, first + 20))
-            await asyncio.gather(*(ledger.events.add(key, b"{}", timeout_s=30) for key in keys))
-        await ledger.events.trim()  # as a keeper does from time to time
-        await back_up(stores.context("operator"), folder / "backup", held_only=True)
-    files = (path for path in (folder / "backup").rglob("*") if path.is_file())
-    assert any(oldest in path.read_bytes() for path in files)
 
 
 @xfail_live(reason="AD49: a member that is resumed from a snapshot votes with an old log")

@@ -1,4 +1,5 @@
 import asyncio
+import random
 import signal
 from contextlib import aclosing
 
@@ -184,7 +185,7 @@ async def test_verify_chain_finds_an_altered_record(ledger, back):
     await ledger.etcd.transact([put(key, entry.body)])
 
 
-async def test_events_are_written_once_followed_in_order_and_trimmed(ledger):
+async def test_events_are_written_once_followed_in_order_and_trimmed(ledger, monkeypatch):
     first = await ledger.events.add("z", b"1")
     assert await ledger.events.add("z", b"2") == first
     async with aclosing(ledger.events.follow()) as events:
@@ -194,6 +195,15 @@ async def test_events_are_written_once_followed_in_order_and_trimmed(ledger):
     assert await ledger.events.after(later[-1].position) == []
     await ledger.events.trim(kept=2)
     assert await ledger.events.after() == later
+
+    chance = random.Random(0)
+    written = [await ledger.events.add(f"{n}", chance.randbytes(200_000)) for n in range(7)]
+    await ledger.events.trim(kept=2)
+    assert await ledger.events.after() == written[-2:]
+    assert list(await ledger.events.whole()) == [first, *later, *written]
+    monkeypatch.setattr(ledger.events, "bundle_bytes", 900_000)
+    await ledger.events.trim(kept=1)
+    assert list(await ledger.events.whole()) == written[2:]
 
 
 async def test_neither_an_area_nor_a_revoked_node_reaches_the_ledger(cluster):

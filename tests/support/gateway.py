@@ -5,6 +5,7 @@ import random
 import socket
 import time
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from functools import partial
 from types import SimpleNamespace
 
 import aiohttp
@@ -62,7 +63,12 @@ class LedgerLink:
 
     def __init__(self, shared):
         self.shared, self.cut, self.lagging = shared, False, False
-        self.events = SimpleNamespace(add=self._add, after=self._after, follow=self._follow_events)
+        self.events = SimpleNamespace(
+            add=self._add,
+            after=self._after,
+            follow=self._follow_events,
+            whole=partial(self._after, 0),
+        )
         self.etcd = SimpleNamespace(ask=self._no_answer, transact=self._transact)
 
     async def head(self, timeout_s=None):
@@ -110,10 +116,11 @@ class LedgerLink:
                     yield event
 
     async def _transact(self, steps, timeout_s=None):
-        """A put, and then a read of every key."""
+        """Any puts, and then a read of every key."""
         await self._travel()
-        put, keys = steps[0]["request_put"], self.shared.keys
-        keys[put["key"]] = Pair(put["key"], put["value"])
+        keys = self.shared.keys
+        for put in (step["request_put"] for step in steps[:-1]):
+            keys[put["key"]] = Pair(put["key"], put["value"])
         return SimpleNamespace(pairs=lambda _: list(keys.values()))
 
     async def _travel(self):

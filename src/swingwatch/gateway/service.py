@@ -34,7 +34,6 @@ from swingwatch.record import Record, Series
 log = logging.getLogger(__name__)
 
 RESTART_AFTER_S = 5.0
-COPY_ALARMS_EVERY_S = 5.0
 
 
 class Gateway:
@@ -108,13 +107,8 @@ class Gateway:
         config = self.context.config
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.events.run())
-            tasks.create_task(self._keep_copying_alarms())
+            tasks.create_task(self._alarm_copy.keep_copying(lambda: self.alarms.log))
             tasks.create_task(keep_retaining(self.events, self.archive, self.clock, config))
-
-    async def _keep_copying_alarms(self) -> None:
-        while True:
-            await self._alarm_copy.copy(self.alarms.log)
-            await asyncio.sleep(COPY_ALARMS_EVERY_S)
 
     async def alarms_of(self, event: Event) -> list[AlarmEvent]:
         if not self.knows_alarms():

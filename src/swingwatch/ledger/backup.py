@@ -37,7 +37,7 @@ class LedgerCopy(Struct, kw_only=True):
 
 async def copy_ledger(ledger: Ledger, before: LedgerCopy, sealed: SealedFiles) -> LedgerCopy:
     """Fetches only the segments that `before` lacks. Raises Unavailable or BrokenChain."""
-    events = await ledger.events.after()  # first, so that no alarm is ahead of its record
+    events = await ledger.events.stored()  # first, so that no alarm is ahead of its record
     copy = LedgerCopy(head=await ledger.head(), events=events)
     if before.head.sequence:
         page = await ledger.page(before.head.sequence - 1)

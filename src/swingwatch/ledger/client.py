@@ -67,7 +67,7 @@ class Ledger:
         self._name = context.name
         self._instance = secrets.token_hex(8)  # a paused process may wake beside its replacement
         self.etcd = Etcd(context)
-        self.events = EventLog(self.etcd)
+        self.events = EventLog(self.etcd, context.config.ledger.quota_mib)
         self.archive = Archive(context)  # not entered, so it dials only if a record is sealed
         self._sealed = SealedRecords(self.etcd, self.archive)
 

@@ -1,20 +1,41 @@
 """A small replicated log beside the records, for alarms and operators' actions."""
 
-from collections.abc import AsyncGenerator
+import zlib
+from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing
 from functools import partial
+from itertools import accumulate, chain
 
+import msgspec
 from msgspec import Struct
 
+from swingwatch.archive.batch import digest_of
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Unavailable
-from swingwatch.ledger.etcd import TIMEOUT_S, Etcd, Json, Pair, insist, past, put, read, written
+from swingwatch.ledger.etcd import (
+    TIMEOUT_S,
+    Etcd,
+    Json,
+    Pair,
+    exists,
+    insist,
+    past,
+    put,
+    read,
+    written,
+)
 from swingwatch.ledger.summed import read_summed, summed_delete, summed_put
 
 KEPT_EVENTS = 5000
 MAX_EVENT_BYTES = 512 << 10
 TRIMMED_AT_ONCE = 1000
-ALL_EVENTS = keys.EVENTS, past(keys.EVENTS)
+BULK_TIMEOUT_S = 60.0
+# Older events are compressed in bundles. Each is an event itself, so that a backup, a restore and
+# the checksums take it as any other. Its key sorts after theirs, and ends with its size.
+BUNDLE = "~"
+BUNDLES_SHARE = 1 / 128  # of the ledger's quota
+NEWER_EVENTS = keys.EVENTS, keys.EVENTS + BUNDLE.encode()
+BUNDLES = NEWER_EVENTS[1], past(keys.EVENTS)
 
 
 class LoggedEvent(Struct, frozen=True):
@@ -34,10 +55,11 @@ def event_writes(key: str, value: bytes) -> list[Json]:
 
 
 class EventLog:
-    """Keeps the newest KEPT_EVENTS. A key is written once while it is kept."""
+    """Keeps the newest KEPT_EVENTS, and older ones in bundles. A key is written once while it is
+    among the newest."""
 
-    def __init__(self, etcd: Etcd) -> None:
-        self._etcd = etcd
+    def __init__(self, etcd: Etcd, quota_mib: int) -> None:
+        self._etcd, self.bundle_bytes = etcd, BUNDLES_SHARE * (quota_mib << 20)
 
     async def add(self, key: str, value: bytes, *, timeout_s: float = TIMEOUT_S) -> LoggedEvent:
         """Returns the event that holds the key: this one, or an earlier one. Safe to repeat."""
@@ -58,9 +80,19 @@ class EventLog:
         if any(pair.mod_revision == position for pair in last.kvs):
             return []  # spares etcd a scan of every event. A mark that is damaged costs that scan
         found = await read_summed(
-            self._etcd, *ALL_EVENTS, timeout_s, min_create_revision=position + 1
+            self._etcd, *NEWER_EVENTS, timeout_s, min_create_revision=position + 1
         )
         return sorted(map(_event, found), key=lambda event: event.position)
+
+    async def stored(self) -> list[LoggedEvent]:
+        """The bundles and then the events, as a copy of the ledger needs them."""
+        newer = await self.after()  # first, so that none is lost between the two
+        bundles = await read_summed(self._etcd, *BUNDLES, BULK_TIMEOUT_S)
+        return sorted(map(_event, bundles), key=lambda event: event.position) + newer
+
+    async def whole(self) -> Iterator[LoggedEvent]:
+        """Every event, oldest first. Some may come twice."""
+        return chain.from_iterable(map(_unbundled, await self.stored()))
 
     async def follow(self, position: int = 0) -> AsyncGenerator[LoggedEvent]:
         """Every kept event after `position`, in order, for ever."""
@@ -73,7 +105,37 @@ class EventLog:
                     yield event
 
     async def trim(self, kept: int = KEPT_EVENTS) -> None:
-        if (await self._etcd.range(*ALL_EVENTS, count_only=True)).count > kept:
-            pairs = (await self._etcd.agreed([read(*ALL_EVENTS, keys_only=True)])).pairs(0)
-            oldest = sorted(pairs, key=lambda pair: pair.create_revision)[:-kept][:TRIMMED_AT_ONCE]
-            await self._etcd.transact([step for pair in oldest for step in summed_delete(pair.key)])
+        """It waits for a twentieth more, as few events do not compress well."""
+        if (await self._etcd.range(*NEWER_EVENTS, count_only=True)).count <= kept + kept // 20:
+            return
+        events = (await self.after(timeout_s=BULK_TIMEOUT_S))[:-kept][:TRIMMED_AT_ONCE]
+        while events:
+            sizes = accumulate(len(event.key) + len(event.value) for event in events)
+            count = max(1, sum(size <= MAX_EVENT_BYTES for size in sizes))
+            await self._bundle(events[:count])
+            del events[:count]
+        pairs = (await self._etcd.agreed([read(*BUNDLES, keys_only=True)])).pairs(0)
+        newest_first = sorted(pairs, key=lambda pair: -pair.create_revision)
+        sizes = accumulate(int(pair.key.rpartition(b"-")[2]) for pair in newest_first)
+        if excess := [
+            p for p, size in zip(newest_first, sizes, strict=True) if size > self.bundle_bytes
+        ]:
+            await self._etcd.transact(
+                [step for pair in excess[-TRIMMED_AT_ONCE:] for step in summed_delete(pair.key)]
+            )
+
+    async def _bundle(self, events: list[LoggedEvent]) -> None:
+        packed = zlib.compress(msgspec.msgpack.encode(events))
+        key = f"{BUNDLE}{digest_of(packed).hex()}-{len(packed)}"
+        places = [keys.EVENTS + event.key.encode() for event in events]
+        steps = [step for place in places for step in summed_delete(place)]
+        # If the first is gone, another keeper has done this.
+        await self._etcd.transact(
+            [*summed_put(keys.EVENTS + key.encode(), packed), *steps], [exists(places[0])]
+        )
+
+
+def _unbundled(event: LoggedEvent) -> list[LoggedEvent]:
+    if not event.key.startswith(BUNDLE):
+        return [event]
+    return msgspec.msgpack.decode(zlib.decompress(event.value), type=list[LoggedEvent])

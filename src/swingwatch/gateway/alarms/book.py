@@ -63,7 +63,7 @@ class Book(Struct):
     tracks: Tracks = msgspec.field(default_factory=Tracks)
     shelved: dict[int, Shelved] = {}
     bands: list[ShelvedBand] = []
-    judged_sequence: int = 0  # the newest record that led to a change
+    judged_sequence: int = 0  # the newest record that led to a change, or to a note of progress
     lately_cleared: list[Alarm] = []  # confirmed, which stand for late claims of their time
     seen_by_shelving: list[str] = []  # alarms that an operator has shelved since they last rose
 

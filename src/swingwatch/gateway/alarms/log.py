@@ -5,14 +5,15 @@ import asyncio
 import logging
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from typing import Any
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from swingwatch.gateway.alarms.alarm import AlarmEvent, upgraded
-from swingwatch.gateway.alarms.book import Book, Change
+from swingwatch.gateway.alarms.book import Book, Change, Delivered
 from swingwatch.gateway.alarms.snapshot import packed, unpacked
 from swingwatch.gateway.shared_read import SharedRead
 from swingwatch.ledger.events import KEPT_EVENTS, MAX_EVENT_BYTES, EventLog, LoggedEvent
@@ -29,7 +30,16 @@ SNAPSHOT_EVERY = 256  # so that the log's oldest entries can be dropped
 # few of them besides, for a gateway that starts after their own entries have been dropped.
 MOST_OWED, OWED_IN_SNAPSHOT = KEPT_EVENTS * MOST_CHANGES, 200
 
+NO_CHANGE = Delivered("")  # for an entry that has only notes. Release 0.5.0 can read it
+
 Proposal = Callable[[Book], Change | None]
+
+
+class Notes(Struct, kw_only=True, omit_defaults=True):
+    """What gateways agree on besides the book. A snapshot of 0.5.0 must not erase it."""
+
+    thresholds: dict[str, Any] | None = None  # the settings by which every gateway judges
+    reserved: dict[str, str] = {}  # by gateway, the id of its next `no_records`
 
 
 class Page(Struct, kw_only=True):
@@ -43,14 +53,18 @@ class Page(Struct, kw_only=True):
     packed_book_before: bytes | None = None
     packed_area_figures: bytes | None = None
     further_changes: list[Change] = []
+    notes: Notes | None = None
+    is_progress_noted: bool = False  # release 0.5.0 noted only the records that led to a change
 
 
 class AlarmLog:
     def __init__(self, events: EventLog, gateway: str, has_webhook: bool) -> None:
-        self.book = Book()
+        self.book, self.notes = Book(), Notes()
+        self.is_progress_noted = True  # so `book.judged_sequence` is not far behind what was judged
+        self.may_share_entries = True  # a gateway of 0.4.0 reads only the first change of each
         self.history: deque[AlarmEvent] = deque(maxlen=KEPT_EVENTS)
         self.refresh = SharedRead(self._refresh)
-        self._events, self._gateway, self._has_webhook = events, gateway, has_webhook
+        self._events, self._gateway, self.has_webhook = events, gateway, has_webhook
         self._position = 0
         self._next_number = 0
         self._trusted_until_s = 0.0
@@ -63,32 +77,55 @@ class AlarmLog:
     async def commit(self, propose: Proposal, sequence: int = 0) -> None:
         """Writes what `propose` asks of the book until it asks nothing more. The book may lag
         behind the log if nothing is written. After Unavailable, the same call is safe."""
+
+        async def next_page() -> Page | None:
+            page = self._page(sequence)
+            if not (changes := await self._proposed(propose)):
+                return None
+            return replace(page, change=changes[0], further_changes=changes[1:])
+
+        await self._write(next_page)
+
+    async def note(self, wanted: Callable[[], Notes | None], sequence: int = 0) -> None:
+        """Writes the notes that are `wanted` until none are, in the same way."""
+
+        async def next_page() -> Page | None:
+            return (
+                None if (notes := wanted()) is None else replace(self._page(sequence), notes=notes)
+            )
+
+        await self._write(next_page)
+
+    async def whole(self) -> Iterator[AlarmEvent]:
+        """Every alarm event that the ledger still has. They are unpacked only as they are read."""
+        return _events_in(await self._events.whole())
+
+    def _page(self, sequence: int) -> Page:
+        return Page(
+            format=LOG_FORMAT,
+            number=self._next_number,
+            change=NO_CHANGE,
+            gateway=self._gateway,
+            judged_sequence=max(sequence, self.book.judged_sequence),
+            for_webhook=self.has_webhook,
+            is_progress_noted=self.is_progress_noted or sequence > 0,
+        )
+
+    async def _write(self, next_page: Callable[[], Awaitable[Page | None]]) -> None:
         async with self._writing:
             if time.monotonic() > self._trusted_until_s:
                 await self.refresh()
-            while True:
-                number, judged_sequence = self._next_number, self.book.judged_sequence
-                if not (changes := await self._proposed(propose)):
-                    return
-                page = Page(
-                    format=LOG_FORMAT,
-                    number=number,
-                    change=changes[0],
-                    further_changes=changes[1:],
-                    gateway=self._gateway,
-                    judged_sequence=max(sequence, judged_sequence),
-                    for_webhook=self._has_webhook,
-                )
-                if number % SNAPSHOT_EVERY == 0:
+            while page := await next_page():
+                if page.number % SNAPSHOT_EVERY == 0:
                     page = self._with_snapshot(page)
                 # The ledger answers with the entry that has the place, which may be another's.
-                key, content = f"{KEY_PREFIX}{number}", msgspec.json.encode(page)
+                key, content = f"{KEY_PREFIX}{page.number}", msgspec.json.encode(page)
                 self._take(await self._events.add(key, content))
 
     def _with_snapshot(self, page: Page) -> Page:
         """An entry that is too large would be refused for ever, and no later one be written."""
-        book = self.book.copy()
-        for owed in OWED_IN_SNAPSHOT, 0:
+        book, page = self.book.copy(), replace(page, notes=_joined(self.notes, page.notes))
+        for owed in OWED_IN_SNAPSHOT, OWED_IN_SNAPSHOT // 2, OWED_IN_SNAPSHOT // 8, 0:
             book.owe_at_most(owed)
             bare, figures = packed(book)
             full = replace(page, packed_book_before=bare, packed_area_figures=figures)
@@ -101,7 +138,11 @@ class AlarmLog:
         """Changes share an entry, since a write can take seconds on slow disks."""
         changes: list[Change] = []
         book = self.book.copy()
-        while len(changes) < MOST_CHANGES and (change := propose(book)):
+        has_room = self._next_number % SNAPSHOT_EVERY != 0 or not (
+            self.book.alarms or self.book.owed
+        )
+        most = MOST_CHANGES if has_room and self.may_share_entries else 1
+        while len(changes) < most and (change := propose(book)):
             known_ids = (each.id for each in changes if isinstance(each, AlarmEvent))
             if isinstance(change, AlarmEvent) and change.id in known_ids:
                 break  # it is proposed until it is in the log itself
@@ -140,12 +181,34 @@ class AlarmLog:
             older = {k: v for k, v in page.book_before.owed.items() if k not in self.book.owed}
             self.book = replace(page.book_before, owed=older | self.book.owed)
         self.book.judged_sequence = page.judged_sequence
+        self.notes, self.is_progress_noted = _joined(self.notes, page.notes), page.is_progress_noted
         for change in page.change, *page.further_changes:
             self.book.apply(change)
             if isinstance(change, AlarmEvent):
                 self.history.append(change)
+                if (
+                    self.notes.reserved.get(gateway := change.alarm.gateway or "")
+                    == change.alarm.id
+                ):
+                    del self.notes.reserved[gateway]
                 if page.for_webhook:
                     self.book.owe(change, page.gateway)
         if len(self.book.owed) > MOST_OWED:
             log.error("the webhook is owed more events than the log holds, so some are dropped")
             self.book.owe_at_most(MOST_OWED - KEPT_EVENTS)
+
+
+def _joined(notes: Notes, newer: Notes | None) -> Notes:
+    newer = newer or Notes()
+    thresholds = notes.thresholds if newer.thresholds is None else newer.thresholds
+    return Notes(thresholds=thresholds, reserved=notes.reserved | newer.reserved)
+
+
+def _events_in(entries: Iterable[LoggedEvent]) -> Iterator[AlarmEvent]:
+    for entry in (each for each in entries if each.key.startswith(KEY_PREFIX)):
+        try:
+            page = msgspec.json.decode(upgraded(entry.value), type=Page)
+        except msgspec.DecodeError as error:
+            log.error("skipped %s of the alarm log: %s", entry.key, error)
+            continue
+        yield from (c for c in (page.change, *page.further_changes) if isinstance(c, AlarmEvent))

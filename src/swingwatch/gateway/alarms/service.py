@@ -3,25 +3,31 @@
 import asyncio
 import logging
 from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 
 from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
+from swingwatch.events.words import moment
 from swingwatch.gateway.alarms.alarm import (
     Alarm,
     AlarmEvent,
     Statement,
     alarm_event,
     most_pressing_first,
+    raised,
 )
 from swingwatch.gateway.alarms.book import Book, Change, ShelvedBand, Shelving
 from swingwatch.gateway.alarms.evidence import REMEMBERED_RECORDS
 from swingwatch.gateway.alarms.grid import Grid, grid_of
 from swingwatch.gateway.alarms.judge import Judge
-from swingwatch.gateway.alarms.log import AlarmLog, Proposal
+from swingwatch.gateway.alarms.log import AlarmLog, Notes, Proposal
+from swingwatch.gateway.alarms.peers import Peers
+from swingwatch.gateway.alarms.rules import Level
 from swingwatch.gateway.alarms.silence import SilenceAlarm
+from swingwatch.gateway.alarms.thresholds import settings_of, thresholds_of
 from swingwatch.gateway.alarms.webhook import Webhook
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import Feed
@@ -31,6 +37,10 @@ from swingwatch.ledger.etcd import insist
 from swingwatch.record import Record
 
 log = logging.getLogger(__name__)
+
+NOTE_PROGRESS_EVERY = 1000  # records, and fewer than any gateway judges when it starts
+MOST_CAUGHT_UP = 54_000  # records, about a day's. The newest wait while these are judged
+OLD_PAGE_S = 20.0
 
 
 class HasEscalated(Exception):
@@ -47,7 +57,9 @@ class AlarmService:
         if url := self._settings.webhook_url:
             token = _webhook_token(context)
             self.webhook = Webhook(url, token, self.log, self.silence.unlogged, context.name)
-        self._judged_sequence = 0
+        self._judged_sequence = self._read_sequence = 0
+        self._peers = Peers(context, feed, self.log)
+        self._thresholds = thresholds_of(self._settings)
         self.is_failing = False  # the rules failed on the newest record
         self._names = {node.number: node.label for node in context.config.with_role("area")}
         self._judge = Judge(self._settings, self._names)
@@ -57,6 +69,7 @@ class AlarmService:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.log.run())
             tasks.create_task(self.silence.run())
+            tasks.create_task(self._peers.run())
             tasks.create_task(self._read_records())
             if self.webhook:
                 tasks.create_task(self.webhook.run())
@@ -131,16 +144,80 @@ class AlarmService:
         await self.log.commit(propose, self._judged_sequence)
 
     async def _read_records(self) -> None:
-        """It starts in the past, to fill the trends and judge what came while no gateway ran."""
+        """The gateway that started last has the newest settings, and the others take them."""
+
+        def own_thresholds() -> Notes | None:
+            return None if self._has_agreed_thresholds() else Notes(thresholds=self._thresholds)
+
         await self._feed.started.wait()
         await insist(self.log.refresh)
-        start = max(0, self._feed.sequence - KEPT_RECORDS)
-        informed_from = start + REMEMBERED_RECORDS if start else 0
-        async for page in self._feed.pages(start):
+        await insist(partial(self.log.note, own_thresholds))
+        while True:
+            await self._judge_records()
+            self._thresholds = self.log.notes.thresholds or {}
+            log.info("judging by another gateway's newer settings: %s", self._thresholds)
+            self._judge = Judge(settings_of(self._thresholds), self._names)
+
+    def _has_agreed_thresholds(self) -> bool:
+        return self._thresholds == (self.log.notes.thresholds or {})
+
+    async def _judge_records(self) -> None:
+        """Until the thresholds change. It starts in the past, to fill the trends and judge what
+        came while no gateway ran."""
+        usual = max(0, self._feed.sequence - KEPT_RECORDS)
+        judged = self.log.book.judged_sequence if self.log.is_progress_noted else inf
+        is_behind = usual > 0 and judged < usual + REMEMBERED_RECORDS
+        after = int(max(0, min(usual, max(judged, usual - MOST_CAUGHT_UP) - REMEMBERED_RECORDS)))
+        informed_from = after + REMEMBERED_RECORDS if after else 0
+        pages = self._feed.pages(after)
+        while True:
+            try:
+                # The stores may no longer have the oldest, and the newest must not wait for them.
+                async with asyncio.timeout(OLD_PAGE_S if after < usual else None):
+                    page = await anext(pages)
+            except TimeoutError:
+                after, informed_from = usual, usual + REMEMBERED_RECORDS
+                pages = self._feed.pages(after)
+                continue
             for entry in page:
-                await self._take(entry, may_decide=entry.sequence >= informed_from)
+                if not self._has_agreed_thresholds():
+                    return
+                may_decide, after = entry.sequence >= informed_from, entry.sequence
+                if may_decide and is_behind and entry.sequence == informed_from:
+                    await self._own_up(entry.sequence)
+                await self._take(entry, may_decide)
                 self._statements = None
+                if may_decide:
+                    await self._note_progress(entry.sequence)
                 await asyncio.sleep(0)  # a backlog must not hold up the stream
+
+    async def _own_up(self, sequence: int) -> None:
+        """Says so, if records before this one will never be judged."""
+        first, evidence = self.log.book.judged_sequence + 1, self._judge.evidence
+        text = (
+            f"No gateway judged records {first} to {sequence - 1}, which end at"
+            f" {moment(evidence.now)}. Look for that time's swings in Events."
+        )
+
+        def propose(book: Book) -> AlarmEvent | None:
+            is_told = any(alarm.text == text for alarm in book.alarms.values())
+            if is_told or book.judged_sequence >= sequence - 1:
+                return None
+            return raised(
+                Statement(kind="blind", text=text), Level.ALERT, evidence.now, book.alarms
+            )
+
+        await self._decide(propose, sequence)
+
+    async def _note_progress(self, sequence: int) -> None:
+        """So that a gateway that starts after an outage knows where to begin."""
+
+        def progress() -> Notes | None:
+            is_due = sequence - self.log.book.judged_sequence >= NOTE_PROGRESS_EVERY
+            return Notes() if is_due and self._has_agreed_thresholds() else None
+
+        if progress() is not None:
+            await insist(partial(self.log.note, progress, sequence))
 
     async def _take(self, entry: Entry, may_decide: bool) -> None:
         """A failure costs this record alone: a restart would only meet the same record again."""
@@ -149,7 +226,10 @@ class AlarmService:
             record = decode_record(entry.body)
             if may_decide:
                 await self._decide(partial(_next_fix, record), sequence)
-            self.recent.add(record, self.log.book.tracks.identify(record.modes, record.window.end))
+            if sequence > self._read_sequence:
+                identities = self.log.book.tracks.identify(record.modes, record.window.end)
+                self.recent.add(record, identities)
+                self._read_sequence = sequence
             self._judge.see(record, self._age_s(record))
             self._statements = None
             if may_decide:
@@ -172,7 +252,8 @@ class AlarmService:
 
     async def _decide(self, propose: Proposal, sequence: int) -> None:
         def unless_overtaken(book: Book) -> Change | None:
-            return propose(book) if sequence >= book.judged_sequence else None
+            is_in_time = sequence >= book.judged_sequence and self._has_agreed_thresholds()
+            return propose(book) if is_in_time else None
 
         if unless_overtaken(self.log.book) is not None:  # or else it need not wait for its turn
             await insist(partial(self.log.commit, unless_overtaken, sequence))

@@ -1,6 +1,8 @@
 """The alarm for having no current record, which must work while the log cannot be written.
 
-Its changes wait on this gateway's own disk until they are logged, so a restart loses none."""
+Its changes wait on this gateway's own disk until they are logged, so a restart loses none. The
+webhook hears of it before then. So its id is reserved in the log beforehand, and a gateway that has
+lost its disk can still end it."""
 
 import asyncio
 import logging
@@ -8,20 +10,22 @@ import time
 from collections import deque
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from swingwatch.files import OWNER_ONLY, write_durably
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, alarm_event
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, alarm_event, ended
 from swingwatch.gateway.alarms.book import Book
-from swingwatch.gateway.alarms.log import AlarmLog
+from swingwatch.gateway.alarms.log import AlarmLog, Notes
 from swingwatch.gateway.feed import Feed
 from swingwatch.ledger.client import Unavailable
 
 log = logging.getLogger(__name__)
 
 UNLOGGED_FILE = "unlogged-alarms.json"
+RESERVED_FILE = "reserved-alarm.json"
 RAISE_AFTER_S = 10.0
 CLEAR_AFTER_S = 4.0
 FIRST_RECORD_WITHIN_S = 60.0  # of a gateway's start, if the ledger answers but is empty
@@ -30,19 +34,18 @@ SAVE_WITHIN_S = 1.0
 MOST_UNLOGGED = 64
 AMENDED = ".acknowledged"  # ends the id of an event that an acknowledgement has overtaken
 
+Saved = TypeVar("Saved")
+
 
 class SilenceAlarm:
     def __init__(self, feed: Feed, alarm_log: AlarmLog, gateway: str, data_dir: Path) -> None:
-        self.unlogged: deque[AlarmEvent] = deque(maxlen=MOST_UNLOGGED)
         self._feed, self._log, self._gateway = feed, alarm_log, gateway
         self._saving = asyncio.Lock()
-        self._path = data_dir / UNLOGGED_FILE
-        try:
-            self.unlogged += msgspec.json.decode(self._path.read_bytes(), type=list[AlarmEvent])
-        except FileNotFoundError:
-            pass
-        except (OSError, msgspec.DecodeError) as error:
-            log.error("cannot read %s, so its alarms are lost: %s", self._path, error)
+        self._path, self._reserved_path = data_dir / UNLOGGED_FILE, data_dir / RESERVED_FILE
+        self.unlogged = deque(_read(self._path, list[AlarmEvent]) or [], MOST_UNLOGGED)
+        self._reserved = _read(self._reserved_path, str) or ""  # an id that no alarm has had
+        if any(event.alarm.id == self._reserved for event in self.unlogged):
+            self._reserved = ""
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -60,25 +63,24 @@ class SilenceAlarm:
             patience_s = FIRST_RECORD_WITHIN_S if new_cluster else RAISE_AFTER_S
             alarm = self._active()
             if lapse and alarm is None and lasted_s >= patience_s:
-                await self._add(alarm_event("raised", now_s, self._new_alarm(now_s, lapse.problem)))
+                text = (
+                    f"No records are reaching {self._gateway} in time, so it cannot see the grid."
+                )
+                text += f" {lapse.problem}" if lapse.problem else ""
+                alarm = self._new_alarm(
+                    self._unused(self._reserved or self._new_id(now_s)), now_s, text
+                )
+                await self._add(alarm_event("raised", now_s, alarm))
             elif not was_late and alarm is not None and lasted_s >= CLEAR_AFTER_S:
-                ended = replace(alarm, changed_at=now_s, ended_at=now_s)
-                await self._add(alarm_event("cleared", now_s, ended))
+                await self._add(ended("cleared", alarm, now_s))
 
     async def _add(self, event: AlarmEvent) -> None:
         async with self._saving:
-            await self._save([*self.unlogged, event])
+            await _save(self._path, [*self.unlogged, event])
             self.unlogged.append(event)
-
-    async def _save(self, events: list[AlarmEvent]) -> None:
-        """A failing disk must not hold the alarm back."""
-        content = msgspec.json.encode(events)
-        try:
-            async with asyncio.timeout(SAVE_WITHIN_S):
-                self._path.parent.mkdir(parents=True, exist_ok=True)
-                await asyncio.to_thread(write_durably, self._path, content, OWNER_ONLY)
-        except OSError as error:
-            log.error("cannot save %s: %r", self._path, error)
+            if event.alarm.id == self._reserved:
+                self._reserved = ""
+                await _save(self._reserved_path, "")
 
     def _active(self) -> Alarm | None:
         if self.unlogged:
@@ -86,13 +88,21 @@ class SilenceAlarm:
             return alarm if alarm.ended_at is None else None
         return next((a for a in self._log.book.active() if a.gateway == self._gateway), None)
 
-    def _new_alarm(self, now_s: int, problem: str | None) -> Alarm:
-        text = f"No records are reaching {self._gateway} in time, so it cannot see the grid."
+    def _new_id(self, now_s: int) -> str:
+        return f"no_records-{now_s}-{self._gateway}"
+
+    def _unused(self, alarm_id: str) -> str:
+        taken = {event.alarm.id for event in self._log.history}
+        while alarm_id in taken:
+            alarm_id += "+"
+        return alarm_id
+
+    def _new_alarm(self, alarm_id: str, now_s: int, text: str) -> Alarm:
         return Alarm(
-            id=f"no_records-{now_s}-{self._gateway}",
+            id=alarm_id,
             kind="no_records",
             level="alert",
-            text=f"{text} {problem}" if problem else text,
+            text=text,
             gateway=self._gateway,
             raised_at=now_s,
             changed_at=now_s,
@@ -101,11 +111,34 @@ class SilenceAlarm:
     async def _keep_logging(self) -> None:
         while True:
             await asyncio.sleep(TICK_S)
-            if self.unlogged:
-                with suppress(Unavailable):
+            with suppress(Unavailable):
+                if self.unlogged:
                     await self._log.commit(self._next_unlogged)
                     async with self._saving:
-                        await self._save(list(self.unlogged))
+                        await _save(self._path, list(self.unlogged))
+                elif self._log.has_webhook and self._feed.lapse() is None:
+                    await self._reserve()
+
+    async def _reserve(self) -> None:
+        if self._active() or self._log.notes.reserved.get(self._gateway) == self._reserved:
+            return
+        await self._log.refresh()
+        now_s, held = round(self._feed.clock.now_s()), self._log.notes.reserved.get(self._gateway)
+        if self.unlogged or self._active() or held == self._reserved:
+            return
+        if held:
+            text = f"{self._gateway} has records again. It has lost its disk,"
+            text += " so it cannot say since when it had none."
+            await self._add(ended("cleared", self._new_alarm(held, now_s, text), now_s))
+            return
+        async with self._saving:
+            self._reserved = self._unused(self._reserved or self._new_id(now_s))
+            await _save(self._reserved_path, self._reserved)
+        await self._log.note(self._next_note)
+
+    def _next_note(self) -> Notes | None:
+        is_due = self._reserved and self._gateway not in self._log.notes.reserved
+        return Notes(reserved={self._gateway: self._reserved}) if is_due else None
 
     def _next_unlogged(self, _: Book) -> AlarmEvent | None:
         logged = {event.id for event in self._log.history}
@@ -120,3 +153,23 @@ class SilenceAlarm:
         # The webhook may have had it before the acknowledgement, and must have it again after that.
         alarm = replace(known, changed_at=event.at, ended_at=event.alarm.ended_at)
         return replace(event, id=event.id + AMENDED, alarm=alarm)
+
+
+def _read(path: Path, kind: type[Saved]) -> Saved | None:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=kind)
+    except FileNotFoundError:
+        return None
+    except (OSError, msgspec.DecodeError) as error:
+        log.error("cannot read %s, so what it held is lost: %s", path, error)
+        return None
+
+
+async def _save(path: Path, content: object) -> None:
+    """A failing disk must not hold the alarm back."""
+    try:
+        async with asyncio.timeout(SAVE_WITHIN_S):
+            path.parent.mkdir(parents=True, exist_ok=True)
+            await asyncio.to_thread(write_durably, path, msgspec.json.encode(content), OWNER_ONLY)
+    except OSError as error:
+        log.error("cannot save %s: %r", path, error)

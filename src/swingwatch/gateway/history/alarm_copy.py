@@ -1,6 +1,8 @@
-"""A longer copy of the alarm log than the ledger keeps, for the reports of old events."""
+"""A copy of the alarm log that can be searched, for the reports of old events."""
 
-from collections.abc import Iterable
+import asyncio
+from collections import deque
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from sqlite3 import Connection
 
@@ -9,25 +11,40 @@ import msgspec
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent, upgraded
 from swingwatch.gateway.alarms.log import AlarmLog
-from swingwatch.gateway.history.database import Database, keep_newest
+from swingwatch.gateway.history.database import Database, DiskTrouble, keep_newest
 from swingwatch.ledger.client import Unavailable
 from swingwatch.swing import same_swing
 
 KEPT_ALARM_EVENTS = 200_000
+COPY_EVERY_S = 5.0
 RAISED_WITHIN_S = 10  # of an event's end, or it is the next one's
 
 
 class AlarmCopy:
     def __init__(self, database: Database) -> None:
         self._database = database
-        self._newest_id = ""
+        self._looked_for: str | None = None  # in the whole log, and in vain
+        self._copying = asyncio.Lock()
 
     async def copy(self, alarm_log: AlarmLog) -> None:
-        history = list(alarm_log.history)
-        ids = [each.id for each in history]
-        if new := history[ids.index(self._newest_id) + 1 if self._newest_id in ids else 0 :]:
-            await self._database.run(_insert, new)
-            self._newest_id = new[-1].id
+        """It goes by what the file has, which may have been set aside. Raises Unavailable."""
+        async with self._copying:
+            newest_id = await self._database.run(_newest_id)
+            history = list(alarm_log.history)
+            ids = [each.id for each in history]
+            if newest_id in ids:
+                await self._database.run(_insert, history[ids.index(newest_id) + 1 :], newest_id)
+            elif history and newest_id and newest_id == self._looked_for:
+                await self._database.run(_insert, history, newest_id)
+            elif history:
+                await self._database.run(_insert, await alarm_log.whole(), newest_id)
+                self._looked_for = newest_id
+
+    async def keep_copying(self, log_now: Callable[[], AlarmLog]) -> None:
+        while True:
+            with suppress(Unavailable):  # the next round copies it
+                await self.copy(log_now())
+            await asyncio.sleep(COPY_EVERY_S)
 
     async def of(self, event: Event, alarm_log: AlarmLog, now_s: float) -> list[AlarmEvent]:
         """Lists the changes of that swing's alarms, until a later swing took one over."""
@@ -53,11 +70,20 @@ def _is_about(change: AlarmEvent, event: Event) -> bool:
     return change.alarm.event == event.id or (is_near and is_split == (event.kind == "split"))
 
 
-def _insert(connection: Connection, changes: Iterable[AlarmEvent]) -> None:
-    rows = [
-        (e.id, e.alarm.id, e.alarm.raised_at, e.alarm.ended_at, msgspec.json.encode(e))
-        for e in changes
-    ]
+def _newest_id(connection: Connection) -> str | None:
+    row = connection.execute("SELECT id FROM alarm_events ORDER BY rowid DESC LIMIT 1").fetchone()
+    return row[0] if row else None
+
+
+def _insert(connection: Connection, changes: Iterable[AlarmEvent], after_id: str | None) -> None:
+    """Inserts those that follow that one, or all if it is not among them."""
+    if _newest_id(connection) != after_id:
+        raise DiskTrouble("this gateway's copy of the alarms has just been set aside")
+    rows = deque[tuple[object, ...]](maxlen=KEPT_ALARM_EVENTS)
+    for e in changes:
+        rows.append((e.id, e.alarm.id, e.alarm.raised_at, e.alarm.ended_at, msgspec.json.encode(e)))
+        if e.id == after_id:
+            rows.clear()
     connection.executemany("INSERT OR IGNORE INTO alarm_events VALUES (?, ?, ?, ?, ?)", rows)
     keep_newest(connection, "alarm_events", KEPT_ALARM_EVENTS)
 

@@ -1,0 +1,55 @@
+"""What the other gateways' heartbeats mean for the alarm log."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from swingwatch.config import NodeContext
+from swingwatch.gateway.alarms.alarm import AlarmEvent, ended
+from swingwatch.gateway.alarms.book import Book
+from swingwatch.gateway.alarms.log import AlarmLog
+from swingwatch.gateway.feed import Feed
+from swingwatch.ledger.client import Unavailable
+from swingwatch.ledger.presence import Heartbeat, read_heartbeats
+
+LOOK_EVERY_S = 2.0
+LISTEN_S = (
+    10.0  # after an outage of the ledger, the others' heartbeats are old through no fault of theirs
+)
+LOST_AFTER_S, REMOVED_AFTER_S = 1800, 60  # unheard, if it is still configured and if it is not
+
+
+class Peers:
+    def __init__(self, context: NodeContext, feed: Feed, alarm_log: AlarmLog) -> None:
+        self._feed, self._log, self._name = feed, alarm_log, context.name
+        self._others = {node.name for node in context.config.with_role("gateway")} - {context.name}
+        self._log.may_share_entries = not self._others
+        self._beats: dict[str, Heartbeat] = {}
+
+    async def run(self) -> None:
+        while True:
+            with suppress(Unavailable):
+                await self._listen()
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _listen(self) -> None:
+        since_s = time.monotonic()
+        while True:
+            self._beats = await read_heartbeats(self._feed.ledger.etcd)
+            # A heartbeat is all that tells a gateway's release, and only from 0.6.0 on.
+            upgraded = {name for name, beat in self._beats.items() if beat.is_serving is not None}
+            self._log.may_share_entries = self._others <= upgraded
+            if time.monotonic() - since_s >= LISTEN_S and self._next_lapse(self._log.book):
+                await self._log.commit(self._next_lapse)
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    def _next_lapse(self, book: Book) -> AlarmEvent | None:
+        """A gateway that is gone cannot end its own `no_records`."""
+        now_s = round(self._feed.clock.now_s())
+        for alarm in book.active():
+            if alarm.gateway is not None and alarm.gateway != self._name:
+                beat = self._beats.get(alarm.gateway)
+                unheard_s = now_s - max(alarm.raised_at, beat.at if beat else 0)
+                if unheard_s > (LOST_AFTER_S if alarm.gateway in self._others else REMOVED_AFTER_S):
+                    return ended("lapsed", alarm, now_s)
+        return None

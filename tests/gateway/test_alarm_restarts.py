@@ -1,0 +1,295 @@
+"""Gateways that start, stop, differ or lose their disks leave the alarms as they should be."""
+
+import asyncio
+import copy
+import shutil
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+from support.alarms import acknowledge, book, happenings
+from support.gateway import until
+from support.records import mode, notice
+
+from swingwatch.arrays import STEP_S
+from swingwatch.config import NamedMode
+from swingwatch.gateway.alarms import log, peers, service, silence, webhook
+from swingwatch.gateway.alarms.book import Book
+from swingwatch.gateway.alarms.log import Page
+from swingwatch.gateway.recent import KEPT_RECORDS
+from swingwatch.gateway.tokens import add_token
+from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.events import LoggedEvent
+from swingwatch.ledger.presence import Heartbeat, exchange_heartbeats
+
+
+async def one_by_one(rig, count, *swings, **fields):
+    for _ in range(count):
+        rig.publish(*swings, **fields)
+        await rig.settled()
+        await asyncio.sleep(0.03)
+
+
+@pytest.fixture
+def impatient(monkeypatch):
+    for name in ("RAISE_AFTER_S", "CLEAR_AFTER_S", "TICK_S"):
+        monkeypatch.setattr(silence, name, 0.02)
+    for name in ("LOOK_EVERY_S", "LISTEN_S"):
+        monkeypatch.setattr(peers, name, 0.02)
+
+
+@pytest.fixture
+async def receiver(rig, monkeypatch):
+    """The webhook's, with the events that it has taken."""
+    monkeypatch.setattr(webhook, "RETRY_S", (0.02, 0.02))
+    monkeypatch.setattr(webhook, "TICK_S", 0.01)
+    receiver = SimpleNamespace(taken=[], status_of=lambda event: 204)
+
+    async def take(request):
+        if (status := receiver.status_of(event := await request.json())) == 204:
+            receiver.taken.append(event)
+        return web.Response(status=status)
+
+    app = web.Application()
+    app.router.add_post("/", take)
+    async with TestServer(app) as server:
+        rig.config.gateway.webhook_url = str(server.make_url("/"))
+        yield receiver
+
+
+@pytest.mark.slow
+async def test_an_acknowledgement_stands_when_a_gateway_restarts_during_a_long_swing(rig):
+    token, hum = add_token(rig.root, "day", "operator"), notice("sustained", 0.7, 8)
+    await rig.start(0)
+    rig.publish(hum, mode(0.7, 0.0, kind="forced"), count=5)
+    rig.publish(hum, count=KEPT_RECORDS + 50)  # the same swing, no longer certified
+    await rig.settled()
+    (alarm_id,) = book(rig).alarms
+    await acknowledge(rig, alarm_id, token)
+    before = await happenings(rig)
+    await rig.start(1)
+    await rig.settled()
+    await one_by_one(rig, 30, hum)
+    since = (await happenings(rig))[len(before) :]
+    assert book(rig).alarms[alarm_id].acknowledged_by == "day", since
+    assert len(since) <= 1, since
+
+
+@pytest.mark.slow
+async def test_the_alarm_of_a_gateway_that_has_left_the_cluster_ends(rig, impatient):
+    rig.publish()
+    await rig.start(1)
+    rig.now_s += 20  # no coordinator writes
+    await until(lambda: book(rig, 1).active())
+    await rig.stop(1)
+    rig.config.nodes.remove(rig.nodes[1])  # its machine is lost, and is taken out
+    rig.publish(count=12)
+    await rig.start(0)
+    rig.publish(count=1500)
+    await rig.settled()
+    await until(lambda: not book(rig).active())
+    assert ("lapsed", "no_records") in await happenings(rig)
+
+
+async def test_an_event_keeps_its_alarms_after_the_history_file_was_damaged(rig, monkeypatch):
+    monkeypatch.setattr("swingwatch.gateway.service.RESTART_AFTER_S", 0.05)
+    await rig.start(0)
+    rig.publish(notice("growing", amplitude=50), count=10)
+    rig.publish(count=30)
+    await rig.settled()
+    (event,) = (await rig.get("/v1/events")).json["events"]
+    path = f"/v1/events/{event['id']}"
+    before = (await rig.get(path)).json["alarms"]
+    assert before
+
+    def damage(connection):
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        file = rig.root / "data" / "gateway-0" / "history.sqlite"
+        file.write_bytes(b"\xff" * file.stat().st_size)
+        connection.execute("PRAGMA shrink_memory")
+
+    await rig.gateways[0].database.run(damage)
+    await rig.get(path)
+    await until(lambda: list(rig.root.glob("data/gateway-0/damaged-*")))
+    async with asyncio.timeout(20):
+        while (answer := await rig.get(path)).status != 200:
+            await one_by_one(rig, 1)
+    assert answer.json["alarms"] == before
+
+
+@pytest.mark.slow
+async def test_an_alarm_that_was_posted_outlives_its_gateways_disk(rig, impatient, receiver):
+    posted = receiver.taken
+    rig.publish()
+    await rig.start(0, 1)
+    await rig.settled()
+    await until(lambda: "gateway-0" in rig.gateways[0].alarms.log.notes.reserved)
+    rig.links[0].cut = True
+    rig.publish(count=10)
+    await until(lambda: any(each["alarm"]["gateway"] == "gateway-0" for each in posted))
+    alarm_id = next(e["alarm"]["id"] for e in posted if e["alarm"]["gateway"] == "gateway-0")
+    await rig.stop(0)
+    shutil.rmtree(rig.root / "data" / "gateway-0")
+    rig.links[0].cut = False
+    rig.publish(count=10)
+    await rig.start(0)
+
+    def story():
+        return [each["event"] for each in posted if each["alarm"]["id"] == alarm_id]
+
+    await until(lambda: "cleared" in story() and alarm_id in book(rig).alarms)
+
+
+@pytest.mark.slow
+async def test_gateways_do_not_fight_while_a_threshold_is_changed(rig):
+    unseen = {"contributing": [0, 1, 2], "silent": [3]}
+    await rig.start(0)
+    rig.publish(count=30, **unseen)
+    await until(lambda: [alarm for alarm in book(rig).active() if alarm.kind == "unseen"])
+    before = await happenings(rig)
+    rig.config = copy.deepcopy(rig.config)
+    rig.config.gateway.unseen_above_pct = 40
+    await rig.start(1)
+    await one_by_one(rig, 60, **unseen)
+    fights = [each for each in (await happenings(rig))[len(before) :] if each[0] != "updated"]
+    assert fights == [("cleared", "unseen")]
+    await rig.stop(1)
+    await one_by_one(rig, 15, **unseen)
+    assert not book(rig).active()
+    await one_by_one(rig, 15, contributing=[0, 1], silent=[2, 3])
+    await until(lambda: book(rig).active())
+
+
+@pytest.mark.slow
+async def test_a_swing_of_an_hour_before_the_gateways_start_raises_its_alarm(rig):
+    rig.publish(count=KEPT_RECORDS)
+    rig.publish(notice("growing", amplitude=80), count=10)
+    rig.publish(count=3600 // STEP_S)
+    rig.publish(mode(0.25, 4), count=3)  # its alarm shows that the gateway has judged all it will
+    await rig.start(0)
+    await until(lambda: [alarm for alarm in book(rig).active() if alarm.kind == "low_damping"])
+    assert ("raised", "growing") in await happenings(rig)
+
+
+async def test_a_gateway_of_0_4_0_reads_every_alarm_that_a_new_one_logs(rig):
+    """That release takes one change from each entry. The second gateway has yet to be upgraded."""
+    await rig.start(0)
+    rig.publish(notice("growing", 0.4, 80), notice("growing", 0.9, 80), count=10)
+    await until(lambda: len(book(rig).active()) == 2)
+    older = Book()
+    for event in rig.shared.events:
+        older.apply(msgspec.json.decode(event.value, type=Page).change)
+    assert list(older.alarms) == list(book(rig).alarms)
+
+
+async def test_a_named_modes_thresholds_reach_a_gateway_that_has_not_restarted(rig):
+    rig.publish()
+    await rig.start(0)
+    await rig.settled()
+    rig.config = copy.deepcopy(rig.config)
+    rig.config.gateway.modes = [NamedMode(name="Hydro", from_hz=0.2, to_hz=0.3, alert_below_pct=2)]
+    await rig.start(1)
+    await until(lambda: rig.gateways[0].alarms.log.notes.thresholds)
+    await rig.stop(1)
+    rig.publish(mode(0.25, 4), mode(0.6, 4), count=5)
+    await rig.settled()
+    assert [alarm.frequency_hz for alarm in await until(book(rig).active)] == [0.6]
+
+
+async def test_a_gateway_that_is_heard_keeps_its_alarm_however_long_it_lasts(rig, impatient):
+    rig.publish()
+    await rig.start(0, 1)
+    await rig.settled()
+    rig.links[1].lagging = True
+    rig.publish(count=10)
+    (alarm,) = await until(lambda: [a for a in book(rig).active() if a.gateway == "gateway-1"])
+    heartbeat = Heartbeat(rig.now_s + 9999, 0, False)
+    rig.gateways[1].health._ask_gateways = lambda _: asyncio.sleep(0)
+    await exchange_heartbeats(rig.links[1].etcd, "gateway-1", heartbeat, 1)
+    await asyncio.sleep(0.1)
+    rig.publish(count=1000)
+    await rig.settled()
+    await asyncio.sleep(0.2)
+    assert alarm.id in [each.id for each in book(rig).active()]
+
+
+async def test_a_restart_with_a_whole_disk_ends_no_alarm_that_never_rose(rig, receiver):
+    rig.publish()
+    for _ in range(2):
+        await rig.start(0)
+        await until(lambda: rig.gateways[0].alarms.log.notes.reserved)
+        await asyncio.sleep(3 * silence.TICK_S)
+        await rig.stop(0)
+    assert (len(rig.shared.events), receiver.taken) == (1, [])
+
+
+@pytest.fixture
+def short_memory(monkeypatch):
+    figures = {"KEPT_RECORDS": 60, "REMEMBERED_RECORDS": 30, "NOTE_PROGRESS_EVERY": 25}
+    for name, value in (figures | {"MOST_CAUGHT_UP": 300, "OLD_PAGE_S": 1}).items():
+        monkeypatch.setattr(service, name, value)
+
+
+async def after_an_outage(rig, windows):
+    """A swing comes early in the outage. The last alarm shows that all has been judged."""
+    rig.publish(notice("growing", amplitude=80), count=10)
+    rig.publish(count=windows)
+    rig.publish(mode(0.25, 4), count=3)
+    await rig.start(0)
+    await until(lambda: [alarm for alarm in book(rig).active() if alarm.kind == "low_damping"])
+    return [kind for event, kind in await happenings(rig) if event == "raised"]
+
+
+@pytest.mark.parametrize(("windows", "first"), [(200, "growing"), (500, "blind")])
+async def test_an_outage_after_a_long_calm_is_judged_or_named(rig, short_memory, windows, first):
+    await rig.start(0)
+    for _ in range(20):
+        rig.publish(count=25)
+        await rig.settled()
+    await rig.stop(0)
+    assert await after_an_outage(rig, windows) == [first, "low_damping"]
+
+
+async def test_old_records_that_cannot_be_read_hold_up_no_new_alarm(rig, short_memory):
+    page = rig.links[0].page
+
+    async def only_the_newest(after):
+        if after < 100:
+            raise Unavailable("no store has them")
+        return await page(after)
+
+    rig.links[0].page = only_the_newest
+    assert await after_an_outage(rig, 200) == ["blind", "low_damping"]
+
+
+async def test_what_a_gateway_of_0_5_0_has_judged_is_not_judged_again(rig, short_memory):
+    rig.publish(mode(), count=3)
+    await rig.start(0)
+    await until(lambda: rig.shared.events)
+    await rig.stop(0)
+    for place, each in enumerate(rig.shared.events):
+        older = each.value.replace(b',"is_progress_noted":true', b"")
+        rig.shared.events[place] = LoggedEvent(each.position, each.key, older)
+    rig.config.gateway.unseen_above_pct = 40  # so that it writes before it judges
+    assert await after_an_outage(rig, 200) == ["low_damping"]
+
+
+async def test_a_gateway_with_an_empty_disk_finds_the_alarms_that_the_log_has_bundled(
+    rig, monkeypatch
+):
+    monkeypatch.setattr(log, "SNAPSHOT_EVERY", 1)
+    await rig.start(0)
+    for hz in 0.6, 1.1:
+        rig.publish(notice("growing", hz, 50), count=10)
+        rig.publish(count=30)
+        await rig.settled()
+    path = "/v1/events/" + (await rig.get("/v1/events")).json["events"][0]["id"]
+    before, whole = (await rig.get(path)).json["alarms"], list(rig.shared.events)
+    del rig.shared.events[:-1]
+    rig.links[1].events.whole = lambda: asyncio.sleep(0, whole)
+    await rig.start(1)
+    await rig.settled()
+    assert len((await rig.get("/v1/alarms/log", 1)).json["events"]) < len(before)
+    assert (await rig.get(path, 1)).json["alarms"] == before

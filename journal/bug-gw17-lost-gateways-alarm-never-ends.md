@@ -6,7 +6,7 @@
 
 **Cause.** Only that gateway's own `SilenceAlarm` ends it.
 
-**Fix.** The other gateways end it as `lapsed` once its gateway's heartbeat is 30 minutes old, or one minute if that gateway is no longer configured. They first listen for 10 s, since all
+**Fix.** The other gateways end it as `lapsed` once its gateway's heartbeat is 30 minutes old, or one minute if that gateway is no longer configured. For a configured one they first listen for 10 s, since all
 heartbeats are old after an outage of the ledger.
 
 **Tried or considered.** The configuration alone would not do. While a gateway is added, the others do not know it yet.

@@ -96,6 +96,8 @@ def test_growth_keeps_its_name_and_acknowledgement_through_a_gap(missed):
     shift.acknowledge()
     said = shift.windows(missed, reason="missed_deadline")
     said += shift.windows(10, confirmed("sustained", 0.6, 30))
+    shown = shift.judge.statements(shift.book)[shift.book.active()[0].id]
+    assert (shown.kind, shown.text[:38]) == ("growing", "Growing oscillation: 0.60 Hz, 30.0 mHz")
     said += shift.windows(5, confirmed("growing", 0.6, 40))
     assert [each for each in said if "blind" not in each] == []
 

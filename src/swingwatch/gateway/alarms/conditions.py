@@ -43,6 +43,7 @@ class Condition(NamedTuple):
     statement: Statement
     is_placed_roughly: bool = False  # in frequency, so it may be the swing of an alarm beside it
     witnesses: Sequence[int] = ()
+    is_only_shown: bool = False  # its figures are newer than its kind, so it is not logged
 
 
 class Conditions:

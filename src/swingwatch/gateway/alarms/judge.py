@@ -4,7 +4,7 @@ active alarms, so every gateway reaches the same one, whenever it started."""
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, islice
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
@@ -158,7 +158,9 @@ class Judge:
             if poor and not is_silenced(poor.statement, shelf):
                 own[alarm.id].append(poor)
             if (now := _joined(own[alarm.id], alarm)) and self._may_still_grow(alarm, now):
-                now = now._replace(statement=alarm)
+                text = now.statement.text.replace(now.statement.title, alarm.title, 1)
+                said = replace(now.statement, kind=alarm.kind, text=text)
+                now = now._replace(statement=Statement(**asdict(said)), is_only_shown=True)
             paired.append((alarm, now))
         return paired + [(None, each) for each in others]
 
@@ -197,6 +199,8 @@ class Judge:
             return ended("shelved", alarm, now)
         if condition is None:
             return self._end(alarm) if now - alarm.raised_at >= HOLD_S else None
+        if condition.is_only_shown:
+            return None
         raises, holds, said = condition[:3]
         if self._is_older_name(alarm.event, said.event):
             said = replace(said, event=alarm.event)

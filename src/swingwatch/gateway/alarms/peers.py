@@ -3,6 +3,7 @@
 import asyncio
 import time
 from contextlib import suppress
+from functools import partial
 
 from swingwatch.config import NodeContext
 from swingwatch.gateway.alarms.alarm import AlarmEvent, ended
@@ -13,9 +14,7 @@ from swingwatch.ledger.client import Unavailable
 from swingwatch.ledger.presence import Heartbeat, read_heartbeats
 
 LOOK_EVERY_S = 2.0
-LISTEN_S = (
-    10.0  # after an outage of the ledger, the others' heartbeats are old through no fault of theirs
-)
+LISTEN_S = 10.0  # after an outage of the ledger, every heartbeat is old
 LOST_AFTER_S, REMOVED_AFTER_S = 1800, 60  # unheard, if it is still configured and if it is not
 
 
@@ -39,17 +38,19 @@ class Peers:
             # A heartbeat is all that tells a gateway's release, and only from 0.6.0 on.
             upgraded = {name for name, beat in self._beats.items() if beat.is_serving is not None}
             self._log.may_share_entries = self._others <= upgraded
-            if time.monotonic() - since_s >= LISTEN_S and self._next_lapse(self._log.book):
-                await self._log.commit(self._next_lapse)
+            lapse = partial(self._next_lapse, time.monotonic() - since_s >= LISTEN_S)
+            if lapse(self._log.book):
+                await self._log.commit(lapse)
             await asyncio.sleep(LOOK_EVERY_S)
 
-    def _next_lapse(self, book: Book) -> AlarmEvent | None:
+    def _next_lapse(self, has_listened: bool, book: Book) -> AlarmEvent | None:
         """A gateway that is gone cannot end its own `no_records`."""
         now_s = round(self._feed.clock.now_s())
         for alarm in book.active():
             if alarm.gateway is not None and alarm.gateway != self._name:
                 beat = self._beats.get(alarm.gateway)
                 unheard_s = now_s - max(alarm.raised_at, beat.at if beat else 0)
-                if unheard_s > (LOST_AFTER_S if alarm.gateway in self._others else REMOVED_AFTER_S):
+                is_removed = alarm.gateway not in self._others and unheard_s > REMOVED_AFTER_S
+                if is_removed or (has_listened and unheard_s > LOST_AFTER_S):
                     return ended("lapsed", alarm, now_s)
         return None

@@ -94,7 +94,7 @@ async def test_a_full_disk_stops_acknowledgements_loudly_and_deletes_nothing(rig
 async def test_a_store_that_skipped_batches_says_so_and_copies_them_once_it_can(
     tmp_path, monkeypatch
 ):
-    """Area 0 is the large one. The new disk is smaller, but has room for everything twice over."""
+    """Area 0 is the large one. The new disk is smaller, but has room for everything."""
     async with open_rig(tmp_path, monkeypatch, areas=20) as rig:
         rig.start()
         for _ in range(2):
@@ -102,7 +102,7 @@ async def test_a_store_that_skipped_batches_says_so_and_copies_them_once_it_can(
             rig.origin_s -= 1200
         replaced = rig.homes()[0]
         needed = rig.stores[replaced].disk.samples.usage.total()
-        sizes = {replaced: 2 * needed}
+        sizes = {replaced: 1.5 * needed}
 
         def room_bytes(folder, _):
             store = rig.stores.get(folder.name)

@@ -21,6 +21,7 @@ from swingwatch.ledger import members
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Fenced
 from swingwatch.ledger.client import Ledger
+from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.keeper import Keeper
 from swingwatch.ledger.members import has_quorum
 from swingwatch.net.addresses import free_port
@@ -173,3 +174,51 @@ async def test_etcd_runs_and_keeps_its_log_in_any_folder(tmp_path, name):
     async with live_ledger(root):
         assert (root / "logs" / f"{A}.etcd.log").stat().st_size
     assert list(tmp_path.iterdir()) == [root]
+
+
+def etcd_that_exits(folder, monkeypatch, condition):
+    """At its start, if that condition of the shell holds. Its first argument is its name."""
+    program = folder / "etcd"
+    program.write_text(f'#!/bin/sh\n{condition} && exit 1\nexec "{find_etcd()}" "$@"\n')
+    program.chmod(0o755)
+    monkeypatch.setattr("support.ledger.find_etcd", lambda: program)
+
+
+async def test_two_sound_members_start_without_one_whose_disk_is_full(tmp_path, monkeypatch):
+    full, has_room = tmp_path / "full", Disk.has_room
+
+    def has_room_elsewhere(disk, *arguments, **options):
+        is_full = disk.folder.name == A and full.exists()
+        return not is_full and has_room(disk, *arguments, **options)
+
+    monkeypatch.setattr(Disk, "has_room", has_room_elsewhere)
+    etcd_that_exits(tmp_path, monkeypatch, f'[ "$1" = --name={A} -a -e "{full}" ]')
+    async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 5)
+        await cluster.stop(C)
+        head = await append_refusals(ledger, 5)
+        await cluster.stop(A, B)
+        full.touch()
+        cluster.start(A, B, C)
+        await cluster.voting(B, C)
+        assert await ledger.verify_chain() == head
+        full.unlink()
+        await cluster.voting()
+
+
+async def test_a_learner_that_dies_of_the_leaders_copy_gets_another(tmp_path, monkeypatch):
+    fatal = tmp_path / "fatal"
+    etcd_that_exits(tmp_path, monkeypatch, f'[ -e "{fatal}" ]')
+    async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 5)
+        damaged = await cluster.leader()
+        fatal.touch()
+        await cluster.stop(follower := min({A, B, C} - {damaged}))
+        cluster.start(follower)
+
+        async def has_moved():
+            return await cluster.leader() != damaged
+
+        await eventually(has_moved)
+        fatal.unlink()
+        await cluster.voting()

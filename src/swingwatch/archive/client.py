@@ -22,7 +22,13 @@ from swingwatch.archive.batch import (
     digest_of,
 )
 from swingwatch.archive.copies import Copies
-from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, UncertainRanges, UnknownArea
+from swingwatch.archive.errors import (
+    ArchiveUnavailable,
+    MissingSpans,
+    SealedGone,
+    UncertainRanges,
+    UnknownArea,
+)
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Described, Done, Refused, StoreStatus
 from swingwatch.archive.placement import COPIES, COPIES_TO_ACKNOWLEDGE, writable_stores
@@ -317,6 +323,8 @@ class Archive:
             reply = await self._links.ask(store, messages.GetSealed(name))
             if isinstance(reply, messages.Sealed) and digest_of(reply.content) == reply.digest:
                 return reply.content
+        if all(s in listings and name not in listings[s].names for s in self._links.stores):
+            raise SealedGone(f"no store has {name}")
         raise ArchiveUnavailable(f"none of the {len(listings)} stores that answer can give {name}")
 
     async def _describe(self, area: int, span: Span) -> dict[str, Described]:

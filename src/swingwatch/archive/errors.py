@@ -12,6 +12,10 @@ class ArchiveUnavailable(UserError):
     """Too few stores answer. It is worth trying again."""
 
 
+class SealedGone(ArchiveUnavailable):
+    """Every store answers, and none has that sealed file."""
+
+
 class UnknownArea(UserError):
     """It is not in the cluster, and no store has samples from a time when it was."""
 

@@ -14,7 +14,7 @@ from swingwatch.cli.arguments import instant
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
-from swingwatch.ledger.chain import BrokenChain, Unavailable
+from swingwatch.ledger.chain import BrokenChain, RecordsLost, Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.offline.audit import Audit, Estimate, areas_used, audit_record
 from swingwatch.phasor.readers.timeline import moment
@@ -44,6 +44,8 @@ def run(options: argparse.Namespace) -> None:
         raise UserError("--window must be a window's end, which is an even number of Unix seconds")
     try:
         asyncio.run(_audit(context, options))
+    except RecordsLost as error:
+        raise UserError(str(error)) from None
     except Unavailable as error:
         raise UserError(f"the ledger does not answer: is the cluster running? ({error})") from None
     except BrokenChain as error:
@@ -52,10 +54,12 @@ def run(options: argparse.Namespace) -> None:
 
 async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
     audit = None
+    lost: list[RecordsLost] = []
     async with Ledger(context) as ledger:
-        head = await ledger.verify_chain()
+        head = await ledger.verify_chain(lost)
         if not options.json:
-            print(f"chain intact: {head.sequence} records, the last with hash {head.hash}")
+            state = f"chain has gaps ({'; '.join(map(str, lost))})" if lost else "chain intact"
+            print(f"{state}: {head.sequence} records, the last with hash {head.hash}")
         if options.window is not None:
             record = await _find(ledger, int(options.window), options.version)
             known = context.config.area_ids()
@@ -70,9 +74,12 @@ async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
             audit = await _recompute(context, record, options.without)
     if options.json:
         chain = {"records": head.sequence, "hash": head.hash}
+        chain |= {"lost": [(each.first, each.last) for each in lost]} if lost else {}
         print(msgspec.json.encode({"chain": chain, "window": audit}).decode())
     elif audit:
         print("\n".join(_lines(audit)))
+    if lost and not audit:
+        raise lost[0]
     if audit and not audit.conclusive and not audit.agrees and audit.areas_of_another_release:
         raise UserError(
             "another release's estimator decided this window, so the difference proves nothing: "

@@ -26,7 +26,7 @@ from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Head
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
-from swingwatch.ledger.sealed import fetch_segment
+from swingwatch.ledger.sealed import Summary
 
 log = logging.getLogger(__name__)
 
@@ -47,10 +47,6 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
             copy.saved.checklist.save(archive)
         async with Ledger(context) as ledger:
             records = await copy_ledger(ledger, before, copy.sealed)
-            for name in (each.name for each in records.segments):
-                if copy.sealed.get(name) is None:
-                    segment = await fetch_segment(ledger.archive, name)
-                    copy.sealed.put(name, msgspec.msgpack.encode(segment))
             setup = {}
             if not any((context.root / name).exists() for name in (BUNDLES, MACHINE_FILE)):
                 parts = [*map(Path, SETUP), *gateway_files(context.root, context.config)]
@@ -62,6 +58,11 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
             checklist, losses = await copy.update(ledger.archive, held_only=held_only)
         checklist.head_hash, checklist.setup = records.head.hash, setup
         checklist.save(archive)
+    for line in records.lost:  # or every later backup would fail, and hide any new loss
+        if line in before.lost:
+            log.warning("%s", _lost(line))
+        else:
+            losses.append(_lost(line))
     if losses:
         raise UserError(f"the backup is incomplete, and has all but this:{_listed(losses)}")
     return records.head
@@ -74,9 +75,11 @@ async def restore(folder: Path, root: Path) -> Head:
     rest and then raises UserError.
     """
     records, saved = _read_ledger(folder), SavedArchive(folder / ARCHIVE_FOLDER)
-    if lost := [each.name for each in records.segments if saved.sealed(each.name) is None]:
+    kept = (each.name for each in records.segments if each not in records.lost)
+    if lost := [name for name in kept if saved.sealed(name) is None]:
         raise UserError(f"the backup's sealed records {lost[0]} are missing or damaged")
     losses = [f"{path} is damaged, so more may be missing" for path in saved.damaged]
+    losses += map(_lost, records.lost)
     if not saved.has_checklist:
         log.warning(
             "the backup has no checklist, as 0.5.0 wrote none: a lost file may go unnoticed"
@@ -157,6 +160,10 @@ def _hand_over(path: Path, owner: os.stat_result) -> None:
         os.chown(path, owner.st_uid, owner.st_gid, follow_symlinks=False)
     for inner in path.iterdir() if path.is_dir() else []:
         _hand_over(inner, owner)
+
+
+def _lost(line: Summary) -> str:
+    return f"the cluster had lost records {line.first_sequence} to {line.last_sequence}"
 
 
 def _listed(losses: list[str]) -> str:

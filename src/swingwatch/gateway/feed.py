@@ -1,6 +1,7 @@
 """The gateway's view of the ledger: the newest records in memory, and which windows are late."""
 
 import asyncio
+import logging
 import time
 from collections import deque
 from collections.abc import AsyncIterator
@@ -31,12 +32,15 @@ from swingwatch.gateway.overdue import (
 )
 from swingwatch.gateway.shared_read import SharedRead
 from swingwatch.gateway.subscribers import Subscribers
-from swingwatch.ledger.chain import Slot
+from swingwatch.ledger.chain import RecordsLost, Slot
 from swingwatch.ledger.client import Entry, Head, Ledger, Unavailable
 from swingwatch.ledger.etcd import insist
 from swingwatch.protocol.timing import latest_end
 from swingwatch.record import Record, Series
 
+log = logging.getLogger(__name__)
+
+LOSS_KEPT_S = 60.0  # after which the stores are asked again
 KEPT_RECORDS = 256  # about seven minutes. A client that is further behind reads the ledger
 PAGE_RECORDS = 64
 READ_RECORDS = 240  # of a span at once, since each read costs several trips to the ledger
@@ -69,6 +73,7 @@ class Feed:
         self._lookup_reads = asyncio.Semaphore(LOOKUP_READS)
         self._lookups = WeakValueDictionary[object, SharedRead[Entry | None]]()
         self._recent: deque[tuple[Slot, Entry]] = deque(maxlen=KEPT_RECORDS)
+        self._losses: dict[tuple[int, int], float] = {}
         self._older: dict[int, Entry] = {}
         self._older_is_in_use = self._has_looked = False
         self._grew = asyncio.Event()
@@ -183,8 +188,18 @@ class Feed:
             return known or await self.ledger.get(series, end, None)
 
     async def page(self, after_sequence: int) -> list[Entry]:
-        """The next few records, of those that this gateway has. It waits out an outage."""
-        return await insist(lambda: self._page(after_sequence))
+        """The next few records that it has. It waits out an outage, but raises RecordsLost."""
+        try:
+            return await insist(lambda: self._page(after_sequence))
+        except RecordsLost as loss:
+            self._losses[loss.first, loss.last] = time.monotonic()
+            raise
+
+    def check_kept(self, sequence: int) -> None:
+        """Raises RecordsLost if a read has lately found that this record is."""
+        for (first, last), found_s in self._losses.items():
+            if first <= sequence <= last and time.monotonic() - found_s < LOSS_KEPT_S:
+                raise RecordsLost(first, last)
 
     async def _page(self, after_sequence: int) -> list[Entry]:
         if (skipped := len(self._recent) - (self.sequence - after_sequence)) < 0:
@@ -241,8 +256,14 @@ class Feed:
         while True:
             while self.sequence <= after_sequence:
                 await self._grew.wait()
-            yield (page := await self.page(after_sequence))
-            after_sequence = page[-1].sequence
+            try:
+                page = await self.page(after_sequence)
+            except RecordsLost as loss:
+                log.error("%s, so history goes on without them", loss)
+                after_sequence = loss.last
+            else:
+                yield page
+                after_sequence = page[-1].sequence
 
     async def records(self, after_sequence: int) -> AsyncIterator[tuple[int, Record]]:
         """The same, one at a time and with its sequence."""

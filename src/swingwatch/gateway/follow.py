@@ -89,6 +89,8 @@ async def read_stream(
             raise UserError(f"{url} needs a valid token")
         if response.status == 409:
             raise UserError(f"{url} serves a ledger that has no record {after_sequence}")
+        if response.status == 410:
+            raise UserError(f"{url}: {(await response.json())['error']}")
         if response.status < 500 and response.content_type != "text/event-stream":
             raise UserError(f"{url} is not a swingwatch gateway (HTTP {response.status})")
         response.raise_for_status()

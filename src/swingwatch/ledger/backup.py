@@ -6,22 +6,24 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger import keys
-from swingwatch.ledger.chain import Entry, Head
+from swingwatch.ledger.chain import BrokenChain, Entry, Head, RecordsLost
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.etcd import Json, put
 from swingwatch.ledger.events import LoggedEvent, event_writes
 from swingwatch.ledger.process import joining_flags, peer_url
 from swingwatch.ledger.recovery import PATIENCE_S, run_apart
-from swingwatch.ledger.sealed import Summary, catalogue_writes, segments_after
+from swingwatch.ledger.sealed import Summary, catalogue_writes, segment_name
 from swingwatch.ledger.stored import head_writes, leader_mark, record_writes
 
 RECORDS_A_WRITE = 64
+HOLDS_MORE = "that backup holds records that this ledger lacks: name a new folder"
 
 
 class LedgerCopy(Struct, kw_only=True):
@@ -29,6 +31,7 @@ class LedgerCopy(Struct, kw_only=True):
     segments: list[Summary] = []  # oldest first. Their files are kept beside this
     entries: list[Entry] = []  # all that follow the segments
     events: list[LoggedEvent] = []
+    lost: list[Summary] = []  # of the segments: those that neither the backup nor a store had
 
     @property
     def sealed_until(self) -> int:
@@ -36,23 +39,42 @@ class LedgerCopy(Struct, kw_only=True):
 
 
 async def copy_ledger(ledger: Ledger, before: LedgerCopy, sealed: SealedFiles) -> LedgerCopy:
-    """Fetches only the segments that `before` lacks. Raises Unavailable or BrokenChain."""
+    """Fetches only the segments that `sealed` lacks. Raises Unavailable or BrokenChain."""
     events = await ledger.events.stored()  # first, so that no alarm is ahead of its record
     copy = LedgerCopy(head=await ledger.head(), events=events)
-    if before.head.sequence:
-        page = await ledger.page(before.head.sequence - 1)
-        if not page or page[0].hash != before.head.hash:
-            raise UserError("that backup holds records that this ledger lacks: name a new folder")
-    async for segment in segments_after(before.sealed_until, ledger.etcd, ledger.archive):
-        copy.segments.insert(0, segment.summary())
-        sealed.put(copy.segments[0].name, msgspec.msgpack.encode(segment))
-    copy.segments[:0] = before.segments
+    if not await ledger.holds(before.head.newest):
+        raise UserError(HOLDS_MORE)
+    newer = [s for s in await ledger.sealed.lines() if s.last_sequence > before.sealed_until]
+    for line in before.segments + newer:
+        await _copy_segments(ledger, line, copy, sealed)
+    if any(
+        line.first_sequence <= before.head.sequence and line.last_sequence > before.sealed_until
+        for line in copy.lost
+    ):
+        raise UserError(HOLDS_MORE)  # it has the only copy of those, which this one would replace
     checked = Head()
     if copy.sealed_until:
-        last_sealed = (await ledger.page(copy.sealed_until - 1))[0]
-        checked = Head(sequence=last_sealed.sequence, hash=last_sealed.hash)
+        last_hash = (await ledger.page(copy.sealed_until))[0].previous_hash
+        if segment_name(copy.sealed_until, last_hash) != copy.segments[-1].name:
+            raise BrokenChain(f"record {copy.sealed_until + 1} does not follow the sealed ones")
+        checked = Head(sequence=copy.sealed_until, hash=last_hash)
     copy.entries = [entry async for entry in ledger.verified(checked, copy.head)]
     return copy
+
+
+async def _copy_segments(
+    ledger: Ledger, line: Summary, copy: LedgerCopy, sealed: SealedFiles
+) -> None:
+    if line.ends and sealed.get(line.name) is not None:
+        return copy.segments.append(line)
+    try:
+        while copy.sealed_until < line.last_sequence:
+            segment = await ledger.sealed.segment_with(copy.sealed_until + 1, line)
+            copy.segments.append(segment.summary())
+            sealed.put(copy.segments[-1].name, msgspec.msgpack.encode(segment))
+    except RecordsLost:
+        copy.segments.append(replace(line, first_sequence=copy.sealed_until + 1))
+        copy.lost.append(copy.segments[-1])
 
 
 def expect_restore(machine: Sequence[NodeContext]) -> None:

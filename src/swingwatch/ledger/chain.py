@@ -25,6 +25,14 @@ class Unavailable(Exception):
     """No answer in time. A write may or may not have landed."""
 
 
+class RecordsLost(Unavailable):
+    """They were sealed, and no store has them. Only a restore of the stores can bring them back."""
+
+    def __init__(self, first: int, last: int) -> None:
+        super().__init__(f"records {first} to {last} are lost: no store has them")
+        self.first, self.last = first, last
+
+
 class BrokenChain(Exception):
     """A record is missing, out of place or altered."""
 

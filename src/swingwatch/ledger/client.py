@@ -20,6 +20,7 @@ from swingwatch.ledger.chain import (
     Fenced,
     Head,
     Mark,
+    RecordsLost,
     Slot,
     Unavailable,
     check_next,
@@ -69,7 +70,7 @@ class Ledger:
         self.etcd = Etcd(context)
         self.events = EventLog(self.etcd, context.config.ledger.quota_mib)
         self.archive = Archive(context)  # not entered, so it dials only if a record is sealed
-        self._sealed = SealedRecords(self.etcd, self.archive)
+        self.sealed = SealedRecords(self.etcd, self.archive)
 
     async def __aenter__(self) -> Self:
         await self.etcd.__aenter__()
@@ -158,7 +159,7 @@ class Ledger:
         entries = await self.unsealed(wanted, PAGE_RECORDS, timeout_s)
         if not entries or entries[0].sequence == wanted:  # the newest records are never sealed
             return entries
-        return await self._sealed.block_from(wanted)
+        return await self.sealed.block_from(wanted)
 
     async def holds(self, mark: Mark, *, timeout_s: float = TIMEOUT_S) -> bool:
         """False if this is another ledger, or one that has lost that record."""
@@ -166,7 +167,10 @@ class Ledger:
             return True
         found = await self.unsealed(mark.sequence, 1, timeout_s)
         if found and found[0].sequence != mark.sequence:
-            found = await self._sealed.block_from(mark.sequence)
+            try:
+                found = await self.sealed.block_from(mark.sequence)
+            except RecordsLost:
+                return False
         return bool(found) and found[0].hash == mark.hash
 
     async def unsealed(self, first: int, count: int, timeout_s: float = TIMEOUT_S) -> list[Entry]:
@@ -236,12 +240,25 @@ class Ledger:
         later = await self._look_up(series, end + 1, keys.LAST_END, 1, lambda i: i[:1], timeout_s)
         return next((entry for entry in later if any(entry.for_each_window(0, end))), None)
 
-    async def verify_chain(self) -> Head:
-        """Checks every record, sealed or not, up to the head it returns. Raises BrokenChain."""
-        head = await self.head()
-        async for _ in self.verified(Head(), head):
-            pass
-        return head
+    async def verify_chain(self, lost: list[RecordsLost] | None = None) -> Head:
+        """Checks every record, sealed or not, up to the head it returns. Raises BrokenChain.
+
+        Given a list, it adds the records that are lost to that, and checks the others.
+        """
+        head, checked = await self.head(), Head()
+        while True:
+            try:
+                if lost and checked.sequence < (last := lost[-1].last):
+                    checked = Head(sequence=last, hash=(await self.page(last))[0].previous_hash)
+                async for _ in self.verified(checked, head):
+                    pass
+                return head
+            except RecordsLost as loss:
+                if lost is None:
+                    raise
+                if lost and lost[-1].last + 1 == loss.first:
+                    loss = RecordsLost(lost.pop().first, loss.last)
+                lost.append(loss)
 
     async def verified(self, checked: Head, head: Head) -> AsyncGenerator[Entry]:
         """The records after `checked` and up to `head`. Raises BrokenChain unless they chain."""
@@ -301,7 +318,7 @@ class Ledger:
         # Records are sealed in order, so nothing after an unsealed first version is sealed. The
         # catalogue is read second: a slot leaves etcd only as its segment enters the catalogue.
         if Slot(series, from_end, 1) not in found or len(found) >= PAGE_SLOTS:
-            found |= await self._sealed.locate(series, from_end, to_end, limit)
+            found |= await self.sealed.locate(series, from_end, to_end, limit)
         return found
 
     async def _fetch(self, sequences: list[int], timeout_s: float) -> list[Entry]:
@@ -314,7 +331,7 @@ class Ledger:
             if sequence not in found:
                 if not page or sequence < 1:
                     raise BrokenChain(f"the index leads to record {sequence}, which does not exist")
-                found |= {each.sequence: each for each in await self._sealed.block_from(sequence)}
+                found |= {each.sequence: each for each in await self.sealed.block_from(sequence)}
         return [found[sequence] for sequence in sequences]
 
 

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import Node, NodeContext
-from swingwatch.ledger.chain import BrokenChain, Unavailable
+from swingwatch.ledger.chain import BrokenChain, RecordsLost, Unavailable
 from swingwatch.ledger.connections import Attempt, Connections
 from swingwatch.ledger.keys import NOTHING
 
@@ -390,9 +390,12 @@ class Etcd:
 
 async def insist(request: Callable[[], Awaitable[Reply]]) -> Reply:
     while True:
-        with suppress(Unavailable):
+        try:
             return await request()
-        await asyncio.sleep(HEDGE_S)
+        except RecordsLost:
+            raise
+        except Unavailable:
+            await asyncio.sleep(HEDGE_S)
 
 
 async def _first_done(attempts: list[Attempt], timeout_s: float) -> list[Attempt]:

@@ -254,9 +254,14 @@ class Keeper:
         log.info("%s: copying the ledger from %s as a learner", self.node.name, sponsor.name)
         member_id, peers = await members.add_learner(self.etcd, sponsor, self.node)
         self.process.start(joining_flags(peers))
-        await catch_up(
-            self.etcd, self.process, sponsor, self.node, member_id, self._replacement.prove
-        )
+        try:
+            await catch_up(
+                self.etcd, self.process, sponsor, self.node, member_id, self._replacement.prove
+            )
+        except Unavailable:
+            if self.process.failed_by_itself():
+                await self._replacement.note_fatal_copy()
+            raise
         await asyncio.to_thread(self.disk.finish_join)
         self.report, self._failed_starts = Report(phase="running"), 0
         log.info("%s: caught up, and voting", self.node.name)
@@ -286,8 +291,7 @@ class Keeper:
             self.leadership.note_stopped()
             failed = self.process.failed_by_itself() and time.monotonic() - started_s < STEADY_S
             self.process.stop()
-        if self.disk.has_room():
-            self._failed_starts = self._failed_starts + 1 if failed else 0
+        self._failed_starts = self._failed_starts + 1 if failed else 0
         return await self._log_stays_intact(identity) and self._failed_starts < FAILED_STARTS
 
     async def _log_stays_intact(self, identity: int | None) -> bool:

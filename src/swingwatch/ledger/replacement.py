@@ -29,6 +29,7 @@ class Replacement:
         self._context, self._node, self._ledger, self._disk = context, context.node, ledger, disk
         self._etcd = ledger.etcd
         self._others = [node for node in self._etcd.members if node != self._node]
+        self._fatal_copies = 0  # in a row
 
     async def check_may_begin(self, sponsor: Node, old: Holdings) -> None:
         status = await self._status(sponsor)
@@ -102,6 +103,19 @@ class Replacement:
             if kept := await asyncio.to_thread(self._disk.keep_set_aside, str(error)):
                 log.error("%s: every member's copy is damaged; keeping %s", self._node.name, kept)
         self._disk.note_proved()
+        self._fatal_copies = 0
+
+    async def note_fatal_copy(self) -> None:
+        """Some damage ends any etcd that reads it, so the lead moves on with no look at the copy.
+        That happens ever more seldom, since the cause may be on this machine."""
+        self._fatal_copies += 1
+        if self._fatal_copies > 1 and self._fatal_copies.bit_count() == 1:
+            for node in self._others:
+                status = await members.status_of(self._etcd, node)
+                if status and status.leader and not (status.is_leader or status.is_learner):
+                    log.error("%s: etcd dies of the copy; asking %s", self._node.name, node.name)
+                    await self._give_lead_to(node)
+                    break
 
     async def _sound_member(self, *, prefer_leader: bool) -> Node | None:
         """None if a quorum's copies are all damaged."""

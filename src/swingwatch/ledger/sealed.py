@@ -9,9 +9,9 @@ import zstandard
 from msgspec import Struct
 
 from swingwatch.archive.client import Archive
-from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.archive.errors import ArchiveUnavailable, SealedGone
 from swingwatch.ledger import keys
-from swingwatch.ledger.chain import BrokenChain, Entry, Slot, Unavailable
+from swingwatch.ledger.chain import BrokenChain, Entry, RecordsLost, Slot, Unavailable
 from swingwatch.ledger.etcd import TIMEOUT_S, Etcd, Json, past, put
 from swingwatch.ledger.stored import read_records
 from swingwatch.ledger.summed import read_summed, summed_put
@@ -86,9 +86,12 @@ def catalogue_writes(summary: Summary) -> list[Json]:
     ]
 
 
-async def fetch_segment(store: Archive, name: str) -> Segment:
+async def fetch_segment(store: Archive, name: str) -> Segment | None:
+    """None if no store has it."""
     try:
         segment = msgspec.msgpack.decode(await store.get_sealed(name), type=Segment)
+    except SealedGone:
+        return None
     except ArchiveUnavailable as error:
         raise Unavailable(str(error)) from None
     except msgspec.DecodeError as error:
@@ -100,13 +103,20 @@ async def fetch_segment(store: Archive, name: str) -> Segment:
     return segment
 
 
-async def segments_after(sequence: int, etcd: Etcd, store: Archive) -> AsyncIterator[Segment]:
-    """Newest first, along the chain from the oldest record in etcd, whether listed or not."""
+async def segments_after(
+    sequence: int, etcd: Etcd, store: Archive
+) -> AsyncIterator[tuple[Summary, list[Slot]]]:
+    """Newest first, along the chain from the oldest record in etcd, whether listed or not.
+
+    If one is lost, its line stands for all that is left. It has no slots, so those stay in etcd.
+    """
     for oldest in await read_records(etcd, 0, 1, TIMEOUT_S):
         last, last_hash = oldest.sequence - 1, oldest.previous_hash
         while last > sequence:
-            segment = await fetch_segment(store, segment_name(last, last_hash))
-            yield segment
+            if not (segment := await fetch_segment(store, name := segment_name(last, last_hash))):
+                yield Summary(sequence + 1, last, name, {}), []
+                return
+            yield segment.summary(), segment.slots
             last, last_hash = segment.first_sequence - 1, segment.previous_hash
 
 
@@ -127,7 +137,22 @@ class SealedRecords:
         if sequence > self._sealed_until():
             raise Unavailable(f"record {sequence} is neither in etcd nor sealed")
         at = bisect.bisect_left(self._catalogue, sequence, key=lambda line: line.last_sequence)
-        return (await self._segment(self._catalogue[at].name)).block_from(sequence)
+        return (await self.segment_with(sequence, self._catalogue[at])).block_from(sequence)
+
+    async def lines(self) -> list[Summary]:
+        """Of all that has left etcd, oldest first."""
+        await self._refresh()
+        await self._add_unlisted()
+        return list(self._catalogue)
+
+    async def segment_with(self, sequence: int, line: Summary) -> Segment:
+        """Raises RecordsLost. A line that was listed as lost may stand for several segments."""
+        name, last = line.name, line.last_sequence
+        while segment := await self._segment(name):
+            if segment.first_sequence <= sequence:
+                return segment
+            name = segment_name(last := segment.first_sequence - 1, segment.previous_hash)
+        raise RecordsLost(line.first_sequence, last)
 
     async def locate(
         self, series: Series, from_end: int, to_end: int, limit: int
@@ -139,7 +164,7 @@ class SealedRecords:
             span = line.ends.get(series)
             if span is None or span[1] < from_end or span[0] > to_end:
                 continue
-            segment = await self._segment(line.name)
+            segment = await self.segment_with(line.last_sequence, line)
             for sequence, slot in enumerate(segment.slots, segment.first_sequence):
                 if slot.series == series and from_end <= slot.end <= to_end:
                     found[slot] = sequence
@@ -164,14 +189,15 @@ class SealedRecords:
     async def _add_unlisted(self) -> None:
         """Bodies leave etcd before their segment is listed: long before, if its quota is full."""
         segments = segments_after(self._sealed_until(), self._etcd, self._store)
-        unlisted = [segment.summary() async for segment in segments]
+        unlisted = [line async for line, _ in segments]
         async with self._refreshing:
             until = self._sealed_until()
             self._catalogue += [line for line in reversed(unlisted) if line.last_sequence > until]
 
-    async def _segment(self, name: str) -> Segment:
+    async def _segment(self, name: str) -> Segment | None:
         segment = self._segments.pop(name, None) or await fetch_segment(self._store, name)
-        self._segments[name] = segment
+        if segment:
+            self._segments[name] = segment
         if len(self._segments) > CACHED_SEGMENTS:
             del self._segments[next(iter(self._segments))]
         return segment

@@ -9,12 +9,12 @@ import msgspec
 
 from swingwatch.config import NodeContext
 from swingwatch.ledger import keys
-from swingwatch.ledger.chain import Entry, Head, Unavailable, check_next
+from swingwatch.ledger.chain import Entry, Head, Slot, Unavailable, check_next
 from swingwatch.ledger.client import PAGE_RECORDS, Ledger
 from swingwatch.ledger.etcd import Json, delete, read, written
 from swingwatch.ledger.members import Status, allow_writes, refuse_writes, status_of
 from swingwatch.ledger.process import hard_quota_bytes
-from swingwatch.ledger.sealed import Segment, catalogue_writes, segments_after
+from swingwatch.ledger.sealed import Segment, Summary, catalogue_writes, segments_after
 from swingwatch.ledger.summed import mend_sums
 
 log = logging.getLogger(__name__)
@@ -133,7 +133,7 @@ class Upkeep:
         marks = (await self._etcd.range(keys.SEALED)).kvs
         listed, edits = (int(marks[0].value), marks[0].version) if marks else (0, 0)
         segments = segments_after(listed, self._etcd, self._ledger.archive)
-        unlisted = [_listing(segment) async for segment in segments]
+        unlisted = [_listing(line, slots) async for line, slots in segments]
         if unlisted and (await self._etcd.agreed([read(keys.SEALED)])).pairs(0) != marks:
             return
         # Oldest first: a revision is allowed only while the version before it has its slot.
@@ -198,5 +198,5 @@ def _checked_segment(entries: list[Entry]) -> Segment:
     return Segment.pack(entries)
 
 
-def _listing(segment: Segment) -> list[Json]:
-    return [*catalogue_writes(segment.summary()), *(delete(keys.slot(s)) for s in segment.slots)]
+def _listing(line: Summary, slots: list[Slot]) -> list[Json]:
+    return [*catalogue_writes(line), *(delete(keys.slot(slot)) for slot in slots)]

@@ -31,6 +31,7 @@ from swingwatch.gateway.history.database import DiskTrouble
 from swingwatch.gateway.history.event_index import Behind
 from swingwatch.gateway.report.reporter import Busy
 from swingwatch.gateway.service import Gateway
+from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import BrokenChain, Unavailable
 
 CONSOLE = Path(__file__).parent.parent / "console"
@@ -139,6 +140,8 @@ async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse
         return await handler(request)
     except Problem as problem:
         return answer({"error": str(problem)}, problem.status)
+    except RecordsLost as error:
+        return answer({"error": str(error)}, 410)
     except Unavailable:
         return answer({"error": "this gateway cannot reach the ledger, so it cannot know"}, 503)
     except (ArchiveUnavailable, MissingSpans, BrokenChain, Behind, Busy, DiskTrouble) as error:

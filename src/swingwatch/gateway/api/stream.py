@@ -14,6 +14,7 @@ from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.overdue import OVERDUE_AFTER_S, can_be_late, past_a_near_deadline
 from swingwatch.gateway.service import Gateway
 from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS, NOT_PLACED, Subscriber
+from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import BrokenChain, Unavailable
 from swingwatch.ledger.etcd import insist
 from swingwatch.linux import TCP_NOTSENT_LOWAT
@@ -66,7 +67,7 @@ async def stream(
         drop_if_undelivered(transport, UNDELIVERED_S)
         await insist(lambda: _check_position(feed, position))
         await asyncio.Future()  # from here on the feed writes to it
-    except (OSError, Problem, BrokenChain):
+    except (OSError, Problem, BrokenChain, RecordsLost):
         transport.abort()
     finally:
         feed.subscribers.all.pop(subscriber, None)
@@ -75,6 +76,10 @@ async def stream(
 
 async def _check_position(feed: Feed, after: int | None) -> None:
     """Either this gateway lags, or the client followed another ledger."""
+    try:
+        feed.check_kept(0 if after is None else after + 1)
+    except RecordsLost as loss:
+        raise Problem(410, f"{loss}. Resume after {loss.last}") from None
     if after is not None and after > feed.sequence and after > (await feed.head()).sequence:
         raise Problem(409, f"the ledger has no record {after}")
 

@@ -7,6 +7,7 @@ has lost its disk works them out again, the newest first.
 import asyncio
 import logging
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 from itertools import groupby
 from sqlite3 import Connection
 from typing import NamedTuple, get_args
@@ -19,6 +20,7 @@ from numpy.typing import NDArray
 from swingwatch.arrays import STEP_S, Floats
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.history.database import Database
+from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import Unavailable
 from swingwatch.record import Exclusion, Record, Series
 from swingwatch.swing import SAME_SWING_HZ
@@ -126,7 +128,8 @@ class Digest:
         while True:
             try:
                 for start in reversed(await self._due()):
-                    await self._database.run(_store, start, await self._read(start))
+                    with suppress(RecordsLost):  # `lacking` goes on naming that period
+                        await self._database.run(_store, start, await self._read(start))
             except Unavailable as error:
                 log.info("the baselines are waiting for the ledger: %s", error)
             await asyncio.sleep(LOOK_EVERY_S)

@@ -125,7 +125,8 @@ class EventIndex:
 
     def _add(self, connection: Connection, entries: list[Entry]) -> None:
         state, self._unsettled = self._loaded(connection), None
-        if entries[0].previous_hash != state.hash:  # the file is of another ledger
+        is_next = entries[0].sequence == state.sequence + 1  # unless records have been lost
+        if is_next and entries[0].previous_hash != state.hash:  # the file is of another ledger
             self._clear(connection)
             return
         final = [each for entry in entries for each in state.tracker.add(decode_record(entry.body))]

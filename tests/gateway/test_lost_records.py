@@ -1,0 +1,45 @@
+"""A gateway whose ledger has lost some old records."""
+
+import asyncio
+from contextlib import aclosing
+
+import pytest
+from support.gateway import PATIENCE_S
+from support.records import notice
+
+from swingwatch.errors import UserError
+from swingwatch.gateway.follow import Published, follow
+from swingwatch.ledger.chain import RecordsLost
+
+
+@pytest.fixture
+async def rig(rig):
+    for _ in range(3):
+        rig.publish(notice(), count=5)
+        rig.publish(count=123)
+    page = rig.links[0].page
+
+    async def page_with_a_hole(after):
+        if 128 <= after < 256:
+            raise RecordsLost(129, 256)
+        return [entry for entry in await page(after) if after > 128 or entry.sequence <= 128]
+
+    rig.links[0].page = page_with_a_hole
+    await rig.start(0)
+    return rig
+
+
+async def test_the_events_before_and_after_them_are_listed(rig):
+    async with asyncio.timeout(PATIENCE_S):
+        while (reply := await rig.get("/v1/events")).status == 503:
+            await asyncio.sleep(0.05)
+    assert len(reply.json["events"]) == 2
+
+
+async def test_a_stream_skips_nothing_and_says_where_to_resume(rig):
+    given = []
+    async with aclosing(follow(rig.urls[:1], 100)) as items, asyncio.timeout(PATIENCE_S):
+        with pytest.raises(UserError, match=r"129 to 256 are lost.*Resume after 256"):
+            async for item in items:
+                given += [item.sequence] if isinstance(item, Published) else []
+    assert given == list(range(101, 129))

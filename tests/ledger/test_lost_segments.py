@@ -1,0 +1,126 @@
+"""The stores lose sealed records, and the ledger survives."""
+
+import asyncio
+import sys
+
+import pytest
+from support.archive import open_rig
+from support.ledger import FIRST_END, append_refusals, live_ledger, refusal
+
+from swingwatch.cluster.backup import back_up, restore
+from swingwatch.errors import UserError
+from swingwatch.ledger import upkeep
+from swingwatch.ledger.chain import RecordsLost, Unavailable
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+async def stores(tmp_path, monkeypatch):
+    monkeypatch.setattr(upkeep, "ROUND_S", 3600)  # the tests take the keepers' steps themselves
+    monkeypatch.setattr(upkeep, "SEGMENT_RECORDS", 20)
+    (tmp_path / "cluster").mkdir()
+    async with open_rig(tmp_path / "cluster", monkeypatch) as rig:
+        rig.start()
+        await rig.settled()
+        yield rig
+
+
+@pytest.fixture
+async def cluster(stores):
+    async with live_ledger(stores.root, stores.config) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+async def keeper(cluster):
+    async with cluster.client("ledger-0") as ledger:
+        yield upkeep.Upkeep(cluster.context("ledger-0"), ledger)
+
+
+async def seal(keeper, segments):
+    for _ in range(segments):
+        assert await keeper.seal()
+    await keeper.catalogue()
+
+
+async def lose(stores, last_sequence):
+    """Returns a function that brings the segment back."""
+    await stores.stop()
+    files = {p: p.read_bytes() for p in stores.root.rglob(f"ledger-{last_sequence:012d}-*")}
+    for path in files:
+        path.unlink()
+    stores.start()
+    await stores.settled()
+
+    async def bring_back():
+        await stores.stop()
+        for path, content in files.items():
+            path.write_bytes(content)
+        stores.start()
+        await stores.settled()
+
+    return bring_back
+
+
+async def audit(root, *options):
+    words = "-m", "swingwatch", "audit", "--dir", root, *options
+    pipes = {"stdout": asyncio.subprocess.PIPE, "stderr": asyncio.subprocess.STDOUT}
+    process = await asyncio.create_subprocess_exec(sys.executable, *map(str, words), **pipes)
+    said = (await process.communicate())[0].decode()
+    return process.returncode, said
+
+
+async def test_the_rest_is_read_and_checked_and_the_loss_is_named(stores, cluster, ledger, keeper):
+    head = await append_refusals(ledger, 200)
+    newest = refusal(200, areas=0)
+    newest.contributing = [0, 1]
+    head = await ledger.append(head, [newest], b"")
+    await seal(keeper, 5)
+    for last_sequence in (40, 60, 100):
+        await lose(stores, last_sequence)
+    assert await ledger.verify_chain(lost := []) == head
+    assert [(each.first, each.last) for each in lost] == [(21, 60), (81, 100)]
+    assert (await ledger.get("window", FIRST_END + 2 * 70)).sequence == 71
+    with pytest.raises(RecordsLost):
+        await ledger.get("window", FIRST_END + 2 * 30)
+    status, said = await audit(stores.root)
+    assert status == 1 and "records 21 to 60 are lost" in said and "intact" not in said
+    assert "recomputed from" in (await audit(stores.root, "--window", newest.window.end))[1]
+
+    await stores.stop("store-3")  # it might have them
+    with pytest.raises(Unavailable) as failure:
+        await ledger.verify_chain([])
+    assert not isinstance(failure.value, RecordsLost)
+
+
+async def test_backups_go_on_and_never_drop_the_last_copy(stores, ledger, keeper, tmp_path):
+    operator, old, new = stores.context("operator"), tmp_path / "old", tmp_path / "new"
+    await append_refusals(ledger, 200)
+    await seal(keeper, 1)
+    await back_up(operator, old, held_only=True)
+    await seal(keeper, 2)
+    bring_back = await lose(stores, 40)
+    with pytest.raises(UserError, match="name a new folder"):
+        await back_up(operator, old, held_only=True)
+    with pytest.raises(UserError, match="had lost records 21 to 40"):
+        await back_up(operator, new, held_only=True)
+    head = await append_refusals(ledger, 5)
+    assert await back_up(operator, new, held_only=True) == head
+    with pytest.raises(UserError, match=r"(?s)as of record 205.*had lost records 21 to 40"):
+        await restore(new, tmp_path / "partial")
+    await bring_back()
+    await back_up(operator, new, held_only=True)
+    assert await restore(new, tmp_path / "whole") == head
+
+
+async def test_sealing_goes_on_past_a_segment_that_was_never_listed(stores, ledger, keeper):
+    head = await append_refusals(ledger, 200)
+    assert await keeper.seal() and await keeper.seal()
+    bring_back = await lose(stores, 40)
+    await seal(keeper, 1)
+    with pytest.raises(RecordsLost):
+        await ledger.get("window", FIRST_END + 2 * 30)
+    await bring_back()
+    assert await ledger.verify_chain() == head
+    assert (await ledger.get("window", FIRST_END)).sequence == 1

@@ -34,6 +34,9 @@ async def test_the_events_before_and_after_them_are_listed(rig):
         while (reply := await rig.get("/v1/events")).status == 503:
             await asyncio.sleep(0.05)
     assert len(reply.json["events"]) == 2
+    ends = [rig.shared.entries[at].slot.end for at in (127, 256)]
+    assert reply.json["lacking"] == [ends]
+    assert (await rig.get(f"/v1/events?from={ends[1]}")).json["lacking"] == []
 
 
 async def test_a_stream_skips_nothing_and_says_where_to_resume(rig):

@@ -23,10 +23,11 @@ routes = Routes()
 
 LARGEST_PAGE = 10_000
 REPORT_POLICY = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; sandbox allow-modals"
+PAGE = {"events": [Event], "next_after": str | None, "lacking": list[tuple[int, int]]}
 EventId = Annotated[str, Meta(pattern=r"^[0-9]{1,11}-[0-9]{1,9}$")]
 
 
-@routes.add("/v1/events", {"events": [Event], "next_after": str | None})
+@routes.add("/v1/events", PAGE)
 async def events(
     gateway: Gateway,
     from_: Instant = 0,
@@ -38,13 +39,15 @@ async def events(
     after: EventId | None = None,
 ) -> object:
     """The events that overlap a span, in order of their starts. They are the same from every
-    gateway. `after` is the `next_after` of the page before."""
+    gateway. `after` is the `next_after` of the page before. `lacking` has the spans whose
+    records are lost."""
     check_span(from_, to)
     chosen = parsed(kinds.split(","), list[Kind])
     query = Query(from_, to, limit + 1, chosen, order == "newest", only == "confirmed", after)
     found = await gateway.events.find(query)
     next_after = found[limit - 1].id if len(found) > limit else None
-    return {"events": found[:limit], "next_after": next_after}
+    lacking = gateway.events.lacking(from_, to)
+    return {"events": found[:limit], "next_after": next_after, "lacking": lacking}
 
 
 @routes.add("/v1/events/{id}", {"event": Event, "alarms": [AlarmEvent]})

@@ -55,6 +55,7 @@ class IndexCheckpoint(Struct):
     sequence: int = 0
     hash: str = FIRST_HASH
     tracker: Tracker = msgspec.field(default_factory=Tracker)
+    lacking: list[tuple[int, int]] = []  # the spans of records that were lost before it read them
 
 
 class EventIndex:
@@ -93,6 +94,9 @@ class EventIndex:
                 await asyncio.sleep(LOOK_EVERY_S)
         return await self._database.run(self._find, query, wanted)
 
+    def lacking(self, from_s: float, to_s: float) -> list[tuple[int, int]]:
+        return [span for span in self._state.lacking if span[0] < to_s and span[1] > from_s]
+
     async def get(self, event_id: str) -> Event | None:
         """Also finds an event by another gateway's id for it. The id comes from the first sighting,
         and a gateway that started in the middle of a long swing has a later one."""
@@ -129,6 +133,8 @@ class EventIndex:
         if is_next and entries[0].previous_hash != state.hash:  # the file is of another ledger
             self._clear(connection)
             return
+        if not is_next:
+            state.lacking.append((state.tracker.newest_end.get("window", 0), entries[0].slot.end))
         final = [each for entry in entries for each in state.tracker.add(decode_record(entry.body))]
         connection.executemany(
             "INSERT OR REPLACE INTO events VALUES (?, ?, ?, ?, ?, ?)",

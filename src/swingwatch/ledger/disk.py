@@ -1,5 +1,6 @@
 """One member's folder."""
 
+import hashlib
 import shutil
 from contextlib import suppress
 from pathlib import Path
@@ -111,6 +112,13 @@ class Disk:
         """Changes with any write to the log, even one that restores the modification time."""
         stats = [path.stat() for path in log_files(self.etcd)]
         return [(stat.st_ino, stat.st_size, stat.st_ctime_ns) for stat in stats]
+
+    def log_digest(self) -> bytes:
+        """Of the newest file, which has the last entries, term and vote. Raises OSError."""
+        for path in log_files(self.etcd)[-1:]:
+            with path.open("rb") as file:
+                return hashlib.file_digest(file, "sha256").digest()
+        raise FileNotFoundError(f"{self.etcd} has no log")
 
     def has_room(self, database_bytes: int = 0, *, counting_copies: bool = False) -> bool:
         nearest = next(path for path in (self.folder, *self.folder.parents) if path.exists())

@@ -52,6 +52,8 @@ class Report(Struct, kw_only=True):
     plan: StartPlan | None = None  # that it started under
     problem: str = ""
     outlook: Outlook | None = None
+    witness_of: list[str] = []  # the members that stopped in order, and left it their logs' digests
+    may_resume: bool = False  # in answer to one of those
     instance: str = ""  # random, and new each time that the keeper starts
 
 

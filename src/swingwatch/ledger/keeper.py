@@ -1,9 +1,9 @@
 """Runs one etcd member, and decides whether its disk may vote.
 
 etcd trusts any disk, and an old one looks intact. So a keeper starts etcd on the disk as it is only
-if it saw etcd leave the disk that way, or under a plan made with every member stopped. Otherwise
-the member gets a new identity and copies the ledger as a learner before it votes or answers. So
-does a member whose copy is damaged.
+if it or a witness saw etcd leave the disk that way, or under a plan made with every member stopped.
+Otherwise the member gets a new identity and copies the ledger as a learner before it votes or
+answers. So does a member whose copy is damaged.
 """
 
 import asyncio
@@ -36,6 +36,7 @@ from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
 from swingwatch.ledger.scrub import Scrub
 from swingwatch.ledger.upkeep import Upkeep
 from swingwatch.ledger.wal import commit_whole_log, read_log_end, read_member_id
+from swingwatch.ledger.witness import Witness, leave_digest, may_resume, witness_of
 
 log = logging.getLogger(__name__)
 
@@ -73,9 +74,13 @@ class Keeper:
         self._turn_ends_s = 0.0  # 0 unless a rejoin was interrupted since this member last voted
         self._stands_first, self._term_at_start = False, 1
         self._seen_index = 0  # the last that this etcd called committed
+        self._witness = Witness()
+        self._watched: int | None = None  # the identity of the log that a voter was stopped on
 
     async def run(self) -> None:
-        server = await serve_reports(self.context, self._own_report, self._obey, self._scrub.hurry)
+        server = await serve_reports(
+            self.context, self._own_report, self._obey, self._scrub.hurry, self._hear
+        )
         try:
             await self.process.wait_for_ports()
             async with asyncio.TaskGroup() as tasks:
@@ -89,6 +94,14 @@ class Keeper:
             self.process.stop()
             server.close()
 
+    async def leave_word(self) -> None:
+        """For an orderly stop, once `run` has ended."""
+        with suppress(OSError):
+            if self._watched and (witness := self.leadership.likeliest_to_stay()):
+                end, _ = await asyncio.to_thread(self.disk.inspect)
+                if end and end.index >= self._seen_index and self.disk.identity() == self._watched:
+                    await leave_digest(self.context, self.disk, witness)
+
     def _own_report(self) -> Report:
         damage = self._scrub.damage and f"its copy is damaged: {self._scrub.damage}"
         problem = "; ".join(filter(None, [self.report.problem, damage, self._upkeep.problem]))
@@ -97,6 +110,7 @@ class Keeper:
             outlook=self.leadership.outlook(),
             problem=problem,
             instance=self._instance,
+            witness_of=list(self._witness.digests),
             keeps_turn=time.monotonic() < self._turn_ends_s,
         )
 
@@ -122,6 +136,7 @@ class Keeper:
         """The start gate. Returns with etcd started as a voter."""
         self.report = Report(problem=self.report.problem)
         self.leadership.note_stopped()
+        self._witness.digests.clear()  # a plan may start those members
         fingerprint = self.disk.fingerprint()
         holdings = await asyncio.to_thread(self.disk.holdings)
         self.report = await self._report_at_gate(holdings)
@@ -137,6 +152,8 @@ class Keeper:
             if sponsor := await self._sponsor():
                 if await self._may_join(sponsor, holdings, reports):
                     return await self._join(sponsor)
+            elif self._needs_a_witness(reports) and (name := witness_of(self.node.name, reports)):
+                return await self._resume(name, fingerprint)
             elif isinstance(plan, str):
                 self._note_problem(plan)
             if not isinstance(plan, str) or not self._all_wait(reports):
@@ -169,6 +186,18 @@ class Keeper:
             is_alone=self.disk.alone.exists(),
             records=holdings.newest.sequence if holdings.newest else 0,
         )
+
+    def _needs_a_witness(self, reports: Mapping[str, Report]) -> bool:
+        return self.report.log is not None and len(reports) < len(self.others)
+
+    async def _resume(self, witness: str, fingerprint: object) -> None:
+        self.report = Report()  # no plan may count on its stay any more
+        is_same = await may_resume(self.context, self.disk, witness)
+        if not is_same or self.disk.fingerprint() != fingerprint:
+            raise Unavailable(f"{witness} cannot confirm that this disk is as it was left")
+        log.info("%s: %s confirms that this disk is as it was left", self.node.name, witness)
+        self.report = Report(phase="running")
+        self.start_in_place()
 
     def _all_wait(self, reports: Mapping[str, Report]) -> bool:
         return [each.phase for each in reports.values()] == ["waiting"] * len(self._expected())
@@ -285,6 +314,10 @@ class Keeper:
             must_stop = health.done() and not health.result()
             if must_stop or time.monotonic() - alive_at_s > UNWATCHED_S:
                 return False
+        except asyncio.CancelledError:
+            is_watched = self.process.is_alive() and time.monotonic() - alive_at_s < UNWATCHED_S
+            self._watched = identity if is_watched and not self._scrub.damage else None
+            raise
         finally:
             for task in (health, stall, scrub):
                 task.cancel()
@@ -388,6 +421,9 @@ class Keeper:
         starts_alone = plan is not None and plan.kind == "recover" and not self._seen_index
         is_stuck = not starts_alone and is_stranded(plan, reports, self._size)
         return is_stuck or leaderless_s > DEADLOCK_S
+
+    def _hear(self, peer: str, order: Order) -> bool:
+        return self.report.phase == "running" and self._witness.hear(peer, order)
 
     def _obey(self, order: Order) -> None:
         if order.stay == self.report.stay and order != self._order:

@@ -306,6 +306,12 @@ class Leadership:
             ),
         )
 
+    def likeliest_to_stay(self) -> str | None:
+        """Of the keepers that have just said that they run a voter: the leader's, if it has."""
+        heard = self._links.running_at_s.items()
+        running = [name for name, at_s in heard if time.monotonic() - at_s < HEARD_S]
+        return max(running, key=lambda name: name == self._leader_name, default=None)
+
     async def hand_over(self, why: str) -> None:
         """Does nothing unless this member leads."""
         if self._leads() and (followers := self._followers()):

@@ -25,6 +25,8 @@ class Order(Struct, kw_only=True):
     recover: bool = False  # start a cluster from this disk alone
     found: bool = False  # start an empty ledger, although there has been one
     scrub: bool = False  # look for damage now. Another keeper may ask for this too
+    stopped_with: bytes = b""  # from a keeper to its witness: the digest of its log
+    resumes_with: bytes = b""  # likewise
 
 
 async def serve_reports(
@@ -32,6 +34,7 @@ async def serve_reports(
     report: Callable[[], Report],
     obey: Callable[[Order], None],
     scrub: Callable[[], None],
+    witness: Callable[[str, Order], bool],
 ) -> asyncio.Server:
     def answer(link: Link, payload: bytes) -> None:
         try:
@@ -43,7 +46,8 @@ async def serve_reports(
             obey(order)
         if order.scrub:
             scrub()
-        link.send(msgspec.msgpack.encode(report()))
+        may_resume = link.role == "ledger" and witness(link.peer, order)
+        link.send(msgspec.msgpack.encode(replace(report(), may_resume=may_resume)))
 
     roles = {"ledger": LIMITS, "operator": LIMITS}
     return await serve(context, context.node.keeper_port, Receiver(answer), roles)

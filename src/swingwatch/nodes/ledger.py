@@ -1,6 +1,7 @@
 """A ledger member: etcd, under its keeper."""
 
 import asyncio
+from contextlib import suppress
 
 from swingwatch.config import NodeContext
 from swingwatch.ledger.binary import find_etcd
@@ -19,4 +20,6 @@ async def run(context: NodeContext) -> None:
             await keeper.leadership.hand_over("it is stopping")
         finally:  # even if a second signal cuts the hand-over short
             running.cancel()
-            await running
+            with suppress(asyncio.CancelledError):
+                await running
+        await keeper.leave_word()

@@ -1,6 +1,7 @@
 """After `recover` or `restore`, no window and version is used a second time."""
 
 import copy
+from itertools import product
 
 import pytest
 from msgspec.structs import replace
@@ -17,8 +18,12 @@ SWINGING = Participant(fit_of([(1.13, 200, GROWING)]))
 
 
 @pytest.mark.parametrize("lost_s", [0, 3, 31])
-@pytest.mark.parametrize("fault", ["none", "restart", "failover before"])
-def test_what_was_lost_is_not_written_again_and_records_go_on(lost_s, fault):
+@pytest.mark.parametrize(
+    ("fault", "is_marked"),
+    [*product(["none", "failover before"], [True, False]), ("restart", True)],
+)
+def test_what_was_lost_is_not_written_again_and_records_go_on(lost_s, fault, is_marked):
+    """With no mark, as after a snapshot of a member's memory, only the coordinators can know."""
     cluster = warmed_up(seed=lost_s)
     network, ledger = cluster.network, cluster.ledger
     cluster.respondent = lambda area, end: SWINGING if area == 3 else QUIET
@@ -30,10 +35,10 @@ def test_what_was_lost_is_not_written_again_and_records_go_on(lost_s, fault):
     network.run_until(network.now_s + lost_s)
     served = dict(ledger._slots)
 
-    faults.lose_quorum(cluster, None, PAUSE_S)
+    faults.lose_quorum(cluster, None, PAUSE_S if is_marked else 0.3)
     for coordinator in cluster.coordinators.values() if fault == "restart" else ():
         faults.crash(cluster, coordinator, 1)
-    ledger.head = replace(head, lost_after=head.last_window_end)
+    ledger.head = replace(head, lost_after=head.last_window_end) if is_marked else head
     ledger._slots, ledger.written = slots, written
     network.run_until(network.now_s + 40)
 

@@ -62,7 +62,7 @@ from swingwatch.protocol.messages import (
 )
 from swingwatch.protocol.missed import Missed
 from swingwatch.protocol.peers import Peers
-from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, Ready
+from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, Ready
 from swingwatch.protocol.revisions import MAX_UNWRITTEN
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.status import CoordinatorStatus
@@ -342,6 +342,10 @@ class Coordinator:
         now_s = self._clock.now(steady_s)
         assert now_s is not None, "nothing is asked of the ledger before the time is known"
         request = self._ledger.answered(answer, now_s)
+        first_end = latest_end(now_s + EARLY_S)
+        if isinstance(answer, Head) and self._has_gone_back(answer, request):
+            answer = replace(answer, lost_after=answer.last_window_end)
+            first_end = max(first_end, self._next_end(now_s))
         if isinstance(answer, Head):
             self._peers.read(answer, now_s)
             if isinstance(request, Claim | AppendRecords):
@@ -349,7 +353,7 @@ class Coordinator:
         if isinstance(request, Claim) and self.state == State.CANDIDATE:
             if isinstance(answer, Head):
                 log.info("leading in epoch %d", answer.epoch)
-                self._term = Term(answer, latest_end(now_s + EARLY_S), Background(self._roster))
+                self._term = Term(answer, first_end, Background(self._roster))
             self._go(State.WAITING if self._term else State.STANDBY)
         knew_of_loss = not self._term or self._term.head.follows_loss
         if isinstance(answer, Head) and answer.follows_loss and not knew_of_loss:
@@ -366,6 +370,15 @@ class Coordinator:
                 elif last_end is not None and last_end + STEP_S != term.end:
                     term.end, term.attempt = last_end + STEP_S, None
                     self._go(State.WAITING)
+
+    def _has_gone_back(self, head: Head, request: LedgerRequest) -> bool:
+        """With no mark of a loss, as after a member was resumed from a snapshot of its memory."""
+        own = self._term and self._term.head
+        is_behind_own = own is not None and (own.follows_loss or head.sequence < own.sequence)
+        if head.follows_loss or not (is_behind_own or isinstance(request, Claim)):
+            return False  # a plain read may be older than what a peer has said since
+        known_end = self._peers.last_window_end or 0
+        return (head.last_window_end or known_end) < known_end
 
     # What the states send.
 

@@ -9,7 +9,7 @@ from support.records import notice
 
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import Published, follow
-from swingwatch.ledger.chain import RecordsLost
+from swingwatch.ledger.chain import RecordsLost, Unavailable
 
 
 @pytest.fixture
@@ -46,3 +46,21 @@ async def test_a_stream_skips_nothing_and_says_where_to_resume(rig):
             async for item in items:
                 given += [item.sequence] if isinstance(item, Published) else []
     assert given == list(range(101, 129))
+
+
+@pytest.mark.parametrize("at", [300, 384], ids=["recorded", "to come"])
+async def test_a_client_that_waits_for_the_stores_holds_up_no_other(rig, at):
+    link, feed = rig.links[0], rig.gateways[0].feed
+    between, first_end = link.between, rig.shared.entries[0].slot.end
+
+    async def unless_sealed(series, from_end, *arguments):
+        if from_end == first_end:
+            raise Unavailable("no store answers")
+        return await between(series, from_end, *arguments)
+
+    link.between = unless_sealed
+    waiting = asyncio.create_task(feed.place_before(first_end))
+    await asyncio.sleep(0.05)
+    assert await asyncio.wait_for(feed.place_before(first_end + 2 * at), 5) == at
+    link.between = between
+    assert await asyncio.wait_for(waiting, 5) == 0

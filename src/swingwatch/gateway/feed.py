@@ -68,7 +68,8 @@ class Feed:
         self.late_arrivals = LateArrivals(clock, database)
         self.found = Head()  # at this gateway's start
         self._places: dict[int, int] = {}
-        self._placing = asyncio.Lock()
+        self._placing = asyncio.Semaphore(BULK_READS)
+        self._placings = WeakValueDictionary[int, SharedRead[int]]()
         self._bulk_reads = asyncio.Semaphore(BULK_READS)  # history must not starve the appends
         self._lookup_reads = asyncio.Semaphore(LOOKUP_READS)
         self._lookups = WeakValueDictionary[object, SharedRead[Entry | None]]()
@@ -147,14 +148,23 @@ class Feed:
         """Where a stream begins that has no position, but is owed the record of that window. It
         waits out an outage."""
         await self.started.wait()
-        async with self._placing:  # its clients share a few reads
-            sequence, last_end = self.sequence, self.last_window_end or 0
-            if end <= last_end and end not in self._places:
-                if len(self._places) >= KEPT_RECORDS:
-                    self._places.clear()
-                for owed in await insist(partial(self.ledger.between, "window", end, last_end, 1)):
-                    self._places[end] = owed.sequence - 1
-        return self._places.get(end, sequence)
+        if end > (self.last_window_end or 0):
+            return self.sequence
+        if owed := self.remembered("window", end, 1):
+            return owed.sequence - 1
+        if end in self._places:
+            return self._places[end]
+        return await insist(self._placings.setdefault(end, SharedRead(partial(self._place, end))))
+
+    async def _place(self, end: int) -> int:
+        """One try, so that a record which cannot be had holds up no other window's clients."""
+        sequence, last_end = self.sequence, self.last_window_end or 0
+        async with self._placing:
+            owed = await self.ledger.between("window", end, last_end, 1)
+        if len(self._places) >= KEPT_RECORDS:
+            self._places.clear()
+        self._places[end] = owed[0].sequence - 1 if owed else sequence
+        return self._places[end]
 
     def remembered(self, series: Series, end: int, version: int | None) -> Entry | None:
         """That version, or by default the highest, if it is among the records in memory."""

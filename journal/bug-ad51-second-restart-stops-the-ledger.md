@@ -6,6 +6,17 @@
 
 **Cause.** The restarted disk cannot be told from an old copy that has lost a write which only the absent member shares.
 
-**Open.** No fix has been tried. None may be possible while the ledger must outlast an old disk.
+**Fixed for an orderly stop.** A keeper that is told to stop leaves a digest of its log in the memory of one other keeper. If it returns with that log, and there is no quorum to join, it resumes.
+That covers a restart of the service and a reboot. [The proof](start-gate.md#after-an-orderly-stop) shows why the digest is used only once, and given to only one keeper.
 
-**Test.** `test_ad51_*` in `tests/known/test_admitted_storage.py`, which is expected to fail.
+**Open after a crash or a power cut, and no fix is possible** while any two members that can talk may commit, and one disk may be old. Take these two runs of members A, B and C.
+
+1. C dies. A and B commit. B crashes, and restarts on its own disk.
+2. C is cut off from A and B, which commit as in run 1. B's disk is copied. A is cut off, and B and C meet and commit a record. C dies. B crashes, and restarts on the copy.
+
+A sees the same in both runs, and B has the same disk. If they go on in run 1, they go on in run 2, and lose an acknowledged record. They could first remove C from the members, but then B and C could not go on in run 2,
+which only moves the outage to another pair of faults. Five members avoid both.
+
+**Test.** `tests/ledger/test_witness.py`. `test_ad51_*` in `tests/known/test_admitted_storage.py` shows the crash, and is expected to fail.
+
+**Cost.** An orderly stop reads the newest log file once, and can wait 2 s for a keeper that hangs. Keepers exchange four more fields, which 0.5.0 ignores.

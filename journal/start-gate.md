@@ -83,6 +83,17 @@ A disk that then starts alone is marked so until a second voter has joined it. E
 The mark is outside `data/`, because the likely way to lose every disk at once is a volume that is not mounted. The stores are asked, but not waited for:
 a first start would otherwise need them all. A founding that slips through destroys nothing, by the next rule.
 
+### After an orderly stop
+
+Raft is safe if a member starts on exactly the log that it last had. A keeper that is told to stop gives the digest of that log to one running keeper, its witness, which holds it only in memory.
+The member resumes if the witness confirms the digest. So it must be shown that the member has not run since, or the disk could be a copy from that stop. It can have started in three ways:
+
+1. **By this rule.** The witness forgets a digest when it is asked, and no other keeper has it.
+2. **Under a plan.** The witness was then at the gate, where it forgets every digest. The exception is a witness that an operator wrongly declared lost.
+3. **By a rejoin.** Its old id was then removed by a quorum of the others. Every quorum with that id has a member that knows of the removal, and refuses it.
+
+Before it asks, the keeper gives up its stay, so no plan can count on it meanwhile.
+
 ### After a loss
 
 `recover` and `restore` start from a disk that may lack committed entries. Its keeper first runs etcd where no client can reach it, and marks the head with the last window that it has. Only then does it note that the disk is alone,
@@ -145,7 +156,7 @@ is writing the log that it is about to rank.
 
 ## The price
 
-A keeper that restarts while another machine is down stops the ledger, though two good disks are
+A keeper that crashes while another machine is down stops the ledger, though two good disks are
 there: that state cannot be told from the one that lost 100 records. `ledger lost` lets an operator,
 who knows whether a disk was restored, say so. Each rejoin also leaves two voters for about a second, or
 about six when the new etcd is slow to serve. Its log shows why: it announces itself through Raft just as it

@@ -86,3 +86,11 @@ def storm(*arguments):
 @pytest.mark.slow
 def test_the_ledger_heals_although_etcds_connections_never_recover_from_a_cut():
     storm("--kinds", "cut_all", "cut_between_survivors", "--longest-cut-s", "8", "--for-good")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("members", ["3", "5"])
+def test_a_short_storm_loses_no_record_and_heals_by_itself(members):
+    disks = "empty_disk", "empty_disk_during_a_rejoin", "old_disk", "damaged_disk"
+    kinds = "--kinds", "cut_some", "restarts", *disks
+    storm("--members", members, *kinds, "--longest-cut-s", "6", "--seed", members)

@@ -50,8 +50,8 @@ async def test_ad49_a_member_that_goes_back_in_time_loses_no_record(folder, monk
     assert found is None or found.sequence == head.sequence
 
 
-@xfail_live(reason="AD51: with one machine gone, a second restart stops the ledger")
-async def test_ad51_two_sound_members_go_on_after_one_of_them_restarts(folder):
+@xfail_live(reason="AD51: with one machine gone, a second crash stops the ledger")
+async def test_ad51_two_sound_members_go_on_after_one_of_them_crashes(folder):
     async with live_ledger(folder) as cluster, cluster.client() as ledger:
         await cluster.stop(C)
         head = await append_refusals(ledger, 5)

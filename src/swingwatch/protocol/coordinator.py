@@ -373,7 +373,7 @@ class Coordinator:
 
     def _has_gone_back(self, head: Head, request: LedgerRequest) -> bool:
         """With no mark of a loss, as after a member was resumed from a snapshot of its memory."""
-        own = self._term and self._term.head
+        own = self._term.head if self._term else None
         is_behind_own = own is not None and (own.follows_loss or head.sequence < own.sequence)
         if head.follows_loss or not (is_behind_own or isinstance(request, Claim)):
             return False  # a plain read may be older than what a peer has said since

@@ -11,3 +11,11 @@
 **Test.** `test_the_advice_leads_back_to_the_true_disks_after_a_needless_recovery` in `tests/ledger/test_rejoin.py`.
 
 **Cost.** None.
+
+**Second opinion,** by the model that fixed the ledger's later bugs, and had not written this fix. It holds. Besides the test, two cases were run once each on real etcd.
+
+- With five members and four disks put back, the message named those four and the one folder to move away. Following it gave the true ledger back, with its head unchanged.
+- With three members and one disk put back, that keeper kept its disk, and said that the running ledger lacks records.
+
+No path deletes either history. Two weaknesses remain. The advice shows only between the tries to start, so `ledger status` may have to be run again. And the older history has no mark of a loss,
+so only [a coordinator that has kept running](bug-ad49-member-resumed-from-a-snapshot.md) avoids the versions that the recovered one used. The manual now says to keep them running.

@@ -2,10 +2,14 @@
 
 **Found by** the model that tested lying areas.
 
-**How it shows.** A revision can leave out a late area's unwatched sensors, and an area that had no time to fit is listed as contributing.
+**How it showed.** A revision can leave out a late area's unwatched sensors, and an area that had no time to fit is listed as contributing.
 
-**Cause.** `_next_version` in `protocol/revisions.py` leaves the unwatched counts as they were, and `conclude` lists every valid report.
+**Cause.** `_next_version` in `protocol/revisions.py` left the unwatched counts as they were. A record had no way to say that an area had watched for swings, but made no fit.
 
-**Open.** No fix has been tried.
+**Fix.** A late area that joins `contributing` brings its count. The new field `unfitted_areas` names the areas that had no time to fit, and so gave the modes no vote.
 
-**Test.** `test_li11_*` in `tests/known/test_liars.py`, which is expected to fail.
+**Tests.** The last two in `tests/protocol/test_revisions.py`.
+
+**Rejected.** Listing such an area as `silent`, as the first test of this bug asked. It has watched its sensors, and its swings are in the notices. The alarms read `silent` as unseen, so a busy monitor would have said that most of the grid is unseen.
+
+**Cost.** A record has one more field.

@@ -6,7 +6,7 @@ import numpy as np
 from support.known import xfail_always
 from support.scenes import QUIET, alarms_of, records_of, told, voting
 
-from bench.notices.cluster import Conduct, fit_of, play
+from bench.notices.cluster import fit_of
 from swingwatch.config import Line
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.flows import Flow, SwingFlows
@@ -69,27 +69,6 @@ def test_li10_a_window_with_more_than_f_proven_liars_is_refused():
     verdict = solved(votes, garblers=range(12))
     assert len(verdict.excluded) == 12 > verdict.hostile_budget
     assert not [mode.damping_pct for mode in verdict.modes]
-
-
-@xfail_always(reason="LI11: the lists of areas are wrong")
-def test_li11_a_late_area_that_joins_the_contributing_ones_brings_its_unwatched_sensors():
-    blind = Participant(replace(QUIET, unwatched=29))
-    swing = Participant(fit_of([(0.7, 8, SUSTAINED)]))
-
-    def script(area: int, number: int) -> Conduct:
-        return Conduct({10: blind, 11: swing}[area], 0.7) if area in (10, 11) else Conduct()
-
-    record = play(ROSTER, 4, script, windows=1).standing()[0]
-    assert record.version == 2
-    assert 10 in record.silent or (record.unwatched_sensors, record.unwatched_areas) == (29, [10])
-
-
-@xfail_always(reason="LI11: the lists of areas are wrong")
-def test_li11_an_area_that_had_no_time_to_fit_is_not_listed_as_contributing_to_the_modes():
-    votes = dict.fromkeys(range(4, 40), vote(6)) | {4: replace(QUIET, state="overloaded")}
-    verdict = solved(votes)
-    assert verdict.modes
-    assert 4 not in verdict.contributing
 
 
 @xfail_always(reason="LI12: liars cost more answers than the method says")

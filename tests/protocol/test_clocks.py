@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from bench.notices.cluster import fit_of
 from bench.protocol import faults
 from bench.protocol.cluster import Cluster
 from bench.protocol.ledger import MemoryLedger
@@ -11,6 +12,8 @@ from bench.protocol.network import Network
 from bench.protocol.trial import AREAS, START_S, fits
 from swingwatch.arrays import WINDOW_S
 from swingwatch.cluster.local import lay_out
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.model import GROWING
 from swingwatch.phasor.clock import RUNNING_S
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import ClusterTime
@@ -379,3 +382,17 @@ def test_early_samples_rule_a_long_suspend_out_though_their_lead_was_never_seen(
     site.set_stamps(0.5)
     site.wait(8)
     assert site.is_sure_of(site.network.now_s)
+
+
+def test_a_coordinator_with_no_confirmed_time_passes_warnings_on():
+    site, swinging = Site(ONE_SERVER), Participant(fit_of([(0.7, 200, GROWING)]))
+    site.set_stamps(None)
+    site.areas[4].stamps_error_s = 0
+    site.cluster.respondent = lambda area, end: swinging
+    site.restart(site.nodes, 60)
+    assert not site.records_of_the_next(21.2)
+    for status in site.statuses():
+        assert [(each.kind, each.areas) for each in status.unrecorded] == [("growing", [4])]
+    site.set_stamps(0)
+    assert any(record.notices for record in site.records_of_the_next(8))
+    assert not any(status.unrecorded for status in site.statuses())

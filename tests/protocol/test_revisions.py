@@ -167,6 +167,14 @@ def test_a_refit_is_judged_with_the_tracks_of_its_own_time(monkeypatch):
     assert len(used) == 2 and used[0] == used[1]
 
 
+def test_a_late_area_that_joins_the_contributing_ones_brings_its_unwatched_sensors():
+    blind = Participant(LocalFit("quiet", unwatched=29))
+    conducts = {9: Conduct(blind), 10: Conduct(blind, 0.7), HONEST: Conduct(SWINGING, 0.7)}
+    record = played(conducts, windows=1).standing()[0]
+    assert record.version == 2 and 10 in record.contributing
+    assert (record.unwatched_sensors, record.unwatched_areas) == (58, [9, 10])
+
+
 def test_an_area_that_had_no_time_to_fit_is_named():
     ringing = Conduct(reporting(votes=[(0.5, 7, 0.2, 30)]))
     busy = Conduct(Participant(LocalFit("overloaded")))

@@ -10,6 +10,7 @@ from swingwatch.config import NodeContext
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.net.links import Limits, Link, keep_linked
 from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
+from swingwatch.record import Notice
 
 log = logging.getLogger(__name__)
 
@@ -23,6 +24,7 @@ class Coordinators:
         self._context, self._clock = context, clock
         self._statuses: dict[str, tuple[float, CoordinatorStatus]] = {}
         self._areas: tuple[float, list[AreaStatus]] = (0.0, [])
+        self._unrecorded: dict[str, tuple[float, list[Notice]]] = {}
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -40,6 +42,11 @@ class Coordinators:
         fresh = time.monotonic() - heard_s < AREAS_LIFETIME_S
         return {status.area: status for status in areas} if fresh else {}
 
+    def unrecorded(self) -> list[Notice]:
+        """Returns the warnings that areas give now to coordinators that have no confirmed time."""
+        since_s = time.monotonic() - AREAS_LIFETIME_S
+        return [each for at_s, said in self._unrecorded.values() if at_s > since_s for each in said]
+
     def received(self, link: Link, payload: bytes) -> None:
         try:
             status = msgspec.msgpack.decode(payload, type=CoordinatorStatus)
@@ -52,6 +59,7 @@ class Coordinators:
         self._note_dispute()
         if status.areas is not None:
             self._areas = (time.monotonic(), status.areas)
+            self._unrecorded[link.peer] = (time.monotonic(), status.unrecorded)
 
     def _note_dispute(self) -> None:
         """One coordinator that hears only a few areas cannot blind the monitor."""

@@ -46,7 +46,7 @@ class Gateway:
         self.coordinators = Coordinators(context, self.clock)
         self.database = Database(context.data_dir / "history.sqlite")
         self.feed = Feed(ledger, self.clock, self.database)
-        self.alarms = AlarmService(context, self.feed)
+        self.alarms = AlarmService(context, self.feed, self.coordinators)
         self.health = ClusterHealth(context, self.feed, archive, self.coordinators)
         self.events = EventIndex(self.feed, self.database)
         self.digest = Digest(self.feed, self.database)
@@ -100,7 +100,7 @@ class Gateway:
         try:
             await self.alarms.run()
         except Exception:
-            self.alarms = AlarmService(self.context, self.feed)
+            self.alarms = AlarmService(self.context, self.feed, self.coordinators)
             raise
 
     async def _run_events(self) -> None:

@@ -550,4 +550,5 @@ class Coordinator:
         if is_lull and (self._term or not self._clock.is_confirmed):  # then nobody leads
             weights = self._term.weights if self._term else {}
             status.areas = self._roster.statuses(weights, steady_s, now_s)
+            status.unrecorded = [] if self._clock.is_confirmed else self._missed.warnings(now_s)
         return status

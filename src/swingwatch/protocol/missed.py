@@ -9,7 +9,7 @@ from swingwatch.protocol.attempt import refusal
 from swingwatch.protocol.messages import Subject
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import HEARD_FOR_S, latest_end
-from swingwatch.record import Record
+from swingwatch.record import Notice, Record
 
 # In one append, which liars' notices must not make too slow or too large.
 MOST_WITH_NOTICES, MOST_NOTICES = 16, 1500
@@ -33,6 +33,12 @@ class Missed:
             return None
         subject = Subject("window", latest_end(now_s - HEARD_FOR_S) - STEP_S)
         return replace(refusal(subject, "missed_deadline", self._roster), missed_from=first_end)
+
+    def warnings(self, now_s: float) -> list[Notice]:
+        """Those of the last window that all areas have closed, for when nothing can be recorded."""
+        subject = Subject("window", latest_end(now_s) - STEP_S)
+        notices = refusal(subject, "missed_deadline", self._roster).notices
+        return [replace(each, claims=[]) for each in notices if each.kind != "oscillating"]
 
     def next_append(self, ends: range) -> list[Record]:
         """Those of the first few. None at all if this step has had its share of work."""

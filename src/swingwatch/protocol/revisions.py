@@ -181,6 +181,9 @@ class Revisions:
         heard_late = self._roster.heard.without_votes(new) if new.reason in WITHOUT_VOTES else {}
         new.silent = [area for area in new.silent if area not in heard_late]
         new.contributing = sorted([*new.contributing, *heard_late])
+        if unwatched := {area: count for area, count in heard_late.items() if count}:
+            new.unwatched_sensors = (new.unwatched_sensors or 0) + sum(unwatched.values())
+            new.unwatched_areas = sorted([*new.unwatched_areas, *unwatched])
         assert new.notices[: len(old.notices)] == old.notices, "P6: revisions only add"
         return new if added or estimate is not old or self._were_warning({*heard_late}) else None
 

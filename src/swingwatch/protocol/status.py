@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from swingwatch.phasor.delivery import Delivery
+from swingwatch.record import Notice
 
 
 class AreaStatus(Struct, array_like=True):
@@ -32,3 +33,4 @@ class CoordinatorStatus(Struct):
     is_time_confirmed: bool = True  # until it is, this coordinator records nothing
     samples_ahead_s: float | None = None  # of cluster time, if no late stream explains them
     may_be_behind: bool = False  # its machine's clock has jumped ahead, as after a suspend
+    unrecorded: list[Notice] = []  # with `areas`: the warnings that no time is confirmed for

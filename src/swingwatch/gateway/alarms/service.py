@@ -29,6 +29,7 @@ from swingwatch.gateway.alarms.rules import Level
 from swingwatch.gateway.alarms.silence import SilenceAlarm
 from swingwatch.gateway.alarms.thresholds import settings_of, thresholds_of
 from swingwatch.gateway.alarms.webhook import Webhook
+from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.recent import KEPT_RECORDS, Recent
@@ -48,11 +49,11 @@ class HasEscalated(Exception):
 
 
 class AlarmService:
-    def __init__(self, context: NodeContext, feed: Feed) -> None:
+    def __init__(self, context: NodeContext, feed: Feed, coordinators: Coordinators) -> None:
         self._feed, self._settings = feed, context.config.gateway
         self.log = AlarmLog(feed.ledger.events, context.name, bool(self._settings.webhook_url))
         self.recent = Recent(self._settings)
-        self.silence = SilenceAlarm(feed, self.log, context.name, context.data_dir)
+        self.silence = SilenceAlarm(context, feed, self.log, coordinators)
         self.webhook = None
         if url := self._settings.webhook_url:
             token = _webhook_token(context)

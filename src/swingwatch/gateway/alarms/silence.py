@@ -15,12 +15,17 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from swingwatch.config import NodeContext
+from swingwatch.events.words import area_names, size_words
 from swingwatch.files import OWNER_ONLY, write_durably
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, alarm_event, ended
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, alarm_event, ended, restated
 from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.log import AlarmLog, Notes
+from swingwatch.gateway.alarms.rules import is_danger
+from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
 from swingwatch.ledger.client import Unavailable
+from swingwatch.record import gravest_first
 
 log = logging.getLogger(__name__)
 
@@ -38,8 +43,11 @@ Saved = TypeVar("Saved")
 
 
 class SilenceAlarm:
-    def __init__(self, feed: Feed, alarm_log: AlarmLog, gateway: str, data_dir: Path) -> None:
-        self._feed, self._log, self._gateway = feed, alarm_log, gateway
+    def __init__(
+        self, context: NodeContext, feed: Feed, alarm_log: AlarmLog, coordinators: Coordinators
+    ) -> None:
+        self._feed, self._log, self._gateway = feed, alarm_log, context.name
+        self._config, self._coordinators, data_dir = context.config, coordinators, context.data_dir
         self._saving = asyncio.Lock()
         self._path, self._reserved_path = data_dir / UNLOGGED_FILE, data_dir / RESERVED_FILE
         self.unlogged = deque(_read(self._path, list[AlarmEvent]) or [], MOST_UNLOGGED)
@@ -73,6 +81,28 @@ class SilenceAlarm:
                 await self._add(alarm_event("raised", now_s, alarm))
             elif not was_late and alarm is not None and lasted_s >= CLEAR_AFTER_S:
                 await self._add(ended("cleared", alarm, now_s))
+            elif lapse and alarm and (event := self._escalation(alarm, now_s)):
+                await self._add(event)
+
+    def _escalation(self, alarm: Alarm, now_s: int) -> AlarmEvent | None:
+        """A swing must be told although no time is confirmed to record it by. Each area's is news
+        once, and none is while a change waits for the log, so liars cannot crowd that out."""
+        if self.unlogged:
+            return None
+        shelved = {area for area, each in self._log.book.shelved.items() if each.until > now_s}
+        for notice in gravest_first(self._coordinators.unrecorded()):
+            areas = [area for area in notice.areas if area not in shelved | {*alarm.areas}]
+            if areas and is_danger(notice, self._config.gateway):
+                names = {node.number: node.label for node in self._config.with_role("area")}
+                text = (
+                    f"{self._gateway} has no records, as the time is not confirmed. A swing is"
+                    f" reported by {area_names(areas, names)}: {notice.kind.replace('_', ' ')}, at"
+                    f" {notice.frequency_hz:.2f} Hz, up to"
+                    f" {size_words(notice.amplitude_mhz, notice.amplitude_mw)}."
+                )
+                said = replace(alarm, text=text, areas=alarm.areas + areas)
+                return restated("escalated", alarm, said, alarm.rank, now_s)
+        return None
 
     async def _add(self, event: AlarmEvent) -> None:
         async with self._saving:
@@ -148,7 +178,7 @@ class SilenceAlarm:
             return None
         event = self.unlogged[0]
         known = self._log.book.alarms.get(event.alarm.id, event.alarm)
-        if known.acknowledged_at == event.alarm.acknowledged_at:
+        if known.acknowledged_at == event.alarm.acknowledged_at or event.event == "escalated":
             return event
         # The webhook may have had it before the acknowledgement, and must have it again after that.
         alarm = replace(known, changed_at=event.at, ended_at=event.alarm.ended_at)

@@ -342,3 +342,16 @@ def test_op23_tokens_are_not_managed_where_no_gateway_reads_them(init, root):
     init()
     with pytest.raises(UserError, match="no gateway reads"):
         dispatch(["token", "list", f"--dir={bundle_of(root, 'operator')}"])
+
+
+def test_op34_machines_that_get_new_keys_together_are_to_restart_together(init, capsys):
+    init()
+    init(EXAMPLE, "--rekey=store-1")
+    assert "without waiting" not in capsys.readouterr().out
+    init(EXAMPLE, "--rekey=store-1", "--rekey=store-2")
+    assert "Restart east, south first, without waiting" in capsys.readouterr().out
+
+
+def test_ad30_a_concentrator_that_feeds_more_than_f_areas_is_named(init, capsys):
+    init(re.sub(r'host = "203[\d.]+"', 'host = "203.0.113.9"', EXAMPLE))
+    assert "203.0.113.9 feeds 6 areas" in capsys.readouterr().out

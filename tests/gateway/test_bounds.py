@@ -138,7 +138,8 @@ async def test_an_areas_certificate_does_not_pass_for_a_gateways(rig):
 
     any_client = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=authority))
     await is_refused(aiohttp.ClientSession(connector=any_client))
-    Authority.open(rig.root, "cluster").issue("area-0", "127.0.0.1", files)  # as 0.5.0 did
+    signer = Authority.open(rig.root, "cluster")
+    signer.issue("area-0", "127.0.0.1", files, signer.span)  # as 0.5.0 did
     await is_refused(open_session(None, authority))
 
 

@@ -9,7 +9,12 @@ from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.cores import cores_needed
 from swingwatch.cluster.description import Description, Simulated, configure
 from swingwatch.cluster.layout import BUNDLES
-from swingwatch.cluster.placement import check_change, check_placement, cost_of_losing
+from swingwatch.cluster.placement import (
+    check_change,
+    check_placement,
+    cost_of_losing,
+    shared_source_warning,
+)
 from swingwatch.cluster.preflight import claim_folder
 from swingwatch.config import CONFIG_FILE, ClusterConfig, load_config, load_toml
 from swingwatch.drill.scripted_faults import load_playable
@@ -47,6 +52,12 @@ def run(options: argparse.Namespace) -> None:
             node.lines = simulation.line_settings(node.number)
     revoked = deploy(root, config, before, renew=options.renew, rekey=options.rekey)
     _report(root, config, revoked)
+    rekeyed = sorted({node.machine for node in config.nodes if node.name in options.rekey})
+    if len(rekeyed) > 1:
+        print(
+            f"Restart {', '.join(rekeyed)} first, without waiting in between: "
+            "a machine with a new bundle refuses the others until they have theirs."
+        )
 
 
 def _previous(root: Path) -> ClusterConfig | None:
@@ -71,6 +82,8 @@ def _simulate(root: Path, wanted: Simulated, folder: Path) -> None:
 
 def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
     print(f"{len(config.area_ids())} areas, of which {config.hostile_budget} may be hostile.")
+    if warning := shared_source_warning(config):
+        print(f"Warning: {warning}.")
     machines = dict.fromkeys(node.machine for node in config.nodes)
     for machine in machines:
         services = [n.name for n in config.nodes if n.machine == machine and n.role != "area"]

@@ -20,6 +20,7 @@ from swingwatch.cluster.local import (
     load_local,
     resume_local,
 )
+from swingwatch.cluster.placement import shared_source_warning
 from swingwatch.cluster.preflight import check_machine, claim_folder, reserve_c37_port
 from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.survey import changes_in_trouble, gateway_urls
@@ -97,6 +98,8 @@ def _run_on_streams(options: argparse.Namespace) -> int:
         _announce(root, config)
         log.warning("%s", ONE_SERVER)
         log.info("%d of %d areas may lie", config.hostile_budget, len(config.area_ids()))
+        if warning := shared_source_warning(config):
+            log.warning("%s", warning)
         show = partial(_show, Terminal(options.json))
         return Supervisor(root, config, config.nodes).run(options.duration, show, only_shows=True)
 

@@ -1,5 +1,7 @@
 """Whether a placement survives the loss of any one machine, and what that loss would cost."""
 
+from collections import Counter
+
 from swingwatch.config import ClusterConfig, Node, Role
 from swingwatch.errors import UserError
 from swingwatch.ledger.gate import SIZES as LEDGER_SIZES
@@ -33,6 +35,19 @@ def check_hostile_budget(config: ClusterConfig) -> None:
         raise UserError(
             f"a hostile budget of {budget} needs more than {3 * budget} areas, not {areas}"
         )
+
+
+def shared_source_warning(config: ClusterConfig) -> str | None:
+    """PMUs sign nothing, so whatever sends their frames can forge them."""
+    simulated = {node.host for node in config.with_role("sensors")}
+    hosts = ({stream.host for stream in area.streams} for area in config.with_role("area"))
+    for host, fed in Counter(host for own in hosts for host in own - simulated).most_common(1):
+        if fed > config.hostile_budget > 0:
+            return (
+                f"{host} feeds {fed} areas, and only {config.hostile_budget} may lie: "
+                "if it sends false samples, the estimates can be false"
+            )
+    return None
 
 
 def leaving(before: ClusterConfig, after: ClusterConfig) -> list[Node]:

@@ -4,19 +4,24 @@ import copy
 import os
 import shutil
 
+import msgspec
 import pytest
 from support.archive import eventually, flip, open_rig
-from support.ledger import append_refusals, live_ledger
+from support.ledger import append_refusals, live_ledger, refusal
 
 from swingwatch.archive.backup import ArchiveCopy
+from swingwatch.archive.batch import checked, with_checksum
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.archive.saved import SavedArchive
 from swingwatch.archive.store.slots import Slots
 from swingwatch.cluster import backup as backups
 from swingwatch.cluster.backup import back_up, restore
 from swingwatch.config import NodeContext, save_config
 from swingwatch.errors import UserError
 from swingwatch.ledger import keys, upkeep
+from swingwatch.ledger.chain import Entry
+from swingwatch.ledger.disk import Disk
 
 NOBODY = 65534
 
@@ -101,6 +106,11 @@ DAMAGE = [
 def spoil(rig, damage):
     for pattern, offset in damage.items():
         one(rig, pattern).unlink() if offset is None else flip(one(rig, pattern), offset)
+    if damage.get(CHECKLIST, 0) is None:
+        path = rig.backup / backups.LEDGER_FILE
+        fields = msgspec.msgpack.decode(checked(path.read_bytes()))
+        del fields["has_checklist"]
+        path.write_bytes(with_checksum(msgspec.msgpack.encode(fields)))
 
 
 async def test_a_damaged_backup_gives_all_that_it_can_and_is_left_as_it_was(
@@ -299,3 +309,62 @@ async def test_a_backup_that_is_cut_short_again_and_again_says_so(rig, monkeypat
     await lose_everything(rig)
     with pytest.raises(UserError, match="was cut short"):
         await restore(rig.backup, rig.root)
+
+
+async def test_a_backup_that_was_copied_only_in_part_is_not_restored_as_whole(rig, tmp_path):
+    await back_up_all(rig)
+    await lose_everything(rig)
+    for name in (CHECKLIST, RANGES, HOLDS, INDEX, LOG):
+        one(rig, name).unlink()
+    with pytest.raises(UserError, match="checklist is damaged or missing"):
+        await restore(rig.backup, rig.root)
+    shutil.rmtree(rig.backup / "archive")
+    with pytest.raises(UserError, match="archive is damaged"):
+        await restore(rig.backup, rig.root)
+
+
+async def test_a_restore_gives_hidden_files_and_replaces_what_it_took_damaged(rig):
+    rig.config.gateway.webhook_token_file = ".token"
+    (rig.root / ".token").write_text("secret")
+    await back_up_all(rig)
+    await lose_everything(rig)
+    flip(key := rig.backup / "setup/authority/cluster.key", 50)
+    with pytest.raises(UserError, match="may not start"):
+        await restore(rig.backup, rig.root)
+    flip(key, 50)
+    await restore(rig.backup, rig.root)
+    assert (rig.root / "authority/cluster.key").read_bytes() == key.read_bytes()
+    assert (rig.root / ".token").read_text() == "secret"
+    assert not (rig.root / backups.UNSOUND_FILE).exists()
+
+
+async def test_damaged_records_are_copied_again_only_from_a_ledger_that_has_them(rig):
+    await back_up_all(rig)
+    await append_refusals(rig.ledger, 3)
+    flip(path := rig.backup / backups.LEDGER_FILE, 100)
+    head = await back_up_all(rig)
+    assert backups._read_ledger(rig.backup).head == head
+    flip(path, 100)
+    checklist = SavedArchive(rig.backup / "archive").checklist
+    checklist.copied_until = head.sequence, "0" * 64
+    checklist.save(rig.backup / "archive")
+    with pytest.raises(UserError, match="records that this ledger lacks"):
+        await back_up_all(rig)
+
+
+@pytest.mark.slow
+async def test_records_too_large_for_one_write_are_restored(rig):
+    head = await back_up_all(rig)
+    await lose_everything(rig)
+    records = backups._read_ledger(rig.backup)
+    for sequence in range(head.sequence + 1, head.sequence + 65):
+        record = refusal(sequence, areas=40_000)
+        record.sequence, record.previous_hash = sequence, records.entries[-1].hash
+        records.entries.append(Entry(sequence, msgspec.json.encode(record)))
+    assert sum(len(entry.body) for entry in records.entries[:64]) > 10 << 20
+    rig.root.mkdir()
+    rig.config.ledger.quota_mib = 256
+    member = rig.context(rig.config.with_role("ledger")[0].name)
+    shutil.copytree(rig.backup / "setup", rig.root, dirs_exist_ok=True)
+    await backups.make_disk(member, records, backups.find_etcd())
+    assert Disk(member).is_only_restored()

@@ -47,6 +47,7 @@ class Checklist(Struct, kw_only=True):
     """What a backup must contain. It is written last, and repeats the ranges and the holds."""
 
     head_hash: str | None = None  # of the records that the last finished run copied
+    copied_until: tuple[int, str] | None = None  # the newest record's sequence and hash, by any run
     batches: dict[int, dict[int, int]] = {}  # how many, by slot and area
     promised: dict[int, list[Claim]] = {}  # by area
     holds: list[Hold] = []
@@ -122,6 +123,8 @@ class SavedArchive:
 
     def _infer_checklist(self) -> Checklist:
         checklist = Checklist()
+        if not any(self.folder.glob("format-*")):
+            self.damaged.append(self.folder)
         for path in self._samples.glob("[0-9]*.sqlite"):
             rows = self._index(slot := int(path.stem))
             checklist.batches[slot] = Counter(row[0] for row in rows)

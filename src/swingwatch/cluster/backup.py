@@ -32,17 +32,19 @@ log = logging.getLogger(__name__)
 
 LEDGER_FILE, ARCHIVE_FOLDER, SETUP_FOLDER = "ledger-format-1", "archive", "setup"
 SETUP = (CONFIG_FILE, TOKENS_FILE, "authority", "certificates", "simulation")  # of `up`
+UNSOUND_FILE = "restored-damaged"  # names the files of the setup that `restore` must copy again
 LOSSES_NAMED = 20
 
 
 async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Head:
     """Adds to an earlier backup in `folder`, which stays usable if this one is cut short."""
     _claim_backup(folder)
-    before = _read_ledger(folder) if (folder / LEDGER_FILE).exists() else LedgerCopy()
     make_private(archive := folder / ARCHIVE_FOLDER)
     with closing(ArchiveCopy(archive, context.config.archive.retention_s)) as copy:
+        before = _earlier_records(folder, copy.saved)
         if not copy.saved.has_checklist:  # or a run that is cut short would pass for one of 0.5.0
             is_whole = (folder / LEDGER_FILE).exists() and not copy.saved.damaged
+            is_whole &= not before.has_checklist
             copy.saved.checklist.head_hash = before.head.hash if is_whole else None
             copy.saved.checklist.save(archive)
         async with Ledger(context) as ledger:
@@ -52,11 +54,14 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
                 parts = [*map(Path, SETUP), *gateway_files(context.root, context.config)]
                 setup = _copy_setup(context.root, parts, folder / SETUP_FOLDER)
             copy.saved.checklist.head_hash = None  # until this run ends, even with no new record
+            copy.saved.checklist.copied_until = copied = records.head.sequence, records.head.hash
             copy.saved.checklist.save(archive)
+            records.has_checklist = True
             content = with_checksum(msgspec.msgpack.encode(records))
             write_durably(folder / LEDGER_FILE, content, OWNER_ONLY)
             checklist, losses = await copy.update(ledger.archive, held_only=held_only)
         checklist.head_hash, checklist.setup = records.head.hash, setup
+        checklist.copied_until = copied
         checklist.save(archive)
     for line in records.lost:  # or every later backup would fail, and hide any new loss
         if line in before.lost:
@@ -80,7 +85,10 @@ async def restore(folder: Path, root: Path) -> Head:
         raise UserError(f"the backup's sealed records {lost[0]} are missing or damaged")
     losses = [f"{path} is damaged, so more may be missing" for path in saved.damaged]
     losses += map(_lost, records.lost)
-    if not saved.has_checklist:
+    unsound: list[str] = []
+    if records.has_checklist and not saved.has_checklist:
+        losses.append("its checklist is damaged or missing, so more may be missing")
+    elif not saved.has_checklist:
         log.warning(
             "the backup has no checklist, as 0.5.0 wrote none: a lost file may go unnoticed"
         )
@@ -93,23 +101,39 @@ async def restore(folder: Path, root: Path) -> Head:
             path = folder / SETUP_FOLDER / name
             if not path.is_file() or digest_of(path.read_bytes()) != digest:
                 losses.append(f"{path} is damaged or missing")
+                unsound.append(name)
     written = [Path(name) for name in (*PRIVATE_FOLDERS, "founded", CONFIG_FILE, "authority")]
     try:
         claim_folder(root)
-        if not (root / CONFIG_FILE).exists() and (setup := folder / SETUP_FOLDER).exists():
-            written += [path.relative_to(setup) for path in setup.iterdir()]
-            _copy_setup(setup, [Path()], root)
+        if (setup := folder / SETUP_FOLDER).exists():
+            written += [Path(UNSOUND_FILE), *(path.relative_to(setup) for path in setup.iterdir())]
+            _restore_setup(setup, root, list(saved.checklist.setup), unsound)
         losses += await _restore_nodes(root, records, saved)
     finally:
         if os.geteuid() == 0 and root.exists() and root.stat().st_uid != 0:
             for part in written:
                 _hand_over(root / part, root.stat())
     if losses:
+        state = "its nodes may not start" if unsound else "its nodes can start"
         raise UserError(
-            f"{root} is restored as of record {records.head.sequence}, and its nodes can start, "
+            f"{root} is restored as of record {records.head.sequence}, and {state}, "
             f"but the backup is incomplete:{_listed(losses)}"
         )
     return records.head
+
+
+def _restore_setup(setup: Path, root: Path, names: list[str], unsound: list[str]) -> None:
+    """A later run replaces only what an earlier one took from a damaged backup."""
+    note = root / UNSOUND_FILE
+    if not (root / CONFIG_FILE).exists():
+        if unsound:
+            write_durably(note, "\n".join(unsound).encode(), OWNER_ONLY)
+        _copy_setup(setup, [Path(), *map(Path, names)], root)
+    elif note.exists():
+        mended = set(note.read_text().splitlines()).difference(unsound)
+        _copy_setup(setup, list(map(Path, mended)), root)
+    if not unsound:
+        note.unlink(missing_ok=True)
 
 
 async def _restore_nodes(root: Path, records: LedgerCopy, saved: SavedArchive) -> list[str]:
@@ -169,6 +193,20 @@ def _lost(line: Summary) -> str:
 def _listed(losses: list[str]) -> str:
     more = [f"and {len(losses) - LOSSES_NAMED} more"] * (len(losses) > LOSSES_NAMED)
     return "".join(f"\n  {line}" for line in losses[:LOSSES_NAMED] + more)
+
+
+def _earlier_records(folder: Path, saved: SavedArchive) -> LedgerCopy:
+    """A damaged copy is made again, but only from a ledger that holds all that it did."""
+    if not (folder / LEDGER_FILE).exists():
+        return LedgerCopy()
+    try:
+        return _read_ledger(folder)
+    except UserError as error:
+        if saved.checklist.copied_until is None:
+            raise UserError(f"{error}: move it away to copy the records again") from None
+        log.warning("%s, and will be copied again", error)
+        sequence, last_hash = saved.checklist.copied_until
+        return LedgerCopy(head=Head(sequence=sequence, hash=last_hash))
 
 
 def _read_ledger(folder: Path) -> LedgerCopy:

@@ -12,7 +12,7 @@ from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger import keys
-from swingwatch.ledger.chain import BrokenChain, Entry, Head, RecordsLost
+from swingwatch.ledger.chain import MAX_APPEND_BYTES, BrokenChain, Entry, Head, RecordsLost
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.etcd import Json, put
@@ -32,6 +32,7 @@ class LedgerCopy(Struct, kw_only=True):
     entries: list[Entry] = []  # all that follow the segments
     events: list[LoggedEvent] = []
     lost: list[Summary] = []  # of the segments: those that neither the backup nor a store had
+    has_checklist: bool = False  # whether the backup was written with one, as 0.5.0's were not
 
     @property
     def sealed_until(self) -> int:
@@ -97,10 +98,22 @@ def _writes(copy: LedgerCopy) -> Iterator[list[Json]]:
     for epoch in range(1, copy.head.epoch + 1):
         yield [put(keys.LEADER, leader_mark(copy.head.leader, "restored", epoch))]
     yield from map(catalogue_writes, copy.segments)
-    for first in range(0, len(copy.entries), RECORDS_A_WRITE):
-        entries = copy.entries[first : first + RECORDS_A_WRITE]
+    for entries in _in_appends(copy.entries):
         yield record_writes(entries, [entry.slot for entry in entries])
     if copy.head.sequence:
         yield head_writes(copy.head)
     for event in copy.events:
         yield event_writes(event.key, event.value)
+
+
+def _in_appends(entries: list[Entry]) -> Iterator[list[Entry]]:
+    """Groups that etcd takes in one transaction."""
+    group: list[Entry] = []
+    for entry in entries:
+        size_bytes = sum(len(each.body) for each in (*group, entry))
+        if group and (len(group) == RECORDS_A_WRITE or size_bytes > MAX_APPEND_BYTES):
+            yield group
+            group = []
+        group.append(entry)
+    if group:
+        yield group

@@ -20,7 +20,7 @@ from swingwatch.swing import same_swing
 
 TRACKER_VERSION = 4  # raise it when the same records would give other events
 GAP_S: dict[Series, int] = {"window": WINDOW_S, "ambient": 180}  # unseen for longer, it has ended
-REVISABLE_S = 90  # coordinators revise only the last minute
+REVISABLE_S = 90  # a later revision, as of an area that was long cut off, changes no event
 EARLY_WORD_S = 60  # how long before its confirmation a minority may have seen a swing
 LONGEST_BLIND_S = 600  # a steady swing that is there before and after an outage this long is one
 FRESH_DISTURBANCE = 3.0  # a dying swing that falls and then jumps by this factor is a new one

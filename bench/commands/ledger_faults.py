@@ -101,7 +101,7 @@ class Traffic:
 
     async def write(self, ledger: Ledger, every_s: float = WRITE_EVERY_S) -> None:
         """A ledger that lost a record fences this writer, which ends the run."""
-        head = await ledger.claim(await ledger.head())
+        head = await insist(partial(ledger.claim, await insist(ledger.head)))
         while True:
             started_s = time.perf_counter()
             head = await insist(partial(ledger.append, head, next_records(head), STATE))

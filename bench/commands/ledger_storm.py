@@ -185,6 +185,8 @@ async def _storm(rig: LedgerRig, options: argparse.Namespace) -> int:
         for _ in range(LOGGED_ENTRIES // 50 if "damaged_disk" in kinds else 0):
             await asyncio.gather(*(ledger.head(timeout_s=PATIENCE_S) for _ in range(50)))
         while len(traffic.acknowledged) < (200 if "damaged_disk" in kinds else 1):
+            if writer.done():
+                writer.result()
             await asyncio.sleep(0.1)
         for kind in kinds:
             struck_s = time.monotonic()

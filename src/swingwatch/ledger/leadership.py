@@ -13,6 +13,8 @@ That timer is therefore long, and the keepers call the elections. Raft is safe w
 5. Nor does a member whose copy is damaged, since a learner copies the leader's.
 6. After a cut, etcd's connections wait for TCP's next retransmission, for up to two minutes. A
    member that the cut has left without a quorum is restarted, which gives it new ones.
+7. A learner's copy can fill the leader's link, and an election starts it again. So after one
+   election during a rejoin, the keepers are more patient until that rejoin ends.
 """
 
 import asyncio
@@ -55,6 +57,8 @@ FIRST_STALL_S = 2.0  # after etcd's start, when a quorum cannot be expected yet
 RECONNECTING_TURN_S = 1.0
 MOST_RESTARTS = 3  # for one cut, in case that happens all the same
 BACK_OFF_S = 130.0  # TCP's longest wait
+COPYING_PATIENCE_S = 2.0  # outlasts a long queue and a retransmission, but not etcd's own timer
+JOINING_S = 5.0  # for which a report shows that its keeper is rejoining
 LULL_S = 1.4  # after a window's end, when its records are in
 
 
@@ -74,7 +78,7 @@ class Leadership:
         self._tick = self._leader_heard_at = self._disk_was_free_at = self._voting_at = 0
         self._leader_name, self._round_trip_s, self._is_running = "", 0.0, False
         self._called_term = self._highest_call = self._turns = self._restarts = 0
-        self._is_stalled = self._is_reconnecting = False
+        self._is_stalled = self._is_reconnecting = self._spares_a_copy = False
         self.log_at_restart: LogEnd | None = None
         self._missed = asyncio.Event()
         self._disk_waits_s = deque([0.0], REMEMBERED_TICKS)
@@ -106,6 +110,7 @@ class Leadership:
             self._voting_at = self._tick
         if status and status.leader and (not before or before.leader != status.leader):
             self._leader_heard_at = self._tick
+            self._spares_a_copy = before is not None and bool(self._joiners())
             leader = "this member" if status.is_leader else f"member {status.leader:x}"
             log.info("%s: %s leads", self._node.name, leader)
         return status
@@ -163,6 +168,7 @@ class Leadership:
             self._disk_waits_s.append(max(0, self._tick - self._disk_was_free_at) * TICK_S)
             self._tick += 1
             self._is_running = self._process.is_running()
+            self._spares_a_copy &= bool(self._joiners())
             self._links.ask(self._whom_to_ask())
             if self._misses_leader():
                 self._missed.set()
@@ -171,8 +177,12 @@ class Leadership:
         if self._leads() and self._tick % 2:  # it only needs to know where it could hand over
             return []
         if not self._leads() and self._tick - self._leader_heard_at < LATE_TICKS:
-            return [self._leader_name]
+            return [self._leader_name, *self._joiners()]
         return [node.name for node in self._others]
+
+    def _joiners(self) -> list[str]:
+        heard = self._links.joining_at_s.items()
+        return [name for name, at_s in heard if time.monotonic() - at_s < JOINING_S]
 
     def _heard(self, name: str, outlook: Outlook) -> None:
         before, _ = self._outlooks.get(name, (outlook, 0))
@@ -196,7 +206,9 @@ class Leadership:
         return self._status is not None and self._status.is_leader
 
     def _misses_leader(self) -> bool:
-        return not self._leads() and not self._is_recent(self._leader_heard_at)
+        silent_s = (self._tick - self._leader_heard_at) * TICK_S
+        is_excused = self._spares_a_copy and silent_s < COPYING_PATIENCE_S
+        return not (self._leads() or is_excused or self._is_recent(self._leader_heard_at))
 
     def _followers(self) -> dict[str, Outlook]:
         """The other voters that answer, apart from the leader."""

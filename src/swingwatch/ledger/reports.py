@@ -82,6 +82,7 @@ class KeeperLinks:
         self._open: set[Link] = set()
         self._last_heard: dict[str, tuple[Link, str]] = {}  # with the keeper's instance
         self.running_at_s: dict[str, float] = {}  # when each last said that it runs a voter
+        self.joining_at_s: dict[str, float] = {}  # likewise, that it is rejoining
         self.healed_at_s = -inf  # when a keeper that had been cut off was last heard again
 
     async def run(self) -> None:
@@ -110,5 +111,8 @@ class KeeperLinks:
         self._last_heard[link.peer] = link, report.instance
         if report.phase == "running":
             self.running_at_s[link.peer] = time.monotonic()
+            self.joining_at_s.pop(link.peer, None)
+        if report.phase == "joining":
+            self.joining_at_s[link.peer] = time.monotonic()
         if report.outlook:
             self._heard(link.peer, report.outlook)

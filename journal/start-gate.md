@@ -154,6 +154,11 @@ The fault benchmark found one that we had missed: a keeper restarted at once met
 etcd still dying, and exited on the busy port. It now waits for the ports, which also shows that nothing
 is writing the log that it is about to rank.
 
+## The storm
+
+`bench ledger_storm` tries these rules on real etcd, with three and five members. [The manual](../docs/ledger.md#measurements) has its results, and `tests/ledger/test_healing.py` runs a short one of each size.
+With the nodes of 0.5.0 and `--seed 4101`, it fails at its first fault: the damaged record is never mended.
+
 ## The price
 
 A keeper that crashes while another machine is down stops the ledger, though two good disks are

@@ -6,6 +6,12 @@
 
 **Cause.** `mending._drop_held` drops a run of repeats only if the second before it has over two known values. After a gap it has none. A smooth sensor in steps of 1 mHz, as in C37.118's integer format, mostly escapes too, with no gap: 37 such windows said `quiet` on 4 seeds.
 
-**Open.** No fix has been tried.
+**Fix.** `_drop_held` now looks at the last 30 samples that were given, across any gap. `pace.has_stalled` judges an area's sensors together. If their steps are under 2 mHz, and all have stood still for 3 s
+and for twice as long as they ever did before, the area does not say `quiet`. On two seeds each of the tester's recordings, after a gap and in steps of 1 mHz, no window over 4 s after the freeze was `quiet`.
+A calm grid in steps of 1 mHz was `quiet` in all 102 windows.
 
-**Test.** `test_es20_*` in `tests/known/test_estimates_after_fixes.py`, which is expected to fail.
+**Tried.** Looking back across the samples that had just been dropped as held, too, dropped every plateau of a square wave, and three windows then said `quiet` during it.
+
+**Test.** `tests/estimator/test_pace.py`.
+
+**Cost.** None was seen. Sensors that rest for seconds on end anyway are found later, after twice their longest rest.

@@ -6,6 +6,9 @@
 
 **Cause.** `conditioning.is_current` (ES2) asks for half of the last 4 s of samples, and not for samples that reach the window's end. `_is_stepped` (ES8) leaves out every source under 10 values a second, even if it is fast enough for the band.
 
-**Open.** No fix has been tried.
+**Fix.** One rule in `area/pace.py` replaces both: a sensor speaks if it really measures five times a second. Up to five missing rows between two samples count as measured time, for the fit and for detection.
+A source of five values a second has its first image at 3 Hz, above the fitted band. On two seeds, whole samples gave 72 right modes. Every third sample gave 69, a loss of 55% gave 68, and six values a second gave 66. None was wrong.
 
-**Test.** `test_es22_*` in `tests/known/test_estimates_after_fixes.py`, which is expected to fail.
+**Test.** `tests/estimator/test_pace.py`. A test in `test_present.py` asked that six values a second get no vote, which was this bug. It now uses three.
+
+**Cost.** None was seen.

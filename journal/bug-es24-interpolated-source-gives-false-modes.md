@@ -6,6 +6,15 @@
 
 **Cause.** `conditioning._is_stepped` finds only values that are repeated, and not straight lines, so the images of the slow rate are fitted. A stepped sensor is left out of the fit, but still counts for `quiet`.
 
-**Open.** No fix has been tried.
+**Fix.** `pace.slow_rates_hz` finds a slow source from its corners, whether its rows are repeated or on straight lines. Either it rests for longer than it ever turns, or its corners keep time at under 4.6 a second.
+Such a sensor has no vote, does not count toward `quiet` or the ambient trace, and is counted as unwatched. It still reports a swing, without the images. The tester's recordings now give no mode and no false `quiet`.
 
-**Test.** `test_es24_*` in `tests/known/test_estimates_after_fixes.py`, which is expected to fail.
+**Tried.** Exactly straight runs alone missed every file that was rounded to 4 or 5 decimals, or resampled, hence the test of the beat. Taking the least bend for the rounding failed in single precision.
+Calling every bend under 2% of the sharpest straight took coarse sensors for slow ones just after a fault, and noisy ones that have pulses. Dropping every swing above half of the rate would have hidden a square wave.
+
+**Not mended.** Of six draws each, a source of 3 or 4 values a second in a file of 25, 50 or 60 rows a second was mostly missed, and so were most slow sources in a file of 10 rows. Resampling blurs their corners together.
+Lines that are rounded to 1 mHz show only during a swing.
+
+**Test.** `tests/estimator/test_pace.py`. `test_es24_*` in `tests/known/test_estimates.py` has the case that remains.
+
+**Cost.** A calm recording of under five values a second now says `too_few_areas`, and not `quiet`. Of 800 noiseless, rounded sinusoids, 8 were taken for a slow source.

@@ -69,7 +69,7 @@ def test_a_coarse_sensor_is_not_taken_for_a_frozen_one(noise_mhz):
     assert_finds(fit_window(swings(sensors=3, noise_mhz=noise_mhz).round(3)))
 
 
-@pytest.mark.parametrize("rows", [5, 15, 30])
+@pytest.mark.parametrize("rows", [10, 15, 30])
 def test_a_slow_source_whose_values_are_repeated_gets_no_vote(rows):
     fit = Monitor().observe(28, swings({-1: 100})[:, ::rows].repeat(rows, 1), None)
     assert len(fit.swings) and not len(fit.modes)

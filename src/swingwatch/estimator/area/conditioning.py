@@ -7,7 +7,7 @@ import numpy as np
 from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, WINDOW_S, Flags, Floats, Ints, bridged
 from swingwatch.estimator.area.algebra import lower_median
 from swingwatch.estimator.area.kernels import Bends, bends
-from swingwatch.estimator.area.mending import SAME_HZ, Mended, mend
+from swingwatch.estimator.area.mending import Mended, mend
 from swingwatch.estimator.model import AMPLITUDE_MHZ
 from swingwatch.estimator.tuning import fit as tuning
 
@@ -19,7 +19,6 @@ MIN_KNOWN = 10 * RATE_HZ
 NEWEST_S = 4  # a sensor speaks for the present if it has measured half of the last so many seconds
 FROZEN = 30  # more samples without a bend than the liveliest sensor has
 RESOLUTION_HZ = 1e-7
-MOST_ROWS_A_VALUE = 3  # a source of 10 values a second, which is the slowest that is accepted
 BRIDGE_REACH = 30
 
 
@@ -42,28 +41,14 @@ def condition(samples: Floats) -> Conditioned | None:
 
 
 def is_current(mended: Mended) -> Flags:
-    """[sensor]: whether it has samples from the window's end. Older ones show only the past."""
-    return np.asarray(2 * mended.known[:, -NEWEST_S * RATE_HZ :].sum(1) >= NEWEST_S * RATE_HZ)
+    """[sensor]: whether it measures often enough for the band, and up to the window's end."""
+    newest = mended.measured[:, -NEWEST_S * RATE_HZ :].sum(1)
+    return np.asarray((2 * newest >= NEWEST_S * RATE_HZ) & np.isinf(mended.slow_rates_hz))
 
 
 def choose_current(mended: Mended) -> Conditioned | None:
-    usable = is_current(mended) & ~_is_stepped(mended)
+    usable = is_current(mended)
     return choose(mended if usable.all() else mended.of(usable))
-
-
-def _is_stepped(mended: Mended) -> Flags:
-    """[sensor]: whether it repeats each value of a slow source. The steps would fit as modes.
-
-    A coarse sensor also stands still between steps, but those are then all of one size.
-    """
-    stepped = 2 * (mended.bends_hz < SAME_HZ).sum(1) > mended.bends_hz.shape[1]
-    for row in np.flatnonzero(stepped):
-        known = mended.known[row]
-        steps = abs(np.diff(mended.deviations_hz[row])) * (known[1:] & known[:-1])
-        at = np.flatnonzero(steps > SAME_HZ)
-        is_slow = len(at) > 1 and np.diff(at).min() > MOST_ROWS_A_VALUE
-        stepped[row] = is_slow and steps.max() > 1.5 * steps[at].min()
-    return np.asarray(stepped)
 
 
 def choose(mended: Mended) -> Conditioned | None:

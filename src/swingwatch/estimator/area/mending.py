@@ -7,10 +7,10 @@ import numpy as np
 from swingwatch.arrays import RATE_HZ, Flags, Floats, bridged
 from swingwatch.estimator.area import kernels
 from swingwatch.estimator.area.channels import frames
+from swingwatch.estimator.area.pace import SAME_HZ, covered, slow_rates_hz
 from swingwatch.estimator.tuning import fit as tuning
 
 PLAUSIBLE_HZ = (40.0, 70.0)  # a dead sensor often reads 0
-SAME_HZ = 1e-9  # the rounding of a resampled constant
 HELD_CHANCE = 1e-9  # a sensor that repeats itself for less likely a time has stopped measuring
 LEAST_HELD = 3  # repeats in a row
 
@@ -23,6 +23,8 @@ class Mended:
     last_hz: Floats  # [sensor]
     known: Flags
     bends_hz: Floats  # twice each inner sample's distance from the line between its neighbours
+    measured: Flags  # known, or in a gap that is too short to hide a swing
+    slow_rates_hz: Floats  # [sensor]: values a second, if those are too few. Or else infinite
 
     def of(self, sensors: Flags) -> "Mended":
         return Mended(*(part[sensors] for part in vars(self).values()))
@@ -33,7 +35,7 @@ class Mended:
         One that has never moved may have frozen before these samples begin, and so has none.
         """
         moves = (abs(self.deviations_hz) > SAME_HZ).any(1)
-        return np.asarray(moves * self.known[:, -last_s * RATE_HZ :].sum(1) / RATE_HZ)
+        return np.asarray(moves * self.measured[:, -last_s * RATE_HZ :].sum(1) / RATE_HZ)
 
 
 def mend(samples: Floats) -> Mended:
@@ -44,10 +46,12 @@ def mend(samples: Floats) -> Mended:
     deviations = samples - samples[:, -1:]
     bends, sums, largest, _ = kernels.bends(deviations)
     rough = largest > tuning.SPIKE / bends.shape[1] * sums
+    given_bends = bends.copy() if rough.any() else bends
     if rough.any():
         deviations[rough] = _without_spikes(deviations[rough], bends[rough], known[rough])
         bends[rough] = bends_of(deviations[rough])
-    return Mended(deviations, samples[:, -1], known, bends)
+    rates_hz = slow_rates_hz(given_bends, bends, known)
+    return Mended(deviations, samples[:, -1], known, bends, covered(known), rates_hz)
 
 
 def bends_of(deviations: Floats) -> Floats:
@@ -65,9 +69,10 @@ def _drop_held(samples: Floats, known: Flags) -> None:
     for row in np.flatnonzero((repeats[:, 2:] & repeats[:, 1:-1] & repeats[:, :-2]).any(1)):
         edges = np.flatnonzero(np.diff(repeats[row], prepend=False, append=False)).reshape(-1, 2)
         changes, pairs, dropped = (paired[row] & ~repeats[row]).cumsum(), paired[row].cumsum(), 0
+        given = np.flatnonzero(known[row])
         for start, end in edges[edges[:, 1] - edges[:, 0] >= LEAST_HELD].tolist():
             # The share of its samples that repeat: so far, or in the last second if that is more.
-            before = np.s_[row, max(start - RATE_HZ, 0) : start]
+            before = row, given[: given.searchsorted(start)][-RATE_HZ:]  # across any gap
             lately = np.count_nonzero(repeats[before]) / RATE_HZ
             share = max(1 - changes[start] / (pairs[start] - dropped), lately)
             is_unlikely = share ** (end - start) < HELD_CHANCE

@@ -14,11 +14,13 @@ from swingwatch.estimator.area.conditioning import (
     choose_current,
     is_current,
 )
-from swingwatch.estimator.area.detection.detector import HISTORY_S, Detector
+from swingwatch.estimator.area.detection.detector import HISTORY_S, Detector, SeenSwing
 from swingwatch.estimator.area.detection.kinds import Classifier
+from swingwatch.estimator.area.detection.signals import MAX_SENSORS
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.mending import Mended, mend
+from swingwatch.estimator.area.pace import has_stalled
 from swingwatch.estimator.model import DAMPING_PCT, SUSTAINED, LocalFit, Swings
 from swingwatch.estimator.tuning.detection import (
     DEFAULT_AMBIENT_MHZ,
@@ -95,6 +97,7 @@ class Monitor:
         seen_swings, stirred, unwatched = self.detector.look(
             end, mended, terminals, lambda: window.fitted.state == "disturbance_in_progress"
         )
+        seen_swings = _without_images(seen_swings, mended)
         seconds_hz = _by_second(mended.deviations_hz) + mended.last_hz[:, None]
         known = _by_second(mended.known)
         if not seen_swings and not _can_tell_quiet(mended):
@@ -120,7 +123,23 @@ class Monitor:
 
 def _can_tell_quiet(mended: Mended) -> bool:
     """Having seen no swing counts only if some sensor has watched the window, up to its end."""
-    return bool((is_current(mended) & (mended.live_s(WINDOW_S) >= MIN_KNOWN / RATE_HZ)).any())
+    watching = is_current(mended) & (mended.live_s(WINDOW_S) >= MIN_KNOWN / RATE_HZ)
+    return bool(watching.any()) and not has_stalled(mended.deviations_hz[watching])
+
+
+def _without_images(swings: list[SeenSwing], mended: Mended) -> list[SeenSwing]:
+    """The filling of a slow source's rows mirrors each swing above half of its rate.
+
+    A square wave looks like such a source too, so a swing is dropped only beside its original.
+    """
+    rates_hz = mended.slow_rates_hz[:MAX_SENSORS]
+
+    def is_image(swing: SeenSwing) -> bool:
+        half_hz = rates_hz[swing.row] / 2 if swing.row < len(rates_hz) else np.inf
+        has_original = any(other.hz < swing.hz and other.mhz > swing.mhz for other in swings)
+        return swing.hz > half_hz and has_original
+
+    return [swing for swing in swings if not is_image(swing)]
 
 
 def _driven_hz(swings: Swings, fit: LocalFit) -> list[float]:

@@ -29,7 +29,8 @@ Samples = Callable[[float, float], Floats]  # [sensor, sample] in Hz, from one t
 def make_piece(samples: Samples, number: int) -> Floats:
     """The trace from `number * PIECE_S` on, NaN where it is unknown."""
     span = samples(number * PIECE_S - MARGIN_S, (number + 1) * PIECE_S + MARGIN_S)
-    conditioned = choose(mend(span[:, SPARE:-SPARE]))
+    mended = mend(span[:, SPARE:-SPARE])
+    conditioned = choose(mended.of(mended.slow_rates_hz > TICK_HZ))  # or images would be modes
     if conditioned is None:
         return np.full(PIECE_TICKS, np.nan)
     steps = to_steps(conditioned.deviations_hz)[conditioned.weights >= LEAST_WEIGHT]

@@ -107,7 +107,7 @@ class SlowHistory:
         _fill_fast_view(changes[FAST], known[FAST], mended, sensors, terminals)
         stretches_mhz = _noise_mhz(mended.bends_hz[:sensors])
         noise_mhz = stretches_mhz.max(1)
-        watched = noise_mhz > STILL_MHZ
+        watched = (noise_mhz > STILL_MHZ) & np.isinf(mended.slow_rates_hz[:sensors])
         leaps_mhz = _leaps_mhz(changes[FAST, :sensors], mended.known[:sensors], stretches_mhz)
         most_mhz = NOISE_MARGIN * lower_median(noise_mhz[watched]) if watched.any() else 0.0
         if len(rough := np.flatnonzero(noise_mhz > most_mhz)):
@@ -163,6 +163,7 @@ def _fill_fast_view(
     if not known.all():  # a line across a sample or two is as good as a measurement
         known[:, 1:-2] |= known[:, :-3] & known[:, 3:]
         known[:, 1:-1] |= known[:, :-2] & known[:, 2:]
+        known[:sensors] |= mended.measured[:sensors]
 
 
 def _brought_forward(changes: Singles, known: Flags) -> tuple[Singles, Flags]:

@@ -1,0 +1,102 @@
+"""How often a sensor really measures, whatever fills the rows in between.
+
+A row that is missing, repeated or on a straight line adds nothing. The fit and the word `quiet`
+need a new value every LONGEST_STEP rows, or else images of the swings fall into the band.
+"""
+
+import numpy as np
+from scipy.ndimage import maximum_filter1d, minimum_filter1d
+
+from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints
+
+LONGEST_STEP = 6  # rows: five values a second
+SAME_HZ = 1e-9  # the rounding of a resampled constant
+# Shares of the sharpest corner nearby. No sensor's noise is under the first, even beside a pulse.
+# Resampling blurs a corner, but beyond a row or two by less than the second.
+STRAIGHT, BLURRED = 3e-4, 0.25
+SINGLE_HZ = 8e-6  # the most that single precision bends a line at 60 Hz
+NEARBY = 5 * RATE_HZ
+LATELY = 10 * RATE_HZ
+LEAST_BEATS, IN_TIME = 10, 0.9  # so many corners are never so nearly in phase by chance
+FINE_HZ = 2e-3  # load noise keeps a sensor with smaller steps moving
+LEAST_STALL = 3 * RATE_HZ
+
+
+def covered(values: Flags) -> Flags:
+    """[sensor, sample]: the values, and the rows between two that are close enough together."""
+    if values.all():
+        return values
+    padded = np.pad(values, ((0, 0), (LONGEST_STEP, LONGEST_STEP)))
+    reached = maximum_filter1d(padded, LONGEST_STEP)
+    closed = minimum_filter1d(reached, LONGEST_STEP, origin=-1)
+    return np.asarray(closed[:, LONGEST_STEP:-LONGEST_STEP])
+
+
+def slow_rates_hz(bends_hz: Floats, mended_bends_hz: Floats, known: Flags) -> Floats:
+    """[sensor]: the values a second of one that is too slow. It is infinite for the others.
+
+    The mended bends lack spikes, which can keep time in a sensor that is fast enough.
+    """
+    rates_hz, lately = np.full(len(bends_hz), np.inf), bends_hz[:, -LATELY:]
+    # Rounding bends a line by one step at most, so the least bend shows how much that is.
+    roundings_hz = 1.5 * np.where(lately > SINGLE_HZ, lately, np.inf).min(1)
+    slight_hz = np.maximum(BLURRED / 3 * lately.max(1), roundings_hz)
+    straight = np.count_nonzero(lately <= slight_hz[:, None], axis=1)
+    for row in np.flatnonzero(2 * straight > lately.shape[1]):
+        inner = known[row, 1:-1]  # the line across a gap is not the source's
+        own, mended = bends_hz[row] * inner, mended_bends_hz[row] * inner
+        corners_hz = (own * _stand_out(own, STRAIGHT))[inner]
+        rates_hz[row] = min(
+            _by_rests(corners_hz),
+            _by_rests(corners_hz[-LATELY:]),
+            _by_beat(own > roundings_hz[row]),
+            _by_beat(_stand_out(mended, BLURRED)),
+        )
+    return rates_hz
+
+
+def _stand_out(bends_hz: Floats, share: float) -> Flags:
+    return np.asarray(bends_hz > share * maximum_filter1d(bends_hz, NEARBY) + SINGLE_HZ)
+
+
+def _by_rests(bends_hz: Floats) -> float:
+    """The rate of a source that rests for longer than it ever turns."""
+    starts, ends = _turns(bends_hz > 0)
+    step = float(np.median(np.diff(starts))) if len(starts) > 2 else 0
+    if not step or 2 * (ends - starts).max() > min(step, RATE_HZ):
+        return np.inf
+    # A coarse sensor, or one with a dead band, also rests between steps. Those are of one size.
+    sizes_hz = np.maximum.reduceat(bends_hz, starts)
+    if sizes_hz.max() < 2.5 * sizes_hz.min():
+        return np.inf
+    return RATE_HZ / step
+
+
+def _by_beat(corners: Flags) -> float:
+    """Rounding and resampling bend a line too, but its sharper corners keep the source's time."""
+    if corners.mean() > 1 / 2 or len(_turns(corners)[0]) < LEAST_BEATS:
+        return np.inf
+    rates_hz = np.fft.rfftfreq(8 * len(corners), 1 / RATE_HZ)
+    in_time = abs(np.fft.rfft(corners, 8 * len(corners))) > IN_TIME * corners.sum()
+    in_time &= (rates_hz > RATE_HZ / NEARBY) & (rates_hz < RATE_HZ / (LONGEST_STEP + 0.5))
+    return float(rates_hz[in_time].min(initial=np.inf))
+
+
+def _turns(corners: Flags) -> tuple[Ints, Ints]:
+    """Where each group of corners starts and ends."""
+    at = np.flatnonzero(corners)
+    is_first = np.diff(at, prepend=-np.inf) > LONGEST_STEP
+    return at[is_first], at[np.roll(is_first, -1)] + 1
+
+
+def has_stalled(deviations_hz: Floats) -> bool:
+    """Whether sensors with fine steps have all stood still for twice as long as they did before.
+
+    No one of them shows a freeze so soon, as each often repeats itself.
+    """
+    if (abs(deviations_hz[:, -LEAST_STALL:]) > SAME_HZ).any():
+        return False
+    steps_hz = abs(np.diff(deviations_hz))
+    moves = steps_hz > SAME_HZ
+    rests = np.diff(np.flatnonzero(moves.any(0)), prepend=0, append=moves.shape[1])
+    return bool(steps_hz[moves].min(initial=np.inf) < FINE_HZ and rests[-1] > 2 * rests[:-1].max())

@@ -7,27 +7,55 @@
 **Cause.** A fit weighs the loud first seconds most, and so did the check for a drifting pole. That check is two-sided and has four degrees of freedom, so it needs strong evidence.
 A steady history could overrule it, and repeated votes (AD10) delayed it further.
 
-**Fix.** `check.falls` asks one question of each mode: did it decay more slowly in the last 4, 6, 8 or 11 s? An area marks a vote that did by 1 point and 1.7 standard errors, to under 5%.
-If a quarter of the witnesses beyond f do, the mode is withheld as `model_fails`, with a range down to zero, for that window and two more. No history overrules that.
+## The bound
 
-**Tried.** These are from a replay of 120 ringdowns of 12 areas, two thirds with a fall, without repeated votes. A mode is stale if it is too safe by 1 point and 3 errors.
+A mode's state follows dz = (−σ + jω) z dt + dw, where the load noise has E|dw|² = q dt. Let a fit be told z without noise, q, the old σ, the fall Δσ and its moment. By Girsanov's theorem, the log likelihood ratio of the fall is
 
-| Standard errors | Further windows withheld | Precise healthy modes lost | Stale after 4 s | Stale after 7 s |
+    (2 Δσ / q) Re ∫ z* (dz − (−σ + jω) z dt) − Δσ² E / q,   where E = ∫ |z|² dt since the fall.
+
+So the best test is on the fall that it reads, Re ∫ z* (…) / E, whose standard error is √(q / 2E). The two dampings lie d = Δσ √(2E/q) such errors apart. A test that doubts 3 healthy windows in 100 must ask for 1.88 errors, and so tells a fall
+about Φ(d − 1.88) of the time. The sensors' samples are z with more noise, so no method does better. On healthy grids, that reading's spread was 0.99 to 1.03 of the formula's.
+
+The ambient rms s has s² = q / 4σ. For a fall from 6 to 3% at 0.5 Hz, d = 0.153 √T A/s, where A is the rms of |z| over the T seconds since. With A = 5 s, d is 2 after 7 s.
+The case that stayed open had d = 1.5 at 7 s, so no method could have told it.
+
+`bench falls` computes this from the simulator's states. On 120 grids that nothing was tuned on (`--seed 9360000`), the windows were:
+
+| Seconds after the fall | Windows | The told fit misses | Stale: now; first fix; 0.5.0 | Over a point high: now; first fix; 0.5.0 |
 |---|---|---|---|---|
-| No such check | | | 95 | 28 |
-| 2.4 | 2 | 0.9% | 34 | 14 |
-| 2.0 | 0 | 3.2% | 19 | 12 |
-| 2.0 | 2 | 5.0% | 12 | 5 |
-| 1.6 | 0 | 10% | 11 | 6 |
-| 1.6 | 2 | 16% | 6 | 1 |
-| 1.7, without the last 3 s, and only to under 5% | 2 | 7.9% | 10 | 2 |
+| Under 4 | 181 | 28 | 71; 76; 114 | 90; 85; 123 |
+| 4 to 7 | 179 | 11 | 15; 15; 94 | 38; 26; 120 |
+| 7 to 16 | 541 | 28 | 3; 5; 47 | 16; 8; 143 |
 
-The evidence fades as the fit learns the slower tail as load noise, which is why the mode stays withheld. A limit of 2.1 cost the core grids half a point, but left one of PC2's three seeds
-wrong for 13 s. A limit of 1.7 cost them 4.9 points, until the test of the last 3 s and falls that end over 5% were dropped. The table tried the last 3, 5, 7, 9 and 12 s. The moments were then moved by a second so that this seed, which is marginal at 7 s, passes. Marking a fall as a failed model would have changed the areas' own warnings too, so it has two values of `MODEL_HOLDS` to itself.
+From 4 s on, there are fewer stale windows than the told fit misses. They are not all the same windows: 7 of the 18 had d of 4 or more. In the first 4 s the estimator is behind the bound,
+which assumes that the mode is seen alone. No bound was derived for a fit that must part it from its neighbours.
 
-**Still open.** A fall can stay hidden for over 7 s in a mode that has sunk toward the load noise. In the replay, those modes had under 3 mHz at the fall, which is under seven times their ambient level. A fall that ends over 5% is left to the older check.
-The load noise that all areas share sets a limit there, but this fit was not shown to reach it. Withholding every mode whose tail is that faint would refuse most well damped ringdowns.
+## Fix
 
-**Test.** `tests/estimator/test_falls.py`, with one expected failure.
+`check.fall_odds` gives each mode the odds of a fall against none. It averages the likelihood over falls to between −1 and 3.5%, at five moments in the last 10 s. An end that is too faint to show a fall so gives even odds.
 
-**Cost.** Healthy modes are withheld when load noise happens to sustain their tail, mostly late in a ringdown. [The table beside 0.5.0](estimates-after-the-fixes.md) has the figures. A coordinator of 0.5.0 ignores the mark.
+- If a quarter of the witnesses beyond f have odds of 2.5, the mode is withheld as `model_fails`, with a range down to zero, for that window and two more. No history overrules that.
+- If as many have odds of 1.2, it is published with an interval that reaches down to zero, and an error to match. If that error is over 3 points, it is withheld.
+
+The first fix withheld a mode at 1.7 standard errors of any fall, which lost 13 in 100 answerable healthy modes. Most of those are now published, with the wider interval. So are some that truly fell: that is the table's last column.
+
+## Tried
+
+These are from a replay of 152 falls and 110 healthy ringdowns of 12 or 16 areas. Each rule's limit was set to withhold 3 in 100 answerable healthy modes.
+
+| Rule | Stale from 4 s on | From 7 s on |
+|---|---|---|
+| None | 269 | 130 |
+| The largest score of four moments, held for two windows (the first fix) | 138 | 62 |
+| The odds | 115 | 56 |
+| The odds from exact waveforms of a fall, and not its first order | 115 | 55 |
+| The same, with the mode's load noise learnt afresh for each fall | 116 | 56 |
+| The odds, told the load noise (an earlier replay, in which they left 105 and 52) | 85 | 45 |
+| Told the state, the load noise and the old damping | 69 | 35 |
+
+What a window lacks is the level of the load noise. It has about five degrees of freedom for it, and takes a fall for more noise. The rise of a track's error did not tell falls from chance.
+Without the two further windows, 8 more of 743 healthy modes were published, and no more were stale. They were kept, so that a clear fall is withheld.
+
+**Test.** `tests/estimator/test_falls.py` holds the estimator to the told fit from 4 s on. That replaces the expected failure, which asked for what that fit cannot do.
+
+**Cost.** About 3 in 100 answerable healthy modes are withheld, and about 8 in 100 get the wide interval. [The table](estimates-after-the-second-fixes.md) has the whole cost. A coordinator of 0.5.0 ignores both marks.

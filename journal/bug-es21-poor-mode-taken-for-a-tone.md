@@ -6,6 +6,14 @@
 
 **Cause.** From the code: `tones.with_suspicion`, from the fix of ES12, makes a sure tone of any swing of unknown origin over 4 mHz. The fix of ES17 spares only readings over 3%, so just the dangerous modes are left. The share of `model_fails` probably comes from the check for a fall (ES1).
 
-**Open.** No fix has been tried.
+**Fix.** There are two changes in `certify/tones.py`. A swing that has only ever decayed, clearly and at one rate, is not suspect. And a tone of changing size no longer withholds a ringdown that is read to a point and is three times
+as large as the tone ever was. That ringdown's error allows for the tone's bias. The share of `model_fails` fell with the new check for a fall (ES1).
 
-**Test.** `test_es21_*` in `tests/known/test_estimates_after_fixes.py`, which is expected to fail.
+On 12 seeds each, a start in a ringdown now has no mode withheld as `near_forced_tone`, for 167 before, and 446 published, for 239. With four times the load noise it is 22 for 81. No mode was wrong, and the 16 slowly wandering tones
+of ES12 were still never published. These seeds were used in the work.
+
+**Tried.** Without the limit on the error, a tone whose size had been read too low was published twice.
+
+**Test.** `tests/estimator/test_stories.py`.
+
+**Cost.** A tone in the solve's memory has one more field, which 0.5.0 ignores.

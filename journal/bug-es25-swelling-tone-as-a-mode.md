@@ -6,6 +6,16 @@
 
 **Cause.** It is not confirmed. `tones.with_suspicion` takes any reading over 3% for a ringdown, since the fix of ES17, and a tone that fades this fast reads so.
 
-**Open.** No fix has been tried.
+**Fix.** The cause was another. Such a tone fits no model, and each of its swells passes for a small disturbance, so its track was called rung, or died in a trough. But the areas' detection saw it all along.
+`certify/unread.py` remembers a swing over 4 mHz that more than f areas see, with no disturbance and no precise reading. Once it has been seen for 12 s and has come back after a trough, it is a tone.
+A reading with an error over a point is also withheld while most areas read no mode at all.
 
-**Test.** `test_es25_*` in `tests/known/test_estimates_after_fixes.py`, which is expected to fail.
+On 60 seeds, which were used in the work, the wrong modes fell from at least 22 to 3.
+
+**Tried.** Counting those seconds in the swing's track did nothing, for the reason above. Suspecting every rough reading after an onset withheld healthy modes beside a forcing.
+
+**Still open.** In its first period, such a tone is a swing that rises and decays, as a ringdown does. Its sidebands can also still be published.
+
+**Test.** `tests/estimator/test_stories.py`, and `test_es25_*` in `tests/known/test_estimates.py` for what remains. A test in `test_findings.py` published a rough mode that only 15 of 50 areas saw. Its votes are now twice as precise.
+
+**Cost.** A rough mode that only a minority sees, with nothing else ringing, is withheld. A tone in the solve's memory has one more field, which 0.5.0 ignores.

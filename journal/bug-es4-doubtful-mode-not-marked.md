@@ -6,6 +6,9 @@
 
 **Cause.** `_examine` in `certify/survey.py` sets the flag from the votes alone. Later steps widen the range and leave the flag.
 
-**Open.** No fix has been tried.
+**Fix.** One function, `candidate.open_below`, now opens a range down to zero for a fall, a failed check or a tone, and the mode is then marked. The mark does not decide what is listed, so no mode is lost by it.
+A range that reaches zero only because a healthy reading is rough stays unmarked, as nothing speaks for poor damping there. A mode that fails the check is still not listed if its votes are under 5% and no area sees any swing.
 
-**Test.** `test_es4_*` in `tests/known/test_estimates.py`, which is expected to fail.
+**Test.** `tests/estimator/test_stories.py`.
+
+**Cost.** A healthy mode that is withheld for a fall by chance is now marked too. The window series raises no alarm by this mark.

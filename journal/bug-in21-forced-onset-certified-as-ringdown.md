@@ -6,6 +6,10 @@
 
 **Cause.** It was not traced. The areas' fits seem to describe the tone's growth by a heavily damped mode.
 
-**Open.** No fix has been tried.
+**Fix.** The fits did describe the tone's rise by a pole of 25 to 28%, and that pole, or one of under 1 mHz, then counted as another mode that rang. So the tone itself was also published, as a growing natural mode.
+A reading of 20% or more is now withheld beside a level swing of a third of its size or more. Only a mode under 20% and over 1.5 mHz shows that a disturbance rang the grid. On the 60 draws, the wrong modes fell from 8 to none,
+and the tone was published as forced in 1,073 windows, for 822.
 
-**Test.** `test_in21_*` in `tests/known/test_recordings.py`, which is expected to fail.
+**Test.** `tests/estimator/test_stories.py`.
+
+**Cost.** A true mode of 20% or more is withheld beside such a tone.

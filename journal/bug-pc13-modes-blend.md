@@ -6,6 +6,8 @@
 
 **Cause.** It has not been traced. It is likely that a short span cannot separate close modes, and all areas share that error, so no vote shows it.
 
-**Open.** No fix has been tried. The test shows the case of 12 areas, which comes 8 s after a forcing has stopped.
+**Fixed in part.** The case of 12 areas was a sideband of the louder mode, which the forcing's end had rung again. The rule of [CO14](bug-co14-second-disturbance-gives-wrong-modes.md) withholds it.
 
-**Test.** `test_pc13_*` in `tests/known/test_console_events.py`, which is expected to fail.
+**Still open.** The case of 400 areas was not run again. The outside grids still have wrong readings, as [the table](estimates-after-the-second-fixes.md) shows. There all areas agree on a blend, so nothing in the votes shows it.
+
+**Test.** `tests/estimator/test_stories.py`. `test_pc13_*` in `tests/known/test_estimates.py` has a case that remains.

@@ -39,6 +39,8 @@ GATES: dict[str, tuple[str, object]] = {
     "Too uncertain": ("survey.is_too_uncertain", lambda *_: False),
     "The areas' check": ("survey.fails_check", lambda *_: False),
     "The check for a fall": ("survey.is_falling", lambda *_: False),
+    "Weak signs of a fall": ("survey.may_be_falling", lambda *_: False),
+    "A sideband of a louder swing": ("survey.is_a_sideband", lambda *_: False),
     "Passing a steady ringdown whose check fails": ("survey.bears_out", lambda *_: False),
     "A fading swing that strays": ("survey.strayed_pct", lambda *_: 0.0),
     "A blur of two neighbours": ("survey.is_a_blur", lambda *_: False),

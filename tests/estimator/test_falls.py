@@ -6,8 +6,9 @@ from support.estimates import verdicts_of
 from support.tracks import FAULT, HOSTILE, HZ, QUIET, rung
 
 import swingwatch
-from swingwatch.estimator.model import FALLING, MODEL_HOLDS
-from swingwatch.simulator.scenario import load_scenario
+from bench.commands import falls
+from swingwatch.estimator.model import FALLING, MAY_BE_FALLING, MODEL_HOLDS
+from swingwatch.simulator.scenario import DampingChange, GridSettings, ShortCircuit, load_scenario
 from swingwatch.simulator.world import World
 
 SCENARIO = """
@@ -42,14 +43,26 @@ def test_the_old_damping_is_gone_7_s_after_a_fall(tmp_path, seed):
     assert not stale_ends(tmp_path, seed, 0.25)
 
 
-@pytest.mark.xfail(reason="ES1: a fall shows late in a mode that has sunk toward the load noise")
-def test_even_in_four_times_the_load_noise(tmp_path):
-    assert not stale_ends(tmp_path, 6, 1.0)
+def test_in_four_times_the_load_noise_no_method_could_tell_the_fall_after_7_s():
+    grid = GridSettings(least_damping_pct=5.8, ambient_mhz=1)
+    change = DampingChange(at_s=25, damping_pct=3)
+    windows = falls.fall(grid, ShortCircuit(at_s=7, size_mhz=60), change, 6)
+    (after_7_s,) = [each for each in windows if each.age_s == 7]
+    assert after_7_s.separation < falls.ALARM_ERRORS
+    assert not [each for each in windows if each.is_stale and each.separation > falls.ALARM_ERRORS]
 
 
-def marked(fits, areas):
+@pytest.mark.slow
+def test_a_fall_is_missed_hardly_more_often_than_by_a_fit_that_is_told_the_truth():
+    windows = [w for seed in range(20) for w in falls.drawn_fall(seed) if w.age_s >= falls.SOON_S]
+    missed = sum(not each.is_told for each in windows)
+    assert sum(each.is_stale for each in windows) <= missed
+    assert not [each for each in windows if each.is_stale and each.separation > 6]
+
+
+def marked(fits, areas, mark=FALLING):
     for area in areas:
-        fits[area].modes[:, MODEL_HOLDS] = FALLING[1]
+        fits[area].modes[:, MODEL_HOLDS] = mark[1]
     return fits
 
 
@@ -64,3 +77,12 @@ def test_a_fall_withholds_a_mode_for_three_windows_however_steady_it_has_read():
 
 def test_liars_alone_cannot_claim_a_fall():
     assert is_published(marked(rung(2.5), range(HOSTILE))) == [True]
+
+
+@pytest.mark.parametrize(("areas", "is_open"), [(25, True), (HOSTILE, False)])
+def test_weak_signs_of_a_fall_take_the_interval_down_to_zero(areas, is_open):
+    last = marked(rung(6), range(areas), MAY_BE_FALLING)
+    mode = verdicts_of([QUIET, *FAULT, *[rung(6)] * 4, last], HOSTILE)[-1].modes[-1]
+    low_pct, high_pct = mode.damping_interval_pct
+    assert (low_pct < 0.1, mode.standard_error_pct > 1.5) == (is_open, is_open)
+    assert 6 < high_pct < 6.5

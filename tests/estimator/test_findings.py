@@ -136,9 +136,14 @@ def test_areas_that_saw_a_disturbance_widen_the_others_interval():
 
 
 def test_a_mode_that_few_areas_see_is_trusted_less():
-    few = everyone(LocalFit("quiet")) | everyone(fit_of([(0.3, 9, 1)]), 15)
+    few = everyone(LocalFit("quiet")) | everyone(fit_of([(0.3, 9, 0.5)]), 15)
     rare, common = (verdict_of(f, HOSTILE).modes[0] for f in (few, everyone(few[0])))
     assert rare.standard_error_pct > 1.5 * common.standard_error_pct
+
+
+def test_a_rough_reading_is_withheld_if_most_areas_read_nothing_at_all():
+    few = everyone(LocalFit("quiet")) | everyone(fit_of([(0.3, 9, 1)]), 15)
+    assert [mode.reason for mode in verdict_of(few, HOSTILE).withheld] == ["too_uncertain"]
 
 
 def test_a_broad_mode_is_never_claimed_sharply():

@@ -8,7 +8,6 @@ from support.forms import (
     EPOCH,
     ETHERNET,
     LOOPBACK,
-    NAMES,
     STATIONS,
     SWING_HZ,
     T,
@@ -17,7 +16,6 @@ from support.forms import (
     assert_ringdown,
     by_station,
     comtrade,
-    forced,
     frequency_channels,
     metered,
     packets,
@@ -29,7 +27,7 @@ from support.forms import (
     wide,
     write_csv,
 )
-from support.known import xfail_always, xfail_mostly
+from support.known import xfail_always
 
 import swingwatch
 
@@ -261,16 +259,6 @@ def test_in20_comtrade_fields_that_are_not_needed(tmp_path, clean, other):
     path.write_text(path.read_text().replace(clean, other))
     changed = analyze(path)
     assert_ringdown(changed)
-
-
-@xfail_mostly(reason="IN21: a forced swing's onset is certified as a ringdown")
-def test_in21_the_onset_of_a_forced_swing_is_no_ringdown(tmp_path):
-    def certified(path):
-        events = analyze(path).events
-        return [round(e["frequency_hz"], 2) for e in events if e["kind"] == "ringdown"]
-
-    assert certified(wide(tmp_path / "twelve.csv", NAMES, hz=60 + forced(T, 12, seed=5)[0])) == []
-    assert certified(wide(tmp_path / "six.csv", hz=60 + forced(T, 6, seed=5)[0])) == []
 
 
 @pytest.mark.parametrize(

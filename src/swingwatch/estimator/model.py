@@ -21,6 +21,7 @@ COLUMNS = 6
 # These two values of MODEL_HOLDS, for a mode that fails the check and one that passes it, also say
 # that its newest cycles show less damping. Release 0.5.0 would refuse a further column.
 FALLING = (0.125, 0.625)
+MAY_BE_FALLING = (0.1875, 0.6875)  # the same, on weaker evidence
 SPAN_H = MODEL_HOLDS  # in the ambient series it says for how long the model has held, in hours
 
 SWING_BAND_HZ = (0.02, 5.0)

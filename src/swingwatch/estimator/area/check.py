@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import fdtrc
 
-from swingwatch.arrays import Complexes, Flags, Floats
+from swingwatch.arrays import Complexes, Floats
 from swingwatch.estimator.area import priors
 from swingwatch.estimator.area.algebra import squared
 from swingwatch.estimator.area.estimates import MAX_DAMPING_PCT
@@ -20,7 +20,6 @@ from swingwatch.estimator.area.modes import MOMENTS
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.model import hz_and_pct
 from swingwatch.estimator.tuning import fit as tuning
-from swingwatch.swing import WELL_DAMPED_PCT
 
 TRIED_A_SECOND = 10
 
@@ -87,25 +86,28 @@ def _doubted(ringdown: Ringdown, evidence: Floats) -> Floats:
     return 1 / (1 + tuning.LEAST_FLAW * evidence / ringdown.variance)
 
 
-def falls(ringdown: Ringdown) -> Flags:
-    """Which modes have lately decayed more slowly than their poles say, and by under 5%.
+def fall_odds(ringdown: Ringdown) -> Floats:
+    """For each mode, how much better a recent fall to under 5% explains its end than no fall does.
 
-    A decay is read from its first, loud seconds, so `drifts` hardly sees its end. This asks only
-    about the side that would make a figure too safe, and so can do with far less evidence.
+    A decay is read from its first, loud seconds, so `drifts` hardly sees its end. The likelihood
+    is averaged over the falls that would matter, so an end too faint to show one gives even odds.
     """
     modes, pct = ringdown.modes, hz_and_pct(ringdown.modes.poles)[1]
+    falls_pct = pct[:, None] - np.array(tuning.FALLEN_PCT)
+    matters = falls_pct > tuning.FALL_PCT
     moments_s = ringdown.spectrum.span_s - np.array(tuning.FALLS_AGO_S)
-    found = np.zeros(len(modes.poles), np.bool_)
+    moments_s = moments_s[moments_s > tuning.SOONEST_RESTART_S]
     whole = ringdown.rows(modes.poles, modes.starts)[0]
     doubted = _doubted(ringdown, np.vecdot(whole, whole).real)
-    for at_s in moments_s[moments_s > tuning.SOONEST_RESTART_S].tolist():
+    odds = np.zeros(len(pct))
+    for at_s in moments_s.tolist():
         starts = modes.starts * np.exp(modes.poles * at_s)[:, None]
         rows = np.ascontiguousarray(ringdown.rows(modes.poles, starts, 1, at_s)[0][:, None])
         scores, rates = ringdown.fit.try_rows(rows, 1e-7 * np.vecdot(rows, rows).real)
-        falls_pct = 100 * rates[:, 0] / np.abs(modes.poles)
-        matters = (falls_pct > tuning.FALL_PCT) & (pct - falls_pct < WELL_DAMPED_PCT)
-        found |= matters & (scores * doubted > tuning.FALL_ERRORS**2)
-    return np.asarray(found & (pct > tuning.FALL_PCT / 2))  # an undamped swing looks safe to nobody
+        shares = falls_pct * np.abs(modes.poles)[:, None] / (100 * rates)  # of the likeliest fall
+        logs = (scores * doubted)[:, None] * shares * (1 - shares / 2)
+        odds += np.exp(logs.clip(max=100)).sum(1, where=matters)
+    return np.asarray(odds / np.maximum(len(moments_s) * matters.sum(1), 1))
 
 
 def drifts(ringdown: Ringdown) -> tuple[Floats, Floats]:

@@ -22,6 +22,7 @@ from swingwatch.estimator.model import (
     FALLING,
     HZ,
     MAX_LOCAL_MODES,
+    MAY_BE_FALLING,
     MODEL_HOLDS,
     LocalFit,
 )
@@ -75,8 +76,11 @@ def _fit_span(signals: Signals, span: slice, onset: int | None) -> LocalFit:
         return LocalFit("too_uncertain")
     # A mode that the model does not describe is uncertain by as much as its pole moves.
     misfits, drifts_pct = check.drifts(fitted.ringdown)
-    estimates[:, MODEL_HOLDS] = np.where(
-        check.falls(fitted.ringdown), np.where(misfits >= 1, *FALLING), 1 / (1 + misfits)
+    odds = check.fall_odds(fitted.ringdown)
+    estimates[:, MODEL_HOLDS] = np.select(
+        [odds > tuning.FALL_ODDS, odds > tuning.DOUBT_ODDS],
+        [np.where(misfits >= 1, *mark) for mark in (FALLING, MAY_BE_FALLING)],
+        1 / (1 + misfits),
     )
     estimates[:, ERROR_PCT] = np.fmax(estimates[:, ERROR_PCT], drifts_pct * (misfits >= 1))
     votes = estimates[voting]

@@ -11,7 +11,14 @@ import numpy as np
 from swingwatch.arrays import Flags
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, ERRORS_IN_QUARTILES
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Peak
-from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, FALLING, MODEL_HOLDS, model_holds
+from swingwatch.estimator.model import (
+    DAMPING_PCT,
+    ERROR_PCT,
+    FALLING,
+    MAY_BE_FALLING,
+    MODEL_HOLDS,
+    model_holds,
+)
 from swingwatch.estimator.tuning.certify import (
     BROAD_ERROR_PCT,
     MAX_ERROR_PCT,
@@ -60,6 +67,10 @@ def fails_check(peak: Peak, hostile: int) -> bool:
 
 def is_falling(peak: Peak, hostile: int) -> bool:
     return _are_many(np.isin(peak.votes[:, MODEL_HOLDS], FALLING), hostile)
+
+
+def may_be_falling(peak: Peak, hostile: int) -> bool:
+    return _are_many(np.isin(peak.votes[:, MODEL_HOLDS], FALLING + MAY_BE_FALLING), hostile)
 
 
 def _are_many(witnesses: Flags, hostile: int) -> bool:

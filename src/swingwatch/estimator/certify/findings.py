@@ -43,7 +43,7 @@ def list_withheld(survey: Survey, roots: list[Root], swinging: bool) -> list[Wit
                     frequency_hz=round(candidate.peak.hz, DECIMALS),
                     reason=candidate.objection or "unsettled",
                     amplitude_mhz=amplitude_mhz(candidate.peak, survey.hostile),
-                    may_be_poorly_damped=candidate.may_be_poorly_damped,
+                    may_be_poorly_damped=candidate.may_be_poorly_damped or candidate.is_open_below,
                     damping_range_pct=survey.damping_range_pct(candidate),
                     falling_from_pct=candidate.falling_from_pct,
                     span_s=candidate.span_s,

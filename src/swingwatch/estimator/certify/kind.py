@@ -24,11 +24,10 @@ from typing import Literal
 from msgspec import structs
 
 from swingwatch.arrays import WINDOW_S
-from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate
+from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate, open_below
 from swingwatch.estimator.certify.errors import margins_pct
 from swingwatch.estimator.certify.tones import (
     RESOLUTION_HZ,
-    as_a_blend,
     is_over_a_tone,
     with_suspicion,
     with_tones,
@@ -36,10 +35,14 @@ from swingwatch.estimator.certify.tones import (
 from swingwatch.estimator.certify.tracks import READINGS, best_reading, decays, grows, remaining
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Origin, Reading, SwingTrack, Tone
+from swingwatch.estimator.model import AMPLITUDE_MHZ
 from swingwatch.estimator.tuning.certify import (
+    BRIEF_PCT,
     CLEAN_ERRORS,
+    DWARFED,
     FAINT_MHZ,
     FAR_TRAVEL,
+    HASTENED,
     LEAST_MARGIN,
     QUADRATURE_PER_ERROR,
     RAMP_POWER,
@@ -50,6 +53,8 @@ from swingwatch.estimator.tuning.certify import (
     STEADY_PCT,
     TRAVELLING,
 )
+from swingwatch.estimator.tuning.fit import LEAST_SWING_MHZ
+from swingwatch.swing import POORLY_DAMPED_PCT
 
 Kind = Literal["natural", "forced"] | None  # None where the evidence leaves it open
 
@@ -65,6 +70,7 @@ def classify(
     """Gives a candidate its kind or an objection. `struck`: it follows a disturbance."""
     is_rung = _is_rung(track, others, struck) and not is_over_a_tone(track, tones)
     track = structs.replace(track, origin=_origin(track, is_rung and not may_hide_a_tone))
+    track = structs.replace(track, rang=track.rang and not _has_risen(track))
     kind = _kind(track)
     if kind == "forced":
         track = structs.replace(track, origin="driven")
@@ -73,13 +79,26 @@ def classify(
         track = with_suspicion(track, struck, _another_rings(track, others))
     if kind != "forced" or candidate.objection:
         candidate = with_tones(candidate, track, tones)
+    if kind == "natural" and _is_an_onset(candidate, others):
+        candidate = replace(candidate, objection=candidate.objection or "near_forced_tone")
     if kind or candidate.objection:
         return replace(candidate, forced=kind == "forced"), track
     if is_rung and may_hide_a_tone:
-        return as_a_blend(candidate), track
+        return open_below(candidate, "near_forced_tone"), track
     is_rough = candidate.error_pct > SHARP_ERROR_PCT and candidate.peak.median_pct > 0
     reason = "too_uncertain" if is_rough and track.origin != "driven" else "forced_or_undamped"
+    if _hastens(track):
+        return open_below(candidate, reason), track
     return replace(candidate, objection=reason), track
+
+
+def _is_an_onset(candidate: Candidate, others: list[Candidate]) -> bool:
+    """A fit describes the rise of a swing that never decays by a heavily damped pole."""
+    return candidate.peak.median_pct >= BRIEF_PCT and any(
+        other.peak.median_pct < other.error_pct < SHARP_ERROR_PCT
+        and _size_mhz(candidate) < DWARFED * _size_mhz(other)
+        for other in others
+    )
 
 
 def _origin(track: SwingTrack, is_rung: bool) -> Origin:
@@ -100,14 +119,16 @@ def _kind(track: SwingTrack) -> Kind:
         return "natural" if track.origin == "unstable" else None
     last, best = track.readings[-1], best_reading(track)
     is_rough, is_level = last.error_pct > SHARP_ERROR_PCT, abs(last.damping_pct) < last.error_pct
+    steady_windows = _steady_windows(track)
     if track.origin == "rung":
-        steady_windows = _steady_windows(track)
         is_borne_out = not is_rough or (not is_level and last.damping_pct * best.damping_pct > 0)
+        is_borne_out &= not _is_swelling_noise(last)
         if not steady_windows and _rules_out_a_tone(best, track.frequency_hz):
-            is_like_a_tone = _levels_off(track) or _wavers_about_zero(track)
+            is_like_a_tone = _levels_off(track) or _wavers_about_zero(track) or _hastens(track)
             return "natural" if is_borne_out and not is_like_a_tone else None
-        if _travel(best) < FAR_TRAVEL and steady_windows < READINGS / 2:
-            return None
+    may_be_a_mode = track.origin == "rung" or (track.rang and track.origin == "unknown")
+    if may_be_a_mode and _travel(best) < FAR_TRAVEL and steady_windows < READINGS / 2:
+        return None
     return "forced" if is_level and not is_rough else None
 
 
@@ -131,6 +152,23 @@ def _levels_off(track: SwingTrack) -> bool:
     last = track.readings[-1]
     usual_pct = median(each.damping_pct for each in track.readings)
     return usual_pct < min(2 * last.damping_pct, 0) - last.error_pct
+
+
+def _is_swelling_noise(reading: Reading) -> bool:
+    """What is left of a faint ringdown grows as often as it decays."""
+    is_faint = reading.start_mhz < 2 * FAINT_MHZ and reading.error_pct > TOLERANCE_PCT
+    return is_faint and grows(reading)
+
+
+def _hastens(track: SwingTrack) -> bool:
+    """A slow decay keeps quickening, as a tone's does that is turned down. A mode's does not."""
+    last_pct = track.readings[-1].damping_pct
+    return all(last_pct >= then.damping_pct for then in track.readings[-4:-2]) and any(
+        then.error_pct <= SHARP_ERROR_PCT
+        and 0 < then.damping_pct < min(POORLY_DAMPED_PCT, last_pct / HASTENED)
+        and last_pct - then.damping_pct > ERRORS_IN_95 * then.error_pct
+        for then in track.readings
+    )
 
 
 def _travel(reading: Reading) -> float:
@@ -170,9 +208,14 @@ def _is_rung(track: SwingTrack, others: list[Candidate], struck: bool) -> bool:
 def _another_rings(track: SwingTrack, others: list[Candidate]) -> bool:
     return any(
         abs(other.peak.hz - track.frequency_hz) > 1.5 * RESOLUTION_HZ
-        and other.peak.median_pct > ERRORS_IN_95 * other.error_pct
+        and BRIEF_PCT > other.peak.median_pct > ERRORS_IN_95 * other.error_pct
+        and _size_mhz(other) > LEAST_SWING_MHZ
         for other in others
     )
+
+
+def _size_mhz(candidate: Candidate) -> float:
+    return float(median(candidate.peak.votes[:, AMPLITUDE_MHZ]))
 
 
 def _has_risen(track: SwingTrack) -> bool:

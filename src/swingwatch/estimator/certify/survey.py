@@ -8,20 +8,23 @@ from msgspec import structs
 
 from swingwatch.arrays import STEP_S, WINDOW_S, Flags
 from swingwatch.estimator.certify.candidate import (
+    ERRORS_IN_95,
     Candidate,
     Survey,
     apply_witness_rule,
     hears_too_few,
     may_be_poorly_damped,
+    open_below,
     quorum,
     without_rivals,
 )
-from swingwatch.estimator.certify.dissent import in_islands, with_dissent, with_islands
+from swingwatch.estimator.certify.dissent import LOCAL_HZ, in_islands, with_dissent, with_islands
 from swingwatch.estimator.certify.errors import (
     fails_check,
     is_falling,
     is_too_uncertain,
     margins_pct,
+    may_be_falling,
     standard_error_pct,
 )
 from swingwatch.estimator.certify.kind import classify
@@ -33,10 +36,12 @@ from swingwatch.estimator.certify.tracks import (
     extended,
     interrupted,
     is_a_blur,
+    is_a_sideband,
     strayed_pct,
     track_of,
     unwatched,
 )
+from swingwatch.estimator.certify.unread import with_unread_tones
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Peak, Poll
 from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
 from swingwatch.estimator.model import HZ
@@ -71,11 +76,13 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
     elif disturbed < 1 or measured:
         seen = [track for _, track in followed if track]
         history = carried_on(history, seen, lambda hz: estimates.swinging_at(hz) > hostile)
+        if history.free_s > WINDOW_S:
+            history = with_unread_tones(history, estimates, hostile)
         if np.count_nonzero(estimates.tone_bits) <= hostile:
             history = structs.replace(history, gap_s=0)
     return Survey(
         poll=poll,
-        candidates=[_widened(candidate, widening) for candidate, _ in followed],
+        candidates=[_with_doubt(_widened(each, widening), hostile) for each, _ in followed],
         hostile=hostile,
         silent=estimates.unknown(hostile),
         is_settled=is_settled,
@@ -122,7 +129,8 @@ def _follow(
     useful_pct = min(MAX_ERROR_PCT, 100 * TOLERANCE_HZ / peak.hz)
     has_strayed = distance_pct > own_error_pct and error_pct > useful_pct
     has_died_away = has_strayed or is_a_blur(history, track, candidate)
-    if has_died_away:
+    is_side_effect = is_a_sideband(track, candidate, measured, hostile)
+    if has_died_away or is_side_effect or _is_a_stir(candidate, measured, estimates):
         candidate = replace(candidate, objection=candidate.objection or "too_uncertain")
     if is_measured := candidate.objection not in UNMEASURED:
         # A fast decay is read from its first seconds, so it reads the same after its damping falls.
@@ -132,10 +140,7 @@ def _follow(
         track = structs.replace(track, falling_s=falling_s)
         has_failed, unfallen = fails_check(peak, hostile) and not is_borne_out, candidate
         if falling_s or has_failed:
-            below_pct, above_pct = candidate.margins_pct
-            margins = max(below_pct, peak.median_pct), above_pct  # it may have no damping left
-            objection = candidate.objection or "model_fails"
-            candidate = replace(candidate, objection=objection, margins_pct=margins)
+            candidate = open_below(candidate, "model_fails")
         struck = history.span_s < WINDOW_S or _most_witnesses(estimates.after_onset, peak, hostile)
         # A tone may have begun while nobody was heard, and lie beneath this ringdown.
         may_hide = history.gap_s >= FIRST_SPAN_S and estimates.heard_a_tone_near(peak.hz) > hostile
@@ -150,6 +155,23 @@ def _follow(
         candidate = _widened(candidate, error_pct / own_error_pct)
     is_listed = _is_worth_listing(candidate, has_died_away, estimates, hostile)
     return replace(candidate, is_listed=is_listed), track if is_measured else None
+
+
+def _is_a_stir(candidate: Candidate, measured: list[Candidate], estimates: LocalEstimates) -> bool:
+    """Whether it is rough, and most areas read nothing at all. A tone's swelling fits so."""
+    most = max((len(each.peak.areas) for each in measured), default=0)
+    return candidate.error_pct > TOLERANCE_PCT and 2 * most <= int(estimates.valid.sum())
+
+
+def _with_doubt(candidate: Candidate, hostile: int) -> Candidate:
+    """Some healthy modes in every ringdown show weak signs of a fall, so those withhold nothing.
+    The interval then reaches down to zero, and the error is as large as that implies."""
+    if candidate.forced or not may_be_falling(candidate.peak, hostile):
+        return candidate
+    candidate = open_below(candidate, None)
+    error_pct = max(candidate.error_pct, sum(candidate.margins_pct) / (2 * ERRORS_IN_95))
+    objection = candidate.objection or ("too_uncertain" if error_pct > MAX_ERROR_PCT else None)
+    return replace(candidate, error_pct=error_pct, objection=objection)
 
 
 def _certified_pct(candidate: Candidate) -> float | None:
@@ -170,9 +192,20 @@ def _is_worth_listing(
         return True  # it swings above the ambient level
     if has_died_away:
         return False
+    if _is_unplaced(candidate) and not candidate.may_be_poorly_damped:
+        return False
     is_rough = candidate.error_pct > TOLERANCE_PCT and candidate.objection != "second_camp"
     is_likely_low = peak.median_pct + candidate.error_pct < WELL_DAMPED_PCT
     return not (candidate.may_be_poorly_damped and is_rough) or is_likely_low
+
+
+def _is_unplaced(candidate: Candidate) -> bool:
+    """Whether it is so rough that there is as often no mode at its frequency."""
+    hz, objection = candidate.peak.hz, candidate.objection
+    if hz >= LOCAL_HZ:  # few areas see a local mode, and they place it less well
+        return objection == "too_uncertain" and candidate.error_pct > MAX_ERROR_PCT
+    is_rough = objection in ("too_few_witnesses", "too_uncertain")
+    return is_rough and candidate.error_pct / 100 * hz > TOLERANCE_HZ
 
 
 def _widened(candidate: Candidate, factor: float) -> Candidate:

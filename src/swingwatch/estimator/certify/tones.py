@@ -10,11 +10,12 @@ from dataclasses import replace
 from msgspec import structs
 
 from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.estimator.certify.candidate import Candidate
+from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate, open_below
 from swingwatch.estimator.certify.errors import margins_pct
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import SwingTrack, Tone
 from swingwatch.estimator.tuning.certify import (
+    DWARFED,
     FADED_SHARE,
     FAINT_MHZ,
     MAX_ERROR_PCT,
@@ -38,13 +39,28 @@ def with_suspicion(track: SwingTrack, struck: bool, another_rings: bool) -> Swin
     is_loud = track.end_mhz > FAINT_MHZ and (_is_sharp(track) or not struck)
     # A brisk decay, or a swing among other modes that ring, is a ringdown whose onset was missed.
     is_ringdown = another_rings or track.readings[-1].damping_pct > POORLY_DAMPED_PCT
-    suspect_s = SUSPECT_S if is_loud and not is_ringdown else max(track.suspect_s - STEP_S, 0)
+    is_suspect = is_loud and not is_ringdown and not _dies_steadily(track)
+    suspect_s = SUSPECT_S if is_suspect else max(track.suspect_s - STEP_S, 0)
     return structs.replace(track, suspect_s=suspect_s)
+
+
+def _dies_steadily(track: SwingTrack) -> bool:
+    """It has only ever decayed, clearly and at one rate. A tone that comes and goes does not."""
+    sharpest = min(track.readings, key=lambda reading: reading.error_pct)
+    pct = sharpest.damping_pct
+    return (
+        not track.suspect_s
+        and pct > ERRORS_IN_95 * sharpest.error_pct
+        and all(abs(r.damping_pct - pct) < ERRORS_IN_95 * r.error_pct for r in track.readings)
+    )
 
 
 def tones_at_a_disturbance(tracks: list[SwingTrack], earlier: list[Tone]) -> list[Tone]:
     """The sure ones come first, and of two at one frequency, the newer."""
-    heard = [Tone(t.frequency_hz, _size_mhz(t), _is_sure(t), wanders=_wanders(t)) for t in tracks]
+    heard = [
+        Tone(t.frequency_hz, _size_mhz(t), _is_sure(t), wanders=_wanders(t), most_mhz=_most_mhz(t))
+        for t in tracks
+    ]
     kept: list[Tone] = []
     for tone in sorted(heard + earlier, key=lambda tone: not tone.is_sure):
         if not any(same_swing(tone.frequency_hz, other.frequency_hz) for other in kept):
@@ -74,15 +90,7 @@ def aged(
 
 
 def is_over_a_tone(track: SwingTrack, tones: list[Tone]) -> bool:
-    return any(tone.is_sure for tone in _beneath(track, tones))
-
-
-def as_a_blend(candidate: Candidate) -> Candidate:
-    """Withheld, with a range that reaches down to the tone's zero."""
-    below_pct, above_pct = candidate.margins_pct
-    margins = max(below_pct, candidate.peak.median_pct), above_pct
-    objection = candidate.objection or "near_forced_tone"
-    return replace(candidate, objection=objection, margins_pct=margins)
+    return any(tone.is_sure and not _is_dwarfed(tone, track) for tone in _beneath(track, tones))
 
 
 def with_tones(candidate: Candidate, track: SwingTrack, tones: list[Tone]) -> Candidate:
@@ -93,8 +101,8 @@ def with_tones(candidate: Candidate, track: SwingTrack, tones: list[Tone]) -> Ca
         objection = None  # some honest areas vote for the tone, and others for its mode
         is_over = True
     if is_over:
-        return as_a_blend(replace(candidate, objection=objection))
-    tone_mhz = max((tone.mhz for tone in _beneath(track, tones)), default=0)
+        return open_below(replace(candidate, objection=objection), "near_forced_tone")
+    tone_mhz = max((t.most_mhz if t.is_sure else t.mhz for t in _beneath(track, tones)), default=0)
     size_mhz = max(track.readings[-1].start_mhz, track.end_mhz, 1e-9)
     error_pct = math.hypot(candidate.error_pct, TONE_BIAS * pct * tone_mhz / size_mhz)
     # A tone that stops rings the modes beside it again, and no area sees that as a disturbance.
@@ -115,6 +123,17 @@ def _is_sharp(track: SwingTrack) -> bool:
 
 def _size_mhz(track: SwingTrack) -> float:
     return max(track.end_mhz, FAINT_MHZ) if track.suspect_s else track.end_mhz
+
+
+def _most_mhz(track: SwingTrack) -> float:
+    return max(_size_mhz(track), *(reading.start_mhz for reading in track.readings))
+
+
+def _is_dwarfed(tone: Tone, track: SwingTrack) -> bool:
+    """Load noise keeps a poorly damped mode swinging as a wandering tone would."""
+    last = track.readings[-1]
+    is_clear = last.error_pct < TOLERANCE_PCT and last.start_mhz > DWARFED * tone.most_mhz > 0
+    return tone.wanders and is_clear
 
 
 def _wanders(track: SwingTrack) -> bool:

@@ -20,9 +20,16 @@ from swingwatch.estimator.certify.tones import (
     has_faded,
     tones_at_a_disturbance,
 )
-from swingwatch.estimator.certify.witness import TOLERANCE_PCT
+from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Reading, SwingHistory, SwingTrack
-from swingwatch.estimator.tuning.certify import FAINT_MHZ, MAX_ERROR_PCT
+from swingwatch.estimator.tuning.certify import (
+    FAINT_MHZ,
+    MAX_ERROR_PCT,
+    SIDEBAND_ERROR_PCT,
+    SIDEBAND_HZ,
+    SIDEBAND_LOUDER,
+    SIDEBAND_PCT,
+)
 from swingwatch.swing import same_swing
 
 READINGS = WINDOW_S // STEP_S + 1  # so the oldest and the newest share no sample
@@ -45,7 +52,9 @@ def interrupted(history: SwingHistory) -> SwingHistory:
         if track.origin in ("rung", "unstable", "swelling")
         and (_is_undamped(track) or not track.readings)
     ]
-    earlier = [tone for tone in history.tones if not has_faded(tone, history.tracks)]
+    earlier = [
+        tone for tone in history.tones if tone.unread_s or not has_faded(tone, history.tracks)
+    ]
     tones = tones_at_a_disturbance(list(filter(_may_be_a_tone, history.tracks)), earlier)
     return structs.replace(history, tracks=tracks, free_s=FIRST_SPAN_S, tones=tones[:MAX_TRACKS])
 
@@ -112,7 +121,7 @@ def decays(reading: Reading) -> bool:
 
 
 def died_away(track: SwingTrack) -> SwingTrack:
-    return structs.replace(track, origin="unknown") if track.origin == "rung" else track
+    return structs.replace(track, origin="unknown", rang=True) if track.origin == "rung" else track
 
 
 def strayed_pct(track: SwingTrack, candidate: Candidate) -> float:
@@ -139,6 +148,28 @@ def is_a_blur(history: SwingHistory, track: SwingTrack, candidate: Candidate) ->
         return False
     apart_hz = [t.frequency_hz - candidate.peak.hz for t in history.tracks if sharpest_decay(t)]
     return len({hz > 0 for hz in apart_hz if abs(hz) < 2 * RESOLUTION_HZ}) == 2
+
+
+def is_a_sideband(
+    track: SwingTrack, candidate: Candidate, others: list[Candidate], hostile: int
+) -> bool:
+    """Whether it has only ever been rough, beside a much louder swing that more areas see.
+
+    If that swing is struck again or changes in size, some areas explain it by a further pole.
+    """
+    errors_pct = [candidate.error_pct, *(reading.error_pct for reading in track.readings)]
+    peak = candidate.peak
+    is_narrow = peak.median_pct < SIDEBAND_PCT
+    return (
+        is_narrow
+        and min(errors_pct) > SIDEBAND_ERROR_PCT
+        and any(
+            TOLERANCE_HZ < abs(other.peak.hz - peak.hz) < SIDEBAND_HZ
+            and len(other.peak.areas) > len(peak.areas)
+            and amplitude_mhz(other.peak, hostile) > SIDEBAND_LOUDER * amplitude_mhz(peak, hostile)
+            for other in others
+        )
+    )
 
 
 def bears_out(track: SwingTrack, candidate: Candidate) -> bool:
@@ -177,7 +208,11 @@ def carried_on(
         if (unseen <= MOST_UNSEEN or suspect_s) and not goes_on:
             tracks.append(structs.replace(track, windows_unseen=unseen, suspect_s=suspect_s))
     tracks.sort(key=lambda track: track.origin != "driven")  # so that no crowd ousts a tone
-    tones = [t for t in aged(history.tones, seen, may_sound) if t.windows_unseen <= MOST_UNSEEN]
+    tones = [
+        t
+        for t in aged(history.tones, seen, may_sound)
+        if t.windows_unseen <= MOST_UNSEEN or t.unread_s
+    ]
     return SwingHistory(tracks[:MAX_TRACKS], history.free_s + STEP_S, tones, history.gap_s)
 
 

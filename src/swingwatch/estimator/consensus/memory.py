@@ -35,6 +35,7 @@ class SwingTrack(Struct, array_like=True, frozen=True):
     windows_unseen: int = 0
     suspect_s: int = 0  # for so much longer it may be a tone, however it reads
     falling_s: int = 0  # and for so much longer its damping may have fallen
+    rang: bool = False  # it is what a ringdown left, although it has strayed from that
 
 
 class Tone(Struct, array_like=True, frozen=True):
@@ -45,6 +46,8 @@ class Tone(Struct, array_like=True, frozen=True):
     is_sure: bool  # or else it may have been load noise
     windows_unseen: int = 0
     wanders: bool = False  # its size was changing, so it may well fade and come back
+    most_mhz: float = 0.0  # the size that it may come back to
+    unread_s: int = 0  # for which areas have lately seen it, while no fit could read it
 
 
 class SwingHistory(Struct, array_like=True, frozen=True):

@@ -39,6 +39,13 @@ TONE_BIAS = 1.5  # the share by which a tone of a ringdown's own size would move
 SUSPECT_S = 60  # for which a swing that nothing rang may be a tone in its trough
 WANDER_PCT = 0.2  # a tone that reads further from zero is swelling or fading
 FADED_SHARE = 0.4  # of a tone's amplitude: a swing that surely ends below it has no tone beneath it
+DWARFED = 3.0  # times a tone's greatest size: a larger ringdown is neither that tone nor its onset
+HASTENED = 1.3  # times its first rate: a slow decay that has quickened so much may be a fading tone
+UNREAD_S, MOST_UNREAD_S = 12, 30  # of a swing that no fit reads: to be a tone, and the most counted
+BRIEF_PCT = 20.0  # a swing that is damped more is over in a cycle or two, as a tone's onset is
+# A sideband: journal/bug-co14-second-disturbance-gives-wrong-modes.md.
+SIDEBAND_ERROR_PCT, SIDEBAND_PCT = 0.8, 10.0  # its least error, and its most damping
+SIDEBAND_HZ, SIDEBAND_LOUDER = 0.125, 1.5  # how near its swing is, and how much louder
 
 # Pulls, in points times a curvature from 0 to 1. Set on `bench attacks`: journal/reputation.md.
 FULL_SAY_PULL = 0.6  # an area has no say at twice this

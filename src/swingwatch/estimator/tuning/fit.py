@@ -71,6 +71,7 @@ LEAST_FLAW = 1e-5  # of a mode's energy: no smaller misfit is significant. Set o
 QUIETER = 2.5  # the fit after it is taken if its noise is this much lower
 KICK_RIDGE = 1e-4  # the share of a kick that the fit is never taken to cover
 # A fall in damping: journal/bug-es1-old-damping-after-a-fall.md. When it is sought, before the
-# span's end, and by how many points and standard errors it must show.
-FALLS_AGO_S, FALL_PCT, FALL_ERRORS = (4.0, 6.0, 8.0, 11.0), 1.0, 1.7
+# span's end, to what, and the least that matters.
+FALLS_AGO_S, FALLEN_PCT, FALL_PCT = (3.0, 4.0, 6.0, 8.0, 10.0), (-1, -0.1, 0.8, 1.7, 2.6, 3.5), 1.5
+FALL_ODDS, DOUBT_ODDS = 2.5, 1.2  # that mark a vote. They are low, as a fall inflates the noise
 DRIFT_PCT, DRIFT_SHARE = 0.4, 0.08  # a pole may wander by so many points, or this share of its own

@@ -1,0 +1,116 @@
+"""What is published and withheld on whole recordings."""
+
+import numpy as np
+import pytest
+from support.forms import NAMES, T, forced, wide
+from support.modal_grid import RATE
+from support.stories import (
+    crowded_modes,
+    false_modes_after,
+    false_modes_after_a_forcing,
+    modes_of_a_swelling_tone,
+    near,
+    played,
+    readings,
+    recorded,
+    ringing,
+    step_any,
+    tone_on_mode,
+    tone_passes_after_fault,
+)
+
+import swingwatch
+
+pytestmark = pytest.mark.slow
+
+
+def step_of(swing):
+    """When its damping changed, and to what."""
+    return np.flatnonzero(np.diff(swing.damping_pct))[0] / RATE, swing.damping_pct[-1]
+
+
+def test_a_mode_that_is_withheld_for_a_fall_may_be_poorly_damped(tmp_path):
+    _, truth, records = played(tmp_path, step_any, 2, 2, 24)
+    swing = truth.swings[1]
+    step_s, _ = step_of(swing)
+    failed = [
+        entry
+        for record in records
+        for entry in near(record.withheld, swing.hz[0])
+        if step_s < record.window.end < step_s + 10 and entry.reason == "model_fails"
+    ]
+    assert failed
+    assert all(entry.may_be_poorly_damped for entry in failed)
+
+
+def test_a_ringdown_over_a_known_tone_may_be_poorly_damped(tmp_path):
+    world, _, records = played(tmp_path, tone_on_mode, 82, 2, 30)
+    first_s = world.blows[0].at_s
+    entries = [
+        entry
+        for record in records
+        for entry in near(record.withheld, world.tones[0].hz)
+        if first_s < record.window.end < first_s + 24
+    ]
+    assert entries
+    assert all(entry.may_be_poorly_damped for entry in entries)
+
+
+@pytest.mark.parametrize("case", [(3, 0, 24), (14, 1, 40)], ids=str)
+def test_a_mode_that_has_lost_its_damping_is_not_called_forced(tmp_path, case):
+    _, _, records = played(tmp_path, step_any, *case)
+    assert not [r.window.end for r in records for mode in r.modes if mode.kind == "forced"]
+
+
+def test_nearly_all_ranges_hold_a_true_mode(tmp_path):
+    """The docs promise 95 in 100. An entry at no true frequency counts as a miss."""
+    held = []
+    for seed in range(4):
+        world, _, records = played(tmp_path, crowded_modes, seed, 0, 24)
+        for entry in (entry for record in records for entry in record.withheld):
+            low, high = entry.damping_range_pct
+            same = [mode for mode in world.modes if abs(mode.hz - entry.frequency_hz) <= 0.03]
+            held.append(any(low <= mode.damping_pct <= high for mode in same))
+    assert np.mean(held) >= 0.95, f"{sum(held)} of {len(held)}"
+
+
+def test_a_poor_mode_that_still_swings_at_a_fault_is_published(tmp_path):
+    world = ringing(50, 2.0, 90)
+    world.main.start_mhz = 40
+    assert len(readings(recorded(tmp_path, world), world)) >= 8
+
+
+def test_and_so_is_one_that_load_noise_kept_swinging(tmp_path):
+    world = ringing(90, 1.5, 116)
+    world.main.load = 4
+    assert len(readings(recorded(tmp_path, world), world)) >= 8
+
+
+@pytest.mark.parametrize("seed", [16, 21, 24])
+def test_a_quickly_swelling_tone_is_no_natural_mode(tmp_path, seed):
+    assert not modes_of_a_swelling_tone(tmp_path, seed)
+
+
+@pytest.mark.parametrize("seed", [81, 82])
+def test_a_tone_that_came_with_a_fault_is_withheld_once_it_fades_ever_faster(tmp_path, seed):
+    world, _, records = played(tmp_path, tone_passes_after_fault, seed, 1, 30)
+    entries = [each for record in records for each in near(record.withheld, world.tones[0].hz)]
+    open_pct = [e.damping_range_pct for e in entries if e.reason == "forced_or_undamped"]
+    assert sum(low <= 0 and high > 1 for low, high in open_pct) >= 3
+
+
+@pytest.mark.parametrize(("story", "seed"), [("trip", 3), ("trip", 7), ("burst", 2)])
+def test_a_second_disturbance_gives_no_sideband_and_no_growing_mode(tmp_path, story, seed):
+    assert false_modes_after(tmp_path, story, seed) == []
+
+
+@pytest.mark.parametrize(("areas", "seed"), [(12, 5), (6, 5), (6, 0), (6, 8)])
+def test_the_onset_of_a_forced_swing_is_no_ringdown(tmp_path, areas, seed):
+    hz = 60 + forced(T, areas, seed=seed)[0]
+    analysis = swingwatch.analyze(wide(tmp_path / "case.csv", NAMES[:areas], hz=hz))
+    assert not [event for event in analysis.events if event["kind"] == "ringdown"]
+    assert {mode.kind for record in analysis.records for mode in record.modes} == {"forced"}
+
+
+def test_no_mode_is_published_between_two_true_ones_after_a_forcing_has_stopped(tmp_path):
+    assert false_modes_after_a_forcing(tmp_path, 0) == []

@@ -14,4 +14,6 @@ reservation that its disk does not know, it logs and posts `cleared` for that id
 **Test.** `test_an_alarm_that_was_posted_outlives_its_gateways_disk` in `tests/gateway/test_alarm_restarts.py`.
 
 **Cost.** Each reservation is an entry of the log. A gateway that has lost its disk cannot know whether it raised the alarm, so it always posts `cleared`, which waits to be acknowledged.
-The time at which it rose is lost. Nothing ends an alarm that was never logged if its gateway never comes back, or if it was raised before the gateway had ever reached the ledger.
+
+**Open.** The `raised` event itself, with its time, is still lost. A run on a real cluster shows that: the alarm's id is in the log, and that event is not. No fix is possible while the gateway is
+cut off from every other node, unless it withholds the alarm. The test is `test_pc9_*` in `tests/known/test_alarms.py`. Nothing ends an alarm that was never logged if its gateway never comes back, or if it was raised before the gateway had ever reached the ledger.

@@ -86,3 +86,25 @@ def test_a_liar_cannot_fill_the_log_by_trading_one_size_for_the_other():
         lie = notice("sustained", 0.8, mhz, areas=[0], confirmed=False, amplitude_mw=mw)
         said += shift.windows(1, lie)
     assert said == ["raised unconfirmed alert"]
+
+
+@pytest.mark.parametrize(
+    ("between", "count", "expected"),
+    [
+        ({}, 6, ["escalated growing emergency"]),
+        ({}, 3, []),
+        ({"silent": [0]}, 6, []),
+        ({"reason": "missed_deadline"}, 6, []),
+    ],
+)
+def test_a_confirmed_swing_that_stops_and_grows_again_must_be_acknowledged(
+    between, count, expected
+):
+    shift, swing = Shift(), notice("growing", 0.8, 25)
+    shift.windows(10)
+    shift.windows(3, swing)
+    shift.acknowledge()
+    assert shift.windows(3, swing) + shift.windows(count, **between) == []
+    assert shift.windows(3, swing) == expected
+    shift.acknowledge()
+    assert shift.windows(20, swing) == []

@@ -1,5 +1,6 @@
 """Open bugs of the alarms."""
 
+import shutil
 from types import SimpleNamespace
 
 import pytest
@@ -10,7 +11,7 @@ from support.gateway import until
 from support.known import xfail_live
 from support.records import mode
 
-from swingwatch.gateway.alarms import webhook
+from swingwatch.gateway.alarms import silence, webhook
 
 
 @xfail_live(reason="AL6: a receiver that recovers at one exact moment gets two events out of order")
@@ -48,3 +49,22 @@ async def receiver(rig, monkeypatch):
     async with TestServer(app) as server:
         rig.config.gateway.webhook_url = str(server.make_url("/"))
         yield receiver
+
+
+@pytest.mark.slow
+@xfail_live(reason="PC9: the rise of a no_records alarm is lost with its gateway's disk")
+async def test_pc9_the_log_has_every_event_that_the_webhook_had(rig, receiver, monkeypatch):
+    for name in ("RAISE_AFTER_S", "CLEAR_AFTER_S", "TICK_S"):
+        monkeypatch.setattr(silence, name, 0.02)
+    rig.publish()
+    await rig.start(0)
+    await until(lambda: rig.gateways[0].alarms.log.notes.reserved)
+    rig.links[0].cut = True
+    rig.publish(count=10)
+    await until(lambda: receiver.taken)
+    await rig.stop(0)
+    shutil.rmtree(rig.root / "data" / "gateway-0")
+    rig.links[0].cut = False
+    await rig.start(0)
+    logged = await until(lambda: rig.gateways[0].alarms.log.history)
+    assert receiver.taken[0]["id"] in [event.id for event in logged]

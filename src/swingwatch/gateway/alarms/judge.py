@@ -23,7 +23,7 @@ from swingwatch.gateway.alarms.conditions import (
 )
 from swingwatch.gateway.alarms.cover import Cover
 from swingwatch.gateway.alarms.evidence import UNJUDGED, Evidence, Look
-from swingwatch.gateway.alarms.minority import Minority
+from swingwatch.gateway.alarms.minority import STEADY_S, Minority
 from swingwatch.gateway.alarms.rules import (
     HOLD_S,
     LAPSE_WINDOWS,
@@ -205,8 +205,8 @@ class Judge:
         if self._is_older_name(alarm.event, said.event):
             said = replace(said, event=alarm.event)
         is_fresh = now - (said.seen_at or now) < RESTATE_EVERY_S or said.kind == "low_damping"
-        is_new_danger = holds >= alarm.rank and is_fresh and _is_new_danger(said, alarm)
-        if raises > alarm.rank or is_new_danger:
+        is_new = _is_new_danger(said, alarm) or self._grows_again(alarm, said)
+        if raises > alarm.rank or (is_new and is_fresh and holds >= alarm.rank):
             return restated("escalated", alarm, said, max(raises, alarm.rank), now)
         if now - alarm.changed_at < RESTATE_EVERY_S or not (is_fresh or alarm.source_areas):
             return None
@@ -214,6 +214,22 @@ class Judge:
             return restated("eased", alarm, said, holds, now)
         is_news = _is_news(said, alarm, now, self._settings)
         return restated("updated", alarm, said, alarm.rank, now) if is_news else None
+
+    def _grows_again(self, alarm: Alarm, said: Statement) -> bool:
+        """After a calm that was too short to clear it, and since it was acknowledged."""
+        if alarm.acknowledged_at is None or not alarm.kind == said.kind == "growing":
+            return False
+        grew_at: list[int] = []
+        calm_s = 0
+        for look in self.evidence.windows(2 * HOLD_S):
+            if kinds := {each.kind for each in look.findings if _supports(each, alarm)}:
+                grew_at, calm_s = grew_at + [look.window.end] * ("growing" in kinds), 0
+            elif look.sees_grid and look.silent.isdisjoint(alarm.areas):
+                calm_s += STEP_S
+            if calm_s >= STEADY_S:
+                has_lasted = len(grew_at) >= RULES["growing"].windows
+                return has_lasted and grew_at[-1] > max(alarm.acknowledged_at, alarm.raised_at)
+        return False
 
     def _is_older_name(self, event: str | None, own: str | None) -> bool:
         """An event's id begins with its start, which a gateway that started later has not read."""

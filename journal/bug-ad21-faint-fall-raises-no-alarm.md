@@ -6,10 +6,10 @@
 
 **Cause.** For the faint mode, `_is_main_mode` in `alarms/evidence.py` asks for half of the loudest mode's size, unless the band is named. Why the one fall of 24 was missed is not known.
 
-**Fix.** A mode that was surely well damped for most of the last half hour alarms at any size once its low damping is certified.
+**Fix.** A mode that was surely well damped for most of the last half hour alarms at any size once its low damping is certified, or its range is all under 5%.
 
-**Test.** `test_a_faint_mode_that_falls_*` in `tests/gateway/test_alarm_main_modes.py`.
+**Test.** `test_a_faint_mode_*` in `tests/gateway/test_alarm_main_modes.py`.
 
-**Cost.** The recordings of mains sockets raise no more alarms than before.
+**Cost.** The recordings of mains sockets raise 82 alarms in 277 files, as before. A faint mode that was never surely well damped still needs a name.
 
-**Open.** A faint mode whose low damping is withheld still needs half of the loudest mode's size. The one fall of 24 has not been run again.
+**Tried or considered.** The missed fall did not come again: with the seeds of `bench ambient fall` in `docs/ambient.md`, all 24 alarm within 472 s, with this fix and without it.

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 from support.alarms import Shift
-from support.records import mode
+from support.records import mode, withheld
 from support.scenes import alarms_of, voting
 
 from bench.notices.cluster import START
@@ -44,3 +44,11 @@ def test_a_faint_peak_that_was_never_well_damped_raises_none():
     shift, loud = Shift(), mode(0.16, 7, amplitude=1.2)
     shift.ambient(20, loud)
     assert shift.ambient(60, loud, mode(0.6, 1, amplitude=0.55)) == []
+
+
+def test_a_faint_mode_whose_withheld_range_falls_raises_one_once_it_is_all_under_5_percent():
+    shift, loud = Shift(), mode(0.16, 7, amplitude=1.2)
+    shift.ambient(100, loud, mode(0.6, 8, amplitude=0.2))
+    assert shift.ambient(25, loud, withheld(0.6, 0.3, backed=(1, 7))) == []
+    said = shift.ambient(25, loud, withheld(0.6, 0.55, backed=(0.2, 2.5)))
+    assert said == ["raised low_damping emergency"]

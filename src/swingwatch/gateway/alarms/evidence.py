@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import islice, takewhile
+from math import inf
 from statistics import median
 from typing import NamedTuple
 
@@ -202,7 +203,7 @@ class Evidence:
     def _is_main_mode(self, mode: Sighting, record: Record) -> bool:
         """An ordinary day holds faint, narrow peaks that come and go. A main mode is about as
         loud as the loudest usually is. One that has usually been well damped may be fainter, and
-        of any size if it is certified."""
+        of any size if it surely is not now."""
         earlier = list(self.ambient_readings())
         usual_mhz = median([look.loudest_mhz for look in earlier] or [0])
         loudest_mhz = max(usual_mhz, _loudest_mhz(record))
@@ -215,7 +216,9 @@ class Evidence:
             and (each.damping_range_pct or [0])[0] >= WELL_DAMPED_PCT
         ]
         if 2 * len(well_damped) > len(earlier):
-            return mode.damping_pct is not None or mhz >= FALLEN_MODE_SHARE * loudest_mhz
+            top_pct = (mode.damping_range_pct or (0, inf))[1]
+            is_sure = mode.damping_pct is not None or top_pct < WELL_DAMPED_PCT
+            return is_sure or mhz >= FALLEN_MODE_SHARE * loudest_mhz
         is_comparable = len(record.modes) + len(record.withheld) > 1 or mode.damping_pct is not None
         return is_comparable and mhz >= MAIN_MODE_SHARE * loudest_mhz
 

@@ -1,11 +1,15 @@
-# AD17: a small island's notice comes and goes
+# AD17: a small island's notice came and went
 
 **Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it.
 
-**How it shows.** An island of up to f areas lacks its `split` notice in about one window of eight. In the test, 35 windows of 40 have it.
+**How it showed.** An island of up to f areas lacked its `split` notice in about one window of eight.
 
-**Cause.** `_follow_the_grid` in `certify/split.py` judges each window alone. An island whose frequency happens to change as the grid's does is taken for wrong clocks.
+**Cause.** Each window was judged alone, and an island's change can match the grid's by chance.
 
-**Open.** No fix has been tried. The false `split` that wrong clocks can cause is not in this test.
+**Fix.** The solver's memory has a count for each area that is off the grid's frequency. It rises by how far the area strays, and falls by 1 when it follows. From 3 up, the area is an island. On 20 made-up runs, 19 of them new, two areas had their notice in 792 windows of 800, where it had been 683.
 
-**Test.** `test_ad17_*` in `tests/known/test_admitted_estimates.py`, which is expected to fail.
+Before an island has strayed clearly, nothing tells it from a wrong clock, so the test allows for its first three windows. Noise still gives two wrong clocks an unconfirmed notice in 4 windows of 800, as before. A stricter test would lose true islands' first windows in its place.
+
+**Test.** `test_ad17_*` in `tests/estimator/test_under_attack.py`.
+
+**Cost.** The memory has one more field, which 0.5.0 ignores.

@@ -1,11 +1,13 @@
-# ES13: forgers with an offset are neither excluded nor named
+# ES13: forgers with an offset were neither excluded nor named
 
 **Found by** the model that tested the estimates.
 
-**How it shows.** Forgers who add 30 mHz to their frequency are neither excluded nor named. The published figures stay within P4.
+**How it showed.** Forgers who added 30 mHz to their frequency were neither excluded nor named.
 
-**Cause.** `_weigh_estimates` in `estimator/solve.py` judges no area that looks like an island, but `split_notices` gives no notice to up to f such areas if they follow the grid's changes.
+**Cause.** Every area that was off the grid's frequency was spared from judgement, but only some of those get a `split` notice.
 
-**Open.** No fix has been tried.
+**Fix.** Only the areas that a `split` notice names are spared.
 
-**Test.** `test_es13_*` in `tests/known/test_estimates.py`, which is expected to fail.
+**Test.** `test_es13_*` in `tests/estimator/test_under_attack.py`.
+
+**Cost.** An area with a wrong clock is judged like any other.

@@ -2,10 +2,12 @@
 
 **Found by** the model that tested lying areas.
 
-**How it shows.** Liars can cost more answers, and widen more intervals, than the method allows for. Eleven honest witnesses are too few where nine should do. No number is wrong.
+**How it showed.** Eleven honest witnesses were too few where nine should do. Liars who claimed a disturbance raised every standard error, from 0.48 to 0.59 points.
 
-**Cause.** `LocalEstimates.unknown` counts an `overloaded` report as missing although its votes are polled, and `_disturbed` in `certify/survey.py` does not allow for f.
+**Cause.** A report that said `overloaded` counted as a missing vote although its votes were polled. The share of disturbed areas did not allow for f.
 
-**Open.** No fix has been tried.
+**Fix.** Such a report is missing only if it has no votes. Up to f claims of a disturbance widen nothing, and more widen as before. Taking f off every count was tried, and narrowed the intervals at the start of a real disturbance.
 
-**Test.** `test_li12_*` in `tests/known/test_liars.py`, which is expected to fail.
+**Test.** `test_li12_*` in `tests/estimator/test_under_attack.py`, and one in `tests/estimator/test_findings.py`.
+
+**Cost.** A disturbance that no more than f areas have seen yet widens no interval.

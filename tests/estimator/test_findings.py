@@ -146,6 +146,18 @@ def test_a_rough_reading_is_withheld_if_most_areas_read_nothing_at_all():
     assert [mode.reason for mode in verdict_of(few, HOSTILE).withheld] == ["too_uncertain"]
 
 
+def test_liars_cannot_widen_an_interval_by_claiming_a_disturbance():
+    errors_pct = {
+        verdict_of(
+            everyone(fit_of([(0.5, 3.9, 0.44)])) | everyone(LocalFit(state), HOSTILE), HOSTILE
+        )
+        .modes[0]
+        .standard_error_pct
+        for state in ("quiet", "disturbance_in_progress")
+    }
+    assert len(errors_pct) == 1
+
+
 def test_a_broad_mode_is_never_claimed_sharply():
     narrow, broad = verdict_of(everyone(fit_of([(0.2, 3, 0.1), (0.5, 16, 0.1)])), HOSTILE).modes
     assert narrow.standard_error_pct < 0.15 and broad.standard_error_pct > 0.5

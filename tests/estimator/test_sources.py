@@ -232,7 +232,9 @@ def test_an_area_that_its_far_ends_contradict_cannot_hide_the_source(claim):
 
 def test_a_claim_that_no_far_end_can_check_is_marked():
     flows, lines = star()
-    source = find_source(flows | {4: (Flow("invented", 50, False),)}, lines)
+    claim = {4: (Flow("invented", 50, False),)}
+    assert find_source(flows | claim, lines) is None  # it displaces no corroborated source
+    source = find_source(claim, lines)
     assert (source.area, source.corroborated) == (4, False)
 
 

@@ -1,14 +1,12 @@
 """Open bugs of detection and of the estimates, on seeded samples and on outside recordings."""
 
-from dataclasses import replace
 from pathlib import Path
 
 import msgspec
 import numpy as np
 import pytest
 from support import modal_grid
-from support.known import xfail_always, xfail_mostly
-from support.scenes import QUIET, records_of
+from support.known import xfail_mostly
 
 import swingwatch
 from bench.commands import pooled
@@ -39,18 +37,6 @@ def test_ad15_a_swing_is_named_in_two_cycles_and_2_s_beside_a_larger_one():
     mhz[1] += 20 * np.sin(2 * np.pi * 0.62 * time_s) * (time_s > 60)
     named = [end for end, fit in watch(mhz, Monitor()) if any(abs(fit.swings["hz"] - 0.62) < 0.04)]
     assert min(named, default=90) <= 66
-
-
-@xfail_always(reason="AD17: a small island's notice comes and goes")
-def test_ad17_an_island_of_two_areas_has_its_notice_in_every_window():
-    """It is 100 mHz from the grid. Each part's frequency wanders by 2 mHz, in its own way."""
-    rng, windows = np.random.default_rng(0), []
-    for _ in range(40):
-        grid_hz, island_hz = 60 + rng.normal(0, 0.002, (2, 2)) + [[0], [0.1]]
-        means_hz = [island_hz] * 2 + [grid_hz] * 38 + rng.normal(0, 0.0002, (40, 2))
-        windows.append({a: replace(QUIET, means_hz=tuple(own)) for a, own in enumerate(means_hz)})
-    is_told = [any(n.kind == "split" for n in each.notices) for each in records_of(windows)]
-    assert all(is_told[is_told.index(True) :]), f"{sum(is_told)} of {len(is_told)}"
 
 
 @xfail_mostly(reason="AD18: ordinary wander passes for a growing swing")

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from support.known import xfail_mostly
 from support.stories import (
-    analyzed,
     false_modes_after,
     false_modes_after_a_forcing,
     forcing_that_stops,
@@ -17,14 +16,6 @@ from support.swings import swings
 
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.phasor.resample import resample
-from swingwatch.simulator.scenario import (
-    DampingChange,
-    Forgery,
-    GridSettings,
-    Scenario,
-    ShortCircuit,
-)
-from swingwatch.simulator.world import World
 
 pytestmark = pytest.mark.slow
 
@@ -35,31 +26,6 @@ def test_es3_a_fading_tone_between_two_modes_is_no_natural_mode(tmp_path, seed, 
     world, _, records = played(tmp_path, tone_passes_after_fault, seed, take, 30)
     modes = [mode for record in records for mode in near(record.modes, world.tones[0].hz)]
     assert not [mode.damping_pct for mode in modes if mode.kind == "natural"]
-
-
-@xfail_mostly(reason="ES13: forgers with an offset are neither excluded nor named")
-def test_es13_forgers_who_add_30_mhz_are_excluded_or_named(tmp_path):
-    forgers = [3, 11]
-    scenario = Scenario(
-        grid=GridSettings(least_damping_pct=5, sensors_per_area=4),
-        events=[
-            DampingChange(at_s=0, damping_pct=2),
-            ShortCircuit(at_s=36, every_s=36, size_mhz=60),
-        ],
-        forgeries=[Forgery(kind="calm", areas=forgers, strength=8)],
-    )
-    world = World(scenario, 20, 0)
-
-    def share_caught(offset_hz):
-        rows = [world.samples(area, 0, 100) + offset_hz * (area in forgers) for area in range(20)]
-        estimates = [record for record in analyzed(tmp_path / "case.npz", rows) if record.modes]
-        assert len(estimates) >= 10
-        excluded = sum(any(each.area in forgers for each in r.excluded) for r in estimates)
-        named = sum(any(each.kind == "split" for each in r.notices) for r in estimates)
-        return (excluded + named) / len(estimates)
-
-    assert share_caught(0) >= 1 / 3
-    assert share_caught(0.03) >= 1 / 3
 
 
 @xfail_mostly(reason="CO14: a second disturbance gives wrong modes")

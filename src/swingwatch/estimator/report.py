@@ -187,14 +187,26 @@ class LocalEstimates:
     def unknown(self, hostile: int) -> int:
         """Honest votes that may be missing. No honest area sends a malformed report."""
         malformed = int(self.malformed.sum())
-        missing = int((~self.valid).sum()) + self.in_state("overloaded")
+        missing = int((~self.valid).sum()) + int(self._too_busy_to_vote().sum())
         return missing - (malformed if malformed <= hostile else 0)
+
+    def _too_busy_to_vote(self) -> Flags:
+        """A liar that says so and votes all the same must not count twice."""
+        is_overloaded = self.states == STATES.index("overloaded")
+        return np.asarray(is_overloaded & ~self.modes[..., HZ].any(1))
 
     def swinging_at(self, hz: float) -> int:
         """How many areas see a swing there above their ambient level."""
+        return int(np.count_nonzero(self._is_at(hz).any(1)))
+
+    def sizes_mw_at(self, hz: float) -> Floats:
+        """Of each area's swing there, or 0 if it gives none."""
+        return np.asarray(np.where(self._is_at(hz), np.nan_to_num(self.swings["mw"]), 0).max(1))
+
+    def _is_at(self, hz: float) -> Flags:
         swings_hz = self.swings["hz"]
         same = np.maximum(swings_hz, hz) <= same_swing_up_to_hz(np.minimum(swings_hz, hz))
-        return int(np.count_nonzero((same & (swings_hz > 0)).any(1)))
+        return np.asarray(same & (swings_hz > 0))
 
     def heard_a_tone_near(self, hz: float) -> int:
         """How many areas say that one may lie beneath a ringdown there."""

@@ -4,7 +4,8 @@ The notices come from the reports alone, so nothing that the rounds do can take 
 """
 
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 from itertools import compress
 from typing import Self
 
@@ -15,10 +16,9 @@ from swingwatch.arrays import Flags
 from swingwatch.estimator.certify import findings
 from swingwatch.estimator.certify.ambient import list_ambient_notices, survey_ambient
 from swingwatch.estimator.certify.candidate import Survey
-from swingwatch.estimator.certify.dissent import in_islands
 from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.certify.sources import Lines, name_sources
-from swingwatch.estimator.certify.split import split_notices
+from swingwatch.estimator.certify.split import count_strays, split_notices
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.certify.tracks import unwatched
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
@@ -181,6 +181,10 @@ class Solve:
         if out_of_time and self.plan:  # late reports may have moved the boxes since the last round
             vector = self._constraints.constrain(vector)
             backed |= not self.round  # it is then the votes' medians
+        if (estimates.valid & (self._garbled | self._consensus.inconsistent)).sum() > hostile:
+            # They are proven liars whose votes have counted, so the budget is exceeded.
+            refused = [replace(each, objection="second_camp") for each in survey.candidates]
+            survey, backed = replace(survey, candidates=refused), False
         roots = self._constraints.publishable(vector) if backed else []
         modes = [findings.describe_mode(root, len(roster), survey.hostile) for root in roots]
         swinging = self._series == "ambient" or bool(
@@ -189,7 +193,8 @@ class Solve:
         withheld = findings.list_withheld(survey, roots, swinging)
         notices = self._list_notices() if self._notices is None else self._notices
         valid = {area: self._reports[area] for area in self._areas(estimates.valid)}
-        _add_sources(modes, withheld, notices, valid, lines or {})
+        silent = self._areas(~estimates.valid)
+        _add_sources(modes, withheld, notices, valid, silent, lines or {})
         reasons = self._exclusions()
         weights = self._consensus.weights if self.round else standing.trust(self._suspicion)
         heard = estimates.valid | estimates.malformed
@@ -232,6 +237,9 @@ class Solve:
             suspicion=standing.suspicion_by_area(suspicion, self._roster),
             history=self._survey.history,
             repeats=self._repeats,
+            strayed=count_strays(
+                self._estimates, self._roster, self._hostile, self._memory.strayed
+            ),
         )
 
     def _count_estimates(self) -> None:
@@ -245,12 +253,16 @@ class Solve:
     def _list_notices(self) -> list[Notice]:
         given = self._estimates, self._roster, self._hostile
         swings = list_ambient_notices(*given) if self._series == "ambient" else list_notices(*given)
-        return split_notices(*given) + swings
+        return self._list_splits() + swings
+
+    def _list_splits(self) -> list[Notice]:
+        return split_notices(self._estimates, self._roster, self._hostile, (), self._memory.strayed)
 
     def _weigh_estimates(self) -> None:
         self._is_weighed = True
         suspicion = standing.suspicion_by_row(self._memory.suspicion, self._roster)
-        self._judged = self._estimates.valid & ~in_islands(self._estimates)
+        in_islands = [area for notice in self._list_splits() for area in notice.areas]
+        self._judged = self._estimates.valid & ~np.isin(self._roster, in_islands)
         self._judged &= self._survey.judges_areas
         self._repeats = standing.repeats_in_a_row(self._memory.repeats, self._estimates.repeated)
         fresh = standing.are_fresh(self._repeats)
@@ -300,7 +312,8 @@ def notices_beside(
     rows = {row: _bounded(report) for row, (_, report) in enumerate(sent)}
     estimates = LocalEstimates.read(list(rows), rows)
     notices = list_notices(estimates, [area for area, _ in sent], hostile, record.notices)
-    _add_sources([], [], notices, dict(compress(sent, estimates.valid.tolist())), lines)
+    valid = dict(compress(sent, estimates.valid.tolist()))
+    _add_sources([], [], notices, valid, set(record.silent) - valid.keys(), lines)
     return splits + notices
 
 
@@ -309,12 +322,18 @@ def _add_sources(
     withheld: list[Withheld],
     notices: list[Notice],
     reports: Mapping[int, bytes],
+    silent: Iterable[int],
     lines: Lines,
 ) -> None:
     """A source only adds to a swing, so a failure to find one must cost nothing else."""
     flows = {area: flows_of(report) for area, report in reports.items()}
+
+    def sizes_mw_at(hz: float) -> dict[int, float]:
+        sizes_mw = LocalEstimates.read(list(reports), reports).sizes_mw_at(hz).tolist()
+        return {area: mw for area, mw in zip(reports, sizes_mw, strict=True) if mw}
+
     try:
-        name_sources(modes, withheld, notices, flows, lines)
+        name_sources(modes, withheld, notices, flows, lines, set(silent), sizes_mw_at)
     except Exception:
         log.exception("the search for a source failed")
 

@@ -3,11 +3,13 @@
 An area's supply is what it sends out and cannot have got from other areas. Another area's reading
 can lower that supply but never raise it, and an area that its far ends contradict is set aside.
 So liars can hide a source, or name themselves, but an honest area is named only if its own
-measurements show that it supplies the swing.
+measurements show that it supplies the swing. An area is `unheard` if its flows are not known, and
+so may not be zero.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 
 from swingwatch.config import Line
@@ -71,8 +73,13 @@ def name_sources(
     notices: list[Notice],
     reported: Mapping[int, bytes],
     lines: Lines,
+    silent: Set[int] = frozenset(),
+    sizes_mw_at: Callable[[float], Mapping[int, float]] = lambda hz: {},
 ) -> None:
-    """Fills in the source of what is forced, sustained or growing. A ringdown has none."""
+    """Fills in the source of what is forced, sustained or growing. A ringdown has none.
+
+    `sizes_mw_at` gives the size of a swing in each area that sees it in its power.
+    """
     driven: list[Mode | Notice] = [m for m in modes if m.kind == "forced" or m.damping_pct < 0]
     driven += [notice for notice in notices if notice.kind in ("growing", "sustained")]
     if not driven:
@@ -83,7 +90,8 @@ def name_sources(
     for number, swing in enumerate([*driven, *withheld, *level]):
         hz = next((hz for hz in found if same_swing(hz, swing.frequency_hz)), swing.frequency_hz)
         if hz not in found and len(found) < MAX_SOUGHT and number < len(driven):
-            found[hz] = find_source({area: _at(own, hz) for area, own in swings.items()}, lines)
+            flows = {area: _at(own, hz) for area, own in swings.items()}
+            found[hz] = _source_among(flows, lines, silent, sizes_mw_at(hz))
         if source := found.get(hz):
             swing.source, swing.source_areas = source, [source.area]
 
@@ -93,7 +101,21 @@ def _at(swings: list[SwingFlows], hz: float) -> Flows:
     return min(near, key=lambda swing: abs(swing.hz - hz)).flows if near else ()
 
 
-def find_source(flows: Mapping[int, Flows], lines: Lines) -> Source | None:
+def _source_among(
+    flows: Mapping[int, Flows], lines: Lines, silent: Set[int], sizes_mw: Mapping[int, float]
+) -> Source | None:
+    """An area sends no flows for a swing that it sees dying away. If it swings more than the
+    source does, it may be the source, or absorb what shows that the source is not metered."""
+    unheard_mw = {area: mw for area, mw in sizes_mw.items() if not flows.get(area)}
+    source = find_source(flows, lines, {*silent, *unheard_mw})
+    if source and max(unheard_mw.values(), default=0) > sizes_mw.get(source.area, 0):
+        return None
+    return source
+
+
+def find_source(
+    flows: Mapping[int, Flows], lines: Lines, unheard: Set[int] = frozenset()
+) -> Source | None:
     """From each area's flows at one swing's frequency.
 
     A current with no stated direction counts outwards. But an area that only draws power may be a
@@ -102,43 +124,69 @@ def find_source(flows: Mapping[int, Flows], lines: Lines) -> Source | None:
     sizes = {area: max(abs(flow.mw_rad_s) for flow in own) for area, own in flows.items() if own}
     ranked = sorted(sizes, key=lambda area: (-sizes[area], area))
     flows = {area: flows[area] for area in ranked[:MAX_AREAS_WEIGHED]}
-    for area, balance in _balances(flows, lines, frozenset()).items():
-        if balance.is_contradicted():
-            del flows[area]
+    contradicted = {a for a, b in _balances(flows, lines, set()).items() if b.is_contradicted()}
+    flows = {area: own for area, own in flows.items() if area not in contradicted}
     in_doubt = {
         area
         for area, own in flows.items()
         if not lines.get(area) and all(flow.draws_power for flow in own)
     }
-    source = _clear_winner(flows, lines, frozenset())
+    source = _clear_winner(flows, lines, frozenset(), bool(unheard))
     if source is None or source.area in in_doubt:
         return None
-    other = _clear_winner(flows, lines, in_doubt) if in_doubt else None
-    return source if other is None or other.area == source.area else None
+    other = _clear_winner(flows, lines, in_doubt, bool(unheard)) if in_doubt else None
+    if other is not None and other.area != source.area:
+        return None
+    neighbours, unknown = _neighbours(source.area, lines), {*unheard, *ranked[MAX_AREAS_WEIGHED:]}
+    # One that feeds it over a line which it does not meter may be the true source.
+    if (neighbours - _balances(flows, lines, set())[source.area].own.keys()) & unheard:
+        return None
+    source.corroborated &= not neighbours & (unknown | contradicted)
+    return source
 
 
-def _clear_winner(flows: Mapping[int, Flows], lines: Lines, inwards: Set[int]) -> Source | None:
+def _neighbours(area: int, lines: Lines) -> set[int]:
+    found = {other for other, own in lines.items() if any(line.to_area == area for line in own)}
+    found.update(line.to_area for line in lines.get(area, ()) if line.to_area is not None)
+    return found - {area}
+
+
+def _clear_winner(
+    flows: Mapping[int, Flows], lines: Lines, inwards: Set[int], any_unheard: bool
+) -> Source | None:
     if not (balances := _balances(flows, lines, inwards)):
         return None
     first, second, *_ = sorted([0.0, *(b.outflow for b in balances.values())], reverse=True)
+    if any_unheard:  # so nothing that arrives is known to come from outside the metered grid
+        first = second = math.inf
     supplies = {
         area: balance.supply(second if balance.outflow == first else first)
         for area, balance in balances.items()
     }
-    area = max(supplies, key=supplies.__getitem__)
-    supply, winner = supplies.pop(area), balances.pop(area)
-    rival = max([0.0, *supplies.values()])
-    # If the others absorb much more than it supplies, the true source is not metered.
-    absorbed = sum(balance.absorbed for balance in balances.values())
-    is_clear = supply > LEAST_SHARE * absorbed and supply >= CLEAR_MARGIN * rival
-    if not (is_clear and winner.is_measurable):
-        return None
-    return Source(
-        area=area,
-        terminal=max(flows[area], key=lambda flow: abs(flow.mw_rad_s)).terminal,
-        margin=MAX_MARGIN if supply >= MAX_MARGIN * rival else round(supply / rival, 1),
-        corroborated=2 * winner.corroborated_supply() >= supply,
-    )
+    ranked = sorted(supplies, key=supplies.__getitem__, reverse=True)
+
+    def standing_out(place: int) -> Source | None:
+        """The area in that place, if it is clear of those below it."""
+        area, *others = ranked[place:]
+        supply, winner = supplies[area], balances[area]
+        rival = max([0.0, *(supplies[other] for other in others)])
+        # If the others absorb much more than it supplies, the true source is not metered.
+        absorbed = sum(balances[other].absorbed for other in others)
+        is_clear = supply > LEAST_SHARE * absorbed and supply >= CLEAR_MARGIN * rival
+        if not (is_clear and winner.is_measurable):
+            return None
+        return Source(
+            area=area,
+            terminal=max(flows[area], key=lambda flow: abs(flow.mw_rad_s)).terminal,
+            margin=MAX_MARGIN if supply >= MAX_MARGIN * rival else round(supply / rival, 1),
+            corroborated=2 * winner.corroborated_supply() >= supply,
+        )
+
+    if (source := standing_out(0)) is None or source.corroborated:
+        return source
+    # One area's word, however large, does not displace a source that others confirm.
+    below = (standing_out(place) for place, a in enumerate(ranked) if place and supplies[a] > 0)
+    return None if any(other and other.corroborated for other in below) else source
 
 
 def _balances(flows: Mapping[int, Flows], lines: Lines, inwards: Set[int]) -> dict[int, _Balance]:

@@ -1,6 +1,6 @@
 """Finds islands: areas that keep running at another frequency than the rest."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -12,6 +12,9 @@ from swingwatch.estimator.tuning.warnings import ISLAND_OVER_USUAL
 from swingwatch.record import Notice
 
 MAX_PARTS = 8
+# An island's change can match the grid's by chance, for some windows in a row. So each area has a
+# count, which rises by how far it strays in a window, and falls by 1 if it follows.
+MOST_STRAYED, SURE_STRAYED = 15, 3
 
 
 def _offsets_hz(estimates: LocalEstimates) -> Floats:
@@ -44,31 +47,60 @@ def islands(estimates: LocalEstimates) -> list[Ints]:
 
 
 def split_notices(
-    estimates: LocalEstimates, roster: list[int], hostile: int, told: Sequence[Notice] = ()
+    estimates: LocalEstimates,
+    roster: list[int],
+    hostile: int,
+    told: Sequence[Notice] = (),
+    strayed: Mapping[int, int] | None = None,
 ) -> list[Notice]:
-    """For each island that has an area which `told` lacks. Its swings have notices of their own."""
+    """For each island that has an area which `told` lacks. Its swings have notices of their own.
+
+    `strayed` is `count_strays` as of the window before.
+    """
+    if not (parts := islands(estimates)):
+        return []
     named = {area for notice in told if notice.kind == "split" for area in notice.areas}
+    has_strayed = [(strayed or {}).get(area, 0) >= SURE_STRAYED for area in roster]
+    is_apart = (_strays(estimates, hostile) >= 1) | has_strayed
     notices = [
-        _notice(estimates, rows, roster, hostile)
-        for rows in islands(estimates)
-        if len(rows) > hostile or not _follow_the_grid(estimates, rows, hostile)
+        # Liars can copy the offset of one wrong clock, but over 2f areas have over f honest ones.
+        _notice(estimates, rows, roster, hostile, apart > hostile or len(rows) > 2 * hostile)
+        for rows in parts
+        if (apart := int(is_apart[rows].sum())) or len(rows) > hostile
     ]
     return [notice for notice in notices if not named.issuperset(notice.areas)]
 
 
-def _follow_the_grid(estimates: LocalEstimates, rows: Ints, hostile: int) -> bool:
-    """A wrong clock shifts an area's frequency, which still rises and falls with the grid's."""
+def count_strays(
+    estimates: LocalEstimates, roster: list[int], hostile: int, before: Mapping[int, int]
+) -> dict[int, int]:
+    """For the areas that are off the grid's frequency now."""
+    if not len(rows := np.flatnonzero(_offsets_hz(estimates))):
+        return {}
+    strays = _strays(estimates, hostile)
+    steps = np.where(strays >= 1, strays.clip(max=SURE_STRAYED + 1), -1)
+    counts = {roster[row]: before.get(roster[row], 0) + int(steps[row]) for row in rows}
+    return {area: min(count, MOST_STRAYED) for area, count in counts.items() if count > 0}
+
+
+def _strays(estimates: LocalEstimates, hostile: int) -> Floats:
+    """How far each area's change is from the grid's, where 1 is more than noise explains.
+
+    A wrong clock shifts an area's frequency, which still rises and falls with the grid's.
+    """
     changes_hz = np.diff(estimates.means_hz)[:, 0]
     strays_hz = abs(changes_hz - np.nanmedian(changes_hz))
     main_hz = strays_hz[_offsets_hz(estimates) == 0]
     # Liars can lift the first figure to the furthest honest area's, but not the second.
     usual_hz = np.minimum(backed(main_hz, hostile), 2 * backed(main_hz, 2 * hostile))
-    return bool((strays_hz[rows] < ISLAND_OVER_USUAL * usual_hz).all())
+    with np.errstate(divide="ignore", invalid="ignore"):  # with no usual figure, all stray
+        return np.asarray(np.nan_to_num(strays_hz / (ISLAND_OVER_USUAL * usual_hz), nan=1))
 
 
-def _notice(estimates: LocalEstimates, rows: Ints, roster: list[int], hostile: int) -> Notice:
+def _notice(
+    estimates: LocalEstimates, rows: Ints, roster: list[int], hostile: int, is_confirmed: bool
+) -> Notice:
     """It gives the island's gravest swing: if it is confirmed, after the `hostile` gravest."""
-    is_confirmed = len(rows) > hostile
     swings, doubted = estimates.swings[rows], hostile * is_confirmed
     own = swings[np.arange(len(rows)), np.lexsort((swings["mhz"], swings["kind"]))[:, -1]]
     gravest_first = own[np.lexsort((own["mhz"], own["kind"]))[::-1]]

@@ -220,6 +220,9 @@ def _most_witnesses(flags: Flags, peak: Peak, hostile: int) -> bool:
 
 
 def _disturbed(estimates: LocalEstimates, hostile: int) -> float:
-    """The areas that saw a disturbance in the last seconds, as a share of a quorum, up to 1."""
+    """The areas that saw a disturbance in the last seconds, as a share of a quorum, up to 1.
+
+    It is 0 if all of them may lie.
+    """
     disturbed = estimates.in_state("disturbance_in_progress")
-    return min(disturbed / quorum(len(estimates.valid), hostile), 1)
+    return min(disturbed / quorum(len(estimates.valid), hostile), 1) * (disturbed > hostile)

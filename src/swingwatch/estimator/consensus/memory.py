@@ -66,6 +66,7 @@ class Memory(Struct, array_like=True):
     suspicion: dict[int, int] = {}  # by area; absent means none
     history: SwingHistory = field(default_factory=SwingHistory)
     repeats: bytes = b""  # by row of the roster: for how many windows it has repeated its votes
+    strayed: dict[int, int] = {}  # by area: the evidence that it is in an island
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

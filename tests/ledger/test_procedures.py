@@ -4,6 +4,7 @@ import resource
 import shutil
 import time
 from functools import partial
+from signal import SIGKILL
 
 import pytest
 from support.site import fetch, within
@@ -67,3 +68,12 @@ def test_up_works_under_a_cap_on_the_address_space_or_says_why_not(site, limit_g
     site.up("--areas", 4, preexec_fn=cap)
     within(60, lambda: site.latest() or site.ended())
     assert site.latest() if limit_gib == 8 else "ulimit -v" in site.printed("up")
+
+
+def test_a_machine_can_be_restarted_while_another_is_gone(site):
+    site.launch()
+    site.stop("c", how=SIGKILL)
+    for machine in "ab":
+        time.sleep(3)
+        site.restart(machine)
+        assert within(45, lambda: "The ledger has a quorum" in site.ledger("status")[1])

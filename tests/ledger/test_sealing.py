@@ -5,8 +5,18 @@ from contextlib import aclosing, suppress
 
 import pytest
 from support.archive import open_rig
-from support.ledger import FIRST_END, append_refusals, eventually, live_ledger, refusal
+from support.ledger import (
+    FIRST_END,
+    after_loss,
+    append_refusals,
+    complains,
+    eventually,
+    live_ledger,
+    operate,
+    refusal,
+)
 
+from swingwatch.config import save_config
 from swingwatch.ledger import keys, upkeep
 from swingwatch.ledger.chain import Fenced, Unavailable
 from swingwatch.ledger.members import status_of
@@ -125,3 +135,20 @@ async def test_a_full_ledger_takes_records_as_soon_as_one_segment_is_sealed(stor
         stores.start()
         head = await ledger.append(full, [refusal(full.sequence - 1)], b"", timeout_s=30)
         assert await ledger.verify_chain() == head
+
+
+@pytest.mark.slow
+async def test_a_full_ledger_can_be_recovered(stores):
+    save_config(stores.root, stores.config)
+    async with live_ledger(stores.root, stores.config) as cluster:
+        async with cluster.client() as ledger:
+            full = await fill(cluster, ledger)
+        last = await cluster.leader()
+        await cluster.stop(*cluster.names)
+        for name in set(cluster.names) - {last}:
+            cluster.wipe(name)
+        cluster.start(*cluster.names)
+        await complains(cluster, last, "ledger recover")
+        assert await operate(cluster, "recover", last, "--accept-loss") == 0
+        async with cluster.client() as ledger:
+            assert await ledger.verify_chain() == after_loss(full)

@@ -12,7 +12,7 @@ from swingwatch.config import NodeContext
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import BrokenChain, Unavailable
 from swingwatch.ledger.etcd import Etcd, Json
-from swingwatch.ledger.process import EtcdProcess, peer_url
+from swingwatch.ledger.process import EtcdProcess, hard_quota_bytes, peer_url
 from swingwatch.ledger.scrub import Copy
 from swingwatch.ledger.stored import head_writes
 from swingwatch.ledger.wal import commit_whole_log
@@ -21,7 +21,7 @@ from swingwatch.net.addresses import free_port
 PATIENCE_S = 30.0
 POLL_S = 0.05
 PAUSE_S = STEP_S + 0.5  # a window closes in this time, which the lost ledger cannot have recorded
-ANY_SIZE_BYTES = 8 << 30  # etcd's largest quota
+SPARE_BYTES = 64 << 20  # beyond the database's size, since a full ledger must take the mark too
 
 
 @asynccontextmanager
@@ -50,7 +50,9 @@ async def mark_loss(context: NodeContext, binary: Path, folder: Path) -> None:
     windows and versions again. Every member must be stopped."""
     pause = asyncio.create_task(asyncio.sleep(PAUSE_S))
     commit_whole_log(folder)
-    flags = {"force-new-cluster": "true", "quota-backend-bytes": ANY_SIZE_BYTES}
+    size_bytes = (folder / "member" / "snap" / "db").stat().st_size
+    quota_bytes = max(size_bytes, hard_quota_bytes(context.config.ledger)) + SPARE_BYTES
+    flags = {"force-new-cluster": "true", "quota-backend-bytes": quota_bytes}
     async with run_apart(context, binary, folder, flags) as etcd:
         [node] = etcd.members
         try:
@@ -58,7 +60,7 @@ async def mark_loss(context: NodeContext, binary: Path, folder: Path) -> None:
         except BrokenChain as error:
             raise Unavailable(f"{folder} cannot be recovered from: {error}") from None
         if head.sequence:
-            await members.allow_writes(etcd, node)  # a full ledger must take the mark too
+            await members.allow_writes(etcd, node)
             steps = head_writes(replace(head, lost_after=head.last_window_end))
             await etcd.ask(node, "kv/txn", {"success": steps}, Json, PATIENCE_S)
     await pause

@@ -128,3 +128,12 @@ def test_the_solve_after_an_outage_of_the_ledger_knows_of_the_gap(monkeypatch):
     faults.lose_quorum(cluster, cluster.leader(), 15)
     cluster.network.run_until(cluster.network.now_s + 25)
     assert max(gaps_s) >= 10
+
+
+def test_a_swing_that_came_with_a_fault_and_has_stayed_level_is_a_tone_at_the_next():
+    def after(level_pct):
+        level = [rung(-0.5, 20, 0.4), *[rung(level_pct, 20)] * 7]
+        return told(QUIET, *FAULT, *level, *FAULT, rung(0.25, 20, 0.5))
+
+    assert after(0) == "forced"
+    assert after(0.3) == "natural"

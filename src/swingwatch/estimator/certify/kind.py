@@ -32,7 +32,14 @@ from swingwatch.estimator.certify.tones import (
     with_suspicion,
     with_tones,
 )
-from swingwatch.estimator.certify.tracks import READINGS, best_reading, decays, grows, remaining
+from swingwatch.estimator.certify.tracks import (
+    READINGS,
+    STEADY_WINDOWS,
+    best_reading,
+    decays,
+    grows,
+    remaining,
+)
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Origin, Reading, SwingTrack, Tone
 from swingwatch.estimator.model import AMPLITUDE_MHZ
@@ -127,7 +134,7 @@ def _kind(track: SwingTrack) -> Kind:
             is_like_a_tone = _levels_off(track) or _wavers_about_zero(track) or _hastens(track)
             return "natural" if is_borne_out and not is_like_a_tone else None
     may_be_a_mode = track.origin == "rung" or (track.rang and track.origin == "unknown")
-    if may_be_a_mode and _travel(best) < FAR_TRAVEL and steady_windows < READINGS / 2:
+    if may_be_a_mode and _travel(best) < FAR_TRAVEL and steady_windows < STEADY_WINDOWS:
         return None
     return "forced" if is_level and not is_rough else None
 

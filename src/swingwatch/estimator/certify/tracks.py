@@ -29,10 +29,12 @@ from swingwatch.estimator.tuning.certify import (
     SIDEBAND_HZ,
     SIDEBAND_LOUDER,
     SIDEBAND_PCT,
+    STEADY_PCT,
 )
 from swingwatch.swing import same_swing
 
 READINGS = WINDOW_S // STEP_S + 1  # so the oldest and the newest share no sample
+STEADY_WINDOWS = (READINGS + 1) // 2  # in a row, that show a swing to be steady
 FIRST_SPAN_S = 6  # of the first fit after a disturbance
 MOST_UNSEEN = READINGS // 2  # windows by which a track or a tone outlives its swing
 MAX_TRACKS = 16
@@ -46,6 +48,7 @@ def remaining(hz: float, pct: float, seconds: float) -> float:
 
 def interrupted(history: SwingHistory) -> SwingHistory:
     """A disturbance has come. What was not dying away is presumed to go on beneath it."""
+    history = structs.replace(history, tracks=list(map(_driven_if_steady, history.tracks)))
     tracks = [
         SwingTrack(track.frequency_hz, track.origin)
         for track in history.tracks
@@ -57,6 +60,15 @@ def interrupted(history: SwingHistory) -> SwingHistory:
     ]
     tones = tones_at_a_disturbance(list(filter(_may_be_a_tone, history.tracks)), earlier)
     return structs.replace(history, tracks=tracks, free_s=FIRST_SPAN_S, tones=tones[:MAX_TRACKS])
+
+
+def _driven_if_steady(track: SwingTrack) -> SwingTrack:
+    """A disturbance wipes the readings, and the rough ones that follow would pass for a mode's."""
+    latest_pct = [abs(reading.damping_pct) for reading in track.readings[-STEADY_WINDOWS:]]
+    is_steady = len(latest_pct) == STEADY_WINDOWS and max(latest_pct) < STEADY_PCT
+    return (
+        structs.replace(track, origin="driven") if track.origin == "rung" and is_steady else track
+    )
 
 
 def _is_undamped(track: SwingTrack) -> bool:

@@ -106,8 +106,9 @@ def parquet_sheets(path: Path) -> dict[str, Sheet]:
 
 def _flattened(frame: pd.DataFrame) -> pd.DataFrame:
     """Typed times become text, which keeps their zone or their lack of one."""
-    index = frame.index  # an even count says nothing, unless it counts time
-    if not isinstance(index, pd.RangeIndex) or (index.step != 1 and is_time_name(str(index.name))):
+    index = frame.index  # an even count says nothing, unless it counts time or runs backwards
+    is_count = isinstance(index, pd.RangeIndex) and index.step > 0
+    if not is_count or (index.step != 1 and is_time_name(str(index.name))):
         levels = map(frame.index.get_level_values, range(frame.index.nlevels))
         names = [own.name or ("index" if own.dtype.kind == "i" else "time") for own in levels]
         frame = frame.reset_index(names=names, allow_duplicates=True)

@@ -11,14 +11,21 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from swingwatch.phasor.readers.flags import OPC_GOOD
-from swingwatch.phasor.readers.labels import FLAGS, UNITS, Label
+from swingwatch.phasor.readers.labels import (
+    FLAGS,
+    MIXED_BAND_HZ,
+    NOMINAL_BAND_HZ,
+    UNITS,
+    Label,
+    is_near,
+)
 from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Hints, Sensor, shown, some_of
 from swingwatch.phasor.readers.timeline import Series, surveyed
 
 SPELLINGS = {"v": "V", "kv": "kV", "a": "A", "amp": "A", "ka": "kA", "hz": "Hz", "mhz": "mHz"}
 DEAD_HZ = 0, 65.536  # what PMUs without a signal report
-NOMINAL_BAND_HZ, MIXED_BAND_HZ = 2.5, 0.2
 SAME_GRID_HZ = 0.02  # between the medians of two frequencies
+APART_HZ = 0.5  # an island seldom stays further from the rest
 SYMBOLS = "PQSUVI"  # of other quantities, as in Ash_P
 
 log = logging.getLogger(__name__)
@@ -29,8 +36,9 @@ class Column:
     label: Label
     series: Series
     place: int
-    # These five are from rows spread over the whole file.
+    # These six are from rows spread over the whole file.
     typical: float  # the median size of its values that are neither zero nor missing; or 0
+    smallest: float
     largest: float
     spread: float  # of the sizes, without the tenth at each end
     zero_share: float
@@ -63,7 +71,8 @@ def columns_in(
         digest = hashlib.sha256(own).digest() if (own != own[:1]).any() else b""
         typical, largest = sizes[len(sizes) // 2], sizes[-1] if len(own) else math.nan
         spread = sizes[-1 - len(sizes) // 10] - sizes[len(sizes) // 10]
-        columns.append(Column(label, series, place, typical, largest, spread, zero_share, digest))
+        survey = typical, sizes[0], largest, spread, zero_share, digest
+        columns.append(Column(label, series, place, *survey))
         columns[-1].code = status_code * (label.quantity == "status")
     return columns
 
@@ -181,7 +190,7 @@ def _frequencies(
     chosen = by_quantity["frequency"] or by_quantity["speed"]
     strays = _strays(chosen, unlabelled)
     unlabelled = [column for column in unlabelled if column not in strays]
-    is_mixed = any(column.digest and not _is_near(column.typical) for column in unlabelled)
+    is_mixed = any(column.digest and not is_near(column.typical) for column in unlabelled)
     band_hz = MIXED_BAND_HZ if is_mixed else NOMINAL_BAND_HZ
     at_60, at_50 = (
         {c for c in chosen + unlabelled if abs(c.typical - hz) < band_hz} for hz in (60, 50)
@@ -190,6 +199,8 @@ def _frequencies(
     fitting = near - set(chosen) if len(near) > 1 or not is_mixed or hints.unit == "hz" else set()
     if hints.unit and not chosen and not fitting:
         fitting = {column for column in unlabelled if column.digest}
+    if not chosen and not hints.unit:
+        _check_apart([column for column in unlabelled if column in fitting and column.digest])
     others = [column for column in unlabelled if column not in fitting]
     if fitting and not any(column.digest for column in others):
         fitting |= {column for column in others if column.largest in DEAD_HZ}
@@ -212,13 +223,28 @@ def _frequencies(
     return chosen, [f"frequency in {unit}" if unit else "no plausible frequency" for unit in units]
 
 
+def _check_apart(columns: list[Column]) -> None:
+    """Without labels, a column that never comes near the rest may be an island, or 49 MW."""
+    usual = min(columns, key=lambda c: abs(math.remainder(c.typical, 10)), default=None)
+    for column in columns:
+        if (
+            usual
+            and max(column.smallest - usual.largest, usual.smallest - column.largest) > APART_HZ
+        ):
+            raise BadFile(
+                f"{shown(column.label.name)} stays near {column.typical:.1f}, far from"
+                f" {shown(usual.label.name)}: give --unit hz if it is an island's frequency, or add"
+                " its unit to its heading, as in '(MW)'"
+            )
+
+
 def _strays(labelled: list[Column], unlabelled: list[Column]) -> dict[Column, None]:
     """Those that are near 50 or 60 by chance, such as 49 MW or 57.7 V.
 
     Islands differ in frequency, so without labels only a column that adds a symbol to another's
     name is in doubt, as Ash_P does beside Ash.
     """
-    near = [column for column in unlabelled if _is_near(column.typical)]
+    near = [column for column in unlabelled if is_near(column.typical)]
     live = [column for column in labelled if column.digest]
     stations = {column.label.station: column for column in live or near}
     names = set(stations)
@@ -231,23 +257,33 @@ def _strays(labelled: list[Column], unlabelled: list[Column]) -> dict[Column, No
         station = _parent(name := column.label.station, names)
         return station, name.removeprefix(station)[bool(station) :].upper()
 
-    # Beside PMU E and PMU G, PMU F is not the frequency of a station that has a power PMU P.
-    lettered = {station for station, end in map(ending, near) if end in ("E", "G")}
+    def names_a_station(column: Column) -> bool:
+        station, end = ending(column)
+        is_mark = (len(end) == 1 and end not in SYMBOLS) or end.isdigit()
+        if not (is_mark and column.digest and (own := stations.get(station))):
+            return False
+        is_close = is_near(column.typical, MIXED_BAND_HZ) and abs(column.typical - own.typical) < 5
+        peers = (c for c in near if c is not column and abs(c.typical - own.typical) < 1.5)
+        return is_close or any(follows(column, other, 1) for other in (own, *peers))
+
+    # Beside a frequency PMU A, PMU F is no frequency of a station that has a power PMU P.
+    lettered = {ending(column)[0] for column in near if live and names_a_station(column)}
+    family = {c for c in near if (mark := ending(c))[0] in lettered and len(mark[1]) == 1}
+    family |= {c for c in near if (mark := ending(c))[0] in lettered and mark[1].isdigit()}
 
     def is_stray(column: Column) -> bool:
         if not live:
             parent = stations.get(re.sub("[ _.:/-][A-Za-z]$", "", column.label.station), column)
             return parent is not column and not follows(column, parent, 1 + parent.spread)
         station, end = ending(column)
+        if column in family and (len(stations) == 1 or end not in SYMBOLS):
+            return False
         if not (own := stations.get(station)):
-            return not any(follows(column, other, 1 + other.spread) for other in live)
+            return not any(follows(column, other, 1 + other.spread) for other in (*live, *family))
         if follows(column, own, 2 * own.spread):
             return False
-        is_symbol = len(end) == 1 and end in SYMBOLS and station not in lettered
-        if is_symbol or not follows(column, own, 1 + own.spread):
+        if (len(end) == 1 and end in SYMBOLS) or not follows(column, own, 1 + own.spread):
             return True
-        if len(end) == 1 or end.isdigit():  # another bus, which swings more
-            return False
         raise BadFile(
             f"{shown(column.label.name)} may be a frequency or another quantity:"
             " add its unit to its heading, as in '(Hz)' or '(MW)'"
@@ -256,17 +292,13 @@ def _strays(labelled: list[Column], unlabelled: list[Column]) -> dict[Column, No
     return dict.fromkeys(filter(is_stray, near))
 
 
-def _is_near(size_hz: float) -> bool:
-    return any(abs(size_hz - hz) < NOMINAL_BAND_HZ for hz in (50, 60))
-
-
 def _frequency_unit(column: Column, hints: Hints) -> str:
     """Sets its scale. A deviation is added to the nominal frequency. Empty if it is neither."""
     label, nominal_hz = column.label, hints.nominal or 60
     unit = hints.unit if hints.unit in ("hz", "mhz", "pu", "rad/s") else label.unit
-    if unit != "mhz" and _is_near(column.typical):
+    if unit != "mhz" and is_near(column.typical):
         return "Hz"
-    if unit not in UNITS and _is_near(column.typical / (2 * math.pi)):
+    if unit not in UNITS and is_near(column.typical / (2 * math.pi)):
         unit = "rad/s"
     elif unit not in UNITS and label.quantity == "speed":
         unit = "pu"
@@ -277,12 +309,12 @@ def _frequency_unit(column: Column, hints: Hints) -> str:
         f"per unit of {nominal_hz} Hz (--nominal)" if unit == "pu" else SPELLINGS.get(unit, unit)
     )
     is_deviation = column.typical * column.scale < NOMINAL_BAND_HZ
-    if unit == "pu" and not hints.nominal and (is_deviation or _is_near(column.typical * 60)):
+    if unit == "pu" and not hints.nominal and (is_deviation or is_near(column.typical * 60)):
         raise BadFile(f"{shown(label.name)} is per unit: give --nominal 50 or --nominal 60")
     if is_deviation:
         column.offset = nominal_hz * bool(column.digest)
         return f"{words} from nominal"
-    return words * _is_near(column.typical * column.scale)
+    return words * is_near(column.typical * column.scale)
 
 
 def _scale(column: Column, quantity: str, hints: Hints, alone: bool) -> str:

@@ -3,15 +3,16 @@
 import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from statistics import median
 
 import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import Floats
-from swingwatch.phasor.readers.labels import FLAGS, Label, is_type, is_unit, read_label
+from swingwatch.phasor.readers.labels import FLAGS, Label, is_near, is_type, is_unit, read_label
 from swingwatch.phasor.readers.source import BadFile, shown
 from swingwatch.phasor.readers.stamps import numbers
-from swingwatch.phasor.readers.timeline import TOLERATED_SHARE
+from swingwatch.phasor.readers.timeline import TOLERATED_ROWS, TOLERATED_SHARE
 
 Rows = Sequence[Sequence[str]]
 HEAD_ROWS = 100
@@ -31,6 +32,7 @@ _TAG_NAME = re.compile(
     r"(?:[ _]?(?:name|id|tag|type|code|no\.?|num|number|key|#))?|unit[ _]?id",
     re.IGNORECASE,
 )
+_COUNT_NAME = re.compile(r"(?:sample|index|row)(?:[ _]?(?:no\.?|num|number))?", re.IGNORECASE)
 _VALUE_NAME = re.compile(r"_?(?:values?|val|reading|data)(?:[ _.]?\d+)?", re.IGNORECASE)
 _CAPTION = re.compile(r"(?:signal |channel )?(?:name|station|signal|type|units?|description)s?")
 
@@ -104,9 +106,12 @@ def read_layout(sheet: Sheet, rate: float | None) -> SheetLayout:
     step, counts_rows = 0 if times else _steady_step(leading), False
     if step and not np.nansum(leading % 1) and leading[0] < 1e8:
         counts_rows = bool(rate)
-        times = [[0]] * (counts_rows or step != 1)
+        times = [[0]] * (counts_rows or abs(step) != 1)
     elif step and (not rate or leading[0] >= 1e8 or abs(abs(step) * rate - 1) < 0.25):
         times = [[0]]
+    elif rate and not times and above and _COUNT_NAME.fullmatch(above[-1][0]):  # in any order
+        counts_rows = len(set(leading[leading % 1 == 0])) == len(data)
+        times = [[0]] * counts_rows
     heads = _header_rows(above, times[0][-1] if times else 0)
     timed = {column for columns in times for column in columns}
     headings = heads[-1] if heads else [""] * len(firsts)
@@ -187,17 +192,40 @@ def _tag_by_values(
         at_once = counts.groupby(level=list(range(len(keys))), sort=False).size()
         if len(at_once) < 2 or not 1 < (ids := rows[column].nunique()) <= 1.25 * at_once.max():
             continue
+        if len(counts) - len(at_once) <= max(TOLERATED_SHARE * len(rows), TOLERATED_ROWS):
+            continue  # a few times are repeated, as at a solver's switchings
         if is_fine and len(counts) >= (1 - TOLERATED_SHARE) * len(rows.drop_duplicates()):
             return [column]
         # Under rounded stamps it may also count the frames, or be a signal with few values.
         is_steady = counts.quantile(0.98) <= counts.quantile(0.7) + 1
-        counts_frames = np.mean(np.diff(numbers(rows[column])) > 0) > 0.85 and counts.median() == 1
-        if is_steady and ids <= 1.25 * at_once.median() and not (counts_frames or rate):
+        turns = np.sign(np.diff(numbers(rows[column])))
+        counts_frames = abs(turns.mean()) > 0.7 and counts.median() == 1
+        is_id_like = is_steady and ids <= 1.25 * at_once.median() and not (counts_frames or rate)
+        if is_id_like and _parts_signals(rows, column, data):
             raise BadFile(
                 f"rows that share a time look like several stations, named by"
                 f" {shown(headings[column])}: head it 'station', or give --rate if they are one"
             )
     return []
+
+
+def _parts_signals(rows: pd.DataFrame, column: int, data: Rows) -> bool:
+    """Whether the frequencies may run more smoothly within each id than from row to row."""
+    signals = [c for c, cells in enumerate(zip(*data, strict=True)) if is_near(level_of(cells))]
+    if not (signals := [c for c in signals if c != column][:8]):
+        return True
+    values = pd.DataFrame({c: numbers(rows[c]) for c in signals})
+    ids = pd.factorize(rows[column])[0]
+    apart, together = (v.diff().abs().mean() for v in (values.groupby(ids), values))
+    if len(signals) > 1:  # the headings name stations already, so the values must speak for ids
+        return bool((apart < 0.9 * together).any())
+    return bool((apart <= together).all() or np.mean(np.diff(ids) != 0) > 0.85)
+
+
+def level_of(cells: Sequence[str]) -> float:
+    """The median of the measured values that are not zero, or 0."""
+    values = [float(cell.replace(",", ".")) for cell in cells[:20] if _is_measured(cell)]
+    return median(list(filter(None, values)) or [0])
 
 
 def _has_fraction(cell: str) -> bool:

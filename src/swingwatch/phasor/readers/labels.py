@@ -58,6 +58,7 @@ UNITS = {
 }
 _IMPLIED = {"speed": "frequency", "current_angle": "angle"}  # what their units imply
 FLAGS = ("status", "quality")
+NOMINAL_BAND_HZ, MIXED_BAND_HZ = 2.5, 0.2
 
 
 @dataclass(frozen=True)
@@ -67,6 +68,10 @@ class Label:
     quantity: str  # a key of _WORDS, or empty if the name does not tell
     unit: str = ""
     by_name_only: bool = False  # weak evidence: "Richmond VA" may be a place
+
+
+def is_near(size_hz: float, band_hz: float = NOMINAL_BAND_HZ) -> bool:
+    return any(abs(size_hz - hz) < band_hz for hz in (50, 60))
 
 
 def is_unit(cell: str) -> bool:

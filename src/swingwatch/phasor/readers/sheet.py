@@ -34,6 +34,8 @@ from swingwatch.phasor.readers.timeline import (
     TOLERATED_SHARE,
     Series,
     at_rate,
+    dates_at_rate,
+    is_falling,
     row_positions,
 )
 
@@ -99,10 +101,15 @@ class SheetReader:
                 times_s = row_positions(times_s) / rate
             elif self._hints.rate and (times.is_day_number or times_s[0] < UNIX_TIMES_S.start):
                 times_s = at_rate(over_minutes(times_s), rate)
+            elif self._hints.rate:
+                times_s = dates_at_rate(times_s, rate)
         elif block.has_minutes:
-            times_s = at_rate(np.unwrap(readings[1], period=HOUR_S), rate) - readings[1, 0]
+            times_s = at_rate(np.unwrap(readings[1], period=HOUR_S), rate)
+            times_s = times_s - min(times_s[0], times_s[-1])
         else:  # a blank row is a sample too, unless it belongs to another tag
             times_s = (np.arange(len(rows)) if tag else rows) / rate
+            if is_falling(np.unwrap(readings[1][readings[1] >= 0], period=60)):
+                times_s = times_s[-1] - times_s
         labels = {self._places[c]: self._labels[c] for c in block.columns if c in self._labels}
         # One terminal's own file names it better than a column with its number does.
         if len(self._tags) > 1 or (tag and not tag.isdigit()):
@@ -135,7 +142,8 @@ class SheetReader:
         places = [self._places[column] for column in block.columns if column in self._places]
         has_values = np.isfinite(values[:, places]).any(axis=1)
         if not (times := self._blocks[block]) and not block.has_minutes:
-            return np.where(has_values | bool(self._layout.tag_columns), 0, np.nan)[None]
+            minutes = _minutes(frame[block.time_columns[-1]]) if block.time_columns else 0
+            return np.where(has_values | bool(self._layout.tag_columns), minutes, np.nan)[None]
         cells = _time_cells(block, frame)
         readings = times.readings(cells) if times else _into_the_hour_s(cells)[None]
         self._note("rows", np.isnan(readings[0]) & has_values, cells, "its time")
@@ -174,6 +182,11 @@ class SheetReader:
             if count > (most_rows if what == "rows" else rows * len(self._labels) / 2):
                 raise BadFile(f"{self._examples[what]} ({count} {what} are like it)")
             log.warning("%s: left out %d %s; %s", self._name, count, what, self._examples[what])
+
+
+def _minutes(cells: pd.Series) -> Floats:
+    """Of stamps without seconds, which show only the order of the rows. -1 where there is none."""
+    return np.nan_to_num(numbers(cells.astype(str).str.extract(r":(\d\d)")[0]), nan=-1)
 
 
 def _into_the_hour_s(cells: pd.Series) -> Floats:

@@ -1,5 +1,6 @@
 """Labelled columns of numbers, from a sheet or COMTRADE, as sources."""
 
+import logging
 import math
 from collections import defaultdict
 from collections.abc import Sequence
@@ -28,6 +29,8 @@ from swingwatch.phasor.resample import columns_of
 
 MARGIN_S = 2  # read on each side of a span, for the filter and for rounded stamps
 
+log = logging.getLogger(__name__)
+
 
 def tables(
     name: str, station: str, columns: list[Column], hints: Hints, notes: Sequence[str]
@@ -50,7 +53,7 @@ def tables(
             timings[series] = timings[longest]
         else:
             grid = find_grid(series, spans := stretches(name, series.times_s), hints.rate)
-            _check_grid(grid, every[series], hints.rate)
+            _check_grid(name, grid, every[series], hints.rate)
             timings[series] = grid, [grid.span(*span) for span in spans]
     rates = ", ".join(dict.fromkeys(str(grid) for grid, _ in timings.values()))
     found: list[SensorSource] = []
@@ -69,17 +72,28 @@ def _check_statuses(main: Column, told: str | None) -> None:
             raise opc_in_doubt(flag.label.name)
 
 
-def _check_grid(grid: TimeGrid, column: Column, told_rate: float | None) -> None:
+def _check_rate(name: str, grid: TimeGrid, times_s: Floats, told_rate: float) -> None:
+    rate = round(1 / usual_step(np.diff(times_s)))
+    if abs(rate / told_rate - 1) <= 0.02 or not (grid.kind == "even" or is_steady(times_s)):
+        return
+    in_a_second = np.searchsorted(times_s, times_s + 0.999) - np.arange(len(times_s))
+    if rate * grid.tick_s == 1 and 0.8 < np.median(in_a_second) / told_rate < 1.03:
+        return  # that step is only the rounding, as 0.01 s is at 60 a second
+    contradiction = f"its times give {rate} rows a second, and not {told_rate:g}"
+    if times_s[-1] < UNIX_TIMES_S.start:
+        remedy = "put the unit in the times' heading, as in 'time (min)'"
+    elif abs(told_rate / rate - 1) < 0.25:
+        remedy = "remove the times if they are wrong"
+    else:  # no rounding explains it, so the rate is meant for another file
+        log.warning("%s: %s, so --rate is not used for it", name, contradiction)
+        return
+    raise BadFile(f"{contradiction}: leave out --rate, or {remedy}")
+
+
+def _check_grid(name: str, grid: TimeGrid, column: Column, told_rate: float | None) -> None:
     series = column.series
     if told_rate:
-        is_dated = series.times_s[-1] >= UNIX_TIMES_S.start  # then their unit is no guess
-        is_regular = grid.kind == "even" or is_steady(series.times_s)
-        rate = round(1 / usual_step(np.diff(series.times_s)))
-        if is_regular and not is_dated and abs(rate / told_rate - 1) > 0.02:
-            raise BadFile(
-                f"its times give {rate} rows a second, and not {told_rate:g}: leave out"
-                " --rate, or put the unit in the times' heading, as in 'time (min)'"
-            )
+        _check_rate(name, grid, series.times_s, told_rate)
     elif grid.kind == "rounded" and series.alternates(column.place, grid.rate * grid.tick_s):
         raise BadFile(
             f"the rows of {shown(column.label.name)} that share a time look like several stations:"

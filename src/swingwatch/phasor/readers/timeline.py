@@ -171,10 +171,19 @@ def usual_step(steps: Floats) -> float:
     return float(steps[(steps > usual / 2) & (steps < 1.6 * usual)].mean())
 
 
+def is_falling(times: Floats) -> bool:
+    """Whether the newest row comes first."""
+    return bool(np.nansum(np.sign(np.diff(times))) < 0)
+
+
 def row_positions(counts: Floats) -> Floats:
-    """From 0, by a count of any step that mostly rises. Absent rows leave gaps."""
+    """From 0, by a count of any step. Absent rows leave gaps."""
+    if is_falling(counts):
+        return row_positions(counts[::-1])[::-1]
     if not len(steps := np.diff(counts)) or not (steps > 0).mean() > 0.4 or np.isnan(steps).any():
         return np.arange(len(counts), dtype=np.float64)
+    if (steps < 0).mean() > TOLERATED_SHARE and (np.diff(np.sort(counts)) > 0).all():  # shuffled
+        return np.asarray(np.rint((counts - counts.min()) / usual_step(np.diff(np.sort(counts)))))
     step = usual_step(steps)
     # A fall is a wrap or a new start, unless a step beside it undoes it, as for a row out of order.
     stays = -steps > np.maximum(np.r_[steps[1:], 0], np.r_[0, steps[:-1]]).clip(0)
@@ -196,6 +205,8 @@ def is_steady(times: Floats) -> bool:
 
 def at_rate(times_s: Floats, rate: float) -> Floats:
     """Relative times as they are, unless --rate shows their form, or they are too coarse."""
+    if is_falling(times_s):
+        return at_rate(times_s[::-1], rate)[::-1]
     counted_s = np.arange(len(times_s)) / rate
     if not len(steps_s := np.diff(np.unique(times_s))):
         return counted_s
@@ -213,6 +224,17 @@ def at_rate(times_s: Floats, rate: float) -> Floats:
     if steady and fits and times_s.max() < UNIX_TIMES_S.start:
         return np.asarray((times_s.min() / step + row_positions(times_s)) / rate)
     return times_s
+
+
+def dates_at_rate(times_s: Floats, rate: float) -> Floats:
+    """Dates as they are, unless they add up the rate's step after rounding it."""
+    in_order_s = np.sort(times_s)
+    if not is_steady(in_order_s):
+        return times_s
+    step_s = usual_step(np.diff(in_order_s))
+    if not 5e-4 < abs(step_s * rate - 1) < ROUNDED_STEP:
+        return times_s
+    return np.asarray(in_order_s[0] + np.rint((times_s - in_order_s[0]) / step_s) / rate)
 
 
 def find_grid(series: Series, spans: list[Span], told_rate: float | None) -> TimeGrid:

@@ -7,12 +7,13 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from numbers import Integral, Real
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from swingwatch.arrays import WINDOW_S
+from swingwatch.arrays import UNIX_TIMES_S, WINDOW_S
 from swingwatch.config import GatewaySettings, default_hostile_budget, load_toml
 from swingwatch.errors import UserError
 from swingwatch.estimator.certify.verdict import Verdict
@@ -45,6 +46,23 @@ class Options(Hints):
     plot: FileName | None = None
     jobs: int = 1
 
+    def __post_init__(self) -> None:
+        for name, kinds in _KINDS.items():
+            if not isinstance(value := getattr(self, name), kinds):
+                raise UserError(f"{name} cannot be of the type {type(value).__name__}")
+        super().__post_init__()
+
+
+_KINDS: dict[str, Any] = {
+    **dict.fromkeys(["rate", "nominal"], Real | None),
+    **dict.fromkeys(["unit", "status", "timezone"], str | None),
+    **dict.fromkeys(["lines", "settings", "plot"], str | os.PathLike | None),
+    "area_map": str | os.PathLike | Mapping | None,
+    "without": Iterable,
+    "max_hostile": Integral | None,
+    "jobs": Integral,
+}
+
 
 class Study:
     """A recording that has been read, and the areas and span that were chosen from it."""
@@ -52,9 +70,10 @@ class Study:
     def __init__(self, given: Iterable[Any], options: Options) -> None:
         self._options = options
         self._picture = _checked_picture(Path(options.plot)) if options.plot else None
-        self._from_s = _seconds("--from", options.from_, options.timezone)
-        self._to_s = _seconds("--to", options.to, options.timezone)
+        from_, to = _time("--from", options.from_), _time("--to", options.to)
         self.recording = _read(given, options)
+        self._from_s = _seconds("--from", from_, self.recording, options.timezone)
+        self._to_s = _seconds("--to", to, self.recording, options.timezone)
         self._chosen = self.recording.between(
             -math.inf if self._from_s is None else self._from_s,
             math.inf if self._to_s is None else self._to_s,
@@ -178,16 +197,41 @@ def _alarm_settings(path: FileName | None) -> GatewaySettings:
     return load_toml(Path(path), _Description).gateway if path else GatewaySettings()
 
 
-def _seconds(option: str, time: Time | None, zone: str | None) -> float | None:
+def _time(option: str, time: Time | None) -> float | datetime | None:
     if time is None:
         return None
     with suppress(ValueError, TypeError):
         if math.isfinite(seconds := float(time)):  # type: ignore[arg-type]
             return seconds
     with suppress(ValueError):
-        stamp = datetime.fromisoformat(str(time))
-        return stamp.replace(tzinfo=stamp.tzinfo or zone_named(zone or "") or UTC).timestamp()
+        return datetime.fromisoformat(str(time))
     raise UserError(f"{option}: {time!r} is neither seconds nor an ISO 8601 time")
+
+
+def _seconds(
+    option: str, time: float | datetime | None, recording: Recording, told_zone: str | None
+) -> float | None:
+    """A time without a zone is in that of the files."""
+
+    def is_inside(time_s: float) -> bool:
+        return recording.start_s <= time_s <= recording.end_s
+
+    runs = f"the recording runs from {moment(recording.start_s)} to {moment(recording.end_s)}"
+    is_dated = recording.start_s >= UNIX_TIMES_S.start
+    if not isinstance(time, datetime):
+        if time and is_dated and time < UNIX_TIMES_S.start:
+            raise UserError(f"{option}: {runs}, so give Unix seconds or an ISO 8601 time")
+        return time
+    if not is_dated:
+        raise UserError(f"{option}: {runs}, and has no dates, so give seconds")
+    if time.tzinfo:
+        return time.timestamp()
+    zones = [zone_named(told_zone)] if told_zone else recording.zones or [UTC]
+    readings_s = {time.replace(tzinfo=zone).timestamp() for zone in zones}
+    is_meant_as_utc = is_inside(time.replace(tzinfo=UTC).timestamp()) and not told_zone
+    if len(readings_s) > 1 or (is_meant_as_utc and not is_inside(min(readings_s))):
+        raise UserError(f"{option}: {runs}, in local time; add the zone, such as Z or -05:00")
+    return readings_s.pop()
 
 
 def _checked_picture(path: Path) -> Path:

@@ -14,6 +14,7 @@ import numpy as np
 from swingwatch.arrays import RATE_HZ, Floats, Terminals
 from swingwatch.errors import UserError
 from swingwatch.phasor.area_notes import noted_areas
+from swingwatch.phasor.readers.overlaps import Overlaps
 from swingwatch.phasor.readers.source import (
     MAX_SENSORS,
     Hints,
@@ -67,6 +68,7 @@ class Recording:
         self.spans = joined(span for source in used for span in source.spans)  # with samples
         self.start_s, self.end_s = self.spans[0][0], self.spans[-1][1]
         self._bounds = -math.inf, math.inf
+        self.zones = {zone for source in used for zone in source.zones}
         self.sensor_count = sum(map(len, self._rows.values()))
         if self.end_s - self.start_s > longest_s:
             raise UserError(
@@ -98,7 +100,7 @@ class Recording:
                 values = source.samples(rows, start_s, end_s)
                 if len(self._parts[area]) == 1:
                     return self._bounded(values, start_s, end_s)
-                merged[places] = np.fmax(merged[places], values)
+                merged[places] = np.where(np.isnan(merged[places]), values, merged[places])
         return self._bounded(merged, start_s, end_s)
 
     def sensor_names(self, area: int) -> list[str]:
@@ -123,7 +125,7 @@ class Recording:
             wanted = [at for place, _ in pairs for at in range(firsts[place], firsts[place + 1])]
             if wanted and _shared_s(_extent(source), (start_s, end_s)) > 0:
                 values = source.terminals([row for _, row in pairs], start_s, end_s)
-                merged[:, wanted] = np.fmax(merged[:, wanted], values)
+                merged[:, wanted] = np.where(np.isnan(merged[0, wanted]), values, merged[:, wanted])
         return Terminals(names, *self._bounded(merged, start_s, end_s))
 
     def describe(self) -> list[str]:
@@ -190,6 +192,7 @@ class _Sensors:
         self.rows: list[_Row] = []
         self._by_name: dict[tuple[str, str], _Row] = {}
         self._by_digest: dict[bytes, _Row] = {}
+        self._overlaps = Overlaps()
 
     def add(self, path: Path, source: SensorSource) -> None:
         twins = []
@@ -208,10 +211,11 @@ class _Sensors:
             log.warning("%s: %d stations repeat another's values: %s", path, len(twins), twins[0])
 
     def _row_for(self, path: Path, source: SensorSource, sensor: Sensor) -> _Row:
-        """The same name at another time continues a sensor. At the same time, it is another."""
+        """The same name at another time continues a sensor. So do the same values at one time."""
         station, repeats = sensor.station, 1
         while row := self._by_name.get((station, sensor.channel)):
-            if not any(_mostly_overlap(source, other) for other, _ in row.parts):
+            if not any(self._overlaps.differ(sensor, source, other) for other, _ in row.parts):
+                row.sensor = row.sensor if row.sensor.terminals else sensor
                 return row
             repeats += 1
             station = f"{sensor.station} ({repeats})"
@@ -222,11 +226,6 @@ class _Sensors:
 
 def _is_copy_of(name: str, original: str) -> bool:
     return bool(re.fullmatch(rf"(?:copy of )?{re.escape(original)}(?:[\W_].*)?", name, re.I))
-
-
-def _mostly_overlap(one: SensorSource, other: SensorSource) -> bool:
-    spans = _extent(one), _extent(other)
-    return 2 * _shared_s(*spans) > min(end_s - start_s for start_s, end_s in spans)
 
 
 def _by_source(rows: list[_Row]) -> dict[SensorSource, tuple[list[int], list[int]]]:

@@ -27,7 +27,7 @@ def frame_sheet(frames: Callable[[], Iterable[pd.DataFrame]]) -> Sheet:
     first = _flattened(next(iter(frames()), pd.DataFrame()))
     if first.empty:
         raise BadFile("it has no samples")
-    return Sheet([list(map(str, first.columns))], _as_text(first[:HEAD_ROWS].values), numbered)
+    return Sheet([list(map(_heading, first.columns))], _as_text(first[:HEAD_ROWS].values), numbered)
 
 
 def array_sheet(samples: Any) -> Sheet:
@@ -119,6 +119,11 @@ def _flattened(frame: pd.DataFrame) -> pd.DataFrame:
             place, times.dt.total_seconds() if times.dtype.kind == "m" else times.map(str)
         )
     return frame
+
+
+def _heading(name: Any) -> str:
+    """The levels of a column's name, as in ("Ash", "frequency"), are joined."""
+    return ":".join(filter(None, map(str, name))) if isinstance(name, tuple) else str(name)
 
 
 def _as_text(rows: Any) -> list[list[str]]:

@@ -2,6 +2,7 @@
 
 import logging
 import struct
+from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, Any
@@ -11,6 +12,7 @@ import dpkt
 from swingwatch.phasor.codec.framing import FrameSplitter
 from swingwatch.phasor.readers.frames import sources_of
 from swingwatch.phasor.readers.scratch import Scratch
+from swingwatch.phasor.readers.senders import by_stream
 from swingwatch.phasor.readers.source import BadFile, SensorSource, open_binary
 
 CAPTURE_MAGICS = {
@@ -20,7 +22,10 @@ CAPTURE_MAGICS = {
 }
 MAX_FLOWS = 4096
 MAX_EARLY_SEGMENTS = 64  # after so many, the one they wait for was not captured
+MAX_BLOCK_BYTES = 64 << 20
 SEQUENCE_SPAN = 1 << 32
+_SECTION = bytes.fromhex("0a0d0d0a")
+_PACKET_HEADS = {dpkt.pcapng.PCAPNG_BT_EPB: "I8xI", dpkt.pcapng.PCAPNG_BT_PB: "H10xI"}
 _DAMAGE = (dpkt.Error, struct.error, ValueError, IndexError)
 
 log = logging.getLogger(__name__)
@@ -40,11 +45,12 @@ _IP_IN_LINK: dict[int, Callable[[bytes], Any]] = {
 
 
 def read_capture(path: Path, scratch: Scratch) -> list[SensorSource]:
-    return sources_of(path.name, frames_in_capture(path), scratch, heeds_change_bit=True)
+    return sources_of(path.name, by_stream(frames_in_capture(path)), scratch, heeds_change_bit=True)
 
 
 def frames_in_capture(path: Path) -> Iterator[tuple[str, list[bytes]]]:
-    """(sender, frames). A device may send its configuration by TCP and its data by UDP."""
+    """(sender, frames), where a sender is an address and a port, as in 7f000001:4712."""
+    udp_ports: dict[tuple[Any, ...], int] = {}
     flows: dict[tuple[Any, ...], _Flow] = {}
     with open_binary(path) as file:
         for ip in _ip_packets(path.name, file):
@@ -53,7 +59,11 @@ def frames_in_capture(path: Path) -> Iterator[tuple[str, list[bytes]]]:
             if is_tcp:
                 key = ip.src, ip.dst, segment.sport, segment.dport
             elif getattr(ip, "p", None) == dpkt.ip.IP_PROTO_UDP:
-                key = ip.src, ip.dst, None, None  # later fragments of a datagram have no ports
+                datagram = ip.src, ip.dst, getattr(ip, "id", 0)  # its later fragments have no ports
+                udp_ports[datagram] = getattr(segment, "sport", None) or udp_ports.get(datagram, 0)
+                key = ip.src, ip.dst, udp_ports[datagram], None
+                if len(udp_ports) > MAX_FLOWS:
+                    del udp_ports[next(iter(udp_ports))]
             else:
                 continue
             flow = flows[key] = flows.pop(key) if key in flows else _Flow()
@@ -61,9 +71,9 @@ def frames_in_capture(path: Path) -> Iterator[tuple[str, list[bytes]]]:
                 del flows[next(iter(flows))]
             payload = segment if isinstance(segment, bytes) else bytes(segment.data)
             if frames := flow.on_segment(segment) if is_tcp else flow.splitter.feed(payload):
-                yield ip.src.hex(), frames
+                yield f"{ip.src.hex()}:{key[2]}", frames
     for key, flow in flows.items():
-        yield key[0].hex(), flow.finish()
+        yield f"{key[0].hex()}:{key[2]}", flow.finish()
 
 
 class _Flow:
@@ -100,20 +110,52 @@ class _Flow:
 
 
 def _ip_packets(name: str, file: IO[bytes]) -> Iterator[Any]:
+    is_next_generation, unknown, count = file.read(4) == _SECTION, Counter[int](), 0
+    file.seek(0)
     try:
-        reader = dpkt.pcap.UniversalReader(file)
-    except _DAMAGE:
-        raise BadFile("its capture header is damaged") from None
-    if reader.datalink() not in _IP_IN_LINK:
-        raise BadFile(f"its link type {reader.datalink()} is not Ethernet, loopback or raw IP")
-    ip_in = _IP_IN_LINK[reader.datalink()]
-    try:
-        for _, packet in reader:
+        for link, packet in (_pcapng_packets if is_next_generation else _pcap_packets)(file):
+            count += 1
+            if link not in _IP_IN_LINK:
+                unknown[link] += 1
+                continue
             try:
-                ip = ip_in(packet)
+                ip = _IP_IN_LINK[link](packet)
             except _DAMAGE:
                 continue
             if isinstance(ip, dpkt.ip.IP | dpkt.ip6.IP6):
                 yield ip
     except (*_DAMAGE, MemoryError):
+        if not count:
+            raise BadFile("its capture header is damaged") from None
         log.warning("%s: the capture is cut short or damaged; read as far as it goes", name)
+    for link, lost in unknown.items():
+        cause = f"link type {link} is not Ethernet, loopback or raw IP"
+        if unknown.total() == count:
+            raise BadFile(f"its {cause}")
+        log.warning("%s: left out %d packets whose %s", name, lost, cause)
+
+
+def _pcap_packets(file: IO[bytes]) -> Iterator[tuple[int, bytes]]:
+    reader = dpkt.pcap.Reader(file)
+    return ((reader.datalink(), packet) for _, packet in reader)
+
+
+def _pcapng_packets(file: IO[bytes]) -> Iterator[tuple[int, bytes]]:
+    """Each with its own interface's link type. dpkt's reader knows only the first interface."""
+    order, links = "<", list[int]()
+    while head := file.read(12):
+        if head[:4] == _SECTION:
+            order, links = "<" if head[8] == 0x4D else ">", []
+        kind, size = struct.unpack_from(order + "II", head)
+        if (
+            not 12 <= size <= MAX_BLOCK_BYTES
+            or len(body := head[8:] + file.read(size - 12)) < size - 8
+        ):
+            raise ValueError("a block is cut short")
+        if kind == dpkt.pcapng.PCAPNG_BT_IDB:
+            links.append(struct.unpack_from(order + "H", body)[0])
+        elif kind in _PACKET_HEADS:
+            interface, length = struct.unpack_from(order + _PACKET_HEADS[kind], body)
+            yield links[interface], body[20 : 20 + length]
+        elif kind == dpkt.pcapng.PCAPNG_BT_SPB:
+            yield links[0], body[4:-4]

@@ -13,13 +13,23 @@ import numpy as np
 from swingwatch.phasor.readers.flags import OPC_GOOD
 from swingwatch.phasor.readers.labels import (
     FLAGS,
+    MAINS,
     MIXED_BAND_HZ,
     NOMINAL_BAND_HZ,
     UNITS,
     Label,
     is_near,
+    parent_of,
 )
-from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Hints, Sensor, shown, some_of
+from swingwatch.phasor.readers.source import (
+    MAX_SENSORS,
+    BadFile,
+    Hints,
+    NoRecording,
+    Sensor,
+    shown,
+    some_of,
+)
 from swingwatch.phasor.readers.timeline import Series, surveyed
 
 SPELLINGS = {"v": "V", "kv": "kV", "a": "A", "amp": "A", "ka": "kA", "hz": "Hz", "mhz": "mHz"}
@@ -105,8 +115,8 @@ def useful_columns(labels: dict[int, Label]) -> tuple[dict[int, Label], list[str
             else label
             for column, label in labels.items()
         }  # fmt: skip
-    if not {label.quantity for label in labels.values()} & {"", "frequency", "speed", "angle"}:
-        raise BadFile(_no_frequency(list(labels.values())))
+    if not {label.quantity for label in labels.values()} & {"", *MAINS}:
+        raise NoRecording(_no_frequency(list(labels.values())))
     if len(labels) > 6 * MAX_SENSORS:
         raise BadFile(f"it has more than {MAX_SENSORS} sensors")
     useful = {column: label for column, label in labels.items() if label.quantity != "other"}
@@ -129,7 +139,7 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
     frequencies, units = _frequencies(name, by_quantity, unlabelled, hints)
     mains = frequencies or by_quantity["angle"]
     if not mains:
-        raise BadFile(_no_frequency([column.label for column in columns]))
+        raise NoRecording(_no_frequency([column.label for column in columns]))
     for quantity in ("angle", "voltage", "current", "current_angle"):
         units += [_scale(c, quantity, hints, alone=not frequencies) for c in by_quantity[quantity]]
     stations = {column.label.station for column in mains}
@@ -140,10 +150,14 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
         if label.quantity in FLAGS:
             flags[label.station].append(column)
         elif label.quantity in ("angle", "voltage"):
-            owned[_parent(label.station, stations)].setdefault(label.quantity, column)
+            owned[parent_of(label.station, stations)].setdefault(label.quantity, column)
         owned[label.station].setdefault(label.quantity, column)
     for column in columns:
-        owners = {column.label.name, column.label.station, _parent(column.label.station, stations)}
+        owners = {
+            column.label.name,
+            column.label.station,
+            parent_of(column.label.station, stations),
+        }
         column.flags = [flag for owner in owners | {""} for flag in flags.get(owner, [])]
     wirings, seen = [], Counter[str]()
     names = Counter(column.label.name for column in mains)
@@ -158,7 +172,7 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
         wirings.append(Wiring(sensor, main, angle))
     first_of = {main.label.station: w for main, w in zip(mains[::-1], wirings[::-1], strict=True)}
     for owner, own in list(owned.items()):
-        wiring = first_of.get(station := _parent(owner, stations))
+        wiring = first_of.get(station := parent_of(owner, stations))
         parts = {q: c for q, c in owned[station].items() if q in ("angle", "voltage")} | own
         has_current = {"voltage", "angle", "current", "current_angle"} <= parts.keys()
         if wiring and ("mw" in own or (has_current and parts["voltage"].label.unit != "pu")):
@@ -172,12 +186,6 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
     ]
     units += ["MW" for _ in by_quantity["mw"]]
     return wirings, [f"{words} ({count})" for words, count in Counter(units).items()]
-
-
-def _parent(owner: str, stations: set[str]) -> str:
-    """A phasor may be named after its station, as in BUS1:V1 or BUS1-P2."""
-    cuts = (owner[: match.start()] for match in reversed(list(re.finditer("[ _.:/-]|$|^", owner))))
-    return next((cut for cut in cuts if cut in stations), owner)
 
 
 def _frequencies(
@@ -225,12 +233,11 @@ def _frequencies(
 
 def _check_apart(columns: list[Column]) -> None:
     """Without labels, a column that never comes near the rest may be an island, or 49 MW."""
-    usual = min(columns, key=lambda c: abs(math.remainder(c.typical, 10)), default=None)
+    if not columns:
+        return
+    usual = min(columns, key=lambda column: abs(math.remainder(column.typical, 10)))
     for column in columns:
-        if (
-            usual
-            and max(column.smallest - usual.largest, usual.smallest - column.largest) > APART_HZ
-        ):
+        if max(column.smallest - usual.largest, usual.smallest - column.largest) > APART_HZ:
             raise BadFile(
                 f"{shown(column.label.name)} stays near {column.typical:.1f}, far from"
                 f" {shown(usual.label.name)}: give --unit hz if it is an island's frequency, or add"
@@ -254,7 +261,7 @@ def _strays(labelled: list[Column], unlabelled: list[Column]) -> dict[Column, No
         return is_level and bool(column.digest) and column.spread <= widest_hz
 
     def ending(column: Column) -> tuple[str, str]:
-        station = _parent(name := column.label.station, names)
+        station = parent_of(name := column.label.station, names)
         return station, name.removeprefix(station)[bool(station) :].upper()
 
     def names_a_station(column: Column) -> bool:

@@ -5,6 +5,7 @@ import logging
 import re
 from collections.abc import Iterator
 from dataclasses import replace
+from datetime import tzinfo
 from itertools import islice
 from pathlib import Path
 from typing import IO, Any
@@ -38,6 +39,7 @@ NO_TIMESTAMP = 0xFFFFFFFF
 MISSING_IN_ASCII = 99999
 _NUMBER_TYPES = {"BINARY": "<i2", "BINARY32": "<i4", "FLOAT32": "<f4"}
 _CFF_SECTION = re.compile(rb"--- *file type: *(\w+)", re.IGNORECASE)
+_COUNTS = re.compile(r"(\d+) *A *, *(\d+) *D", re.IGNORECASE)
 _ZONE = re.compile(r"^([+-]?)(\d{1,2}(?:h\d\d)?)$")
 _STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d:\d\d)(\.\d*)? *$", re.M)
 STAT_BITS = {"SEC1": 6, "SEC2": 7, "SEC3": 8, "SORT": 12, "SYNC": 13, "PMUERR": 14, "DTVLD": 15}
@@ -57,7 +59,7 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSour
     is_single = plain_name(path).suffix.lower() == ".cff"
     with open_binary(path) as file:
         text = _cfg_text(file).decode("utf-8-sig", "backslashreplace")
-        text = re.sub(r"\r\n?", "\n", text).strip(PADDING.decode())
+        text = _mended(re.sub(r"\r\n?", "\n", text).strip(PADDING.decode()))
         cfg = _parse_cfg(text)
         labels, notes = useful_columns(dict(enumerate(map(_label, cfg.analog_channels))))
         stations, bits = _status_words(cfg)
@@ -69,7 +71,7 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSour
             for own, values in _chunks(cfg, data, list(labels), bits):
                 marks.append(own)
                 scratch.write(np.where(np.abs(values) > 1e30, np.nan, values).T.tobytes())
-    start_s, doubts = _start_s(cfg, text, hints)
+    start_s, doubts, zones = _start_s(cfg, text, hints)
     row_numbers, stamps = np.hstack(marks)
     if not len(stamps):
         raise BadFile("it has no samples")
@@ -86,7 +88,7 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSour
     matrix = Matrix(scratch, offset, (len(times_s), len(every)))
     columns = columns_in(Series.of(matrix, rows, times_s[rows]), every)
     return tables(
-        path.name, cfg.station_name or plain_name(path).stem, columns, hints, notes + doubts
+        path.name, cfg.station_name or plain_name(path).stem, columns, hints, notes + doubts, zones
     )
 
 
@@ -103,10 +105,36 @@ def _cfg_text(file: IO[bytes]) -> bytes:
     return b"".join(lines)
 
 
+def _mended(text: str) -> str:
+    """The library is strict about fields that are never used, and about commas in a name."""
+    lines = [line.split(",") for line in text.split("\n")]
+    if len(lines) < 3 or not (counts := _COUNTS.search(",".join(lines[1]))):
+        return text
+    has_year = len(lines[0]) > 2 and bool(re.fullmatch(r"\s*(?:\d{4})?\s*", lines[0][-1]))
+    lines[0] = _with_one_name(lines[0], 0, 2 + has_year)
+    analogs, digitals = (int(count[:7]) for count in counts.groups())
+    for at, fields in enumerate(lines[2 : 2 + analogs + digitals], 2):
+        if at - 2 >= analogs:
+            lines[at] = _with_one_name(fields, 1, 5) if fields[-1].strip() else fields
+            continue
+        if len(fields) > 10 and np.isnan(pd.to_numeric(fields[5], "coerce")):  # not its gain
+            fields = _with_one_name(fields, 1, 13 if len(fields) >= 13 else 10)
+        lines[at] = fields[:8] + [field.strip() or "0" for field in fields[8:]]
+    if lines[0][-1].strip() == "2013" and lines[-3][0].strip().upper() in ("ASCII", *_NUMBER_TYPES):
+        lines.append(["0", "0"])  # the clock's quality
+    return "\n".join(map(",".join, lines))
+
+
+def _with_one_name(fields: list[str], place: int, count: int) -> list[str]:
+    """Any fields beyond `count` are parts of the name at that place."""
+    end = place + 1 + max(len(fields) - count, 0)
+    return [*fields[:place], " ".join(map(str.strip, fields[place:end])), *fields[end:]]
+
+
 def _parse_cfg(text: str) -> Any:
     """The library reads few forms of a date, so it is given one with as many decimals."""
     text = _STAMP_LINE.sub(lambda line: "01/01/2000,00:00:00" + (line[3] or ".0"), text)
-    counts = re.search(r"(\d+) *A *, *(\d+) *D", text, re.IGNORECASE)
+    counts = _COUNTS.search(text)
     if not counts or max(map(len, counts.groups())) > 6:
         raise BadFile("it is not a COMTRADE configuration: line 2 must count the channels")
     cfg = comtrade.Cfg(ignore_warnings=True)
@@ -146,7 +174,7 @@ def _status_words(cfg: Any) -> tuple[list[str], list[tuple[int, int, int]]]:
     return list(stations), bits
 
 
-def _start_s(cfg: Any, text: str, hints: Hints) -> tuple[float, list[str]]:
+def _start_s(cfg: Any, text: str, hints: Hints) -> tuple[float, list[str], set[tzinfo]]:
     """In Unix seconds, or 0 without a date. The 2013 revision gives the zone."""
     last_lines = text.splitlines()[-2].split(",")
     if cfg.rev_year == "2013" and len(last_lines) == 2 and (zone := _ZONE.match(last_lines[0])):
@@ -157,7 +185,9 @@ def _start_s(cfg: Any, text: str, hints: Hints) -> tuple[float, list[str]]:
     start = pd.Series([f"{line[1]} {line[2]}{line[3] or ''}" if line else ""])
     column = TimeColumn("", start, hints)
     start_s = float(column.seconds(column.readings(start))[0])
-    return (start_s, list(column.doubts)) if start_s > 0 else (0.0, ["it has no start date"])
+    if not start_s > 0:
+        return 0.0, ["it has no start date"], set()
+    return start_s, list(column.doubts), column.zones
 
 
 def _chunks(

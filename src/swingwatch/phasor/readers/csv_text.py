@@ -13,7 +13,7 @@ from statistics import median_low
 import pandas as pd
 
 from swingwatch.phasor.readers.header import HEAD_ROWS, Sheet, first_data_row, is_split_stamp
-from swingwatch.phasor.readers.source import BadFile, block_rows, open_binary, read_as
+from swingwatch.phasor.readers.source import BadFile, NoRecording, block_rows, open_binary, read_as
 
 MAX_LINE_CHARACTERS = 8 << 20
 DELIMITERS = "\t;|, "  # commas come late, as they may be decimal ones
@@ -26,7 +26,7 @@ def read_rows(path: Path, most: int) -> tuple[list[list[str]], str]:
     with _opened(path) as file:
         lines = [line.strip(" \n\x1a") for line in islice(iter(partial(_line, file), ""), most)]
     if any("\0" in line for line in lines):
-        raise BadFile("it is not UTF-8 text; if it is a table, save it as CSV UTF-8")
+        raise NoRecording("it is not UTF-8 text; if it is a table, save it as CSV UTF-8")
     filled = list(filter(None, lines))[-HEAD_ROWS // 2 :]
     found = Counter(mark for line in filled for mark in DELIMITERS if mark in line)
     delimiter = next((mark for mark in DELIMITERS if 2 * found[mark] > len(filled)), ",")

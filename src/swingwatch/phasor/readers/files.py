@@ -26,6 +26,7 @@ from swingwatch.phasor.readers.source import (
     MAX_SENSORS,
     BadFile,
     Hints,
+    NoRecording,
     SensorSource,
     open_binary,
     plain_name,
@@ -33,6 +34,7 @@ from swingwatch.phasor.readers.source import (
 )
 
 TOO_LARGE = f"it holds more than {MAX_FILE_BYTES >> 30} GiB; split it by time"
+NOTE_BYTES = 1000  # too few for a window's samples
 ENCRYPTED = 1  # a zip member's flag
 NOT_RECORDINGS = ("", ".hdr", ".inf", ".md", ".pdf", ".png", ".jpg", ".docx", ".json", ".m", ".zip")
 _SHEETS = {b"MATL": binary_tables.matlab_sheets, b"PAR1": binary_tables.parquet_sheets}
@@ -53,13 +55,11 @@ def read_samples(samples: Any, hints: Hints) -> list[tuple[Path, SensorSource]]:
         ]
 
 
-def read_files(
-    paths: Iterable[Path], hints: Hints, scratch: Scratch | None = None, inside: Path | None = None
-) -> Iterator[tuple[Path, SensorSource]]:
-    scratch = scratch or Scratch()
+def read_files(paths: Iterable[Path], hints: Hints) -> Iterator[tuple[Path, SensorSource]]:
+    scratch = Scratch()
     for path in dict.fromkeys(_main_file(Path(path)) for path in paths):
-        with reading(inside / path.name if inside else path):
-            yield from _read(path, hints, scratch, may_unzip=not inside)
+        with reading(path):
+            yield from _read(path, hints, scratch, may_unzip=True)
 
 
 @contextmanager
@@ -123,7 +123,7 @@ def _read_sheets(
         except BadFile as error:
             errors[title] = error
     if not sources:
-        raise next(iter(errors.values()), BadFile("no sheet has rows with a time and a value"))
+        raise next(iter(errors.values()), NoRecording("no sheet has rows with a time and a value"))
     for title, cause in errors.items():
         log.warning("%s: left out the sheet %s: %s", path.name, shown(title), cause)
     return sources
@@ -153,4 +153,18 @@ def _unzipped(
         ZipFile(file) as bundle,
     ):
         paths = [Path(bundle.extract(member, folder)) for member in wanted]
-        yield from read_files(paths, hints, scratch, inside=path)
+        mains, skipped = dict.fromkeys(map(_main_file, paths)), {}
+        for own in mains:
+            with reading(path / own.name):
+                try:
+                    yield from _read(own, hints, scratch, may_unzip=False)
+                except BadFile as error:
+                    is_note = own.suffix.lower() != ".cfg" and own.stat().st_size < NOTE_BYTES
+                    if not (is_note or isinstance(error, NoRecording)):
+                        raise
+                    skipped[own] = error
+        if len(skipped) == len(mains):
+            with reading(path / (own := max(skipped, key=lambda own: own.stat().st_size)).name):
+                raise skipped[own]
+    for own, cause in skipped.items():
+        log.warning("%s: left out %s: %s", path.name, shown(own.name), cause)

@@ -13,7 +13,16 @@ import numpy as np
 from swingwatch.arrays import Floats, Ints
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
-from swingwatch.phasor.codec.framing import FrameSplitter, idcode_of
+from swingwatch.phasor.codec.framing import (
+    FIRST_FRAGMENT,
+    MAX_FRAGMENTS,
+    ONLY_FRAGMENT,
+    FrameSplitter,
+    Kind,
+    fragment_index,
+    idcode_of,
+    kind_of,
+)
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE
 from swingwatch.phasor.readers.scratch import Scratch
@@ -23,7 +32,7 @@ from swingwatch.phasor.readers.source import (
     SensorSource,
     open_binary,
 )
-from swingwatch.phasor.readers.timeline import stretches
+from swingwatch.phasor.readers.timeline import moment, stretches
 from swingwatch.phasor.track import Track
 from swingwatch.phasor.twins import twin_named
 from swingwatch.phasor.validity import SampleFault, faults
@@ -104,9 +113,13 @@ def sources_of(
     """`arrivals` are (sender, frames) in the order of sending."""
     decoders: dict[str, StreamDecoder] = defaultdict(lambda: StreamDecoder(heeds_change_bit))
     store = FrameStore(scratch)
+    openings: dict[str, list[bytes]] = defaultdict(list)
     for sender, frames in arrivals:
-        for idcode, own in groupby(frames, idcode_of):
-            for batch in decoders[stream := f"{sender}/{idcode}"].feed(list(own)):
+        for idcode, alike in groupby(frames, idcode_of):
+            decoder, own = decoders[stream := f"{sender}/{idcode}"], list(alike)
+            if heeds_change_bit and not decoder.frames_seen:
+                own = _with_first_frame_vouched_for(own, openings[stream])
+            for batch in decoder.feed(own):
                 store.add(stream, *batch)
     stored = list(store.parts.values())
     lost = sum(decoder.undecodable_frames + decoder.held_frames for decoder in decoders.values())
@@ -118,6 +131,14 @@ def sources_of(
             if lost
             else "it holds no C37.118 data frames"
         )
+    for stream, last in {part.stream: part for part in stored}.items():
+        if held := decoders[stream].held_frames:
+            lost -= held
+            log.warning(
+                "%s: left out the %d data frames of idcode %d after %s: their size or their change"
+                " bit shows a new configuration, which was not captured",
+                *(name, held, last.layout.configuration.idcode, moment(last.times_s[-1])),
+            )
     if lost:
         log.warning("%s: left out %d data frames that came without their configuration", name, lost)
     usable = [p for p in stored if MIN_RATE <= p.layout.configuration.rate <= MAX_STREAM_RATE]
@@ -127,6 +148,23 @@ def sources_of(
     if len(usable) < len(stored):
         log.warning("%s: left out %d streams whose %s", name, len(stored) - len(usable), slow)
     return [_FrameSource(name, part) for part in usable]
+
+
+def _with_first_frame_vouched_for(frames: list[bytes], opening: list[bytes]) -> list[bytes]:
+    """Repeats the configuration after the first data frame, whose change bit is no sign of a break.
+
+    `opening` keeps the last configuration's fragments from one call to the next.
+    """
+    for at, frame in enumerate(frames):
+        if kind_of(frame) == Kind.DATA:
+            return [*frames[: at + 1], *opening, *frames[at + 1 :]]
+        if (
+            fragment_index(frame) in (ONLY_FRAGMENT, FIRST_FRAGMENT)
+            or len(opening) == MAX_FRAGMENTS
+        ):
+            opening.clear()
+        opening.append(frame)
+    return frames
 
 
 class _FrameSource(SensorSource):

@@ -9,8 +9,9 @@ import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import Floats
+from swingwatch.phasor.readers.clocks import is_arrival, likeliest, most_even
 from swingwatch.phasor.readers.labels import FLAGS, Label, is_near, is_type, is_unit, read_label
-from swingwatch.phasor.readers.source import BadFile, shown
+from swingwatch.phasor.readers.source import BadFile, NoRecording, shown
 from swingwatch.phasor.readers.stamps import numbers
 from swingwatch.phasor.readers.timeline import TOLERATED_ROWS, TOLERATED_SHARE
 
@@ -84,7 +85,7 @@ def first_data_row(rows: Rows) -> int:
     for index, following in zip(is_data, list(is_data)[1:], strict=False):
         if is_data[index] and is_data[following]:
             return index
-    raise BadFile("it has no rows with a time and a value" if is_data else "it is empty")
+    raise NoRecording("it has no rows with a time and a value" if is_data else "it is empty")
 
 
 def is_time_name(heading: str) -> bool:
@@ -101,7 +102,7 @@ def read_layout(sheet: Sheet, rate: float | None) -> SheetLayout:
     firsts = [
         next(filter(is_value, column[:8]), "") or max(column) for column in zip(*data, strict=True)
     ]
-    times = _time_columns(above, firsts)
+    times = _time_columns(above, data, firsts)
     leading = numbers(pd.Series([row[0] for row in data]))
     step, counts_rows = 0 if times else _steady_step(leading), False
     if step and not np.nansum(leading % 1) and leading[0] < 1e8:
@@ -216,10 +217,11 @@ def _parts_signals(rows: pd.DataFrame, column: int, data: Rows) -> bool:
         return True
     values = pd.DataFrame({c: numbers(rows[c]) for c in signals})
     ids = pd.factorize(rows[column])[0]
-    apart, together = (v.diff().abs().mean() for v in (values.groupby(ids), values))
+    turns = np.r_[False, np.diff(ids) != 0]
+    apart, together = (v.diff()[turns].abs().mean() for v in (values.groupby(ids), values))
     if len(signals) > 1:  # the headings name stations already, so the values must speak for ids
-        return bool((apart < 0.9 * together).any())
-    return bool((apart <= together).all() or np.mean(np.diff(ids) != 0) > 0.85)
+        return bool((apart < 0.7 * together).any())
+    return bool((apart < 1.5 * together).all() or turns.mean() > 0.85)
 
 
 def level_of(cells: Sequence[str]) -> float:
@@ -249,19 +251,38 @@ def _mostly(test: Callable[[str], object], cells: Sequence[str]) -> bool:
     return bool(filled) and 2 * sum(map(bool, map(test, filled))) >= len(filled)
 
 
-def _time_columns(above: Rows, firsts: Sequence[str]) -> list[list[int]]:
-    """Of neighbours, such as a local and a UTC time, the first stands for all."""
+def _time_columns(above: Rows, data: Rows, firsts: Sequence[str]) -> list[list[int]]:
+    """One stands for all the clocks of the same values, such as a local and a UTC time."""
     headings = above[-1] if above else firsts  # a query's bounds may stand in every row
     firsts = ["" if h in ("_start", "_stop") else x for h, x in zip(headings, firsts, strict=True)]
     dates = [c for c, cell in enumerate(firsts) if _DATE.fullmatch(cell)]
     clocks = [c for c, cell in enumerate(firsts) if _CLOCK.fullmatch(cell) and c not in dates]
     named = [c for c in range(len(firsts)) if any(_TIME_NAME.match(row[c]) for row in above[-4:])]
-    midnight = [c for c in dates if ":" in firsts[c]]
-    found = clocks or midnight or [c for c in named if _NUMBER.fullmatch(firsts[c])]
+    named = [c for c in named if _NUMBER.fullmatch(firsts[c])]
+    named = likeliest(
+        {c: ([row[c] for row in above[-4:]], [row[c] for row in data]) for c in named}
+    )
+    if named and all(is_arrival(headings[c]) for c in clocks):
+        clocks = [] if any(not is_arrival(headings[c]) for c in named) else clocks
+    found = clocks or [c for c in dates if ":" in firsts[c]] or named
+    groups: list[list[int]] = []
+    for column in found:
+        between = range(groups[-1][-1] + 1, column) if groups else ()
+        is_beside = all(c in dates or _TAG_NAME.fullmatch(headings[c]) for c in between)
+        is_at_other_end = found == [0, len(firsts) - 1]
+        if groups and (is_beside or is_at_other_end):
+            groups[-1].append(column)
+        else:
+            groups.append([column])
+    chosen = (
+        own[0]
+        if len(own) == 1
+        else most_even({c: (headings[c], [r[c] for r in data]) for c in own})
+        for own in groups
+    )
     return [
         [*sorted(dates, key=lambda d: abs(d - c + 0.5))[: bool(re.match(r"\d+:", firsts[c]))], c]
-        for c in found
-        if c - 1 not in found
+        for c in chosen
     ]
 
 

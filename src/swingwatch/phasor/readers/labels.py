@@ -2,6 +2,8 @@
 
 import re
 import unicodedata
+from collections import Counter
+from collections.abc import Container, Mapping
 from dataclasses import dataclass, replace
 from functools import lru_cache
 
@@ -40,6 +42,7 @@ _PATTERNS = [
     )
     for quantity, words in _WORDS.items()
 ]
+_FREQUENCY_FIRST = [pattern for quantity, pattern in _PATTERNS if quantity == "frequency"][-1]
 _UNIT_IN_NAME = re.compile(r"\s*[(\[]([^()\[\]]*)[)\]]$| in (\S+)$|[ _](m?hz|deg|rad|pu|kv)$", re.I)
 _PADDING = re.compile(
     r"^\[\d+\] *|^'|^\d+ - |(?<=\w)[ _.:-]+value$", re.IGNORECASE
@@ -58,6 +61,7 @@ UNITS = {
 }
 _IMPLIED = {"speed": "frequency", "current_angle": "angle"}  # what their units imply
 FLAGS = ("status", "quality")
+MAINS = ("frequency", "speed", "angle")  # what a sensor can be read from
 NOMINAL_BAND_HZ, MIXED_BAND_HZ = 2.5, 0.2
 
 
@@ -86,7 +90,7 @@ def is_type(cell: str) -> bool:
 
 @lru_cache(maxsize=256)
 def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
-    stem, unit = _PADDING.sub("", unicodedata.normalize("NFKC", name)), _bare(unit_cell)
+    stem, unit = _stem(name), _bare(unit_cell)
     if (match := _UNIT_IN_NAME.search(stem)) and is_unit(written := match[match.lastindex or 0]):
         stem, unit = stem[: match.start()], unit or _bare(written)
     label = _from_name(name, stem, unit)
@@ -105,8 +109,44 @@ def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
     return label if agrees else replace(label, quantity=by_unit)
 
 
-def _from_name(name: str, stem: str, unit: str) -> Label:
-    for quantity, pattern in _PATTERNS:
+def parent_of(owner: str, stations: Container[str]) -> str:
+    """A phasor may be named after its station, as in BUS1:V1 or BUS1-P2."""
+    cuts = (owner[: match.start()] for match in reversed(list(re.finditer("[ _.:/-]|$|^", owner))))
+    return next((cut for cut in cuts if cut in stations), owner)
+
+
+def as_values_show(labels: dict[int, Label], levels: Mapping[int, float]) -> dict[int, Label]:
+    """A word in a place's name, as in Flag Creek, is no quantity if the values are a frequency's.
+
+    A station's other quantities may be near 50 or 60 too, so it must have no other column.
+    """
+    owners = Counter(label.station for label in labels.values())
+    stations = {label.station for label in labels.values() if label.quantity == "frequency"}
+
+    def shown_by(label: Label, level: float) -> Label:
+        if not (label.by_name_only and label.station) or label.quantity in ("frequency", "speed"):
+            return label
+        stem = _stem(label.name)
+        if is_near(level) and _FREQUENCY_FIRST.match(stem) and not is_type(label.station):
+            own = _from_name(label.name, stem, "", [("frequency", _FREQUENCY_FIRST)])
+            is_part = parent_of(own.station, stations) in stations
+            return label if is_part else own
+        is_alone = owners[label.station] == 1 and parent_of(label.station, stations) not in stations
+        is_setting = label.quantity == "other" and not level % 1  # such as a nominal frequency
+        is_place = is_near(level, MIXED_BAND_HZ) and is_alone and not is_setting
+        return Label(label.name, stem, "") if is_place else label
+
+    return {column: shown_by(label, levels[column]) for column, label in labels.items()}
+
+
+def _stem(name: str) -> str:
+    return _PADDING.sub("", unicodedata.normalize("NFKC", name))
+
+
+def _from_name(
+    name: str, stem: str, unit: str, patterns: list[tuple[str, re.Pattern[str]]] = _PATTERNS
+) -> Label:
+    for quantity, pattern in patterns:
         if match := pattern.search(stem):
             station = _PHASOR_PART.sub("-P", pattern.sub("", stem, 1).strip(_SEPARATORS))
             station = f"station {station}" if station.isdigit() and not match.start() else station

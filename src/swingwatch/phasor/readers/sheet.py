@@ -10,13 +10,14 @@ import pandas as pd
 from swingwatch.arrays import UNIX_TIMES_S, Flags, Floats, Ints
 from swingwatch.phasor.readers.columns import Column, columns_in, useful_columns
 from swingwatch.phasor.readers.flags import StatusCells, word_code
-from swingwatch.phasor.readers.header import Block, Sheet, read_layout, tagged
-from swingwatch.phasor.readers.labels import FLAGS
+from swingwatch.phasor.readers.header import Block, Sheet, level_of, read_layout, tagged
+from swingwatch.phasor.readers.labels import FLAGS, MAINS, as_values_show, is_near
 from swingwatch.phasor.readers.scratch import Matrix, Scratch
 from swingwatch.phasor.readers.source import (
     MAX_SENSORS,
     BadFile,
     Hints,
+    NoRecording,
     SensorSource,
     folded,
     shown,
@@ -46,7 +47,13 @@ class SheetReader:
     def __init__(self, name: str, sheet: Sheet, hints: Hints) -> None:
         self._name, self._sheet, self._hints = name, sheet, hints
         self._layout = layout = read_layout(sheet, hints.rate)
-        self._labels, self._notes = useful_columns(layout.labels)
+        levels = [level_of(cells) for cells in zip(*sheet.first, strict=True)]
+        labels = as_values_show(layout.labels, dict(enumerate(levels)))
+        self._labels, self._notes = useful_columns(labels)
+        if not layout.blocks[0].time_columns and not hints.rate:
+            is_labelled = any(label.quantity in MAINS for label in labels.values())
+            refusal = BadFile if is_labelled or any(map(is_near, levels)) else NoRecording
+            raise refusal("no column holds times: name one 'time', or give --rate")
         self._places = {column: place for place, column in enumerate(self._labels)}
         first = pd.DataFrame(np.array(sheet.first, object), dtype=object)
         self._blocks = {
@@ -88,7 +95,8 @@ class SheetReader:
         for block, tag in sorted(found, key=lambda key: key[0].columns[0]):
             columns += self._columns(block, tag, matrix, np.hstack(found.pop((block, tag))), code)
         doubts = {doubt: 0 for times in self._blocks.values() if times for doubt in times.doubts}
-        return tables(self._name, station, columns, self._hints, [*self._notes, *doubts])
+        zones = {zone for times in self._blocks.values() if times for zone in times.zones}
+        return tables(self._name, station, columns, self._hints, [*self._notes, *doubts], zones)
 
     def _columns(
         self, block: Block, tag: str, matrix: Matrix, readings: Floats, status_code: str
@@ -207,8 +215,6 @@ def _time_column(block: Block, first: pd.DataFrame, hints: Hints) -> TimeColumn 
         if not (is_cut and hints.rate):
             return TimeColumn(block.time_heading, cells, hints)
         block.has_minutes = bool(cells.str.match(MINUTES_AND_SECONDS).any())
-    if not hints.rate:
-        raise BadFile("no column holds times: name one 'time', or give --rate")
     return None
 
 

@@ -33,6 +33,10 @@ class BadFile(Exception):
     """The message names the cause. Whoever opened the file adds its name."""
 
 
+class NoRecording(BadFile):
+    """It is some other kind of file, such as a note or a list of stations."""
+
+
 @dataclass(frozen=True, kw_only=True)
 class Hints:
     """What a file may leave unsaid. Each is an option of `analyze`."""
@@ -73,6 +77,7 @@ class SensorSource:
     sensors: list[Sensor]
     spans: list[Span]  # the stretches that have samples, in order
     summary: str  # how it was understood: channels, units, rate
+    zones: frozenset[tzinfo] = frozenset()  # in which the file wrote its times, if it says
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         """[row, sample] in absolute Hz at RATE_HZ, NaN where missing."""

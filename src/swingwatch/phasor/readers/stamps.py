@@ -1,6 +1,7 @@
 """Time columns as people write them, in seconds."""
 
 import re
+from datetime import tzinfo
 
 import numpy as np
 import pandas as pd
@@ -17,9 +18,10 @@ _STAMP = re.compile(
     re.IGNORECASE | re.ASCII | re.VERBOSE,
 )
 _IN_HEADING = re.compile(
-    rf"(?<![A-Za-z])(?:(?:UTC|GMT) ?[-+][\d:]+|[-+]\d\d:\d\d|[A-Z][a-z]+/[A-Z]\w+"
-    rf"|{'|'.join(ZONE_HOURS)})(?![A-Za-z])"
+    rf"(?<![A-Za-z])(?=((?:UTC|GMT) ?[-+][\d:]+|[-+]\d\d:\d\d|[A-Z][A-Za-z]+(?:/[A-Z][\w-]+)+"
+    rf"|{'|'.join(ZONE_HOURS)})(?![A-Za-z]))"
 )
+_UNCLEAR_ZONE = re.compile(r"[(\[]([A-Z]{1,2}[SD]T|[ECMP]T|MES?Z|[A-Z]\w+/[A-Z]\w+)[)\]]")
 _NEGATIVE = re.compile(r"^(?:\N{MINUS SIGN}(.*)|\((.*)\)|(.*\d)-)$")
 _YEAR_LAST = re.compile(r"(\d\d?)[-/.](\d\d?)[-/.]\d{2,4}\b")
 _UNIT = re.compile(r"(?<![a-z])(?:(ms|msec|millis\w*)|(us|µs|micros\w*)|(ns|nanos\w*))(?![a-z])")
@@ -27,6 +29,7 @@ _LONG_UNIT = re.compile(r"(?:[(\[_]| in )(?:(min|minutes?)|(h|hrs?|hours?))(?:[)
 MINUTES_AND_SECONDS = r"\s*\d\d?:\d\d[.,]\d+\s*$"  # what a spreadsheet leaves of a stamp
 # Day numbers from 1982 to 2119, as spreadsheets and MATLAB count them, and that of 1970.
 DAY_NUMBERS = (30_000, 80_000, 25_569), (724_000, 774_000, 719_529)
+LONGEST_STEP_DAYS = 0.002  # between day numbers, even if they are rounded
 DOTNET_EPOCH_S = 62_135_596_800
 HOUR_S, DAY_S = 3600, 86400
 
@@ -71,19 +74,32 @@ class TimeColumn:
                 " after a spreadsheet has saved it: use yyyy-mm-dd hh:mm:ss.000, or give --rate"
             )
         self._scale_s, self._epoch_s = _numeric_form(heading, numbers(first))
-        self.is_day_number = self._scale_s == DAY_S
-        in_heading = _IN_HEADING.search(heading)
-        self._zone = zone_named(hints.timezone or (in_heading[0] if in_heading else ""))
+        self.is_day_number, self._is_checked = self._scale_s == DAY_S, False
+        named = map(zone_named, [hints.timezone or "", *_IN_HEADING.findall(heading)])
+        self._zone = next(filter(None, named), None)
+        unclear = [name for name in _UNCLEAR_ZONE.findall(heading) if not name.startswith("Date")]
+        self._unclear_zone = "".join(unclear[:1])
+        self.zones: set[tzinfo] = set()
         self._day_first = hints.day_first
         self._days: dict[tuple[str, str], float] = {}  # a number for each date and zone, or NaN
 
     def readings(self, cells: pd.Series) -> Floats:
         """[2, row]: the seconds into a day, and that day's number. NaN if a cell has no time."""
         if not self._is_text:
-            return np.array([numbers(cells) * self._scale_s - self._epoch_s, np.zeros(len(cells))])
+            values = numbers(cells)
+            self._check_day_numbers(values)
+            return np.array([values * self._scale_s - self._epoch_s, np.zeros(len(cells))])
         codes, distinct = pd.factorize(cells.astype(str).fillna(""))
         found = np.array([self._reading(cell) for cell in distinct]).reshape(-1, 2)
         return np.asarray(np.where(np.isnan(found[:, 1]), np.nan, found.T)[:, codes])
+
+    def _check_day_numbers(self, values: Floats) -> None:
+        """The first cells may all be of one time. Seconds of the day look alike, but for the step."""
+        if self.is_day_number and not self._is_checked:
+            steps = np.diff(np.unique(values[np.isfinite(values)]))
+            if len(steps) and np.median(steps) > LONGEST_STEP_DAYS:
+                self._scale_s, self._epoch_s, self.is_day_number = 1, 0, False
+        self._is_checked = True
 
     def _reading(self, cell: str) -> tuple[float, float]:
         if not (match := _STAMP.match(cell)):
@@ -109,6 +125,8 @@ class TimeColumn:
             else:
                 is_unzoned |= not (written or self._zone)
                 times_s[rows] = self._in_utc(self._midnight_s(date) + times_s[rows], written)
+        if self.is_day_number and self._zone:
+            times_s = self._in_utc(times_s, "")
         if is_unzoned:
             self.doubts["times without a zone are taken as UTC (--timezone)"] = None
             after_s = times_s[1:][np.abs(np.abs(np.diff(times_s)) - HOUR_S) <= 1]
@@ -140,8 +158,10 @@ class TimeColumn:
 
     def _in_utc(self, local_s: Floats, written: str) -> Floats:
         zone = zone_named(written.strip()) or self._zone
-        if written and not zone:
-            raise BadFile(f"the zone {shown(written)} is unclear: name it with --timezone")
+        if zone:
+            self.zones.add(zone)
+        elif unclear := written or self._unclear_zone:
+            raise BadFile(f"the zone {shown(unclear)} is unclear: name it with --timezone")
         order = -1 if np.median(np.diff(local_s, append=local_s[-1])) < 0 else 1
         try:
             local = pd.to_datetime((local_s[::order] * 1e6).astype(np.int64), unit="us")

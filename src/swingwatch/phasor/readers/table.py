@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
+from datetime import tzinfo
 from itertools import groupby
 
 import numpy as np
@@ -14,6 +15,7 @@ from swingwatch.phasor.frequency import deviation_from_angle, in_absolute_hz
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
 from swingwatch.phasor.readers.columns import Column, Wiring, nominal_of, quality_code, wire
 from swingwatch.phasor.readers.flags import OPC_GOOD, opc_in_doubt, ruled_out
+from swingwatch.phasor.readers.labels import as_values_show
 from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span, printable, shown
 from swingwatch.phasor.readers.timeline import (
     TOLERATED_SHARE,
@@ -33,11 +35,19 @@ log = logging.getLogger(__name__)
 
 
 def tables(
-    name: str, station: str, columns: list[Column], hints: Hints, notes: Sequence[str]
+    name: str,
+    station: str,
+    columns: list[Column],
+    hints: Hints,
+    notes: Sequence[str],
+    zones: set[tzinfo],
 ) -> list[SensorSource]:
     """One for each run of sensors on one grid. `station` stands in where a label names none."""
     if not columns:
         raise BadFile("it has no samples")
+    labels = {at: column.label for at, column in enumerate(columns)}
+    for at, label in as_values_show(labels, {at: columns[at].typical for at in labels}).items():
+        columns[at].label = label
     hints = replace(hints, nominal=hints.nominal or nominal_of(columns))
     wirings, channels = wire(name, columns, hints)
     if all(math.isnan(wiring.main.largest) for wiring in wirings):
@@ -61,6 +71,7 @@ def tables(
         table = Table(own := list(alike), grid, hints.nominal or 60, quality_code(columns))
         table.spans = joined({span for wiring in own for span in timings[wiring.main.series][1]})
         table.summary = "; ".join([", ".join(channels), rates, *notes])
+        table.zones = frozenset(zones)
         found.append(table)
     return found
 

@@ -1,0 +1,62 @@
+"""Which of the columns that are named or written like times hold the times of measurement."""
+
+import re
+from collections.abc import Sequence
+
+import numpy as np
+import pandas as pd
+
+from swingwatch.phasor.readers.labels import is_near
+from swingwatch.phasor.readers.source import BadFile, Hints
+from swingwatch.phasor.readers.stamps import TimeColumn, numbers
+
+Cells = Sequence[str]
+UNEVENNESS = 0.02  # of the mean step. Rounding to milliseconds causes less
+
+_ARRIVAL = re.compile(r"receiv|recv|arriv|logged|insert|ingest|(?<![a-z])rx", re.IGNORECASE)
+_TIME_WORD = re.compile(
+    r"(?:^|[^a-z]|(?-i:(?<=[a-z])(?=T)))(?:date)?time(?:stamp|tag|s|(?-i:(?=[A-Z])))?(?![a-z])"
+    r"|(?-i:[a-z]Time|^[Tt]ime[A-Z])|^\W*(?:t|ts|m?s|secs?|seconds?|soc|utc|zeit|temps|tout)\b"
+    r"|^t_",
+    re.IGNORECASE,
+)
+
+
+def is_arrival(heading: str) -> bool:
+    return bool(_ARRIVAL.search(heading))
+
+
+def likeliest(named: dict[int, tuple[Cells, Cells]]) -> list[int]:
+    """Of columns of numbers, by their headings and first cells. Latimer has a time in its name."""
+    ranks = {}
+    for column, (headings, cells) in named.items():
+        values = numbers(pd.Series(cells))
+        steps = np.diff(values := values[np.isfinite(values)])
+        is_word = any(map(_TIME_WORD.search, headings))
+        runs = len(steps) < 3 or abs(np.sign(steps).sum()) > 0.8 * np.count_nonzero(steps)
+        is_frequency = values.any() and all(map(is_near, values[values != 0]))
+        if is_word or not is_frequency or (runs and np.ptp(values) > 0.3):
+            may_run = runs or not steps.any()  # many stations' rows may come before the next time
+            ranks[column] = is_word and may_run, runs, is_word
+    best = max(ranks.values(), default=())
+    return [column for column, rank in ranks.items() if rank == best]
+
+
+def most_even(clocks: dict[int, tuple[str, Cells]]) -> int:
+    """The first, unless another has clearly more even steps. Arrivals come in bursts."""
+    order = sorted(clocks, key=lambda column: is_arrival(clocks[column][0]))
+    unevenness = {column: _unevenness(*clocks[column]) for column in order}
+    best = min(order, key=lambda column: np.nan_to_num(unevenness[column], nan=np.inf))
+    return best if unevenness[best] < unevenness[order[0]] - UNEVENNESS else order[0]
+
+
+def _unevenness(heading: str, cells: Cells) -> float:
+    """NaN if the cells do not show the step."""
+    try:
+        times_s = TimeColumn(heading, own := pd.Series(cells), Hints()).readings(own)[0]
+    except BadFile:
+        return np.nan
+    steps_s = np.diff(np.unique(times_s[np.isfinite(times_s)]))
+    if len(steps_s) < 4 or np.median(steps_s) > 0.11:
+        return np.nan
+    return float(np.abs(steps_s - np.median(steps_s)).mean() / steps_s.mean())

@@ -1,11 +1,13 @@
-# IN10: the wrong column is taken as the time
+# IN10: the wrong column was taken as the time
 
 **Found by** the model that tried files as a user would make them.
 
-**How it shows.** A column such as `Received time`, or a station such as `Latimer`, can be taken as the time.
+**How it showed.** A station `Latimer` was lost or got the file refused. A logger's `Received time` gave a peak of 26 mHz for 18.4.
 
-**Cause.** "time" is matched inside any word, and the first of two such columns wins without a look at their values.
+**Cause.** Names alone decided, and the first of two clocks stood for both.
 
-**Open.** No fix has been tried.
+**Fix.** `readers/clocks.py` ranks columns by whether time is a word of the name and whether the values run one way. Of two clocks for the same values, a time of arrival comes last, and clearly more even steps come first.
 
-**Test.** `test_in10_*` in `tests/known/test_recordings.py`, which is expected to fail.
+**Test.** `test_in10_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`, the seeded mix in `tests/phasor/test_mixed_forms.py`.
+
+**Cost.** None was seen. Evenness is judged from the first 100 rows.

@@ -1,11 +1,13 @@
-# IN11: a place name is taken for a quantity
+# IN11: a place name was taken for a quantity
 
 **Found by** the model that tried files as a user would make them.
 
-**How it shows.** A station such as `Richmond VA` or `Flag Creek` is taken for another quantity, and lost.
+**How it showed.** `Flag Creek` and `Freq Richmond VA` were lost without a word.
 
-**Cause.** A word at the end of a label beats `Freq` at its start, and a flag is never doubted.
+**Cause.** A word in the name decided, whatever the values were.
 
-**Open.** No fix has been tried.
+**Fix.** A label that rests on the name alone gives way if the values are near 50 or 60 and its station has no other column. A leading word for frequency then beats a word at the end. Tags are judged in the same way.
 
-**Test.** `test_in11_*` in `tests/known/test_recordings.py`, which is expected to fail.
+**Test.** `test_in11_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`, the seeded mix in `tests/phasor/test_mixed_forms.py`.
+
+**Cost.** None was seen.

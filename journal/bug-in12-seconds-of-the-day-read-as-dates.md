@@ -1,11 +1,13 @@
-# IN12: seconds of the day are read as dates
+# IN12: seconds of the day were read as dates
 
 **Found by** the model that tried files as a user would make them.
 
-**How it shows.** In a long table of over 100 tags, seconds of the day can be read as dates, and the file is refused. Times in minutes or hours were also read as seconds. The change for IN4 mended that, as `tests/offline/test_time_units.py` shows.
+**How it showed.** A table of 120 tags that began at 45,000 s was dated to 2023 and refused.
 
-**Cause.** Day numbers are judged from the first 100 rows, which may all have one time.
+**Cause.** The form of the times was judged from 100 rows, which all had one time.
 
-**Open** for seconds of the day. No fix has been tried for that.
+**Fix.** A guess of day numbers is checked against the step between distinct times in the first block of rows. Minutes and hours in a heading were mended with IN29.
 
-**Test.** `test_in12_*` in `tests/known/test_recordings.py`, which is expected to fail.
+**Test.** `test_in12_*` in `tests/offline/test_user_files.py`.
+
+**Cost.** None was seen.

@@ -1,11 +1,15 @@
-# IN18: the file's time zone is missed
+# IN18: the file's time zone was missed
 
 **Found by** the model that tried files as a user would make them.
 
-**How it shows.** The time zone in some headings is missed, `--from` ignores the file's zone, and an ambiguous date is guessed.
+**How it showed.** `Date/Time (EST)` and `Time (US/Eastern)` were read as UTC. `--from` was read as UTC too, and so chose another span.
 
-**Cause.** `Date/Time` is taken for a zone, `US/` is not matched, and `--from` knows only `--timezone`.
+**Cause.** Only the first candidate in a heading was tried, and `--from` knew only `--timezone`.
 
-**Open.** No fix has been tried.
+**Fix.** Every candidate is tried, and an unclear zone in brackets is refused. Day numbers get the zone too. `--from` and `--to` are in the files' zone. They are refused if they fit only as UTC, or if they are relative seconds for a dated file or a date for an undated one.
 
-**Test.** `test_in18_*` in `tests/known/test_recordings.py`, which is expected to fail.
+**Not changed.** A date that reads both ways, such as 01/02/2024, is still read by the documented rule, and the output says so. It changes no mode or amplitude, and a refusal would hit such files on 132 days of the year.
+
+**Test.** `test_in18_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+
+**Cost.** A script that gave `--from` in UTC for a file in local time must add `Z`.

@@ -6,8 +6,8 @@
 
 **Cause.** Any unlabelled column within 2.5 Hz of 50 or 60 joined the frequencies.
 
-**Fix.** Beside labelled frequencies, an unlabelled column must vary, and have the level of one of them. If its station has a frequency already, it must also have at most twice that one's range. Without any label, islands may differ in level, so only a column such as `Ash_P` beside `Ash` is checked. A frame rate and a nominal frequency are other quantities. A warning names what is left out. A table with no labels and unrelated names still cannot show which column is no frequency.
+**Fix.** Beside labelled frequencies, an unlabelled column must vary, and have the level of one of them. If its station has a frequency already, it must also have at most twice that one's range. Without any label, islands may differ in level, so only a column such as `Ash_P` beside `Ash` is checked. A frame rate and a nominal frequency are other quantities. A warning names what is left out. In a table with no labels and unrelated names, a column that never comes within 0.5 Hz of the rest is refused until it has a unit or `--unit hz` is given. One that is closer, such as 49.8 MW, has the values of an island's frequency, so nothing in the file can tell the two apart.
 
 **Test.** `test_another_quantity_near_50_or_60_is_no_station` and the seeded mix in `tests/phasor/test_mixed_forms.py`.
 
-**Cost.** An unlabelled station in another island than all the labelled ones is left out, with a warning.
+**Cost.** An unlabelled station in another island than all the labelled ones is left out, with a warning. An unlabelled island that is far off from the first row to the last needs `--unit hz`.

@@ -1,11 +1,13 @@
-# IN20: COMTRADE is refused over unused fields
+# IN20: COMTRADE was refused over unused fields
 
 **Found by** the model that tried files as a user would make them.
 
-**How it shows.** COMTRADE is refused over faults in fields that are never used.
+**How it showed.** A comma in a name, blank limits or a missing last line got the file refused.
 
-**Cause.** Every field is left to the library, which is strict about them.
+**Cause.** The library is strict about every field.
 
-**Open.** No fix has been tried.
+**Fix.** These lines are mended before the library reads them. A comma in a name becomes a space.
 
-**Test.** `test_in20_*` in `tests/known/test_recordings.py`, which is expected to fail.
+**Test.** `test_in20_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+
+**Cost.** None was seen.

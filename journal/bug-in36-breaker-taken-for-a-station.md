@@ -1,15 +1,13 @@
-# IN36: a breaker's state is taken for the name of a station
+# IN36: a breaker's state was taken for the name of a station
 
-**Found by** the second tester of the input fixes, a model. Its rank is 2.
+**Found by** the second tester of the input fixes, a model.
 
-**Promise.** `analyze` reads a table with a column for each station, and a solver's two rows at a switching.
+**How it showed.** In a table with two rows at a switching, six stations became twelve, such as `0 Ash` and `1 Ash`, and no window was certified. The fix for IN31 caused it.
 
-**Steps.** Such a table has a column `Breaker`, which goes from 1 to 0 between the two rows of the switching. Some time is repeated in the first 100 rows. Six stations become twelve, such as `0 Ash` and `1 Ash`. No window is certified, and false alarms say that half of the grid is unseen.
+**Cause.** A column was taken for ids if one single time had two of its values.
 
-**Cause.** `_tag_by_values` takes a column for ids if one single time has two of its values.
+**Fix.** It must tell apart more rows than the 2% that may repeat a time anyway.
 
-**Repeats and control.** Every run of `analyze`. With no repeated time in the first 100 rows, the mode is certified. Release 0.5.0 does not have it.
+**Test.** `test_in36_*` in `tests/offline/test_user_files.py`.
 
-**Open.** No fix has been tried.
-
-**Test.** `test_in36_*` in `tests/known/test_inputs_after_fixes.py`, which is expected to fail.
+**Cost.** None was seen.

@@ -1,15 +1,13 @@
-# IN37: stations with letters are still dropped beside `PMU F`
+# IN37: stations with letters were still dropped beside `PMU F`
 
-**Found by** the second tester of the input fixes, a model. Its rank is 2.
+**Found by** the second tester of the input fixes, a model.
 
-**Promise.** `analyze` reads each unlabelled column near 60 as a station, and names a split grid.
+**How it showed.** With F in an island, `PMU A` to `PMU E` were left out, and the emergency for the split grid was lost. The fix for IN2 caused it.
 
-**Steps.** Of `PMU A` to `PMU F`, F is in an island that is 0.1 Hz from the rest. A to E are left out with a warning, and the emergency for the split grid is lost. Also, if there is no `PMU E` or `PMU G`, then `PMU S` and `PMU U` are left out when they swing more than F.
+**Cause.** `PMU F` reads as the frequency of a station `PMU`, so the others were judged as that station's quantities.
 
-**Cause.** `PMU F` still reads as the frequency of a station `PMU`. `_strays` drops a column at another level even if its siblings show that the letters name stations.
+**Fix.** If one sibling ends in a number or in a letter that is no quantity's symbol, and is a plausible frequency, the endings name stations. All such siblings near the nominal frequency are then kept, whatever their level.
 
-**Repeats and control.** Every run of `analyze`. With `PMU 1` to `PMU 6`, all six are read. Release 0.5.0 does not have it.
+**Test.** `test_in37_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
 
-**Open.** No fix has been tried.
-
-**Test.** `test_in37_*` in `tests/known/test_inputs_after_fixes.py`, which is expected to fail.
+**Cost.** If every sibling ends in P, Q, S, U, V or I, those that do not follow F are still left out with a warning, since such a table may well be one station's.

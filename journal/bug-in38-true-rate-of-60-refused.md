@@ -1,15 +1,13 @@
-# IN38: the true `--rate 60` is refused if times have two decimals and a row is absent
+# IN38: the true `--rate 60` was refused if times had two decimals and a row was absent
 
-**Found by** the second tester of the input fixes, a model. Its rank is 3.
+**Found by** the second tester of the input fixes, a model.
 
-**Promise.** Rows may be missing, and timestamps may be rounded to 0.01 s.
+**How it showed.** The message was "its times give 100 rows a second". The fix for IN29 caused it.
 
-**Steps.** A table has 60 rows a second, with relative times of two decimals, and lacks one row. With `--rate 60`, it is refused: "its times give 100 rows a second".
+**Cause.** Steps of 0.01 and 0.02 s look like a count of hundredths with absent rows.
 
-**Cause.** Steps of 0.01 and 0.02 s pass `is_steady`, so since the fix for IN29 `_check_grid` takes 0.01 s for the step.
+**Fix.** Where the usual step is only the rounding, the rate is compared with the number of rows in a second.
 
-**Repeats and control.** Every run of `analyze`. With no absent row, it is read. Release 0.5.0 counted the rows, and gave the right mode.
+**Test.** `test_in38_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
 
-**Open.** No fix has been tried.
-
-**Test.** `test_in38_*` in `tests/known/test_inputs_after_fixes.py`, which is expected to fail.
+**Cost.** None was seen.

@@ -1,15 +1,13 @@
-# IN39: a column of whole numbers gets a wide table with rounded stamps refused
+# IN39: a column of whole numbers got a table with rounded stamps refused
 
-**Found by** the second tester of the input fixes, a model. Its rank is 3.
+**Found by** the second tester of the input fixes, a model.
 
-**Promise.** Rows that share a rounded timestamp are spread evenly.
+**How it showed.** A heartbeat bit, a flickering value or a falling frame number was said to name several stations. The fix for IN31 caused it.
 
-**Steps.** A table has a column for each of six stations, and stamps of 1 or 0.1 s. It also has a heartbeat bit, a value that flickers between 230 and 231, or a frame number with the newest row first. It is refused as several stations, until `--rate` is given.
+**Cause.** The guess rested on that column alone, and was not checked against the frequencies.
 
-**Cause.** Since the fix for IN31, `_tag_by_values` looks for ids even if the headings name the stations, and the frequencies run smoothly from row to row.
+**Fix.** At each row whose id changes, the frequency is compared with the row before and with the last row of the same id. Under headings that name stations, the table is refused only if the same id fits clearly better. A single frequency is read if the row before fits clearly better. A frame number may fall. Comparing the mean step over all rows was tried, and read four true stations as one.
 
-**Repeats and control.** Every run of `analyze`. Without that column, it is read. Release 0.5.0 does not have it.
+**Test.** `test_in39_*` in `tests/offline/test_user_files.py`, and the seeded mix in `tests/phasor/test_mixed_forms.py`.
 
-**Open.** No fix has been tried.
-
-**Test.** `test_in39_*` in `tests/known/test_inputs_after_fixes.py`, which is expected to fail.
+**Cost.** A single frequency that is only noise, beside such a column, still needs `--rate`, because it cannot show whether it is one station.

@@ -1,15 +1,13 @@
-# IN40: numbered rows that come newest first are read backwards
+# IN40: numbered rows that came newest first were read backwards
 
-**Found by** the second tester of the input fixes, a model. Its rank is 2.
+**Found by** the second tester of the input fixes, a model.
 
-**Promise.** Rows may be in any order, and no damping is quietly wrong.
+**How it showed.** With `--rate`, a ringdown of 6% was certified as −6%.
 
-**Steps.** A table has a column `sample` that falls from 2999 to 0. With `--rate 30`, a ringdown of 6% is certified as −6%, and raises an emergency.
+**Cause.** Numbers that did not mostly rise were ignored, and the rows were counted.
 
-**Cause.** `row_positions` counts the rows, without a word, if the numbers do not mostly rise.
+**Fix.** Falling numbers give the rows' positions, and so do shuffled ones that are all different. The same mistake is mended for a DataFrame's reversed index, for falling times with a rounded step, and for stamps without seconds.
 
-**Repeats and control.** Every run of `analyze`. With the oldest row first, it is right. Release 0.5.0 has it too.
+**Test.** `test_in40_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
 
-**Open.** No fix has been tried.
-
-**Test.** `test_in40_*` in `tests/known/test_inputs_after_fixes.py`, which is expected to fail.
+**Cost.** None was seen. A table with neither times nor numbers cannot show its direction.

@@ -1,15 +1,13 @@
-# IN41: `--rate` is ignored if dates add up a rounded step
+# IN41: `--rate` was ignored if dates added up a rounded step
 
-**Found by** the second tester of the input fixes, a model. Its rank is 3.
+**Found by** the second tester of the input fixes, a model.
 
-**Promise.** No frequency is quietly wrong.
+**How it showed.** Dates that rose by 0.03 s for 30 rows a second turned 0.400 Hz into 0.444 Hz.
 
-**Steps.** A table's dates and times rise by 0.03 s for 30 rows a second. With `--rate 30`, a 0.400 Hz mode is certified as 0.444 Hz, and nothing says that the times contradict the rate.
+**Cause.** Dated times were never compared with the rate.
 
-**Cause.** The fix for IN29 covers only relative times. `_check_grid` does not compare dated times with the rate.
+**Fix.** Dates that rise by exact multiples of a step within 15% of the rate's count rows, as relative times do. Up to a quarter off, they are refused. Further off, no rounding explains them, so they are used and a warning says so. Refusing those too was not taken, because one `--rate` applies to all the files of a command.
 
-**Repeats and control.** Every run of `analyze`. With relative times of the same step, it is right. Release 0.5.0 has it too.
+**Test.** `test_in41_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
 
-**Open.** No fix has been tried.
-
-**Test.** `test_in41_*` in `tests/known/test_inputs_after_fixes.py`, which is expected to fail.
+**Cost.** A dated file of 30 rows a second is now refused with `--rate 25`.

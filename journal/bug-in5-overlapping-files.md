@@ -1,11 +1,13 @@
-# IN5: overlapping files count a station twice, or mix two
+# IN5: overlapping files counted a station twice, or mixed two
 
 **Found by** the model that tried files as a user would make them.
 
-**How it shows.** Files that overlap in time can count a station twice, or mix two stations of one name into modes that do not exist.
+**How it showed.** Two exports of one event gave twelve areas and no source. Two stations of one name gave modes that do not exist.
 
-**Cause.** `phasor/recording.py` decides by the share of time that overlaps, never compares values, and takes the larger of two.
+**Cause.** The share of time that overlapped decided, and the larger of two values was taken, which rectifies a swing.
 
-**Open.** No fix has been tried.
+**Fix.** `readers/overlaps.py` compares the frequencies over the whole overlap, 10 s at a time, in every format. They are two stations if a tenth of any piece differs by more than rounding, or if they meter different lines. Of two values that agree, the first is used.
 
-**Test.** `test_in5_*` in `tests/known/test_recordings.py`, which is expected to fail.
+**Test.** `test_in5_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`, the seeded mix in `tests/phasor/test_mixed_forms.py`.
+
+**Cost.** The overlap is read once more. Exports of one station at different rates may still count as two, and stations that agree throughout their overlap count as one.

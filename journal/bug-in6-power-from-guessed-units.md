@@ -1,11 +1,13 @@
-# IN6: power rests on guessed units
+# IN6: power rested on guessed units
 
 **Found by** the model that tried files as a user would make them.
 
-**How it shows.** Power is wrong if a table gives small angles without a unit, or currents in kA or per unit.
+**How it showed.** Small angles in degrees were read as radians, which added a false emergency. Currents in kA or per unit gave a swing of 0 MW.
 
-**Cause.** Each column's unit is guessed alone, and the guess is used for power.
+**Cause.** Each column's unit was guessed alone, and the guess was used for power.
 
-**Open.** No fix has been tried.
+**Fix.** All angles without a unit share one. Their slope against the frequency shows it, or else their range or the table's other angles. Currents without a unit are amperes only if one is over 30. Otherwise, and for per-unit phasors, power is left out and a warning names the columns.
 
-**Test.** `test_in6_*` in `tests/known/test_recordings.py`, which is expected to fail.
+**Test.** `test_in6_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+
+**Cost.** Small radians against a reference bus need `--unit rad`, and small amperes need `(A)`. Secondary volts without a unit cannot be told from kV.

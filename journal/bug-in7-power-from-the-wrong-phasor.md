@@ -1,11 +1,13 @@
-# IN7: power uses the wrong phasor
+# IN7: power used the wrong phasor
 
 **Found by** the model that tried files as a user would make them.
 
-**How it shows.** Power can use the wrong phasor if a table has several phases or sequences.
+**How it showed.** With all phases or sequences in a table, 60 MW was given as 43 to 101 MW, and no source was named.
 
-**Cause.** A station gets the first voltage and the first angle that the reader meets, and labels such as `va1_m` are misread.
+**Cause.** A station got the first voltage and the first angle that came, and `va1_m` was read as an angle.
 
-**Open.** No fix has been tried.
+**Fix.** A label has a component. `readers/phasors.py` pairs each magnitude with its own angle, prefers the positive sequence, and counts each line once. Finding components by families of names, as for frames, was not taken, because it reads the lines A, B and C as phases.
 
-**Test.** `test_in7_*` in `tests/known/test_recordings.py`, which is expected to fail.
+**Test.** `test_in7_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+
+**Cost.** None was seen.

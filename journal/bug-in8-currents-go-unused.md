@@ -1,11 +1,13 @@
-# IN8: currents and reactive power go unused
+# IN8: currents and reactive power went unused
 
 **Found by** the model that tried files as a user would make them.
 
-**How it shows.** Currents in COMTRADE's phasor schema, and columns such as `Q (Mvar)`, go unused without a word.
+**How it showed.** COMTRADE's `Ash:I1` gave no terminal, and `P (MW)` with `Q (Mvar)` gave no source.
 
-**Cause.** Every COMTRADE angle is taken as a voltage's unless its name says otherwise, and `P` and `Q` stay in the station's name.
+**Cause.** Every angle was a voltage's unless its name said otherwise, and P and Q had different owners.
 
-**Open.** No fix has been tried.
+**Fix.** An angle that has a current's name is that current's. Names such as `I3` and `I1WPM` are currents. MW and Mvar are paired by their names without P and Q, or because a station has only one of each. A warning names whatever makes no terminal.
 
-**Test.** `test_in8_*` in `tests/known/test_recordings.py`, which is expected to fail.
+**Test.** `test_in8_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+
+**Cost.** None was seen.

@@ -1,6 +1,7 @@
 """One ringdown in many forms. Each is read as it was written, or refused with the remedy."""
 
 import random
+from zipfile import ZipFile
 
 import numpy as np
 import pandas as pd
@@ -91,6 +92,10 @@ def test_any_mix_of_forms_gives_the_same_samples(tmp_path, seed):
         [("Frequency", "Hz", hz.copy()), ("F", "Hz", hz.copy()), ("speed", "pu", hz / nominal)]
     )
     values[1, 100:130], present[1, 100:130] = pick([np.nan, 0]) if unit == "Hz" else np.nan, False
+    more = random.Random(-seed).choice
+    names = more([NAMES, NAMES, ["Latimer", "Flag Creek", "Richmond VA", "S_Bend"]])
+    if layout != "comtrade" and more([True, False]):
+        values[2, 40:45], present[2, 40:45] = more([-9999, values[2, 40] * 1.01]), False
     if layout == "comtrade":
         time, status = "Timestamp", "none"
     own = [{f"{name} ({unit})": row} for row in values]
@@ -98,13 +103,13 @@ def test_any_mix_of_forms_gives_the_same_samples(tmp_path, seed):
         present &= ~IS_BAD
         own = [columns | {"Status": STATUSES[status]} for columns in own]
     if layout == "comtrade":
-        channels = {f"{n} {name},{unit}": row for n, row in zip(NAMES, values, strict=True)}
+        channels = {f"{n} {name},{unit}": row for n, row in zip(names, values, strict=True)}
         given = comtrade(tmp_path, channels, TIMES_S * 1e6, rows, line_hz=nominal)
     elif layout == "long":
         time = time.replace("sample", "time")
         heading, ids = (
             pick(["station", "stream_id", "Unit"]),
-            pick([NAMES, [7.0, 9.0, 23.0, 601.0]]),
+            pick([names, [7.0, 9.0, 23.0, 601.0]]),
         )
         parts = [
             pd.DataFrame({time: TIMES[time], heading: tag} | columns)[rows]
@@ -114,9 +119,20 @@ def test_any_mix_of_forms_gives_the_same_samples(tmp_path, seed):
     else:
         if unit == "Hz" and (level := pick([None, 49.2, 57.7, 50, 60])):
             own = [columns | {"P": level + 20 * SWING_HZ[0]} for columns in own]
-        wide = {f"{n}_{k}": v for n, c in zip(NAMES, own, strict=True) for k, v in c.items()}
+        wide = {f"{n}_{k}": v for n, c in zip(names, own, strict=True) for k, v in c.items()}
         table = pd.DataFrame({time: TIMES[time]} | wide)[rows]
+        table = table.assign(Heartbeat=table.index // 15 % 2) if more([True, False]) else table
+        table = table[:: more([1, -1])]
         given = table.set_index(time) if layout == "frame" else csv(tmp_path, table)
+        if layout == "wide" and time != "sample" and more([True, False]):  # a second export
+            (tmp_path / "again").mkdir()
+            given = [given, csv(tmp_path / "again", table[20:250])]
+    if layout in ("long", "comtrade") and more([True, False]):
+        with ZipFile(tmp_path / "a.zip", "w") as bundle:
+            bundle.writestr("notes.txt", "14:02 Unit 2 tripped.\n14:05 It was reclosed.\n")
+            for path in sorted(tmp_path.glob("a.[cd]*")):
+                bundle.write(path, path.name)
+        given = tmp_path / "a.zip"
     unsaid = {"rate": 30} if time == "sample" else {}
     unsaid |= {"nominal": nominal} if unit == "pu" and layout != "comtrade" else {}
     for option in unsaid.keys() - options.keys():

@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 import pandas as pd
 
-from swingwatch.phasor.readers.labels import is_near
+from swingwatch.arrays import UNIX_TIMES_S
+from swingwatch.phasor.readers.labels import is_near, read_label
 from swingwatch.phasor.readers.source import BadFile, Hints
 from swingwatch.phasor.readers.stamps import TimeColumn, numbers
 
@@ -34,9 +35,12 @@ def likeliest(named: dict[int, tuple[Cells, Cells]]) -> list[int]:
         steps = np.diff(values := values[np.isfinite(values)])
         is_word = any(map(_TIME_WORD.search, headings))
         runs = len(steps) < 3 or abs(np.sign(steps).sum()) > 0.8 * np.count_nonzero(steps)
+        may_run = runs or not steps.any()  # many stations' rows may come before the next time
         is_frequency = values.any() and all(map(is_near, values[values != 0]))
-        if is_word or not is_frequency or (runs and np.ptp(values) > 0.3):
-            may_run = runs or not steps.any()  # many stations' rows may come before the next time
+        is_measured = any(read_label(heading).quantity for heading in headings) or (
+            is_frequency and not (runs and np.ptp(values) > 0.3)
+        )
+        if is_word or (not is_measured and (may_run or values.min() > UNIX_TIMES_S.start)):
             ranks[column] = is_word and may_run, runs, is_word
     best = max(ranks.values(), default=())
     return [column for column, rank in ranks.items() if rank == best]

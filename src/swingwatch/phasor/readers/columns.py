@@ -1,14 +1,11 @@
 """Which of a table's columns make sensors and terminals, judged by their labels and values."""
 
-import hashlib
 import logging
 import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field, replace
-
-import numpy as np
+from dataclasses import dataclass
 
 from swingwatch.phasor.readers.flags import OPC_GOOD
 from swingwatch.phasor.readers.labels import (
@@ -21,6 +18,14 @@ from swingwatch.phasor.readers.labels import (
     is_near,
     parent_of,
 )
+from swingwatch.phasor.readers.phasors import (
+    SPELLINGS,
+    Parts,
+    claim_current_angles,
+    is_noise,
+    set_units,
+    voltages_and_terminals,
+)
 from swingwatch.phasor.readers.source import (
     MAX_SENSORS,
     BadFile,
@@ -30,33 +35,14 @@ from swingwatch.phasor.readers.source import (
     shown,
     some_of,
 )
-from swingwatch.phasor.readers.timeline import Series, surveyed
+from swingwatch.phasor.readers.survey import Column
 
-SPELLINGS = {"v": "V", "kv": "kV", "a": "A", "amp": "A", "ka": "kA", "hz": "Hz", "mhz": "mHz"}
 DEAD_HZ = 0, 65.536  # what PMUs without a signal report
 SAME_GRID_HZ = 0.02  # between the medians of two frequencies
 APART_HZ = 0.5  # an island seldom stays further from the rest
 SYMBOLS = "PQSUVI"  # of other quantities, as in Ash_P
 
 log = logging.getLogger(__name__)
-
-
-@dataclass(eq=False)
-class Column:
-    label: Label
-    series: Series
-    place: int
-    # These six are from rows spread over the whole file.
-    typical: float  # the median size of its values that are neither zero nor missing; or 0
-    smallest: float
-    largest: float
-    spread: float  # of the sizes, without the tenth at each end
-    zero_share: float
-    digest: bytes  # empty if its values are all the same
-    scale: float = 1.0  # to Hz, rad, kV, A or MW
-    offset: float = 0.0
-    flags: list["Column"] = field(default_factory=list)
-    code: str = ""  # of a status, for `ruled_out`
 
 
 @dataclass
@@ -66,25 +52,7 @@ class Wiring:
     sensor: Sensor
     main: Column  # its frequency or, failing that, its angle
     angle: Column | None
-    terminals: list[dict[str, Column]] = field(default_factory=list)
-
-
-def columns_in(
-    series: Series, labels: dict[int, Label], status_code: str = "decimal"
-) -> list[Column]:
-    values = series.matrix.scattered(surveyed(series.rows))
-    columns = []
-    for place, label in labels.items():
-        own = values[np.isfinite(values[:, place]), place]
-        sizes = np.sort(np.abs(own[own != 0])).tolist() or [0]
-        zero_share = np.count_nonzero(own == 0) / max(len(own), 1)
-        digest = hashlib.sha256(own).digest() if (own != own[:1]).any() else b""
-        typical, largest = sizes[len(sizes) // 2], sizes[-1] if len(own) else math.nan
-        spread = sizes[-1 - len(sizes) // 10] - sizes[len(sizes) // 10]
-        survey = typical, sizes[0], largest, spread, zero_share, digest
-        columns.append(Column(label, series, place, *survey))
-        columns[-1].code = status_code * (label.quantity == "status")
-    return columns
+    terminals: list[Parts]
 
 
 def quality_code(columns: list[Column]) -> str:
@@ -130,6 +98,7 @@ def unused(labels: Iterable[Label]) -> list[str]:
 
 def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], list[str]]:
     """The sensors, and in words which columns were used, in which units."""
+    claim_current_angles(columns)
     by_quantity: dict[str, list[Column]] = defaultdict(list)
     for column in columns:
         by_quantity[column.label.quantity].append(column)
@@ -137,21 +106,17 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
     if hints.unit in ("deg", "rad"):
         by_quantity["angle"], unlabelled = by_quantity["angle"] + unlabelled, []
     frequencies, units = _frequencies(name, by_quantity, unlabelled, hints)
-    mains = frequencies or by_quantity["angle"]
+    mains = frequencies or [c for c in by_quantity["angle"] if not is_noise(c)]
     if not mains:
         raise NoRecording(_no_frequency([column.label for column in columns]))
-    for quantity in ("angle", "voltage", "current", "current_angle"):
-        units += [_scale(c, quantity, hints, alone=not frequencies) for c in by_quantity[quantity]]
+    in_words, doubtful = set_units(by_quantity, frequencies, hints)
+    units += in_words
     stations = {column.label.station for column in mains}
-    owned: dict[str, dict[str, Column]] = defaultdict(dict)  # by phasor, and by its station too
+    angles, terminals = voltages_and_terminals(name, columns, stations, doubtful)
     flags: dict[str, list[Column]] = defaultdict(list)
     for column in columns:
-        label = column.label
-        if label.quantity in FLAGS:
-            flags[label.station].append(column)
-        elif label.quantity in ("angle", "voltage"):
-            owned[parent_of(label.station, stations)].setdefault(label.quantity, column)
-        owned[label.station].setdefault(label.quantity, column)
+        if column.label.quantity in FLAGS:
+            flags[column.label.station].append(column)
     for column in columns:
         owners = {
             column.label.name,
@@ -167,17 +132,10 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
         station = label.station
         if names[label.name] > max(0.9 * len(mains), 1):  # a name that all share is no station's
             station = f"{station or 'station'} {seen[label.name]}"
-        sensor = Sensor(station, f"{label.name} {seen[label.name]}", main.digest)
-        angle = owned[label.station].get("angle") if frequencies else main
-        wirings.append(Wiring(sensor, main, angle))
-    first_of = {main.label.station: w for main, w in zip(mains[::-1], wirings[::-1], strict=True)}
-    for owner, own in list(owned.items()):
-        wiring = first_of.get(station := parent_of(owner, stations))
-        parts = {q: c for q, c in owned[station].items() if q in ("angle", "voltage")} | own
-        has_current = {"voltage", "angle", "current", "current_angle"} <= parts.keys()
-        if wiring and ("mw" in own or (has_current and parts["voltage"].label.unit != "pu")):
-            wiring.terminals.append(parts)
-            wiring.sensor = replace(wiring.sensor, terminals=(*wiring.sensor.terminals, owner))
+        own = terminals.pop(label.station, {})  # a station's first sensor has them all
+        sensor = Sensor(station, f"{label.name} {seen[label.name]}", main.digest, tuple(own))
+        angle = angles[label.station] if frequencies else main
+        wirings.append(Wiring(sensor, main, angle, list(own.values())))
     units += [f"{quantity} flags" for quantity in FLAGS for _ in by_quantity[quantity]]
     units += [
         "speeds, not used beside frequencies"
@@ -322,24 +280,6 @@ def _frequency_unit(column: Column, hints: Hints) -> str:
         column.offset = nominal_hz * bool(column.digest)
         return f"{words} from nominal"
     return words * is_near(column.typical * column.scale)
-
-
-def _scale(column: Column, quantity: str, hints: Hints, alone: bool) -> str:
-    """Beside a frequency a wrong guess does no harm, as an angle that disagrees is not used."""
-    unit = column.label.unit
-    if "angle" in quantity and unit not in UNITS:
-        is_wide = column.largest > 2 * math.pi + 0.01
-        unit = hints.unit if hints.unit in ("deg", "rad") else "deg" if is_wide else "rad"
-        if alone and unit != hints.unit:
-            raise BadFile(
-                f"it has only angles, and {shown(column.label.name)} has no unit:"
-                " give --unit deg or --unit rad"
-            )
-    elif unit not in UNITS:
-        volts = "v" if column.largest > 2000 else "kv" if column.largest > 2 else "pu"
-        unit = volts if quantity == "voltage" else "a"
-    column.scale, column.label = UNITS[unit][1], replace(column.label, unit=unit)
-    return f"{quantity.replace('_', ' ')} in {SPELLINGS.get(unit, unit)}"
 
 
 def _no_frequency(labels: Sequence[Label]) -> str:

@@ -16,7 +16,7 @@ import pandas as pd
 
 from swingwatch.arrays import Floats
 from swingwatch.phasor.export import comtrade_row
-from swingwatch.phasor.readers.columns import columns_in, useful_columns
+from swingwatch.phasor.readers.columns import useful_columns
 from swingwatch.phasor.readers.labels import Label, read_label
 from swingwatch.phasor.readers.scratch import Matrix, Scratch
 from swingwatch.phasor.readers.source import (
@@ -29,6 +29,7 @@ from swingwatch.phasor.readers.source import (
     shown,
 )
 from swingwatch.phasor.readers.stamps import TimeColumn
+from swingwatch.phasor.readers.survey import columns_in
 from swingwatch.phasor.readers.table import tables
 from swingwatch.phasor.readers.timeline import TOLERATED_SHARE, Series, row_positions, usual_step
 
@@ -40,6 +41,7 @@ MISSING_IN_ASCII = 99999
 _NUMBER_TYPES = {"BINARY": "<i2", "BINARY32": "<i4", "FLOAT32": "<f4"}
 _CFF_SECTION = re.compile(rb"--- *file type: *(\w+)", re.IGNORECASE)
 _COUNTS = re.compile(r"(\d+) *A *, *(\d+) *D", re.IGNORECASE)
+_BARE_PHASOR = re.compile(r"[VUI][012BC+]|[VUI]")
 _ZONE = re.compile(r"^([+-]?)(\d{1,2}(?:h\d\d)?)$")
 _STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d:\d\d)(\.\d*)? *$", re.M)
 STAT_BITS = {"SEC1": 6, "SEC2": 7, "SEC3": 8, "SORT": 12, "SYNC": 13, "PMUERR": 14, "DTVLD": 15}
@@ -152,7 +154,12 @@ def _parse_cfg(text: str) -> Any:
 
 
 def _label(channel: Any) -> Label:
-    label = read_label(channel.name, unit_cell=channel.uu)
+    name = channel.name
+    if channel.ccbm and _BARE_PHASOR.fullmatch(name):
+        name = f"{channel.ccbm}:{name}"
+    label = read_label(name, unit_cell=channel.uu)
+    if channel.ph.lower() in ("-m", "-a", "0m", "0a"):  # a negative or zero sequence
+        return Label(name, "", "other")
     if label.quantity == "frequency" and channel.ph.lower() == "df":
         return Label(channel.name, "", "other")
     if label.quantity and not label.station:  # as in the standard's schema for phasor data

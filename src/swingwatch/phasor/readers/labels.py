@@ -7,13 +7,15 @@ from collections.abc import Container, Mapping
 from dataclasses import dataclass, replace
 from functools import lru_cache
 
-_V, _I = r"(?:v[1a+]?|u1?|volts?|voltage)[ _.:,]*", r"(?:i[1a+]?|curr|current)[ _.:,]*"
+_V = r"(?:va1|v[1a+]?|u1?|volts?|voltage)[ _.:,]*"
+_I = r"(?:ia1|i[1a+]?|curr|current)[ _.:,]*"
 _MAGNITUDE = "(?:m|ph?m|mag|magnitude|rms)"
 _ANGLE = "(?:a|h|ph?a|ang|angle|phase[ _]?angle|phase|ph)"
 # Historians' signal types, devices' channels and simulators' variables. The first match counts.
 _WORDS = {
     "other": (
-        f"[vi][02bc][ _.:]*(?:{_MAGNITUDE}|{_ANGLE})|[vi]1?[ _.:]*[ri]|d[ _]?f(?:req)?(?:[ _/]?dt)?"
+        f"[vi](?:[02bc]|[bc]1)[ _.:]*(?:{_MAGNITUDE}|{_ANGLE})"
+        "|[vi]1?[ _.:]*[ri]|d[ _]?f(?:req)?(?:[ _/]?dt)?"
         "|rocof|digitals?|digi|analogs?|alog|oth|term[ _]?id|time[ _]?code|id|index|row|sample"
         "|time[ _]?zone|tz|remarks?|comments?|notes?|description|frac_?sec"
         "|(?:nominal|rated|base)[ _]?freq(?:uency)?|f_?nom|(?:frame|data|sampl(?:e|ing))[ _]?rate"
@@ -43,6 +45,16 @@ _PATTERNS = [
     for quantity, words in _WORDS.items()
 ]
 _FREQUENCY_FIRST = [pattern for quantity, pattern in _PATTERNS if quantity == "frequency"][-1]
+COMPONENT_WORDS = re.compile(
+    r"(?<![a-z])(?:(pos|neg|zero)(?:itive|ative)?[ _.-]*seq(?:uence)?"
+    r"|phase[ _.-]?([abc])(?![a-z]))",
+    re.IGNORECASE,
+)
+_COMPONENT_MARK = re.compile(
+    rf"(?<![a-z\d])[vi]([012abc+])\d?(?:[wxystuz]?pm)?[ _.:]*(?:{_MAGNITUDE}|{_ANGLE})?$",
+    re.IGNORECASE,
+)
+_CURRENT_NAME = re.compile(r"(?:^|[ _.:/-])I(?:\d+|[1ABC][WXYSTUZ]?PM)$")  # as in I3 or I1WPM
 _UNIT_IN_NAME = re.compile(r"\s*[(\[]([^()\[\]]*)[)\]]$| in (\S+)$|[ _](m?hz|deg|rad|pu|kv)$", re.I)
 _PADDING = re.compile(
     r"^\[\d+\] *|^'|^\d+ - |(?<=\w)[ _.:-]+value$", re.IGNORECASE
@@ -72,6 +84,7 @@ class Label:
     quantity: str  # a key of _WORDS, or empty if the name does not tell
     unit: str = ""
     by_name_only: bool = False  # weak evidence: "Richmond VA" may be a place
+    component: str = ""  # of a phasor: 1, 2 or 0 for a sequence, or a phase's a, b or c
 
 
 def is_near(size_hz: float, band_hz: float = NOMINAL_BAND_HZ) -> bool:
@@ -93,18 +106,29 @@ def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
     stem, unit = _stem(name), _bare(unit_cell)
     if (match := _UNIT_IN_NAME.search(stem)) and is_unit(written := match[match.lastindex or 0]):
         stem, unit = stem[: match.start()], unit or _bare(written)
-    label = _from_name(name, stem, unit)
+    label = replace(_from_name(name, stem, unit), component=_component(stem))
     if type_cell:
         typed = read_label(type_cell, unit_cell=unit)
         station = label.station if label.quantity == typed.quantity and label.station else stem
-        return Label(name, station, typed.quantity or "other", typed.unit)
+        return Label(
+            name,
+            station,
+            typed.quantity or "other",
+            typed.unit,
+            False,
+            typed.component or label.component,
+        )
     by_unit = UNITS.get(unit, ("",))[0]
     if unit in ("hz", "mhz", "pu") and re.search(r"(?i)(?<![a-z])df(?![a-z/])", stem):
         return replace(label, quantity="speed")  # a deviation, and not a rate of change
     if label.quantity in ("mw", "mvar") and not by_unit and not re.search("(?i)mw|mvar", stem):
         return replace(label, quantity="other")  # it may be in watts, or per unit
+    if label.quantity == "voltage" and not by_unit and _CURRENT_NAME.search(label.station):
+        return replace(label, quantity="current")
     if not by_unit or label.quantity in ("other", *FLAGS):
         return label
+    if (label.quantity, by_unit) == ("current", "angle"):
+        return replace(label, quantity="current_angle")
     agrees = _IMPLIED.get(by_unit, by_unit) == _IMPLIED.get(label.quantity, label.quantity)
     return label if agrees else replace(label, quantity=by_unit)
 
@@ -137,6 +161,13 @@ def as_values_show(labels: dict[int, Label], levels: Mapping[int, float]) -> dic
         return Label(label.name, stem, "") if is_place else label
 
     return {column: shown_by(label, levels[column]) for column, label in labels.items()}
+
+
+def _component(stem: str) -> str:
+    if match := COMPONENT_WORDS.search(stem):
+        return {"p": "1", "n": "2", "z": "0"}[match[1][0].lower()] if match[1] else match[2].lower()
+    match = _COMPONENT_MARK.search(stem)
+    return match[1].lower().replace("+", "1") if match else ""
 
 
 def _stem(name: str) -> str:

@@ -1,12 +1,13 @@
 """Whether two sources that have a sensor's name at the same time hold the same sensor."""
 
-import math
+from collections.abc import Iterator
 from functools import lru_cache
+from itertools import product
 
 import numpy as np
 
 from swingwatch.arrays import Floats
-from swingwatch.phasor.readers.source import Sensor, SensorSource
+from swingwatch.phasor.readers.source import Sensor, SensorSource, Span
 
 PIECE_S = 10
 EDGE_S = 0.2  # resampling sees no further than a file's end, so there copies differ
@@ -31,15 +32,7 @@ class Overlaps:
         names = [(s.station, s.channel) for s in one.sensors]
         pairs = [(row, theirs[name]) for row, name in enumerate(names) if name in theirs]
         rows, other_rows = np.array(pairs).T
-        pieces = [
-            (start_s, min(start_s + PIECE_S, end_s))
-            for own in one.spans
-            for span in other.spans
-            if (end_s := min(own[1], span[1]) - EDGE_S) > (first_s := max(own[0], span[0]) + EDGE_S)
-            for start_s in (
-                first_s + n * PIECE_S for n in range(math.ceil((end_s - first_s) / PIECE_S))
-            )
-        ]
+        pieces = list(_shared_pieces(one, other))
         lines = ((one.sensors[a].terminals, other.sensors[b].terminals) for a, b in pairs)
         differs = np.array([bool(pieces and a and b and a != b) for a, b in lines])
         for piece in pieces:
@@ -50,14 +43,18 @@ class Overlaps:
                 for source in (one, other)
             )
             apart_hz = np.abs(a[rows] - b[other_rows])
-            limit_hz = (
-                SAME_HZ + np.abs(_step_hz(a[rows]) - _step_hz(b[other_rows])) * 0.62
-            )  # half the coarser step
-            most = np.maximum(
-                DIFFERING_SHARE * np.isfinite(apart_hz).sum(axis=1), TOLERATED_SAMPLES
-            )
+            rounding_hz = np.abs(_step_hz(a[rows]) - _step_hz(b[other_rows]))
+            limit_hz, known = SAME_HZ + 0.62 * rounding_hz, np.isfinite(apart_hz).sum(axis=1)
+            most = np.maximum(DIFFERING_SHARE * known, TOLERATED_SAMPLES)
             differs |= (apart_hz > limit_hz).sum(axis=1) > most
         return {names[row] for row in rows[differs]}
+
+
+def _shared_pieces(one: SensorSource, other: SensorSource) -> Iterator[Span]:
+    for own, theirs in product(one.spans, other.spans):
+        start_s, end_s = max(own[0], theirs[0]) + EDGE_S, min(own[1], theirs[1]) - EDGE_S
+        for first_s in np.arange(start_s, max(start_s, end_s - EDGE_S), PIECE_S).tolist():
+            yield first_s, min(first_s + PIECE_S, end_s)
 
 
 def _piece(source: SensorSource, start_s: float, end_s: float) -> Floats:

@@ -8,7 +8,8 @@ import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import UNIX_TIMES_S, Flags, Floats, Ints
-from swingwatch.phasor.readers.columns import Column, columns_in, useful_columns
+from swingwatch.phasor.readers.columns import useful_columns
+from swingwatch.phasor.readers.fillers import NINES
 from swingwatch.phasor.readers.flags import StatusCells, word_code
 from swingwatch.phasor.readers.header import Block, Sheet, level_of, read_layout, tagged
 from swingwatch.phasor.readers.labels import FLAGS, MAINS, as_values_show, is_near
@@ -29,6 +30,7 @@ from swingwatch.phasor.readers.stamps import (
     numbers,
     over_minutes,
 )
+from swingwatch.phasor.readers.survey import Column, columns_in
 from swingwatch.phasor.readers.table import tables
 from swingwatch.phasor.readers.timeline import (
     TOLERATED_ROWS,
@@ -144,6 +146,11 @@ class SheetReader:
                 own[unread] = words.map({word: word_code(word) for word in words.unique()})
             elif label.quantity or not np.isnan(own).all():
                 self._note("values", unread, cells, shown(label.name))
+        for place in np.flatnonzero((is_filler := np.isin(values, NINES)).any(axis=0)):
+            column = list(self._labels)[place]
+            if (label := self._labels[column]).quantity not in FLAGS:
+                self._note("fillers", is_filler[:, place], frame[column], shown(label.name))
+                values[is_filler[:, place], place] = np.nan
         return np.where(np.abs(values) > 1e30, np.nan, values)
 
     def _readings(self, block: Block, frame: pd.DataFrame, values: Floats) -> Floats:
@@ -186,8 +193,9 @@ class SheetReader:
 
     def _check_flaws(self, rows: int) -> None:
         most_rows = max(TOLERATED_SHARE * rows * len(self._blocks), TOLERATED_ROWS)
+        most = {"rows": most_rows, "values": rows * len(self._labels) / 2}
         for what, count in self._flaws.items():
-            if count > (most_rows if what == "rows" else rows * len(self._labels) / 2):
+            if count > most.get(what, count):
                 raise BadFile(f"{self._examples[what]} ({count} {what} are like it)")
             log.warning("%s: left out %d %s; %s", self._name, count, what, self._examples[what])
 

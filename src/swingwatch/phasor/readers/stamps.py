@@ -94,7 +94,7 @@ class TimeColumn:
         return np.asarray(np.where(np.isnan(found[:, 1]), np.nan, found.T)[:, codes])
 
     def _check_day_numbers(self, values: Floats) -> None:
-        """The first cells may all be of one time. Seconds of the day look alike, but for the step."""
+        """The first cells may all be of one time. Only the step tells seconds from days."""
         if self.is_day_number and not self._is_checked:
             steps = np.diff(np.unique(values[np.isfinite(values)]))
             if len(steps) and np.median(steps) > LONGEST_STEP_DAYS:

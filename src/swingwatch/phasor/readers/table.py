@@ -13,10 +13,12 @@ import numpy as np
 from swingwatch.arrays import UNIX_TIMES_S, Floats
 from swingwatch.phasor.frequency import deviation_from_angle, in_absolute_hz
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
-from swingwatch.phasor.readers.columns import Column, Wiring, nominal_of, quality_code, wire
+from swingwatch.phasor.readers.columns import Wiring, nominal_of, quality_code, wire
+from swingwatch.phasor.readers.fillers import filled_runs
 from swingwatch.phasor.readers.flags import OPC_GOOD, opc_in_doubt, ruled_out
 from swingwatch.phasor.readers.labels import as_values_show
 from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span, printable, shown
+from swingwatch.phasor.readers.survey import Column
 from swingwatch.phasor.readers.timeline import (
     TOLERATED_SHARE,
     Series,
@@ -24,6 +26,7 @@ from swingwatch.phasor.readers.timeline import (
     find_grid,
     is_steady,
     joined,
+    moment,
     stretches,
     usual_step,
 )
@@ -68,7 +71,7 @@ def tables(
     rates = ", ".join(dict.fromkeys(str(grid) for grid, _ in timings.values()))
     found: list[SensorSource] = []
     for grid, alike in groupby(wirings, lambda wiring: timings[wiring.main.series][0]):
-        table = Table(own := list(alike), grid, hints.nominal or 60, quality_code(columns))
+        table = Table(name, own := list(alike), grid, hints.nominal or 60, quality_code(columns))
         table.spans = joined({span for wiring in own for span in timings[wiring.main.series][1]})
         table.summary = "; ".join([", ".join(channels), rates, *notes])
         table.zones = frozenset(zones)
@@ -114,9 +117,9 @@ def _check_grid(name: str, grid: TimeGrid, column: Column, told_rate: float | No
 
 class Table(SensorSource):
     def __init__(
-        self, wirings: list[Wiring], grid: TimeGrid, nominal_hz: int, quality: str
+        self, name: str, wirings: list[Wiring], grid: TimeGrid, nominal_hz: int, quality: str
     ) -> None:
-        self._wirings, self._grid = wirings, grid
+        self._name, self._wirings, self._grid, self._has_fillers = name, wirings, grid, False
         self._nominal_hz, self._quality_code = nominal_hz, quality
         self.sensors = [wiring.sensor for wiring in wirings]
 
@@ -154,6 +157,9 @@ class Table(SensorSource):
         for series, own in by_series.items():
             places = [column.place for _, column in own]
             times_s, values = series.between(places, start_s - MARGIN_S, end_s + MARGIN_S)
+            for signal, (row, column) in zip(values, own, strict=True):
+                if row < len(columns):
+                    self._clear_fillers(column, times_s, signal)
             values *= [[column.scale] for _, column in own]
             values += [[column.offset] for _, column in own]
             for at, (row, column) in enumerate(own):
@@ -167,3 +173,13 @@ class Table(SensorSource):
             for flag in column.flags if column else ():
                 found[row, raised[flag]] = np.nan
         return found[: len(columns)]
+
+    def _clear_fillers(self, column: Column, times_s: Floats, values: Floats) -> None:
+        if (is_filler := filled_runs(values) | (values == column.filler)).any():
+            if not self._has_fillers:
+                first = is_filler.argmax()
+                log.warning(
+                    "%s: left out values that fill in for lost samples, such as %g in %s at %s",
+                    *(self._name, values[first], shown(column.label.name), moment(times_s[first])),
+                )
+            values[is_filler], self._has_fillers = np.nan, True

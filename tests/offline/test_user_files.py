@@ -1,4 +1,4 @@
-"""Open bugs in reading recordings. Each test first checks the clean form of its input."""
+"""Users' files, through `analyze`. Each test first checks the clean form of its input."""
 
 from zipfile import ZipFile
 
@@ -27,18 +27,23 @@ from support.forms import (
     wide,
     write_csv,
 )
-from support.known import xfail_always
 
 import swingwatch
 
 pytestmark = pytest.mark.slow
 
 
+COUNT, WIDE = np.arange(len(T)), dict(zip(STATIONS, 60 + SWING_HZ, strict=True))
+
+
+def rows_of(columns, rows):
+    return {name: np.asarray(values)[rows] for name, values in columns.items()}
+
+
 def turned(angle_deg, by_deg):
     return (angle_deg + by_deg + 180) % 360 - 180
 
 
-@xfail_always(reason="IN5: overlapping files count a station twice, or mix two")
 @pytest.mark.parametrize("form", ["same", "different"])
 def test_in5_files_that_overlap(tmp_path, form):
     if form == "same":  # two exports of one event
@@ -55,7 +60,6 @@ def test_in5_files_that_overlap(tmp_path, form):
     assert found.areas == 2 * len(STATIONS)  # as recordings.md says
 
 
-@xfail_always(reason="IN6: power rests on guessed units")
 @pytest.mark.parametrize(
     "changed",
     [
@@ -73,7 +77,6 @@ def test_in6_power_never_rests_on_a_wrong_unit(tmp_path, changed):
         assert_forced(found)
 
 
-@xfail_always(reason="IN7: power uses the wrong phasor")
 def test_in7_each_phase_beside_the_positive_sequence(tmp_path):
     def written(folder, phases):
         (tmp_path / folder).mkdir()
@@ -90,7 +93,6 @@ def test_in7_each_phase_beside_the_positive_sequence(tmp_path):
     assert_forced(analyze(*written("all", {"a": 0, "b": -120, "c": 120, "": 0})))
 
 
-@xfail_always(reason="IN7: power uses the wrong phasor")
 def test_in7_a_negative_sequence_is_never_the_voltage(tmp_path):
     def written(sequences):
         def columns_of(number, name):
@@ -112,7 +114,6 @@ def test_in7_a_negative_sequence_is_never_the_voltage(tmp_path):
     assert_forced(analyze(written(["Negative", "Positive"])))
 
 
-@xfail_always(reason="IN8: currents and reactive power go unused")
 def test_in8_the_currents_of_comtrades_phasor_schema_are_used(tmp_path):
     def written(*phasors):
         fields = [("vm", "Pm", "V"), ("va", "Pa", "deg"), ("im", "Pm", "A"), ("ia", "Pa", "deg")]
@@ -128,7 +129,6 @@ def test_in8_the_currents_of_comtrades_phasor_schema_are_used(tmp_path):
     assert_forced(analyze(written("V1", "V1", "I1", "I1")))
 
 
-@xfail_always(reason="IN8: currents and reactive power go unused")
 def test_in8_p_and_q_are_one_terminal(tmp_path):
     def written(p, q):
         def columns_of(number, name):
@@ -142,7 +142,6 @@ def test_in8_p_and_q_are_one_terminal(tmp_path):
     assert_forced(analyze(written("P (MW)", "Q (Mvar)")))
 
 
-@xfail_always(reason="IN10: the wrong column is taken as the time")
 @pytest.mark.parametrize("place", [2, 5])
 def test_in10_a_station_with_time_in_its_name(tmp_path, place):
     assert_ringdown(analyze(wide(tmp_path / "clean.csv")))
@@ -150,7 +149,6 @@ def test_in10_a_station_with_time_in_its_name(tmp_path, place):
     assert_ringdown(analyze(wide(tmp_path / "other.csv", names)))
 
 
-@xfail_always(reason="IN10: the wrong column is taken as the time")
 def test_in10_the_time_of_arrival_is_not_the_time_of_measurement(tmp_path):
     def written(*order):
         late_s = 0.03 + np.random.default_rng(1).exponential(0.01, len(T))
@@ -165,7 +163,6 @@ def test_in10_the_time_of_arrival_is_not_the_time_of_measurement(tmp_path):
     assert_ringdown(analyze(written("Received time", "PMU timestamp")))
 
 
-@xfail_always(reason="IN11: a place name is taken for a quantity")
 @pytest.mark.parametrize(
     "names",
     [
@@ -179,7 +176,6 @@ def test_in11_a_place_name_is_not_a_quantity(tmp_path, names):
     assert_ringdown(analyze(wide(tmp_path / "other.csv", names)))
 
 
-@xfail_always(reason="IN12: seconds of the day are read as dates")
 def test_in12_seconds_of_the_day_are_not_day_numbers(tmp_path):
     def written(start_s):
         t = times(22, 10)
@@ -193,7 +189,6 @@ def test_in12_seconds_of_the_day_are_not_day_numbers(tmp_path):
     assert "45000.000 s to 45022.000 s" in analyze(written(45000)).said
 
 
-@xfail_always(reason="IN14: captured PMUs with one address and IDCODE clash")
 def test_in14_pmus_that_share_an_address_and_an_idcode(tmp_path):
     apart = [packets(1 + n, 4712, [n]) for n in range(6)]
     assert_ringdown(analyze(pcapng(tmp_path / "apart.pcapng", apart)))
@@ -201,21 +196,18 @@ def test_in14_pmus_that_share_an_address_and_an_idcode(tmp_path):
     assert_ringdown(analyze(pcapng(tmp_path / "one.pcapng", behind_one)))
 
 
-@xfail_always(reason="IN15: a capture whose change bit is set is refused")
 def test_in15_a_change_bit_that_is_set_from_the_start(tmp_path):
     assert_ringdown(analyze(pcapng(tmp_path / "a.pcapng", [packets(1, 4712, range(6))])))
     changed = packets(1, 4712, range(6), status=0x0400)
     assert_ringdown(analyze(pcapng(tmp_path / "b.pcapng", [changed])))
 
 
-@xfail_always(reason="IN16: a second interface is not read")
 def test_in16_a_capture_on_two_kinds_of_interface(tmp_path):
     connections = [packets(1, 4712, [0, 1, 2]), packets(2, 4712, [3, 4, 5])]
     assert_ringdown(analyze(pcapng(tmp_path / "a.pcapng", connections)))
     assert_ringdown(analyze(pcapng(tmp_path / "b.pcapng", connections, [ETHERNET, LOOPBACK])))
 
 
-@xfail_always(reason="IN18: the file's time zone is missed")
 @pytest.mark.parametrize("heading", ["Date/Time (EST)", "Time (US/Eastern)"])
 def test_in18_the_zone_in_a_heading_is_read(tmp_path, heading):
     start = "2023-11-15 03:14:00.000Z"
@@ -223,7 +215,6 @@ def test_in18_the_zone_in_a_heading_is_read(tmp_path, heading):
     assert start in analyze(wide(tmp_path / "b.csv", time=stamps(T), heading=heading)).said
 
 
-@xfail_always(reason="IN18: the file's time zone is missed")
 def test_in18_from_is_in_the_zone_of_the_file(tmp_path):
     """A refusal that names --from is right too. Another span, without a word, is not."""
     path = wide(tmp_path / "a.csv", time=stamps(T), heading="Time (EST)")
@@ -235,7 +226,6 @@ def test_in18_from_is_in_the_zone_of_the_file(tmp_path):
         assert "--from" in str(error)
 
 
-@xfail_always(reason="IN19: a note makes a zip file unreadable")
 def test_in19_a_zip_file_with_a_note_in_it(tmp_path):
     path = comtrade(tmp_path / "event.cfg", frequency_channels())
     with ZipFile(tmp_path / "event.zip", "w") as bundle:
@@ -247,7 +237,6 @@ def test_in19_a_zip_file_with_a_note_in_it(tmp_path):
     assert_ringdown(analyze(tmp_path / "event.zip"))
 
 
-@xfail_always(reason="IN20: COMTRADE is refused over unused fields")
 @pytest.mark.parametrize(
     ("clean", "other"),
     [("Ash,recorder", "Ash, north yard,recorder"), ("-999999,999999,1,1,P", ",,,,P")],
@@ -265,13 +254,7 @@ def test_in20_comtrade_fields_that_are_not_needed(tmp_path, clean, other):
     ("heading", "level", "noise", "filler"),
     [
         ("Deviation (mHz)", 30, 0.05, 0),
-        pytest.param(
-            "MW",
-            400,
-            0.05,
-            -9999,
-            marks=xfail_always(reason="IN23: fillers are taken as measurements"),
-        ),
+        ("MW", 400, 0.05, -9999),
     ],
     ids=["zero_deviation", "minus_9999_mw"],
 )
@@ -292,3 +275,49 @@ def test_in23_a_filler_is_a_missing_value(tmp_path, heading, level, noise, fille
     assert (blank.areas, blank.events) == (len(STATIONS), [])
     filled = analyze(written(filler))
     assert (filled.areas, [event["kind"] for event in filled.events]) == (len(STATIONS), [])
+
+
+def test_in36_two_rows_at_a_switching(tmp_path):
+    for twice in ([750], [0, 750]):
+        rows = np.sort(np.r_[COUNT, twice])
+        is_closed = np.arange(len(rows)) <= np.flatnonzero(rows == 750)[0]
+        columns = {"time": T[rows], "Breaker": is_closed * 1} | rows_of(WIDE, rows)
+        assert_ringdown(analyze(write_csv(tmp_path / "a.csv", columns)))
+
+
+@pytest.mark.parametrize("letters", ["ABCDEF", "ABSUWF"])
+def test_in37_stations_beside_pmu_f(tmp_path, letters):
+    hz = 60 + SWING_HZ
+    # F is in an island, or near the mode's node.
+    hz[-1] = hz[-1] + 0.1 if "E" in letters else 60 + 0.1 * SWING_HZ[-1]
+    for ends in ("123456", letters):
+        path = wide(tmp_path / "a.csv", [f"PMU {end}" for end in ends], hz=hz)
+        assert analyze(path).areas == len(ends)
+
+
+def test_in38_sixty_rows_a_second_with_two_decimals(tmp_path):
+    t = times(rate=60)
+    columns = {"time": t.round(2)} | dict(zip(STATIONS, 60 + ringdown(t, 6), strict=True))
+    for rows in (t >= 0, t != 2):
+        assert_ringdown(
+            analyze(write_csv(tmp_path / "a.csv", rows_of(columns, rows)), "--rate", 60)
+        )
+
+
+def test_in39_a_heartbeat_names_no_station(tmp_path):
+    columns = {"time": [stamp[:19] for stamp in stamps(T)]} | WIDE
+    for more in ({}, {"Heartbeat": COUNT // 15 % 2}):
+        assert_ringdown(analyze(write_csv(tmp_path / "a.csv", columns | more)))
+
+
+def test_in40_sample_numbers_that_fall(tmp_path):
+    for rows in (COUNT, COUNT[::-1]):
+        path = write_csv(tmp_path / "a.csv", rows_of({"sample": COUNT} | WIDE, rows))
+        assert_ringdown(analyze(path, "--rate", 30))
+
+
+def test_in41_dates_that_add_up_a_rounded_step(tmp_path):
+    for time in (COUNT * 0.03, stamps(COUNT * 0.03)):
+        found = analyze(wide(tmp_path / "a.csv", time=time), "--rate", 30)
+        if not isinstance(time, list) or "--rate" not in found.said:  # a refusal will do
+            assert_ringdown(found)

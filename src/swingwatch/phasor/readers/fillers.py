@@ -1,0 +1,53 @@
+"""Numbers that an export writes in place of lost samples, such as 0 or -9999."""
+
+import math
+
+import numpy as np
+
+from swingwatch.arrays import Flags, Floats
+from swingwatch.phasor.power import SPIKE_SAMPLES
+
+# No measurement rests on one of these, so they are missing wherever they stand.
+NINES = [-999, -999.9, -999.99, -9999.9, -9999.99]
+NINES += [sign * (10**digits - 1) for sign in (1, -1) for digits in range(4, 10)]
+FAR_SPREADS = 10  # from the other values of its column
+FAR_STEPS = 5  # of the steps just before and after its run
+
+
+def filler_among(values: Floats) -> float:
+    """The value that keeps coming back, far from all others, in rows from all over. Or NaN.
+
+    One that only begins or ends the file may be a simulator's steady state, or a unit that is off.
+    """
+    distinct, counts = np.unique(values, return_counts=True)
+    if len(distinct) < 10 or counts.max() < 3:
+        return math.nan
+    at = np.flatnonzero(values == (filler := distinct[counts.argmax()]))
+    if at[-1] - at[0] == len(at) - 1 and (at[0] == 0 or at[-1] == len(values) - 1):
+        return math.nan
+    others = np.delete(values, at)
+    low, high = np.quantile(others, [0.1, 0.9])
+    return (
+        float(filler)
+        if np.abs(others - filler).min() > FAR_SPREADS * (high - low) > 0
+        else math.nan
+    )
+
+
+def filled_runs(values: Floats) -> Flags:
+    """The runs of one exact value that the signal jumps into, and then back out of."""
+    found, known = np.zeros(len(values), np.bool_), np.flatnonzero(np.isfinite(values))
+    starts = np.flatnonzero(np.diff(values[known], prepend=np.nan) != 0)
+    if not 6 < len(starts) < len(known):
+        return found
+    levels, sizes = values[known[starts]], np.diff(starts, append=len(known))
+    steps = np.pad(np.diff(levels), 3)
+    first, second, into, out, third, last = (steps[at:][: len(levels)] for at in range(6))
+    usual = np.abs([first, second, third, last]).max(axis=0)
+    jumps = (into * out < 0) & (np.minimum(np.abs(into), np.abs(out)) > FAR_STEPS * usual)
+    jumps &= (sizes > SPIKE_SAMPLES) | (levels % 1 == 0)  # a spike is mended later
+    # A signal that never repeats another value does not rest on exactly zero, even amid a swing.
+    is_fine = np.mean(sizes[levels != 0] > 1) < 0.01
+    is_filled = (sizes > 1) & (jumps | (is_fine & (levels == 0) & (into * out != 0)))
+    found[known] = np.repeat(is_filled, sizes)
+    return found

@@ -1,0 +1,248 @@
+"""A table's voltages, currents and powers: their units, and which of them make one terminal."""
+
+import logging
+import math
+import re
+from collections import defaultdict
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from swingwatch.phasor.readers.labels import COMPONENT_WORDS, UNITS, parent_of
+from swingwatch.phasor.readers.source import BadFile, Hints, shown, some_of
+from swingwatch.phasor.readers.survey import Column
+
+SPELLINGS = {"v": "V", "kv": "kV", "a": "A", "amp": "A", "ka": "kA", "hz": "Hz", "mhz": "mHz"}
+PREFERRED = "1", "", "a", "b", "c", "2", "0"  # components; the best first
+IN_PHASE, NOISE = PREFERRED[:3], PREFERRED[-2:]  # on a balanced line
+LEAST_AMPERES = 30  # if all currents are smaller, they may be kA or per unit
+SLOPE_ROWS, SLOPE_COLUMNS, SLOPE_SPAN = 20_000, 5, 4
+
+_OF_A_LINE = re.compile(
+    r"(?<![A-Za-z])(?:[PQpq]$|[PQpq](?=[ _.:])|I[1ABC](?=$|[WXYSTUZ]?PM))|[_.:]"
+)
+
+Parts = dict[str, Column]  # of one terminal, by quantity
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class Phasor:
+    magnitude: Column | None
+    angle: Column | None
+
+    @property
+    def first(self) -> Column:
+        column = self.magnitude or self.angle
+        assert column
+        return column
+
+    @property
+    def component(self) -> str:
+        return self.first.label.component
+
+    @property
+    def rank(self) -> tuple[bool, bool, int]:
+        is_whole = self.magnitude and self.angle
+        return self.component in NOISE, not is_whole, PREFERRED.index(self.component)
+
+
+def is_noise(column: Column) -> bool:
+    """Whether it is called a negative or zero sequence in so many words. V2 may be a second bus."""
+    return column.label.component in NOISE and bool(COMPONENT_WORDS.search(column.label.name))
+
+
+def claim_current_angles(columns: list[Column]) -> None:
+    """An angle is a current's if it has that current's name, as both halves of Ash:I1 do."""
+    owners: dict[str, set[str]] = defaultdict(set)
+    for column in columns:
+        owners[column.label.station].add(column.label.quantity)
+    if any("voltage" in own for own in owners.values()):
+        for column in columns:
+            if column.label.quantity == "angle" and owners[column.label.station] == {
+                "current",
+                "angle",
+            }:
+                column.label = replace(column.label, quantity="current_angle")
+
+
+def set_units(
+    by_quantity: dict[str, list[Column]], frequencies: list[Column], hints: Hints
+) -> tuple[list[str], set[Column]]:
+    """Gives them in words, and the columns whose unit is in too much doubt for power."""
+    angles = by_quantity["angle"] + by_quantity["current_angle"]
+    bare = [
+        c
+        for c in angles + by_quantity["voltage"] + by_quantity["current"]
+        if c.label.unit not in UNITS
+    ]
+    angle_unit = hints.unit if hints.unit in ("deg", "rad") else ""
+    if not angle_unit and (unsaid := [c for c in angles if c.label.unit not in UNITS]):
+        if not frequencies and unsaid[0].label.quantity == "angle":
+            raise BadFile(
+                f"it has only angles, and {shown(unsaid[0].label.name)} has no unit:"
+                " give --unit deg or --unit rad"
+            )
+        angle_unit = _angle_unit(unsaid, angles, frequencies)
+    are_amperes = any(c.typical > LEAST_AMPERES for c in bare if c.label.quantity == "current")
+    doubtful = set()
+    for column in bare:
+        if column.label.quantity not in ("current", "voltage"):
+            unit, is_sure = angle_unit or "rad", bool(angle_unit)
+        elif column.label.quantity == "current":
+            unit, is_sure = "a", are_amperes
+        else:
+            unit = "v" if column.largest > 2000 else "kv" if column.largest > 2 else "pu"
+            is_sure = True
+        column.label = replace(column.label, unit=unit)
+        doubtful |= set() if is_sure else {column}
+    words = []
+    for quantity in ("angle", "voltage", "current", "current_angle"):
+        for column in by_quantity[quantity]:
+            column.scale = UNITS[unit := column.label.unit][1]
+            doubtful |= {column} if unit == "pu" else set()
+            words.append(f"{quantity.replace('_', ' ')} in {SPELLINGS.get(unit, unit)}")
+    return words, doubtful
+
+
+def _angle_unit(unsaid: list[Column], angles: list[Column], frequencies: list[Column]) -> str:
+    """One for the whole table. Empty if nothing shows it."""
+    by_station = {column.label.station: column for column in frequencies}
+    pairs = [
+        (angle, by_station[station])
+        for angle in unsaid
+        if angle.label.quantity == "angle"
+        and (station := parent_of(angle.label.station, by_station)) in by_station
+    ]
+    if len(by_slope := {_unit_by_slope(*pair) for pair in pairs[:SLOPE_COLUMNS]} - {""}) == 1:
+        return by_slope.pop()
+    largest = max((column.largest for column in unsaid if column.largest > 0), default=0)
+    if largest > 2 * math.pi + 0.01:
+        return "deg"
+    if len(stated := {c.label.unit[:3] for c in angles if c.label.unit in UNITS}) == 1:
+        return stated.pop().replace("°", "deg")
+    turns = any(min(abs(c.largest - math.pi * n) for n in (1, 2)) < 0.1 < c.spread for c in unsaid)
+    return "rad" * turns
+
+
+def _unit_by_slope(angle: Column, frequency: Column) -> str:
+    """Its slope is the frequency, unless it is taken against another bus."""
+    series, times_s = angle.series, angle.series.times_s[:SLOPE_ROWS]
+    span = math.floor(times_s[0]), math.floor(times_s[-1]) + 1
+    times_s, (angles,) = series.between([angle.place], *span)
+    own_s, (hz,) = frequency.series.between([frequency.place], *span)
+    if min(len(times_s), len(own_s)) < 10 * SLOPE_SPAN:
+        return ""
+    with np.errstate(all="ignore"):
+        steps_s, turned = (v[SLOPE_SPAN:] - v[:-SLOPE_SPAN] for v in (times_s, angles))
+        hz = np.interp(times_s[SLOPE_SPAN:] - steps_s / 2, own_s, hz * frequency.scale)
+        slopes = turned / steps_s
+        sound = (
+            np.isfinite(slopes * hz)
+            & (np.abs(turned) < 3)
+            & (np.abs(hz - np.median(np.nan_to_num(hz))) < 1)
+        )
+        if sound.sum() < 10 * SLOPE_SPAN:
+            return ""
+        (of_hz, both), (_, of_slopes) = np.cov(hz[sound], slopes[sound])
+        if not both > 0.7 * np.sqrt(of_hz * of_slopes):
+            return ""
+    turns = {"deg": 360, "rad": 2 * math.pi}
+    return next((unit for unit, turn in turns.items() if 0.6 < both / of_hz / turn < 1.5), "")
+
+
+def voltages_and_terminals(
+    name: str, columns: list[Column], stations: set[str], doubtful: set[Column]
+) -> tuple[dict[str, Column | None], dict[str, dict[str, Parts]]]:
+    """By station: the angle of its main voltage, and its terminals by name."""
+    by_station: dict[str, list[Column]] = defaultdict(list)
+    for column in columns:
+        by_station[parent_of(column.label.station, stations)].append(column)
+    terminals: dict[str, dict[str, Parts]] = {}
+    angles, unsure = {}, set()
+    for station in stations:
+        voltages = _paired(by_station[station], "voltage", "angle")
+        voltages = sorted((v for v in voltages if v.component not in NOISE), key=lambda v: v.rank)
+        angles[station] = next((voltage.angle for voltage in voltages if voltage.angle), None)
+        terminals[station] = {}
+        for terminal, parts in _terminals(by_station[station], voltages):
+            if "mw" not in parts and (own := doubtful.intersection(parts.values())):
+                unsure |= own
+            else:
+                terminals[station].setdefault(terminal, parts)
+    if names := [column.label.name for column in columns if column in unsure]:
+        log.warning(
+            "%s: left out the power of phasors that are per unit, or whose unit is unclear: %s;"
+            " put the unit in the heading, as in '(deg)' or '(kA)'",
+            *(name, some_of(names)),
+        )
+    used = {c for own in terminals.values() for parts in own.values() for c in parts.values()}
+    unused = [
+        c.label.name
+        for c in columns
+        if c.label.quantity in ("current", "mw", "mvar") and c not in used
+    ]
+    if unused and not unsure:
+        log.warning(
+            "%s: left out %d currents and powers that make no terminal: %s",
+            name,
+            len(unused),
+            some_of(unused),
+        )
+    return angles, terminals
+
+
+def _paired(columns: list[Column], magnitude: str, angle: str) -> list[Phasor]:
+    """By name and component, then by name, and then the last two that are left."""
+    phasors = [Phasor(column, None) for column in columns if column.label.quantity == magnitude]
+    angles = [column for column in columns if column.label.quantity == angle]
+    for depth in (2, 1, 0) if magnitude == "voltage" else (2, 1):
+        halves: dict[tuple[str, ...], tuple[list[Phasor], list[Column]]] = defaultdict(
+            lambda: ([], [])
+        )
+        for phasor in (phasor for phasor in phasors if not phasor.angle):
+            halves[(phasor.first.label.station, phasor.component)[:depth]][0].append(phasor)
+        for column in angles:
+            halves[(column.label.station, column.label.component)[:depth]][1].append(column)
+        for own, theirs in halves.values():
+            for phasor, column in zip(own, theirs, strict=False):
+                components = phasor.component, column.label.component
+                if depth == 2 or (len(own) == len(theirs) == 1 and set(components) <= {*IN_PHASE}):
+                    phasor.angle = column
+                    angles.remove(column)
+    return phasors + [Phasor(None, column) for column in angles]
+
+
+def _terminals(columns: list[Column], voltages: list[Phasor]) -> list[tuple[str, Parts]]:
+    """Of one station. Each line counts once, by its MW or else by its best current."""
+
+    def with_voltage(owner: str, components: tuple[str, ...], **own: Column | None) -> Parts:
+        fitting = [voltage for voltage in voltages if voltage.component in components]
+        fitting.sort(key=lambda v: (v.rank[1], _line(v.first.label.station) != _line(owner)))
+        own |= {"voltage": fitting[0].magnitude, "angle": fitting[0].angle} if fitting else {}
+        return {quantity: column for quantity, column in own.items() if column}
+
+    lines: dict[str, tuple[str, Parts]] = {}
+    for current in sorted(_paired(columns, "current", "current_angle"), key=lambda c: c.rank):
+        owner = current.first.label.station
+        components = IN_PHASE if current.component in IN_PHASE else (current.component,)
+        parts = with_voltage(
+            owner, components, current=current.magnitude, current_angle=current.angle
+        )
+        if len(parts) == 4:
+            lines.setdefault(_line(owner), (owner, parts))
+    mws, mvars = ([c for c in columns if c.label.quantity == q] for q in ("mw", "mvar"))
+    reactive = {_line(column.label.station): column for column in reversed(mvars)}
+    for mw in reversed(mws):
+        line = _line(owner := mw.label.station)
+        mvar = mvars[0] if len(mws) == len(mvars) == 1 else reactive.get(line)
+        own = with_voltage(owner, PREFERRED, mw=mw, mvar=mvar)
+        lines[line] = owner, lines.get(line, ("", {}))[1] | own
+    order = {column.label.station: -at for at, column in enumerate(reversed(columns))}
+    return sorted(lines.values(), key=lambda line: order[line[0]])
+
+
+def _line(owner: str) -> str:
+    """The same for a line's phases, and for its P and its Q."""
+    return " ".join(_OF_A_LINE.sub(" ", COMPONENT_WORDS.sub("", owner)).split())

@@ -99,7 +99,7 @@ def test_an_unlabelled_column_that_stays_far_from_the_rest_is_refused_until_told
         {"Ash Voltage": HZ[1]},
         {"Ash Bus 1 Angle": HZ[1]},
         {"Grid Nominal Frequency": 60.0},
-        {"Oak Voltage": HZ[1] + 0.1},
+        {"Oak Voltage": HZ[1]},
         {"Time error": 0.0, "Latimer Angle": T * 3, "Time offset": SWING_HZ[0]},
     ],
 )
@@ -183,6 +183,22 @@ ONE_LINE = {
 def test_a_line_gives_its_power_once(form):
     found = power(ONE_LINE[form])
     np.testing.assert_allclose([found.mw, found.mvar], [[OWN["mw"]], [OWN["mvar"]]], atol=0.3)
+
+
+def test_the_power_of_each_phase_gives_way_to_the_total():
+    phases = {f"Ash Phase {phase} MW": OWN["mw"] / 3 for phase in PHASES}
+    assert power(phases | {"Ash MW": OWN["mw"]}).names == ("Ash",)
+    assert len(power(phases).names) == 3
+
+
+def test_a_letter_that_each_station_has_is_a_quantity():
+    table = {f"{name} {end}": hz - 0.1 * (end == "A") for name, hz in WIDE.items() for end in "FA"}
+    assert_holds(read({"time": T} | table))
+
+
+def test_each_tag_keeps_its_clock_whatever_its_name():
+    table = {"Time": stamps(T), "Bus": HZ[0], "Gen time": stamps(T + 1), "Gen": HZ[1]}
+    assert read(table).end_s == pytest.approx(EPOCH + 61, abs=0.01)
 
 
 def test_lines_with_letters_are_no_phases():

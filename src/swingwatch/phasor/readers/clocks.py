@@ -6,7 +6,6 @@ from collections.abc import Sequence
 import numpy as np
 import pandas as pd
 
-from swingwatch.arrays import UNIX_TIMES_S
 from swingwatch.phasor.readers.labels import is_near, read_label
 from swingwatch.phasor.readers.source import BadFile, Hints
 from swingwatch.phasor.readers.stamps import TimeColumn, numbers
@@ -40,8 +39,9 @@ def likeliest(named: dict[int, tuple[Cells, Cells]]) -> list[int]:
         is_measured = any(read_label(heading).quantity for heading in headings) or (
             is_frequency and not (runs and np.ptp(values) > 0.3)
         )
-        if is_word or (not is_measured and (may_run or values.min() > UNIX_TIMES_S.start)):
-            ranks[column] = is_word and may_run, runs, is_word
+        if is_word or not is_measured:
+            is_like = is_word or (runs and "time" in "".join(headings).lower())  # as unixtime is
+            ranks[column] = is_like and may_run, runs, is_like
     best = max(ranks.values(), default=())
     return [column for column, rank in ranks.items() if rank == best]
 

@@ -41,6 +41,7 @@ DEAD_HZ = 0, 65.536  # what PMUs without a signal report
 SAME_GRID_HZ = 0.02  # between the medians of two frequencies
 APART_HZ = 0.5  # an island seldom stays further from the rest
 SYMBOLS = "PQSUVI"  # of other quantities, as in Ash_P
+_MARK = re.compile(r"\w|\d+")  # that tells stations apart, as in PMU A
 
 log = logging.getLogger(__name__)
 
@@ -224,17 +225,18 @@ def _strays(labelled: list[Column], unlabelled: list[Column]) -> dict[Column, No
 
     def names_a_station(column: Column) -> bool:
         station, end = ending(column)
-        is_mark = (len(end) == 1 and end not in SYMBOLS) or end.isdigit()
+        is_mark = _MARK.fullmatch(end) and end not in SYMBOLS
         if not (is_mark and column.digest and (own := stations.get(station))):
             return False
-        is_close = is_near(column.typical, MIXED_BAND_HZ) and abs(column.typical - own.typical) < 5
-        peers = (c for c in near if c is not column and abs(c.typical - own.typical) < 1.5)
+        if abs(column.typical - own.typical) > NOMINAL_BAND_HZ:
+            return False
+        peers = (c for c in near if c is not column and ending(c)[0] == station)
+        is_close = len(stations) == 1 and is_near(column.typical, MIXED_BAND_HZ)
         return is_close or any(follows(column, other, 1) for other in (own, *peers))
 
     # Beside a frequency PMU A, PMU F is no frequency of a station that has a power PMU P.
     lettered = {ending(column)[0] for column in near if live and names_a_station(column)}
-    family = {c for c in near if (mark := ending(c))[0] in lettered and len(mark[1]) == 1}
-    family |= {c for c in near if (mark := ending(c))[0] in lettered and mark[1].isdigit()}
+    family = {c for c in near if (mark := ending(c))[0] in lettered and _MARK.fullmatch(mark[1])}
 
     def is_stray(column: Column) -> bool:
         if not live:

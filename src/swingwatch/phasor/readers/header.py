@@ -268,7 +268,8 @@ def _time_columns(above: Rows, data: Rows, firsts: Sequence[str]) -> list[list[i
     groups: list[list[int]] = []
     for column in found:
         between = range(groups[-1][-1] + 1, column) if groups else ()
-        is_beside = all(c in dates or _TAG_NAME.fullmatch(headings[c]) for c in between)
+        tags = [c for c in between if _TAG_NAME.fullmatch(headings[c])]
+        is_beside = all(c in dates or (c in tags and not _is_measured(firsts[c])) for c in between)
         is_at_other_end = found == [0, len(firsts) - 1]
         if groups and (is_beside or is_at_other_end):
             groups[-1].append(column)

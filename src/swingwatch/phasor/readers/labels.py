@@ -54,7 +54,8 @@ _COMPONENT_MARK = re.compile(
     rf"(?<![a-z\d])[vi]([012abc+])\d?(?:[wxystuz]?pm)?[ _.:]*(?:{_MAGNITUDE}|{_ANGLE})?$",
     re.IGNORECASE,
 )
-_CURRENT_NAME = re.compile(r"(?:^|[ _.:/-])I(?:\d+|[1ABC][WXYSTUZ]?PM)$")  # as in I3 or I1WPM
+_CURRENT_NAME = re.compile(r"(?:^|[ _.:/-])I(?:\d+|[1ABC][WXYSTUZ]?PM)[ _.:]*(?i:mag|magnitude)$")
+_SPELLED_OUT = re.compile(r"(?<![a-z])(?:voltage|angle|magnitude)(?![a-z])", re.IGNORECASE)
 _UNIT_IN_NAME = re.compile(r"\s*[(\[]([^()\[\]]*)[)\]]$| in (\S+)$|[ _](m?hz|deg|rad|pu|kv)$", re.I)
 _PADDING = re.compile(
     r"^\[\d+\] *|^'|^\d+ - |(?<=\w)[ _.:-]+value$", re.IGNORECASE
@@ -123,7 +124,7 @@ def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
         return replace(label, quantity="speed")  # a deviation, and not a rate of change
     if label.quantity in ("mw", "mvar") and not by_unit and not re.search("(?i)mw|mvar", stem):
         return replace(label, quantity="other")  # it may be in watts, or per unit
-    if label.quantity == "voltage" and not by_unit and _CURRENT_NAME.search(label.station):
+    if label.quantity == "voltage" and not by_unit and _CURRENT_NAME.search(stem):
         return replace(label, quantity="current")
     if not by_unit or label.quantity in ("other", *FLAGS):
         return label
@@ -150,7 +151,8 @@ def as_values_show(labels: dict[int, Label], levels: Mapping[int, float]) -> dic
     def shown_by(label: Label, level: float) -> Label:
         if not (label.by_name_only and label.station) or label.quantity in ("frequency", "speed"):
             return label
-        stem = _stem(label.name)
+        if _SPELLED_OUT.search(stem := _stem(label.name)):
+            return label
         if is_near(level) and _FREQUENCY_FIRST.match(stem) and not is_type(label.station):
             own = _from_name(label.name, stem, "", [("frequency", _FREQUENCY_FIRST)])
             is_part = parent_of(own.station, stations) in stations

@@ -18,9 +18,7 @@ IN_PHASE, NOISE = PREFERRED[:3], PREFERRED[-2:]  # on a balanced line
 LEAST_AMPERES = 30  # if all currents are smaller, they may be kA or per unit
 SLOPE_ROWS, SLOPE_COLUMNS, SLOPE_SPAN = 20_000, 5, 4
 
-_OF_A_LINE = re.compile(
-    r"(?<![A-Za-z])(?:[PQpq]$|[PQpq](?=[ _.:])|I[1ABC](?=$|[WXYSTUZ]?PM))|[_.:]"
-)
+_CURRENT_MARK = re.compile(r"(?<![A-Za-z])I[1ABC](?=$|[WXYSTUZ]?PM)")
 
 Parts = dict[str, Column]  # of one terminal, by quantity
 
@@ -219,30 +217,42 @@ def _terminals(columns: list[Column], voltages: list[Phasor]) -> list[tuple[str,
 
     def with_voltage(owner: str, components: tuple[str, ...], **own: Column | None) -> Parts:
         fitting = [voltage for voltage in voltages if voltage.component in components]
-        fitting.sort(key=lambda v: (v.rank[1], _line(v.first.label.station) != _line(owner)))
-        own |= {"voltage": fitting[0].magnitude, "angle": fitting[0].angle} if fitting else {}
+        fitting.sort(key=lambda voltage: _line(voltage.first.label.station) != _line(owner))
+        own["voltage"] = next(filter(None, (voltage.magnitude for voltage in fitting)), None)
+        own["angle"] = next(filter(None, (voltage.angle for voltage in fitting)), None)
         return {quantity: column for quantity, column in own.items() if column}
 
     lines: dict[str, tuple[str, Parts]] = {}
     for current in sorted(_paired(columns, "current", "current_angle"), key=lambda c: c.rank):
         owner = current.first.label.station
-        components = IN_PHASE if current.component in IN_PHASE else (current.component,)
+        components: tuple[str, ...] = (
+            IN_PHASE if current.component in IN_PHASE else (current.component,)
+        )
+        if not current.component and voltages:  # it may be of any phase
+            components += (voltages[0].component,)
         parts = with_voltage(
             owner, components, current=current.magnitude, current_angle=current.angle
         )
         if len(parts) == 4:
             lines.setdefault(_line(owner), (owner, parts))
     mws, mvars = ([c for c in columns if c.label.quantity == q] for q in ("mw", "mvar"))
-    reactive = {_line(column.label.station): column for column in reversed(mvars)}
-    for mw in reversed(mws):
+    reactive = {_without_pq(column.label.station): column for column in reversed(mvars)}
+    totals = {_line(mw.label.station) for mw in mws if not mw.label.component}
+    powers: dict[str, Parts] = {}
+    for mw in mws:
         line = _line(owner := mw.label.station)
-        mvar = mvars[0] if len(mws) == len(mvars) == 1 else reactive.get(line)
-        own = with_voltage(owner, PREFERRED, mw=mw, mvar=mvar)
-        lines[line] = owner, lines.get(line, ("", {}))[1] | own
+        if not (mw.label.component and line in totals):
+            mvar = mvars[0] if len(mws) == len(mvars) == 1 else reactive.get(_without_pq(owner))
+            own = with_voltage(owner, PREFERRED, mw=mw, mvar=mvar)
+            powers.setdefault(owner, lines.pop(line, ("", {}))[1] | own)
     order = {column.label.station: -at for at, column in enumerate(reversed(columns))}
-    return sorted(lines.values(), key=lambda line: order[line[0]])
+    return sorted([*lines.values(), *powers.items()], key=lambda line: order[line[0]])
+
+
+def _without_pq(owner: str) -> str:
+    return " ".join(re.sub(r"(?i)(?<![a-z])[pq](?=$|[ _.:])|[_:]", " ", owner).split())
 
 
 def _line(owner: str) -> str:
-    """The same for a line's phases, and for its P and its Q."""
-    return " ".join(_OF_A_LINE.sub(" ", COMPONENT_WORDS.sub("", owner)).split())
+    """The same for all the phases of a line."""
+    return _without_pq(_CURRENT_MARK.sub("", COMPONENT_WORDS.sub("", owner)))

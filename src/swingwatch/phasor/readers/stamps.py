@@ -21,7 +21,7 @@ _IN_HEADING = re.compile(
     rf"(?<![A-Za-z])(?=((?:UTC|GMT) ?[-+][\d:]+|[-+]\d\d:\d\d|[A-Z][A-Za-z]+(?:/[A-Z][\w-]+)+"
     rf"|{'|'.join(ZONE_HOURS)})(?![A-Za-z]))"
 )
-_UNCLEAR_ZONE = re.compile(r"[(\[]([A-Z]{1,2}[SD]T|[ECMP]T|MES?Z|[A-Z]\w+/[A-Z]\w+)[)\]]")
+_UNCLEAR_ZONE = re.compile(r"[(\[](?!DST)([A-Z]{1,2}[SD]T|[ECMP]T|MES?Z)[)\]]")
 _NEGATIVE = re.compile(r"^(?:\N{MINUS SIGN}(.*)|\((.*)\)|(.*\d)-)$")
 _YEAR_LAST = re.compile(r"(\d\d?)[-/.](\d\d?)[-/.]\d{2,4}\b")
 _UNIT = re.compile(r"(?<![a-z])(?:(ms|msec|millis\w*)|(us|µs|micros\w*)|(ns|nanos\w*))(?![a-z])")
@@ -77,8 +77,7 @@ class TimeColumn:
         self.is_day_number, self._is_checked = self._scale_s == DAY_S, False
         named = map(zone_named, [hints.timezone or "", *_IN_HEADING.findall(heading)])
         self._zone = next(filter(None, named), None)
-        unclear = [name for name in _UNCLEAR_ZONE.findall(heading) if not name.startswith("Date")]
-        self._unclear_zone = "".join(unclear[:1])
+        self._unclear_zone = "".join(_UNCLEAR_ZONE.findall(heading)[:1])
         self.zones: set[tzinfo] = set()
         self._day_first = hints.day_first
         self._days: dict[tuple[str, str], float] = {}  # a number for each date and zone, or NaN

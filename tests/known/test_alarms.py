@@ -1,17 +1,17 @@
 """Open bugs of the alarms."""
 
 import shutil
-from types import SimpleNamespace
 
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import TestServer
 from support.alarms import book
 from support.gateway import until
 from support.known import xfail_live
 from support.records import mode
 
-from swingwatch.gateway.alarms import silence, webhook
+from swingwatch.gateway.alarms import silence
+from tests.gateway.test_alarm_restarts import receiver
+
+__all__ = ["receiver"]  # a fixture
 
 
 @xfail_live(reason="AL6: a receiver that recovers at one exact moment gets two events out of order")
@@ -30,25 +30,6 @@ async def test_al6_a_receiver_that_recovers_just_as_an_escalation_is_tried(rig, 
     rig.publish(mode(damping=1.0), count=5)
     await until(lambda: len(receiver.taken) >= 2 and not book(rig).owed)
     assert receiver.taken[0]["event"] == "raised"
-
-
-@pytest.fixture
-async def receiver(rig, monkeypatch):
-    """The webhook's, with the events that it has taken."""
-    monkeypatch.setattr(webhook, "RETRY_S", (0.02, 0.02))
-    monkeypatch.setattr(webhook, "TICK_S", 0.01)
-    receiver = SimpleNamespace(taken=[], status_of=lambda event: 204)
-
-    async def take(request):
-        if (status := receiver.status_of(event := await request.json())) == 204:
-            receiver.taken.append(event)
-        return web.Response(status=status)
-
-    app = web.Application()
-    app.router.add_post("/", take)
-    async with TestServer(app) as server:
-        rig.config.gateway.webhook_url = str(server.make_url("/"))
-        yield receiver
 
 
 @pytest.mark.slow

@@ -10,4 +10,6 @@
 
 **Test.** `test_a_leader_whose_answers_are_late_is_replaced_only_once_in_a_rejoin` in `tests/ledger/test_recovery.py`.
 
+**Measured.** In one run of the case that found it, there was one election, and the member voted after 131 s. One copy takes 55 s.
+
 **Cost.** Such a rejoin can still cause one election. If a second leader fails during one rejoin, its replacement takes 2 s.

@@ -18,4 +18,4 @@
 
 **Test.** `tests/ledger/test_lost_segments.py` and `tests/gateway/test_lost_records.py`.
 
-**Cost.** The backup and the index of events each have one more field. A gateway that worked out its events during the loss lacks them until its `data` folder is removed. `status` does not look for lost segments.
+**Cost.** The backup and the index of events each have one more field. A gateway that worked out its events during the loss lacks them until its `data` folder is removed. The case that found it still counts the first backup's exit status and the refusal of the old folder as failures. `status` does not look for lost segments.

@@ -17,4 +17,4 @@ Lines that are rounded to 1 mHz show only during a swing.
 
 **Test.** `tests/estimator/test_pace.py`. `test_es24_*` in `tests/known/test_estimates.py` has the case that remains.
 
-**Cost.** A calm recording of under five values a second now says `too_few_areas`, and not `quiet`. Of 800 noiseless, rounded sinusoids, 8 were taken for a slow source.
+**Cost.** A calm recording of under five values a second now says `too_few_areas`, and not `quiet`. Of 800 noiseless, rounded sinusoids, 3 were taken for a slow source.

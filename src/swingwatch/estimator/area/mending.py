@@ -71,11 +71,12 @@ def _drop_held(samples: Floats, known: Flags) -> None:
         changes, pairs, dropped = (paired[row] & ~repeats[row]).cumsum(), paired[row].cumsum(), 0
         given = np.flatnonzero(known[row])
         for start, end in edges[edges[:, 1] - edges[:, 0] >= LEAST_HELD].tolist():
-            # The share of its samples that repeat: so far, or in the last second if that is more.
+            # The share of its samples that repeat must make it unlikely: so far, and lately too.
+            if (1 - changes[start] / (pairs[start] - dropped)) ** (end - start) >= HELD_CHANCE:
+                continue
             before = row, given[: given.searchsorted(start)][-RATE_HZ:]  # across any gap
             lately = np.count_nonzero(repeats[before]) / RATE_HZ
-            share = max(1 - changes[start] / (pairs[start] - dropped), lately)
-            is_unlikely = share ** (end - start) < HELD_CHANCE
+            is_unlikely = lately ** (end - start) < HELD_CHANCE
             # One that only flickered between two values has come to rest on one of them.
             if is_unlikely and len(np.unique(samples[before][known[before]])) > 2:
                 known[row, start + 1 : end + 1] = False

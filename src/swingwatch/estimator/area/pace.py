@@ -16,8 +16,12 @@ SAME_HZ = 1e-9  # the rounding of a resampled constant
 STRAIGHT, BLURRED = 3e-4, 0.25
 SINGLE_HZ = 8e-6  # the most that single precision bends a line at 60 Hz
 NEARBY = 5 * RATE_HZ
+UNEVEN = 2.5  # a coarse sensor bends by one step or by two
 LATELY = 10 * RATE_HZ
 LEAST_BEATS, IN_TIME = 10, 0.9  # so many corners are never so nearly in phase by chance
+BEAT_POINTS = 4096  # of the spectrum in which a beat is sought
+RATES_HZ = np.fft.rfftfreq(BEAT_POINTS, 1 / RATE_HZ)
+IS_SLOW = (RATES_HZ > RATE_HZ / NEARBY) & (RATES_HZ < RATE_HZ / (LONGEST_STEP + 0.5))
 FINE_HZ = 2e-3  # load noise keeps a sensor with smaller steps moving
 LEAST_STALL = 3 * RATE_HZ
 
@@ -39,20 +43,29 @@ def slow_rates_hz(bends_hz: Floats, mended_bends_hz: Floats, known: Flags) -> Fl
     """
     rates_hz, lately = np.full(len(bends_hz), np.inf), bends_hz[:, -LATELY:]
     # Rounding bends a line by one step at most, so the least bend shows how much that is.
-    roundings_hz = 1.5 * np.where(lately > SINGLE_HZ, lately, np.inf).min(1)
-    slight_hz = np.maximum(BLURRED / 3 * lately.max(1), roundings_hz)
-    straight = np.count_nonzero(lately <= slight_hz[:, None], axis=1)
-    for row in np.flatnonzero(2 * straight > lately.shape[1]):
+    roundings_hz = 1.5 * np.where(lately > SINGLE_HZ, lately, np.inf).min(1, keepdims=True)
+    # Each test is made only where the last seconds have enough straight rows for it to succeed.
+    sharpest_hz = lately.max(1, keepdims=True)
+    is_uneven = (sharpest_hz > 1.5 * roundings_hz)[:, 0]  # or it only moves by one coarse step
+    rests = _are_most(lately <= STRAIGHT * sharpest_hz + SINGLE_HZ, 1 / 2)
+    rounded = _are_most(lately <= roundings_hz, 3 / 4)
+    blurred = is_uneven & _are_most(lately <= BLURRED / 3 * sharpest_hz, 1 / 2)
+    for row in np.flatnonzero(rests | rounded | blurred):
         inner = known[row, 1:-1]  # the line across a gap is not the source's
-        own, mended = bends_hz[row] * inner, mended_bends_hz[row] * inner
-        corners_hz = (own * _stand_out(own, STRAIGHT))[inner]
-        rates_hz[row] = min(
-            _by_rests(corners_hz),
-            _by_rests(corners_hz[-LATELY:]),
-            _by_beat(own > roundings_hz[row]),
-            _by_beat(_stand_out(mended, BLURRED)),
-        )
+        own, found = bends_hz[row] * inner, []
+        if rests[row] and own.max() > UNEVEN * own[own > SINGLE_HZ].min(initial=np.inf):
+            corners_hz = (own * _stand_out(own, STRAIGHT))[inner]
+            found += [_by_rests(corners_hz), _by_rests(corners_hz[-LATELY:])]
+        if rounded[row]:
+            found.append(_by_beat(own > roundings_hz[row]))
+        if blurred[row]:
+            found.append(_by_beat(_stand_out(mended_bends_hz[row] * inner, BLURRED)))
+        rates_hz[row] = min(found, default=np.inf)
     return rates_hz
+
+
+def _are_most(flags: Flags, share: float) -> Flags:
+    return np.asarray(np.count_nonzero(flags, axis=1) > share * flags.shape[1])
 
 
 def _stand_out(bends_hz: Floats, share: float) -> Flags:
@@ -67,26 +80,25 @@ def _by_rests(bends_hz: Floats) -> float:
         return np.inf
     # A coarse sensor, or one with a dead band, also rests between steps. Those are of one size.
     sizes_hz = np.maximum.reduceat(bends_hz, starts)
-    if sizes_hz.max() < 2.5 * sizes_hz.min():
+    if sizes_hz.max() < UNEVEN * sizes_hz.min():
         return np.inf
     return RATE_HZ / step
 
 
 def _by_beat(corners: Flags) -> float:
     """Rounding and resampling bend a line too, but its sharper corners keep the source's time."""
-    if corners.mean() > 1 / 2 or len(_turns(corners)[0]) < LEAST_BEATS:
+    count = np.count_nonzero(corners)
+    if not LEAST_BEATS <= count <= len(corners) / 2 or len(_turns(corners)[0]) < LEAST_BEATS:
         return np.inf
-    rates_hz = np.fft.rfftfreq(8 * len(corners), 1 / RATE_HZ)
-    in_time = abs(np.fft.rfft(corners, 8 * len(corners))) > IN_TIME * corners.sum()
-    in_time &= (rates_hz > RATE_HZ / NEARBY) & (rates_hz < RATE_HZ / (LONGEST_STEP + 0.5))
-    return float(rates_hz[in_time].min(initial=np.inf))
+    in_time = abs(np.fft.rfft(corners, BEAT_POINTS)[IS_SLOW]) > IN_TIME * count
+    return float(RATES_HZ[IS_SLOW][in_time.argmax()]) if in_time.any() else np.inf
 
 
 def _turns(corners: Flags) -> tuple[Ints, Ints]:
     """Where each group of corners starts and ends."""
     at = np.flatnonzero(corners)
-    is_first = np.diff(at, prepend=-np.inf) > LONGEST_STEP
-    return at[is_first], at[np.roll(is_first, -1)] + 1
+    breaks = np.flatnonzero(at[1:] - at[:-1] > LONGEST_STEP)
+    return np.concatenate([at[:1], at[breaks + 1]]), np.concatenate([at[breaks], at[-1:]]) + 1
 
 
 def has_stalled(deviations_hz: Floats) -> bool:

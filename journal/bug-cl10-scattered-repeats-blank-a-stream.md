@@ -2,10 +2,12 @@
 
 **Found by** the model that tested the clients and connectors.
 
-**How it shows.** One repeated timestamp in each second blanks a whole stream, and hides its swing.
+**How it showed.** One repeated timestamp in each second blanks a whole stream, and hides its swing.
 
 **Cause.** `_continuous_from` in `phasor/track.py` takes 15 clashes anywhere in the span for a step of the clock.
 
-**Open.** No fix has been tried.
+**Fix.** Half a second of clashes is a step only if they lie within 2 s. An unbroken run was not asked for, because a lossy stream's step has holes.
 
-**Test.** `test_cl10_*` in `tests/known/test_streams.py`, which is expected to fail.
+**Test.** `test_scattered_repeats_of_a_timestamp_cost_only_their_own_frames` and the test after it in `tests/phasor/test_stream_faults.py`.
+
+**Cost.** None. A stream that repeats a quarter of its stamps, and so spoils half of its samples, is still blank.

@@ -2,10 +2,12 @@
 
 **Found by** the model that tested the clients and connectors.
 
-**How it shows.** A stream whose timestamp stands still reads 100% good.
+**How it showed.** A stream whose timestamp stands still reads 100% good.
 
 **Cause.** `DeliveryMeter.read` ends its minute at the newest stamp for as long as frames arrive.
 
-**Open.** No fix has been tried.
+**Fix.** If frames have come for 3 s without beginning a new second, the minute moves on by the area's clock, and the latency is the age of the stamp. Each reporting instant counts once, which also mends a device whose fraction of a second stands still.
 
-**Test.** `test_cl13_*` in `tests/known/test_streams.py`, which is expected to fail.
+**Test.** `test_frames_whose_stamps_do_not_move_on_are_not_good` in `tests/phasor/test_stream_faults.py`.
+
+**Cost.** None.

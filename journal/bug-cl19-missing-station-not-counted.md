@@ -2,10 +2,12 @@
 
 **Found by** the model that tested the clients and connectors.
 
-**How it shows.** A listed station that its concentrator no longer sends is not counted as unwatched.
+**How it showed.** A listed station that its concentrator no longer sends is not counted as unwatched.
 
 **Cause.** `absent_sensors` counts only the stations of the stream's present layout, and nothing compares that with `stations`.
 
-**Open.** No fix has been tried.
+**Fix.** It now also counts each listed station that no layout in the window has, by the splitter's own rules for names. A shared stream that was never heard counts as all its listed stations, and not as one.
 
-**Test.** `test_cl19_*` in `tests/known/test_streams.py`, which is expected to fail.
+**Test.** `test_a_station_that_its_concentrator_leaves_out_is_unwatched` in `tests/cluster/test_shared_streams.py`.
+
+**Cost.** A misspelt station now counts as unwatched too.

@@ -2,10 +2,12 @@
 
 **Found by** the model that tested the clients and connectors.
 
-**How it shows.** A PMU that is listed under two areas by mistake counts as two witnesses.
+**How it showed.** A PMU that is listed under two areas by mistake counts as two witnesses.
 
 **Cause.** `_check_stations` looks only at streams for which some area gives `stations`.
 
-**Open.** No fix has been tried.
+**Fix.** A description is refused if two areas list one host, port and IDCODE without each giving its `stations`. Case does not matter in the host, and each machine has a loopback of its own. Two names for one host cannot be seen in a description.
 
-**Test.** `test_cl22_*` in `tests/known/test_streams.py`, which is expected to fail.
+**Test.** `test_streams_that_would_count_twice_or_mix_are_refused` in `tests/cluster/test_shared_streams.py`.
+
+**Cost.** Two devices with the same address, port and IDCODE in separate networks now need different host names.

@@ -10,6 +10,8 @@
 
 **Repeats and control.** 3 of 3 runs of `up`. With no lost request, the replay is right. Release 0.5.0 does not have it.
 
-**Open.** No fix has been tried.
+**Fix.** A new CFG-2 no longer takes the place of a CFG-3. The frames wait, and the area goes on asking for both. Only the third such CFG-2 in a row is taken, since the device may have given CFG-3 up. The area then asks for CFG-3 again (IN55). Mending only the mark was not taken, because the frames until the next answer would still have had the wrong phasor. A `udp-listen` stream, whose next configuration may be a minute away, waits only if it needs CFG-3.
 
-**Test.** `test_in34_*` in `tests/known/test_inputs_after_fixes.py`, which is expected to fail.
+**Test.** `test_a_lost_request_does_not_put_a_stream_on_cfg2` and the test after it in `tests/phasor/test_stream_faults.py`.
+
+**Cost.** If a device gives CFG-3 up at a change, without a break in the connection, its frames wait for about 8 s. A `udp-listen` stream waits for two more configuration frames.

@@ -10,6 +10,8 @@
 
 **Repeats and control.** 2 of 2 runs of `up` for each form. With no stray frames, or a burst of 3 s, all 16 records name the swing. Release 0.5.0 does not have it.
 
-**Open.** No fix has been tried.
+**Fix.** `phasor/stamps.py` remembers where the stamps left off at each jump, and not only at the last. To come back to any such place is no gap, whether the frames in between took their time or none. A return that takes no time must be later than every frame that waits, or one straggler from before a true outage would release the frames after it. Going by arrival times alone was not taken, because an area that was paused sees an outage only in the stamps.
 
-**Test.** `test_in35_*` in `tests/known/test_inputs_after_fixes.py`, which is expected to fail.
+**Test.** `test_several_stray_frames_are_no_gap` and the test after it in `tests/phasor/test_stream_faults.py`.
+
+**Cost.** None. A stream still waits for its configuration if one unbroken run of stray frames both lasts over 2 s, takes no time, and has a stamp in the future.

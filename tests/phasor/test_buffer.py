@@ -203,7 +203,7 @@ def test_a_sensor_far_noisier_than_those_of_other_streams_is_named(rate, times, 
 def test_the_sensors_of_a_stream_that_stopped_or_never_came_are_counted_as_absent():
     stopped = run_of(CONFIG, frames(CONFIG, 0, 5), "b")
     buffer = buffer_of(run_of(CONFIG, frames(CONFIG, 0, 40)), stopped)
-    assert buffer.absent_sensors("abc", ORIGIN_S + 12, ORIGIN_S + 40) == 3 + 1
+    assert buffer.absent_sensors(dict.fromkeys("abc", ()), ORIGIN_S + 12, ORIGIN_S + 40) == 3 + 1
 
 
 def test_jittered_stamps_snap_and_stamps_off_the_grid_are_a_clock_fault():

@@ -32,6 +32,7 @@ from swingwatch.config import (
 )
 from swingwatch.errors import UserError
 from swingwatch.ledger.process import OWN_ELECTION_MS
+from swingwatch.phasor.ports import listen_port, relayed_streams
 from swingwatch.phasor.readers.source import folded
 
 API_CERTIFICATE, API_KEY = "certificates/api.pem", "certificates/api.key"
@@ -132,7 +133,8 @@ def configure(description: Description, before: ClusterConfig | None) -> Cluster
     for store in (node for node in nodes if node.role == "store"):
         store.site = description.machines[store.machine].site or ""
     areas = _areas(description, ports, [node for node in nodes if node.role == "sensors"])
-    sharing = dict.fromkeys(a.machine for a in areas if any(s.stations for s in a.streams))
+    relayed = relayed_streams(areas)
+    sharing = dict.fromkeys(area.machine for area in areas if area.name in relayed)
     numbers = _numbered(list(sharing), before.with_role("splitter") if before else [])
     splitters = [ports.node("splitter", n, m, description.machines[m].host) for n, m in numbers]
     ports.give_to_areas(areas + splitters, before.nodes if before else [])
@@ -173,6 +175,7 @@ def _check(description: Description) -> None:
         if area.id in simulated:
             raise UserError(f"area {area.id} has the id of a simulated area")
     _check_stations(description.areas)
+    _check_streams(description.areas)
     _check_settings(description)
     for role in ("sensors", "simulated-areas"):
         if bool(description.having(role)) != bool(description.simulation):
@@ -228,6 +231,30 @@ def _check_stations(areas: list[PlacedArea]) -> None:
         for station in map(str, stream.stations):
             if (other := owners.setdefault((stream.name, folded(station)), area)) != area:
                 raise UserError(f"the station {station!r} is in areas {other} and {area}")
+
+
+def _check_streams(areas: list[PlacedArea]) -> None:
+    """A stream in two areas would count as two witnesses, and two that look alike would mix."""
+    readers: dict[object, tuple[int, Stream]] = {}
+    senders: dict[object, Stream] = {}
+    for area in areas:
+        for stream in area.streams:
+            host = stream.host.lower()
+            is_local = host in ("localhost", "::1") or host.startswith("127.")
+            device = area.machine if is_local else "", host, stream.port, stream.idcode
+            first, same = readers.setdefault(device, (area.id, stream))
+            if first != area.id and not (stream.stations and stream.name == same.name):
+                raise UserError(
+                    f"areas {first} and {area.id} both list {stream.name}: give each its"
+                    " `stations` of it, or give two devices different host names"
+                )
+            if port := listen_port(stream):
+                other = senders.setdefault((area.machine, port, host, stream.idcode), stream)
+                if other.name != stream.name:
+                    raise UserError(
+                        f"{other.name} and {stream.name} would both send to UDP port {port}, and"
+                        " could not be told apart: give one another `listen_port`"
+                    )
 
 
 def _numbered(machines: list[str], before: list[Node]) -> list[tuple[int, str]]:

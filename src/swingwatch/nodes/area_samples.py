@@ -137,7 +137,7 @@ class AreaSamples:
             may_draft = self._turns.wants_draft(next_end) and late_s() < PROMPT_S
             self._draft_end = next_end if may_draft else None
         span = subject.end - FIT_SPAN_S, subject.end
-        if fit and (absent := self._buffer.absent_sensors(self.reader.meters, *span)):
+        if fit and (absent := self._buffer.absent_sensors(self.reader.stations, *span)):
             fit = replace(fit, unwatched=fit.unwatched + absent)
         if fit and not len(fit.modes) and is_first:  # no rounds will wait for it
             self.shipper.ship_early()

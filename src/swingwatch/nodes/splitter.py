@@ -1,11 +1,14 @@
 """Reads each concentrator once for a machine, and gives each of its areas their own stations.
 
-It holds no state. An area is known by its certificate, and can ask for nothing.
+It also listens for them on a UDP port that several need. An area is known by its certificate,
+and can ask for nothing.
 """
 
 import asyncio
 import logging
+import time
 from collections import defaultdict
+from functools import partial
 
 import msgspec
 from msgspec import Struct
@@ -14,8 +17,11 @@ from swingwatch.config import NodeContext
 from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.excerpt import Allotment
+from swingwatch.phasor.codec.framing import FrameSplitter
+from swingwatch.phasor.ports import relayed_streams
 from swingwatch.phasor.streams import StreamLink, StreamReader
 from swingwatch.phasor.transport import DatagramPorts
+from swingwatch.phasor.unread import UnreadFile
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +36,8 @@ class Share(Struct, array_like=True):
     stream: str
     batches: list[tuple[bytes, bytes]]  # configuration, data frames
     problems: list[str]
+    # Frames that got no configuration, if the whole stream is the area's.
+    unread: list[bytes] = msgspec.field(default_factory=list)
 
 
 class Splitter:
@@ -39,14 +47,20 @@ class Splitter:
         self._sources: dict[str, StreamLink] = {}
         self._told: dict[str, dict[str, list[str]]] = {}  # problems, by area and stream
         self._areas: set[str] = set()
-        wanted: dict[str, dict[str, list[str | int]]] = defaultdict(dict)
-        for area in context.config.with_role("area"):
-            for stream in (stream for stream in area.streams if stream.stations):
-                wanted[stream.name][area.name] = stream.stations
-                if area.machine == context.node.machine:
-                    self._areas.add(area.name)
-                    self._sources.setdefault(stream.name, StreamLink(stream, self._ports))
-        self._wanted = dict(wanted)
+        self._wanted: dict[str, dict[str, list[str | int]]] = defaultdict(dict)
+        self._owners: dict[str, str] = {}  # of the streams that are not divided
+        self._unread = UnreadFile(context.data_dir / "unread.c37")
+        for area, streams in relayed_streams(context.config.with_role("area")).items():
+            is_here = context.config.named(area).machine == context.node.machine
+            for stream in streams:
+                if stream.stations:
+                    self._wanted[stream.name][area] = stream.stations
+                elif is_here:
+                    self._owners[stream.name] = area
+                if is_here:
+                    self._areas.add(area)
+                    link = StreamLink(stream, self._ports, partial(self._lacks_names, stream.name))
+                    self._sources.setdefault(stream.name, link)
         self._allotments: dict[str, Allotment] = {}
 
     async def run(self) -> None:
@@ -66,8 +80,21 @@ class Splitter:
             for link in list(self._links.values()):
                 link.close()
 
+    def _lacks_names(self, stream: str, configuration: bytes) -> bool:
+        wanted = self._wanted.get(stream)
+        return bool(wanted and Allotment(configuration, wanted).lacks_names)
+
     def _pass_on(self, source: StreamLink) -> None:
         source.read()
+        unread = source.unread.take(time.monotonic())
+        if owner := self._owners.get(source.name):
+            frames = [frame for run in unread for frame in FrameSplitter().feed(run.frames)]
+            self._send(owner, Share(source.name, source.take_batches(), source.problems(), frames))
+        else:  # without their configuration, nobody can tell whose stations they hold
+            self._unread.add(b"".join(run.frames for run in unread))
+            self._divide(source)
+
+    def _divide(self, source: StreamLink) -> None:
         name, allotment = source.name, self._allotments.get(source.name)
         batches: dict[str, list[tuple[bytes, bytes]]] = defaultdict(list)
         for configuration, frames in source.take_batches():
@@ -78,12 +105,17 @@ class Splitter:
             for area in self._links.keys() & allotment.excerpts.keys():
                 excerpt = allotment.excerpts[area]
                 batches[area].append((excerpt.configuration, excerpt.frames(frames)))
-        of_stream = source.problems()
+        of_stream = source.problems() + self._unread.problems
         for area in self._links.keys() & self._wanted[name].keys():
             problems = of_stream + (allotment.problems[area] if allotment else [])
-            if area in batches or problems != self._told[area].get(name):
-                self._told[area][name] = problems
-                self._links[area].send(msgspec.msgpack.encode(Share(name, batches[area], problems)))
+            self._send(area, Share(name, batches[area], problems))
+
+    def _send(self, area: str, share: Share) -> None:
+        if link := self._links.get(area):
+            told = self._told[area]
+            if share.batches or share.unread or share.problems != told.get(share.stream):
+                told[share.stream] = share.problems
+                link.send(msgspec.msgpack.encode(share))
 
     def link_up(self, link: Link) -> None:
         self._links[link.peer], self._told[link.peer] = link, {}
@@ -99,13 +131,11 @@ class AreaStreams(StreamReader):
     """The area's side: its own connections, and its stations from its machine's splitter."""
 
     def __init__(self, context: NodeContext) -> None:
-        super().__init__(context.node.streams)
-        self._context = context
-        self._splitters = [
-            node
-            for node in context.config.with_role("splitter")
-            if self.shared and node.machine == context.node.machine
-        ]
+        config, machine = context.config, context.node.machine
+        splitters = [node for node in config.with_role("splitter") if node.machine == machine]
+        relayed = relayed_streams(config.with_role("area")) if splitters else {}
+        super().__init__(context.node.streams, {s.name for s in relayed.get(context.node.name, [])})
+        self._context, self._splitters = context, splitters if self.shared else []
         self._note_absence()
 
     async def run(self) -> None:
@@ -121,6 +151,7 @@ class AreaStreams(StreamReader):
         share = msgspec.msgpack.decode(payload, type=Share)
         if inbox := self.shared.get(share.stream):  # the two may differ while bundles are changed
             inbox.said = share.problems
+            inbox.unread.add(share.unread)
             for batch in share.batches:
                 inbox.keep(*batch)
 

@@ -1,7 +1,7 @@
 """An area's recent samples, from all its streams, on one time base."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from statistics import median
 from typing import TypeVar
@@ -12,6 +12,7 @@ from swingwatch.arrays import LATE_S, RATE_HZ, Floats, Terminals
 from swingwatch.phasor.clock import AGREEMENT_S, EARLY_S
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
+from swingwatch.phasor.codec.excerpt import count_missing
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE, SNAP_TOLERANCE
 from swingwatch.phasor.quality import (
     RECENT_S,
@@ -129,11 +130,27 @@ class SampleBuffer:
         """Whether every stream has sent its last frame before end_s, however late it runs."""
         return all(feed.has_reached(end_s) for feed in self._feeds.values())
 
-    def absent_sensors(self, streams: Iterable[str], start_s: float, end_s: float) -> int:
-        """Those that have no row in `samples`. A stream that was never heard counts as one."""
-        present = {stream for stream, _ in self._tracks_in(start_s, end_s)}
-        absent = (self._feeds.get(stream) for stream in streams if stream not in present)
-        return sum(len(feed.layout.configuration.stations) if feed else 1 for feed in absent)
+    def absent_sensors(
+        self, listed: Mapping[str, Sequence[str | int]], start_s: float, end_s: float
+    ) -> int:
+        """Those that have no row in `samples`. `listed` has each stream's `stations`.
+
+        A stream that lists none, and was never heard, counts as one.
+        """
+        tracks, absent = self._tracks_in(start_s, end_s), 0
+        for stream, names in listed.items():
+            layouts = [track.layout for own, track in tracks if own == stream]
+            if not layouts and (feed := self._feeds.get(stream)):
+                layouts = [feed.layout]
+                absent += len(feed.layout.configuration.stations)
+            if names:
+                stations = {
+                    (s.idcode, s.name): s for x in layouts for s in x.configuration.stations
+                }
+                absent += count_missing(tuple(stations.values()), tuple(names))
+            elif not layouts:
+                absent += 1
+        return absent
 
     @property
     def newest_s(self) -> float | None:

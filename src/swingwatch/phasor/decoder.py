@@ -1,6 +1,7 @@
 """One stream's frames in, batches with the configuration that decodes them out. No sockets."""
 
 from collections import deque
+from collections.abc import Callable
 from itertools import groupby
 from typing import Literal
 
@@ -23,13 +24,12 @@ from swingwatch.phasor.codec.framing import (
     kind_of,
 )
 from swingwatch.phasor.requests import Requests
+from swingwatch.phasor.stamps import GAP_S, Stamps
 from swingwatch.phasor.unread import UnreadFrames
 
 MAX_HELD_BYTES = 16 << 20  # waiting for a configuration: a minute of 9 kB frames at 30 a second
 ABSENT_STATION = 0xFFFF  # some concentrators set every STAT bit
-GAP_S = 5  # between stamps. A device can restart in a longer one, or raise and drop its bit
-RETURN_S = 2  # stamps are compared in whole seconds
-STRAY_S = 86_400  # a longer step is a wrong stamp, such as one in 2036
+MAX_PASSED_OVER = 2  # CFG-2 frames in a row. Then the device is taken to have given up CFG-3
 
 
 class StreamDecoder:
@@ -45,6 +45,7 @@ class StreamDecoder:
     A file that puts each configuration before its frames needs no such care, and turns
     `heeds_change_bit` off. A capture cannot ask or wait, so it leaves `heeds_gaps` off. Where
     `is_asked`, the first configuration is an answer, and not the sign of a change.
+    `lacks_names` says whether a CFG-2 has cut short a station's name that its reader needs.
     """
 
     def __init__(
@@ -53,22 +54,24 @@ class StreamDecoder:
         heeds_gaps: bool = False,
         is_asked: bool = True,
         unread: UnreadFrames | None = None,
+        lacks_names: Callable[[bytes], bool] = lambda _: False,
     ) -> None:
         self._heeds_change_bit, self._heeds_gaps = heeds_change_bit, heeds_gaps
-        self._is_asked, self._unread = is_asked, unread
+        self._is_asked, self._unread, self._lacks_names = is_asked, unread, lacks_names
         self.wants_configuration = True
         self.undecodable_frames = 0
         self.error = ""  # what was wrong with the last configuration frame
         self.requests = Requests()
         self.frames_seen = 0
         self.stale_answers = 0
+        self.needs_cfg3 = False  # to settle which phasors to read, or whose a station is
+        self._passed_over = 0
         self._configuration = b""
         self._forms: dict[Kind, Configuration] = {}  # of the layout in use, as far as they came
         self._superseded: list[Configuration] = []  # the forms that another has contradicted
         self._layout: Layout | None = None
         self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame given out
-        self._second: int | None = None  # of that frame, or of a later configuration
-        self._left_s: float | None = None  # where the stamps would be, had they not jumped
+        self._stamps = Stamps()
         self._fragments: list[bytes] = []
         self._held: deque[bytes] = deque()
         self._awaits_next = False  # whether the next frame decides about the held ones
@@ -87,13 +90,6 @@ class StreamDecoder:
     @property
     def has_cfg3(self) -> bool:
         return bool(self._layout) and kind_of(self._configuration) == Kind.CFG3
-
-    @property
-    def lacks_components(self) -> bool:
-        """Whether a CFG-3 frame would settle which phasors to read."""
-        if not self._layout or self.has_cfg3:
-            return False
-        return any(leaves_a_choice(s.phasors) for s in self._layout.configuration.stations)
 
     def doubt(self) -> None:
         """Holds the next frames until a configuration has come."""
@@ -154,20 +150,11 @@ class StreamDecoder:
         return len(frames)
 
     def _follow(self, layout: Layout, frame: bytes) -> Literal["gap", "return", ""]:
-        """Takes the next frame's stamp, and says what kind of step it makes."""
         if not self._heeds_gaps:
             return ""
-        before, self._second = self._second, _second_of(frame)
-        if self._left_s is not None:
-            self._left_s += 1 / max(layout.configuration.rate, 1)
-        if before is None or abs(self._second - before) <= GAP_S:
-            return ""
-        if self._left_s is not None and abs(self._second - self._left_s) <= RETURN_S:
-            self._left_s = None
-            return "return"
-        if not self._holds_for_gap:
-            self._left_s = before
-        return "gap" if GAP_S < self._second - before < STRAY_S else ""
+        return self._stamps.follow(
+            _second_of(frame), layout.configuration.rate, self._holds_for_gap
+        )
 
     def _hold(self, frames: list[bytes]) -> None:
         self.wants_configuration = True
@@ -199,6 +186,12 @@ class StreamDecoder:
             self.doubt()
             return
         before, is_same = self._layout, self._is_same(configuration)
+        if not is_same and self._is_step_down(configuration):
+            self._passed_over += 1
+            self.doubt()
+            return
+        if kind == Kind.CFG3:
+            self._passed_over = 0
         if layout.configuration in self._superseded:  # it may have been overtaken, so ask once more
             self._superseded = []
             self.stale_answers += 1
@@ -215,18 +208,17 @@ class StreamDecoder:
             self.doubt()
             return
         self.error, self.wants_configuration, self._holds_for_gap = "", False, False
-        if self._second and 0 < _second_of(configuration) - self._second < STRAY_S:
-            self._second = _second_of(configuration)
+        self._stamps.vouch(_second_of(configuration))
         self._forms = (self._forms if is_same else {}) | {kind: layout.configuration}
         if before and is_same:  # a repeat is not stored again, and CFG-2 says less than CFG-3
             if kind == Kind.CFG3 and layout.configuration != before.configuration:
-                self._configuration, self._layout = configuration, layout
+                self._use(configuration)
             if not self._awaits_next:
                 self._release(layout, 0)
             return
         if self._awaits_next or (self._held and len(self._held[0]) != layout.frame_bytes):
             self._release(layout, len(self._held))
-        self._configuration, self._layout = configuration, layout
+        self._use(configuration)
         if len(self._bits) != len(layout.configuration.stations):
             self._bits = np.zeros(len(layout.configuration.stations), bool)
         may_be_older = before.frame_bytes == layout.frame_bytes if before else not self._is_asked
@@ -234,6 +226,23 @@ class StreamDecoder:
             self._awaits_next = True
         else:
             self._release(layout, self._last_break(layout, list(self._held)))
+
+    def _use(self, configuration: bytes) -> None:
+        self._configuration, self._layout = configuration, layout_of(configuration)
+        self.needs_cfg3 = self._says_too_little(configuration)
+
+    def _says_too_little(self, configuration: bytes) -> bool:
+        stations = layout_of(configuration).configuration.stations
+        return kind_of(configuration) == Kind.CFG2 and (
+            any(leaves_a_choice(s.phasors) for s in stations) or self._lacks_names(configuration)
+        )
+
+    def _is_step_down(self, configuration: bytes) -> bool:
+        """Whether it is a CFG-2 from a live device whose CFG-3 is worth waiting for."""
+        if not (self._heeds_gaps and self.has_cfg3) or self._passed_over == MAX_PASSED_OVER:
+            return False
+        is_cfg2 = kind_of(configuration) == Kind.CFG2
+        return is_cfg2 if self._is_asked else self._says_too_little(configuration)
 
     def _is_same(self, configuration: bytes) -> bool:
         """Whether it describes the layout in use. Some devices send both CFG-2 and CFG-3."""
@@ -277,7 +286,8 @@ class StreamDecoder:
             self._unread.discard(sure)
         if sure:
             content = b"".join(sure)
-            self._bits, self._second = _edges(layout, content, self._bits)[1], _second_of(sure[-1])
+            self._bits = _edges(layout, content, self._bits)[1]
+            self._stamps.settle(_second_of(sure[-1]))
             self._batches.append((self._configuration, content))
 
 

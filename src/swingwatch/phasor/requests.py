@@ -16,18 +16,18 @@ class Requests:
     """
 
     def __init__(self) -> None:
-        self.awaits_answer = False  # none has come since the last request
+        self.awaited: set[Kind] = set()  # asked for since the last answer
         self._sent: dict[Kind, deque[tuple[float, int]]] = defaultdict(deque)
 
     def add(self, kind: Kind, frames_seen: int) -> None:
-        self.awaits_answer = True
+        self.awaited.add(kind)
         if len(self._sent[kind]) == MAX_REQUESTS:
             self._sent[kind].popleft()
         self._sent[kind].append((time.monotonic(), frames_seen))
 
     def answer(self, kind: Kind) -> int | None:
         """How many data frames had come when it was asked for. None if it came unasked."""
-        self.awaits_answer = False
+        self.awaited.clear()
         while self._sent[kind]:
             sent_at, frames_seen = self._sent[kind].popleft()
             if time.monotonic() - sent_at < ANSWERED_WITHIN_S:

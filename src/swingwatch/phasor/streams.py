@@ -4,7 +4,7 @@ import asyncio
 import os
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import ExitStack, suppress
 from functools import partial
 
@@ -14,11 +14,13 @@ from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind, encode_command, idcode_of
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
+from swingwatch.phasor.ports import listen_port
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.transport import (
     Address,
     DatagramPort,
     DatagramPorts,
+    address_facing,
     connect,
     read_connection,
     resolve,
@@ -31,24 +33,27 @@ CONFIGURATION_S = 30.0  # a busy concentrator may take this long, and starts ove
 COMMAND_GAP_S = 0.25  # pypmu drops two commands that it reads together
 ASK_AGAIN_S = 2.0  # for the configuration, while a change bit is up
 UNANSWERED_S = 10.0  # the same, if the last request has had no answer
+CFG3_TRIES = {"udp": 3, "tcp": 2, "tcp+udp": 2, "udp-listen": 0}  # if the request may be lost
+CFG3_AGAIN_S = 30.0  # after those, over UDP
 POLL_S = 0.05  # during a handshake; and for UDP, where the kernel drops what does not fit
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.1, 2.0
 TROUBLE_SHOWN_S = 60.0
 MAX_UNDRAINED_BYTES = 16 << 20
-DEFAULT_DATA_PORT = 4713
 ANSWERS = {Command.SEND_CFG2: Kind.CFG2, Command.SEND_CFG3: Kind.CFG3}
 
 
 class StreamReader:
     """Keeps the streams connected. Frames stay in the kernel until `drain` asks for them.
 
-    A stream that lists `stations` is not dialled: a splitter fills its inbox in `shared`.
+    A stream that lists `stations`, or is named in `relayed`, is not dialled: a splitter fills its
+    inbox in `shared`.
     """
 
-    def __init__(self, streams: list[Stream]) -> None:
+    def __init__(self, streams: list[Stream], relayed: Collection[str] = ()) -> None:
         self._ports = DatagramPorts()
-        self._links = [StreamLink(stream, self._ports) for stream in streams if not stream.stations]
-        self.shared = {stream.name: Inbox(stream.name) for stream in streams if stream.stations}
+        self.stations = {stream.name: stream.stations for stream in streams}
+        self.shared = {s.name: Inbox(s.name) for s in streams if s.stations or s.name in relayed}
+        self._links = [StreamLink(s, self._ports) for s in streams if s.name not in self.shared]
         self._inboxes = [*self._links, *self.shared.values()]
         self.meters = {stream.name: DeliveryMeter(stream.name) for stream in streams}
         self._clock = ClockCheck()
@@ -82,7 +87,7 @@ class StreamReader:
 
     def take_unread(self, now_s: float) -> list[RawRun]:
         """After `drain`: frames that still have no configuration, which are only to be stored."""
-        return [run for link in self._links if link.unread for run in link.unread.take(now_s)]
+        return [run for inbox in self._inboxes for run in inbox.unread.take(now_s)]
 
     def problems(self) -> list[str]:
         found = [f"{inbox.name}: {text}" for inbox in self._inboxes for text in inbox.problems()]
@@ -100,6 +105,7 @@ class Inbox:
     def __init__(self, name: str) -> None:
         self.name = name
         self.said: list[str] = []  # its problems, as told by whoever fills it
+        self.unread = UnreadFrames(name)
         self._batches: list[tuple[bytes, bytes]] = []
         self._undrained_bytes = 0
 
@@ -124,21 +130,25 @@ class Inbox:
 
 
 class StreamLink(Inbox):
-    def __init__(self, stream: Stream, ports: DatagramPorts) -> None:
+    def __init__(
+        self,
+        stream: Stream,
+        ports: DatagramPorts,
+        lacks_names: Callable[[bytes], bool] = lambda _: False,
+    ) -> None:
         super().__init__(stream.name)
-        self._stream = stream
+        self._stream, self._lacks_names = stream, lacks_names
         self._ports = ports
         self._connection: socket.socket | None = None
         self._splitter = FrameSplitter()  # the connection's; datagrams have their own
         self._port: DatagramPort | None = None
         self._device: Address = ()
-        # A splitter cannot tell whose stations such frames hold, and so gives them to no area.
-        self.unread = None if stream.stations else UnreadFrames(stream.name)
         self._decoder = self._new_decoder()
         self._attention = asyncio.Event()
         self._failure: OSError | None = None
         self._outage = "not connected yet"
-        self._may_have_cfg3 = True
+        self._cfg3_tries = CFG3_TRIES[stream.transport]
+        self._route_checked_at = 0.0
         self._other_idcode: int | None = None
         self._heard_at = self._received_at = 0.0  # data that could be read; any frame of its own
         self._troubles: dict[str, float] = {}
@@ -186,10 +196,9 @@ class StreamLink(Inbox):
         resources.callback(self._forget_sockets)
         family, self._device = await resolve(stream.host, stream.port)
         if stream.transport != "tcp":
-            self._port = self._ports.facing(family, self._device, _listen_port(stream))
-            listener = self._device[0], partial(self._on_bytes, FrameSplitter())
-            self._port.listeners.append(listener)
-            resources.callback(self._port.listeners.remove, listener)
+            self._port = self._ports.facing(family, self._device, listen_port(stream), self)
+            receive = partial(self._on_bytes, FrameSplitter())
+            resources.enter_context(self._port.listening(self._device[0], stream.idcode, receive))
         if stream.transport in ("tcp", "tcp+udp"):
             connection = resources.enter_context(socket.socket(family))
             await connect(connection, self._device)
@@ -203,17 +212,24 @@ class StreamLink(Inbox):
             self._send(Command.STOP)
         while True:
             await self._fetch_configuration()
-            await self._fetch_components()
+            await self._fetch_cfg3()
             self._send(Command.START)
-            asked_at = time.monotonic()
+            asked_at = cfg3_asked_at = time.monotonic()
             while not self._decoder.wants_configuration:
                 # Each wake costs, and `read` notices a silence for as long as anyone drains.
                 idle_s = ASK_AGAIN_S if self._decoder.announces_change else 4 * SILENCE_S
                 await self._wait(POLL_S if self._port or self._outage else idle_s)
-                pause_s = UNANSWERED_S if self._decoder.requests.awaits_answer else ASK_AGAIN_S
+                is_awaited = ANSWERS[self._request()] in self._decoder.requests.awaited
+                pause_s = UNANSWERED_S if is_awaited else ASK_AGAIN_S
                 if self._decoder.announces_change and time.monotonic() > asked_at + pause_s:
                     asked_at = time.monotonic()
                     self._send(self._request())
+                elif self._may_get_cfg3() and time.monotonic() > cfg3_asked_at + CFG3_AGAIN_S:
+                    cfg3_asked_at = time.monotonic()
+                    self._send(Command.SEND_CFG3)
+
+    def _may_get_cfg3(self) -> bool:
+        return self._decoder.needs_cfg3 and self._stream.transport == "udp"
 
     def _request(self) -> Command:
         return Command.SEND_CFG3 if self._decoder.has_cfg3 else Command.SEND_CFG2
@@ -244,12 +260,14 @@ class StreamLink(Inbox):
             await self._wait_while(is_waiting, answer_s)
             command = command if command in ANSWERS else self._request()
 
-    async def _fetch_components(self) -> None:
-        """CFG-3 is optional, and pypmu hangs up at the request. Only who answers is asked again."""
-        if self._decoder.lacks_components and self._may_have_cfg3:
-            self._may_have_cfg3 = False
+    async def _fetch_cfg3(self) -> None:
+        """It is optional, and pypmu hangs up at the request, so the tries are counted."""
+        while self._decoder.needs_cfg3 and self._cfg3_tries:
+            self._cfg3_tries -= 1
             self._send(Command.SEND_CFG3)
-            await self._wait_while(lambda: self._decoder.lacks_components, ANSWER_S)
+            await self._wait_while(lambda: self._decoder.needs_cfg3, ANSWER_S)
+            if self._connection and self._decoder.needs_cfg3:  # it has held, so nothing was lost
+                self._cfg3_tries = 0
 
     async def _wait_while(self, holds: Callable[[], bool], longest_s: float) -> None:
         give_up_at = time.monotonic() + longest_s
@@ -269,8 +287,20 @@ class StreamLink(Inbox):
         if (silent_s := time.monotonic() - self._heard_at) > SILENCE_S:
             self._outage = self._silence()
             is_due = silent_s > CONFIGURATION_S or not was_unconfigured
-            if is_due and self._stream.transport != "udp-listen":  # it would lose its configuration
+            if self._stream.transport == "udp-listen":  # it would lose its configuration
+                is_due = await self._has_moved()
+            if is_due:
                 raise TimeoutError(self._outage)
+
+    async def _has_moved(self) -> bool:
+        """Whether the device has another address now, or another interface leads to it."""
+        if self._port and time.monotonic() > self._route_checked_at + LONGEST_RETRY_S:
+            self._route_checked_at = time.monotonic()
+            with suppress(OSError):
+                family, device = await resolve(self._stream.host, self._stream.port)
+                facing = address_facing(family, device, listen_port(self._stream))
+                return (device, facing[0]) != (self._device, self._port.socket.getsockname()[0])
+        return False
 
     def _silence(self) -> str:
         if self._decoder.error:
@@ -295,7 +325,8 @@ class StreamLink(Inbox):
         for configuration, content in decoder.feed(own):
             self._heard_at, self._outage, self._other_idcode = time.monotonic(), "", None
             self.keep(configuration, content)
-        self._may_have_cfg3 |= decoder.has_cfg3
+        if decoder.has_cfg3:
+            self._cfg3_tries = CFG3_TRIES[self._stream.transport]
         if splitter.skipped_bytes > skipped:
             self._troubles["damaged frames were skipped"] = time.monotonic()
         if decoder.undecodable_frames > undecodable:
@@ -319,12 +350,9 @@ class StreamLink(Inbox):
 
     def _new_decoder(self) -> StreamDecoder:
         is_asked = self._stream.transport != "udp-listen"
-        return StreamDecoder(heeds_gaps=True, is_asked=is_asked, unread=self.unread)
-
-
-def _listen_port(stream: Stream) -> int:
-    defaults = {"udp": 0, "tcp+udp": DEFAULT_DATA_PORT, "udp-listen": stream.port}
-    return stream.listen_port or defaults[stream.transport]
+        return StreamDecoder(
+            heeds_gaps=True, is_asked=is_asked, unread=self.unread, lacks_names=self._lacks_names
+        )
 
 
 def _cause(error: OSError) -> str:

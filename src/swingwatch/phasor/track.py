@@ -19,6 +19,7 @@ from swingwatch.phasor.validity import STAT_MODIFIED, faults, filled_in
 
 DAY_S = 86400
 LEAP_MARGIN_S = 2  # devices disagree about which second repeats
+STEP_BACK_S = 2  # a step repeats half a second of stamps within this long, though frames are lost
 EMPTY = np.iinfo(np.int64).min
 MAX_UNDECODED_BYTES = 256 << 10
 EVERY_STATION = slice(None)
@@ -165,8 +166,10 @@ class Track:
 
     def _continuous_from(self, span: range, usable: Flags, clashed: Flags) -> int:
         """Samples on the two sides of a leap second or a clock's step back do not fit together."""
-        stepped_back = 2 * np.count_nonzero(clashed) >= self.rate
-        place = int(np.flatnonzero(clashed)[-1]) if stepped_back else 0
+        at, many = np.flatnonzero(clashed), math.ceil(self.rate / 2)
+        lasts = at[many - 1 :]
+        steps = lasts[lasts - at[: len(lasts)] < STEP_BACK_S * self.rate]
+        place = int(steps[-1]) if len(steps) else 0
         midnight_s = (span[-1] // self.rate + LEAP_MARGIN_S) // DAY_S * DAY_S
         after_leap = (midnight_s + LEAP_MARGIN_S) * self.rate - span.start
         if after_leap > 0 and time.gmtime(midnight_s).tm_mday == 1:

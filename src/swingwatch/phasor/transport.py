@@ -2,8 +2,8 @@
 
 import asyncio
 import socket
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 READ_BYTES = 65536
@@ -43,12 +43,19 @@ def read_connection(connection: socket.socket, receive: Receiver) -> None:
             receive(received)
 
 
+def address_facing(family: socket.AddressFamily, device: Address, port: int) -> Address:
+    with socket.socket(family, socket.SOCK_DGRAM) as probe:
+        probe.connect(device)  # sends nothing, but picks the route
+        host, _, *scope = probe.getsockname()
+    return host, port, *scope
+
+
 class DatagramPort:
     """A UDP port that several streams may share. Each hears its own device's address only."""
 
     def __init__(self, family: socket.AddressFamily, address: Address) -> None:
         self.socket = socket.socket(family, socket.SOCK_DGRAM)
-        self.listeners: list[tuple[str, Receiver]] = []
+        self._listeners: dict[tuple[str, int], Receiver] = {}
         try:
             self.socket.setblocking(False)
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, DATAGRAM_BUFFER_BYTES)
@@ -57,11 +64,21 @@ class DatagramPort:
             self.socket.close()
             raise
 
+    @contextmanager
+    def listening(self, host: str, idcode: int, receive: Receiver) -> Iterator[None]:
+        if (host, idcode) in self._listeners:
+            raise OSError("another stream has the same address, IDCODE and `listen_port`")
+        self._listeners[host, idcode] = receive
+        try:
+            yield
+        finally:
+            del self._listeners[host, idcode]
+
     def read(self) -> None:
         with suppress(BlockingIOError):
             for _ in range(MAX_DATAGRAMS):
                 datagram, source = self.socket.recvfrom(READ_BYTES)
-                for host, receive in self.listeners:
+                for (host, _), receive in self._listeners.items():
                     if host == source[0]:
                         receive(datagram)
 
@@ -70,16 +87,16 @@ class DatagramPorts:
     """An area's UDP ports. They listen only on the interface that leads to the device."""
 
     def __init__(self) -> None:
-        self._open: dict[Address, DatagramPort] = {}
+        self._open: dict[tuple[Address, object], DatagramPort] = {}
 
-    def facing(self, family: socket.AddressFamily, device: Address, port: int) -> DatagramPort:
-        with socket.socket(family, socket.SOCK_DGRAM) as probe:
-            probe.connect(device)  # sends nothing, but picks the route
-            host, _, *scope = probe.getsockname()
-        address = host, port, *scope
-        if address not in self._open:
-            self._open[address] = DatagramPort(family, address)
-        return self._open[address]
+    def facing(
+        self, family: socket.AddressFamily, device: Address, port: int, user: object
+    ) -> DatagramPort:
+        """Port 0 is any free one, which only this `user` gets."""
+        address = address_facing(family, device, port)
+        if (key := (address, None if port else user)) not in self._open:
+            self._open[key] = DatagramPort(family, address)
+        return self._open[key]
 
     def close(self) -> None:
         for port in self._open.values():

@@ -3,11 +3,13 @@
 from collections import deque
 from collections.abc import Iterable
 from itertools import groupby
+from pathlib import Path
 
 from swingwatch.phasor.raw import RawRun
 
 PATIENCE_S = 1.5  # a device that is asked answers sooner, and then nothing is stored twice
 MAX_UNTAKEN_BYTES = 32 << 20  # as for frames that can be read
+MAX_FILE_BYTES = 256 << 20
 
 
 class UnreadFrames:
@@ -42,3 +44,25 @@ class UnreadFrames:
                 own = list(alike)
                 runs.append(RawRun(self._stream, b"", at_s, b"".join(own), [at_s] * len(own), True))
         return runs
+
+
+class UnreadFile:
+    """A splitter's frames that it could not divide, back to back. One older file is kept."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self.problems: list[str] = []
+
+    def add(self, frames: bytes) -> None:
+        if not frames:
+            return
+        try:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            with self._path.open("ab") as file:
+                file.write(frames)
+                is_full = file.tell() > MAX_FILE_BYTES
+            if is_full:
+                self._path.replace(self._path.with_suffix(".old.c37"))
+            self.problems = []
+        except OSError as error:
+            self.problems = [f"its splitter could not keep unread frames: {error.strerror}"]

@@ -1,0 +1,51 @@
+"""Tells a gap in a stream from frames that are late or wrongly stamped."""
+
+from collections import deque
+from typing import Literal
+
+GAP_S = 5  # between stamps. A device can restart in a longer one, or raise and drop its bit
+RETURN_S = 2  # stamps are compared in whole seconds
+STRAY_S = 86_400  # a longer step is a wrong stamp, such as one in 2036
+MAX_JUMPS = 64
+
+
+class Stamps:
+    """Remembers where the stamps left off at each jump. To come back there is no gap.
+
+    The frames in between either took the place of true ones, and so their time, or came besides
+    them, and took none.
+    """
+
+    def __init__(self) -> None:
+        self.second: int | None = None  # of the last frame, or of a later configuration
+        self._counted_s = 0.0  # the frames so far, at the stream's rate
+        self._left: deque[tuple[int, float]] = deque(maxlen=MAX_JUMPS)  # stamp, and count
+        self._highest = 0  # since the last frame that was in no doubt
+
+    def follow(self, second: int, rate: int, after_gap: bool) -> Literal["gap", "return", ""]:
+        """Takes the next frame's stamp, and says what kind of step it makes."""
+        before, self.second = second if self.second is None else self.second, second
+        self._counted_s += 1 / max(rate, 1)
+        self._highest = max(self._highest, before) if after_gap else before
+        if abs(second - before) <= GAP_S:
+            return ""
+        for at, (left, counted_s) in enumerate(self._left):
+            # A straggler from before a true gap also lands where the stamps left off.
+            resumes = 0 <= second - left <= GAP_S and second > self._highest
+            if resumes or abs(second - left - (self._counted_s - counted_s)) <= RETURN_S:
+                self._left = deque(list(self._left)[:at], MAX_JUMPS)
+                return "return"
+        if not after_gap:
+            self._left.append((before, self._counted_s))
+        return "gap" if GAP_S < second - before < STRAY_S else ""
+
+    def settle(self, second: int) -> None:
+        """Frames up to this one were given out, so no gap before it matters any more."""
+        self.second = second
+        ahead = (p for p in self._left if p[0] + self._counted_s - p[1] > second)
+        self._left = deque(ahead, MAX_JUMPS)
+
+    def vouch(self, second: int) -> None:
+        """A configuration with this stamp has come."""
+        if self.second and 0 < second - self.second < STRAY_S:
+            self.second = second

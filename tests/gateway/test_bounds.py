@@ -295,3 +295,31 @@ async def test_a_part_starts_again_after_one_of_its_own_tasks_has_failed(rig, mo
     monkeypatch.setattr("swingwatch.gateway.service.Digest.run", fails_in_a_group)
     await rig.start(0)
     await until(lambda: len(runs) > 2)
+
+
+async def test_cl30_streams_leave_connections_for_other_requests(rig, monkeypatch):
+    monkeypatch.setattr(connections, "MOST_CONNECTIONS", 12)
+    await rig.start(0)
+    clients, statuses = [], []
+    for _ in range(20):
+        clients.append(await send(rig, b"GET /v1/stream HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+        with suppress(ConnectionError):
+            statuses.append((await clients[-1][0].readline())[9:12])
+    assert statuses == [b"200"] * 6 + [b"503"] * 14
+    assert (await rig.get("/v1/alarms")).status == 200
+    for _, writer in clients:
+        writer.close()
+
+
+async def test_pc27_a_stream_beyond_the_ledger_gets_no_record_and_ends_once_that_is_known(rig):
+    rig.publish(count=3)
+    await rig.start(0)
+    rig.links[0].cut = True
+    reader, writer = await send(rig, b"GET /v1/stream?after=99 HTTP/1.1\r\nHost: localhost\r\n\r\n")
+    rig.now_s += 6
+    await reader.readuntil(b"event: overdue")
+    rig.publish(count=3)
+    rig.links[0].cut = False
+    assert b"id: " not in await read_to_the_end(reader)
+    assert (await rig.get("/v1/stream?after=99")).status == 409
+    writer.close()

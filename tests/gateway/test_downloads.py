@@ -1,6 +1,8 @@
 import asyncio
+import shutil
+from types import SimpleNamespace
 
-from support.gateway import until
+from support.gateway import tone, until
 
 from swingwatch.gateway.api import downloads, spreadsheets
 
@@ -38,3 +40,35 @@ async def test_slow_downloads_keep_nobody_out(rig, monkeypatch):
     assert (await rig.get("/v1/export.csv?from=0&to=99")).status == 503
     for writer in stalled:
         writer.close()
+
+
+async def test_cl28_a_steady_reader_outlasts_a_large_chunk(rig, monkeypatch):
+    size = 12 << 20
+
+    async def large(*_):
+        yield bytes(size)
+
+    monkeypatch.setattr(spreadsheets, "_record_chunks", large)
+    monkeypatch.setattr(downloads, "STALLED_S", 1.5)
+    await rig.start(0)
+    async with rig.session.get(f"{rig.urls[0]}/v1/export.csv?from=0&to=99") as response:
+        for _ in range(size >> 16):
+            await response.content.readexactly(1 << 16)
+            await asyncio.sleep(0.02)
+        assert await response.content.read() == b""
+
+
+async def test_temporary_files_leave_room_on_the_disk(rig, monkeypatch):
+    async def check(*_):
+        pass
+
+    rig.stores.runs_of, rig.stores.check = tone, check
+    room = SimpleNamespace(free=1 << 20)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: room)
+    await rig.start(0)
+    path = "/v1/areas/0/samples?from=0&to={}&format={}"
+    for kind in ("csv", "comtrade"):
+        refusal = await rig.get(path.format(600, kind))
+        assert refusal.status == 507 and "shorter span" in refusal.json["error"]
+        assert (await rig.get(path.format(10, kind))).status == 200
+    assert (await rig.get(path.format(600, "c37"))).status == 200

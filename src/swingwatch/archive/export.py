@@ -39,7 +39,8 @@ async def export(runs: AsyncGenerator[RawRun], path: Path) -> None:
     missing = None
     with tempfile.TemporaryDirectory(prefix=".replay-", dir=path.parent) as folder:
         try:
-            async for suffix, content in _pieces(runs, TABLE_OF_SUFFIX[path.suffix.lower()]):
+            table = TABLE_OF_SUFFIX[path.suffix.lower()]
+            async for suffix, content in _pieces(runs, table, Scratch()):
                 with Path(folder, (data if suffix == ".dat" else path).name).open("ab") as draft:
                     draft.write(content)
         except MissingSpans as error:
@@ -55,7 +56,12 @@ def partial_name(path: Path) -> Path:
 
 
 async def stream_export(
-    archive: Archive, area: int, from_s: float, to_s: float, kind: Format
+    archive: Archive,
+    area: int,
+    from_s: float,
+    to_s: float,
+    kind: Format,
+    scratch: Scratch | None = None,
 ) -> AsyncGenerator[bytes]:
     """COMTRADE comes as a zip of its two files. NoSamples is raised before the first chunk, and
     MissingSpans after the last: call `archive.check` first to know of it beforehand."""
@@ -64,17 +70,20 @@ async def stream_export(
         return _zipped(as_comtrade(store), f"area-{area}")
 
     table = {"c37": None, "csv": as_csv, "comtrade": as_zip}[kind]
-    async with aclosing(_pieces(archive.replay(area, from_s, to_s), table)) as pieces:
+    runs = archive.replay(area, from_s, to_s)
+    async with aclosing(_pieces(runs, table, scratch or Scratch())) as pieces:
         async for _, content in pieces:
             yield content
 
 
-async def _pieces(runs: AsyncGenerator[RawRun], table: Table | None) -> AsyncGenerator[Piece]:
+async def _pieces(
+    runs: AsyncGenerator[RawRun], table: Table | None, scratch: Scratch
+) -> AsyncGenerator[Piece]:
     """Frames pass straight on. A table must first see them all, to know its columns.
 
     Each step of the work is brief, so a slow reader holds no thread, and one that leaves ends it.
     """
-    copy, store, missing, is_empty = FrameCopy(), FrameStore(Scratch()), None, True
+    copy, store, missing, is_empty = FrameCopy(), FrameStore(scratch), None, True
     try:
         async with aclosing(runs):
             async for run in runs:

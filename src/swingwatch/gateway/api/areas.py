@@ -11,7 +11,7 @@ from msgspec import Meta
 
 from swingwatch.archive.export import Format, stream_export
 from swingwatch.arrays import RATE_HZ, Floats
-from swingwatch.gateway.api.downloads import download
+from swingwatch.gateway.api.downloads import DOWNLOADS, download
 from swingwatch.gateway.api.routes import (
     AreaList,
     Instant,
@@ -69,9 +69,11 @@ async def samples(
 
     async def whole_or_nothing() -> AsyncGenerator[bytes]:
         await gateway.archive.check(area, from_, to)
-        async with aclosing(stream_export(gateway.archive, area, from_, to, format)) as chunks:
-            async for chunk in chunks:
-                yield chunk
+        with request.app[DOWNLOADS].spool() as spool:
+            chunks = stream_export(gateway.archive, area, from_, to, format, spool)
+            async with aclosing(chunks):
+                async for chunk in chunks:
+                    yield chunk
 
     name = f"area-{area}-{from_:.15g}-{to:.15g}.{suffix}"
     return await download(request, name, content_type, whole_or_nothing())

@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 
 MOST_CONNECTIONS = 2 * MOST_SUBSCRIBERS
 SPARE_DESCRIPTORS = 256  # for the ledger, the stores and files
+SPARE_CONNECTIONS = 64  # that streams may not take, so that an alarm can be acknowledged
 MOST_STRANGERS = 512  # that have a place
 STRANGER_S = 10.0  # to finish a request and read its answer
 SAFE_S = 2.0  # a stranger that is this new is not put out, so a crowd of good clients gets in
@@ -100,6 +101,14 @@ class Connections:
         self._open: dict[object, _Connection] = {}  # by aiohttp's protocol
         descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._most = min(MOST_CONNECTIONS, max(descriptors - SPARE_DESCRIPTORS, descriptors // 2))
+        spare = min(SPARE_CONNECTIONS, self._most // 2)
+        self.most_streams = min(MOST_SUBSCRIBERS, self._most - spare)
+        if self.most_streams < MOST_SUBSCRIBERS:
+            log.warning(
+                "the limit of %d open files leaves room for only %d stream clients",
+                descriptors,
+                self.most_streams,
+            )
         self._strangers, self._placed = _Strangers(), _Strangers()
         self._queues = WeakValueDictionary[str, asyncio.Lock]()  # for a place, by address
         self._held_bytes: dict[asyncio.Transport, int] = {}  # the longest unread first

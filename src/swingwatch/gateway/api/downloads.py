@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
+import shutil
 import tempfile
 import time
-from collections.abc import AsyncGenerator
-from contextlib import aclosing
+from collections.abc import AsyncGenerator, Iterator
+from contextlib import aclosing, closing, contextmanager
 from dataclasses import dataclass, field
+from socket import IPPROTO_TCP
 
 from aiohttp import HttpVersion11, web
 
@@ -14,13 +16,19 @@ from swingwatch.errors import UserError
 from swingwatch.gateway.api.routes import Problem
 from swingwatch.gateway.delivery import STALLED_S
 from swingwatch.ledger.client import BrokenChain, Unavailable
+from swingwatch.linux import TCP_NOTSENT_LOWAT
+from swingwatch.phasor.readers.scratch import Scratch
 
 log = logging.getLogger(__name__)
 
 MOST_DOWNLOADS = 8  # each holds a thread and two minutes of an area's samples
-LONGEST_WAIT_S = 1.0  # for its reader to take one chunk, before a newcomer may have its place
+LONGEST_WAIT_S = 1.0  # for its reader to take CHUNK_BYTES, before a newcomer may have its place
 MOST_SPOOLED_BYTES = 64 << 20
 CHUNK_BYTES = 64 << 10
+NEEDS_ROOM = (
+    "this gateway's temporary folder has too little room to make that file: ask for a shorter span,"
+    " or for the format c37, which needs none"
+)
 NEEDS_HTTP_1_1 = (
     "over HTTP/1.0, a download this large could be cut short and still look whole: use HTTP/1.1"
     " (in nginx, set `proxy_http_version 1.1`), or ask for a shorter span"
@@ -38,15 +46,45 @@ class _Download:
         return max(self.last_wait_s, 0.0 if since_s is None else time.monotonic() - since_s)
 
     async def send(self, response: web.StreamResponse, chunk: bytes) -> None:
-        self.waiting_since_s = since_s = time.monotonic()
-        async with asyncio.timeout(STALLED_S):
-            await response.write(chunk)
-        self.last_wait_s, self.waiting_since_s = time.monotonic() - since_s, None
+        """In pieces, so that a reader is judged by its progress, and not by the chunk's size."""
+        for at in range(0, len(chunk), CHUNK_BYTES):
+            self.waiting_since_s = since_s = time.monotonic()
+            async with asyncio.timeout(STALLED_S):
+                await response.write(chunk[at : at + CHUNK_BYTES])
+            self.last_wait_s, self.waiting_since_s = time.monotonic() - since_s, None
+
+
+class _Spool(Scratch):
+    """Together, these take at most half of the room that the temporary folder has without them."""
+
+    def __init__(self, all_spools: set["_Spool"]) -> None:
+        super().__init__()
+        self._all = all_spools
+
+    def write(self, content: bytes) -> int:
+        taken = sum(each.size for each in list(self._all))  # it runs in a thread
+        if taken + 2 * len(content) > shutil.disk_usage(tempfile.gettempdir()).free:
+            raise Problem(507, NEEDS_ROOM)
+        return super().write(content)
+
+    def close(self) -> None:
+        self._file.close()
 
 
 @dataclass
 class Downloads:
     running: set[_Download] = field(default_factory=set)
+    _spools: set[_Spool] = field(default_factory=set)
+
+    @contextmanager
+    def spool(self) -> Iterator[Scratch]:
+        """A temporary file, whose writes raise Problem before they can fill the disk."""
+        with closing(spool := _Spool(self._spools)):
+            self._spools.add(spool)
+            try:
+                yield spool
+            finally:
+                self._spools.remove(spool)
 
     def admit(self, transport: asyncio.Transport) -> _Download:
         if len(self.running) >= MOST_DOWNLOADS:
@@ -72,9 +110,12 @@ async def download(
         "Content-Disposition": f'attachment; filename="{name}"',
     }
     response, downloads = web.StreamResponse(headers=headers), request.app[DOWNLOADS]
-    if request.transport is None:
+    if (transport := request.transport) is None or transport.is_closing():
         raise ConnectionResetError
-    this = downloads.admit(request.transport)
+    # Large buffers would hide a slow reader's progress.
+    transport.get_extra_info("socket").setsockopt(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 * CHUNK_BYTES)
+    transport.set_write_buffer_limits(CHUNK_BYTES)
+    this = downloads.admit(transport)
     if request.version < HttpVersion11:
         chunks = _of_known_length(chunks, response)
     try:

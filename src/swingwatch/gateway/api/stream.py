@@ -6,14 +6,15 @@ from socket import IPPROTO_TCP
 
 from aiohttp import HttpVersion11, web
 
-from swingwatch.gateway.api.routes import Problem, Routes, Second, Whole, parsed
+from swingwatch.gateway.api.connections import CONNECTIONS
+from swingwatch.gateway.api.routes import Problem, Routes, Second, Whole, answer, parsed
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.delivery import STALLED_S, UNDELIVERED_S, drop_if_undelivered
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.overdue import OVERDUE_AFTER_S, can_be_late, past_a_near_deadline
 from swingwatch.gateway.service import Gateway
-from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS, NOT_PLACED, Subscriber
+from swingwatch.gateway.subscribers import NOT_PLACED, Subscriber
 from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import BrokenChain, Unavailable
 from swingwatch.ledger.etcd import insist
@@ -43,8 +44,10 @@ async def stream(
     with suppress(Unavailable, TimeoutError):  # it is checked again once the stream has begun
         async with asyncio.timeout(CHECK_POSITION_S):
             await _check_position(feed, position)
-    if len(feed.subscribers.all) >= MOST_SUBSCRIBERS:
-        raise Problem(503, f"this gateway has its limit of {MOST_SUBSCRIBERS} subscribers")
+    if len(feed.subscribers.all) >= (most := request.app[CONNECTIONS].most_streams):
+        refusal = answer({"error": f"this gateway has its limit of {most} subscribers"}, 503)
+        refusal.force_close()  # or those that it refuses would take the spare connections
+        return refusal
     headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
     response = web.StreamResponse(headers=headers)
     await response.prepare(request)

@@ -184,3 +184,17 @@ def test_tshark_reads_values_alarm_bits_and_invalid_data(tmp_path, kind):
     assert re.search(r'"DAMPING_PCT *", 6\.5', estimate)
     good = [part.count("Good measurement data") for part in (estimate, overdue)]
     assert good == [2, 0] and overdue.count("do not use") == 4
+
+
+async def test_pc26_frames_say_when_their_time_is_not_reliable(tmp_path):
+    async with serving(tmp_path) as (rig, connect):
+        await (historian := await connect()).start()
+        for is_known, quality in ((True, 0), (False, 0xF), (True, 0)):
+            clock = rig.gateways[0].clock
+            clock._sources.clear()
+            if is_known:
+                clock.report("coordinator-0", rig.now_s)
+            rig.now_s = int(rig.now_s) + 1.01
+            while int.from_bytes((frame := await historian.frame())[6:10]) < int(rig.now_s):
+                pass
+            assert frame[10] == quality

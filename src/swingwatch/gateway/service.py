@@ -91,7 +91,8 @@ class Gateway:
 
     async def _run_c37(self, output: C37Output) -> None:
         def snapshot() -> Snapshot:
-            return Snapshot(self.current("window"), self.current("ambient"), self.alarms.listed())
+            records = self.current("window"), self.current("ambient")
+            return Snapshot(*records, self.alarms.listed(), self.feed.doubt() is not None)
 
         server = ResultServer(output, self.settings.modes, self.clock.now_s, snapshot)
         await server.run(self.context.node.host)

@@ -18,6 +18,7 @@ from swingwatch.phasor.codec.framing import Kind, encode_frame
 from swingwatch.record import Record, gravest_first
 
 STAT_ABSENT = 0x8000  # "absent data tags have been inserted: do not use values"
+CLOCK_FAILURE = 0xF << 24  # the time quality, above the fraction: "time not reliable"
 ALARM_ANALOGS = ("ALARM_LEVEL", "AGE_S")
 ALARM_BITS = ("ADVISORY", "ALERT", "EMERGENCY", "UNACKNOWLEDGED", "ESTIMATE", "QUIET", "OVERDUE")
 SWING_ANALOGS = ("SWING_HZ", "AMPLITUDE_MHZ", "AMPLITUDE_MW", "CONFIRMED", "SOURCE_AREA")
@@ -34,6 +35,7 @@ class Snapshot:
     window: Record | None
     ambient: Record | None
     alarms: Sequence[Alarm]
+    is_time_in_doubt: bool = False
 
 
 class ResultFrames:
@@ -59,6 +61,7 @@ class ResultFrames:
         blocks[0] += _alarm_bits(now).to_bytes(2)
         second, step = divmod(tick, configuration.rate)
         fraction = round(step * configuration.time_base / configuration.rate)
+        fraction |= CLOCK_FAILURE * now.is_time_in_doubt
         return encode_frame(Kind.DATA, configuration.idcode, b"".join(blocks), second, fraction)
 
 

@@ -6,6 +6,8 @@
 
 **Cause.** `_spells_of` in `history/digest.py` counts ambient records too.
 
-**Open.** No fix has been tried.
+**Fix.** Only records of the 20 s series are counted. An ambient record still starts or extends a spell.
 
-**Test.** `test_cn12_*` in `tests/known/test_console_screens.py`, which is expected to fail.
+**Test.** `test_cn12_*` in `tests/gateway/test_console_screens.py`.
+
+**Cost.** Spells that 0.5.0 stored keep their old counts until they expire, within 30 days.

@@ -6,6 +6,8 @@
 
 **Cause.** The list has the alarm's last wording, and not its gravest.
 
-**Open.** No fix has been tried.
+**Fix.** `/v1/overview` gives each ended alarm its gravest stage from the alarm log: the highest level, and within it the largest size or the lowest damping. The list and the panel show that stage with its level, time and areas, and any other area that was named as the source.
 
-**Test.** `test_cn19_*` in `tests/known/test_console_screens.py`, which is expected to fail.
+**Test.** `test_cn19_*` in `tests/gateway/test_console_screens.py`.
+
+**Cost.** None in formats. `/v1/alarms` still gives an alarm as it ended, and its log has every stage. A stage that has left the alarm log cannot be shown.

@@ -6,6 +6,8 @@
 
 **Cause.** Revisions replace the `missed_deadline` versions, and only a late version 1 is marked as late.
 
-**Open.** No fix has been tried.
+**Fix.** A trend's row remembers that the version it replaced was blind, whatever the reason, and `/v1/trend` lists such a window under `late`. It is worked out from the ledger, so a gateway that starts later shows the same.
 
-**Test.** `test_cn2_*` in `tests/known/test_console_screens.py`, which is expected to fail.
+**Test.** `test_cn2_*` in `tests/gateway/test_console_screens.py`.
+
+**Cost.** Rows have two more fields, `is_blind` and `is_filled_in`.

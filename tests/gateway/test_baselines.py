@@ -149,3 +149,12 @@ async def test_what_is_older_than_the_month_is_dropped(rig, monkeypatch):
     with closing(sqlite3.connect(path)) as connection:
         for table in ("periods", "exclusions"):
             assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (3,)
+
+
+def test_a_named_band_goes_by_its_least_damped_mode_in_every_figure():
+    both = np.concatenate([readings(0.38, 7.2), readings(0.52, 5.6)])
+    (band,) = baselines(both, [NamedMode(name="North", from_hz=0.35, to_hz=0.55)], 0, 3600)
+    history = band.series["window"]
+    damping = history.damping_pct
+    assert {damping.latest, *damping.median, *damping.usual} == {5.6}
+    assert (history.frequency_hz.latest, history.latest_start) == (0.52, MONTH[-1])

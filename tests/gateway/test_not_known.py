@@ -3,6 +3,7 @@
 import re
 
 import pytest
+from support.gateway import tone
 from support.records import mode
 
 from swingwatch.archive.errors import ArchiveUnavailable
@@ -18,6 +19,7 @@ SAYS_WHAT_IT_LACKS = {
     "/v1/overview": lambda said: not said["knows_alarms"] and said["state"] == "blind",
     "/v1/swings": lambda said: said["state"] == "blind",
 }
+CSV_ROUTES = ("/v1/export.csv", "/v1/alarms/log.csv", "/v1/baselines.csv")
 OWN_KNOWLEDGE = ("/v1/stream", "/v1/cluster/changes", "/metrics")
 
 
@@ -49,6 +51,77 @@ async def test_no_route_says_that_there_is_nothing(cut_off):
             is_marked = SAYS_WHAT_IT_LACKS.get(route.path, lambda _: False)
             if not (answer.status == 503 or (answer.status == 200 and is_marked(answer.json))):
                 untrue.append((route.path, answer.status))
+    assert untrue == []
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("lost", ["ledger", "stores", "coordinators"])
+async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, lost):
+    """The gateway saw an emergency. With no ledger or no coordinator, the records then stop."""
+
+    async def check(*_):
+        if lost == "stores":
+            raise ArchiveUnavailable("no store answers")
+        return [(0, rig.end)]
+
+    def runs_of(*span):
+        if lost == "stores":
+            raise ArchiveUnavailable("no store answers")
+        return tone(*span)
+
+    rig.stores.runs_of, rig.stores.check, rig.stores.acknowledged = runs_of, check, check
+    excluded = {"contributing": [0, 1, 3], "excluded": [Exclusion(2, "outlying_pull")]}
+    rig.publish(mode(damping=1.0), count=20, **excluded)
+    await rig.start(0)
+    await rig.settled()
+    event = (await rig.get("/v1/events")).json["events"][0]["id"]
+    rig.links[0].cut, is_live = lost == "ledger", lost == "stores"
+    rig.now_s += 0 if is_live else 60
+
+    def is_dated(said):
+        is_old = said["headline"].endswith("ago)") and said["swings"][0]["figures_age_s"]
+        return said["state"] == "emergency" and bool(is_old) != is_live
+
+    def has(key):
+        return lambda said: said[key]
+
+    is_true = {
+        "/healthz": lambda _: is_live,
+        "/v1/windows/latest": lambda _: is_live,
+        "/v1/modes": lambda said: is_live and said["modes"],
+        "/v1/swings": is_dated,
+        "/v1/overview": lambda said: is_dated(said) and bool(said["window"]) == is_live,
+        "/v1/areas": lambda said: (
+            said["areas"][2]["state"] == ("excluded" if is_live else "unknown")
+        ),
+        "/metrics": lambda text: bool(re.search(rb"^swingwatch_mode_", text, re.M)) == is_live,
+        "/v1/cluster": has("problems"),
+        "/v1/cluster/changes": lambda _: True,  # its own knowledge
+        "/v1/windows/{end}": has("modes"),
+        "/v1/windows": has("records"),
+        "/v1/trend": has("rows"),
+        "/v1/alarms": has("alarms"),
+        "/v1/alarms/log": has("events"),
+        "/v1/events": has("events"),
+        "/v1/events/{id}": has("alarms"),
+        "/v1/events/{id}/report": lambda page: b"emergency" in page.lower(),
+        "/v1/baselines": lambda said: said["modes"] or said["lacking"],
+        "/v1/shape": has("areas"),
+        "/v1/areas/{area}/exclusions": lambda said: said["exclusions"] or said["lacking"],
+        "/v1/areas/{area}/acknowledged": has("ranges"),
+        "/v1/areas/{area}/sensors": has("sensors"),
+        "/v1/areas/{area}/waveforms": lambda said: any(said["frequency_hz"]) or not said["whole"],
+        "/v1/areas/{area}/samples": len,
+    } | dict.fromkeys(CSV_ROUTES, lambda text: len(text.splitlines()) > 1)
+    values = VALUES | {"id": event, "end": rig.end, "from": rig.end - 20, "to": rig.end}
+    query = "&".join(f"{name}={value}" for name, value in values.items())
+    untrue = []
+    for path, methods in (await rig.get("/openapi.json")).json["paths"].items():
+        if "get" in methods and path != "/v1/stream":
+            answer = await rig.get(f"{path.format(**values)}?{query}")
+            said = answer.body if answer.json is None else answer.json
+            if not (answer.status == 503 or (answer.status == 200 and is_true[path](said))):
+                untrue.append((path, answer.status, answer.body[:200]))
     assert untrue == []
 
 

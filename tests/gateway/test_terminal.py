@@ -126,4 +126,4 @@ def test_cl20_an_emergency_that_eased_between_two_polls_is_shown(capsys):
     screen.show_alarms([first.alarm])
     screen.show_alarms([eased.alarm], [first, peak, eased])
     words = [" ".join(line.split()[2:4]) for line in capsys.readouterr().out.splitlines()]
-    assert words == ["ALERT raised:", "EMERGENCY updated:", "ALERT updated:"]
+    assert words == ["ALERT raised:", "EMERGENCY escalated:", "ALERT eased:"]

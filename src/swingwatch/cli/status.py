@@ -77,12 +77,14 @@ def run(options: argparse.Namespace) -> None:
 async def _health(context: NodeContext) -> list[str]:
     areas, fault = await asyncio.gather(area_statuses(context), wait_until_healthy(context, 0))
     connected = [area for area in areas if area.connected]
-    blind = sum(not area.usable_sensors for area in connected)
+    blind = sum(area.is_reporting and not area.usable_sensors for area in areas)
     usable, sensors = sum(a.usable_sensors for a in areas), sum(a.sensors for a in areas)
     counts = f"{len(connected)} of {len(context.config.area_ids())} areas are connected."
     if sensors:
         counts = f"{usable} of {sensors} sensors are usable. {counts}"
     faults = [f"no usable samples reach {blind} of the areas"] * bool(blind) + [fault] * bool(fault)
+    if hung := [str(area.area) for area in areas if area.hung_s is not None]:
+        faults.append(f"{len(hung)} of the areas have stopped reporting, such as area {hung[0]}")
     if behind := sum(area.is_behind for area in areas):
         faults.append(f"{behind} areas have fallen behind in the last minute, for lack of cores")
     problems = [f"  {line}" for line in troubles(areas)]

@@ -56,6 +56,14 @@ async def _events_after(
     return [event for event in events if last is None or event.at > last.at]
 
 
+def _change(known: Alarm | None, alarm: Alarm) -> str:
+    if known is None:
+        return "raised"
+    if alarm.rank > known.rank or alarm.escalations > known.escalations:
+        return "escalated"
+    return "eased" if alarm.rank < known.rank else "updated"
+
+
 def as_json(item: Published | Overdue) -> bytes:
     if isinstance(item, Late):
         fields = msgspec.structs.asdict(item)
@@ -115,13 +123,13 @@ class Terminal:
             shown = (each[alarm.id] for each in (before, self._up, peaks) if alarm.id in each)
             if all(alarm.rank > each.rank for each in shown):
                 peaks[alarm.id] = alarm
-        changes = [(each, "updated" if each.id in before else "raised") for each in peaks.values()]
+        changes = [(each, _change(before.get(each.id), each)) for each in peaks.values()]
         before |= peaks
         changes += [(each, "ended") for each in before.values() if each.id not in self._up]
         for alarm in self._up.values():
             known = before.get(alarm.id)
             if known is None or (known.level, known.changed_at) != (alarm.level, alarm.changed_at):
-                changes.append((alarm, "updated" if known else "raised"))
+                changes.append((alarm, _change(known, alarm)))
         unconfirmed = dict.fromkeys(alarm.id for alarm, _ in changes if not alarm.confirmed)
         folded = list(unconfirmed)[UNCONFIRMED_SHOWN:]
         for alarm, change in (each for each in changes if each[0].id not in folded):

@@ -73,7 +73,7 @@ class ClusterHealth:
             states |= {s.name: NodeState(True, False, s.started_at) for s in self.archive.stores}
         areas = self._coordinators.areas()
         states |= {
-            node.name: NodeState(areas[node.number].connected)
+            node.name: NodeState(areas[node.number].is_reporting)
             for node in config.with_role("area")
             if node.number in areas
         }

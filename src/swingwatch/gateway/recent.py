@@ -8,7 +8,7 @@ from msgspec import Struct, convert
 from msgspec.structs import replace
 
 from swingwatch.config import GatewaySettings
-from swingwatch.events.sightings import is_confirmed
+from swingwatch.events.sightings import is_blind, is_confirmed
 from swingwatch.gateway.alarms.rules import is_danger, is_partly_unseen
 from swingwatch.gateway.area_states import AreaStates
 from swingwatch.gateway.overdue import has_samples
@@ -44,8 +44,12 @@ class Row(Struct):
     withheld_hz: list[float]
     excluded: int
     silent: int
+    is_blind: bool
     partly_unseen: bool
     notices: list[NoticePoint]  # those that are confirmed, and a danger
+    is_filled_in: bool = (
+        False  # the monitor was blind at the time, and a revision has seen it since
+    )
 
 
 class PublishedMode(NamedTuple):
@@ -77,7 +81,10 @@ class Recent:
         if series == "ambient" and not self.has_samples:
             record, mode_ids = replace(record, modes=[]), []  # it only repeats what is known
         if record.version == 1 or (series, end) in self._rows:
-            self._rows[series, end] = _row(record, mode_ids, self._settings)
+            before, row = self._rows.get((series, end)), _row(record, mode_ids, self._settings)
+            was_blind = before is not None and (before.is_filled_in or before.is_blind)
+            row.is_filled_in = was_blind and not row.is_blind
+            self._rows[series, end] = row
         if record.version == 1:
             self.counts.update(mode_ids)
         if len(self._rows) > KEPT_RECORDS:
@@ -148,6 +155,7 @@ def _row(record: Record, mode_ids: Sequence[int | None], settings: GatewaySettin
         [mode.frequency_hz for mode in record.withheld],
         len(record.excluded),
         len(record.silent),
+        is_blind(record),
         is_partly_unseen(record, settings),
         [
             convert(each, NoticePoint, from_attributes=True)

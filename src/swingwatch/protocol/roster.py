@@ -18,6 +18,7 @@ LIVE_FOR_S = STEP_S + 1.0
 TELL_TIME_EVERY_S = 30.0
 WRONG_CLOCK_S = 0.25
 BEHIND_SHOWN_S = 60.0
+HUNG_AFTER_S = STEP_S + DEADLINE_S  # its next report is past its deadline
 STARTING_WINDOWS = WINDOW_S // STEP_S  # an area that reports nothing by then has no samples
 
 
@@ -31,7 +32,8 @@ class LinkedArea:
     has_stalled: bool = False  # its streams are further behind than at its last report
     starting_windows: int = STARTING_WINDOWS  # left, or 0 once it has reported
     health: Health = field(default_factory=Health)
-    # These three are from the coordinator's monotonic clock.
+    # These four are from the coordinator's monotonic clock.
+    spoke_at_s: float = inf
     wall: Ratchet = field(default_factory=lambda: Ratchet(memory=5))
     sample_offset_s: float | None = None
     kept_offset_s: float | None = None
@@ -122,6 +124,7 @@ class Roster:
         presence.starting_windows = 0 if said.report else max(presence.starting_windows - 1, 0)
         presence.health, newest_s = said.health, said.newest_sample_s
         presence.newest_sample_s = inf if newest_s is None else newest_s
+        presence.spoke_at_s = steady_s
         presence.wall.add(said.wall_s - steady_s)
         self._note_samples(presence, None if newest_s is None else newest_s - steady_s)
         presence.kept_offset_s = None if said.kept_s is None else said.kept_s - steady_s
@@ -206,7 +209,10 @@ class Roster:
     ) -> list[AreaStatus]:
         statuses = [AreaStatus(area, weight=weights.get(area, 0.0)) for area in self.ids]
         for status in statuses:
-            if presence := self.linked.get(status.area):
+            presence = self.linked.get(status.area)
+            if presence and (hung_s := steady_s - presence.spoke_at_s) > HUNG_AFTER_S:
+                status.connected, status.hung_s = True, round(hung_s, 1)
+            elif presence:
                 status.connected, health = True, presence.health
                 status.sensors, status.usable_sensors = health.sensors, health.usable_sensors
                 status.problems, status.is_starting = health.problems, presence.starting_windows > 0

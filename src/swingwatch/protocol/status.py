@@ -18,6 +18,11 @@ class AreaStatus(Struct, array_like=True):
     streams: list[Delivery] = []  # its worst first
     is_behind: bool = False  # it says that it has been short of processor time in the last minute
     is_starting: bool = False  # it has just linked up, and has too few samples to report yet
+    hung_s: float | None = None  # since it last spoke, if that is too long for its word to hold
+
+    @property
+    def is_reporting(self) -> bool:
+        return self.connected and self.hung_s is None
 
 
 class CoordinatorStatus(Struct):

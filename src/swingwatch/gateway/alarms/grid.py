@@ -13,7 +13,8 @@ from swingwatch.events.words import KIND_WORDS, Names, area_names, size_words, s
 from swingwatch.gateway.alarms.alarm import Alarm
 from swingwatch.gateway.alarms.evidence import Evidence
 from swingwatch.gateway.alarms.rules import MONITOR_KINDS, RULES, LevelName
-from swingwatch.gateway.identity import Tracks
+from swingwatch.gateway.identity import Tracks, name_of
+from swingwatch.gateway.overdue import STALE_S
 from swingwatch.record import Series, Source
 
 
@@ -37,6 +38,7 @@ class LiveSwing(Struct, kw_only=True):
     series: Series = "window"
     start: float
     end: float
+    figures_age_s: float | None = None
     mode_id: int | None = None
     name: str | None = None
     areas: list[int]
@@ -57,6 +59,7 @@ def grid_of(
     tracks: Tracks,
     modes: Sequence[NamedMode],
     names: Names,
+    now_s: float,
 ) -> Grid:
     """`alarms` are those that are up, the most pressing first. Stale `evidence` is None."""
     swings = evidence.tracker.live() if evidence else []
@@ -68,13 +71,15 @@ def grid_of(
     calm = [_of_swing(each) for each in others if each.is_event() and each.last in each.recent]
     entries += sorted(calm, key=lambda each: -(each.amplitude_mhz or 0))
     for each in entries:
+        if (age_s := now_s - each.end) >= STALE_S[each.series]:
+            each.figures_age_s = round(age_s, 1)
         each.source_reason = source_reason(each.source_areas, each.source)
         kind: Literal["natural", "forced"] = "forced" if each.kind == "forced" else "natural"
-        if each.confirmed and (mode_id := tracks.nearest(kind, each.frequency_hz or 0)):
-            each.mode_id, each.name = mode_id, tracks.name(mode_id, modes)
+        if each.confirmed and (mode_id := tracks.nearest(kind, hz := each.frequency_hz or 0)):
+            each.mode_id, each.name = mode_id, name_of(mode_id, kind, hz, modes)
     first = entries[0] if entries else None
     if first and first.level and (first.confirmed or trouble is None):
-        return Grid(first.level, _headline(first, names), entries)
+        return Grid(first.level, _headline(first, names) + _age_words(first), entries)
     if newest and trouble == "unseen":
         return Grid(
             "blind", f"{len(newest.silent) / newest.areas:.0%} of the grid is unseen", entries
@@ -97,6 +102,12 @@ def _headline(swing: LiveSwing, names: Names) -> str:
         return f"{words}, from {area_names(swing.source_areas[:1], names)}"
     is_local = not swing.confirmed or swing.kind == "split"
     return f"{words}, in {area_names(swing.areas, names)}" if is_local else words
+
+
+def _age_words(swing: LiveSwing) -> str:
+    if (age_s := swing.figures_age_s) is None:
+        return ""
+    return f" ({age_s:.0f} s ago)" if age_s < 100 else f" ({age_s / 60:.0f} min ago)"
 
 
 def _of_alarm(alarm: Alarm) -> LiveSwing:

@@ -32,6 +32,7 @@ from swingwatch.gateway.alarms.webhook import Webhook
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import Feed
+from swingwatch.gateway.identity import name_of
 from swingwatch.gateway.recent import KEPT_RECORDS, Recent
 from swingwatch.ledger.client import Entry
 from swingwatch.ledger.etcd import insist
@@ -96,15 +97,16 @@ class AlarmService:
         is_behind = self._feed.clock.now_s() - evidence.now > DEADLINE_S + STEP_S
         is_current = not is_behind and self._feed.lapse() is None and not self.is_failing
         up = [alarm for alarm in self.listed() if alarm.ended_at is None]
-        return grid_of(
-            up, evidence if is_current else None, tracks, self._settings.modes, self._names
-        )
+        named, now_s = self._settings.modes, self._feed.clock.now_s()
+        return grid_of(up, evidence if is_current else None, tracks, named, self._names, now_s)
 
     def identify(self, record: Record) -> list[tuple[int | None, str]]:
         """The identity and name of each of its modes."""
-        tracks = self.log.book.tracks
-        identities = tracks.identify(record.modes, record.window.end)
-        return [(mode_id, tracks.name(mode_id, self._settings.modes)) for mode_id in identities]
+        identities = self.log.book.tracks.identify(record.modes, record.window.end)
+        return [
+            (mode_id, name_of(mode_id, mode.kind, mode.frequency_hz, self._settings.modes))
+            for mode_id, mode in zip(identities, record.modes, strict=True)
+        ]
 
     async def acknowledge(
         self, alarm_id: str, operator: str, escalations: int | None

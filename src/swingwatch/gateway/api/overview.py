@@ -1,6 +1,7 @@
 """The state of the grid and the cluster as this gateway sees it. Every figure carries its window,
 so these answer even with no ledger."""
 
+from collections.abc import Iterable
 from typing import Annotated
 
 from aiohttp import web
@@ -9,10 +10,12 @@ from msgspec.structs import asdict, replace
 
 from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import is_blind
+from swingwatch.gateway.alarms.alarm import Alarm
 from swingwatch.gateway.alarms.rules import RULES, LevelName, is_partly_unseen, settings_at
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.routes import Problem, Routes
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, NodeChange, newest_changes
+from swingwatch.gateway.identity import name_of
 from swingwatch.gateway.lines import GRID_WORDS
 from swingwatch.gateway.recent import KEPT_S, PublishedMode, Row
 from swingwatch.gateway.service import Gateway
@@ -26,7 +29,7 @@ async def overview(gateway: Gateway, request: web.Request) -> object:
     """What the console's first screen shows."""
     holder = request.app[ACCESS].signed_in(request)
     settings, newest = gateway.settings, gateway.recent.newest.get("window")
-    grid, alarms = gateway.alarms.grid(), gateway.alarms.listed()
+    grid = gateway.alarms.grid()
     return {
         "gateway": gateway.context.name,
         "time": gateway.clock.now_s(),
@@ -41,7 +44,7 @@ async def overview(gateway: Gateway, request: web.Request) -> object:
             for each in grid.swings
         ],
         "modes": _modes(gateway),
-        "alarms": [asdict(each) | {"advice": RULES[each.kind].advice} for each in alarms],
+        "alarms": _alarms(gateway),
         "knows_alarms": gateway.knows_alarms(),
         **gateway.alarms.shelved(),
         "late_age_s": newest and gateway.feed.late_age_s(newest),
@@ -68,7 +71,8 @@ async def trend(gateway: Gateway, seconds: Annotated[int, Meta(ge=1, le=KEPT_S)]
     gateway.require_recent()
     after_end = gateway.clock.now_s() - seconds
     rows, age_of = list(gateway.recent.rows(after_end)), gateway.feed.late_arrivals.age_s
-    late_ends = [row.end for row in rows if row.series == "window" and age_of(row.end)]
+    windows = (row for row in rows if row.series == "window")
+    late_ends = [row.end for row in windows if row.is_filled_in or age_of(row.end)]
     return {"rows": rows, "late": late_ends, "alarmed": _alarmed(gateway, after_end)}
 
 
@@ -128,10 +132,37 @@ def _summary(gateway: Gateway, record: Record | None) -> dict[str, object] | Non
     return asdict(record) | counts | sight | {"modes": len(record.modes)}
 
 
-def _modes(gateway: Gateway) -> list[dict[str, object]]:
-    tracks, recent = gateway.alarms.log.book.tracks, gateway.recent
+def _alarms(gateway: Gateway) -> list[dict[str, object]]:
+    """One that has ended comes with its gravest wording, as its last is that of a dying swing."""
+    alarms = gateway.alarms.listed()
+    stages = {alarm.id: list[Alarm]() for alarm in alarms if alarm.ended_at is not None}
+    for event in gateway.alarms.log.history if stages else ():
+        if event.alarm.id in stages:
+            stages[event.alarm.id].append(event.alarm)
+    gravest = {alarm_id: max(own, key=_gravity) for alarm_id, own in stages.items() if own}
     return [
-        {"id": mode_id, "name": tracks.name(mode_id, gateway.settings.modes)}
+        asdict(each)
+        | {"advice": RULES[gravest.get(each.id, each).kind].advice, "gravest": gravest.get(each.id)}
+        for each in alarms
+    ]
+
+
+def _gravity(alarm: Alarm) -> tuple[bool, int, bool, float]:
+    if alarm.kind != "low_damping":
+        return alarm.confirmed, alarm.rank, True, alarm.amplitude_mhz or len(alarm.areas)
+    _, most_pct = alarm.damping_range_pct or (0.0, 0.0)
+    return True, alarm.rank, False, -(most_pct if alarm.damping_pct is None else alarm.damping_pct)
+
+
+def _modes(gateway: Gateway) -> list[dict[str, object]]:
+    recent = gateway.recent
+
+    def name(mode_id: int, readings: Iterable[PublishedMode]) -> str:
+        newest = max(readings, key=lambda reading: reading.window.end).mode
+        return name_of(mode_id, newest.kind, newest.frequency_hz, gateway.settings.modes)
+
+    return [
+        {"id": mode_id, "name": name(mode_id, by_series.values())}
         | {"readings": recent.counts[mode_id]}
         | {series: _reading(gateway, series, reading) for series, reading in by_series.items()}
         | {"sharpest": _reading(gateway, "window", recent.most_precise.get(mode_id))}

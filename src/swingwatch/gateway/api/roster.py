@@ -40,7 +40,7 @@ async def sensors(gateway: Gateway, area: Whole) -> object:
     """Each sensor's state, as the area itself reports it. The faulty ones come first. `whole` is
     false if some are not listed, as while the stores cannot give their names."""
     status = gateway.coordinators.areas().get(area)
-    if status is None or not status.connected:
+    if status is None or not status.is_reporting:
         raise Problem(503, "the area is not reporting")
     # The area names only its faulty sensors. The others' names are in its newest samples.
     ailing, names, now_s = dict(status.ailing), {}, int(gateway.clock.now_s())

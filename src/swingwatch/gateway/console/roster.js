@@ -1,7 +1,7 @@
 // The areas: their names, and their states in words.
 import { el } from "./dom.js";
 import { href } from "./route.js";
-import { clockTime, plain } from "./words.js";
+import { age, clockTime, plain } from "./words.js";
 
 // In the order in which they need attention.
 export const STATES = {
@@ -20,6 +20,7 @@ export function stateOfArea(area) {
 }
 
 export function whyOf(area) {
+  if (area.hung_s != null) return `It is connected, but has said nothing for ${age(area.hung_s)}.`;
   if (area.reason) return area.why ?? plain(area.reason);
   if (area.last_excluded) return `Last excluded at ${clockTime(area.last_excluded)}.`;
   if (area.state !== "silent") return area.is_behind ? "Its machine is short of processor time." : "";

@@ -48,6 +48,7 @@ class Course(Struct):
 class History(Struct):
     starts: list[int]  # of the steps that have a reading
     periods: int  # of the month, with a reading
+    latest_start: int  # of the newest of them
     frequency_hz: Course
     damping_pct: Course
     amplitude_mhz: Course
@@ -86,12 +87,18 @@ def baselines(
     for band in named:
         hz = readings["frequency_hz"]
         is_inside = (band.from_hz <= hz) & (hz < band.to_hz)
-        modes += [(band.name, readings[is_inside])] * bool(is_inside.any())
+        modes += [(band.name, _least_damped(readings[is_inside]))] * bool(is_inside.any())
         readings = readings[~is_inside]
     commonest = sorted(_told_apart(readings), key=len, reverse=True)[:MOST_MODES]
     modes += [(None, own) for own in commonest]
     found = [_baseline(name, own, from_s, step_s) for name, own in modes]
     return sorted(found, key=lambda baseline: baseline.frequency_hz)
+
+
+def _least_damped(readings: Readings) -> Readings:
+    """One for each period and series. A median of two modes would be the figure of neither."""
+    ranked = np.sort(readings, order=["start", "series", "damping_pct"])
+    return ranked[np.unique(ranked[["start", "series"]], return_index=True)[1]]
 
 
 def _told_apart(readings: Readings) -> list[Readings]:
@@ -130,15 +137,16 @@ def _history(readings: Readings, from_s: int, step_s: int) -> History:
     periods = len(np.unique(readings["start"]))
     steps = readings["start"] // step_s * step_s
     is_shown = steps + step_s > from_s
+    latest = _least_damped(readings[readings["start"] == readings["start"].max()])
     courses = [
         Course(
             *_by_step(steps[is_shown], readings[figure][is_shown]),
-            _listed(readings[figure][[readings["start"].argmax()]])[0],
+            _listed(latest[figure])[0],
             _usual(readings[figure]) if periods >= LEAST_USUAL_PERIODS else None,
         )
         for figure in FIGURES
     ]
-    return History(np.unique(steps[is_shown]).tolist(), periods, *courses)
+    return History(np.unique(steps[is_shown]).tolist(), periods, int(latest["start"][0]), *courses)
 
 
 def _by_step(

@@ -47,7 +47,7 @@ class Spell(Struct):
     reason: str
     first: int
     last: int
-    windows: int
+    windows: int  # of 20 s. Ambient records end at the same times, and are not counted
 
 
 class _Brief(NamedTuple):
@@ -176,11 +176,11 @@ def _readings_of(start: int, briefs: list[_Brief]) -> Readings:
 
 def _spells_of(briefs: Iterable[_Brief]) -> dict[tuple[int, str], Spell]:
     spells: dict[tuple[int, str], Spell] = {}
-    for _, end, _, excluded in briefs:
+    for series, end, _, excluded in briefs:
         for each in excluded:
             spell = spells.setdefault((each.area, each.reason), Spell(each.reason, end, end, 0))
             spell.first, spell.last = min(spell.first, end), max(spell.last, end)
-            spell.windows += 1
+            spell.windows += series == "window"
     return spells
 
 

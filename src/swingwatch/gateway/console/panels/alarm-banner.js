@@ -2,7 +2,7 @@
 import { attempt, post } from "../api.js";
 import { byId, classes, el, patch, setText } from "../dom.js";
 import { href } from "../route.js";
-import { LEVELS, clockTime, counted } from "../words.js";
+import { LEVELS, age, clockTime, counted } from "../words.js";
 
 const UNCONFIRMED_SHOWN = 2; // outside the Alarms view, so that decoys cannot fill the screen
 const READING_MS = 1000;
@@ -42,24 +42,46 @@ function shelveBandButton({ frequency_hz: hz }) {
     byId("advice-dialog").close();
     shelveBand(fromHz, toHz, SHELVED_S);
   };
-  return el("p", {}, el("button", { onclick }, `Shelve ${fromHz} to ${toHz} Hz for ${SHELVED_S / 3600} h`));
+  return el("p", { key: "shelve" }, el("button", { onclick }, `Shelve ${fromHz} to ${toHz} Hz for ${SHELVED_S / 3600} h`), " A large swing there will still alarm.");
 }
 
-function advise(alarm, roster) {
-  const dialog = byId("advice-dialog");
-  const event = alarm.event && el("a", { href: href("events", alarm.event) }, "Its event and report");
+// An alarm that has ended is shown at its gravest, and one that is up with the age of its figures.
+function wordsOf(alarm, { overview, roster }) {
+  const { gravest } = alarm;
+  const ageS = overview.swings.find((swing) => swing.alarm === alarm.id)?.figures_age_s;
+  if (!gravest) return ageS == null ? alarm.text : `${alarm.text} These figures are ${age(ageS)} old.`;
+  const others = alarm.sources_named.filter((area) => !gravest.source_areas.includes(area));
+  const sources = others.length ? ` Named as its source at another time: ${others.map(roster.name).join(", ")}.` : "";
+  return `At its gravest, ${gravest.level} at ${clockTime(gravest.changed_at)}: ${gravest.text}${sources}`;
+}
+
+let advisedId = null;
+
+// It is not modal, since a browser draws a modal dialog above the cover that says NOT LIVE.
+function advise(alarm, page) {
+  advisedId = alarm.id;
+  byId("advice-dialog").show();
+  showAdvice(page);
+}
+
+function showAdvice(page) {
+  if (!byId("advice-dialog").open) return;
+  const alarm = page.overview.alarms.find(({ id }) => id === advisedId);
+  if (!alarm) return patch(byId("advice"), el("p", {}, "This alarm is no longer listed. The Alarms view has its log."));
+  const { title, level, areas, event } = alarm.gravest ?? alarm;
   patch(
     byId("advice"),
-    el("h3", {}, alarm.title),
-    el("p", { class: "dim" }, alarm.text),
-    el("p", {}, alarm.advice),
-    alarm.areas.length > 0 && el("p", {}, "Areas: ", roster.links(alarm.areas, AREAS_LINKED)),
-    event && el("p", {}, event),
+    el("h3", {}, `${title}: ${isEnded(alarm) ? `ended at ${clockTime(alarm.ended_at)}` : level}`),
+    el("p", { key: "text", class: "dim" }, wordsOf(alarm, page)),
+    el("p", { key: "advice" }, alarm.advice),
+    areas.length > 0 && el("p", { key: "areas" }, "Areas: ", page.roster.links(areas, AREAS_LINKED)),
+    event && el("p", { key: "event" }, el("a", { href: href("events", event) }, "Its event and report")),
     alarm.frequency_hz > 0 && !isUnconfirmed(alarm) && shelveBandButton(alarm),
   );
-  dialog.onclick = ({ target }) => target.matches("a") && dialog.close();
-  dialog.showModal();
 }
+
+byId("advice-dialog").onclick = ({ target }) => target.matches("a") && byId("advice-dialog").close();
+addEventListener("keydown", ({ key }) => key === "Escape" && byId("advice-dialog").close());
 
 const acknowledge = ({ id, escalations }) =>
   attempt("acknowledge the alarm", () => post(`v1/alarms/${encodeURIComponent(id)}/acknowledge?escalations=${escalations}`));
@@ -69,7 +91,7 @@ function guardedButton(key, label, isReady, action) {
   return el("button", { key, onclick, "aria-disabled": !isReady }, label);
 }
 
-function alarmRow(alarm, index, roster) {
+function alarmRow(alarm, index, page) {
   const isAcknowledged = alarm.acknowledged_at != null;
   const isReady = Date.now() >= places[index].readyMs;
   const since = clockTime(alarm.raised_at);
@@ -80,16 +102,17 @@ function alarmRow(alarm, index, roster) {
     "div",
     { key: alarm.id, class: classes("alarm", alarm.level, alarm.kind, isEnded(alarm) && "ended", isAcknowledged && "acknowledged") },
     el("b", {}, isEnded(alarm) ? "ended" : alarm.level),
-    el("p", {}, alarm.text),
+    el("p", {}, wordsOf(alarm, page)),
     el("span", { class: "dim" }, isEnded(alarm) ? `${since} to ${clockTime(alarm.ended_at)}` : `raised ${since}${changed}`),
-    el("button", { key: "advice", onclick: () => advise(alarm, roster) }, "What to do"),
+    el("button", { key: "advice", onclick: () => advise(alarm, page) }, "What to do"),
     canShelve && guardedButton("shelve", `Shelve ${counted(alarm.areas.length, "area")} for 8 h`, isReady, () => shelve(alarm.areas)),
     guardedButton("acknowledge", label, isReady && !isAcknowledged, () => acknowledge(alarm)),
   );
 }
 
 // Alarms that have ended wait for their acknowledgement in the Alarms view only.
-export function showAlarmBanner({ overview: { alarms, knows_alarms: isKnown }, roster, view }) {
+export function showAlarmBanner(page) {
+  const { overview: { alarms, knows_alarms: isKnown }, view } = page;
   const isWhole = view === "alarms";
   const listed = alarms.filter((alarm) => isWhole || !isEnded(alarm)).sort(inSteadyOrder);
   const folded = isWhole ? [] : listed.filter(isUnconfirmed).slice(UNCONFIRMED_SHOWN);
@@ -97,6 +120,7 @@ export function showAlarmBanner({ overview: { alarms, knows_alarms: isKnown }, r
   notePlaces(shown);
   const more = folded.length > 0 && el("a", { href: href("alarms") }, `and ${counted(folded.length, "more unconfirmed alarm")}`);
   const unknown = !isKnown && el("p", { key: "unknown" }, "This gateway has not read the alarms yet, so some may be missing here.");
-  patch(byId("active-alarms"), unknown, shown.map((alarm, index) => alarmRow(alarm, index, roster)), more);
+  patch(byId("active-alarms"), unknown, shown.map((alarm, index) => alarmRow(alarm, index, page)), more);
+  showAdvice(page);
   setText("alarm-count", alarms.filter((alarm) => alarm.acknowledged_at == null).length || "");
 }

@@ -16,7 +16,10 @@ export function showPaging(view, untilS, stepS, overview, nowS) {
   byId(`${view}-now`).href = hrefWith({ until: nowS });
 }
 
-export function showExport(view, options, [fromS, toS]) {
+let presentS = Infinity;
+
+export function showExport(view, { overview, options }, [fromS, toS]) {
+  presentS = Math.floor(overview.time);
   showIn(byId(`${view}-from`), wholeNumber(options.from) ?? Math.max(0, fromS));
   showIn(byId(`${view}-to`), wholeNumber(options.to) ?? toS);
 }
@@ -27,6 +30,7 @@ export function bindExport(view, what, save) {
     attempt(what, async () => {
       const [fromS, toS] = ["from", "to"].map((end) => timeIn(byId(`${view}-${end}`)));
       if (fromS >= toS) throw new Error("the span must end after it starts");
-      await save(fromS, toS);
+      if (fromS >= presentS) throw new Error("that span has not begun yet");
+      await save(fromS, Math.min(toS, presentS)); // so that the file is named for what it holds
     });
 }

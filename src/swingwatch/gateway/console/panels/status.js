@@ -1,10 +1,11 @@
 // The headline, what the monitor can see, and the strip of recent windows.
 import { byId, classes, el, patch, patchWhenChanged, setText } from "../dom.js";
 import { href } from "../route.js";
-import { capital, clockTime, counted, plain } from "../words.js";
+import { capital, clockTime, counted, hertz, plain } from "../words.js";
 
 const STRIP_WINDOWS = 150;
 const STEP_S = 2;
+const BANDS_NAMED = 2;
 
 function whyNoRecord({ overdue, late_age_s: lateS }) {
   if (overdue?.problem) return overdue.problem;
@@ -28,6 +29,12 @@ function sightOf(overview) {
   return [record.partly_unseen, [`${seen}. `, used, "."]];
 }
 
+function shelvedLink({ shelved, shelved_bands: bands }) {
+  const named = bands.length > BANDS_NAMED ? [counted(bands.length, "band")] : bands.map((band) => `${hertz(band.from_hz, 2)} to ${hertz(band.to_hz, 2)}`);
+  const all = [...named, shelved.length > 0 && counted(shelved.length, "area")].filter(Boolean);
+  return all.length > 0 && [" ", el("a", { key: "shelved", href: href("alarms") }, `Shelved: ${all.join(", ")}`), "."];
+}
+
 export function showStatus({ overview, view }) {
   const [isInDoubt, sight] = sightOf(overview);
   const [gravest] = overview.swings;
@@ -35,7 +42,7 @@ export function showStatus({ overview, view }) {
   setText("headline", overview.headline);
   setText("reason", gravest?.level ? (gravest.source_reason ?? "") : "");
   byId("sight").classList.toggle("blind", isInDoubt);
-  patch(byId("sight"), sight);
+  patch(byId("sight"), sight, shelvedLink(overview));
 }
 
 function tickOf(row, { grid_reasons: gridReasons }) {

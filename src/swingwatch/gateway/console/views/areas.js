@@ -9,7 +9,7 @@ import { unshelveButton } from "./alarms.js";
 
 const [sensors, exclusions] = [new Remote(), new Remote()];
 
-const usableOf = (area) => (area.sensors == null ? "—" : `${area.usable_sensors} of ${area.sensors}`);
+const usableOf = (area) => (!area.connected || area.hung_s != null ? "—" : `${area.usable_sensors} of ${area.sensors}`);
 
 function matches(area, filter, roster) {
   if (wholeNumber(filter) === area.area) return true;
@@ -30,7 +30,7 @@ function areaTable(roster, filter, chosen) {
         area.state,
         area.since && clockTime(area.since),
         usableOf(area),
-        whyOf(area) || area.problems?.[0],
+        [whyOf(area), area.problems?.[0]].filter(Boolean).join(" "),
       ],
     }));
   return rows.length ? table(["Area", "State", "Since", "Usable sensors", "Why"], rows) : empty("No area matches.");

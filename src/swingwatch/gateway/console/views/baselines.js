@@ -7,6 +7,7 @@ import { chosenIn } from "../route.js";
 import { SERIES_NAMES, UNITS, age, bandAt, dateTime, fixed, hertz, modeName } from "../words.js";
 
 const READ_EVERY_S = 10;
+const PERIOD_S = 600;
 const DIGITS = { damping_pct: 1, frequency_hz: 3, amplitude_mhz: 2 };
 const COLOURS = { ambient: "text", window: "accent" };
 const baselines = new Remote(async (path) => {
@@ -14,21 +15,23 @@ const baselines = new Remote(async (path) => {
   return { ...read, isPartial: read.lacking.length > 0 };
 });
 
-function summary([series, history], quantity) {
+function summary([series, history], quantity, endS) {
   const { latest: value, usual } = history[quantity];
   const figure = (each) => fixed(each, DIGITS[quantity]);
   const unit = quantity === "damping_pct" ? "%" : ` ${UNITS[quantity]}`;
   const latest = history.starts.length ? `latest ${figure(value)}${unit}` : "none in this span";
   const band = usual ? `usually ${usual.map(figure).join(" to ")}${unit}` : "too few readings for a usual band";
-  return el("span", { key: series }, el("i", { style: { background: themed(COLOURS[series]) } }), `${SERIES_NAMES[series]}: ${latest}, ${band}`);
+  const ageS = endS - history.latest_start;
+  const when = history.starts.length ? ` (latest: ${hertz(history.frequency_hz.latest, 2)}, ${ageS < PERIOD_S ? `in the last ${age(PERIOD_S)}` : `${age(ageS)} ago`})` : "";
+  return el("span", { key: series }, el("i", { style: { background: themed(COLOURS[series]) } }), `${SERIES_NAMES[series]}: ${latest}, ${band}${when}`);
 }
 
-function modePanel(mode, quantity) {
+function modePanel(mode, quantity, endS) {
   return el(
     "section",
     { key: mode.name ?? mode.frequency_hz.toFixed(2), class: "panel baseline" },
     el("div", { class: "title" }, el("h3", {}, modeName(mode.name, mode.frequency_hz)), el("span", { class: "dim" }, mode.name && hertz(mode.frequency_hz, 2))),
-    el("p", { class: "legend" }, Object.entries(mode.series).map((each) => summary(each, quantity))),
+    el("p", { class: "legend" }, Object.entries(mode.series).map((each) => summary(each, quantity, endS))),
     el("div", { class: "chart" }),
   );
 }
@@ -67,7 +70,7 @@ export function showBaselinesView({ overview, options }) {
   const { value, error } = baselines.at(`v1/baselines?days=${days}`, Math.floor(overview.time / READ_EVERY_S));
   if (!hasChanged(byId("baselines"), [value, error, quantity])) return;
   setText("baseline-lack", value ? lackOf(value) : "");
-  const panels = ({ modes }) => (modes.length ? modes.map((mode) => modePanel(mode, quantity)) : empty("No mode has been certified in the last 30 days."));
+  const panels = ({ modes, end }) => (modes.length ? modes.map((mode) => modePanel(mode, quantity, end)) : empty("No mode has been certified in the last 30 days."));
   patch(byId("baselines"), baselines.shown(panels));
   byId("baselines").querySelectorAll(".chart").forEach((host, at) => showCourses(host, value.modes[at], quantity, value, bandAt(value.modes[at].frequency_hz, overview)));
 }

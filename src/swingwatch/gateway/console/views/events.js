@@ -8,6 +8,7 @@ import { age, capital, clockTime, dateTime, evidenceOf, hertz, interval, percent
 import { alarmLogTable } from "./alarms.js";
 
 const PAGE = 50;
+const EVENT_ID = /^\d{1,11}-\d{1,9}$/;
 const FILTERS = {
   confirmed: { only: "confirmed" },
   dangers: { only: "confirmed", kinds: "poorly_damped,sustained,forced,growing,split" },
@@ -82,6 +83,6 @@ export function showEventsView(page) {
   if (untilS != null) query.set("to", untilS);
   if (options.after) query.set("after", options.after);
   patch(byId("events-table"), list.at(`v1/events?${query}`, version).shown((read) => eventTable(read, page)));
-  const shown = subject && detail.at(`v1/events/${encodeURIComponent(subject)}`, version).shown((read) => eventDetail(read, page));
-  patch(byId("events-detail"), shown || empty("Choose an event."));
+  const shown = EVENT_ID.test(subject) && detail.at(`v1/events/${encodeURIComponent(subject)}`, version).shown((read) => eventDetail(read, page));
+  patch(byId("events-detail"), shown || empty(subject ? `There is no event ${subject}. Choose one from the list.` : "Choose an event."));
 }

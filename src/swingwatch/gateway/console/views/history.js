@@ -38,13 +38,13 @@ function modeTable(modes, roster) {
       roster.sourceName(mode),
     ],
   }));
-  return table(["Frequency", "Damping", "Amplitude", "Witnesses", "Source"], rows);
+  return table(["Frequency", "Damping", "Typical amplitude", "Witnesses", "Source"], rows);
 }
 
 function noticeWords(notice, roster) {
   const source = roster.sourceName(notice);
   const range = notice.damping_range_pct ? `, damping ${interval(notice.damping_range_pct)}%` : "";
-  const what = `${hertz(notice.frequency_hz, 2)} ${plain(notice.kind)}, ${size(notice.amplitude_mhz, notice.amplitude_mw)}${range}, in `;
+  const what = `${hertz(notice.frequency_hz, 2)} ${plain(notice.kind)}, up to ${size(notice.amplitude_mhz, notice.amplitude_mw)}${range}, in `;
   return [what, roster.links(notice.areas, 3, notice.witnesses), source && `; source ${source}`];
 }
 
@@ -103,7 +103,7 @@ export function showHistoryView(page) {
   const end = wholeNumber(page.subject);
   const untilS = wholeNumber(options.until) ?? end ?? page.openedAt;
   showPaging("history", untilS, PAGE_S[series], overview, Math.floor(overview.time));
-  showExport("history", options, [untilS - EXPORT_S, untilS]);
+  showExport("history", page, [untilS - EXPORT_S, untilS]);
   // Read again for as long as a revision may come, and once more after that.
   const versionFor = (timeS) => (overview.time - timeS < REVISED_WITHIN_S ? page.version : "final");
   const path = (fromS, toS) => `v1/windows?series=${series}&from=${Math.max(0, fromS)}&to=${toS}&limit=500`;

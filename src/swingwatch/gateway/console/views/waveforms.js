@@ -53,7 +53,7 @@ export function showWaveformsView({ overview, roster, subject, options }) {
   const untilS = Math.max(lengthS, Math.min(wholeNumber(options.until) ?? Infinity, newestStoredS(overview)));
   const spanS = [untilS - lengthS, untilS];
   showPaging("wave", untilS, lengthS, overview, null);
-  showExport("wave", options, spanS);
+  showExport("wave", { overview, options }, spanS);
   const [stations, lines] = [options.stations, options.lines].map(partChosen);
   const query = { first_station: stations?.first ?? 0, stations: stations?.count ?? GROUP, ...(lines && { first_line: lines.first, lines: lines.count }) };
   const remote = traces.at(area, spanS, overview, query);

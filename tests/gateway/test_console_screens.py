@@ -1,4 +1,4 @@
-"""Open bugs of what the console shows, in headless Chromium against a real gateway."""
+"""The console shows nothing old or wrong as the present. It runs in headless Chromium."""
 
 import io
 import re
@@ -8,14 +8,14 @@ import pytest
 from matplotlib.image import imread
 from playwright.async_api import async_playwright
 from support.alarms import book, post
-from support.gateway import until
-from support.known import xfail_live
+from support.gateway import tone, until
 from support.records import mode, notice, record
 from support.site import fetch, within
 from support.starving import paused
 
 from swingwatch.config import NamedMode
 from swingwatch.gateway.tokens import add_token
+from swingwatch.protocol.status import AreaStatus
 from swingwatch.record import Exclusion, Source
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
@@ -39,7 +39,6 @@ async def text_of(page, selector):
     return await page.locator(selector).first.inner_text()
 
 
-@xfail_live(reason="CN2: an outage is drawn as measured")
 async def test_cn2_windows_that_were_missed_and_revised_later_are_not_drawn_as_measured(rig, page):
     await rig.start(0)
     rig.publish(mode())
@@ -70,15 +69,17 @@ async def advice(rig, page):
     return page
 
 
-@xfail_live(reason="CN5: an open panel keeps its old figures")
 async def test_cn5_an_open_panel_follows_its_alarm(rig, advice):
     rig.publish(mode(damping=1.0), count=3)
     await text_of(advice, ".alarm.emergency")
-    if await advice.locator("#advice").is_visible():
-        assert "damping 1.0%" in await advice.locator("#advice").inner_text()
+    assert "damping 1.0%" in await advice.locator("#advice").inner_text()
+    rig.publish(mode(damping=9.0), count=60)
+    await advice.locator("#advice", has_text="ended at").wait_for()
+    assert "At its gravest, emergency" in await advice.locator("#advice").inner_text()
+    await advice.keyboard.press("Escape")
+    assert not await advice.locator("#advice").is_visible()
 
 
-@xfail_live(reason="CN5: an open panel hides NOT LIVE")
 async def test_cn5_not_live_can_be_read_over_an_open_panel(rig, advice):
     await rig.stop(0)
     await text_of(advice, "body.lost")
@@ -87,7 +88,6 @@ async def test_cn5_not_live_can_be_read_over_an_open_panel(rig, advice):
     assert (pixels > 0.9).all(axis=2).mean() > 0.5, "the words are black on white"
 
 
-@xfail_live(reason="CN12: an excluded area's windows are miscounted")
 async def test_cn12_ambient_records_are_not_counted_as_an_areas_excluded_windows(rig, page):
     out = {"contributing": [0, 1, 2], "excluded": [Exclusion(3, "poor_reputation")]}
     for _ in range(3):
@@ -98,7 +98,6 @@ async def test_cn12_ambient_records_are_not_counted_as_an_areas_excluded_windows
     assert await text_of(page, "#area-exclusions tbody td:nth-child(3)") == "12"
 
 
-@xfail_live(reason="CN13: a hung area's figures look live")
 async def test_cn13_a_hung_areas_streams_are_not_shown_as_good(site, page):
     url = f"http://127.0.0.1:{site.port}"
     site.up("--areas", 4)
@@ -109,10 +108,13 @@ async def test_cn13_a_hung_areas_streams_are_not_shown_as_good(site, page):
         await page.wait_for_timeout(17_000)
         await text_of(page, "#area-detail")
         rows = await page.locator("#area-streams").all_inner_texts()
+        assert "has said nothing for" in await page.locator("#area-detail").inner_text()
+        changes = fetch(f"{url}/v1/cluster/changes")["changes"]
     assert [row for row in rows if "100.0%" in row and not re.search("ago|old", row)] == []
+    assert ("lost", ["area-1"]) in [(each["change"], each["nodes"]) for each in changes]
+    await page.locator("#area-streams").wait_for()
 
 
-@xfail_live(reason="CN14: a named band shows the better of its two modes")
 async def test_cn14_a_band_that_holds_two_modes_shows_the_worse_damping(rig, page):
     rig.config.gateway.modes = [NamedMode(name="North", from_hz=0.35, to_hz=0.55)]
     rig.publish(mode(0.38, 7.2), mode(0.52, 5.6), count=10)
@@ -121,7 +123,6 @@ async def test_cn14_a_band_that_holds_two_modes_shows_the_worse_damping(rig, pag
     assert "latest 5.6%" in await text_of(page, ".baseline .legend")
 
 
-@xfail_live(reason="CN16: an error shows a regular expression")
 async def test_cn16_a_wrong_event_number_is_refused_in_words(rig, page):
     await rig.start(0)
     rig.publish()
@@ -129,7 +130,6 @@ async def test_cn16_a_wrong_event_number_is_refused_in_words(rig, page):
     assert "[0-9]" not in await text_of(page, "#events-detail")
 
 
-@xfail_live(reason="CN16: the Overview does not say that a band is shelved")
 async def test_cn16_the_overview_says_that_a_band_is_shelved(rig, page):
     await rig.start(0)
     rig.publish()
@@ -141,7 +141,6 @@ async def test_cn16_the_overview_says_that_a_band_is_shelved(rig, page):
     assert "shelved" in (await text_of(page, "body")).lower()
 
 
-@xfail_live(reason="CN19: an ended emergency is listed with its dying figures")
 async def test_cn19_an_emergency_that_nobody_saw_is_listed_at_its_gravest(rig, page):
     source = Source(area=2, terminal="Unit 4", margin=6, corroborated=True)
     loud = {"amplitude_mw": 54, "areas": (2, 1), "source_areas": [2], "source": source}
@@ -154,7 +153,6 @@ async def test_cn19_an_emergency_that_nobody_saw_is_listed_at_its_gravest(rig, p
     assert "54 MW" in await text_of(page, ".alarm.ended")
 
 
-@xfail_live(reason="CN20: the headline shows old figures with no age")
 async def test_cn20_the_headline_gives_the_age_of_a_figure_that_is_a_minute_old(rig, page):
     await rig.start(0)
     rig.publish(mode(damping=2.0), count=5)
@@ -163,3 +161,58 @@ async def test_cn20_the_headline_gives_the_age_of_a_figure_that_is_a_minute_old(
     await page.locator(".alarm").wait_for()
     said = await text_of(page, "#status")
     assert "2.0%" not in said or re.search(r"\b(ago|old)\b", said), said
+    assert "old" in await page.locator(".alarm p").inner_text()
+    assert (await rig.get("/v1/swings")).json["headline"].endswith("2.0% (60 s ago)")
+    rig.publish(mode(damping=2.0), count=3)
+    assert not re.search(
+        r"\b(ago|old)\b", await text_of(page, "#top") + await text_of(page, "#status")
+    )
+
+
+async def test_cn16_a_bad_time_does_not_lose_the_click_and_an_export_ends_now(rig, page):
+    await rig.start(0)
+    rig.publish(mode(), count=3)
+    await page.goto(f"{rig.urls[0]}/#history")
+    await page.locator("#history-table tr").first.wait_for()
+    await page.locator("#history-to").fill("soon")
+    await page.locator("#history-export").click()
+    await page.locator("#failure", has_text="write a time as").wait_for(timeout=10_000)
+    await page.locator("#history-to").fill("2200-01-01 00:00:00")
+    async with page.expect_download() as download:
+        await page.locator("#history-export").click()
+    assert (await download.value).suggested_filename.endswith(f"-{rig.end}.csv")
+
+
+async def test_cn16_a_busy_area_still_names_its_bad_sensor(rig, page):
+    await rig.start(0)
+    status = AreaStatus(1, True, problems=["PMU 1 is frozen."], is_behind=True)
+    rig.gateways[0].coordinators.areas = lambda: {1: status}
+    rig.publish()
+    await page.goto(f"{rig.urls[0]}/#areas")
+    assert "processor time. PMU 1 is frozen." in await text_of(page, "#area-table table")
+
+
+async def test_cn16_small_screens_have_room_for_the_overview_and_the_events(rig, page):
+    source = Source(area=2, terminal="SUBSTATION 2.2/I1 TO 10", margin=6, corroborated=True)
+    loud = {"amplitude_mw": 1136, "source_areas": [2], "source": source}
+    modes = [
+        mode(0.2 + 0.15 * at, 10.5, shape=bytes([255, 10, 200, 12, 180, 140, 0, 0]))
+        for at in range(5)
+    ]
+    rig.stores.runs_of = tone
+    await rig.start(0)
+    rig.publish(
+        *modes,
+        notice("poorly_damped", 1.5, 169.6, damping_range_pct=(-10.5, 2.5), **loud),
+        count=15,
+    )
+    spilling = """nodes => nodes.filter((node) => node.scrollWidth > node.clientWidth + 1
+        || node.scrollHeight > node.clientHeight + 1).map((node) => node.id || node.className)"""
+    for view, width, height, parts in (
+        ("overview", 1366, 650, "#view-overview .panel, .beside"),
+        ("events", 768, 1024, "#view-events .panel"),
+    ):
+        await page.set_viewport_size({"width": width, "height": height})
+        await page.goto(f"{rig.urls[0]}/#{view}")
+        await text_of(page, ".alarm")
+        assert await page.locator(parts).evaluate_all(spilling) == []

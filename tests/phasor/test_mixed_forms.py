@@ -391,3 +391,34 @@ def test_a_status_may_have_a_space_for_thousands(tmp_path, space):
     statuses = np.select([IS_BAD, IS_SWINGING], [f"8{space}192", f"2{space}048"], "0")
     path = csv(tmp_path, {"time": TIMES_S, "Status": statuses} | WIDE)
     assert_holds(read(path), 60 + SWING_HZ, ~IS_BAD)
+
+
+@pytest.mark.parametrize(("row", "stamp", "start"), [(0, 3e9, 0), (90, 3e9, 0), (90, 0, 3e9)])
+def test_one_wild_comtrade_stamp_is_no_wrap(tmp_path, row, stamp, start):
+    path = comtrade(tmp_path, CHANNELS, np.where(row == COUNT, stamp, start + TIMES_S * 1e6))
+    assert_holds(read(path), 60 + SWING_HZ, start_s=ORIGIN_S)
+
+
+@pytest.mark.parametrize("options", [{}, {"rate": 30}])
+@pytest.mark.parametrize("order", [1, -1])
+def test_seconds_of_the_day_run_on_past_midnight(tmp_path, order, options):
+    table = pd.DataFrame({"time": ((86395 + TIMES_S) % 86400).round(3)} | WIDE)[::order]
+    assert_holds(read(csv(tmp_path, table), **options), 60 + SWING_HZ, start_s=86395)
+
+
+def test_a_guess_of_opc_costs_no_station_most_of_its_samples(tmp_path):
+    statuses = {f"{n}_Status": np.where((TIMES_S > 1) & (n == "Elm"), 64, 192) for n in NAMES}
+    with pytest.raises(UserError, match="--status decimal"):
+        read(csv(tmp_path, {"time": TIMES_S} | WIDE | statuses))
+
+
+def test_a_frame_number_that_goes_round_in_a_gap(tmp_path):
+    rows = (COUNT < 200) | (COUNT >= 220)
+    path = csv(tmp_path, {"sample": COUNT % 30} | WIDE, rows)
+    assert_holds(read(path, rate=30), 60 + SWING_HZ, rows)
+
+
+def test_a_rate_that_leaves_no_room_for_the_rows_is_refused(tmp_path):
+    table = pd.DataFrame(slow_rows(stream_id=[61, 62, 70, 89]))
+    with pytest.raises(UserError, match="too many for --rate 10"):
+        read(csv(tmp_path, table.assign(time=table["time"].str[:19])), rate=10)

@@ -14,7 +14,7 @@ import comtrade
 import numpy as np
 import pandas as pd
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Flags, Floats
 from swingwatch.phasor.export import comtrade_row
 from swingwatch.phasor.readers.columns import useful_columns
 from swingwatch.phasor.readers.labels import Label, read_label
@@ -83,7 +83,7 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSour
     if len(rows) < len(times_s) / 2 or not (np.abs(times_s[rows]) < 1e12).all():
         raise BadFile("it gives neither a sample rate nor a time for each row")
     if untimed := len(times_s) - len(rows):
-        log.warning("%s: left out %d rows that have no timestamp", path.name, untimed)
+        log.warning("%s: left out %d rows that have no usable timestamp", path.name, untimed)
     if cfg.frequency in (50, 60):
         hints = replace(hints, nominal=hints.nominal or int(cfg.frequency))
     every = dict(enumerate([*labels.values(), *(Label(s, s, "status") for s in stations)]))
@@ -236,6 +236,7 @@ def _elapsed_s(
     if len(rates) > 1:
         raise BadFile("its sample rate changes; export each part by itself")
     known = np.isfinite(stamps) & (stamps != NO_TIMESTAMP)
+    known[known] = ~_strays(stamps[known])
     wraps = (np.diff(stamps[known], prepend=0) < -(1 << 31)).cumsum()
     stamps_s = np.full(len(stamps), np.nan)
     stamps_s[known] = (stamps[known] + wraps * (1 << 32)) * cfg.time_base * cfg.timemult
@@ -251,6 +252,21 @@ def _elapsed_s(
     if (absent := round(np.nanmax(times_s) * rate) + 1 - len(times_s)) > 0 and not told_rate:
         log.warning("%s: %d rows are absent, and are left as gaps", name, absent)
     return np.asarray(times_s)
+
+
+def _strays(stamps: Floats) -> Flags:
+    """Single stamps that lie far from both neighbours. The fall after one would pass for a wrap."""
+    if len(stamps) < 3 or not (np.diff(stamps) > 0).any():
+        return np.zeros(len(stamps), np.bool_)
+
+    def are_far(steps: Floats) -> Flags:
+        return np.abs((steps + (1 << 31)) % (1 << 32) - (1 << 31)) > 100 * usual_step(
+            np.diff(stamps)
+        )
+
+    falls = are_far(steps := np.diff(stamps)) & (steps < 0)
+    inner = are_far(steps[:-1]) & are_far(steps[1:]) & ~are_far(stamps[2:] - stamps[:-2])
+    return np.concatenate([falls[:1] & ~inner[:1], inner, falls[-1:] & ~inner[-1:]])
 
 
 def _agree(stamps_s: Floats, counted_s: Floats, rate: float) -> bool:

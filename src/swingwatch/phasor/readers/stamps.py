@@ -61,6 +61,13 @@ def over_minutes(times: Floats) -> Floats:
     return np.unwrap(clock_s, period=DAY_S)
 
 
+def _passes_midnight(times_s: Floats) -> bool:
+    """Whether they are seconds of the day that start again."""
+    is_of_a_day = times_s.min() >= 0 and times_s.max() <= DAY_S
+    jumps_s = (steps_s := np.abs(np.diff(times_s)))[steps_s > DAY_S / 2]
+    return bool(is_of_a_day and len(jumps_s) and jumps_s.min() > DAY_S - 60)
+
+
 class TimeColumn:
     """Its first cells settle its form. Dates are read last, when all can show their order."""
 
@@ -124,6 +131,9 @@ class TimeColumn:
             else:
                 is_unzoned |= not (written or self._zone)
                 times_s[rows] = self._in_utc(self._midnight_s(date) + times_s[rows], written)
+        if not self._is_text and _passes_midnight(times_s):
+            times_s = np.unwrap(times_s, period=DAY_S)
+            times_s += DAY_S * (times_s.min() < 0)  # the newest row came first
         if self.is_day_number and self._zone:
             times_s = self._in_utc(times_s, "")
         if is_unzoned:

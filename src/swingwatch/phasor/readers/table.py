@@ -82,7 +82,7 @@ def tables(
 def _check_statuses(main: Column, told: str | None) -> None:
     """A guess of OPC must not cost a live station, as PMUs with good clocks send 0, 64 or 192."""
     for flag in main.flags if main.digest and not told else []:
-        if flag.code == "opc" and flag.largest < OPC_GOOD:
+        if flag.code == "opc" and (0 < flag.typical < OPC_GOOD or flag.zero_share > 0.9):
             raise opc_in_doubt(flag.label.name)
 
 
@@ -108,6 +108,12 @@ def _check_grid(name: str, grid: TimeGrid, column: Column, told_rate: float | No
     series = column.series
     if told_rate:
         _check_rate(name, grid, series.times_s, told_rate)
+        under_one = np.median(np.unique(series.times_s, return_counts=True)[1])
+        if grid.kind == "rounded" and under_one >= told_rate * grid.tick_s + 1:
+            raise BadFile(
+                f"{under_one:.0f} rows share a time, which is too many for --rate {told_rate:g}:"
+                " if they are several stations, head the column that names them 'station'"
+            )
     elif grid.kind == "rounded" and series.alternates(column.place, grid.rate * grid.tick_s):
         raise BadFile(
             f"the rows of {shown(column.label.name)} that share a time look like several stations:"

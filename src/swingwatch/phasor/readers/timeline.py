@@ -189,6 +189,8 @@ def row_positions(counts: Floats) -> Floats:
     stays = -steps > np.maximum(np.r_[steps[1:], 0], np.r_[0, steps[:-1]]).clip(0)
     wrapped, longest = steps + np.ptp(counts) + step, max(steps.max(), 5 * step)
     is_restart = stays & (steps < -longest) & (counts[1:] <= counts.min() + longest)
+    if np.count_nonzero(stays & (wrapped <= longest)) > 2:  # it goes round, as a frame number does
+        longest = np.inf
     steps = np.select([stays & (wrapped <= longest), is_restart], [wrapped, step], steps)
     positions = np.r_[0, (np.sign(steps) * np.rint(np.abs(steps) / step).clip(1)).cumsum()]
     return np.asarray(positions - positions.min())

@@ -17,7 +17,11 @@ A, B, C = (f"ledger-{number}" for number in range(3))
 
 async def stop_in_order(cluster, name):
     keeper = cluster.keepers[name]
-    await eventually(lambda: asyncio.sleep(0, keeper.leadership.likeliest_to_stay()))
+    links = keeper.leadership._links
+    for link in [link for link in links._open if link.peer == C]:
+        link.close()  # a keeper that is stopped inside the test's process still answers on those
+    links.running_at_s.pop(C, None)
+    await eventually(lambda: asyncio.sleep(0, keeper.leadership.likeliest_to_stay() in (A, B)))
     await cluster.stop(name)
     await keeper.leave_word()
 

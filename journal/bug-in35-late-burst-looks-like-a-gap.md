@@ -14,4 +14,4 @@
 
 **Test.** `test_several_stray_frames_are_no_gap` and the test after it in `tests/phasor/test_stream_faults.py`.
 
-**Cost.** None. A stream still waits for its configuration if one unbroken run of stray frames both lasts over 2 s, takes no time, and has a stamp in the future.
+**Cost.** None. A stream still waits for its configuration after a burst of over 2 s of extra frames, if one of them is stamped in the future.

@@ -202,3 +202,19 @@ def test_a_jump_stays_in_doubt_until_a_coordinator_is_heard(monkeypatch, slept_s
     assert cluster.may_be_behind()
     cluster.report("a", 1003 + slept_s)
     assert not cluster.may_be_behind() and cluster.now_s() == 1003 + slept_s
+
+
+@pytest.mark.parametrize(("is_suspend", "name"), [(False, "record"), (True, "late")])
+async def test_pc29_a_resuming_client_waits_for_the_verdict_on_a_jump(
+    rig, monkeypatch, is_suspend, name
+):
+    monkeypatch.setattr("swingwatch.gateway.feed.VERDICT_WITHIN_S", 0.1 if is_suspend else 20)
+    await rig.start(0)
+    rig.publish(mode())
+    await rig.settled()
+    rig.gateways[0].clock.said_behind = True
+    async with aclosing(read_stream(rig.session, rig.urls[0], 0)) as events:
+        await anext(events)
+        await asyncio.sleep(0.2)
+        rig.gateways[0].clock.said_behind = is_suspend
+        assert await anext(event.name async for event in events if event.id) == name

@@ -13,7 +13,7 @@ from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
-from swingwatch.arrays import STEP_S
+from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.events.words import moment
 from swingwatch.gateway.clock import VERDICT_WITHIN_S, ClusterClock
 from swingwatch.gateway.decoding import decode_record
@@ -286,6 +286,17 @@ class Feed:
         """Work on history waits here, so that it does not slow a record on its way out."""
         await asyncio.sleep(max(0, RECORDS_OUT_S - self.clock.now_s() % STEP_S))
 
+    async def wait_for_the_clock(self, entries: list[Entry]) -> None:
+        """Waits for the verdict on a jump, as a mere step must not make a timely estimate late."""
+        if not self.clock.may_be_behind():
+            return
+        ends = (r.window.end for entry in entries if can_be_late(r := decode_record(entry.body)))
+        if any(self.clock.now_s() - end <= DEADLINE_S for end in ends):
+            with suppress(TimeoutError):
+                async with asyncio.timeout(1.2 * VERDICT_WITHIN_S):
+                    while self.clock.may_be_behind():
+                        await asyncio.sleep(VERDICT_WITHIN_S / 50)
+
     async def _follow(self) -> None:
         head = self.found = await insist(self.head)
         self.sequence, self.last_window_end = head.sequence, head.last_window_end
@@ -293,11 +304,7 @@ class Feed:
             self._deadlines.found_recorded(head.last_window_end, self.clock.now_s())
         self.started.set()
         async for entry in self.ledger.follow(self.sequence):
-            if self.clock.may_be_behind() and can_be_late(decode_record(entry.body)):
-                with suppress(TimeoutError):  # a mere step of a clock must not make it late
-                    async with asyncio.timeout(1.2 * VERDICT_WITHIN_S):
-                        while self.clock.may_be_behind():
-                            await asyncio.sleep(VERDICT_WITHIN_S / 50)
+            await self.wait_for_the_clock([entry])
             self._publish(entry)
             await asyncio.sleep(0)  # sockets are written between turns, and a backlog is long
 

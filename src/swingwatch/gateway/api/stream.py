@@ -91,6 +91,7 @@ async def _catch_up(feed: Feed, subscriber: Subscriber, after: int) -> None:
     """Writes what fits, and lets go of the rest, so that a stalled reader holds no page."""
     transport = subscriber.transport
     entries = await feed.page(after)
+    await feed.wait_for_the_clock(entries)
     await past_a_near_deadline(feed.clock)
     for entry in entries:
         if transport.is_closing():

@@ -1,16 +1,18 @@
 import asyncio
 import json
-from contextlib import aclosing
+import time
+from contextlib import aclosing, nullcontext
 from unittest.mock import Mock
 
 import pytest
 from aiohttp import ClientError, web
-from support.gateway import PATIENCE_S, mode, record, until
+from aiohttp.test_utils import TestServer
+from support.gateway import PATIENCE_S, Shared, mode, record, until
 from support.streams import collected, subscribed
 
 from swingwatch.errors import UserError
 from swingwatch.gateway import feed, subscribers
-from swingwatch.gateway.events import parse_events, record_event
+from swingwatch.gateway.events import heartbeat, parse_events, record_event
 from swingwatch.gateway.follow import Published, follow, read_stream
 from swingwatch.gateway.overdue import Overdue
 
@@ -244,3 +246,32 @@ async def test_a_client_that_leaves_before_the_headers_logs_no_error(
         await rig.session.get(rig.urls[0] + path)
     assert left.is_set()
     assert [said.message for said in caplog.records if said.levelname == "ERROR"] == []
+
+
+@pytest.mark.parametrize(
+    ("status", "has_streamed", "stops"),
+    [
+        (404, True, False),
+        (429, True, False),
+        (429, False, False),
+        (404, False, True),
+        (401, True, True),
+    ],
+)
+async def test_gw39_follow_outlasts_a_proxy_that_is_busy_or_has_no_route(
+    status, has_streamed, stops
+):
+    replies, body = [200] * has_streamed + [status] * 2, Shared().append(record(100)).body
+
+    async def proxy(request):
+        if (reply := replies.pop(0) if replies else 200) != 200:
+            return web.Response(status=reply, text="not now")
+        events = heartbeat(time.time()) + (b"" if replies else record_event(1, body, is_late=False))
+        return web.Response(body=events, content_type="text/event-stream")
+
+    app = web.Application()
+    app.router.add_get("/v1/stream", proxy)
+    async with TestServer(app) as server, aclosing(follow([str(server.make_url(""))], 0)) as items:
+        with pytest.raises(UserError) if stops else nullcontext():
+            async with asyncio.timeout(PATIENCE_S):
+                assert await anext(i.body async for i in items if isinstance(i, Published)) == body

@@ -43,7 +43,12 @@ SILENCE_S = 5.0  # a gateway sends a heartbeat every 2 s
 RECONNECT_S = 0.25
 LONGEST_LINE_BYTES = 1 << 20
 UNREAD_LIMIT = 256
+BUSY_STATUSES = (408, 425, 429)  # by which a proxy asks for another try
 _FAILURES = (aiohttp.ClientError, HttpProcessingError, OSError, ValueError, msgspec.DecodeError)
+
+
+class NotAGateway(UserError):
+    """A wrong address, or a proxy that has no route to its gateway just now."""
 
 
 class Published(NamedTuple):
@@ -91,8 +96,9 @@ async def read_stream(
             raise UserError(f"{url} serves a ledger that has no record {after_sequence}")
         if response.status == 410:
             raise UserError(f"{url}: {(await response.json())['error']}")
-        if response.status < 500 and response.content_type != "text/event-stream":
-            raise UserError(f"{url} is not a swingwatch gateway (HTTP {response.status})")
+        may_pass = response.status >= 500 or response.status in BUSY_STATUSES
+        if not may_pass and response.content_type != "text/event-stream":
+            raise NotAGateway(f"{url} is not a swingwatch gateway (HTTP {response.status})")
         response.raise_for_status()
         async for event in parse_events(response.content):
             yield event
@@ -159,7 +165,8 @@ class _Merger:
                 self._refusing.add(url)
             except UserError as error:
                 trouble = str(error)
-                self._refusing.add(url)
+                if not (isinstance(error, NotAGateway) and self._times[url].is_known):
+                    self._refusing.add(url)  # an address that has given a stream is not wrong
             except _FAILURES as error:
                 trouble = f"no stream from {url}: {str(error) or type(error).__name__}"
             if len(self._refusing) == len(self.urls):

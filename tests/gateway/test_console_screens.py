@@ -200,6 +200,8 @@ async def test_cn16_small_screens_have_room_for_the_overview_and_the_events(rig,
         for at in range(5)
     ]
     rig.stores.runs_of = tone
+    for node in rig.config.with_role("area"):
+        node.label = f"Northern Substation {node.number}"
     await rig.start(0)
     rig.publish(
         *modes,

@@ -20,8 +20,9 @@ from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.cluster.local import create_local
 from swingwatch.drill.live import LiveCluster
 from swingwatch.gateway.history.baselines import DAY_S, STEP_S_BY_DAYS
-from swingwatch.gateway.history.database import SCHEMA
+from swingwatch.gateway.history.database import prepare
 from swingwatch.gateway.history.digest import KEPT_S, PERIOD_S, READING, SERIES, start_of
+from swingwatch.gateway.history.rows import insert
 from swingwatch.net.addresses import free_port
 
 # Hues from 0 to 1. The page's greys lean to blue and green, which are neither.
@@ -78,7 +79,7 @@ def invent_month(path: Path, seed: int) -> None:
     random, now = np.random.default_rng(seed), start_of(int(time.time()))
     path.parent.mkdir(parents=True, exist_ok=True)
     with closing(sqlite3.connect(path)) as connection, connection:
-        connection.executescript(SCHEMA)
+        prepare(connection)
         for start in range(now - KEPT_S, now - PERIOD_S, PERIOD_S):
             rows, load = (
                 np.zeros(len(SERIES) * len(MODES_HZ), READING),
@@ -88,9 +89,7 @@ def invent_month(path: Path, seed: int) -> None:
             rows["frequency_hz"] = np.tile(MODES_HZ, 2) * random.normal(1 - 0.02 * load, 0.005)
             rows["damping_pct"] = random.normal(8 - 1.5 * load, 0.6, len(rows))
             rows["amplitude_mhz"] = random.lognormal(2 - 3 * rows["series"].astype(int), 0.3)
-            connection.execute(
-                "INSERT OR IGNORE INTO periods VALUES (?, ?)", (start, rows.tobytes())
-            )
+            insert(connection, "periods", [(start, rows.tobytes())], "IGNORE")
     print(f"30 days of {len(MODES_HZ)} modes take {path.stat().st_size / 2**20:.1f} MiB")
 
 

@@ -65,6 +65,7 @@ class Gateway:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.feed.run())
                 tasks.create_task(self.coordinators.run())
+                tasks.create_task(self.database.keep_checking())
                 tasks.create_task(self.health.run(self.database, self._serves_clients))
                 tasks.create_task(self._keep_running("alarms", self._run_alarms))
                 tasks.create_task(self._keep_running("events", self._run_events))

@@ -12,6 +12,7 @@ from swingwatch.events import Event
 from swingwatch.gateway.alarms.alarm import AlarmEvent, upgraded
 from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.gateway.history.database import Database, DiskTrouble, keep_newest
+from swingwatch.gateway.history.rows import Row, bodies, insert
 from swingwatch.ledger.client import Unavailable
 from swingwatch.swing import same_swing
 
@@ -25,10 +26,16 @@ class AlarmCopy:
         self._database = database
         self._looked_for: str | None = None  # in the whole log, and in vain
         self._copying = asyncio.Lock()
+        self._set_asides = 0  # that the copy has been mended after
 
     async def copy(self, alarm_log: AlarmLog) -> None:
         """It goes by what the file has, which may have been set aside. Raises Unavailable."""
         async with self._copying:
+            if (set_asides := self._database.set_asides) != self._set_asides:
+                # What was saved from a damaged file lacks the rows that were hit.
+                rows = map(_row, await alarm_log.whole())
+                await self._database.run(insert, "alarm_events", rows, "REPLACE")
+                self._set_asides = set_asides
             newest_id = await self._database.run(_newest_id)
             history = list(alarm_log.history)
             ids = [each.id for each in history]
@@ -75,16 +82,20 @@ def _newest_id(connection: Connection) -> str | None:
     return row[0] if row else None
 
 
+def _row(e: AlarmEvent) -> Row:
+    return e.id, e.alarm.id, e.alarm.raised_at, e.alarm.ended_at, msgspec.json.encode(e)
+
+
 def _insert(connection: Connection, changes: Iterable[AlarmEvent], after_id: str | None) -> None:
     """Inserts those that follow that one, or all if it is not among them."""
     if _newest_id(connection) != after_id:
         raise DiskTrouble("this gateway's copy of the alarms has just been set aside")
-    rows = deque[tuple[object, ...]](maxlen=KEPT_ALARM_EVENTS)
+    rows = deque[Row](maxlen=KEPT_ALARM_EVENTS)
     for e in changes:
-        rows.append((e.id, e.alarm.id, e.alarm.raised_at, e.alarm.ended_at, msgspec.json.encode(e)))
+        rows.append(_row(e))
         if e.id == after_id:
             rows.clear()
-    connection.executemany("INSERT OR IGNORE INTO alarm_events VALUES (?, ?, ?, ?, ?)", rows)
+    insert(connection, "alarm_events", rows, "IGNORE")
     keep_newest(connection, "alarm_events", KEPT_ALARM_EVENTS)
 
 
@@ -95,8 +106,8 @@ def _up_between(
     rows = connection.execute(
         """WITH near AS (SELECT rowid AS place, * FROM alarm_events WHERE raised_at BETWEEN
             min(?3, ?1 - (SELECT ifnull(max(ended_at - raised_at), 0) FROM alarm_events)) AND ?2)
-        SELECT body FROM near WHERE alarm NOT IN (SELECT alarm FROM near WHERE ended_at < ?1)
-        ORDER BY place""",
+        SELECT id, alarm, raised_at, ended_at, body, crc FROM near
+        WHERE alarm NOT IN (SELECT alarm FROM near WHERE ended_at < ?1) ORDER BY place""",
         (from_s, to_s, up_since_s),
     )
-    return [msgspec.json.decode(upgraded(body), type=AlarmEvent) for (body,) in rows]
+    return list(bodies(rows, lambda body: msgspec.json.decode(upgraded(body), type=AlarmEvent)))

@@ -2,13 +2,25 @@
 
 import asyncio
 import logging
+import re
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar
 
 from swingwatch.files import OWNER_ONLY
+from swingwatch.gateway.history.rows import (
+    Damaged,
+    Row,
+    add_checksums,
+    checked,
+    columns_of,
+    insert,
+    is_sound,
+)
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +49,11 @@ CREATE TABLE IF NOT EXISTS exclusions (
 CREATE INDEX IF NOT EXISTS exclusions_by_area ON exclusions (area);
 CREATE INDEX IF NOT EXISTS exclusions_by_last ON exclusions (last);
 """
+TABLES = re.findall(r"CREATE TABLE IF NOT EXISTS (\w+)", SCHEMA)
+# The others are worked out again from the ledger.
+IRREPLACEABLE = ("earlier_events", "alarm_events", "node_changes", "late_arrivals")
+CHECK_EVERY_S = 3600.0
+CHECKED_AT_ONCE, CHECK_PAUSE_S = 500, 0.01  # rows, so that no request or record waits for long
 
 
 class DiskTrouble(Exception):
@@ -48,6 +65,7 @@ class Database:
         self._path = path
         self._thread = ThreadPoolExecutor(1, "history")
         self._connection: sqlite3.Connection | None = None
+        self.set_asides = 0
 
     async def run(
         self,
@@ -61,12 +79,30 @@ class Database:
             try:
                 with self._opened() as connection:
                     return work(connection, *args, **kwargs)
-            except (sqlite3.Error, OSError) as error:
-                if getattr(error, "sqlite_errorcode", 0) & 0xFF in DAMAGE:
-                    self._set_aside()
+            except (sqlite3.Error, OSError, Damaged) as error:
+                code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+                if code in DAMAGE or isinstance(error, Damaged):
+                    self._set_aside(error)
                 raise DiskTrouble(f"cannot use {self._path.name}: {error}") from None
 
         return await asyncio.get_running_loop().run_in_executor(self._thread, transact)
+
+    async def check(self) -> None:
+        """A read checks the rows that it gets. This finds damage that hides a row from a read."""
+        await self.run(_check_structure)
+        for table in TABLES:
+            after = -1
+            while (last := await self.run(_check_rows, table, after)) is not None:
+                after = last
+                await asyncio.sleep(CHECK_PAUSE_S)
+
+    async def keep_checking(self) -> None:
+        while True:
+            try:
+                await self.check()
+            except DiskTrouble as error:
+                log.warning("%s", error)
+            await asyncio.sleep(CHECK_EVERY_S)
 
     def close(self) -> None:
         self._thread.submit(self._disconnect)
@@ -76,9 +112,12 @@ class Database:
         if self._connection is None:
             self._path.parent.mkdir(parents=True, exist_ok=True)
             self._path.touch(OWNER_ONLY)
-            connection = sqlite3.connect(self._path)
-            connection.executescript(SCHEMA)
-            self._connection = connection
+            self._connection = _connect(self._path)
+            try:
+                prepare(self._connection)
+            except BaseException:
+                self._disconnect()
+                raise
         return self._connection
 
     def _disconnect(self) -> None:
@@ -86,11 +125,69 @@ class Database:
             self._connection.close()
             self._connection = None
 
-    def _set_aside(self) -> None:
-        log.error("%s is damaged. It is set aside, and the events are worked out again", self._path)
+    def _set_aside(self, error: Exception) -> None:
+        words = "%s is damaged: %s. It is set aside, and the events are worked out again"
+        log.error(words, self._path, error)
         self._disconnect()
+        self.set_asides += 1
         for part in self._path.parent.glob(f"{self._path.name}*"):
             part.replace(part.with_name(f"damaged-{part.name}"))
+        unreadable = error.row if isinstance(error, Damaged) else None
+        aside = self._path.with_name(f"damaged-{self._path.name}")
+        try:
+            with closing(_connect(aside)) as damaged, self._opened() as connection:
+                for table in IRREPLACEABLE:
+                    rows = (row for row in _sound_rows(damaged, table) if row != unreadable)
+                    insert(connection, table, rows, "IGNORE")
+        except (sqlite3.Error, OSError, Damaged) as failure:
+            log.error("nothing could be saved from %s: %s", aside, failure)
+
+
+def _connect(path: Path) -> sqlite3.Connection:
+    connection = sqlite3.connect(path)
+    connection.text_factory = partial(str, errors="replace")  # the checksum finds such damage
+    return connection
+
+
+def prepare(connection: sqlite3.Connection) -> None:
+    """Makes the tables that are missing, and gives those of earlier releases their checksums."""
+    try:
+        connection.executescript(SCHEMA)
+    except UnicodeDecodeError:  # SQLite's message quotes the damaged text
+        raise Damaged("its schema cannot be read") from None
+    except sqlite3.OperationalError as error:
+        if error.sqlite_errorcode != sqlite3.SQLITE_ERROR:
+            raise
+        raise Damaged(str(error)) from None  # such as a column whose name has changed
+    with connection, closing(sqlite3.connect(":memory:")) as model:
+        connection.execute("BEGIN")
+        model.executescript(SCHEMA)
+        for table in TABLES:
+            wanted = columns_of(model, table)
+            if columns_of(connection, table) not in (wanted, [*wanted, "crc"]):
+                raise Damaged(f"the table {table} has other columns")
+            add_checksums(connection, table)
+
+
+def _sound_rows(connection: sqlite3.Connection, table: str) -> Iterator[Row]:
+    """As far as the table can be read."""
+    with suppress(sqlite3.Error, UnicodeDecodeError):
+        connection.execute("PRAGMA writable_schema = ON")  # passes over another table's damage
+        rows = connection.execute(f"SELECT * FROM {table} ORDER BY rowid")
+        yield from (row[:-1] for row in rows if is_sound(row))
+
+
+def _check_structure(connection: sqlite3.Connection) -> None:
+    (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+    if verdict != "ok":
+        raise Damaged(verdict)
+
+
+def _check_rows(connection: sqlite3.Connection, table: str, after: int) -> int | None:
+    """Returns the last place that it has checked, or None at the table's end."""
+    select = f"SELECT rowid, * FROM {table} WHERE rowid > ? ORDER BY rowid LIMIT {CHECKED_AT_ONCE}"
+    rows = connection.execute(select, (after,)).fetchall()
+    return rows[-1][0] if list(checked(row[1:] for row in rows)) else None
 
 
 def keep_newest(connection: sqlite3.Connection, table: str, rows: int) -> None:

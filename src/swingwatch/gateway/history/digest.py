@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from swingwatch.arrays import STEP_S, Floats
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.history.database import Database
+from swingwatch.gateway.history.rows import checked, insert
 from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import Unavailable
 from swingwatch.record import Exclusion, Record, Series
@@ -198,9 +199,9 @@ def _joined(spells: list[Spell]) -> list[Spell]:
 
 def _store(connection: Connection, start: int, briefs: list[_Brief]) -> None:
     readings = _readings_of(start, briefs).tobytes()
-    connection.execute("INSERT INTO periods VALUES (?, ?)", (start, readings))
+    insert(connection, "periods", [(start, readings)])
     rows = [(area, *astuple(spell)) for (area, _), spell in _spells_of(briefs).items()]
-    connection.executemany("INSERT INTO exclusions VALUES (?, ?, ?, ?, ?)", rows)
+    insert(connection, "exclusions", rows)
     expired = (start_of(start - KEPT_S),)
     connection.execute("DELETE FROM periods WHERE start < ?", expired)
     connection.execute("DELETE FROM exclusions WHERE last < ?", expired)
@@ -211,9 +212,9 @@ def _stored_starts(connection: Connection) -> set[int]:
 
 
 def _stored_readings(connection: Connection) -> dict[int, bytes]:
-    return dict(connection.execute("SELECT start, readings FROM periods"))
+    return {row[0]: row[1] for row in checked(connection.execute("SELECT * FROM periods"))}
 
 
 def _stored_spells(connection: Connection, area: int) -> tuple[set[int], list[Spell]]:
-    select = "SELECT reason, first, last, windows FROM exclusions WHERE area = ?"
-    return _stored_starts(connection), [Spell(*row) for row in connection.execute(select, (area,))]
+    rows = checked(connection.execute("SELECT * FROM exclusions WHERE area = ?", (area,)))
+    return _stored_starts(connection), [Spell(*row[1:]) for row in rows]

@@ -17,6 +17,7 @@ from swingwatch.events.tracker import EARLY_WORD_S, TRACKER_VERSION, in_order
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.history.database import Database, DiskTrouble
+from swingwatch.gateway.history.rows import bodies, checked, insert
 from swingwatch.ledger.chain import FIRST_HASH, Entry
 
 CHECKPOINT_EVERY = 64  # records
@@ -111,9 +112,10 @@ class EventIndex:
         return near[0] if near else None
 
     def _load(self, connection: Connection, newest_sequence: int) -> None:
-        saved = dict(connection.execute("SELECT version, body FROM checkpoint"))
+        saved = {row[0]: row[1] for row in checked(connection.execute("SELECT * FROM checkpoint"))}
         if min(saved, default=TRACKER_VERSION) < TRACKER_VERSION:
-            connection.execute("INSERT OR IGNORE INTO earlier_events SELECT id, body FROM events")
+            rows = checked(connection.execute("SELECT * FROM events"))
+            insert(connection, "earlier_events", ((row[0], row[-1]) for row in rows), "IGNORE")
         try:
             self._state = msgspec.msgpack.decode(saved[TRACKER_VERSION], type=IndexCheckpoint)
         except (KeyError, msgspec.DecodeError):
@@ -136,15 +138,13 @@ class EventIndex:
         if not is_next:
             state.lacking.append((state.tracker.newest_end.get("window", 0), entries[0].slot.end))
         final = [each for entry in entries for each in state.tracker.add(decode_record(entry.body))]
-        connection.executemany(
-            "INSERT OR REPLACE INTO events VALUES (?, ?, ?, ?, ?, ?)",
-            [(e.id, e.start, e.end, e.kind, e.confirmed, msgspec.json.encode(e)) for e in final],
-        )
+        rows = [(e.id, e.start, e.end, e.kind, e.confirmed, msgspec.json.encode(e)) for e in final]
+        insert(connection, "events", rows, "REPLACE")
         is_due = entries[-1].sequence // CHECKPOINT_EVERY > state.sequence // CHECKPOINT_EVERY
         state.sequence, state.hash = entries[-1].sequence, entries[-1].hash
         if is_due:
             saved = TRACKER_VERSION, msgspec.msgpack.encode(state)
-            connection.execute("INSERT OR REPLACE INTO checkpoint VALUES (?, ?)", saved)
+            insert(connection, "checkpoint", [saved], "REPLACE")
             expired = state.tracker.newest_end.get("window", 0) - UNCONFIRMED_KEPT_S
             connection.execute("DELETE FROM events WHERE NOT confirmed AND end < ?", (expired,))
 
@@ -170,19 +170,21 @@ class EventIndex:
         (longest_s,) = connection.execute("SELECT max(end - start) FROM events").fetchone()
         first = max(first, (query.from_s - (longest_s or 0), ""))
         order = "DESC" if query.newest_first else "ASC"
-        select = f"""SELECT body FROM events INDEXED BY events_by_kind
+        select = f"""SELECT * FROM events INDEXED BY events_by_kind
             WHERE kind = ? AND (start, id) > (?, ?) AND (start, id) < (?, ?)
             AND end >= ? AND confirmed >= ? ORDER BY start {order}, id {order} LIMIT ?"""
         for kind in set(query.kinds):
             given = kind, *first, *last, query.from_s, query.only_confirmed, query.limit
-            stored = (_decode_event(body) for (body,) in connection.execute(select, given))
+            stored = bodies(connection.execute(select, given), _decode_event)
             events |= {each.id: each for each in stored}
         return sorted(events.values(), key=in_order, reverse=query.newest_first)[: query.limit]
 
 
 def _stored(connection: Connection, event_id: str) -> Event | None:
     """An event that an earlier release listed is returned as that release stored it."""
-    select = """SELECT body FROM earlier_events WHERE id = ?1
-        UNION ALL SELECT body FROM events WHERE id = ?1"""
-    row = connection.execute(select, (event_id,)).fetchone()
-    return _decode_event(row[0]) if row else None
+    for table in ("earlier_events", "events"):
+        if rows := connection.execute(
+            f"SELECT * FROM {table} WHERE id = ?", (event_id,)
+        ).fetchall():
+            return next(bodies(rows, _decode_event))
+    return None

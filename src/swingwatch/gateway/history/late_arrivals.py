@@ -7,6 +7,7 @@ from sqlite3 import Connection
 
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.history.database import Database, DiskTrouble, keep_newest
+from swingwatch.gateway.history.rows import checked, insert
 from swingwatch.gateway.overdue import OVERDUE_AFTER_S
 
 log = logging.getLogger(__name__)
@@ -61,9 +62,10 @@ def _age_if_late_s(arrival_s: float, end: int) -> float | None:
 
 
 def _stored_ages(connection: Connection) -> dict[int, float]:
-    return dict(connection.execute("SELECT end, age_s FROM late_arrivals WHERE age_s NOT NULL"))
+    rows = checked(connection.execute("SELECT * FROM late_arrivals"))
+    return {end: age_s for end, age_s in rows if age_s is not None}
 
 
 def _store(connection: Connection, ages_s: dict[int, float | None]) -> None:
-    connection.executemany("INSERT OR REPLACE INTO late_arrivals VALUES (?, ?)", ages_s.items())
+    insert(connection, "late_arrivals", ages_s.items(), "REPLACE")
     keep_newest(connection, "late_arrivals", KEPT_WINDOWS)

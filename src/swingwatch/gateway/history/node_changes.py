@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from swingwatch.gateway.history.database import keep_newest
+from swingwatch.gateway.history.rows import bodies, insert
 
 KEPT_CHANGES = 10_000
 START_UP_S = 60  # nodes that start with this gateway may take this long to be heard
@@ -63,10 +64,10 @@ def _between(before: NodeState, after: NodeState) -> list[What]:
 
 def save_changes(connection: Connection, changes: list[NodeChange]) -> None:
     rows = [(msgspec.json.encode(change),) for change in changes]
-    connection.executemany("INSERT INTO node_changes VALUES (?)", rows)
+    insert(connection, "node_changes", rows)
     keep_newest(connection, "node_changes", KEPT_CHANGES)
 
 
 def newest_changes(connection: Connection, limit: int) -> list[NodeChange]:
-    rows = connection.execute("SELECT body FROM node_changes ORDER BY rowid DESC LIMIT ?", (limit,))
-    return [msgspec.json.decode(body, type=NodeChange) for (body,) in rows]
+    rows = connection.execute("SELECT * FROM node_changes ORDER BY rowid DESC LIMIT ?", (limit,))
+    return list(bodies(rows, msgspec.json.Decoder(NodeChange).decode))

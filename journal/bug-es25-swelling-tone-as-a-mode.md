@@ -8,11 +8,11 @@
 
 **Fix.** The cause was another. Such a tone fits no model, and each of its swells passes for a small disturbance, so its track was called rung, or died in a trough. But the areas' detection saw it all along.
 `certify/unread.py` remembers a swing over 4 mHz that more than f areas see, with no disturbance and no precise reading. Once it has been seen for 12 s and has come back after a trough, it is a tone.
-A reading with an error over a point is also withheld while most areas read no mode at all.
+A swing that was never read to a point is also withheld while most areas read no mode at all.
 
-On 60 seeds, which were used in the work, the wrong modes fell from at least 22 to 3.
+On 60 seeds, which were used in the work, the wrong modes fell from at least 22 to 5.
 
-**Tried.** Counting those seconds in the swing's track did nothing, for the reason above. Suspecting every rough reading after an onset withheld healthy modes beside a forcing.
+**Tried.** Counting those seconds in the swing's track did nothing, for the reason above. Suspecting every rough reading after an onset withheld healthy modes beside a forcing. Withholding every rough reading of a minority, even of a mode that had been read well, left 3 wrong, but lost 7 of 236 healthy answers.
 
 **Still open.** In its first period, such a tone is a swing that rises and decays, as a ringdown does. Its sidebands can also still be published.
 

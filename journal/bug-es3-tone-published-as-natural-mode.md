@@ -6,14 +6,14 @@
 
 **Cause.** `_is_rung` in `certify/kind.py` accepts any swing if another mode rings. In its first windows, a linear fade may be impossible to tell from a slow decay.
 
-**Fixed in part.** A tone that is turned down steadily decays ever faster, and a mode does not. `kind._hastens` withholds a decay under 3% that has quickened by 30% and is still quickening, with a range down to zero.
-On 24 seeds, which were used in the work, the wrong readings fell from 184 to 109.
+**Fixed in part.** A tone that is turned down steadily decays ever faster, and a mode does not. `kind._hastens` withholds a decay under 2% that has quickened by 30% and is still quickening, with a range down to zero.
+On 24 seeds, which were used in the work, the wrong readings fell from 184 to 118.
 
 **What cannot be mended.** A tone with a mode's shape that fades exponentially gives the very samples of a mode. A linear fade differs from that only by its curvature, which the first windows do not show. The phases do not help either:
 on these seeds, the tones' quadrature had quartiles of 0.11 and 0.17, and the poorly damped modes' 0.12 and 0.15. Withholding every slow decay until its curvature is known would delay the most urgent answers.
 
-**Tried.** Any significant rise of the reading, without the other two conditions, withheld 13 of 333 answers after a second fault, and now none is.
+**Tried.** Any significant rise of the reading, without the other two conditions, withheld 13 of 333 answers after a second fault, and now none is. A limit of 3% in place of 2% withheld 6 of 236 healthy answers.
 
 **Test.** `tests/estimator/test_stories.py`. `test_es3_*` in `tests/known/test_estimates.py` is still expected to fail.
 
-**Cost.** A poorly damped mode whose reading rises is withheld meanwhile. After a plant's burst, that cost 13 of 159 answers.
+**Cost.** A poorly damped mode whose reading rises is withheld meanwhile. After a plant's burst, that cost 10 of 159 answers.

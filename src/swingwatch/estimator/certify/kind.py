@@ -47,6 +47,7 @@ from swingwatch.estimator.tuning.certify import (
     BRIEF_PCT,
     CLEAN_ERRORS,
     DWARFED,
+    FADING_PCT,
     FAINT_MHZ,
     FAR_TRAVEL,
     HASTENED,
@@ -61,7 +62,6 @@ from swingwatch.estimator.tuning.certify import (
     TRAVELLING,
 )
 from swingwatch.estimator.tuning.fit import LEAST_SWING_MHZ
-from swingwatch.swing import POORLY_DAMPED_PCT
 
 Kind = Literal["natural", "forced"] | None  # None where the evidence leaves it open
 
@@ -169,11 +169,11 @@ def _is_swelling_noise(reading: Reading) -> bool:
 
 def _hastens(track: SwingTrack) -> bool:
     """A slow decay keeps quickening, as a tone's does that is turned down. A mode's does not."""
-    last_pct = track.readings[-1].damping_pct
+    last_pct, error_pct = track.readings[-1][:2]
     return all(last_pct >= then.damping_pct for then in track.readings[-4:-2]) and any(
         then.error_pct <= SHARP_ERROR_PCT
-        and 0 < then.damping_pct < min(POORLY_DAMPED_PCT, last_pct / HASTENED)
-        and last_pct - then.damping_pct > ERRORS_IN_95 * then.error_pct
+        and 0 < then.damping_pct < min(FADING_PCT, last_pct / HASTENED)
+        and last_pct - then.damping_pct > max(ERRORS_IN_95 * then.error_pct, error_pct)
         for then in track.readings
     )
 

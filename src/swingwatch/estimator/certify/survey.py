@@ -37,6 +37,7 @@ from swingwatch.estimator.certify.tracks import (
     interrupted,
     is_a_blur,
     is_a_sideband,
+    least_error_pct,
     strayed_pct,
     track_of,
     unwatched,
@@ -130,7 +131,7 @@ def _follow(
     has_strayed = distance_pct > own_error_pct and error_pct > useful_pct
     has_died_away = has_strayed or is_a_blur(history, track, candidate)
     is_side_effect = is_a_sideband(track, candidate, measured, hostile)
-    if has_died_away or is_side_effect or _is_a_stir(candidate, measured, estimates):
+    if has_died_away or is_side_effect or _is_a_stir(track, candidate, measured, estimates):
         candidate = replace(candidate, objection=candidate.objection or "too_uncertain")
     if is_measured := candidate.objection not in UNMEASURED:
         # A fast decay is read from its first seconds, so it reads the same after its damping falls.
@@ -157,10 +158,14 @@ def _follow(
     return replace(candidate, is_listed=is_listed), track if is_measured else None
 
 
-def _is_a_stir(candidate: Candidate, measured: list[Candidate], estimates: LocalEstimates) -> bool:
-    """Whether it is rough, and most areas read nothing at all. A tone's swelling fits so."""
+def _is_a_stir(
+    track: SwingTrack, candidate: Candidate, measured: list[Candidate], estimates: LocalEstimates
+) -> bool:
+    """Whether it was only ever rough, and most areas read nothing. A tone's swelling fits so."""
     most = max((len(each.peak.areas) for each in measured), default=0)
-    return candidate.error_pct > TOLERANCE_PCT and 2 * most <= int(estimates.valid.sum())
+    return least_error_pct(track, candidate) > TOLERANCE_PCT and 2 * most <= int(
+        estimates.valid.sum()
+    )
 
 
 def _with_doubt(candidate: Candidate, hostile: int) -> Candidate:

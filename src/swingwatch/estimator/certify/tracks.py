@@ -162,6 +162,10 @@ def is_a_blur(history: SwingHistory, track: SwingTrack, candidate: Candidate) ->
     return len({hz > 0 for hz in apart_hz if abs(hz) < 2 * RESOLUTION_HZ}) == 2
 
 
+def least_error_pct(track: SwingTrack, candidate: Candidate) -> float:
+    return min([candidate.error_pct, *(reading.error_pct for reading in track.readings)])
+
+
 def is_a_sideband(
     track: SwingTrack, candidate: Candidate, others: list[Candidate], hostile: int
 ) -> bool:
@@ -169,12 +173,11 @@ def is_a_sideband(
 
     If that swing is struck again or changes in size, some areas explain it by a further pole.
     """
-    errors_pct = [candidate.error_pct, *(reading.error_pct for reading in track.readings)]
     peak = candidate.peak
     is_narrow = peak.median_pct < SIDEBAND_PCT
     return (
         is_narrow
-        and min(errors_pct) > SIDEBAND_ERROR_PCT
+        and least_error_pct(track, candidate) > SIDEBAND_ERROR_PCT
         and any(
             TOLERANCE_HZ < abs(other.peak.hz - peak.hz) < SIDEBAND_HZ
             and len(other.peak.areas) > len(peak.areas)

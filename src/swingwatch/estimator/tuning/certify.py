@@ -40,6 +40,7 @@ SUSPECT_S = 60  # for which a swing that nothing rang may be a tone in its troug
 WANDER_PCT = 0.2  # a tone that reads further from zero is swelling or fading
 FADED_SHARE = 0.4  # of a tone's amplitude: a swing that surely ends below it has no tone beneath it
 DWARFED = 3.0  # times a tone's greatest size: a larger ringdown is neither that tone nor its onset
+FADING_PCT = 2.0  # a tone that fades over 20 s or more first reads under this
 HASTENED = 1.3  # times its first rate: a slow decay that has quickened so much may be a fading tone
 UNREAD_S, MOST_UNREAD_S = 12, 30  # of a swing that no fit reads: to be a tone, and the most counted
 BRIEF_PCT = 20.0  # a swing that is damped more is over in a cycle or two, as a tone's onset is

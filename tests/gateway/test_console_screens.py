@@ -8,7 +8,7 @@ import pytest
 from matplotlib.image import imread
 from playwright.async_api import async_playwright
 from support.alarms import book, post
-from support.gateway import tone, until
+from support.gateway import until
 from support.records import mode, notice, record
 from support.site import fetch, within
 from support.starving import paused
@@ -195,13 +195,10 @@ async def test_cn16_a_busy_area_still_names_its_bad_sensor(rig, page):
 async def test_cn16_small_screens_have_room_for_the_overview_and_the_events(rig, page):
     source = Source(area=2, terminal="SUBSTATION 2.2/I1 TO 10", margin=6, corroborated=True)
     loud = {"amplitude_mw": 1136, "source_areas": [2], "source": source}
-    modes = [
-        mode(0.2 + 0.15 * at, 10.5, shape=bytes([255, 10, 200, 12, 180, 140, 0, 0]))
-        for at in range(5)
-    ]
-    rig.stores.runs_of = tone
+    shape = bytes([255, 10, 200, 12, 180, 140, 170, 138])
+    modes = [mode(hz, 10.5 if hz < 1 else 1.0, shape=shape) for hz in (0.2, 0.4, 0.6, 0.8, 1.5)]
     for node in rig.config.with_role("area"):
-        node.label = f"Northern Substation {node.number}"
+        node.label = f"Northern Interconnection Substation {node.number}"
     await rig.start(0)
     rig.publish(
         *modes,
@@ -218,3 +215,16 @@ async def test_cn16_small_screens_have_room_for_the_overview_and_the_events(rig,
         await page.goto(f"{rig.urls[0]}/#{view}")
         await text_of(page, ".alarm")
         assert await page.locator(parts).evaluate_all(spilling) == []
+
+
+async def test_cn16_the_named_line_does_not_change_for_a_window_or_two(rig):
+    async def named(terminal, count):
+        source = Source(area=2, terminal=terminal, margin=6, corroborated=True)
+        rig.publish(notice("sustained", 0.7, 25, source_areas=[2], source=source), count=count)
+        await rig.settled()
+        return (await rig.get("/v1/swings")).json["swings"][0]["source"]["terminal"]
+
+    await rig.start(0)
+    assert [await named(*each) for each in (("A", 10), ("B", 2), ("A", 1), ("B", 6))] == list(
+        "AAAB"
+    )

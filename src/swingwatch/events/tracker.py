@@ -11,6 +11,7 @@ from copy import deepcopy
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events.event import WINDOWS_TO_COUNT, Event, Totals
@@ -76,7 +77,14 @@ class Swing(Struct, kw_only=True, eq=False):
         ]
         votes = Counter(area for named in said for area in named)
         agreed = (s for named in reversed(said) for area, s in named.items() if votes[area] > 1)
-        return next(agreed, None)
+        naming = next(agreed, None)
+        if naming is None or naming.source is None:
+            return naming
+        # Lines that carry much the same energy take turns, so the commonest of late is named.
+        lately = (s for at in range(end, end - WINDOW_S, -STEP_S) for s in self.recent.get(at, ()))
+        sources = (each.source for each in lately if each.source)
+        lines = Counter(each.terminal for each in sources if each.area == naming.source.area)
+        return replace(naming, source=replace(naming.source, terminal=lines.most_common(1)[0][0]))
 
     def take(self, end: int, sightings: list[Sighting]) -> None:
         """Takes what the highest version of one window says of it, which may be nothing."""

@@ -12,7 +12,9 @@
 
 **Fix.** The clock is given each stop that does not count yet, with the running time that it has left (`StoreClock.resume`, `archive/store/stops.py`). A stop now waits for the retention and the backlog, which also gives a sample that is acknowledged up to an hour after the start its whole 24 h. That was a cost of [CO9](bug-co9-late-samples-expire-at-restart.md).
 
-**The bound.** Release 0.5.0 kept samples for 25.25 h by the calendar. A store now keeps 25.25 h *of samples*, which needs the same disk. The calendar's bound cannot be had together with P5. Take one server whose sensors follow its clock. "It was stopped for 60 h" and "it started with its clock 60 h ahead" give every process the same clock, files and frames, until someone puts the clock right. A store that deletes in the first case deletes in the second, which was [ST2](bug-st2-clock-ahead-deletes-samples.md). With sensors that have their own GPS, their stamps could confirm a stop early. That was rejected: a store cannot know that they have, and the only gain is an earlier deletion.
+**The bound.** Release 0.5.0 kept samples for 25.25 h by the calendar. A store now keeps 25.25 h *of samples*, which needs the same disk. On one server whose sensors follow its clock, the calendar's bound cannot be had together with P5. "It was stopped for 60 h" and "it started with its clock 60 h ahead" give every process the same clock, files and frames, until someone puts the clock right. A store that deletes in the first case deletes in the second, which was [ST2](bug-st2-clock-ahead-deletes-samples.md).
+
+Where several machines have clocks of their own, or the sensors have GPS, the bound could be kept, and giving it up there is a choice. Machines often share a time server, and a store cannot know whether they or the sensors do. A mistake would delete samples that cannot be replaced, and the only gain is an earlier deletion. Those stores would also have to refuse what was spooled before the stop. Where samples must be gone by a date, a stop delays that.
 
 **Test.** `tests/archive/test_stops.py`.
 

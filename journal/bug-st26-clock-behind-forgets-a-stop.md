@@ -8,4 +8,4 @@
 
 **Test.** `test_a_start_with_the_clock_behind_forgets_no_stop` in `tests/archive/test_stops.py`.
 
-**Cost.** If the sensors were ahead together with the clock, their false stop stays too. A later restart can then put expiry off by up to a day.
+**Cost.** If the sensors were ahead together with the clock, their false stop stays too. That caused [ST42](bug-st42-false-stop-outlives-a-wrong-clock.md).

@@ -109,3 +109,93 @@ async def test_a_restore_keeps_what_the_stores_had_for_as_long_as_they_would_hav
     assert await rig.replayed(*before) == (rig.frames(*before) if hours < 24 else b"")
     await store_a_second(rig, 27 - hours)
     assert not await rig.replayed(*before)
+
+
+def markers(rig):
+    return [path.name for path in rig.root.glob("data/*/stopped.*")]
+
+
+async def absence(rig, name, hours):
+    """Gives the first span that the others stored meanwhile."""
+    await rig.stop(name)
+    first = await store_a_second_without(rig, 0.1)
+    await store_a_second_without(rig, hours)
+    rig.start(name)
+    await upkeep(rig)
+    return first
+
+
+async def store_a_second_without(rig, after_hours):
+    """While a store is away."""
+    rig.skipped_s += after_hours * HOUR_S
+    span = round(rig.skipped_s) + 298, round(rig.skipped_s) + 299
+    await eventually(
+        lambda: all(
+            s.disk.accepted_ms[1] > (rig.origin_s + span[1]) * 1000 for s in rig.stores.values()
+        )
+    )
+    await rig.store(*span)
+    return span
+
+
+async def test_one_stores_absence_is_no_stop_for_a_backup(rig):
+    rig.start()
+    await store_a_second(rig)
+    await absence(rig, rig.homes()[0], 10)
+    assert (await rig.archive.inventory(0)).stops == markers(rig) == []
+
+
+async def test_stores_that_are_away_in_turn_do_not_put_off_expiry(rig):
+    rig.start()
+    await store_a_second(rig)
+    first, *_ = [await absence(rig, name, 5) for name in rig.homes()]
+    await store_a_second(rig, 8)
+    assert await rig.replayed(*first)
+    await store_a_second(rig, 3)
+    assert not await rig.replayed(*first)
+
+
+async def test_an_absence_after_a_stop_leaves_the_stop(rig, before):
+    await store_a_second(rig)
+    for name in rig.homes():
+        await absence(rig, name, 5)
+    await store_a_second(rig, 8)
+    assert await rig.replayed(*before)
+    await store_a_second(rig, 3)
+    assert not await rig.replayed(*before)
+
+
+@pytest.mark.parametrize("witnesses", ["one that ran alone", "two whose clocks were behind"])
+async def test_a_stop_stands_unless_two_machines_ran_through_it(rig, witnesses):
+    rig.start()
+    before = await store_a_second(rig)
+    if witnesses == "one that ran alone":
+        await rig.stop(*rig.homes())
+        rig.skipped_s += 60 * HOUR_S
+        rig.start(*rig.homes())
+    else:
+        await rig.stop()
+        rig.clock_errors_s = dict.fromkeys(rig.homes()[:2], -60 * HOUR_S)
+        rig.skipped_s += 60 * HOUR_S
+        rig.start()
+        await upkeep(rig)
+        rig.clock_errors_s = {}
+    await store_a_second(rig)
+    await store_a_second(rig, 1)
+    assert await rig.replayed(*before)
+
+
+@pytest.mark.parametrize("stop_hours", [0, 30])
+async def test_expiry_goes_on_over_restarts_after_clock_and_sensors_were_ahead(rig, stop_hours):
+    rig.start()
+    await store_a_second(rig)
+    for hours in (720, -720):
+        await stop_for(rig, hours)
+        first = await store_a_second(rig, 0.01)
+    await store_a_second(rig, 20)
+    await stop_for(rig, stop_hours)
+    await store_a_second(rig, 3)
+    assert await rig.replayed(*first)
+    await stop_for(rig, 0)
+    await store_a_second(rig, 3)
+    assert not await rig.replayed(*first)

@@ -26,6 +26,8 @@ class StoreClock:
         self._offsets: deque[tuple[float, float]] = deque()  # (seen at, wall - uptime), ascending
         self._highest_offset_s = wall() - self._started_s
         self._sampled_s: float | None = None
+        self._held_back: set[tuple[float, float]] = set()  # the offsets that stand for stops
+        self._resumed_s = self._started_s
         self._heard: dict[str, tuple[float, float, float]] = {}  # at, its wall, its trusted
 
     @property
@@ -38,6 +40,16 @@ class StoreClock:
         self._look()
         for start_s, wait_s in sorted(stops, reverse=True):
             self._hold_back(start_s, wait_s)
+
+    def start_afresh(self) -> None:
+        """Forgets the stops, to `resume` with fewer. Jumps that it has seen still do not count."""
+        self._offsets = deque(each for each in self._offsets if each not in self._held_back)
+        self._held_back, self._sampled_s, self._resumed_s = set(), None, self._uptime()
+
+    def ran_s(self) -> tuple[int, int]:
+        """From when until when this store has run, by its clock as it is now."""
+        wall_s = self.wall()
+        return int(wall_s - (self._uptime() - self._started_s)), int(wall_s)
 
     def sampled(self, newest_s: float) -> None:
         """The samples have reached that time. A stop cannot be told from a jump of the clock, so
@@ -76,9 +88,10 @@ class StoreClock:
         return min(times_s), max(times_s)
 
     def _hold_back(self, start_s: float, wait_s: float) -> None:
-        offset_s = round(start_s - self._started_s)
+        offset_s = round(start_s - self._resumed_s)
         if offset_s < self._offsets[0][1]:
-            self._offsets.appendleft((self._started_s + wait_s - self._retention_s, offset_s))
+            self._offsets.appendleft((self._resumed_s + wait_s - self._retention_s, offset_s))
+            self._held_back.add(self._offsets[0])
 
     def _lowest_s(self) -> float:
         return self._look() + self._offsets[0][1] - 1

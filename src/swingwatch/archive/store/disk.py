@@ -18,7 +18,7 @@ from swingwatch.archive.store.holds import Holds
 from swingwatch.archive.store.promises import Promises, Row
 from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.archive.store.slots import Slots
-from swingwatch.archive.store.stops import Stops, waits_s
+from swingwatch.archive.store.stops import LEAST_S, Stops, waits_s
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, make_private, open_private, sync_folder
@@ -64,6 +64,7 @@ class StoreDisk(StoreFolder):
         self.first_slot = min(marked, default=0)  # earlier ones have expired
         self.room_bytes, self.share_bytes = 0, 0.0
         self.accepted_ms: Span = (0, 0)
+        self._is_resumed = False
         self.measure()
 
     def close(self) -> None:
@@ -80,17 +81,19 @@ class StoreDisk(StoreFolder):
                 if not self.clock.has_samples:
                     self._resume(int(newest_s))
                 self.clock.sampled(newest_s)
+            self.stops.refute([self.clock.ran_s()])
         first_ms, last_ms = (round(time_s * 1000) for time_s in self.clock.possible_s())
         earliest_ms = max(first_ms - backlog_ms(self.settings), self.expired_before_ms)
         self.accepted_ms = (earliest_ms, last_ms + FUTURE_MS)
 
     def _resume(self, newest_s: int) -> None:
         """Lets expiry go on after a start from where it was, over however many stops."""
-        wall_s, least_s = int(self.clock.wall()), MAX_EXTENT_MS // 1000
+        wall_s = int(self.clock.wall())
         # If neither the clock nor the samples have reached its end, a clock was ahead.
-        stops = [stop for stop in self.stops.all if stop[1] <= max(wall_s, newest_s + least_s)]
-        if wall_s - newest_s > least_s:
+        stops = [stop for stop in self.stops.all if stop[1] <= max(wall_s, newest_s + LEAST_S)]
+        if wall_s - newest_s > LEAST_S and not self._is_resumed:
             stops.append((newest_s, wall_s))
+        self._is_resumed = True
         waits = waits_s(merged(stops), newest_s, self.settings)
         self.clock.resume(
             (newest_s - length_of(waits, (stop[0], newest_s)), wait_s)
@@ -101,8 +104,15 @@ class StoreDisk(StoreFolder):
 
     def learn_stops(self, stops: list[Span]) -> None:
         """A new disk takes them from the other stores, along with its first ranges."""
-        if not self.clock.has_samples:
+        if not self._is_resumed:
             self.stops.add(stops)
+
+    def refute_stops(self, ran: list[Span]) -> None:
+        """Other stores ran through those times, so it was only this one that was away."""
+        with suppress(OSError):
+            if self._is_resumed and self.stops.refute(ran):
+                self.clock.start_afresh()
+                self.measure()
 
     def check_in_place(self) -> None:
         """Files that are deleted or swapped while open go on taking writes, and lose them."""

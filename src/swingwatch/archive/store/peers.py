@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import PeerPoll, Polled
 from swingwatch.archive.store.disk import StoreDisk
+from swingwatch.archive.store.stops import counted, counted_twice
 from swingwatch.config import Node, NodeContext
 
 log = logging.getLogger(__name__)
@@ -77,6 +78,15 @@ class StorePeers:
         absent = self.absent()
         return [peer.latest for peer in self.all if peer.latest and peer.node.name not in absent]
 
+    def _refute_stops(self) -> None:
+        """Only by stores whose ranges it has, since it then goes on from the newest of those."""
+        ran = [
+            (peer.node.machine, counted(poll.stops, poll.clock_s, poll.trusted_clock_s))
+            for peer in self.all
+            if (poll := peer.latest) and not poll.more_promises
+        ]
+        self._disk.refute_stops(counted_twice(ran))
+
     async def run(self) -> None:
         self.links.dial(peer.node for peer in self.all)
         try:
@@ -116,4 +126,6 @@ class StorePeers:
                 peer.complete_in = ours
                 if reply.current:
                     peer.vouched_in = ours
+                if self._disk.stops.all:
+                    self._refute_stops()
             await asyncio.sleep(POLL_S)

@@ -1,5 +1,6 @@
 """A range is acknowledged only once every stream's frames of it are stored."""
 
+import asyncio
 import contextlib
 
 import pytest
@@ -7,9 +8,11 @@ from support import pmu
 from support.archive import SENSORS, eventually
 
 from swingwatch.archive import ranges
+from swingwatch.archive.batch import contents_of
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.packer import Packer
 from swingwatch.archive.spans import AREA_LANE, by_lane, in_seconds
+from swingwatch.config import Stream
 
 
 async def test_a_range_covers_the_frames_of_a_stream_that_is_a_second_late(rig):
@@ -96,3 +99,67 @@ def test_a_span_that_is_packed_in_two_batches_waits_for_both(monkeypatch, fate):
         assert gate.take_due() == []
     else:
         assert gate.stored(second) == second.claims + first.claims
+
+
+def with_streams(rig, count):
+    streams = [Stream(host="127.0.0.1", port=4712, idcode=n + 1) for n in range(count)]
+    rig.config.named("area-0").streams = streams
+
+
+def send(rig, from_s, to_s, **lags_s):
+    for at_s in range(from_s, to_s, 2):
+        for stream, lag_s in lags_s.items():
+            span = at_s - lag_s, at_s + 2 - lag_s
+            rig.shipper().add(rig.run_of(*span, stream=stream, arrival_s=rig.origin_s + at_s + 2))
+        rig.shipper().ship()
+
+
+@pytest.mark.parametrize(
+    ("lags_s", "expected"),
+    [
+        ({"a": 0, "b": 18}, (40, 52)),
+        ({"a": -4, "b": 0}, (44, 70)),
+        ({"a": 0, "b": 200}, (40, 70)),
+        ({"b": 18}, (47, 52)),
+        ({"a": 0, "b": 0}, (40, 70)),
+    ],
+    ids=["behind", "ahead", "minutes behind", "the punctual one is gone", "both punctual"],
+)
+async def test_a_new_process_acknowledges_no_time_that_the_last_may_have_lost(
+    rig, monkeypatch, lags_s, expected
+):
+    monkeypatch.setattr(ranges, "SILENT_S", 600)
+    with_streams(rig, 2)
+    rig.start()
+    await rig.settled()
+    send(rig, 40, 70, **lags_s)
+    await shows(rig, [expected])
+    assert await rig.frames_found(-200, 80) == 30 * 30 * len(lags_s)
+
+
+async def test_an_area_with_one_late_stream_acknowledges_all_of_it(rig):
+    with_streams(rig, 1)
+    rig.start()
+    await rig.settled()
+    send(rig, 40, 50, b=18)
+    await shows(rig, [(22, 32)])
+
+
+async def test_a_spool_is_not_acknowledged_beyond_its_late_stream(rig, monkeypatch):
+    """The area is stopped twice while the stores are away."""
+    monkeypatch.setattr(ranges, "SILENT_S", 600)
+    with_streams(rig, 2)
+    for from_s in (0, 54):
+        send(rig, from_s, from_s + 50, a=0, b=18)
+        await asyncio.sleep(0)
+        await rig.stop("area-0")
+    rig.start()
+    await rig.settled()
+    await shows(rig, [(0, 24), (54, 78)])  # the late stream had come to 32, and to 86
+
+
+def test_frames_are_not_held_back_for_a_stream_that_is_seconds_behind():
+    spans = {"a": (18, 20), "b": (0, 2)}
+    runs = [pmu.run_of(SENSORS, pmu.frames(SENSORS, *span), name) for name, span in spans.items()]
+    (batch,) = Packer(0).pack(runs, [])
+    assert sum(len(run.times_s) for run in contents_of(batch).runs) == 120

@@ -10,7 +10,9 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from swingwatch.archive.batch import MAX_CLAIMS, Batch, Contents, Mark, make_batch
+from swingwatch.archive.restart import Restart
 from swingwatch.archive.spans import AREA_LANE, Span, joined, merged, without
+from swingwatch.arrays import STEP_S
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun
 
@@ -39,19 +41,21 @@ class Packer:
     """The first batch with frames of a span claims it in the area's lane. Any later batch claims
     it in the lanes of its own streams."""
 
-    def __init__(self, area: int) -> None:
-        self._area = area
+    def __init__(self, area: int, streams: int = 1) -> None:
+        self._area, self._restart = area, Restart(streams)
         self._streams: defaultdict[str, _Stream] = defaultdict(_Stream)
         self._held: list[RawRun] = []
         self._claimed: list[Span] = []
 
     def pack(self, runs: list[RawRun], marks: list[Mark]) -> list[Batch]:
-        """Frames that are ahead of the slowest stream are held back until the next call."""
+        """Frames that are just ahead of the slowest stream are held back until the next call.
+        Those that it will not have reached by then go at once, as a crash would lose them."""
         timed = [run for run in runs if not run.quarantined]
+        self._restart.note(timed)
         cut_s = _complete_until_s(timed)
         due, self._held = self._held, []
         for run in timed:
-            if max(run.times_s) < cut_s:
+            if not cut_s <= max(run.times_s) < cut_s + STEP_S:
                 due.append(run)
             else:
                 due.append(run.between(-math.inf, cut_s))
@@ -70,7 +74,7 @@ class Packer:
             if not run.quarantined:
                 spans_by_stream[run.stream] += self._spans_of(run)
         covered = merged(span for spans in spans_by_stream.values() for span in spans)
-        fresh = without(covered, self._claimed)
+        fresh = without(covered, merged(self._claimed + self._restart.doubted()))
         self._claimed = merged(self._claimed + fresh)[-CLAIMED_SPANS:]
         claims = [(AREA_LANE, *span) for span in fresh]
         for stream, spans in spans_by_stream.items():

@@ -1,9 +1,10 @@
 """Decides when an area may acknowledge a span: once all its streams' frames of it are stored."""
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from swingwatch.archive.batch import Batch, BatchName
+from swingwatch.archive.restart import unfinished
 from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Claim, Span, clipped, merged, without
 
 SILENT_S = 7.0  # a stream is connected afresh after 5 s, and is packed up to 2 s later
@@ -14,10 +15,11 @@ SPANS_KEPT = 1024
 class Ranges:
     """The frames themselves never wait. Only the acknowledgement of their time does."""
 
-    def __init__(self, spooled: Iterable[BatchName]) -> None:
+    def __init__(self, spooled: Collection[BatchName], streams: int = 1) -> None:
         # The spans for which a batch that is not stored yet has late frames, or may have.
         self._awaited = {name: [(name.start_ms, name.end_ms)] for name in spooled}
-        self._lost: list[Span] = []  # those of batches that were dropped
+        # Those of batches that were dropped, or that a restart may have cost.
+        self._lost = unfinished(spooled) if streams > 1 else []
         self._owed: list[Span] = []  # stored, but not acknowledged yet
         self._heard_s: dict[str, float] = {}
         self._whole_until_ms = ALL_TIME[1]

@@ -73,10 +73,10 @@ class Shipper:
         self._homes = [node.name for node in homes(self._area, self._stores)]
         self._links = AreaLinks(context, unsent_bytes=1 << 19, unasked=self._heard)
         self._packer, self._spool = (
-            Packer(self._area),
+            Packer(self._area, len(context.node.streams)),
             BatchSpool(context.data_dir / "spool", settings),
         )
-        self._ranges = Ranges(self._spool.sizes)
+        self._ranges = Ranges(self._spool.sizes, len(context.node.streams))
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it
         self._allowances = {node.name: Allowance(rate, 2 * rate) for node in self._stores}
         self._bytes_per_s = max(settings.area_bytes_per_s, ArchiveSettings().area_bytes_per_s)

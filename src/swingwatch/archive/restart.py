@@ -1,0 +1,52 @@
+"""The times that an area with several streams must not acknowledge after it starts.
+
+Its last process may have received frames and lost them. Another stream can bring the same times
+later, and a range would then cover frames that no store has.
+"""
+
+import time
+from collections.abc import Iterable
+
+from swingwatch.archive.batch import BatchName
+from swingwatch.archive.spans import Span, merged
+from swingwatch.phasor.clock import ABSURD_S, AGREEMENT_S
+from swingwatch.phasor.raw import RawRun
+
+APART_S = 2 * ABSURD_S  # streams that are further apart cannot both escape quarantine
+BREAK_MS = 3500  # a process that runs ends a batch every 2 s
+LAST_MS = 7000  # any stream that is waited for has frames in the batches of this long
+
+
+class Restart:
+    def __init__(self, streams: int) -> None:
+        self._streams, self._over_s = streams, time.monotonic() + APART_S
+        self._first_arrival_s: float | None = None
+        self._reached_s: dict[str, float] = {}  # by each stream, when the first frame came
+
+    def note(self, runs: Iterable[RawRun]) -> None:
+        for run in runs:
+            self._first_arrival_s = self._first_arrival_s or run.arrival_s
+            if run.stream not in self._reached_s:
+                waited_s = max(0.0, run.arrival_s - self._first_arrival_s)
+                self._reached_s[run.stream] = min(run.times_s) - waited_s
+
+    def doubted(self) -> list[Span]:
+        """Up to where the foremost stream may have been. One that is not heard may be punctual."""
+        if self._streams < 2 or self._first_arrival_s is None or time.monotonic() > self._over_s:
+            return []
+        until_s = max(self._reached_s.values())
+        if len(self._reached_s) < self._streams:
+            until_s = max(until_s, self._first_arrival_s + AGREEMENT_S)
+        return [(round((until_s - APART_S) * 1000), round(until_s * 1000) - 1)]
+
+
+def unfinished(spooled: Iterable[BatchName]) -> list[Span]:
+    """The spans of the last batches that each earlier process left. The rest of a late stream's
+    frames of them may have been in its memory."""
+    spans, last_ms, next_ms = [], 0, None
+    for name in sorted(spooled, key=lambda name: -name.end_ms):
+        if next_ms is None or next_ms - name.end_ms > BREAK_MS:
+            last_ms = name.end_ms
+        if last_ms - (next_ms := name.end_ms) < LAST_MS:
+            spans.append((name.start_ms, name.end_ms))
+    return merged(spans)

@@ -147,6 +147,8 @@ async def test_frames_with_no_configuration_are_named_and_can_be_had(rig, tmp_pa
     await replayed_as(rig, out := tmp_path / "a.c37", 0, runs)
     assert out.read_bytes() == encode_configuration(SENSORS) + rig.frames(0, 6)
     assert "stream 'b' sent frames that had to wait" in caplog.text
+    assert await rig.archive.check(0, rig.origin_s, rig.origin_s + 6) == ["b"]
+    assert await rig.archive.check(0, rig.origin_s + 3, rig.origin_s + 6) == []
     await replayed_as(rig, out, 0, [], "--quarantined")
     assert out.read_bytes() == rig.frames(0, 2)
 

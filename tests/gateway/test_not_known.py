@@ -62,6 +62,9 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
     async def check(*_):
         if lost == "stores":
             raise ArchiveUnavailable("no store answers")
+
+    async def ranges(*_):
+        await check()
         return [(0, rig.end)]
 
     def runs_of(*span):
@@ -69,7 +72,7 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
             raise ArchiveUnavailable("no store answers")
         return tone(*span)
 
-    rig.stores.runs_of, rig.stores.check, rig.stores.acknowledged = runs_of, check, check
+    rig.stores.runs_of, rig.stores.check, rig.stores.acknowledged = runs_of, check, ranges
     excluded = {"contributing": [0, 1, 3], "excluded": [Exclusion(2, "outlying_pull")]}
     rig.publish(mode(damping=1.0), count=20, **excluded)
     await rig.start(0)

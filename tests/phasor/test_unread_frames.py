@@ -3,7 +3,7 @@
 import pytest
 from support.pmu import configuration, frames
 
-from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.codec.configuration import Phasor, encode_configuration
 from swingwatch.phasor.codec.framing import FrameSplitter
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.unread import UnreadFrames
@@ -21,6 +21,13 @@ def taken(unread):
     runs = unread.take(100) + unread.take(102)
     assert all(run.quarantined and set(run.times_s) == {100} for run in runs)
     return b"".join(run.frames for run in runs)
+
+
+def test_forty_seconds_of_a_large_concentrator_are_all_given_out_to_be_stored():
+    config = configuration(250, phasors=(Phasor(),) * 8)
+    content = frames(config, 0, 40)
+    read = fed(unread := UnreadFrames("a"), content + encode_configuration(config))
+    assert read and taken(unread) + read == content
 
 
 def test_more_frames_than_a_decoder_holds(monkeypatch):

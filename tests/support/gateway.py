@@ -151,9 +151,10 @@ class Stores:
     async def retain(self, name, from_s, to_s, areas, rank):
         self.holds[name] = from_s, to_s, areas, rank
 
-    async def replay(self, area, from_s, to_s):
+    async def replay(self, area, from_s, to_s, quarantined=False):
         for run in self.runs_of(area, from_s, to_s):
-            yield run
+            if run.quarantined == quarantined:
+                yield run
 
 
 class Rig:

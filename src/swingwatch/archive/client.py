@@ -55,6 +55,7 @@ from swingwatch.phasor.raw import RawRun
 
 HEALTH_S = 2.5  # a store that is down costs all of it
 PAGE_MS = 60_000
+UNREAD_NAMED = 10
 
 
 class ArchiveHealth(Struct):
@@ -126,17 +127,19 @@ class Archive:
                     runs = [run for run in runs if start_s <= run.arrival_s < end_s]
                     runs.sort(key=lambda run: run.arrival_s)
                 else:
-                    for run in contents.runs:
-                        if not run.configuration and start_s <= run.arrival_s < end_s + STEP_S:
-                            on_unread(run.stream)
+                    for stream in _unread(contents, start_s, end_s):
+                        on_unread(stream)
                     runs = sorter.add(contents.runs, start_s, settled_s, end_s)
                 for run in runs:
                     yield run
 
-    async def check(self, area: int, from_s: float, to_s: float) -> None:
-        """Raises what a replay would, for those who must know before they start to answer."""
-        async for _ in self.pages(area, from_s, to_s):
-            pass
+    async def check(self, area: int, from_s: float, to_s: float) -> list[str]:
+        """Raises what a replay would, for those who must know before they start to answer.
+        Gives the first few streams whose frames waited for a configuration."""
+        unread: list[str] = []
+        async for start_s, end_s, contents in self.pages(area, from_s, to_s):
+            unread = sorted({*unread, *_unread(contents, start_s, end_s)})[:UNREAD_NAMED]
+        return unread
 
     async def pages(
         self, area: int, from_s: float, to_s: float
@@ -392,6 +395,11 @@ class Archive:
             done = await self._links.ask_all(messages.Promise(area, claims), Done, is_everywhere)
             if not enough(done):
                 raise ArchiveUnavailable(f"area {area}'s ranges are recorded on only one machine")
+
+
+def _unread(contents: Contents, start_s: float, end_s: float) -> set[str]:
+    runs = (run for run in contents.runs if not run.configuration)
+    return {run.stream for run in runs if start_s <= run.arrival_s < end_s + STEP_S}
 
 
 def _span_of(from_s: float, to_s: float) -> Span:

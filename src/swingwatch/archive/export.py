@@ -62,6 +62,7 @@ async def stream_export(
     to_s: float,
     kind: Format,
     scratch: Scratch | None = None,
+    quarantined: bool = False,
 ) -> AsyncGenerator[bytes]:
     """COMTRADE comes as a zip of its two files. NoSamples is raised before the first chunk, and
     MissingSpans after the last: call `archive.check` first to know of it beforehand."""
@@ -70,7 +71,7 @@ async def stream_export(
         return _zipped(as_comtrade(store), f"area-{area}")
 
     table = {"c37": None, "csv": as_csv, "comtrade": as_zip}[kind]
-    runs = archive.replay(area, from_s, to_s)
+    runs = archive.replay(area, from_s, to_s, quarantined)
     async with aclosing(_pieces(runs, table, scratch or Scratch())) as pieces:
         async for _, content in pieces:
             yield content

@@ -4,6 +4,7 @@ import cmath
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from typing import Annotated
+from urllib.parse import quote
 
 import numpy as np
 from aiohttp import web
@@ -28,6 +29,7 @@ from swingwatch.gateway.waveforms import LONGEST_SPAN_S, MOST_TRACES, spread_ove
 routes = Routes()
 
 LONGEST_EXPORT_S = 24 * 3600
+UNREAD_HEADER, UNREAD_CHARS = "Swingwatch-Unread-Streams", 200  # of a name, which an area chooses
 FORMATS: dict[Format, tuple[str, str]] = {  # suffix, content type
     "c37": ("c37", "application/octet-stream"),
     "csv": ("csv", "text/csv"),
@@ -62,21 +64,30 @@ async def samples(
     from_: Instant,
     to: Instant,
     format: Format = "c37",
+    quarantined: Annotated[int, Meta(ge=0, le=1)] = 0,
 ) -> object:
-    """Up to 24 h of raw samples in [from, to): C37.118 frames, CSV, or COMTRADE in a zip file."""
+    """Up to 24 h of raw samples in [from, to): C37.118 frames, CSV, or COMTRADE in a zip file.
+    The header Swingwatch-Unread-Streams names streams whose frames may be left out for lack of a
+    configuration. `quarantined=1` gives those instead, and the frames with absurd timestamps."""
     check_span(from_, to, LONGEST_EXPORT_S)
+    if quarantined and format != "c37":
+        raise Problem(400, "quarantined frames have no place in time, so the format must be c37")
     suffix, content_type = FORMATS[format]
+    headers: dict[str, str] = {}
 
     async def whole_or_nothing() -> AsyncGenerator[bytes]:
-        await gateway.archive.check(area, from_, to)
+        if (unread := await gateway.archive.check(area, from_, to)) and not quarantined:
+            headers[UNREAD_HEADER] = ", ".join(quote(name)[:UNREAD_CHARS] for name in unread)
         with request.app[DOWNLOADS].spool() as spool:
-            chunks = stream_export(gateway.archive, area, from_, to, format, spool)
+            chunks = stream_export(
+                gateway.archive, area, from_, to, format, spool, bool(quarantined)
+            )
             async with aclosing(chunks):
                 async for chunk in chunks:
                     yield chunk
 
     name = f"area-{area}-{from_:.15g}-{to:.15g}.{suffix}"
-    return await download(request, name, content_type, whole_or_nothing())
+    return await download(request, name, content_type, whole_or_nothing(), headers)
 
 
 @routes.add("/v1/areas/{area}/waveforms", WAVEFORMS, at_once=4)

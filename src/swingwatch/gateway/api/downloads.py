@@ -5,7 +5,7 @@ import logging
 import shutil
 import tempfile
 import time
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Iterator, Mapping
 from contextlib import aclosing, closing, contextmanager
 from dataclasses import dataclass, field
 from socket import IPPROTO_TCP
@@ -102,9 +102,14 @@ DOWNLOADS = web.AppKey("downloads", Downloads)
 
 
 async def download(
-    request: web.Request, name: str, content_type: str, chunks: AsyncGenerator[bytes]
+    request: web.Request,
+    name: str,
+    content_type: str,
+    chunks: AsyncGenerator[bytes],
+    found_headers: Mapping[str, str] | None = None,
 ) -> web.StreamResponse:
-    """A failure after the first chunk breaks the connection, so a part never looks whole."""
+    """A failure after the first chunk breaks the connection, so a part never looks whole.
+    `found_headers` may be filled in until that chunk is made."""
     headers = {
         "Content-Type": content_type,
         "Content-Disposition": f'attachment; filename="{name}"',
@@ -121,6 +126,7 @@ async def download(
     try:
         async with aclosing(chunks):
             first = await anext(chunks, b"")
+            response.headers.update(found_headers or {})
             await response.prepare(request)
             try:
                 await this.send(response, first)

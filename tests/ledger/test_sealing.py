@@ -4,6 +4,7 @@ import asyncio
 from contextlib import aclosing, suppress
 
 import pytest
+from msgspec.structs import replace
 from support.archive import open_rig
 from support.ledger import (
     FIRST_END,
@@ -134,6 +135,24 @@ async def test_a_full_ledger_takes_records_as_soon_as_one_segment_is_sealed(stor
             monkeypatch.setattr(upkeep.Upkeep, step, never_frees_room)
         stores.start()
         head = await ledger.append(full, [refusal(full.sequence - 1)], b"", timeout_s=30)
+        assert await ledger.verify_chain() == head
+
+
+@pytest.mark.slow
+async def test_a_follower_that_has_not_counted_its_free_pages_keeps_no_ledger_full(
+    stores, monkeypatch
+):
+    async def as_of_the_last_write(etcd, node):
+        if (status := await status_of(etcd, node)) and not status.is_leader:
+            return replace(status, db_size_in_use=status.db_size)
+        return status
+
+    monkeypatch.setattr(upkeep, "status_of", as_of_the_last_write)
+    monkeypatch.setattr(upkeep.Upkeep, "_keep_the_reserve", lambda _: asyncio.sleep(0))
+    async with live_ledger(stores.root, stores.config) as cluster, cluster.client() as ledger:
+        full = await fill(cluster, ledger)
+        stores.start()
+        head = await ledger.append(full, [refusal(full.sequence - 1)], b"", timeout_s=60)
         assert await ledger.verify_chain() == head
 
 

@@ -173,7 +173,10 @@ class Upkeep:
     async def _defragment_if_wasteful(self, status: Status, is_full: bool) -> None:
         """A member answers nothing meanwhile, so they take turns while the ledger is working."""
         turn = int(time.time()) // DEFRAGMENT_TURN_S % (2 * len(self._etcd.members))
-        is_wasteful = status.db_size - status.db_size_in_use > self._quota_bytes * WASTE_ALLOWED
+        # A member's figure is as of its last write, and a full ledger takes none.
+        others = await self._statuses() if is_full else []
+        in_use = min(each.db_size_in_use for each in (status, *others) if not each.is_learner)
+        is_wasteful = status.db_size - in_use > self._quota_bytes * WASTE_ALLOWED
         if is_wasteful and (is_full or turn == 2 * self._etcd.members.index(self._node)):
             self.is_defragmenting = True
             try:
@@ -181,9 +184,12 @@ class Upkeep:
             finally:
                 self.is_defragmenting = False
 
-    async def _disarm_if_roomy(self) -> bool:
+    async def _statuses(self) -> list[Status]:
         statuses = await asyncio.gather(*(status_of(self._etcd, n) for n in self._etcd.members))
-        if any(s and s.db_size > self._roomy_bytes for s in statuses):
+        return [status for status in statuses if status]
+
+    async def _disarm_if_roomy(self) -> bool:
+        if any(status.db_size > self._roomy_bytes for status in await self._statuses()):
             return False
         await allow_writes(self._etcd, self._node)
         log.info("etcd has room again, and takes writes")

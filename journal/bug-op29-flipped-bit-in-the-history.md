@@ -12,7 +12,7 @@ A damaged file is set aside, as before. Its sound rows of what the ledger cannot
 
 A file of an earlier release gets its checksums when it is first opened, in one transaction. A figure that was damaged before then cannot be detected, but a body that cannot be decoded is.
 
-**Measured.** One bit was flipped in each of 1,276 copies of a file with 30 rows, 276 of them in the header. After the check, none gave a wrong row. 630 had every row, 563 lacked the one that was hit, and 80 lacked more. In 3, the header's byte 18 made SQLite treat the file as read-only. That is logged at each write and is not mended, since it looks like a read-only disk.
+**Measured.** One bit was flipped in each of 1,276 copies of a file with 30 rows, 276 of them in the header. After the check, none gave a wrong row. 630 had every row, 563 lacked the one that was hit, and 80 lacked more. In 3, the header's byte 18 made SQLite treat the file as read-only. That now counts as damage too, unless the disk itself is read-only.
 
 **Test.** `tests/gateway/test_damaged_history.py`.
 

@@ -98,3 +98,17 @@ async def test_a_flip_anywhere_is_harmless_or_found_and_the_sound_rows_are_kept(
             assert left == rows or (left < rows and database.set_asides == 1), at
             kept.append(len(left))
     assert sorted(kept)[len(kept) // 4] >= len(rows) - 1 and min(kept) < len(rows)
+
+
+async def test_a_header_that_makes_the_file_read_only_is_damage_too(tmp_path):
+    with closing(Database(file := tmp_path / "history.sqlite")) as database:
+        await database.run(insert, "earlier_events", [("100-700", b"kept")])
+    await until(lambda: not file.with_name("history.sqlite-wal").exists())
+    content = bytearray(file.read_bytes())
+    content[18] ^= 4  # the format's version for writing
+    file.write_bytes(content)
+    with closing(Database(file)) as database:
+        with suppress(DiskTrouble):
+            await database.run(insert, "periods", [(0, b"")])
+        await database.run(insert, "periods", [(600, b"")])
+        assert await stored(database) == {("100-700", b"kept")}

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import re
 import sqlite3
 from collections.abc import Callable, Iterator
@@ -80,8 +81,7 @@ class Database:
                 with self._opened() as connection:
                     return work(connection, *args, **kwargs)
             except (sqlite3.Error, OSError, Damaged) as error:
-                code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-                if code in DAMAGE or isinstance(error, Damaged):
+                if self._is_damage(error):
                     self._set_aside(error)
                 raise DiskTrouble(f"cannot use {self._path.name}: {error}") from None
 
@@ -124,6 +124,12 @@ class Database:
         if self._connection is not None:
             self._connection.close()
             self._connection = None
+
+    def _is_damage(self, error: Exception) -> bool:
+        code = getattr(error, "sqlite_errorcode", 0)
+        if code == sqlite3.SQLITE_READONLY:  # its header says so, unless the disk does
+            return os.access(self._path, os.W_OK)
+        return code & 0xFF in DAMAGE or isinstance(error, Damaged)
 
     def _set_aside(self, error: Exception) -> None:
         words = "%s is damaged: %s. It is set aside, and the events are worked out again"

@@ -8,8 +8,10 @@
 
 **Fix.** Each release may be 1 point and 0.02 Hz out, and liars may add as much again. A mode that is further than those three from one that the recomputation certifies no longer has that excuse, and `audit` says that the record does not match its samples. The allowance is reasoned, and not measured.
 
-**Still open.** A smaller difference needs the other release's estimator, as the manual says. Ambient records are not recomputed. Areas store no marks for them, so it is not known which pieces of its own and its partner's trace an area had. `analyze` on 20 minutes of replayed files gives an ambient estimate to compare by eye.
+`audit --window END --series ambient` makes each area's trace again from the stores, over the record's span, and fits the pairs (`offline/audit_traces.py`). Areas store no marks for that series, so it is not known which pieces an area had. The same allowance applies.
 
-**Test.** The last in `tests/archive/test_audit.py`. `test_ad33_*` in `tests/known/test_admitted_storage.py` shows what is open.
+**Still open.** A difference of 1 to 3 points is reported, but proves nothing. That would need the other release's estimator, or marks of each ambient fit.
 
-**Cost.** None.
+**Test.** The last two in `tests/archive/test_audit.py`. `test_ad33_*` in `tests/known/test_admitted_storage.py` shows what is open. An earlier version of it only looked at `--help`.
+
+**Cost.** One option. An ambient audit reads the whole span of every area.

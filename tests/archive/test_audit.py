@@ -6,16 +6,20 @@ import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from scipy.signal import lfilter
 from support import pmu
 from support.archive import eventually, open_rig
 
 from swingwatch.archive.batch import Mark
+from swingwatch.estimator.area.ambient.pairs import partners
+from swingwatch.estimator.area.ambient.trace import PIECE_S
 from swingwatch.estimator.area.conditioning import condition
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.estimator.turns import Turns, age_of, confirmed
+from swingwatch.nodes.area_ambient import PIECES_A_BASELINE, AreaAmbient
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.offline.audit import Estimate, audit_record, compare
 from swingwatch.phasor.buffer import SampleBuffer
@@ -211,3 +215,46 @@ async def test_a_record_of_another_release_that_is_far_off_is_shown_to_be_false(
             record.modes[0].damping_pct = damping_pct
             audit = await audit_record(rig.archive, record)
             assert (audit.agrees, audit.conclusive) == (False, is_proven)
+
+
+@pytest.mark.slow
+async def test_an_ambient_record_is_recomputed_and_a_false_one_is_refuted(tmp_path, monkeypatch):
+    z, span_s, sensors = np.exp(2 * np.pi * 0.6 * (1j - 0.05) / 30), 1200, pmu.configuration(4)
+    random = np.random.default_rng(1)
+    loads = random.normal(0, 1e-4, 30 * span_s)
+    swing_hz = lfilter([1, -1], np.poly([z, z.conjugate()]).real, loads)
+    async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
+        rig.origin_s -= 1000 + rig.origin_s % (PIECE_S * PIECES_A_BASELINE)  # as on every run
+        rig.start()
+        await rig.settled()
+        window, live = Window(rig.origin_s, rig.origin_s + span_s), []
+        for area in range(AREAS):
+            buffer, hz = (
+                SampleBuffer(2 * span_s),
+                60 + random.normal(swing_hz, 1e-3, (4, len(loads))),
+            )
+            frames = pmu.frames(sensors, 0, span_s, rig.origin_s, frequency_hz=hz)
+            buffer.add(run := pmu.run_of(sensors, frames))
+            rig.shipper(area).add(run)
+            await rig.deliver(area)
+            await eventually(lambda area=area: rig.ranges(area))
+            live.append(AreaAmbient(area, 1200, None, buffer.samples))
+        for area, partner in partners(range(AREAS)).items():
+            live[partner].share = live[area].partner.take
+        for now_s in range(window.start, window.end, 2):
+            for ambient in live:
+                ambient.tend(now_s + 0.3)
+        fits = {area: Participant(each.fit(window.end)[0]) for area, each in enumerate(live)}
+        record = solve_in_process("ambient", range(AREAS), 0, fits).as_record(window)
+        (mode,) = record.modes
+        assert record.series == "ambient" and abs(mode.frequency_hz - 0.6) < 0.02
+
+        audit = await audit_record(rig.archive, record)
+        assert audit.agrees and audit.conclusive and audit.modes[0].certified
+        for more_pct, is_refuted in ((2, False), (8, True)):
+            forged = replace(mode, damping_pct=mode.damping_pct + more_pct)
+            audit = await audit_record(rig.archive, replace(record, modes=[forged]))
+            assert not audit.agrees and audit.conclusive == is_refuted
+        await rig.lose(100, area=3)
+        audit = await audit_record(rig.archive, record)
+        assert list(audit.areas_left_out) == [3] and not audit.conclusive

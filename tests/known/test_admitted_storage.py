@@ -1,20 +1,22 @@
 """Open bugs of the ledger, the stores and audits, on real etcd and real stores."""
 
-import argparse
 import asyncio
 import shutil
 import signal
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
+from support.archive import open_rig
 from support.known import xfail_live
 from support.ledger import append_refusals, live_ledger
 
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
-from swingwatch.cli import audit
 from swingwatch.drill.planted import ungated
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.keeper import Keeper
+from swingwatch.offline.audit import audit_record
+from tests.archive.test_audit import AREAS, publish
 from tests.ledger.test_keeper import A, B, C, copy_disk
 
 pytestmark = pytest.mark.slow
@@ -71,11 +73,18 @@ async def test_ad58_what_one_server_acknowledges_survives_the_loss_of_its_disk(s
     assert await replayed(stores, 0, 4) == stores.frames(0, 4)
 
 
-@xfail_live(reason="AD33: `audit` cannot recompute an ambient record")
-def test_ad33_an_audit_can_be_asked_for_an_ambient_record():
-    parser = argparse.ArgumentParser()
-    audit.add_arguments(parser)
-    assert "ambient" in parser.format_help()
+@xfail_live(reason="AD33: an audit cannot judge a small difference in another release's record")
+async def test_ad33_another_releases_record_that_is_two_points_out_is_refuted(
+    tmp_path, monkeypatch
+):
+    async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
+        rig.origin_s -= rig.origin_s % 2
+        rig.start()
+        await rig.settled()
+        record, _ = await publish(rig, old_areas=AREAS)
+        forged = replace(record.modes[0], damping_pct=record.modes[0].damping_pct + 2)
+        audit = await audit_record(rig.archive, replace(record, modes=[forged]))
+    assert audit.conclusive and not audit.agrees
 
 
 @xfail_live(reason="AD54: replays fail if two stores restart together while another is down")

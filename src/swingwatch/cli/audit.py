@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import time
 from pathlib import Path
+from typing import get_args
 
 import msgspec
 from tqdm import tqdm
@@ -16,9 +17,9 @@ from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger.chain import BrokenChain, RecordsLost, Unavailable
 from swingwatch.ledger.client import Ledger
-from swingwatch.offline.audit import Audit, Estimate, areas_used, audit_record
+from swingwatch.offline.audit import Audit, Estimate, areas_replayed, areas_used, audit_record
 from swingwatch.phasor.readers.timeline import moment
-from swingwatch.record import Record
+from swingwatch.record import Record, Series
 
 SHIPPED_S = 2.0  # by when a window's last samples have reached the stores
 AREAS_NAMED = 10
@@ -28,6 +29,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--dir", type=Path, required=True, help="the cluster's folder")
     parser.add_argument(
         "--window", type=instant, metavar="T", help="its end, in Unix seconds or ISO 8601"
+    )
+    parser.add_argument(
+        "--series", choices=get_args(Series), default="window", help="of the record with that end"
     )
     parser.add_argument("--version", type=int, help="of the window; by default the highest")
     parser.add_argument(
@@ -40,6 +44,8 @@ def run(options: argparse.Namespace) -> None:
     context = operator_of(options.dir)
     if options.window is None and (options.version is not None or options.without):
         raise UserError("--version and --without need --window")
+    if options.window is None and options.series != "window":
+        raise UserError("--series needs --window")
     if options.window is not None and (options.window % STEP_S or not 0 < options.window < 1e11):
         raise UserError("--window must be a window's end, which is an even number of Unix seconds")
     try:
@@ -61,7 +67,7 @@ async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
             state = f"chain has gaps ({'; '.join(map(str, lost))})" if lost else "chain intact"
             print(f"{state}: {head.sequence} records, the last with hash {head.hash}")
         if options.window is not None:
-            record = await _find(ledger, int(options.window), options.version)
+            record = await _find(ledger, options.series, int(options.window), options.version)
             known = context.config.area_ids()
             if record:  # it may name areas that have left since
                 known += areas_used(record) + record.silent
@@ -69,7 +75,7 @@ async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
                 raise UserError(f"the cluster has no area {min(unknown)}")
             if record is None:
                 what = "record" if options.version is None else f"version {options.version}"
-                end = int(options.window)
+                what, end = "ambient " * (options.series == "ambient") + what, int(options.window)
                 raise UserError(f"the ledger has no {what} for the window that ends at {end}")
             audit = await _recompute(context, record, options.without)
     if options.json:
@@ -85,20 +91,25 @@ async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
             "another release's estimator decided this window, so the difference proves nothing: "
             "audit it with that release"
         )
+    if audit and not audit.conclusive and not audit.agrees and options.series == "ambient":
+        raise UserError(
+            "the difference proves nothing: the areas may have had other parts of their traces "
+            "than could be replayed"
+        )
     if audit and not audit.conclusive:
         raise UserError("too many areas are left out for the comparison to prove anything")
     if audit and not audit.agrees:
         raise UserError("the published record does not match its samples")
 
 
-async def _find(ledger: Ledger, end: int, version: int | None) -> Record | None:
-    entry = await ledger.get("window", end, version)
+async def _find(ledger: Ledger, series: Series, end: int, version: int | None) -> Record | None:
+    entry = await ledger.get(series, end, version)
     return None if entry is None else msgspec.json.decode(entry.body, type=Record)
 
 
 async def _recompute(context: NodeContext, record: Record, without: list[int]) -> Audit:
     await asyncio.sleep(min(SHIPPED_S, (record.decided_at or 0) + SHIPPED_S - time.time()))
-    areas = len(set(areas_used(record)) - set(without))
+    areas = len(areas_replayed(record, without))
     async with Archive(context) as archive:
         with tqdm(total=areas, unit=" areas", leave=False, disable=None) as bar:
             return await audit_record(archive, record, without, bar.update)

@@ -13,18 +13,24 @@ from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans, UnknownArea
 from swingwatch.archive.reader import in_time_order, memory_bytes
 from swingwatch.arrays import LEAD_S, WINDOW_S, Floats
+from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.estimator.turns import OLDEST_FIT_S, replay
+from swingwatch.offline.audit_traces import (
+    AREA_BYTES,
+    Unrepeatable,
+    ambient_participants,
+    stored_history,
+)
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.record import SAME_MODE_HZ, Mode, Record
 
 AREAS_AT_ONCE = 8
-AREA_BYTES = 512 << 20  # of one window's frames
 MARK_S = 0.002  # a mark is filed at the window's end, just outside the window
 RELEASES_APART = 3  # tolerances: one for the error of each release, and one for liars
 
@@ -58,10 +64,6 @@ class Audit(Struct):
         return all(mode.agrees for mode in self.modes)
 
 
-class Unrepeatable(Exception):
-    pass
-
-
 async def audit_record(
     archive: Archive,
     record: Record,
@@ -75,15 +77,22 @@ async def audit_record(
     left_out: dict[int, str] = {}
     turns = asyncio.Semaphore(AREAS_AT_ONCE)
 
+    histories: dict[int, History] = {}
+
     async def repeat(area: int) -> None:
         async with turns:
             try:
-                respondents[area], estimators[area] = await _participant(archive, area, record)
+                if record.series == "ambient":
+                    histories[area] = await stored_history(archive, area, record.window)
+                else:
+                    respondents[area], estimators[area] = await _participant(archive, area, record)
             except Unrepeatable as error:
                 left_out[area] = str(error)
             on_area()
 
-    await asyncio.gather(*map(repeat, used))
+    await asyncio.gather(*map(repeat, areas_replayed(record, without)))
+    if record.series == "ambient":
+        respondents = ambient_participants(histories, used, record)
     roster = sorted([*respondents, *(area for area in record.silent if area not in without)])
     verdict = solve_in_process(
         record.series, roster, record.hostile_budget, dict(sorted(respondents.items()))
@@ -94,7 +103,8 @@ async def audit_record(
     changed = len(areas_used(record)) - len(respondents)
     # Another fit can explain a small difference, and not a match.
     if not all(mode.agrees for mode in modes) and not any(map(_is_far_off, modes)):
-        changed += refitted
+        # Areas do not store which pieces of the traces they had, or their ambient estimator.
+        changed += len(respondents) if record.series == "ambient" else refitted
     return Audit(
         window_end=record.window.end,
         version=record.version,
@@ -112,6 +122,12 @@ async def audit_record(
 def areas_used(record: Record) -> list[int]:
     """Excluded areas too, since their estimates count."""
     return sorted(record.contributing + [exclusion.area for exclusion in record.excluded])
+
+
+def areas_replayed(record: Record, without: Collection[int]) -> list[int]:
+    """A silent area's trace may have been in its reader's ambient vote."""
+    areas = areas_used(record) + record.silent * (record.series == "ambient")
+    return [area for area in areas if area not in without]
 
 
 def compare(published: Mode, verdict: Verdict) -> Comparison:

@@ -1,11 +1,19 @@
 # AD59: frames that come while an area restarts are never stored
 
-**Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it.
+**Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it. The model that tested the second set of fixes to the samples showed that part of the gap could be saved.
 
-**How it shows.** An area that is killed leaves a gap of about 3.5 s in its samples. The gap is never acknowledged.
+**How it shows.** An area that is killed leaves a gap of about 3.5 s in its samples. Up to 2.8 s of it had already been read.
 
-**Cause.** PMUs do not send a frame again, and nothing else receives the area's streams.
+**Cause.** PMUs do not send a frame again, and nothing else receives the area's streams. What an area had read stayed in its memory until the window's rounds were over. If one of two streams was late, the other's frames stayed there for 2 s more.
 
-**Open.** No fix is possible with one receiver. C37.118 has no command that asks for past frames, so a frame that is sent while nothing listens is gone. A process that listened on the area's behalf would lose the same frames when *it* was killed, or its machine was. Only a second receiver on another machine would do, which needs a second connection to every PMU, and is a new feature. P5 holds, as the gap is never acknowledged.
+**Fix, in part.** Frames are no longer held back for a stream that is over 0.8 s behind. Those that are not shipped within 50 ms are written to the area's `unshipped` file, from a thread and without a sync (`nodes/area_unshipped.py`). The next process stores them. It does not acknowledge their time, as more may have been read.
 
-**Test.** `test_ad59_*` in `tests/known/test_admitted_up.py`, which is expected to fail.
+**Open.** These are still lost, and their time is not acknowledged ([ST40](bug-st40-late-stream-acknowledges-lost-frames.md)):
+
+- What is sent while nothing listens. C37.118 has no command that asks for past frames. A process that listened on the area's behalf would cover a restart of the area, but not its own or the machine's. That is a choice: it would add a process and a hop to every stream. Only a second receiver on another machine would cover all of them.
+- What waits in the sockets, which an area reads about once a window. Reading every frame as it comes would wake it 30 times a second.
+- What was read in the last 50 ms, or is packed and has reached neither a store nor the spool.
+
+**Test.** `tests/archive/test_unshipped.py`, and the last in `tests/archive/test_late_streams.py`. `test_ad59_*` in `tests/known/test_admitted_up.py` shows what is open.
+
+**Cost.** A write of 40 kB took 0.26 ms of CPU time. An area makes one in each window that has rounds. That was not measured on a large cluster. One file, which release 0.5.0 ignores. After a start, up to 2 s of frames may be stored twice, and a replay gives them once.

@@ -11,12 +11,12 @@ from msgspec.structs import replace
 
 from swingwatch.archive.batch import MAX_CLAIMS, Batch, Contents, Mark, make_batch
 from swingwatch.archive.restart import Restart
-from swingwatch.archive.spans import AREA_LANE, Span, joined, merged, without
-from swingwatch.arrays import STEP_S
+from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Span, joined, merged, without
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun
 
 STRAGGLER_MS = 400  # a batch waits for a stream that is at most this far behind the rest
+HELD_S = 2 * STRAGGLER_MS / 1000  # the spread of streams that are that close to the rest
 GAP_SPACING_MS = 5000  # a gap this soon after another is bridged, which bounds the ranges
 GROUP_S = 200  # frames further apart than this go in different batches
 CONTENT_BYTES = 1 << 20
@@ -49,13 +49,13 @@ class Packer:
 
     def pack(self, runs: list[RawRun], marks: list[Mark]) -> list[Batch]:
         """Frames that are just ahead of the slowest stream are held back until the next call.
-        Those that it will not have reached by then go at once, as a crash would lose them."""
+        Those of a stream that is further ahead go at once, as a crash would lose them."""
         timed = [run for run in runs if not run.quarantined]
         self._restart.note(timed)
         cut_s = _complete_until_s(timed)
         due, self._held = self._held, []
         for run in timed:
-            if not cut_s <= max(run.times_s) < cut_s + STEP_S:
+            if not cut_s <= max(run.times_s) < cut_s + HELD_S:
                 due.append(run)
             else:
                 due.append(run.between(-math.inf, cut_s))
@@ -63,6 +63,11 @@ class Packer:
         due = [run for run in due if run.times_s]
         quarantined = [run for run in runs if run.quarantined]
         return [self._finish(draft) for draft in _group(due, quarantined, marks)]
+
+    def pack_apart(self, runs: list[RawRun]) -> list[Batch]:
+        """From now on, it claims nothing in the area's lane."""
+        self._claimed = [ALL_TIME]
+        return [self._finish(draft) for draft in _group(runs, [], [])]
 
     def ends_ms(self) -> dict[str, int]:
         """How far each stream has been packed."""

@@ -35,6 +35,7 @@ RESEND_S = 5.0  # after a refusal, or an answer that was lost
 BUSY_BYTES = 4096  # a link with more still to send is given no batch, so its queue stays short
 BUSY_PAUSE_S = 0.02
 SPOOL_AFTER_S = 1.5
+KEEP_AFTER_S = 0.05  # most windows' frames have been shipped by then
 IN_FLIGHT = 20  # batches at once, and so a second while catching up
 IN_MEMORY_S = 8  # of samples at the highest rate, which is time enough to spool them
 BACKLOG_S = 1  # as much is taken off the spool at once
@@ -82,6 +83,9 @@ class Shipper:
         self._bytes_per_s = max(settings.area_bytes_per_s, ArchiveSettings().area_bytes_per_s)
         self._runs: list[RawRun] = []
         self._marks: list[Mark] = []
+        self.keep: Callable[[list[RawRun]], object] = len  # given the frames that wait to be packed
+        self._keeping: asyncio.TimerHandle | None = None
+        self._loop: asyncio.AbstractEventLoop | None = None
         self._inbox_bytes = 0
         self._shipments: dict[int, _Shipment] = {}  # by request id, oldest first
         self._due_before = 0  # shipments with later ids wait for the next round
@@ -104,6 +108,20 @@ class Shipper:
         elif run.times_s:
             self._runs.append(run)
             self._inbox_bytes += len(run.frames)
+            if self._loop and not self._keeping:
+                self._keeping = self._loop.call_later(KEEP_AFTER_S, self._keep)
+
+    def _keep(self) -> None:
+        self._keeping = None
+        self.keep(self._runs)
+
+    def recover(self, runs: list[RawRun]) -> None:
+        """Stores what an earlier process had read, and may have stored. It may have read more
+        of those times, so they are not acknowledged."""
+        since_s = time.time() - self._backlog_ms / 1000
+        timely = [run for run in runs if not run.quarantined and min(run.times_s) > since_s]
+        for batch in Packer(self._area).pack_apart(timely):
+            self._take_on(batch, time.monotonic())
 
     def mark(
         self,
@@ -121,6 +139,7 @@ class Shipper:
 
     async def run(self, collect: Callable[[], object] = lambda: None) -> None:
         """Ships once a window, calling `collect` first so that the newest frames go along."""
+        self._loop = asyncio.get_running_loop()
         self._links.dial(self._links.stores[name] for name in self._homes)
         phase_s = PHASES_S[0] + (self._area * GOLDEN_RATIO % 1) * (PHASES_S[1] - PHASES_S[0])
         tending = asyncio.create_task(self._tend_spool())
@@ -154,6 +173,9 @@ class Shipper:
     def ship(self) -> None:
         runs, marks = self._runs, self._marks
         self._runs, self._marks, self._inbox_bytes = [], [], 0
+        if self._keeping:
+            self._keeping.cancel()
+            self._keeping = None
         self._struggling = bool(self._shipments)
         self._links.urgent = self._struggling or len(self._links.up) < COPIES_TO_ACKNOWLEDGE
         for batch in self._packer.pack(runs, marks):

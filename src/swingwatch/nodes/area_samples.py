@@ -29,6 +29,7 @@ from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_late import LateWatch
 from swingwatch.nodes.area_levels import LevelsFile
 from swingwatch.nodes.area_source import forget_other_source
+from swingwatch.nodes.area_unshipped import UnshippedFile
 from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import AGREEMENT_S, StreamsClock
@@ -57,7 +58,11 @@ class AreaSamples:
         self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S + OLDEST_FIT_S)
         self._configured = {line.terminal for line in context.node.lines}
         trace, levels = context.data_dir / "ambient.trace", context.data_dir / "ambient.levels"
-        forget_other_source(context, [trace, levels])
+        unshipped = context.data_dir / "unshipped"
+        forget_other_source(context, [trace, levels, unshipped])
+        self.unshipped = UnshippedFile(unshipped)
+        self.shipper.recover(self.unshipped.read())
+        self.shipper.keep = self.unshipped.keep
         self.ambient = AreaAmbient(
             context.node.number,
             context.config.estimator.ambient_window_s,

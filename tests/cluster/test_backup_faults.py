@@ -368,3 +368,23 @@ async def test_records_too_large_for_one_write_are_restored(rig):
     shutil.copytree(rig.backup / "setup", rig.root, dirs_exist_ok=True)
     await backups.make_disk(member, records, backups.find_etcd())
     assert Disk(member).is_only_restored()
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+async def test_a_backup_that_release_0_5_0_added_to_is_restored_whole(rig, is_damaged):
+    await back_up_all(rig)
+    earlier = one(rig, CHECKLIST).read_bytes()
+    await append_refusals(rig.ledger, 3)
+    await rig.store_three_copies(5, 8)
+    await back_up_all(rig)
+    one(rig, CHECKLIST).write_bytes(earlier)  # that release leaves it as it is
+    records = backups._read_ledger(rig.backup)
+    records.has_checklist = False
+    (rig.backup / backups.LEDGER_FILE).write_bytes(with_checksum(msgspec.msgpack.encode(records)))
+    if is_damaged:
+        flip(one(rig, LOG), -20)
+        with pytest.raises(UserError, match="area 0"):
+            await restored_frames(rig)
+    else:
+        assert await restored_frames(rig) == rig.frames(0, 5)
+        assert await rig.ranges() == [(0, 8)]

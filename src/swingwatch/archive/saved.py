@@ -85,6 +85,16 @@ class SavedArchive:
         self.stops = Stops(folder).all
         self.slots = self.logs.keys() | self.checklist.batches.keys()
 
+    def allow_for_older_run(self) -> None:
+        """Release 0.5.0 has added to the backup since its checklist was written."""
+        listed, inferred = self.checklist, self._infer_checklist()
+        for area, claims in inferred.promised.items():
+            listed.promised[area] = joined(listed.promised.get(area, []) + claims)
+        for slot, counts in inferred.batches.items():
+            listed.batches[slot] = Counter(counts) | Counter(listed.batches.get(slot, {}))
+        listed.setup = {}  # it copied those files afresh
+        self.slots |= listed.batches.keys()
+
     def sealed(self, name: str) -> bytes | None:
         return _read_checked(self.folder / "sealed" / name)
 

@@ -47,6 +47,8 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
             is_whole &= not before.has_checklist
             copy.saved.checklist.head_hash = before.head.hash if is_whole else None
             copy.saved.checklist.save(archive)
+        elif _is_last_run_older(before, copy.saved):
+            copy.saved.allow_for_older_run()
         async with Ledger(context) as ledger:
             records = await copy_ledger(ledger, before, copy.sealed)
             setup = {}
@@ -83,14 +85,16 @@ async def restore(folder: Path, root: Path) -> Head:
     kept = (each.name for each in records.segments if each not in records.lost)
     if lost := [name for name in kept if saved.sealed(name) is None]:
         raise UserError(f"the backup's sealed records {lost[0]} are missing or damaged")
+    if is_older := _is_last_run_older(records, saved):
+        saved.allow_for_older_run()
     losses = [f"{path} is damaged, so more may be missing" for path in saved.damaged]
     losses += map(_lost, records.lost)
     unsound: list[str] = []
     if records.has_checklist and not saved.has_checklist:
         losses.append("its checklist is damaged or missing, so more may be missing")
-    elif not saved.has_checklist:
+    elif is_older or not saved.has_checklist:
         log.warning(
-            "the backup has no checklist, as 0.5.0 wrote none: a lost file may go unnoticed"
+            "the last `backup` has no checklist, as 0.5.0 wrote none: a lost file may go unnoticed"
         )
     elif saved.checklist.head_hash != records.head.hash:
         losses.append(
@@ -120,6 +124,11 @@ async def restore(folder: Path, root: Path) -> Head:
             f"but the backup is incomplete:{_listed(losses)}"
         )
     return records.head
+
+
+def _is_last_run_older(records: LedgerCopy, saved: SavedArchive) -> bool:
+    """Whether 0.5.0 wrote the records, after a later release had finished a run."""
+    return saved.checklist.head_hash is not None and not records.has_checklist
 
 
 def _restore_setup(setup: Path, root: Path, names: list[str], unsound: list[str]) -> None:

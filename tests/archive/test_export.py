@@ -136,6 +136,10 @@ async def test_replays_of_several_areas_are_read_as_those_areas(rig, tmp_path, s
     assert recording.area_ids == [0, 1]
     assert recording.sensor_names(1) == ["SIM 1.0", "SIM 1.1", "SIM 1.2"]
     assert len(open_recording(files[:1]).area_ids) == 3
+    await replay(rig, rig.origin_s, rig.origin_s + 5, other := tmp_path / f"other.{suffix}", 1)
+    for part in tmp_path.glob("other.*"):  # another file takes the name, but not the note
+        part.replace(part.with_stem("east"))
+    assert not other.exists() and len(open_recording(files).area_ids) == 6
 
 
 async def test_frames_with_no_configuration_are_named_and_can_be_had(rig, tmp_path, caplog):

@@ -11,6 +11,7 @@ from swingwatch.archive.batch import Contents, make_batch
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
 from swingwatch.archive.store.promises import Promises
 from swingwatch.archive.store.repair import Repairer
+from swingwatch.cli import status
 from swingwatch.phasor.raw import RawRun
 
 EVENTS = 5
@@ -207,3 +208,28 @@ async def test_the_stores_warn_before_events_fill_their_space(rig):
     await rig.let_expire()
     assert "will lose samples" in str(store.status().problems)
     assert await rig.frames_found(0, 5) == 150
+
+
+async def test_the_stores_warn_before_their_list_of_holds_is_full(rig):
+    store, origin_ms = rig.stores[rig.homes()[0]], rig.origin_s * 1000
+    holds = [messages.Hold(f"event-{n}", origin_ms, origin_ms + 1, [0], 1) for n in range(1601)]
+    store.disk.holds.merge(holds[1:])
+    assert "events that it can" not in str(store.status().problems)
+    store.disk.holds.merge(holds)
+    assert "events that it can" in str(store.status().problems)
+
+
+async def test_status_gives_the_stores_warnings(rig, monkeypatch, caplog):
+    async def nothing(*_):
+        return []
+
+    monkeypatch.setattr(status, "area_statuses", nothing)
+    monkeypatch.setattr(status, "wait_until_healthy", nothing)
+    monkeypatch.setattr("swingwatch.archive.client.HEALTH_S", 10)
+    rig.origin_s -= rig.origin_s % 600 - 10
+    await rig.store_three_copies(0, 5)
+    await rig.hold("event", -10, 590)
+    rig.config.archive.held_bytes = 1
+    await eventually(lambda: "will lose" in str(rig.stores[rig.homes()[0]].status().problems))
+    await status._health(rig.context("operator"))
+    assert f"{rig.homes()[0]}: events take over 80%" in caplog.text

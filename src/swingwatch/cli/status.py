@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from swingwatch.archive.client import Archive
 from swingwatch.cli.arguments import between
 from swingwatch.cluster.cores import shortage
 from swingwatch.cluster.layout import own_machine
@@ -75,7 +76,13 @@ def run(options: argparse.Namespace) -> None:
 
 
 async def _health(context: NodeContext) -> list[str]:
-    areas, fault = await asyncio.gather(area_statuses(context), wait_until_healthy(context, 0))
+    async with Archive(context) as archive:
+        areas, fault, stored = await asyncio.gather(
+            area_statuses(context), wait_until_healthy(context, 0), archive.health()
+        )
+    for store in stored.stores:
+        for problem in store.problems:
+            log.warning("%s: %s", store.name, problem)
     connected = [area for area in areas if area.connected]
     blind = sum(area.is_reporting and not area.usable_sensors for area in areas)
     usable, sensors = sum(a.usable_sensors for a in areas), sum(a.sensors for a in areas)

@@ -12,7 +12,7 @@ from contextlib import closing
 from msgspec.structs import replace
 
 from swingwatch.archive.batch import SLOT_MS, BatchName
-from swingwatch.archive.messages import Hold
+from swingwatch.archive.messages import MAX_HOLDS, Hold
 from swingwatch.archive.spans import length_of, ranges_of
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.holds import applies, worth
@@ -49,6 +49,11 @@ class Trimmer:
             return (
                 f"events take over {NEARLY_FULL:.0%} of its space for them, and will lose samples "
                 "when that is full. Raise archive.held_bytes, or replay the events that you need"
+            )
+        if sum(not hold.released for hold in self._holds.all) > NEARLY_FULL * MAX_HOLDS:
+            return (
+                f"it holds over {NEARLY_FULL:.0%} of the {MAX_HOLDS} events that it can, and "
+                "beyond that the least lose their samples. Replay the events that you need"
             )
         return ""
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_li9_*` in `tests/estimator/test_under_attack.py`.
 
-**Cost.** A true island of f + 1 to 2f areas can be unconfirmed in its first windows if it was there before the coordinators were. One that forms strays at once, as its frequency leaves the grid's. With 6 of 40 areas and made-up wander, 790 of 800 windows were confirmed, where all had been. Six wrong clocks were confirmed in none, where all 800 had been.
+**Cost.** A true island of f + 1 to 2f areas can be unconfirmed in its first windows if it was there before the coordinators were. One that forms strays at once, as its frequency leaves the grid's. With 6 of 40 areas and made-up wander, 788 of 800 windows were confirmed, where all had been. Six wrong clocks were confirmed in none, where all 800 had been.

@@ -1,5 +1,6 @@
 """Open bugs of detection and of the estimates, on seeded samples and on outside recordings."""
 
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -7,6 +8,7 @@ import numpy as np
 import pytest
 from support import modal_grid
 from support.known import xfail_mostly
+from support.scenes import QUIET, records_of
 
 import swingwatch
 from bench.commands import pooled
@@ -94,3 +96,13 @@ def test_ad31_no_honest_area_is_excluded_when_a_stabiliser_drops_out(tmp_path):
     w.record(tmp_path / "case.npz")
     records = swingwatch.analyze(tmp_path / "case.npz").records
     assert [record.excluded for record in records if record.excluded] == []
+
+
+@xfail_mostly(reason="AD17: wrong clocks can get a split notice")
+def test_ad17_two_areas_with_wrong_clocks_never_get_a_split_notice():
+    rng, windows = np.random.default_rng(0), []
+    for _ in range(40):
+        grid_hz = 60 + rng.normal(0, 0.002, (2, 2))[0]
+        means_hz = [grid_hz + 0.03] * 2 + [grid_hz] * 38 + rng.normal(0, 0.0002, (40, 2))
+        windows.append({a: replace(QUIET, means_hz=tuple(own)) for a, own in enumerate(means_hz)})
+    assert not any(record.notices for record in records_of(windows))

@@ -13,7 +13,7 @@ from swingwatch.record import Notice
 
 MAX_PARTS = 8
 # An island's change can match the grid's by chance, for some windows in a row. So each area has a
-# count, which rises by how far it strays in a window, and falls by 1 if it follows.
+# count, which rises by how far it clearly strays in a window, and falls by 1 if it follows.
 MOST_STRAYED, SURE_STRAYED = 15, 3
 
 
@@ -78,7 +78,7 @@ def count_strays(
     if not len(rows := np.flatnonzero(_offsets_hz(estimates))):
         return {}
     strays = _strays(estimates, hostile)
-    steps = np.where(strays >= 1, strays.clip(max=SURE_STRAYED + 1), -1)
+    steps = np.where(strays >= 1, np.floor(strays).clip(max=SURE_STRAYED + 2) - 1, -1)
     counts = {roster[row]: before.get(roster[row], 0) + int(steps[row]) for row in rows}
     return {area: min(count, MOST_STRAYED) for area, count in counts.items() if count > 0}
 

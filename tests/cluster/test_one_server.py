@@ -132,3 +132,13 @@ def test_op27_a_recording_gets_no_ambient_history_from_the_grid_that_ran_before(
     site.up("--play", RECORDING)
     assert within(60, lambda: pieces() - of_the_other_grid)
     assert min(of_the_other_grid) + 1 not in pieces()
+
+
+def test_op35_a_busy_c37_port_is_named(ip, site):
+    ip("address add 10.8.0.1/32 dev lo")
+    (streams := site.folder / "site.toml").write_text(
+        f'{AREA}[gateway.c37]\nallow = ["10.8.0.9"]\n'
+    )
+    with socket.create_server(("10.8.0.1", 4712)):
+        status, said = site.command("up", "--streams", streams, "--dir", site.root, "--duration", 0)
+    assert status and "port 4712: Address already in use" in said

@@ -127,3 +127,8 @@ def test_cl20_an_emergency_that_eased_between_two_polls_is_shown(capsys):
     screen.show_alarms([eased.alarm], [first, peak, eased])
     words = [" ".join(line.split()[2:4]) for line in capsys.readouterr().out.splitlines()]
     assert words == ["ALERT raised:", "EMERGENCY escalated:", "ALERT eased:"]
+
+
+def test_tm21_a_record_for_a_run_of_missed_windows_says_when_the_run_began():
+    fields = {"reason": "missed_deadline", "missed_from": 1_800_000_000}
+    assert "since 2027-01-15 08:00:00Z" in outline(record(1_801_209_600, **fields), 70)

@@ -74,14 +74,31 @@ def test_a_stream_that_died_as_another_jumped_does_not_hide_the_jump(has_died):
     config, clock = configuration(), StreamsClock()
     for stream in "ab":
         clock.add(run_of(config, frames(config, 0, 1), stream=stream))
-    stamps_s = {"a": ORIGIN_S + 41} | ({} if has_died else {"b": ORIGIN_S + 1.4})
+    stamps_s = {"a": [ORIGIN_S + 41] * 3} | ({} if has_died else {"b": [ORIGIN_S + 1.4]})
     assert clock.glance_s(stamps_s, ORIGIN_S + 1.4) == ORIGIN_S + (41 if has_died else 1.4)
 
 
 def test_a_glance_gives_the_last_stamp_and_takes_no_frame():
     config, inbox = configuration(), Inbox("a")
-    assert inbox.last_stamp_s() is None
+    assert inbox.last_stamps_s() == []
     for second in range(2):
         inbox.keep(encode_configuration(config), frames(config, second, second + 1))
-    assert inbox.last_stamp_s() == pytest.approx(ORIGIN_S + 2 - 1 / 30, abs=0.01)
+    assert inbox.last_stamps_s()[-1] == pytest.approx(ORIGIN_S + 2 - 1 / 30, abs=0.01)
     assert len(inbox.take_batches()) == 2
+
+
+@pytest.mark.parametrize("place", [0, 15, 28, 29])
+def test_tm20_a_stray_stamp_is_not_the_streams_time(place):
+    config, check, clock, inbox = configuration(), ClockCheck(), StreamsClock(), Inbox("a")
+    encoded, stray_s = encode_configuration(config), 1 + place / 30
+    for run in check.stamp([("a", encoded, frames(config, 0, 1))], ORIGIN_S + 1):
+        clock.add(run)
+    for number in range(30):
+        from_s = 1 + number / 30
+        origin_s = ORIGIN_S + 3600 * (from_s == stray_s)
+        inbox.keep(encoded, frames(config, from_s, from_s + 1 / 30, origin_s))
+    now = pytest.approx(ORIGIN_S + 2, abs=0.1)
+    assert clock.glance_s({"a": inbox.last_stamps_s()}, ORIGIN_S + 2) == now
+    for run in check.stamp([("a", *batch) for batch in inbox.take_batches()], ORIGIN_S + 2):
+        clock.add(run)
+    assert clock.time_s(ORIGIN_S + 2) == now

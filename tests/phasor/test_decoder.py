@@ -130,8 +130,8 @@ def test_a_stray_stamp_is_kept_apart_named_and_moves_no_window(stray_s):
     content = frames(CONFIG, 0, 0.5) + stray + frames(CONFIG, 0.5, 1)
     runs = clock.stamp([("relay", CFG2, content)], ORIGIN_S + 1)
     assert [(r.frames, r.quarantined) for r in runs] == [
-        (frames(CONFIG, 0, 1), False),
         (stray, True),
+        (frames(CONFIG, 0, 1), False),  # it has the newest frame
     ]
     [problem] = clock.problems()
     assert problem.startswith("relay: ") and problem.endswith("are quarantined")

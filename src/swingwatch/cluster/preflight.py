@@ -2,6 +2,7 @@
 
 import errno
 import logging
+import os
 import resource
 import socket
 import stat
@@ -79,6 +80,15 @@ def reserve_c37_port(config: ClusterConfig, held: ExitStack) -> None:
             _hold_name("*", output.port, held)
         except OSError:
             raise UserError(f"another cluster serves C37.118 on port {output.port}") from None
+        for host in output.open_addresses():
+            family = socket.AF_INET6 if ":" in host else socket.AF_INET
+            try:
+                socket.create_server((host, output.port), family=family).close()
+            except OSError as error:
+                cause = os.strerror(error.errno or 0)
+                raise UserError(
+                    f"C37.118 cannot be served on port {output.port}: {cause}"
+                ) from None
 
 
 def operator_of(root: Path) -> NodeContext:

@@ -37,11 +37,17 @@ def describe(record: Record | Overdue) -> str:
         parts.append(" | ".join(_mode(mode) + _span(mode, record) for mode in record.modes))
     else:
         reason = record.reason or "unknown"
-        words = REFUSALS.get(reason, "")
+        words = _missed_run(record) or REFUSALS.get(reason, "")
         if (record.series, reason) == ("ambient", "too_uncertain"):
             words = "No mode is precise enough yet."  # also said before anything is visible
         parts.append(f"no trustworthy estimate ({reason}). {words}".rstrip())
     return "  ".join(parts + _cautions(record))
+
+
+def _missed_run(record: Record) -> str | None:
+    if record.missed_from is None:
+        return None
+    return f"all missed since {datetime.fromtimestamp(record.missed_from, UTC):%Y-%m-%d %H:%M:%SZ}"
 
 
 def outline(record: Record, columns: int) -> str:
@@ -50,7 +56,8 @@ def outline(record: Record, columns: int) -> str:
     if record.reason in GRID_WORDS:
         parts.append(GRID_WORDS[record.reason])
     elif record.status != "estimate":
-        parts.insert(0, f"no trustworthy estimate: {str(record.reason).replace('_', ' ')}")
+        why = _missed_run(record) or str(record.reason).replace("_", " ")
+        parts.insert(0, f"no trustworthy estimate: {why}")
     unused = len(record.excluded) + len(record.silent)
     counts = {"withheld": len(record.withheld), f"area{'s' * (unused > 1)} unused": unused}
     tail = ", ".join(f"{count} {name}" for name, count in counts.items() if count)

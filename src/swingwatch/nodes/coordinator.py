@@ -95,7 +95,7 @@ class CoordinatorNode:
     def _poll(self, steady_s: float, wall_s: float) -> float:
         ready = self._coordinator.poll(steady_s, wall_s)
         doubted, self._doubts = self._doubts, self._coordinator.doubts_its_time
-        if self._doubts and not doubted:  # until the gateways hear, they call old records current
+        if self._doubts != doubted:  # until they hear, the gateways misjudge which are current
             self._send_status(self._watchers)
         for peer, message in ready.to_one_peer:
             if link := self._peers.open.get(peer):

@@ -1,7 +1,7 @@
 """Judges the streams' timestamps against the area's own clock, either of which may be wrong."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from itertools import groupby
 
 import numpy as np
@@ -15,6 +15,7 @@ AGREEMENT_S = 5.0
 EARLY_S = 2.0  # a frame that comes this long before its stamp enters no window
 MEMORY_S = 60.0
 RUNNING_S = 3.0  # a stream whose stamps have stood still for this long tells no time
+JUMP_FRAMES = 3  # in a row, to show that the stamps have jumped ahead. Fewer are strays
 
 
 class StreamsClock:
@@ -23,22 +24,28 @@ class StreamsClock:
     def __init__(self) -> None:
         self._newest: dict[str, tuple[float, float]] = {}  # its last stamp, and when that rose
         self._jumped_at_s = -math.inf  # when some stream's stamps last became early
+        self._tails_s: dict[str, list[float]] = {}  # the last stamps that were added
 
     def add(self, run: RawRun) -> None:
         self._newest.setdefault(run.stream, (run.times_s[0], -math.inf))
-        self._see(run.stream, run.times_s[-1], run.arrival_s)
+        self._tails_s[run.stream] = self._see(run.stream, run.times_s, run.arrival_s)
 
-    def glance_s(self, stamps_s: Mapping[str, float], now_s: float) -> float | None:
+    def glance_s(self, stamps_s: Mapping[str, Sequence[float]], now_s: float) -> float | None:
         """`time_s`, with the last stamps of the frames that have not been added yet."""
         for stream in stamps_s.keys() & self._newest.keys():
             self._see(stream, stamps_s[stream], now_s)
         return self.time_s(now_s)
 
-    def _see(self, stream: str, stamp_s: float, now_s: float) -> None:
-        before_s, rose_at_s = self._newest[stream]
+    def _see(self, stream: str, stamps_s: Sequence[float], now_s: float) -> list[float]:
+        """Returns the stream's last stamps."""
+        tail_s = [*self._tails_s.get(stream, ()), *stamps_s[-JUMP_FRAMES:]][-JUMP_FRAMES:]
+        stamp_s, (before_s, rose_at_s) = tail_s[-1], self._newest[stream]
+        if stamp_s - now_s > EARLY_S:
+            stamp_s = max((each for each in tail_s if each - now_s <= EARLY_S), default=stamp_s)
         if stamp_s - now_s > EARLY_S >= before_s - rose_at_s:
             self._jumped_at_s = now_s
         self._newest[stream] = stamp_s, now_s if stamp_s > before_s else rose_at_s
+        return tail_s
 
     def time_s(self, now_s: float) -> float | None:
         """That of the running stream which is nearest to `now_s`.
@@ -121,7 +128,9 @@ class ClockCheck:
             content, times = rows[chosen].tobytes(), times_s[chosen].tolist()
             return RawRun(stream, configuration, self._now_s, content, times, quarantined)
 
-        return [part for part in (run(~absurd, False), run(absurd, True)) if part.frames]
+        # The newest frame comes last, as it tells the stream's time.
+        parts = [run(~absurd, False), run(absurd, True)][:: 1 if absurd[-1] else -1]
+        return [part for part in parts if part.frames]
 
     def _plausible_span_s(self) -> tuple[float, float]:
         vouched = 0 <= self._now_s - self._vouched_at_s < MEMORY_S

@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 from functools import partial
 
 from swingwatch.config import Stream
-from swingwatch.phasor.clock import ClockCheck
+from swingwatch.phasor.clock import JUMP_FRAMES, ClockCheck
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind, encode_command, idcode_of
 from swingwatch.phasor.decoder import StreamDecoder
@@ -79,11 +79,11 @@ class StreamReader:
             self.meters[run.stream].add(run)
         return runs
 
-    def waiting_stamps_s(self) -> dict[str, float]:
-        """The last stamp of each stream that has frames for `drain`."""
+    def waiting_stamps_s(self) -> dict[str, list[float]]:
+        """The last stamps of each stream that has frames for `drain`."""
         for link in self._links:
             link.read()
-        return {i.name: s for i in self._inboxes if (s := i.last_stamp_s()) is not None}
+        return {i.name: s for i in self._inboxes if (s := i.last_stamps_s())}
 
     def take_unread(self, now_s: float) -> list[RawRun]:
         """After `drain`: frames that still have no configuration, which are only to be stored."""
@@ -114,12 +114,12 @@ class Inbox:
             self._undrained_bytes += len(content)
             self._batches.append((configuration, content))
 
-    def last_stamp_s(self) -> float | None:
-        if not self._batches:
-            return None
-        configuration, content = self._batches[-1]
-        layout = layout_of(configuration)
-        return layout.stamps_s(content[-layout.frame_bytes :])[-1]
+    def last_stamps_s(self) -> list[float]:
+        stamps_s = []
+        for configuration, content in self._batches[-JUMP_FRAMES:]:
+            layout = layout_of(configuration)
+            stamps_s += layout.stamps_s(content[-JUMP_FRAMES * layout.frame_bytes :])
+        return stamps_s[-JUMP_FRAMES:]
 
     def take_batches(self) -> list[tuple[bytes, bytes]]:
         batches, self._batches, self._undrained_bytes = self._batches, [], 0

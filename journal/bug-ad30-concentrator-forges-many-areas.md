@@ -6,7 +6,7 @@
 
 **Cause.** PMUs sign nothing, so every area behind a concentrator must believe it.
 
-**Open, and no fix is possible.** Take two grids, one with a mode of 10% and one with a mode of 2% whose concentrator sends the first grid's frames for 10 of its 12 areas. If the other two areas of the first grid lie, which is one more than f, or merely do not see the mode, every area receives the same bytes in both. No method can answer both rightly, and one that refuses both refuses an honest grid. P4 is about at most f false areas for this reason.
+**Open, and no fix is possible.** Take an honest grid with a mode of 10%, which two of its 12 areas hardly see. Take a second with a mode of 2%, whose concentrator sends the first grid's frames for the other ten. Every area receives the same samples in both, to within its noise. No method can answer both rightly, and one that refuses both refuses an honest grid. P4 is about at most f false areas for this reason.
 
 Refusing such a description was rejected. One concentrator for all areas is the usual form of a small site, it runs on 0.5.0, and f still guards it against false PMUs. `init` and `up --streams` now name a host that feeds more than f areas, which tells the operator and fixes nothing.
 

@@ -157,6 +157,7 @@ def test_li9_a_true_island_of_more_than_f_areas_is_confirmed():
     assert all(record.notices[0].confirmed for record in records_of(windows))
 
 
+@pytest.mark.slow
 def test_es13_forgers_who_add_30_mhz_are_excluded_or_named(tmp_path):
     forgers = [3, 11]
     scenario = Scenario(

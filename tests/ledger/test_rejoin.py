@@ -30,6 +30,8 @@ from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import BrokenChain
 from swingwatch.ledger.etcd import put
 
+pytestmark = pytest.mark.slow
+
 A, B, C = (f"ledger-{number}" for number in range(3))
 LACKS = "the running ledger lacks records"
 

@@ -104,6 +104,7 @@ async def test_records_can_be_read_between_leaving_etcd_and_being_catalogued(sto
             assert await ledger.between(*everything) == before
 
 
+@pytest.mark.slow
 async def test_records_are_sealed_on_two_of_three_stores_and_get_their_third_copy(stores):
     stores.config.nodes.remove(stores.config.named("store-3"))
     stores.start("store-0", "store-1")

@@ -180,3 +180,11 @@ def test_an_area_that_had_no_time_to_fit_is_named():
     busy = Conduct(Participant(LocalFit("overloaded")))
     record = played(dict.fromkeys(range(AREAS), ringing) | {4: busy}, windows=1).standing()[0]
     assert record.modes and record.unfitted_areas == [4]
+
+
+def test_a_late_area_that_had_no_time_to_fit_is_named_too():
+    busy = Participant(LocalFit("overloaded"))
+    late = {10: Conduct(busy, 0.7), 11: Conduct(delay_s=0.7), HONEST: Conduct(SWINGING, 0.7)}
+    record = played(late | {12: Conduct(busy)}, windows=1).standing()[0]
+    assert record.version == 2 and {10, 11, 12} <= set(record.contributing)
+    assert record.unfitted_areas == [10, 12]

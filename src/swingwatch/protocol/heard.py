@@ -4,11 +4,12 @@ import logging
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import compress, islice
+from typing import NamedTuple
 
 from swingwatch.arrays import STEP_S
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.model import HZ
-from swingwatch.estimator.report import LocalEstimates, has_report_size
+from swingwatch.estimator.report import STATES, LocalEstimates, has_report_size
 from swingwatch.estimator.solve import notices_beside
 from swingwatch.protocol.messages import has_swing
 from swingwatch.protocol.timing import HEARD_FOR_S, REVISABLE_S
@@ -26,6 +27,12 @@ NOTICES_A_STEP = 100
 REPORTS_A_NOTICE = 100  # reading that many takes about as long
 PASSED_AT_ONCE = 200
 THINNED_AT_ONCE = 8
+
+
+class Voteless(NamedTuple):
+    area: int
+    unwatched: int  # sensors
+    is_unfitted: bool
 
 
 @dataclass
@@ -107,15 +114,13 @@ class Heard:
         window = self._of(record)
         return window.first.keys() & record.silent, len(window.late)
 
-    def without_votes(self, record: Record) -> dict[int, int]:
-        """The silent areas whose late reports need no solve, each with its unwatched sensors.
-
-        The others' votes await a refit.
-        """
+    def without_votes(self, record: Record) -> list[Voteless]:
+        """The silent areas whose late reports need no solve. The others' votes await a refit."""
         areas = sorted(self.uncounted(record)[0])
         estimates = LocalEstimates.read(areas, self._of(record).first)
-        counts = zip(areas, estimates.unwatched.tolist(), strict=True)
-        return dict(compress(counts, estimates.valid & ~estimates.modes[..., HZ].any(1)))
+        is_unfitted = estimates.states == STATES.index("overloaded")
+        said = map(Voteless, areas, estimates.unwatched.tolist(), is_unfitted.tolist())
+        return list(compress(said, estimates.valid & ~estimates.modes[..., HZ].any(1)))
 
     def notices(
         self, record: Record, lines: Lines, refits: Mapping[int, bytes] | None = None

@@ -178,14 +178,17 @@ class Revisions:
         new.notices = old.notices + added
         if new.reason == "quiet" and new.notices:
             new.reason = "unmeasured_swing"
-        heard_late = self._roster.heard.without_votes(new) if new.reason in WITHOUT_VOTES else {}
-        new.silent = [area for area in new.silent if area not in heard_late]
-        new.contributing = sorted([*new.contributing, *heard_late])
-        if unwatched := {area: count for area, count in heard_late.items() if count}:
+        heard_late = self._roster.heard.without_votes(new) if new.reason in WITHOUT_VOTES else []
+        joined = {each.area for each in heard_late}
+        new.silent = [area for area in new.silent if area not in joined]
+        new.contributing = sorted([*new.contributing, *joined])
+        unfitted = (each.area for each in heard_late if each.is_unfitted)
+        new.unfitted_areas = sorted([*new.unfitted_areas, *unfitted])
+        if unwatched := {each.area: each.unwatched for each in heard_late if each.unwatched}:
             new.unwatched_sensors = (new.unwatched_sensors or 0) + sum(unwatched.values())
             new.unwatched_areas = sorted([*new.unwatched_areas, *unwatched])
         assert new.notices[: len(old.notices)] == old.notices, "P6: revisions only add"
-        return new if added or estimate is not old or self._were_warning({*heard_late}) else None
+        return new if added or estimate is not old or self._were_warning(joined) else None
 
     def _were_warning(self, areas: set[int]) -> bool:
         """Silence ends no alarm, so it is news that such an area has been heard and is calm."""

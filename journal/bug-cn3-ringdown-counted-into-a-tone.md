@@ -6,7 +6,7 @@
 
 **Cause.** In a ringdown's first seconds, the notice at the tone's frequency takes in the modes beside it.
 
-**Fix.** A forced swing's alarm gives the window of the middle size among the last five. The alarm still stands for the areas' claims in the window of the fault, up to four times what that window confirms.
+**Fix.** A forced swing's alarm gives the window of the middle size among the last five. The alarm still stands for the areas' claims in the window of the fault, up to four times what that window confirms. [AL25](bug-al25-forced-alarm-hides-a-larger-swing.md) limits that.
 
 **Tried or considered.** The middle of three windows still gave 55 mHz for a tone of 34, as a fault stays in two or three.
 

@@ -6,6 +6,8 @@ import pytest
 from support.alarms import Shift
 from support.records import mode, notice, record
 
+from swingwatch.record import Claim
+
 FORCED = mode(0.566, 0.0, kind="forced")
 
 
@@ -108,3 +110,29 @@ def test_growth_that_has_levelled_off_is_renamed_and_announced_when_it_starts_ag
     shift.acknowledge()
     assert shift.windows(15, confirmed("sustained", 0.6, 30)) == ["updated sustained emergency"]
     assert shift.windows(2, confirmed("growing", 0.6, 40)) == ["escalated growing emergency"]
+
+
+def reported(hz, mhz, areas):
+    claims = [Claim(area, hz, mhz, None, 50) for area in areas]
+    return notice("sustained", hz, mhz, confirmed_mhz=mhz, areas=areas, claims=claims)
+
+
+@pytest.mark.parametrize("is_acknowledged", [True, False])
+@pytest.mark.parametrize("areas", [[8, 9], [0, 1]], ids=["other areas", "the tone's areas"])
+def test_a_forced_alarm_does_not_hide_a_far_larger_swing_beside_it(areas, is_acknowledged):
+    shift, tone = Shift(), (FORCED, reported(0.566, 25, [0, 1, 2]))
+    shift.windows(10, *tone)
+    if is_acknowledged:
+        shift.acknowledge()
+    assert shift.windows(5, *tone, reported(0.608, 300, areas)) == ["raised sustained emergency"]
+    assert shift.windows(30, *tone, reported(0.608, 300, areas)) == []
+
+
+@pytest.mark.parametrize("hz", [0.566, 0.59])
+def test_a_faults_moment_in_a_tones_areas_raises_nothing(hz):
+    shift, tone = Shift(), reported(0.566, 25, [0, 1, 2])
+    shift.windows(10, FORCED, tone)
+    shift.acknowledge()
+    for _ in range(3):
+        said = shift.windows(2, FORCED, reported(hz, 150, [0, 1, 2]))
+        assert said + shift.windows(16, FORCED, tone) == []

@@ -1,12 +1,13 @@
 """When a confirmed alarm stands for an area's own claim, which then raises no alarm itself."""
 
-from functools import partial
+from collections.abc import Iterable
 
+from swingwatch.arrays import WINDOW_S
 from swingwatch.events.sightings import DISPUTED_FACTOR, Size
 from swingwatch.gateway.alarms.alarm import Alarm, Statement
 from swingwatch.gateway.alarms.conditions import is_beside
 from swingwatch.gateway.alarms.evidence import Evidence, Look
-from swingwatch.gateway.alarms.rules import HOLD_S, SWING_KINDS, Level, exceeds
+from swingwatch.gateway.alarms.rules import HOLD_S, RULES, SWING_KINDS, Level, exceeds
 from swingwatch.swing import same_swing
 
 
@@ -32,8 +33,9 @@ class Cover:
         if hz is None:
             return True
         # A faint echo of a swing, which liars can help to confirm, does not tell it.
-        is_echo = exceeds(size, self._size_at(end), DISPUTED_FACTOR, self._evidence.settings)
-        return not is_echo and (self._tells_growth or not is_growing)
+        if self._dwarfs(size, self._size_at(end)) and not self._is_a_moment(area, size, end):
+            return False
+        return self._tells_growth or not is_growing
 
     def is_at(self, area: int, hz: float | None) -> bool:
         """A split has no frequency."""
@@ -46,37 +48,56 @@ class Cover:
     def gap_hz(self, hz: float) -> float:
         return abs(self._hz - hz)
 
+    def _dwarfs(self, size: Size, other: Size) -> bool:
+        return exceeds(size, other, DISPUTED_FACTOR, self._evidence.settings)
+
     def _size_at(self, own_end: int | None) -> Size:
         """An alarm outlasts its swing, so it counts with no more than was confirmed about then. An
         emergency that is still calling counts with all of that, whichever kind it gives."""
         if own_end not in self._sizes:
             end = self._evidence.now if own_end is None else own_end
             looks = self._evidence.windows(self._evidence.now - end + HOLD_S)
-            mhz, mw = self._largest_in(looks)
-            if not self._is_calling:
-                stated = self._said.size  # a mode's figures have no MW
-                mhz, mw = min(mhz, stated.mhz), mw if stated.mw is None else min(mw, stated.mw)
-            if self._said.kind == "forced" and own_end is not None:
-                # It leaves a fault's moment out of its figures, and that is no swing of one area.
-                own = self._largest_in([each for each in looks if each.window.end == end])
-                mhz, mw = max(mhz, own[0]), max(mw, own[1])
-            self._sizes[own_end] = Size(mhz, mw)
+            own = _largest(s for look in looks for hz, s in look.sizes if same_swing(self._hz, hz))
+            # A tone's notices stray, but what is confirmed beside it may be another swing.
+            near = self._largest_beside(looks) if self._said.kind == "forced" else own
+            stated = self._said.size  # a mode's figures have no MW
+            mw = own.mw if stated.mw is None else min(near.mw or 0, stated.mw)
+            size = Size(min(near.mhz, stated.mhz), mw)
+            self._sizes[own_end] = _largest([size, own]) if self._is_calling else size
         return self._sizes[own_end]
 
-    def _largest_in(self, looks: list[Look]) -> tuple[float, float]:
-        is_near = (
-            partial(is_beside, self._said)
-            if self._said.kind == "forced"
-            else partial(same_swing, self._hz)
-        )
-        near = [size for look in looks for hz, size in look.sizes if is_near(hz)]
-        return max((s.mhz for s in near), default=0), max((s.mw or 0 for s in near), default=0)
+    def _is_a_moment(self, area: int, size: Size, end: int | None) -> bool:
+        """A tone's figures leave out a fault's moment, and that is no swing of one area. How long
+        it lasts goes by the area's own claims, so that nobody else can prolong it."""
+        if self._said.kind != "forced" or end is None or not self._has_reported(area):
+            return False
+        looks, usual = self._evidence.windows_around(end, WINDOW_S), self._size_at(end)
+        then = self._largest_beside([look for look in looks if look.window.end == end])
+        loud = {
+            look.window.end
+            for look in looks
+            for seen in (each.sighting for each in look.claims.of(area))
+            if is_beside(self._said, seen.place_hz) and self._dwarfs(seen.size, usual)
+        }
+        is_confirmed = not self._dwarfs(size, _largest([usual, then]))
+        return is_confirmed and len(loud) < RULES["unconfirmed"].windows
+
+    def _largest_beside(self, looks: list[Look]) -> Size:
+        return _largest(s for look in looks for hz, s in look.sizes if is_beside(self._said, hz))
 
     def _may_stray(self, area: int) -> bool:
         """Whether its reading beside the alarm may be a rough one of the alarm's own swing: a model
         has placed that swing, or the area has lately placed it there itself."""
-        return self._said.kind in ("low_damping", "forced") or any(
+        return self._said.kind in ("low_damping", "forced") or self._has_reported(area)
+
+    def _has_reported(self, area: int) -> bool:
+        return any(
             same_swing(self._hz, each.sighting.frequency_hz)
             for look in self._evidence.windows(HOLD_S)
             for each in look.claims.of(area)
         )
+
+
+def _largest(sizes: Iterable[Size]) -> Size:
+    listed = [Size(0), *sizes]
+    return Size(max(each.mhz for each in listed), max(each.mw or 0 for each in listed))

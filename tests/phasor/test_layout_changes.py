@@ -222,3 +222,12 @@ def test_a_delayed_answer_does_not_undo_a_configuration_that_overtook_it(unasked
         found += fed(decoder, encode_configuration(answer), frames(NEW, second, second + 1))
     assert {config for config, _ in found} == {NEW}
     assert b"".join(content for _, content in found) == frames(NEW, 1, 5)
+
+
+@pytest.mark.parametrize("is_asked", [True, False])
+def test_cl31_a_fault_on_the_grid_holds_up_no_stream_whose_bit_is_up(is_asked):
+    config, decoder = configuration(2), StreamDecoder(heeds_gaps=True, is_asked=is_asked)
+    before, after = (frames(config, at, at + 1, status=BIT) for at in (0, 1))
+    fed(decoder, before, encode_configuration(config), after)
+    sag = frames(config, 2, 3, status=BIT, magnitude_v=9e4)
+    assert [content for _, content in fed(decoder, sag)] == [sag]

@@ -23,7 +23,6 @@ from swingwatch.phasor.codec.framing import (
     head_of,
     kind_of,
 )
-from swingwatch.phasor.jumps import frames_before_jump
 from swingwatch.phasor.requests import Requests
 from swingwatch.phasor.stamps import GAP_S, Stamps
 from swingwatch.phasor.unread import UnreadFrames
@@ -42,8 +41,6 @@ class StreamDecoder:
     configuration frame has come. If that is the same as before, it vouches for all held frames.
     If not, it vouches only for those that no break parts from the first frame after it.
     An answer may be as old as its request, so it says nothing of the frames after a later break.
-    A station whose bit is up makes no edge, so a jump in its values is a break too. That is only
-    where the device can be asked, or a fault on the grid would blind its stream for a minute.
 
     A file that puts each configuration before its frames needs no such care, and turns
     `heeds_change_bit` off. A capture cannot ask or wait, so it leaves `heeds_gaps` off. Where
@@ -75,7 +72,6 @@ class StreamDecoder:
         self._layout: Layout | None = None
         self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame given out
         self._stamps = Stamps()
-        self._recent = b""  # the last second of frames given out, while jumps are looked for
         self._fragments: list[bytes] = []
         self._held: deque[bytes] = deque()
         self._awaits_next = False  # whether the next frame decides about the held ones
@@ -131,11 +127,9 @@ class StreamDecoder:
         content, sure = b"".join(frames), len(frames)
         if self._heeds_change_bit and (edges := _edges(layout, content, self._bits)[0]):
             sure = edges[0]
-        if self._recent:
-            sure = min(sure, frames_before_jump(layout, self._recent, content, self._bits))
         gap = next((at for at in range(sure) if self._follow(layout, frames[at]) == "gap"), sure)
         if gap:
-            self._give_out(layout, content[: gap * layout.frame_bytes])
+            self._batches.append((self._configuration, content[: gap * layout.frame_bytes]))
         if gap == len(frames):
             return gap
         self._holds_for_gap = gap < sure
@@ -225,7 +219,6 @@ class StreamDecoder:
         if self._awaits_next or (self._held and len(self._held[0]) != layout.frame_bytes):
             self._release(layout, len(self._held))
         self._use(configuration)
-        self._recent = b""
         if len(self._bits) != len(layout.configuration.stations):
             self._bits = np.zeros(len(layout.configuration.stations), bool)
         may_be_older = before.frame_bytes == layout.frame_bytes if before else not self._is_asked
@@ -295,15 +288,7 @@ class StreamDecoder:
             content = b"".join(sure)
             self._bits = _edges(layout, content, self._bits)[1]
             self._stamps.settle(_second_of(sure[-1]))
-            self._give_out(layout, content)
-
-    def _give_out(self, layout: Layout, content: bytes) -> None:
-        self._batches.append((self._configuration, content))
-        if self._heeds_gaps and self._is_asked and self.announces_change:
-            kept_bytes = max(layout.configuration.rate, 2) * layout.frame_bytes
-            self._recent = (self._recent + content)[-kept_bytes:]
-        else:
-            self._recent = b""
+            self._batches.append((self._configuration, content))
 
 
 def _outline(configuration: bytes) -> object:

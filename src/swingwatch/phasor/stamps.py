@@ -21,13 +21,19 @@ class Stamps:
         self._counted_s = 0.0  # the frames so far, at the stream's rate
         self._left: deque[tuple[int, float]] = deque(maxlen=MAX_JUMPS)  # stamp, and count
         self._highest = 0  # since the last frame that was in no doubt
+        self._top: int | None = None  # from which late frames have gone back by short steps
 
     def follow(self, second: int, rate: int, after_gap: bool) -> Literal["gap", "return", ""]:
         """Takes the next frame's stamp, and says what kind of step it makes."""
         before, self.second = second if self.second is None else self.second, second
         self._counted_s += 1 / max(rate, 1)
         self._highest = max(self._highest, before) if after_gap else before
-        if abs(second - before) <= GAP_S:
+        top = self._top
+        if 0 < before - second <= GAP_S:
+            self._top = max(top or before, before)
+        elif top is not None and second >= top:
+            self._top = None
+        if abs(second - before) <= GAP_S or (top is not None and 0 <= second - top <= GAP_S):
             return ""
         for at, (left, counted_s) in enumerate(self._left):
             # A straggler from before a true gap also lands where the stamps left off.

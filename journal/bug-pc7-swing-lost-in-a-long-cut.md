@@ -16,5 +16,5 @@ from the ledger only where it has such reports, 30 s at a time, and never from t
 
 **Cost.** During a long swing, a coordinator holds 10 minutes of reports in place of one. If a window has had two refits and liars have used three turns, a swing that comes after 12.9 s waits for the last turn.
 
-**Still open.** A swing that is reported over 10 minutes late reaches no record, nor does one beyond an area's last 180 reports. Older records may be sealed, and those cannot be revised. The samples are in the stores.
+**Still open.** A swing that is reported over 11 minutes late reaches no record, nor does one beyond an area's last 180 reports. Older records may be sealed, and those cannot be revised. The samples are in the stores.
 The list of events takes no revision that is over 90 s late, since its events are final by then. `tests/known/test_coordination.py` shows the first of these.

@@ -16,6 +16,7 @@ WINDOW_S = 20
 STEP_S = 2
 LEAD_S = 8  # samples before a window, used only to spot a disturbance's onset
 DEADLINE_S = 4
+HEARD_FOR_S = 660  # a swing that is reported this late can still revise its window's record
 LATE_S = 10  # a sample that comes up to this late is still watched for swings
 GOLDEN_RATIO = (5**0.5 - 1) / 2  # its multiples spread any run of areas evenly from 0 to 1
 UNIX_TIMES_S = range(10**8, 10**11)  # anything else counts from a recording's own start

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 import msgspec
 
+from swingwatch.arrays import HEARD_FOR_S
 from swingwatch.config import NodeContext
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Entry, Head, Slot, Unavailable, check_next
@@ -29,7 +30,7 @@ ROOM = 1 / 16  # of the quota, that etcd must have left before writes go on
 SEGMENT_RECORDS = 512  # a lookup fetches a whole segment
 SEGMENT_BYTES = 16 << 20
 UNSEALED_RECORDS = 64  # always stay in etcd
-REVISABLE_S = 600  # newer windows stay too, as a revision needs the version before it there
+REVISABLE_S = HEARD_FOR_S  # newer windows stay too, as a revision needs the version before it there
 URGENT_REVISABLE_S = 60  # as a small quota may not hold so many
 SLOW_TIMEOUT_S = 120.0
 DEFRAGMENT_TURN_S = 10

@@ -6,21 +6,23 @@ from dataclasses import dataclass, field
 from itertools import compress, islice
 from typing import NamedTuple
 
-from swingwatch.arrays import STEP_S
+from swingwatch.arrays import HEARD_FOR_S, STEP_S
+from swingwatch.estimator.certify.notices import awaits_confirmation
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.model import HZ
 from swingwatch.estimator.report import STATES, LocalEstimates, has_report_size
 from swingwatch.estimator.solve import notices_beside
 from swingwatch.protocol.messages import has_swing
-from swingwatch.protocol.timing import HEARD_FOR_S, REVISABLE_S
+from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Notice, Record
 
 log = logging.getLogger(__name__)
 
 # At each of these times after its end, a window gains one turn to have late swings added. Liars
 # can use up a turn, but then an honest area's swing goes into the next. The third is for samples
-# that are 10 s late, and the last two for areas that were cut off.
-TURNS_S = (0.9, 2.9, 12.9, REVISABLE_S - 3.1, HEARD_FOR_S - 3.1)
+# that are 10 s late, and the last two for areas that were cut off. The last leaves a minute in
+# which the reports are still kept, for a failover or an election.
+TURNS_S = (0.9, 2.9, 12.9, REVISABLE_S - 3.1, HEARD_FOR_S - 63.1)
 # Listing a window's swings takes time in proportion to its notices, whose number liars set. A step
 # begins no further window after this many, so that the leader's beats leave in between.
 NOTICES_A_STEP = 100
@@ -121,6 +123,16 @@ class Heard:
         is_unfitted = estimates.states == STATES.index("overloaded")
         said = map(Voteless, areas, estimates.unwatched.tolist(), is_unfitted.tolist())
         return list(compress(said, estimates.valid & ~estimates.modes[..., HZ].any(1)))
+
+    def may_confirm(self, record: Record) -> bool:
+        """Whether the reports would confirm a swing that the record does not. It lists nothing."""
+        window = self._of(record)
+        if len(window.first.keys() | window.late.keys()) <= record.hostile_budget:
+            return False
+        areas, reports = zip(*window.first.items(), *window.late.items(), strict=True)
+        self._work += len(reports) / REPORTS_A_NOTICE
+        estimates = LocalEstimates.read(list(range(len(areas))), dict(enumerate(reports)))
+        return awaits_confirmation(estimates, areas, record.hostile_budget, record.notices)
 
     def notices(
         self, record: Record, lines: Lines, refits: Mapping[int, bytes] | None = None

@@ -3,12 +3,12 @@
 import msgspec
 from msgspec.structs import replace
 
-from swingwatch.arrays import STEP_S
+from swingwatch.arrays import HEARD_FOR_S, STEP_S
 from swingwatch.ledger.chain import MAX_APPEND_BYTES
 from swingwatch.protocol.attempt import refusal
 from swingwatch.protocol.messages import Subject
 from swingwatch.protocol.roster import Roster
-from swingwatch.protocol.timing import HEARD_FOR_S, latest_end
+from swingwatch.protocol.timing import latest_end
 from swingwatch.record import Notice, Record
 
 # In one append, which liars' notices must not make too slow or too large.

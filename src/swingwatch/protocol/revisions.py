@@ -7,6 +7,10 @@ and each has its own limit, so that neither can use up the other.
    is added. That needs no solve and no refit, so one area's word is enough.
 2. Refits, `MAX_REFITS` at most. Every area fits again, so liars' news alone orders none.
 
+Turns that were saved up are spent as far apart as they came, or areas that return one by one would
+use them all in seconds. Only reports that confirm a swing need not wait, once for each window.
+Those of an old window need no turn either: they get a version that no refit can use any more.
+
 A window's version is never above 1 + `MAX_REFITS` + its turns so far, whoever wrote the earlier
 ones. So no failover renews a limit. The last version of all is kept for the last turn.
 """
@@ -14,17 +18,21 @@ ones. So no failover renews a limit. The last version of all is kept for the las
 from bisect import bisect_right
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec.structs import replace
 
+from swingwatch.arrays import HEARD_FOR_S
 from swingwatch.ledger.chain import MAX_VERSIONS
 from swingwatch.protocol.heard import TURNS_S
 from swingwatch.protocol.roster import Roster
-from swingwatch.protocol.timing import HEARD_FOR_S, REVISABLE_S
+from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Record
 
 MAX_REFITS = 2
 MAX_UNWRITTEN = 4  # one append must hold them, however many notices liars add
+FEW_NOTICES = 10  # a look at a window that has no more costs little
+CONFIRMED_WITHIN_S = 0.5  # how often a window's new reports are asked whether they confirm a swing
 NOTABLE_HZ, NOTABLE_PCT = 0.005, 0.25
 WITHOUT_VOTES = ("quiet", "unmeasured_swing")  # reasons that a report with no vote would not change
 
@@ -46,6 +54,11 @@ class _Window:
     unwritten: Record | None = None
     counted: tuple[set[int], int] = field(default_factory=lambda: (set(), 0))
     turns_used: int = 0
+    turn_at_s: float = -inf  # when the last was used
+    idle_turns: int = 0  # they found nothing and cost little, so an old window gets them back
+    has_hurried: bool = False
+    may_confirm: bool = False
+    asked: tuple[int, float] = (0, -inf)  # its count of reports and the time, when that was found
     settled_at: int = 0  # its count of reports, when those last had nothing that was not counted
 
     def has_room(self, now_s: float) -> bool:
@@ -54,7 +67,30 @@ class _Window:
         return self.standing.version < min(1 + MAX_REFITS + turns, most)
 
     def has_turn(self, now_s: float) -> bool:
-        return self.turns_used < self._turns(now_s) and self.has_room(now_s)
+        turns, used = self._turns(now_s), self._used(now_s)
+        if used >= turns or not self.has_room(now_s):
+            return False
+        is_new = turns > self._turns(self.turn_at_s) or turns == len(TURNS_S)
+        return is_new or now_s - self.turn_at_s >= TURNS_S[used] - TURNS_S[max(used - 1, 0)]
+
+    def can_hurry(self, now_s: float) -> bool:
+        has_version = self._is_old(now_s) or self.turns_used < self._turns(now_s)
+        return has_version and not self.has_hurried and self.has_room(now_s)
+
+    def look(self, unwritten: Record | None, now_s: float) -> None:
+        is_hurried = not self.has_turn(now_s)
+        self.unwritten, self.may_confirm = unwritten, False
+        self.has_hurried |= is_hurried
+        if not (is_hurried and self._is_old(now_s)):
+            self.turns_used, self.turn_at_s = self.turns_used + 1, now_s
+        if not (unwritten or self._is_old(now_s)) and len(self.standing.notices) <= FEW_NOTICES:
+            self.idle_turns += 1
+
+    def _is_old(self, now_s: float) -> bool:
+        return now_s - self.standing.window.end >= REVISABLE_S
+
+    def _used(self, now_s: float) -> int:
+        return self.turns_used - self.idle_turns * self._is_old(now_s)
 
     def _turns(self, now_s: float) -> int:
         return bisect_right(TURNS_S, now_s - self.standing.window.end)
@@ -63,7 +99,9 @@ class _Window:
         if self.unwritten and self.unwritten is not record:  # a refit took its version
             assert self.unwritten.version == record.version, "P1: versions come one at a time"
             self.counted, self.turns_used = (set(), 0), self.turns_used - 1
+            self.turn_at_s = -inf
         self.standing, self.unwritten, self.settled_at = record, None, 0
+        self.may_confirm = False
 
 
 class Revisions:
@@ -84,9 +122,9 @@ class Revisions:
             if record.series == "window" and (end := record.window.end) not in self._windows:
                 # Unknown refits count as one, or failovers would give liars the last two turns.
                 ordered = self._refits[end].ordered if end in self._refits else MAX_REFITS - 1
-                self._windows[end] = _Window(
-                    record, turns_used=max(0, record.version - 1 - ordered)
-                )
+                window = self._windows[end] = _Window(record)
+                window.turns_used = max(0, record.version - 1 - ordered)
+                window.turn_at_s = (record.decided_at or 0) if window.turns_used else -inf
                 self._newest_end = max(self._newest_end, end)
 
     def unread_end(self, first_end: int) -> int | None:
@@ -115,8 +153,8 @@ class Revisions:
         for window in windows:
             if unwritten < MAX_UNWRITTEN and not heard.needs_rest and self._is_due(window, now_s):
                 window.counted = heard.uncounted(window.standing)
-                window.turns_used += 1
-                window.unwritten = self._next_version(window.standing, window.standing)
+                window.asked = heard.count(window.standing.window.end), -inf
+                window.look(self._next_version(window.standing, window.standing), now_s)
                 unwritten += window.unwritten is not None
         return [window.unwritten for window in windows if window.unwritten]
 
@@ -128,12 +166,23 @@ class Revisions:
     def _is_due(self, window: _Window, now_s: float) -> bool:
         heard = self._roster.heard
         count = heard.count(window.standing.window.end)
-        if window.unwritten or count == window.settled_at or not window.has_turn(now_s):
+        if window.unwritten or count == window.settled_at:
+            return False
+        if not (window.has_turn(now_s) or self._must_hurry(window, count, now_s)):
             return False
         areas, late_reports = heard.uncounted(window.standing)
         if areas <= window.counted[0] and late_reports <= window.counted[1]:
             window.settled_at = count
         return window.settled_at != count
+
+    def _must_hurry(self, window: _Window, count: int, now_s: float) -> bool:
+        heard, (asked_count, asked_at_s) = self._roster.heard, window.asked
+        is_time = count != asked_count and now_s - asked_at_s >= CONFIRMED_WITHIN_S
+        if not (is_time or window.may_confirm) or not window.can_hurry(now_s):
+            return False
+        if not (window.may_confirm or heard.needs_rest):
+            window.may_confirm, window.asked = heard.may_confirm(window.standing), (count, now_s)
+        return window.may_confirm
 
     def next_refit(self, now_s: float) -> Record | None:
         """The oldest record that more than f honest areas have something new to say about.

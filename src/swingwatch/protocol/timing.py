@@ -20,7 +20,6 @@ LAST_RESORT_S = 2.0  # stop hoping for more areas or a better placed coordinator
 LAST_CALL_S = 2.7  # stop waiting for votes and replies, and publish what the votes certify
 LAST_APPEND_S = 3.0  # leaves a second of the deadline for a ledger election
 REVISABLE_S = 60
-HEARD_FOR_S = 600  # a swing that is reported within this time still reaches its window's record
 BEHIND_S = 1.5  # an area that takes longer than this to report is short of processor time
 
 

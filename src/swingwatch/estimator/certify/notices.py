@@ -116,6 +116,27 @@ def list_notices(
     )
 
 
+def awaits_confirmation(
+    estimates: LocalEstimates, roster: Sequence[int], hostile: int, told: Sequence[Notice]
+) -> bool:
+    """Whether more than `hostile` areas report one swing that `told` does not confirm, at its kind
+    and half its size. Unlike `list_notices`, it takes no longer for liars' many swings."""
+    reported = _Reported(estimates, roster)
+    beyond = reported.kinds >= np.arange(len(SWING_KINDS))[:, None]  # [kind, swing]
+    for notice in told:
+        if notice.confirmed and notice.kind in SWING_KINDS:
+            is_as_large = _reach(2 * _confirmed_sizes(notice)[:MVAR], reported.sizes[:, :MVAR])
+            is_confirmed = reported.same_as(notice.frequency_hz) & is_as_large
+            beyond[: SWING_KINDS.index(notice.kind) + 1] &= ~is_confirmed
+    for left in map(np.flatnonzero, beyond):
+        ends = np.searchsorted(reported.hz[left], reported.up_to_hz[left], side="right")
+        firsts = np.flatnonzero(ends - np.arange(len(left)) > hostile)
+        groups = (reported.areas[left[first : ends[first]]] for first in firsts)
+        if any(len(set(areas.tolist())) > hostile for areas in groups):
+            return True
+    return False
+
+
 def tolerance_hz(swings: Swings) -> Floats:
     """How far from its own frequency a swing's notice may be."""
     hz = swings["hz"].astype(np.float64)

@@ -1,9 +1,11 @@
 import asyncio
+import os
+import random
 from collections import Counter
 
 import pytest
 
-from swingwatch.cluster.local import create_local, lay_out
+from swingwatch.cluster.local import create_local, lay_out, private_loopback_subnet
 from swingwatch.config import NodeContext, load_config
 from swingwatch.net.tls import tls_context
 
@@ -56,3 +58,8 @@ async def test_the_ledger_admits_coordinators_and_never_areas(tmp_path):
     own = area.credentials()
     assert await handshake(etcd, type(own)(etcd.authority, own.certificate, own.key), host) == b""
     assert own.key.stat().st_mode & 0o077 == 0
+
+
+def test_two_clusters_that_draw_the_same_addresses_do_not_both_get_them(monkeypatch):
+    monkeypatch.setattr(random, "SystemRandom", lambda: random.Random(os.getpid()))
+    assert private_loopback_subnet() != private_loopback_subnet()

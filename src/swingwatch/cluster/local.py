@@ -34,6 +34,7 @@ from swingwatch.config import (
     save_config,
 )
 from swingwatch.errors import UserError
+from swingwatch.net.addresses import reserve
 
 SERVICE_COUNTS: dict[MachineRole, int] = {"coordinator": 3, "ledger": 3, "store": 4, "gateway": 2}
 ONE_SERVER_ROLES: list[list[MachineRole]] = [  # the fewest that outlast any one node's crash
@@ -111,7 +112,10 @@ def move_aside(root: Path, config: ClusterConfig) -> ClusterConfig:
 def private_loopback_subnet() -> str:
     """With addresses of their own, clusters that run side by side never share a port."""
     chance = random.SystemRandom()
-    return f"127.{chance.randint(2, 254)}.{chance.randint(0, 255)}"
+    for _ in range(100):
+        if reserve(subnet := f"127.{chance.randint(2, 254)}.{chance.randint(0, 255)}"):
+            return subnet
+    raise UserError("no loopback addresses could be reserved")
 
 
 def lay_out(areas: int, subnet: str, gateway_port: int) -> ClusterConfig:

@@ -4,6 +4,7 @@ import errno
 import ipaddress
 import random
 import socket
+from contextlib import suppress
 
 FREE_PORTS = range(14_000, 21_000)
 MOST_RESERVED = 64
@@ -17,21 +18,27 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
+def reserve(name: str) -> bool:
+    """False if another process has it. It lasts until this one ends, or has reserved many more."""
+    reservation = socket.socket(socket.AF_UNIX)
+    try:
+        reservation.bind(f"\0swingwatch {name}")
+    except OSError:
+        reservation.close()
+        return False
+    _reservations.append(reservation)
+    if len(_reservations) > MOST_RESERVED:
+        _reservations.pop(0).close()
+    return True
+
+
 def free_port() -> int:
     """One that Linux lends to no outgoing connection, and that no other process gets from here."""
     for port in random.SystemRandom().sample(FREE_PORTS, 100):
-        reservation = socket.socket(socket.AF_UNIX)
-        try:
-            reservation.bind(f"\0swingwatch free port {port}")
-            with socket.socket() as probe:
+        with suppress(OSError), socket.socket() as probe:
+            if reserve(f"free port {port}"):  # first, or the probe could take another's port
                 probe.bind(("127.0.0.1", port))
-        except OSError:
-            reservation.close()
-            continue
-        _reservations.append(reservation)
-        if len(_reservations) > MOST_RESERVED:
-            _reservations.pop(0).close()
-        return port
+                return port
     raise OSError(errno.EADDRINUSE, "no free port was found")
 
 

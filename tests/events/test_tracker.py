@@ -184,3 +184,14 @@ def test_a_liar_cannot_put_the_peak_in_a_faint_window():
 
     (event,) = find_events(windows(swing(2, 500), swing(30, 40), swing(28, 60), swing(9, 9)))
     assert event.peak_at == 104
+
+
+@pytest.mark.parametrize("is_steady_again", [True, False])
+def test_a_ringdown_after_an_outage_does_not_prolong_a_tones_event(is_steady_again):
+    tone, gap = notice("sustained", amplitude=30), range(120, 320, 2)
+    after = [[notice("oscillating", amplitude=mhz)] for mhz in (90, 60, 40, 30)]
+    records = windows(*[[tone]] * 10) + [record(end, reason="missed_deadline") for end in gap]
+    records += windows(*after, *[[tone]] * is_steady_again, *calm(20), first_end=gap.stop)
+    told = [(e.kind, e.start, e.end, e.peak_mhz, e.cut_short) for e in find_events(records)]
+    parted = [("sustained", 100, 118, 30, True), ("oscillating", 320, 326, 90, False)]
+    assert [each[1:3] for each in told] == [(100, 328)] if is_steady_again else told == parted

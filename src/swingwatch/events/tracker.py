@@ -19,7 +19,7 @@ from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place,
 from swingwatch.record import Record, Series
 from swingwatch.swing import same_swing
 
-TRACKER_VERSION = 4  # raise it when the same records would give other events
+TRACKER_VERSION = 5  # raise it when the same records would give other events
 GAP_S: dict[Series, int] = {"window": WINDOW_S, "ambient": 180}  # unseen for longer, it has ended
 REVISABLE_S = 90  # a later revision, as of an area that was long cut off, changes no event
 EARLY_WORD_S = 60  # how long before its confirmation a minority may have seen a swing
@@ -38,6 +38,7 @@ class Swing(Struct, kw_only=True, eq=False):
     struck_at: int | None = None  # from here on, it is a new disturbance's swing
     seen_gone: bool = False  # a window that saw the grid has not named it
     blind_s: int = 0  # since its last window, in which it may have gone on unseen
+    unsure_after: int | None = None  # its last window before an outage, until it is steady again
     recent: dict[int, list[Sighting]] = {}  # of the windows that may still be revised, by end
     settled: Totals = msgspec.field(default_factory=Totals)  # of the windows before those
     totals: Totals = msgspec.field(default_factory=Totals)  # of all
@@ -95,6 +96,11 @@ class Swing(Struct, kw_only=True, eq=False):
             self.totals = deepcopy(self.settled)
         for at in [end] if is_newest else self.recent:
             self.totals.add(self.recent[at])
+        if sightings and end > self.last + GAP_S[self.series]:
+            self.unsure_after = self.unsure_after or self.last
+        is_steady = any(GRAVITY[each.kind] >= GRAVITY["sustained"] for each in sightings)
+        if is_steady and end > (self.unsure_after or end):
+            self.unsure_after = None
         if sightings and end >= self.last:
             self.last, self.seen_gone, self.blind_s = end, False, 0
             # It moves only with all its sightings, so that liars cannot lead it from an honest one.
@@ -242,12 +248,29 @@ class Tracker(Struct):
                 if early.start < later.start:
                     later.id, later.start = early.id, early.start
 
+    def _part_at_outage(self, swing: Swing, last: int) -> None:
+        """A tone takes some windows to be known as one again. What has died away by then, as a
+        ringdown does, was another swing."""
+        since = {end: said for end, said in swing.recent.items() if end > last and said}
+        if since:
+            other = self._begin(swing.series, first := min(since), since[first][0])
+            for end, said in since.items():
+                other.take(end, said)
+                swing.take(end, [])
+            other.seen_gone = swing.seen_gone
+        swing.last, swing.blind_s, swing.seen_gone, swing.unsure_after = last, 0, False, None
+
     def _settle(self) -> list[Event]:
+        for swing in list(self.swings):
+            if swing.unsure_after and swing.ends_by < self._now(swing.series):
+                self._part_at_outage(swing, swing.unsure_after)
         final = []
         for swing in self.swings:
             revisable_from = self._now(swing.series) - REVISABLE_S
             for end in [end for end in swing.recent if end < min(revisable_from, swing.last)]:
                 swing.settled.add(swing.recent.pop(end))
+                if end > (swing.unsure_after or end):  # it has outlasted any ringdown
+                    swing.unsure_after = None
             if swing.ends_by < revisable_from:
                 final.append(swing)
         self.swings = [swing for swing in self.swings if swing not in final]

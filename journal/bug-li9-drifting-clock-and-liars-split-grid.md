@@ -6,7 +6,7 @@
 
 **Cause.** A group of more than f areas was an island without the test for wrong clocks.
 
-**Fix.** A `split` notice is confirmed if more than f of its areas stray from the grid's changes, or if it has more than 2f areas. Either way an honest area backs it. A group of more than f that follows the grid gets an unconfirmed notice. The memory of [AD17](bug-ad17-small-island-notice-comes-and-goes.md) keeps a true island confirmed.
+**Fix.** A `split` notice is confirmed if more than f of its areas stray from the grid's changes, or if it has more than 2f areas. Either way an honest area backs it. A group of more than f that follows the grid gets an unconfirmed notice. The memory of [AD17](bug-ad17-small-island-notice-comes-and-goes.md) keeps a true island confirmed. In a slow swing it did not, which was [AL29](bug-al29-split-clears-in-a-slow-swing.md).
 
 **Test.** `test_li9_*` in `tests/estimator/test_under_attack.py`.
 

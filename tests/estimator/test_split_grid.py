@@ -6,6 +6,8 @@ from support.estimates import verdict_of
 from support.swings import TIMES_S
 
 from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.certify.split import count_strays, split_notices
+from swingwatch.estimator.report import LocalEstimates
 
 AREAS, HOSTILE = 40, 4
 
@@ -64,3 +66,28 @@ def test_a_median_between_two_islands_is_withheld_with_a_range_over_both():
     low_pct, high_pct = withheld.damping_range_pct
     assert (withheld.reason, withheld.may_be_poorly_damped) == ("split_grid", True)
     assert low_pct < 2.5 and high_pct > 4
+
+
+def splits_of(swing_hz, is_island, windows=60):
+    """Areas 0 to 4 step by 100 mHz. A slow swing leaks into the means of the others."""
+    rng, roster, strayed, is_confirmed = np.random.default_rng(0), list(range(AREAS)), {}, []
+    for number in range(windows):
+        grid_hz, own_hz = 60 + rng.normal(0, 0.002, (2, 2))
+        apart_hz = (own_hz if is_island else grid_hz) + [0.035 if number < 5 else 0.1, 0.1]
+        leak_hz = swing_hz * np.sin(1.85 * number + np.array([0, 2]))
+        means_hz = [apart_hz] * 5 + [grid_hz + leak_hz * (-1) ** area for area in roster[5:]]
+        estimates = LocalEstimates.read(roster, {})
+        estimates.means_hz[:] = means_hz + rng.normal(0, 0.0002, (AREAS, 2))
+        notices = split_notices(estimates, roster, HOSTILE, (), strayed)
+        is_confirmed.append(any(each.confirmed for each in notices))
+        strayed = count_strays(estimates, roster, HOSTILE, strayed)
+    return is_confirmed
+
+
+@pytest.mark.parametrize("swing_hz", [0, 0.002, 0.007])
+def test_an_island_stays_confirmed_while_the_grid_swings_slowly(swing_hz):
+    assert all(splits_of(swing_hz, is_island=True))
+
+
+def test_clocks_that_go_wrong_in_a_step_are_soon_no_island():
+    assert not any(splits_of(0, is_island=False)[30:])

@@ -61,7 +61,7 @@ def split_notices(
         return []
     named = {area for notice in told if notice.kind == "split" for area in notice.areas}
     has_strayed = [(strayed or {}).get(area, 0) >= SURE_STRAYED for area in roster]
-    is_apart = (_strays(estimates, hostile) >= 1) | has_strayed
+    is_apart = (_strays(estimates, hostile)[0] >= 1) | has_strayed
     notices = [
         # Liars can copy the offset of one wrong clock, but over 2f areas have over f honest ones.
         _notice(estimates, rows, roster, hostile, apart > hostile or len(rows) > 2 * hostile)
@@ -77,24 +77,38 @@ def count_strays(
     """For the areas that are off the grid's frequency now."""
     if not len(rows := np.flatnonzero(_offsets_hz(estimates))):
         return {}
-    strays = _strays(estimates, hostile)
+    strays, is_telling = _strays(estimates, hostile)
     steps = np.where(strays >= 1, np.floor(strays).clip(max=SURE_STRAYED + 2) - 1, -1)
+    # It has just left the grid, which a swing that blurs the grid's change must not hide.
+    has_left = (strays >= 1) & (_strays_hz(estimates)[0] > SPLIT_HZ)
+    steps[has_left] = steps[has_left].clip(min=SURE_STRAYED)
+    if not is_telling:  # an island is not forgotten for want of evidence
+        steps[(steps < 0) & [before.get(area, 0) >= SURE_STRAYED for area in roster]] = 0
     counts = {roster[row]: before.get(roster[row], 0) + int(steps[row]) for row in rows}
     return {area: min(count, MOST_STRAYED) for area, count in counts.items() if count > 0}
 
 
-def _strays(estimates: LocalEstimates, hostile: int) -> Floats:
-    """How far each area's change is from the grid's, where 1 is more than noise explains.
-
-    A wrong clock shifts an area's frequency, which still rises and falls with the grid's.
-    """
+def _strays_hz(estimates: LocalEstimates) -> tuple[Floats, float]:
+    """How far each area's change is from the grid's, and the grid's."""
     changes_hz = np.diff(estimates.means_hz)[:, 0]
-    strays_hz = abs(changes_hz - np.nanmedian(changes_hz))
+    grid_hz = float(np.nanmedian(changes_hz))
+    return abs(changes_hz - grid_hz), grid_hz
+
+
+def _strays(estimates: LocalEstimates, hostile: int) -> tuple[Floats, bool]:
+    """How far each area's change is from the grid's, where 1 is more than noise explains, and
+    whether the grid's own change is more than that.
+
+    A wrong clock shifts an area's frequency, which still rises and falls with the grid's. While the
+    areas differ by more than the grid changes, as in a slow swing, an island seems to do so too.
+    """
+    strays_hz, grid_hz = _strays_hz(estimates)
     main_hz = strays_hz[_offsets_hz(estimates) == 0]
     # Liars can lift the first figure to the furthest honest area's, but not the second.
     usual_hz = np.minimum(backed(main_hz, hostile), 2 * backed(main_hz, 2 * hostile))
     with np.errstate(divide="ignore", invalid="ignore"):  # with no usual figure, all stray
-        return np.asarray(np.nan_to_num(strays_hz / (ISLAND_OVER_USUAL * usual_hz), nan=1))
+        strays = np.nan_to_num(strays_hz / (ISLAND_OVER_USUAL * usual_hz), nan=1)
+    return np.asarray(strays), bool(abs(grid_hz) > ISLAND_OVER_USUAL * usual_hz)
 
 
 def _notice(

@@ -2,7 +2,7 @@
 
 import pytest
 from support.alarms import Shift
-from support.records import notice
+from support.records import notice, withheld
 
 
 def lone(kind, mhz, area=0):
@@ -93,7 +93,8 @@ def test_a_liar_cannot_fill_the_log_by_trading_one_size_for_the_other():
     [
         ({}, 6, ["escalated growing emergency"]),
         ({}, 3, []),
-        ({"silent": [0]}, 6, []),
+        ({"silent": [0, 1]}, 6, []),
+        ({"silent": [0]}, 6, ["escalated growing emergency"]),
         ({"reason": "missed_deadline"}, 6, []),
     ],
 )
@@ -108,3 +109,49 @@ def test_a_confirmed_swing_that_stops_and_grows_again_must_be_acknowledged(
     assert shift.windows(3, swing) == expected
     shift.acknowledge()
     assert shift.windows(20, swing) == []
+
+
+def reading(kind, mhz, pct, areas=(0, 1)):
+    return notice(kind, 0.6, mhz, areas=areas, confirmed_mhz=mhz, reported_damping_pct=pct)
+
+
+@pytest.mark.parametrize(
+    ("pause", "is_announced"),
+    [
+        pytest.param([(29, 0.0)] * 5, True, id="steady for 10 s"),
+        pytest.param([(29, -0.1), (30, 0.1)] * 7, True, id="steady for 28 s"),
+        pytest.param([(29, 0.0)] * 3, False, id="steady for 6 s"),
+        pytest.param([(29, -1.9)] * 12, False, id="a gap, in which the last reading stands"),
+        pytest.param([(mhz, -0.3) for mhz in (40, 80, 110, 90, 70, 50, 40)], False, id="a fault"),
+    ],
+)
+def test_growth_after_a_steady_stretch_must_be_acknowledged(pause, is_announced):
+    shift = Shift()
+    shift.windows(5, reading("growing", 29, -2))
+    for mhz, pct in pause:
+        shift.windows(1, reading("sustained", mhz, pct))
+    shift.acknowledge()
+    said = shift.windows(3, reading("growing", 40, -2), withheld(0.6, 30, (-2.4, -1.8)))
+    assert said == ["escalated growing emergency"] * is_announced
+    shift.acknowledge()
+    assert shift.windows(20, reading("growing", 40, -2)) == []
+
+
+@pytest.mark.parametrize(
+    ("areas", "silent", "goes_on_in", "is_announced"),
+    [
+        ([0, 1, 2, 3], [0], None, True),
+        ([0, 1, 2, 3], [0, 1], None, True),
+        ([0, 1], [0], None, True),
+        ([0, 1], [0], 1, False),
+        ([0, 1], [0, 1], None, False),
+    ],
+)
+def test_a_silent_area_does_not_hide_a_second_growth(areas, silent, goes_on_in, is_announced):
+    shift, swing = Shift(), reading("growing", 25, -2, areas)
+    shift.windows(5, swing, hostile_budget=1)
+    shift.acknowledge()
+    rest = [notice("growing", 0.6, 25, areas=[1], confirmed=False)] if goes_on_in else []
+    shift.windows(6, *rest, silent=silent, hostile_budget=1)
+    said = shift.windows(3, swing, hostile_budget=1)
+    assert said == ["escalated growing emergency"] * is_announced

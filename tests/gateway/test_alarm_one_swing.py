@@ -136,3 +136,11 @@ def test_a_faults_moment_in_a_tones_areas_raises_nothing(hz):
     for _ in range(3):
         said = shift.windows(2, FORCED, reported(hz, 150, [0, 1, 2]))
         assert said + shift.windows(16, FORCED, tone) == []
+
+
+@pytest.mark.parametrize(("silent", "expected"), [([5, 6, 7], [0.566, 0.61]), ([5], [0.566])])
+def test_a_tone_does_not_take_over_the_alarm_of_areas_that_fell_silent(silent, expected):
+    shift, grid = Shift(), {"hostile_budget": 1, "contributing": list(range(8, 40))}
+    shift.windows(6, reported(0.61, 10, [5, 6, 7]), **grid)
+    shift.windows(30, FORCED, reported(0.566, 10, [0, 1]), silent=silent, **grid)
+    assert sorted(alarm.frequency_hz for alarm in shift.book.active()) == expected

@@ -49,6 +49,7 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     confirmed: bool = True  # more areas report it than may lie
     damping_pct: float | None = None  # only if certified
     damping_range_pct: tuple[float, float] | None = None  # if certified, its interval
+    reported_damping_pct: float | None = None  # a notice's, which nothing certifies
     falling_from_pct: float | None = None  # it would be certified at this, but for a fall
     may_be_poorly_damped: bool = False
     has_changed: bool = False  # an ambient mode that has lately become louder or quieter
@@ -196,6 +197,7 @@ def _of_notice(notice: Notice, record: Record) -> Sighting:
         stands_out=is_loud or notice.damping_range_pct is not None,
         confirmed=is_confirmed(notice, record),
         damping_range_pct=notice.damping_range_pct,
+        reported_damping_pct=notice.reported_damping_pct,
         offset_mhz=notice.offset_mhz,
         areas=notice.areas,
         source_areas=notice.source_areas,

@@ -3,13 +3,15 @@ active alarms, so every gateway reaches the same one, whenever it started."""
 
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, islice
+from statistics import fmean
 
 from msgspec.structs import asdict, replace
 
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
-from swingwatch.events.sightings import DISPUTED_FACTOR
+from swingwatch.events.event import present_size
+from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, same_place
 from swingwatch.events.words import Names, area_names
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
 from swingwatch.gateway.alarms.book import Book, ShelvedBand
@@ -43,6 +45,9 @@ from swingwatch.swing import SAME_SWING_HZ, same_swing
 RESTATE_EVERY_S = 6
 RENAME_AREAS_EVERY_S = 120  # the excluded areas change all the time during an attack
 MOST_CHANGES_A_RECORD = 100  # the rest wait for the next, so that its confirmed swings do not
+# A swing has levelled off if it reads under this share of its growth, and its size changes by less
+# than this factor from one window to the next.
+LEVEL_SHARE, LEVEL_FACTOR = 0.25, 1.1
 
 Pair = tuple[Alarm | None, Condition | None]
 
@@ -149,7 +154,8 @@ class Judge:
             else:
                 others.append(each)
         for each in [each for each in others if each.raises and each.statement.kind == "forced"]:
-            if early := next((a for a in alarms if _is_placed_by(each, a, own[a.id])), None):
+            beside = (a for a in alarms if _is_placed_by(each, a, own[a.id]))
+            if early := next(filter(self._is_heard, beside), None):
                 own[early.id] = [each]
                 others.remove(each)
         paired: list[Pair] = []
@@ -163,6 +169,15 @@ class Judge:
                 now = now._replace(statement=Statement(**asdict(said)), is_only_shown=True)
             paired.append((alarm, now))
         return paired + [(None, each) for each in others]
+
+    def _is_heard(self, alarm: Alarm) -> bool:
+        """Whether its swing would be confirmed if it went on. Silent areas have not said it has
+        stopped."""
+        since, witnesses = self._since_last_seen(alarm)
+        return all(
+            look.silent.isdisjoint(witnesses) or len(witnesses - look.silent) > look.hostile_budget
+            for look in since[:RECORDS_TO_CLEAR]
+        )
 
     def _may_still_grow(self, alarm: Alarm, now: Condition) -> bool:
         """Windows that hold a gap or a fault call a growing swing steady, so that must last."""
@@ -216,19 +231,24 @@ class Judge:
         return restated("updated", alarm, said, alarm.rank, now) if is_news else None
 
     def _grows_again(self, alarm: Alarm, said: Statement) -> bool:
-        """After a calm that was too short to clear it, and since it was acknowledged."""
+        """Since it was acknowledged, and after a pause that was too short to clear or rename it."""
         if alarm.acknowledged_at is None or not alarm.kind == said.kind == "growing":
             return False
-        grew_at: list[int] = []
-        calm_s = 0
-        for look in self.evidence.windows(2 * HOLD_S):
-            if kinds := {each.kind for each in look.findings if _supports(each, alarm)}:
-                grew_at, calm_s = grew_at + [look.window.end] * ("growing" in kinds), 0
-            elif look.sees_grid and look.silent.isdisjoint(alarm.areas):
-                calm_s += STEP_S
-            if calm_s >= STEADY_S:
-                has_lasted = len(grew_at) >= RULES["growing"].windows
-                return has_lasted and grew_at[-1] > max(alarm.acknowledged_at, alarm.raised_at)
+        looks = self.evidence.windows(2 * HOLD_S)
+        found = [[each for each in look.findings if _supports(each, alarm)] for look in looks]
+        growth: list[Sighting] = []  # one for each window, the newest first
+        paused_s = 0
+        for at, (look, own) in enumerate(zip(looks, found, strict=True)):
+            before = next(filter(None, found[at + 1 :]), [])
+            if growing := [each.sighting for each in own if each.kind == "growing"]:
+                growth, paused_s = [*growth, max(growing, key=present_size)], 0
+            elif own and growth:
+                paused_s += STEP_S * _has_levelled_off(own, before, growth[0])
+            elif not own:
+                paused_s += STEP_S * _shows_calm(look, before, alarm)
+            if paused_s >= STEADY_S:
+                has_lasted = len(growth) >= RULES["growing"].windows
+                return has_lasted and growth[-1].end > max(alarm.acknowledged_at, alarm.raised_at)
         return False
 
     def _is_older_name(self, event: str | None, own: str | None) -> bool:
@@ -304,6 +324,34 @@ def _is_about(alarm: Alarm, kind: Kind, frequency_hz: float) -> bool:
 
 def _supports(found: Finding, alarm: Alarm) -> bool:
     return bool(found.holds) and _is_about(alarm, found.kind, found.sighting.frequency_hz)
+
+
+def _has_levelled_off(own: list[Finding], before: list[Finding], growth: Sighting) -> bool:
+    """Size alone cannot tell. In a gap, areas repeat their last size and their last, negative
+    damping. A fault spoils that reading, but moves the size."""
+    if not before:
+        return False
+    now, then = (max((f.sighting for f in said), key=present_size) for said in (own, before))
+    growth_pct = growth.reported_damping_pct or fmean(growth.damping_range_pct or [0])
+    pct = now.reported_damping_pct
+    is_still = then.size.mhz / LEVEL_FACTOR < now.size.mhz < then.size.mhz * LEVEL_FACTOR
+    return is_still and pct is not None and pct > LEVEL_SHARE * growth_pct
+
+
+def _shows_calm(look: Look, before: list[Finding], alarm: Alarm) -> bool:
+    """For a window that confirms nothing. More than f of the swing's witnesses must be heard
+    without it, or all but f, so that neither silent areas nor liars can keep it going."""
+    witnesses = {area for each in before for area in each.sighting.areas} or set(alarm.areas)
+    hz = alarm.frequency_hz
+    if not look.sees_grid or look.silent.isdisjoint(witnesses):
+        return look.sees_grid
+    calm = (
+        area
+        for area in witnesses - look.silent
+        if not any(same_place(each.sighting.place_hz, hz) for each in look.claims.of(area))
+    )
+    needed = max(1, min(look.hostile_budget + 1, len(witnesses) - look.hostile_budget))
+    return len(list(islice(calm, needed))) == needed
 
 
 def _is_placed_by(tone: Condition, alarm: Alarm, own: Sequence[Condition]) -> bool:

@@ -10,13 +10,20 @@
 minutes, unless an escalation is waiting. When a passed event is taken after all, the later change is sent again under a new id, so that the last
 word is right. With the same id, as at first, a receiver that drops repeats was left with the older state.
 
-**Tried or considered.** No sender can close that case: a receiver that fails on one event and one that is about to recover give
-the same answers until the later change is tried. To hold that change back for good is AL1, and to drop the earlier event is GW6.
-A probe that is no event only moves the question: a receiver may fail on probes and on one event. To carry the earlier event inside the later one keeps the order, but
-a receiver that was written for 0.5.0 would lose it.
+**Tried or considered.** The case that is left is a trade-off that we chose, and order could be kept. A receiver that fails on one event and one that is about to recover give
+the same answers until the later change is tried. So a sender of single events must give up one of three things there:
+
+| Give up | What follows |
+|---|---|
+| Promptness | Nothing ever passes. Order is always kept, but one event that the receiver cannot read holds back its alarm's escalation for good. That was AL1. |
+| The earlier event | It is dropped once a later change is taken. Order is kept, but a receiver that was only down loses `raised`. That was GW6. |
+| Order | The later change may arrive first, and is sent again afterwards. Nothing is lost, and the last word is right. This is what we do. |
+
+A probe that is no event only moves the question: a receiver may fail on probes and on one event. To carry the earlier event inside the later one would keep all three
+for a receiver that reads it. That has not been built, as it changes the webhook's format, and a receiver that was written for 0.5.0 would not read it.
 
 **Test.** `tests/gateway/test_alarm_webhook.py`. The case that remains is `test_al6_*` in `tests/known/test_alarms.py`.
 
-**Cost.** One case remains. The receiver fails on everything, there is nothing to repeat or the outage is over five minutes long,
+**Open.** One case remains, and it breaks the promise of order. The receiver fails on everything, there is nothing to repeat or the outage is over five minutes long,
 a change is allowed to pass, and the receiver recovers between just those two requests. It then gets the later
 change twice, before the earlier event and after it.

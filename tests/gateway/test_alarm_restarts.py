@@ -293,3 +293,48 @@ async def test_a_gateway_with_an_empty_disk_finds_the_alarms_that_the_log_has_bu
     await rig.settled()
     assert len((await rig.get("/v1/alarms/log", 1)).json["events"]) < len(before)
     assert (await rig.get(path, 1)).json["alarms"] == before
+
+
+async def test_a_restart_does_not_escalate_for_growth_from_before_the_acknowledgement(rig):
+    token = add_token(rig.root, "day", "operator")
+    await rig.start(0)
+    for kind in ["growing", "sustained"] * 2:
+        rig.publish(notice(kind, 0.6, 30, areas=[0], confirmed=False), count=8)
+    await until(lambda: rig.gateways[0].alarms._judged_sequence == 32)
+    (alarm_id,) = book(rig).alarms
+    await acknowledge(rig, alarm_id, token)
+    await rig.start(1)
+    await until(lambda: rig.gateways[1].alarms._judged_sequence == 32)
+    assert book(rig, 1).alarms[alarm_id].acknowledged_by == "day"
+
+
+async def test_a_gateway_notes_what_it_has_judged_when_the_thresholds_change(rig):
+    await rig.start(0)
+    rig.publish(count=20)
+    await until(lambda: rig.gateways[0].alarms._judged_sequence == 20)
+    rig.config = copy.deepcopy(rig.config)
+    rig.config.gateway.large_swing_mhz = 100
+    await rig.start(1)
+    await until(lambda: rig.gateways[0].alarms.log.notes.thresholds)
+    rig.publish()
+    await until(lambda: book(rig, 1).judged_sequence == 20)
+
+
+@pytest.mark.slow
+async def test_a_peer_ends_the_unlogged_alarm_of_a_gateway_that_never_returns(
+    rig, impatient, receiver
+):
+    rig.publish()
+    await rig.start(0, 1)
+    alarm_id = await until(lambda: rig.gateways[1].alarms.log.notes.reserved.get("gateway-0"))
+
+    def story():
+        return [each["event"] for each in receiver.taken if each["alarm"]["id"] == alarm_id]
+
+    rig.links[0].cut = True
+    rig.publish(count=10)
+    await until(story)
+    await rig.stop(0)
+    rig.publish(count=peers.LOST_AFTER_S // STEP_S + 10)
+    await until(lambda: story() == ["raised", "lapsed"])
+    assert "gateway-0" not in rig.gateways[1].alarms.log.notes.reserved

@@ -9,6 +9,7 @@ from swingwatch.config import NodeContext
 from swingwatch.gateway.alarms.alarm import AlarmEvent, ended
 from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.log import AlarmLog
+from swingwatch.gateway.alarms.silence import no_records
 from swingwatch.gateway.feed import Feed
 from swingwatch.ledger.client import Unavailable
 from swingwatch.ledger.presence import Heartbeat, read_heartbeats
@@ -16,6 +17,7 @@ from swingwatch.ledger.presence import Heartbeat, read_heartbeats
 LOOK_EVERY_S = 2.0
 LISTEN_S = 10.0  # after an outage of the ledger, every heartbeat is old
 LOST_AFTER_S, REMOVED_AFTER_S = 1800, 60  # unheard, if it is still configured and if it is not
+GONE = "is gone. If it sent an alarm for having no records, that has ended."
 
 
 class Peers:
@@ -32,21 +34,28 @@ class Peers:
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _listen(self) -> None:
-        since_s = time.monotonic()
+        since_s, listening_since = time.monotonic(), self._feed.clock.now_s()
         while True:
             self._beats = await read_heartbeats(self._feed.ledger.etcd)
             # A heartbeat is all that tells a gateway's release, and only from 0.6.0 on.
             upgraded = {name for name, beat in self._beats.items() if beat.is_serving is not None}
             self._log.may_share_entries = self._others <= upgraded
-            lapse = partial(self._next_lapse, time.monotonic() - since_s >= LISTEN_S)
+            has_listened = time.monotonic() - since_s >= LISTEN_S
+            lapse = partial(self._next_lapse, has_listened, listening_since)
             if lapse(self._log.book):
                 await self._log.commit(lapse)
             await asyncio.sleep(LOOK_EVERY_S)
 
-    def _next_lapse(self, has_listened: bool, book: Book) -> AlarmEvent | None:
-        """A gateway that is gone cannot end its own `no_records`."""
+    def _next_lapse(self, has_listened: bool, since: float, book: Book) -> AlarmEvent | None:
+        """A gateway that is gone cannot end its own `no_records`, nor one that it may have posted
+        under its reserved id and never logged."""
         now_s = round(self._feed.clock.now_s())
-        for alarm in book.active():
+        reserved = (
+            no_records(alarm_id, name, round(since), f"{name} {GONE}")
+            for name, alarm_id in self._log.notes.reserved.items()
+            if alarm_id not in book.alarms
+        )
+        for alarm in *book.active(), *reserved:
             if alarm.gateway is not None and alarm.gateway != self._name:
                 beat = self._beats.get(alarm.gateway)
                 unheard_s = now_s - max(alarm.raised_at, beat.at if beat else 0)

@@ -123,7 +123,8 @@ class AlarmService:
             return alarm_event("acknowledged", now_s, seen)
 
         await self.log.refresh()
-        await self.log.commit(propose)
+        # A gateway that starts later must not judge earlier records again, as acknowledged.
+        await self.log.commit(propose, self._judged_sequence)
         logged = (event.alarm for event in reversed(self.log.history))
         return self.log.book.alarms.get(alarm_id) or next(
             (alarm for alarm in logged if alarm.id == alarm_id), None
@@ -152,11 +153,16 @@ class AlarmService:
         def own_thresholds() -> Notes | None:
             return None if self._has_agreed_thresholds() else Notes(thresholds=self._thresholds)
 
+        def own_progress() -> Notes | None:
+            """What it has judged by the old thresholds is not to be judged again by the new."""
+            return Notes() if self._judged_sequence > self.log.book.judged_sequence else None
+
         await self._feed.started.wait()
         await insist(self.log.refresh)
         await insist(partial(self.log.note, own_thresholds))
         while True:
             await self._judge_records()
+            await insist(partial(self.log.note, own_progress, self._judged_sequence))
             self._thresholds = self.log.notes.thresholds or {}
             log.info("judging by another gateway's newer settings: %s", self._thresholds)
             self._judge = Judge(settings_of(self._thresholds), self._names)

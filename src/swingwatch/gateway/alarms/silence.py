@@ -75,9 +75,8 @@ class SilenceAlarm:
                     f"No records are reaching {self._gateway} in time, so it cannot see the grid."
                 )
                 text += f" {lapse.problem}" if lapse.problem else ""
-                alarm = self._new_alarm(
-                    self._unused(self._reserved or self._new_id(now_s)), now_s, text
-                )
+                alarm_id = self._unused(self._reserved or self._new_id(now_s))
+                alarm = no_records(alarm_id, self._gateway, now_s, text)
                 await self._add(alarm_event("raised", now_s, alarm))
             elif not was_late and alarm is not None and lasted_s >= CLEAR_AFTER_S:
                 await self._add(ended("cleared", alarm, now_s))
@@ -127,17 +126,6 @@ class SilenceAlarm:
             alarm_id += "+"
         return alarm_id
 
-    def _new_alarm(self, alarm_id: str, now_s: int, text: str) -> Alarm:
-        return Alarm(
-            id=alarm_id,
-            kind="no_records",
-            level="alert",
-            text=text,
-            gateway=self._gateway,
-            raised_at=now_s,
-            changed_at=now_s,
-        )
-
     async def _keep_logging(self) -> None:
         while True:
             await asyncio.sleep(TICK_S)
@@ -159,7 +147,7 @@ class SilenceAlarm:
         if held:
             text = f"{self._gateway} has records again. It has lost its disk,"
             text += " so it cannot say since when it had none."
-            await self._add(ended("cleared", self._new_alarm(held, now_s, text), now_s))
+            await self._add(ended("cleared", no_records(held, self._gateway, now_s, text), now_s))
             return
         async with self._saving:
             self._reserved = self._unused(self._reserved or self._new_id(now_s))
@@ -183,6 +171,18 @@ class SilenceAlarm:
         # The webhook may have had it before the acknowledgement, and must have it again after that.
         alarm = replace(known, changed_at=event.at, ended_at=event.alarm.ended_at)
         return replace(event, id=event.id + AMENDED, alarm=alarm)
+
+
+def no_records(alarm_id: str, gateway: str, at: int, text: str) -> Alarm:
+    return Alarm(
+        id=alarm_id,
+        kind="no_records",
+        level="alert",
+        text=text,
+        gateway=gateway,
+        raised_at=at,
+        changed_at=at,
+    )
 
 
 def _read(path: Path, kind: type[Saved]) -> Saved | None:

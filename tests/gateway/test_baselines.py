@@ -158,3 +158,14 @@ def test_a_named_band_goes_by_its_least_damped_mode_in_every_figure():
     damping = history.damping_pct
     assert {damping.latest, *damping.median, *damping.usual} == {5.6}
     assert (history.frequency_hz.latest, history.latest_start) == (0.52, MONTH[-1])
+
+
+async def test_gw51_one_stray_estimate_does_not_stand_for_a_band(rig):
+    rig.config.gateway.modes = [NamedMode(name="North", from_hz=0.35, to_hz=0.55)]
+    an_hour_ago(rig)
+    rig.publish(mode(0.43, 5.8), count=100)
+    rig.publish(mode(0.43, 5.8), mode(0.53, 2.9))
+    await rig.start(0)
+    await rig.settled()
+    (found,) = (await read(rig, "/v1/baselines"))["modes"]
+    assert found["series"]["window"]["damping_pct"]["least"] == [5.8]

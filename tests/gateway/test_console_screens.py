@@ -153,6 +153,15 @@ async def test_cn19_an_emergency_that_nobody_saw_is_listed_at_its_gravest(rig, p
     assert "54 MW" in await text_of(page, ".alarm.ended")
 
 
+async def test_gw50_an_ended_alarm_does_not_give_a_milder_figure_as_its_gravest(rig, page):
+    await rig.start(0)
+    for damping in (4.2, 3.3, 8):
+        rig.publish(mode(damping=damping), count=40)
+    await page.goto(f"{rig.urls[0]}/#alarms")
+    said = await text_of(page, ".alarm.ended")
+    assert "3.3%" in said or ("gravest" not in said and "may have been worse" in said), said
+
+
 async def test_cn20_the_headline_gives_the_age_of_a_figure_that_is_a_minute_old(rig, page):
     await rig.start(0)
     rig.publish(mode(damping=2.0), count=5)

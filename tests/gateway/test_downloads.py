@@ -72,3 +72,14 @@ async def test_temporary_files_leave_room_on_the_disk(rig, monkeypatch):
         assert refusal.status == 507 and "shorter span" in refusal.json["error"]
         assert (await rig.get(path.format(10, kind))).status == 200
     assert (await rig.get(path.format(600, "c37"))).status == 200
+
+
+async def test_gw52_with_no_temporary_folder_only_the_formats_that_need_one_fail(rig, monkeypatch):
+    def all_are_full():
+        raise FileNotFoundError("No usable temporary directory found")
+
+    rig.stores.runs_of, rig.stores.check = tone, lambda *_: asyncio.sleep(0, [])
+    await rig.start(0)
+    monkeypatch.setattr("tempfile.gettempdir", all_are_full)
+    path = "/v1/areas/0/samples?from=0&to=5&format="
+    assert [(await rig.get(path + kind)).status for kind in ("c37", "csv")] == [200, 507]

@@ -6,7 +6,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import AsyncGenerator, Iterator, Mapping
-from contextlib import aclosing, closing, contextmanager
+from contextlib import aclosing, closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from socket import IPPROTO_TCP
 
@@ -63,12 +63,14 @@ class _Spool(Scratch):
 
     def write(self, content: bytes) -> int:
         taken = sum(each.size for each in list(self._all))  # it runs in a thread
-        if taken + 2 * len(content) > shutil.disk_usage(tempfile.gettempdir()).free:
-            raise Problem(507, NEEDS_ROOM)
-        return super().write(content)
+        with suppress(OSError):  # a full disk may leave no usable folder at all
+            if taken + 2 * len(content) <= shutil.disk_usage(tempfile.gettempdir()).free:
+                return super().write(content)
+        raise Problem(507, NEEDS_ROOM)
 
     def close(self) -> None:
-        self._file.close()
+        if self.size:
+            self._file.close()
 
 
 @dataclass

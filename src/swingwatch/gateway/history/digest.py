@@ -37,6 +37,8 @@ BIN_HZ = SAME_SWING_HZ / 6
 SERIES: tuple[Series, ...] = get_args(Series)
 FIGURES = ("frequency_hz", "damping_pct", "amplitude_mhz")
 # One mode in one period and one series, by the medians of its certified readings.
+# So few estimates, in a period in which another mode had so many, are no mode of their own.
+STRAY_ESTIMATES, BUSY_ESTIMATES = 2, 30
 READING = np.dtype([("start", "<i8"), ("series", "u1"), *((name, "<f4") for name in FIGURES)])
 
 Readings = NDArray[np.void]
@@ -171,6 +173,8 @@ def _readings_of(start: int, briefs: list[_Brief]) -> Readings:
         if modes := sorted(mode for each in briefs if each.series == series for mode in each.modes):
             figures = np.array(modes)
             peaks = np.split(figures, troughs_in(figures[:, 0]))
+            is_busy = max(map(len, peaks)) >= BUSY_ESTIMATES
+            peaks = [peak for peak in peaks if len(peak) > STRAY_ESTIMATES or not is_busy]
             rows += [(start, index, *np.median(peak, axis=0)) for peak in peaks]
     return np.array(rows, READING)
 

@@ -5,7 +5,8 @@ import os
 import tempfile
 import weakref
 from collections.abc import Hashable, Iterable
-from typing import Any, Literal, NamedTuple
+from functools import cached_property
+from typing import Any, BinaryIO, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -14,9 +15,13 @@ from numpy.typing import DTypeLike, NDArray
 class Scratch:
     def __init__(self) -> None:
         self.size = 0
-        self._file = tempfile.TemporaryFile()  # noqa: SIM115  (it lives as long as this object)
         self._purpose: Hashable = None
-        weakref.finalize(self, self._file.close)
+
+    @cached_property
+    def _file(self) -> BinaryIO:
+        file = tempfile.TemporaryFile()  # noqa: SIM115  (it lives as long as this object)
+        weakref.finalize(self, file.close)
+        return file
 
     def write(self, content: bytes) -> int:
         self.size += self._file.write(content)

@@ -45,14 +45,14 @@ function shelveBandButton({ frequency_hz: hz }) {
   return el("p", { key: "shelve" }, el("button", { onclick }, `Shelve ${fromHz} to ${toHz} Hz for ${SHELVED_S / 3600} h`), " A large swing there will still alarm.");
 }
 
-// An alarm that has ended is shown at its gravest, and one that is up with the age of its figures.
+// An alarm that has ended is shown as it was logged at its highest level, and one that is up with the age of its figures.
 function wordsOf(alarm, { overview, roster }) {
   const { gravest } = alarm;
   const ageS = overview.swings.find((swing) => swing.alarm === alarm.id)?.figures_age_s;
   if (!gravest) return ageS == null ? alarm.text : `${alarm.text} These figures are ${age(ageS)} old.`;
   const others = alarm.sources_named.filter((area) => !gravest.source_areas.includes(area));
   const sources = others.length ? ` Named as its source at another time: ${others.map(roster.name).join(", ")}.` : "";
-  return `At its gravest, ${gravest.level} at ${clockTime(gravest.changed_at)}: ${gravest.text}${sources}`;
+  return `Logged as ${gravest.level} at ${clockTime(gravest.changed_at)}: ${gravest.text}${sources} Later figures may have been worse.`;
 }
 
 let advisedId = null;

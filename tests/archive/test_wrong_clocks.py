@@ -66,7 +66,7 @@ async def test_samples_are_taken_again_after_the_sensors_were_ahead_with_the_clo
 async def test_a_longer_retention_does_not_bring_expired_ranges_back(rig):
     rig.origin_s -= 2700
     rig.start()
-    await rig.store(2950, 3000, step_s=50)  # or the stores may take the backlog for a stop
+    rig.feed(2950, 3000, step_s=50)  # or the stores may take the backlog for a stop
     await rig.store(0, 2950, step_s=50)
     for retention_s in (600, DAY_S):
         await rig.stop()

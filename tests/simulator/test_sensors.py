@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from swingwatch.arrays import RATE_HZ
 from swingwatch.config import Stream
 from swingwatch.errors import UserError
+from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.net.addresses import free_port
 from swingwatch.nodes.sensors import SensorServer
 from swingwatch.phasor.buffer import SampleBuffer
@@ -162,6 +163,27 @@ def test_a_recordings_voltages_and_currents_reach_the_area(tmp_path):
     for quantity in ("mw", "mvar", "voltage_kv"):
         np.testing.assert_allclose(getattr(played, quantity), getattr(recorded, quantity), 1e-5)
     np.testing.assert_allclose(np.sin(played.angle_rad - recorded.angle_rad), 0, atol=1e-5)
+
+
+@pytest.mark.parametrize("others", [{}, {"Mvar": 50}, {"VM (kV)": 200, "VA (deg)": 10}])
+def test_in76_power_without_its_phasors_reaches_the_area(tmp_path, others):
+    times_s = np.arange(600) / RATE_HZ
+    hz, mw = (60 + np.sin(3 * times_s) / 99).round(3), np.where(times_s % 4 < 2, 110, -12)
+    columns = {"F": hz, "MW": mw} | {name: level + hz - 60 for name, level in others.items()}
+    head = "time" + "".join(f",North {name}" for name in columns)
+    table = np.column_stack([times_s, *columns.values()])
+    np.savetxt(tmp_path / "a.csv", table, "%.5f", ",", header=head, comments="")
+    recording = open_recording([tmp_path / "a.csv"])
+    save_simulation(tmp_path, Scenario(), 1, 0, ORIGIN_S, recording)
+    simulation, buffer = load_simulation(tmp_path), SampleBuffer(60)
+    layout, frames = simulation.layout(0), simulation.frames(0, ORIGIN_S, ORIGIN_S + 20)
+    configuration = encode_configuration(layout.configuration)
+    buffer.add(RawRun("a", configuration, ORIGIN_S + 20, frames, layout.stamps_s(frames)))
+    played, recorded = buffer.terminals(ORIGIN_S, ORIGIN_S + 20), recording.terminals(0, 0, 20)
+    assert np.isfinite(recorded.mw).mean() > 0.9
+    known = np.isfinite(recorded.mw)
+    np.testing.assert_allclose(played.mw[known], recorded.mw[known], 1e-4)
+    assert energy_flows(played, [0.25])[0].flows == ()  # a stand-in names no source
 
 
 def test_a_grid_saved_without_its_lines_strengths_is_built_again(tmp_path):

@@ -18,6 +18,7 @@ if TYPE_CHECKING:  # its readers are slow to import
     from swingwatch.phasor.recording import Recording
 
 UNPACK_S = 600
+STAND_IN_KV = 100
 FREQUENCIES, TERMINALS, NAMES = "area-{}.npy", "terminals-{}.npy", "names-{}.json"
 
 
@@ -41,7 +42,14 @@ def unpack(recording: "Recording", folder: Path) -> None:
 def _readings(recording: "Recording", area: int, start_s: float, end_s: float) -> Floats:
     read = recording.terminals(area, start_s, end_s)
     assert read is not None
-    return np.array([read.mw, read.mvar, read.voltage_kv, read.angle_rad])
+    readings = np.array([read.mw, read.mvar, read.voltage_kv, read.angle_rad])
+    # Frames carry power only as phasors, so what a table of MW lacks needs a stand-in. Its angle
+    # turns faster than any grid's, and so gives neither a frequency nor a flow of energy.
+    lacking = np.isnan(readings).all(axis=2)
+    _, no_mvar, no_voltage, _ = lacking = lacking & ~lacking[0]
+    readings[1, no_mvar], readings[2, no_voltage] = 0, STAND_IN_KV
+    readings[3, lacking.any(axis=0)] = (np.arange(readings.shape[2]) % 4 - 1.5) * np.pi / 2
+    return readings
 
 
 def _write(path: Path, read: Callable[[float, float], Floats], start_s: int, end_s: int) -> None:

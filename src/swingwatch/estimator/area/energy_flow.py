@@ -22,6 +22,7 @@ from swingwatch.estimator.tuning.sources import JUMP, RECENT_CYCLES, RECENT_SHAR
 
 # Where a swing's noise is read, in cycles a span above it. Below it lies the common fall.
 NOISE_BINS = 3, 5, 7, 9, 11
+FASTEST_RAD = 1.05  # a sample, or 5 Hz off nominal. An angle that turns faster is no measurement
 # A swing's waves: a level and the swing over the whole span, then the same and the noise lately.
 _BINS = np.array([0, 0, 0, 0, *NOISE_BINS])
 _IS_RECENT, _IS_LEVEL = np.arange(len(_BINS)) >= 2, np.isin(range(len(_BINS)), [0, 2])
@@ -83,6 +84,7 @@ def _steps(terminals: Terminals) -> Floats:
     known = np.isfinite(steps[:-1].sum(0))
     turns = np.where(known, steps[2], 0)
     turns -= 2 * np.pi * np.rint(turns / (2 * np.pi))
+    known &= np.abs(turns) < FASTEST_RAD
     turning = np.abs(turns - _mean(turns, known))
     known &= turning <= JUMP * _mean(turning, known)
     steps[2], steps[-1] = turns, 1

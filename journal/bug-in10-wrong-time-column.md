@@ -10,4 +10,4 @@
 
 **Test.** `test_in10_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`, the seeded mix in `tests/phasor/test_mixed_forms.py`.
 
-**Cost.** None was seen. Evenness is judged from the first 100 rows.
+**Cost.** It passed over a file's only clock for a time error, until IN73. Evenness is judged from the first 100 rows.

@@ -10,4 +10,4 @@
 
 **Test.** `test_in11_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`, the seeded mix in `tests/phasor/test_mixed_forms.py`.
 
-**Cost.** None was seen.
+**Cost.** It read `F1 MW` and `Tie MW` as frequencies, until IN65 and IN68 narrowed it.

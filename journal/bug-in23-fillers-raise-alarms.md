@@ -10,4 +10,4 @@
 
 **Test.** `test_in23_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`, the seeded mix in `tests/phasor/test_mixed_forms.py`.
 
-**Cost.** A true value of exactly −999 or 9999 is lost. A filler that is not nines stays if it only begins or ends the file.
+**Cost.** It took a pulsing load for fillers, until IN66 narrowed which values count. A true value of exactly −999 or 9999 is lost. A filler that is not nines stays if it only begins or ends the file.

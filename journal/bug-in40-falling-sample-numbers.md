@@ -10,4 +10,4 @@
 
 **Test.** `test_in40_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
 
-**Cost.** None was seen. A table with neither times nor numbers cannot show its direction.
+**Cost.** It reversed a file that began with a countdown, until IN75. A table with neither times nor numbers cannot show its direction.

@@ -10,4 +10,4 @@
 
 **Test.** `test_in5_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`, the seeded mix in `tests/phasor/test_mixed_forms.py`.
 
-**Cost.** The overlap is read once more. Exports of one station at different rates may still count as two, and stations that agree throughout their overlap count as one.
+**Cost.** The overlap is read once more. It split copies that were not at 30 rows a second, until IN67. Exports of one station at different rates may still count as two, and stations that agree throughout their overlap count as one.

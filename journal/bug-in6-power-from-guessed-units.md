@@ -10,4 +10,4 @@
 
 **Test.** `test_in6_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
 
-**Cost.** Small radians against a reference bus need `--unit rad`, and small amperes need `(A)`. Secondary volts without a unit cannot be told from kV.
+**Cost.** Small radians against a reference bus need `--unit rad`, and small amperes need `(A)`. Volts without a unit cannot be told from kV, which multiplies a power by 1,000. IN71 says which are now doubted, and which are left.

@@ -10,4 +10,4 @@
 
 **Test.** `test_in7_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
 
-**Cost.** None was seen.
+**Cost.** Phases under other names gave a wrong power, until IN70.

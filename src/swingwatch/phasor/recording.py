@@ -5,7 +5,7 @@ import logging
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -59,6 +59,12 @@ class Recording:
         for path, source in sources:
             sensors.add(path, source)
             self._summaries[source.summary][path] = None
+        _check_date_order({source for row in sensors.rows for source, _ in row.parts})
+        if split := [row.station for row in sensors.rows if row.station != row.sensor.station]:
+            log.warning(
+                "%d stations differ from one of the same name in another file, and count apart: %s",
+                *(len(split), some_of(split)),
+            )
         areas = _group(sensors.rows, area_map)
         self.area_names = dict(zip(_area_ids(list(areas)), areas, strict=True))
         self.area_ids = sorted(self.area_names)
@@ -171,6 +177,21 @@ def open_recording(
 
     mapping = read_map(area_map) if area_map else None
     return Recording(read_files(paths, hints or Hints()), mapping)
+
+
+def _check_date_order(sources: Collection[SensorSource]) -> None:
+    """A guess at 12/03/2024 must not part files that the other order joins."""
+
+    def stretch_count(order: str) -> int:
+        shifts_s = ((s, s.other_order[1] * (s.other_order[0] == order)) for s in sources)
+        return len(joined((a + by_s, b + by_s) for s, by_s in shifts_s for a, b in s.spans))
+
+    for order in sorted({source.other_order[0] for source in sources} - {""}):
+        if stretch_count(order) < stretch_count(""):
+            raise UserError(
+                f"some dates read both ways, and the files join only with the {order} first:"
+                " give --day-first or --month-first"
+            )
 
 
 def _count(start_s: float, end_s: float) -> int:

@@ -6,12 +6,14 @@ from collections.abc import Sequence
 import numpy as np
 import pandas as pd
 
+from swingwatch.arrays import UNIX_TIMES_S, Floats
 from swingwatch.phasor.readers.labels import is_near, read_label
 from swingwatch.phasor.readers.source import BadFile, Hints
 from swingwatch.phasor.readers.stamps import TimeColumn, numbers
 
 Cells = Sequence[str]
 UNEVENNESS = 0.02  # of the mean step. Rounding to milliseconds causes less
+SHORTEST_STEP_S = 0.003  # between a PMU's frames
 
 _ARRIVAL = re.compile(r"receiv|recv|arriv|logged|insert|ingest|(?<![a-z])rx", re.IGNORECASE)
 _TIME_WORD = re.compile(
@@ -54,13 +56,29 @@ def most_even(clocks: dict[int, tuple[str, Cells]]) -> int:
     return best if unevenness[best] < unevenness[order[0]] - UNEVENNESS else order[0]
 
 
-def _unevenness(heading: str, cells: Cells) -> float:
-    """NaN if the cells do not show the step."""
+def keeps_pace(column: tuple[str, Cells], arrivals: tuple[str, Cells]) -> bool:
+    """Whether numbers run as a clock does, which a time error or a duration does not."""
+    own_s, arrived_s = _seconds(*column), _seconds(*arrivals)
+    if not (len(own_s) and len(arrived_s)) or own_s[0] >= UNIX_TIMES_S.start:
+        return True
+    steps_s = np.diff(own_s)
+    runs = abs(np.sign(steps_s).sum()) >= 0.8 * np.count_nonzero(steps_s)
+    # Many stations' rows may share a time, but then they arrive together too.
+    least_s = min(len(own_s) * SHORTEST_STEP_S, np.ptp(arrived_s) / 2 - 0.1)
+    return bool(runs and np.ptp(own_s) >= least_s)
+
+
+def _seconds(heading: str, cells: Cells) -> Floats:
     try:
         times_s = TimeColumn(heading, own := pd.Series(cells), Hints()).readings(own)[0]
     except BadFile:
-        return np.nan
-    steps_s = np.diff(np.unique(times_s[np.isfinite(times_s)]))
+        return np.empty(0)
+    return np.asarray(times_s[np.isfinite(times_s)])
+
+
+def _unevenness(heading: str, cells: Cells) -> float:
+    """NaN if the cells do not show the step."""
+    steps_s = np.diff(np.unique(_seconds(heading, cells)))
     if len(steps_s) < 4 or np.median(steps_s) > 0.11:
         return np.nan
     return float(np.abs(steps_s - np.median(steps_s)).mean() / steps_s.mean())

@@ -40,6 +40,7 @@ from swingwatch.phasor.readers.survey import Column
 DEAD_HZ = 0, 65.536  # what PMUs without a signal report
 SAME_GRID_HZ = 0.02  # between the medians of two frequencies
 APART_HZ = 0.5  # an island seldom stays further from the rest
+ROUGH_HZ = 0.1  # between surveyed rows
 SYMBOLS = "PQSUVI"  # of other quantities, as in Ash_P
 _MARK = re.compile(r"\w|\d+")  # that tells stations apart, as in PMU A
 
@@ -134,7 +135,8 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
         if names[label.name] > max(0.9 * len(mains), 1):  # a name that all share is no station's
             station = f"{station or 'station'} {seen[label.name]}"
         own = terminals.pop(label.station, {})  # a station's first sensor has them all
-        sensor = Sensor(station, f"{label.name} {seen[label.name]}", main.digest, tuple(own))
+        channel, step_hz = f"{label.name} {seen[label.name]}", main.step * main.scale
+        sensor = Sensor(station, channel, main.digest, tuple(own), step_hz if frequencies else 0)
         angle = angles[label.station] if frequencies else main
         wirings.append(Wiring(sensor, main, angle, list(own.values())))
     units += [f"{quantity} flags" for quantity in FLAGS for _ in by_quantity[quantity]]
@@ -196,7 +198,9 @@ def _check_apart(columns: list[Column]) -> None:
         return
     usual = min(columns, key=lambda column: abs(math.remainder(column.typical, 10)))
     for column in columns:
-        if max(column.smallest - usual.largest, usual.smallest - column.largest) > APART_HZ:
+        nearest_hz = max(column.smallest - usual.largest, usual.smallest - column.largest)
+        is_rough = column.move > ROUGH_HZ + usual.move  # its extremes then say nothing
+        if (abs(column.typical - usual.typical) if is_rough else nearest_hz) > APART_HZ:
             raise BadFile(
                 f"{shown(column.label.name)} stays near {column.typical:.1f}, far from"
                 f" {shown(usual.label.name)}: give --unit hz if it is an island's frequency, or add"

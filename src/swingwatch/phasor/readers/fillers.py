@@ -10,31 +10,45 @@ from swingwatch.phasor.power import SPIKE_SAMPLES
 # No measurement rests on one of these, so they are missing wherever they stand.
 NINES = [-999, -999.9, -999.99, -9999.9, -9999.99]
 NINES += [sign * (10**digits - 1) for sign in (1, -1) for digits in range(4, 10)]
+_LIMITS = 2**15 - 1, 2**15, 2**16 - 1, 2**31 - 1, 2**31, 2**32 - 1  # of integers, at any scale
+# A rounded power may rest on any value, as a load does that is switched. These may fill in.
+STOCK = [0, -1, -99, -99.9, -99.99, 999, 999.9, 999.99, 9999.9, 9999.99]
+STOCK += [sign * limit / 10**n for sign in (1, -1) for limit in _LIMITS for n in range(4)]
 FAR_SPREADS = 10  # from the other values of its column
 FAR_STEPS = 5  # of the steps just before and after its run
 
 
-def filler_among(values: Floats) -> float:
+def may_fill(values: Floats, usual: Floats | float, quantity: str) -> Flags:
+    """Whether each is a stock value or out of all proportion. A frequency is never switched."""
+    is_frequency = quantity in ("", "frequency", "speed")
+    is_huge = ((values <= -1000) | (values >= 10_000)) & (np.abs(values) > 2 * usual)
+    return np.asarray(np.isin(values, STOCK) | is_huge | is_frequency)
+
+
+def least_step(values: Floats) -> float:
+    return float(np.diff(np.unique(values[np.isfinite(values)])).min(initial=math.inf))
+
+
+def filler_among(values: Floats, quantity: str) -> float:
     """The value that keeps coming back, far from all others, in rows from all over. Or NaN.
 
-    One that only begins or ends the file may be a simulator's steady state, or a unit that is off.
+    A small one that only begins or ends the file may be a simulator's steady state, or a unit that
+    is off.
     """
     distinct, counts = np.unique(values, return_counts=True)
-    if len(distinct) < 10 or counts.max() < 3:
+    if len(distinct) < 2 or counts.max() < 3:
         return math.nan
-    at = np.flatnonzero(values == (filler := distinct[counts.argmax()]))
-    if at[-1] - at[0] == len(at) - 1 and (at[0] == 0 or at[-1] == len(values) - 1):
+    counts *= may_fill(distinct, np.quantile(np.abs(values[values != 0]), 0.1), quantity)
+    at = np.flatnonzero(values == (filler := float(distinct[counts.argmax()])))
+    is_an_end = at[-1] - at[0] == len(at) - 1 and (at[0] == 0 or at[-1] == len(values) - 1)
+    if counts.max() < 3 or (is_an_end and abs(filler) < 999):
         return math.nan
     others = np.delete(values, at)
-    low, high = np.quantile(others, [0.1, 0.9])
-    return (
-        float(filler)
-        if np.abs(others - filler).min() > FAR_SPREADS * (high - low) > 0
-        else math.nan
-    )
+    spread = max(np.ptp(np.quantile(others, [0.1, 0.9])), least_step(others))
+    return filler if np.abs(others - filler).min() > FAR_SPREADS * spread else math.nan
 
 
-def filled_runs(values: Floats) -> Flags:
+def filled_runs(values: Floats, quantity: str) -> Flags:
     """The runs of one exact value that the signal jumps into, and then back out of."""
     found, known = np.zeros(len(values), np.bool_), np.flatnonzero(np.isfinite(values))
     starts = np.flatnonzero(np.diff(values[known], prepend=np.nan) != 0)
@@ -45,6 +59,7 @@ def filled_runs(values: Floats) -> Flags:
     first, second, into, out, third, last = (steps[at:][: len(levels)] for at in range(6))
     usual = np.abs([first, second, third, last]).max(axis=0)
     jumps = (into * out < 0) & (np.minimum(np.abs(into), np.abs(out)) > FAR_STEPS * usual)
+    jumps &= may_fill(levels, np.maximum(np.abs(levels - into), np.abs(levels + out)), quantity)
     jumps &= (sizes > SPIKE_SAMPLES) | (levels % 1 == 0)  # a spike is mended later
     # A signal that never repeats another value does not rest on exactly zero, even amid a swing.
     is_fine = np.mean(sizes[levels != 0] > 1) < 0.01

@@ -9,7 +9,7 @@ import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import Floats
-from swingwatch.phasor.readers.clocks import is_arrival, likeliest, most_even
+from swingwatch.phasor.readers.clocks import is_arrival, keeps_pace, likeliest, most_even
 from swingwatch.phasor.readers.labels import FLAGS, Label, is_near, is_type, is_unit, read_label
 from swingwatch.phasor.readers.source import BadFile, NoRecording, shown
 from swingwatch.phasor.readers.stamps import numbers
@@ -34,6 +34,11 @@ _TAG_NAME = re.compile(
     re.IGNORECASE,
 )
 _COUNT_NAME = re.compile(r"(?:sample|index|row)(?:[ _]?(?:no\.?|num|number))?", re.IGNORECASE)
+_RISING_NAME = re.compile(
+    r"(?:sample|index|row|frame|record|seq|sequence|unnamed:)?"
+    r"[ _]?(?:no\.?|nr|n|num|number|id|#|0)?",
+    re.IGNORECASE,
+)
 _VALUE_NAME = re.compile(r"_?(?:values?|val|reading|data)(?:[ _.]?\d+)?", re.IGNORECASE)
 _CAPTION = re.compile(r"(?:signal |channel )?(?:name|station|signal|type|units?|description)s?")
 
@@ -114,6 +119,11 @@ def read_layout(sheet: Sheet, rate: float | None) -> SheetLayout:
         counts_rows = len(set(leading[leading % 1 == 0])) == len(data)
         times = [[0]] * counts_rows
     heads = _header_rows(above, times[0][-1] if times else 0)
+    if counts_rows and step < 0 and heads and not _RISING_NAME.fullmatch(heading := heads[0][0]):
+        raise BadFile(
+            f"{shown(heading)} counts down: head it 'sample' if the newest row comes first,"
+            " and remove it if the oldest does"
+        )
     timed = {column for columns in times for column in columns}
     headings = heads[-1] if heads else [""] * len(firsts)
     units = [c for c, cell in enumerate(headings) if cell.lower() in ("unit", "units", "uom")]
@@ -262,8 +272,14 @@ def _time_columns(above: Rows, data: Rows, firsts: Sequence[str]) -> list[list[i
     named = likeliest(
         {c: ([row[c] for row in above[-4:]], [row[c] for row in data]) for c in named}
     )
-    if named and all(is_arrival(headings[c]) for c in clocks):
-        clocks = [] if any(not is_arrival(headings[c]) for c in named) else clocks
+    if clocks and all(is_arrival(headings[c]) for c in clocks):
+        cells = {c: (headings[c], [row[c] for row in data]) for c in (clocks[0], *named)}
+        named = [
+            c
+            for c in named
+            if not is_arrival(headings[c]) and keeps_pace(cells[c], cells[clocks[0]])
+        ]
+        clocks = [] if named else clocks
     found = clocks or [c for c in dates if ":" in firsts[c]] or named
     groups: list[list[int]] = []
     for column in found:

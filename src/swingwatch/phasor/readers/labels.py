@@ -18,6 +18,7 @@ _WORDS = {
         "|[vi]1?[ _.:]*[ri]|d[ _]?f(?:req)?(?:[ _/]?dt)?"
         "|rocof|digitals?|digi|analogs?|alog|oth|term[ _]?id|time[ _]?code|id|index|row|sample"
         "|time[ _]?zone|tz|remarks?|comments?|notes?|description|frac_?sec"
+        "|latitude|longitude"
         "|(?:nominal|rated|base)[ _]?freq(?:uency)?|f_?nom|(?:frame|data|sampl(?:e|ing))[ _]?rate"
         "|(?:rotor|load)[ _]angle|(?:real|imag|imaginary)[ _.]*(?:voltage|current)"
     ),
@@ -44,7 +45,8 @@ _PATTERNS = [
     )
     for quantity, words in _WORDS.items()
 ]
-_FREQUENCY_FIRST = [pattern for quantity, pattern in _PATTERNS if quantity == "frequency"][-1]
+_FREQUENCY_FIRST = re.compile(f"^(?:frq|freq|frequency)[{_SEPARATORS}]", re.I)  # F1 is a feeder
+_POWER_UNIT = re.compile(r"(?<![a-z])(?:mw|mvar)(?![a-z\d])", re.IGNORECASE)  # it names no place
 COMPONENT_WORDS = re.compile(
     r"(?<![a-z])(?:(pos|neg|zero)(?:itive|ative)?[ _.-]*seq(?:uence)?"
     r"|phase[ _.-]?([abc])(?![a-z]))",
@@ -145,6 +147,7 @@ def as_values_show(labels: dict[int, Label], levels: Mapping[int, float]) -> dic
 
     A station's other quantities may be near 50 or 60 too, so it must have no other column.
     """
+    labels = _with_phase_r(labels)
     owners = Counter(label.station for label in labels.values())
     stations = {label.station for label in labels.values() if label.quantity == "frequency"}
 
@@ -156,13 +159,30 @@ def as_values_show(labels: dict[int, Label], levels: Mapping[int, float]) -> dic
         if is_near(level) and _FREQUENCY_FIRST.match(stem) and not is_type(label.station):
             own = _from_name(label.name, stem, "", [("frequency", _FREQUENCY_FIRST)])
             is_part = parent_of(own.station, stations) in stations
-            return label if is_part else own
+            return label if is_part or parent_of(label.station, stations) in stations else own
         is_alone = owners[label.station] == 1 and parent_of(label.station, stations) not in stations
         is_setting = label.quantity == "other" and not level % 1  # such as a nominal frequency
         is_place = is_near(level, MIXED_BAND_HZ) and is_alone and not is_setting
         return Label(label.name, stem, "") if is_place else label
 
     return {column: shown_by(label, levels[column]) for column, label in labels.items()}
+
+
+def _with_phase_r(labels: dict[int, Label]) -> dict[int, Label]:
+    """IR is a real part, unless it has an angle too. Then it is a phase, as IS and IT are."""
+    others = {
+        column: (stem, UNITS[label.unit][0])
+        for column, label in labels.items()
+        if label.quantity == "other"
+        and label.unit in UNITS
+        and (stem := _UNIT_IN_NAME.sub("", _stem(label.name))).endswith("R")
+    }
+    polar = {stem for stem, quantity in others.values() if quantity == "angle"}
+    return labels | {
+        column: replace(labels[column], station=stem, quantity=quantity)
+        for column, (stem, quantity) in others.items()
+        if stem in polar
+    }
 
 
 def _component(stem: str) -> str:
@@ -183,7 +203,7 @@ def _from_name(
         if match := pattern.search(stem):
             station = _PHASOR_PART.sub("-P", pattern.sub("", stem, 1).strip(_SEPARATORS))
             station = f"station {station}" if station.isdigit() and not match.start() else station
-            return Label(name, station, quantity, unit, not unit)
+            return Label(name, station, quantity, unit, not (unit or _POWER_UNIT.search(match[0])))
     return Label(name, stem, "", unit)
 
 

@@ -16,9 +16,16 @@ SPELLINGS = {"v": "V", "kv": "kV", "a": "A", "amp": "A", "ka": "kA", "hz": "Hz",
 PREFERRED = "1", "", "a", "b", "c", "2", "0"  # components; the best first
 IN_PHASE, NOISE = PREFERRED[:3], PREFERRED[-2:]  # on a balanced line
 LEAST_AMPERES = 30  # if all currents are smaller, they may be kA or per unit
+LOW_VOLTS = 100, 110, 120, 230, 240, 277, 347, 400, 480  # 277 may be a 500 kV line's kV too
+MOST_KV = 550
 SLOPE_ROWS, SLOPE_COLUMNS, SLOPE_SPAN = 20_000, 5, 4
 
 _CURRENT_MARK = re.compile(r"(?<![A-Za-z])I[1ABC](?=$|[WXYSTUZ]?PM)")
+_BETWEEN_PHASES = re.compile(
+    r"(?<![a-z\d])(?:(?:[vu]|voltage|phase)[ _]?(?:ab|bc|ca|rs|ry|yb|l-?l|l[123][-_]?l?[123])"
+    r"|u(?:12|23|31)|(?:line|phase)[ -]to[ -](?:line|phase))(?:m|mag)?(?![a-z\d])",
+    re.IGNORECASE,
+)
 
 Parts = dict[str, Column]  # of one terminal, by quantity
 
@@ -92,7 +99,8 @@ def set_units(
             unit, is_sure = "a", are_amperes
         else:
             unit = "v" if column.largest > 2000 else "kv" if column.largest > 2 else "pu"
-            is_sure = True
+            may_be_volts = any(abs(column.typical / volts - 1) < 0.06 for volts in LOW_VOLTS)
+            is_sure = unit != "kv" or not (may_be_volts or column.typical > MOST_KV)
         column.label = replace(column.label, unit=unit)
         doubtful |= set() if is_sure else {column}
     words = []
@@ -172,7 +180,7 @@ def voltages_and_terminals(
     if names := [column.label.name for column in columns if column in unsure]:
         log.warning(
             "%s: left out the power of phasors that are per unit, or whose unit is unclear: %s;"
-            " put the unit in the heading, as in '(deg)' or '(kA)'",
+            " put the unit in the heading, as in '(deg)', '(kV)' or '(kA)'",
             *(name, some_of(names)),
         )
     used = {c for own in terminals.values() for parts in own.values() for c in parts.values()}
@@ -183,7 +191,8 @@ def voltages_and_terminals(
     ]
     if unused and not unsure:
         log.warning(
-            "%s: left out %d currents and powers that make no terminal: %s",
+            "%s: left out %d currents and powers that make no terminal: %s; a current needs its"
+            " angle, and a phase-to-neutral voltage",
             name,
             len(unused),
             some_of(unused),
@@ -217,13 +226,16 @@ def _terminals(columns: list[Column], voltages: list[Phasor]) -> list[tuple[str,
 
     def with_voltage(owner: str, components: tuple[str, ...], **own: Column | None) -> Parts:
         fitting = [voltage for voltage in voltages if voltage.component in components]
-        fitting.sort(key=lambda voltage: _line(voltage.first.label.station) != _line(owner))
+        if "current" in own:
+            fitting = [v for v in fitting if not _BETWEEN_PHASES.search(v.first.label.name)]
+        fitting.sort(key=lambda voltage: not _are_alike(voltage.first.label.station, owner))
         own["voltage"] = next(filter(None, (voltage.magnitude for voltage in fitting)), None)
         own["angle"] = next(filter(None, (voltage.angle for voltage in fitting)), None)
         return {quantity: column for quantity, column in own.items() if column}
 
     lines: dict[str, tuple[str, Parts]] = {}
-    for current in sorted(_paired(columns, "current", "current_angle"), key=lambda c: c.rank):
+    currents = _first_phases(_paired(columns, "current", "current_angle"))
+    for current in sorted(currents, key=lambda c: c.rank):
         owner = current.first.label.station
         components: tuple[str, ...] = (
             IN_PHASE if current.component in IN_PHASE else (current.component,)
@@ -247,6 +259,35 @@ def _terminals(columns: list[Column], voltages: list[Phasor]) -> list[tuple[str,
             powers.setdefault(owner, lines.pop(line, ("", {}))[1] | own)
     order = {column.label.station: -at for at, column in enumerate(reversed(columns))}
     return sorted([*lines.values(), *powers.items()], key=lambda line: order[line[0]])
+
+
+def _first_phases(currents: list[Phasor]) -> list[Phasor]:
+    """IL1 to IL3, or IR to IT, are one line's phases if their angles are 120 degrees apart."""
+    alike: dict[tuple[str, str], list[Phasor]] = defaultdict(list)
+    for current in (current for current in currents if current.angle):
+        for at in range(len(name := current.first.label.station)):
+            alike[name[:at], name[at + 1 :]].append(current)
+    trios = (own[:3] for own in alike.values() if len(own) > 2 and not own[0].component)
+    later = {current for trio in trios if _are_balanced(trio) for current in trio[1:]}
+    return [current for current in currents if current not in later]
+
+
+def _are_balanced(trio: list[Phasor]) -> bool:
+    """Three angles that are 120 degrees apart cancel out, and no others do."""
+    angles = [phasor.angle for phasor in trio if phasor.angle]
+    times_s = angles[0].series.times_s[:SLOPE_ROWS]
+    total = np.zeros(len(times_s), np.complex128)
+    for angle in angles:
+        span = math.floor(times_s[0]), math.floor(times_s[-1]) + 1
+        own_s, (values,) = angle.series.between([angle.place], *span)
+        total += np.exp(1j * angle.scale * np.r_[values, np.nan][np.searchsorted(own_s, times_s)])
+    return bool(np.mean(np.abs(total) < 0.6) > np.mean(np.abs(total) >= 0.6))
+
+
+def _are_alike(voltage: str, current: str) -> bool:
+    """Whether their names are those of one line or phase, as Ash:UL2 and Ash:IL2 are."""
+    as_current = re.sub("(?<![A-Za-z])[UV](?=_?(?:L[123]|[RSTY])$)", "I", voltage)
+    return _line(as_current) == _line(current)
 
 
 def _without_pq(owner: str) -> str:

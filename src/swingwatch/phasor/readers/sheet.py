@@ -11,7 +11,15 @@ from swingwatch.arrays import UNIX_TIMES_S, Flags, Floats, Ints
 from swingwatch.phasor.readers.columns import useful_columns
 from swingwatch.phasor.readers.fillers import NINES
 from swingwatch.phasor.readers.flags import StatusCells, word_code
-from swingwatch.phasor.readers.header import Block, Sheet, level_of, read_layout, tagged
+from swingwatch.phasor.readers.header import (
+    HEAD_ROWS,
+    Block,
+    Rows,
+    Sheet,
+    level_of,
+    read_layout,
+    tagged,
+)
 from swingwatch.phasor.readers.labels import FLAGS, MAINS, as_values_show, is_near
 from swingwatch.phasor.readers.scratch import Matrix, Scratch
 from swingwatch.phasor.readers.source import (
@@ -54,7 +62,9 @@ class SheetReader:
         self._labels, self._notes = useful_columns(labels)
         if not layout.blocks[0].time_columns and not hints.rate:
             is_labelled = any(label.quantity in MAINS for label in labels.values())
-            refusal = BadFile if is_labelled or any(map(is_near, levels)) else NoRecording
+            is_near_hz = any(is_near(levels[column]) for column in self._labels)
+            may_be_one = is_labelled or (is_near_hz and not _lists_names(sheet.first))
+            refusal = BadFile if may_be_one and len(sheet.first) > HEAD_ROWS / 2 else NoRecording
             raise refusal("no column holds times: name one 'time', or give --rate")
         self._places = {column: place for place, column in enumerate(self._labels)}
         first = pd.DataFrame(np.array(sheet.first, object), dtype=object)
@@ -98,7 +108,11 @@ class SheetReader:
             columns += self._columns(block, tag, matrix, np.hstack(found.pop((block, tag))), code)
         doubts = {doubt: 0 for times in self._blocks.values() if times for doubt in times.doubts}
         zones = {zone for times in self._blocks.values() if times for zone in times.zones}
-        return tables(self._name, station, columns, self._hints, [*self._notes, *doubts], zones)
+        notes = list(dict.fromkeys([*self._notes, *doubts]))
+        sources = tables(self._name, station, columns, self._hints, notes, zones)
+        for source in sources:
+            source.other_order = max(t.other_order if t else ("", 0) for t in self._blocks.values())
+        return sources
 
     def _columns(
         self, block: Block, tag: str, matrix: Matrix, readings: Floats, status_code: str
@@ -120,6 +134,8 @@ class SheetReader:
             times_s = (np.arange(len(rows)) if tag else rows) / rate
             if is_falling(np.unwrap(readings[1][readings[1] >= 0], period=60)):
                 times_s = times_s[-1] - times_s
+        if times_s[0] > times_s[-1] and is_falling(times_s):
+            self._notes.append("the rows are taken as newest first")
         labels = {self._places[c]: self._labels[c] for c in block.columns if c in self._labels}
         # One terminal's own file names it better than a column with its number does.
         if len(self._tags) > 1 or (tag and not tag.isdigit()):
@@ -198,6 +214,12 @@ class SheetReader:
             if count > most.get(what, count):
                 raise BadFile(f"{self._examples[what]} ({count} {what} are like it)")
             log.warning("%s: left out %d %s; %s", self._name, count, what, self._examples[what])
+
+
+def _lists_names(rows: Rows) -> bool:
+    """Whether each row has a name of its own, as in a list of stations."""
+    columns = zip(*rows, strict=True)
+    return any(len({c for c in cells if c[:1].isalpha()}) > 0.9 * len(rows) for cells in columns)
 
 
 def _minutes(cells: pd.Series) -> Floats:

@@ -69,6 +69,7 @@ class Sensor:
     channel: str
     digest: bytes = b""  # of all its values, where the reader saw them vary
     terminals: tuple[str, ...] = ()  # the line ends and units whose power it meters
+    step_hz: float = 0  # to which its values are rounded, where the reader saw that
 
 
 class SensorSource:
@@ -78,10 +79,15 @@ class SensorSource:
     spans: list[Span]  # the stretches that have samples, in order
     summary: str  # how it was understood: channels, units, rate
     zones: frozenset[tzinfo] = frozenset()  # in which the file wrote its times, if it says
+    other_order: tuple[str, float] = "", 0  # if a date's was guessed: the other, and its shift in s
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         """[row, sample] in absolute Hz at RATE_HZ, NaN where missing."""
         raise NotImplementedError
+
+    def as_written(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats | None:
+        """[row, sample] in Hz over whole seconds, before resampling, if it has them so."""
+        return None
 
     def terminals(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         """[MW, Mvar, kV or rad; each terminal of these rows; sample]. Only if they have any."""

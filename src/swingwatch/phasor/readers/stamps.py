@@ -18,10 +18,14 @@ _STAMP = re.compile(
     re.IGNORECASE | re.ASCII | re.VERBOSE,
 )
 _IN_HEADING = re.compile(
-    rf"(?<![A-Za-z])(?=((?:UTC|GMT) ?[-+][\d:]+|[-+]\d\d:\d\d|[A-Z][A-Za-z]+(?:/[A-Z][\w-]+)+"
+    rf"(?<![A-Za-z])(?=((?i:UTC|GMT) ?[-+][\d:]+|[-+]\d\d:\d\d|[A-Z][A-Za-z]+(?:/[A-Z][\w-]+)+"
     rf"|{'|'.join(ZONE_HOURS)})(?![A-Za-z]))"
 )
-_UNCLEAR_ZONE = re.compile(r"[(\[](?!DST)([A-Z]{1,2}[SD]T|[ECMP]T|MES?Z)[)\]]")
+_UNCLEAR_ZONE = re.compile(
+    r"(?<=[(\[])(?!DST)(?:[A-Z]{1,2}[SD]T|[ECMP]T|MES?Z)(?=[)\]])"
+    r"|(?i:\b(?:\w+ (?:standard|daylight|summer)|eastern|central|mountain|pacific|european) time"
+    r"|(?<=[(\[])(?:eastern|central|mountain|pacific)(?=[)\]]))"
+)
 _NEGATIVE = re.compile(r"^(?:\N{MINUS SIGN}(.*)|\((.*)\)|(.*\d)-)$")
 _YEAR_LAST = re.compile(r"(\d\d?)[-/.](\d\d?)[-/.]\d{2,4}\b")
 _UNIT = re.compile(r"(?<![a-z])(?:(ms|msec|millis\w*)|(us|µs|micros\w*)|(ns|nanos\w*))(?![a-z])")
@@ -87,6 +91,7 @@ class TimeColumn:
         self._unclear_zone = "".join(_UNCLEAR_ZONE.findall(heading)[:1])
         self.zones: set[tzinfo] = set()
         self._day_first = hints.day_first
+        self.other_order = "", 0.0
         self._days: dict[tuple[str, str], float] = {}  # a number for each date and zone, or NaN
 
     def readings(self, cells: pd.Series) -> Floats:
@@ -147,8 +152,7 @@ class TimeColumn:
         return np.asarray(times_s)
 
     def _midnight_s(self, date: str) -> float:
-        day_first = bool(_YEAR_LAST.match(date)) and self._is_day_first(date)
-        return float(pd.to_datetime([date], dayfirst=day_first, format="mixed")[0].timestamp())
+        return _day_s(date, bool(_YEAR_LAST.match(date)) and self._is_day_first(date))
 
     def _is_day_first(self, date: str) -> bool:
         """A number over 12 is a day. Failing that, days change sooner than months."""
@@ -163,6 +167,10 @@ class TimeColumn:
                 self._day_first = "/" not in date
                 order, other = ("day", "month") if self._day_first else ("month", "day")
                 self.doubts[f"{date} is read {order} first (--{other}-first)"] = None
+                guessed, swapped = (
+                    _day_s(date, first) for first in (order == "day", other == "day")
+                )
+                self.other_order = other, swapped - guessed
         return self._day_first
 
     def _in_utc(self, local_s: Floats, written: str) -> Floats:
@@ -181,6 +189,10 @@ class TimeColumn:
                 " give their offset, as in --timezone UTC-05:00"
             ) from None
         return np.asarray(local_s + (in_utc - local).total_seconds()[::order])
+
+
+def _day_s(date: str, day_first: bool) -> float:
+    return float(pd.to_datetime([date], dayfirst=day_first, format="mixed")[0].timestamp())
 
 
 def _numeric_form(heading: str, first: Floats) -> tuple[float, float]:

@@ -14,7 +14,7 @@ from swingwatch.arrays import UNIX_TIMES_S, Floats
 from swingwatch.phasor.frequency import deviation_from_angle, in_absolute_hz
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
 from swingwatch.phasor.readers.columns import Wiring, nominal_of, quality_code, wire
-from swingwatch.phasor.readers.fillers import filled_runs
+from swingwatch.phasor.readers.fillers import filled_runs, may_fill
 from swingwatch.phasor.readers.flags import OPC_GOOD, opc_in_doubt, ruled_out
 from swingwatch.phasor.readers.labels import as_values_show
 from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span, printable, shown
@@ -33,6 +33,7 @@ from swingwatch.phasor.readers.timeline import (
 from swingwatch.phasor.resample import columns_of
 
 MARGIN_S = 2  # read on each side of a span, for the filter and for rounded stamps
+OUTAGE_S = 600  # how far a run of fillers is followed beyond a span, to see both its ends
 
 log = logging.getLogger(__name__)
 
@@ -139,6 +140,12 @@ class Table(SensorSource):
             angle_rad = self._read([w.angle for w in wirings], start_s, end_s)
         return in_absolute_hz(frequency_hz, angle_rad, rate)[:, columns_of(start_s, end_s)]
 
+    def as_written(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats | None:
+        wirings = [self._wirings[row] for row in rows]
+        if wirings[0].main is wirings[0].angle:
+            return None
+        return self._read([w.main for w in wirings], start_s, end_s)
+
     def terminals(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         """Voltages are phase to neutral, as C37.118 has them."""
         terminals = [parts for row in rows for parts in self._wirings[row].terminals]
@@ -181,7 +188,18 @@ class Table(SensorSource):
         return found[: len(columns)]
 
     def _clear_fillers(self, column: Column, times_s: Floats, values: Floats) -> None:
-        if (is_filler := filled_runs(values) | (values == column.filler)).any():
+        is_filler = filled_runs(values, quantity := column.label.quantity)
+        ends = values[: self._grid.rate], values[-self._grid.rate :]
+        resting = np.array([end[0] for end in ends if len(end) and (end == end[0]).all()])
+        resting = resting[
+            np.abs(np.abs(resting) - column.typical) > max(column.move, 5 * column.step)
+        ]
+        if column.digest and len(resting) and may_fill(resting, column.typical, quantity).any():
+            span = math.floor(times_s[0]) - OUTAGE_S, math.ceil(times_s[-1]) + OUTAGE_S
+            wider_s, (wider,) = column.series.between([column.place], *span)
+            first = np.searchsorted(wider_s, times_s[0])
+            is_filler = filled_runs(wider, quantity)[first:][: len(values)]
+        if (is_filler := is_filler | (values == column.filler)).any():
             if not self._has_fillers:
                 first = is_filler.argmax()
                 log.warning(

@@ -1,0 +1,13 @@
+# IN67: overlapping exports of one station became two stations
+
+**Found by** the model that tested the third set of fixes to the readers.
+
+**How it showed.** Two files at 25, 50 or 60 rows a second that differed in rounding, or in 5% of their rows, gave 12 areas for 6. A ringdown of 18 mHz read 11.
+
+**Cause.** The fix for IN5 compared resampled values, which hide the step of rounding and spread each absent row over its neighbours. It also knew only two steps.
+
+**Fix.** The step comes from the table's own values, up to 10 mHz. Where resampled values differ, two tables of one rate are compared again as they were written. A warning names the stations that are split.
+
+**Test.** `test_in67_*` in `tests/phasor/test_doubtful_tables.py`.
+
+**Cost.** Files that differ are read once more. Two stations of one name count as one if they agree within their rounding, which may now be 10 mHz. Copies at different rates, or in a capture, are still compared after resampling, so many absent rows can split them, with the warning.

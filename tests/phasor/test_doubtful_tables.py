@@ -1,0 +1,217 @@
+"""Ordinary tables that a guess must leave alone, and doubtful ones that it must not settle."""
+
+from zipfile import ZipFile
+
+import numpy as np
+import pandas as pd
+import pytest
+from support.forms import EPOCH, STATIONS, SWING_HZ, T, metered, stamps, wide, write_csv
+from support.recordings import all_samples
+
+from swingwatch.errors import UserError
+from swingwatch.offline.study import Options, Study
+
+HZ, COUNT = 60 + SWING_HZ, np.arange(len(T))
+WIDE = dict(zip(STATIONS, HZ, strict=True))
+LABELLED = {f"{name} Freq": hz for name, hz in WIDE.items()}
+NOISE = np.random.default_rng(0).standard_normal((3, len(T)))
+OWN = metered(2, offset_deg=0)
+
+
+def read(*given, **options):
+    return Study(given, Options(**options)).recording
+
+
+def assert_holds(recording, hz=HZ, start_s=0):
+    np.testing.assert_allclose(all_samples(recording, start_s, 60), hz, rtol=0, atol=1e-5)
+
+
+def with_power(columns):
+    return read({"time": T, "Ash F": OWN["f"]} | columns)
+
+
+@pytest.mark.parametrize("heading", ["F1 MW", "F1_IM", "F1 Current", "F7_IM", "F_1_VA"])
+def test_in65_a_feeder_is_no_frequency(heading):
+    feeders = {f"F{n} Freq": hz for n, hz in enumerate(HZ, 1)}
+    assert_holds(read({"time": T} | feeders | {heading: 58.5 + NOISE[0] / 10}))
+
+
+@pytest.mark.parametrize(("off_mw", "decimals"), [(12, 0), (2.4, 1), (60, 0), (-40, 0), (300, 0)])
+def test_in66_a_load_that_rests_on_one_level_is_no_filler(off_mw, decimals):
+    mw = np.where((T % 2 < 1) | (T < 20), 110 + NOISE[0], off_mw).round(decimals)
+    np.testing.assert_allclose(with_power({"Ash MW": mw}).terminals(0, 0, 60).mw[0], mw, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("rate", "steps_hz", "loss"),
+    [
+        (50, (1e-4, 1e-6), 0),
+        (60, (1e-3, 1e-4), 0),
+        (25, (1e-6, 1e-6), 0.05),
+        (30, (1e-2, 1e-4), 0),
+        (30, (2e-4, 3.3e-4), 0),
+    ],
+)
+def test_in67_overlapping_exports_are_one_station(tmp_path, caplog, rate, steps_hz, loss):
+    rng = np.random.default_rng(0)
+    hz = HZ + rng.normal(0, 5e-4, HZ.shape)
+
+    def export(name, hz, rows, step_hz):
+        rows = rows & (rng.random(len(T)) >= loss)
+        hz = np.rint(hz[:, rows] / step_hz) * step_hz
+        return wide(tmp_path / f"{name}.csv", time=COUNT[rows] / rate, hz=hz)
+
+    early = export("a", hz, COUNT < 1200, steps_hz[0])
+    assert len(read(early, export("b", hz, COUNT > 700, steps_hz[1])).area_ids) == 6
+    assert "count apart" not in caplog.text
+    assert len(read(early, export("c", 120 - hz, COUNT > 700, steps_hz[1])).area_ids) > 6
+    assert "count apart" in caplog.text
+
+
+@pytest.mark.parametrize("heading", ["Tie MW", "Tie_Mvar", "MW Tie"])
+@pytest.mark.parametrize("others", [WIDE, LABELLED], ids=["bare", "labelled"])
+def test_in68_a_unit_of_power_names_no_place(heading, others):
+    assert_holds(read({"time": T} | others | {heading: 60 + 0.3 * np.sin(7 * T)}))
+
+
+def test_in68_noise_does_not_bring_a_far_column_near():
+    with pytest.raises(UserError, match=r"'Tie'.*--unit hz"):
+        read({"time": T} | WIDE | {"Tie": 59 + 0.3 * NOISE[0]})
+    assert len(read({"time": T} | WIDE | {"Oak": 60 + 0.3 * NOISE[0]}).area_ids) == 7
+
+
+@pytest.mark.parametrize("filler", [0, -1, -32768, -3276.8, 65535, -5000, 1e6])
+@pytest.mark.parametrize("noise_mw", [0.3, 20])
+def test_in69_long_fillers_in_a_rounded_column(filler, noise_mw):
+    is_lost = (abs(T - 15) < 4) | (abs(T - 41) < 3)
+    mw = (400 + noise_mw * np.sin(T) + NOISE[0] / 3).round()
+    recording = with_power({"Ash MW": np.where(is_lost, filler, mw)})
+    found = np.concatenate([recording.terminals(0, s, s + 2).mw[0] for s in range(0, 60, 2)])
+    np.testing.assert_allclose(found, np.where(is_lost, np.nan, mw), atol=1)
+
+
+def phasors(names, letter, unit, size=1, first_deg=0):
+    return {
+        f"Ash:{name} ({part})": values
+        for n, name in enumerate(names.split())
+        for part, values in (
+            (unit, size * OWN[f"{letter}m"]),
+            ("deg", OWN[f"{letter}a"] + first_deg - 120 * n),
+        )
+    }
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        phasors("UL1 UL2 UL3", "v", "V") | phasors("IL1 IL2 IL3", "i", "A"),
+        phasors("UL1N UL2N UL3N", "v", "V") | phasors("IL1 IL2 IL3", "i", "A"),
+        phasors("UR US UT", "v", "V") | phasors("IR IS IT", "i", "A"),
+        phasors("VR VY VB", "v", "V") | phasors("IR IY IB", "i", "A"),
+        phasors("U_L1 U_L2 U_L3", "v", "V") | phasors("I_L1 I_L2 I_L3", "i", "A"),
+        phasors("V1", "v", "V") | phasors("IL1 IL2 IL3", "i", "A"),
+        phasors("UL1 UL2 UL3", "v", "V") | phasors("IL2", "i", "A", first_deg=-120),
+        phasors("VAB", "v", "V", 3**0.5, 30) | phasors("VA", "v", "V") | phasors("IA", "i", "A"),
+    ],
+)
+def test_in70_phases_under_other_names_give_their_power_once(columns):
+    found = with_power(columns).terminals(0, 0, 60)
+    np.testing.assert_allclose([found.mw, found.mvar], [[OWN["mw"]], [OWN["mvar"]]], atol=0.3)
+
+
+def test_in70_lines_named_like_phases_stay_lines():
+    lines = phasors("IL1", "i", "A") | phasors("IL2", "i", "A") | phasors("IL3", "i", "A", 1, 180)
+    assert len(with_power(phasors("V1", "v", "V") | lines).terminal_names(0)) == 3
+
+
+@pytest.mark.parametrize("names", ["VAB", "VAB VBC VCA", "U12 U23 U31", "UL1L2"])
+def test_in70_a_voltage_between_phases_gives_no_power(names, caplog):
+    columns = phasors(names, "v", "V", 3**0.5, 30) | phasors("IA IB IC", "i", "A")
+    assert not with_power(columns).terminal_names(0) and "phase-to-neutral" in caplog.text
+
+
+@pytest.mark.parametrize("size", [120, 230, 277, 690])
+def test_in71_a_low_voltage_needs_its_unit(size, caplog):
+    rest = {"Ash VA (deg)": OWN["va"], "Ash IM": OWN["im"], "Ash IA (deg)": OWN["ia"]}
+    voltage = size * OWN["vm"] / 132_800
+    assert not with_power({"Ash VM": voltage} | rest).terminal_names(0)
+    assert "'Ash VM'" in caplog.text
+    assert with_power({"Ash VM (V)": voltage} | rest).terminal_names(0)
+    assert with_power({"Ash VM": OWN["vm"] / 1000} | rest).terminal_names(0)
+
+
+def dated(path, start, rows=slice(None), form="%d/%m/%Y"):
+    times = pd.Timestamp(start) + pd.to_timedelta(T, unit="s")
+    return wide(path, time=times.strftime(f"{form} %H:%M:%S.%f")[rows], hz=HZ[:, rows])
+
+
+@pytest.mark.parametrize(
+    ("start", "later_form"),
+    [
+        ("2024-03-12 23:59:30", "%d/%m/%Y"),
+        ("2024-03-10 23:59:30", "%d/%m/%Y"),
+        ("2024-03-05 10:00:00", "%Y-%m-%d"),
+    ],
+)
+def test_in72_a_guessed_date_does_not_part_files(tmp_path, start, later_form):
+    paths = dated(tmp_path / "a.csv", start, T < 30), tmp_path / "b.csv"
+    dated(paths[1], start, T >= 30, later_form)
+    with pytest.raises(UserError, match="--day-first"):
+        read(*paths)
+    assert len(read(*paths, day_first=True).spans) == 1
+    american = [dated(paths[n], start, (T >= 30) == n, "%m/%d/%Y") for n in (0, 1)]
+    assert len(read(*american).spans) == 1
+
+
+def test_in72_zones_that_are_spelled_out(tmp_path):
+    def start_s(zone, **options):
+        path = wide(tmp_path / "a.csv", time=stamps(T), heading=f"Time ({zone})")
+        return round(read(path, **options).start_s - EPOCH)
+
+    for zone in ("Eastern Standard Time", "Pacific Time", "Central European Time", "Eastern"):
+        with pytest.raises(UserError, match="--timezone"):
+            start_s(zone)
+    assert start_s("Eastern Standard Time", timezone="EST") == 5 * 3600
+    assert (start_s("utc+1"), start_s("Coordinated Universal Time")) == (-3600, 0)
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        {"Time Error": 1 + T / 3000},
+        {"Processing time (ms)": 40 + 9 * NOISE[0]},
+        {"Trip time (ms)": 0},
+    ],
+)
+def test_in73_the_only_clock_may_be_one_of_arrival(other):
+    assert_holds(read({"Logged at": stamps(T)} | other | LABELLED), start_s=EPOCH)
+    assert_holds(read({"Logged at": stamps(T // 2 * 2), "time": T} | LABELLED))
+
+
+@pytest.mark.parametrize(
+    ("head", "name", "count"),
+    [("station,latitude", "Bus ", 40), ("station,y", "Bus ", 400), ("id,latitude", "", 400)],
+)
+def test_in74_a_list_of_northern_stations_in_a_zip_file(tmp_path, caplog, head, name, count):
+    rows = "".join(f"{name}{n * n + 7},{48 + n / count:.14f},500\n" for n in range(count))
+    with ZipFile(path := tmp_path / "a.zip", "w") as bundle:
+        bundle.write(wide(tmp_path / "a.csv"), "a.csv")
+        bundle.writestr("stations.csv", f"{head},kV\n{rows}")
+    assert_holds(read(path))
+    assert "left out 'stations.csv'" in caplog.text
+    with ZipFile(path, "a") as bundle:
+        bundle.write(write_csv(tmp_path / "b.csv", {"Oak": HZ[0], "Yew": HZ[1]}), "b.csv")
+    with pytest.raises(UserError, match=r"b\.csv.*--rate"):
+        read(path)
+
+
+def test_in75_only_a_sample_number_turns_the_rows_round():
+    with pytest.raises(UserError, match=r"'Remaining' counts down.*'sample'"):
+        read({"Remaining": COUNT[::-1]} | WIDE, rate=30)
+    assert_holds(read({"Remaining": COUNT} | WIDE, rate=30))
+    for heading in ("Frame", "Record no.", "n"):
+        recording = read(
+            pd.DataFrame({heading: COUNT} | WIDE)[::-1].reset_index(drop=True), rate=30
+        )
+        assert_holds(recording)
+        assert "newest first" in recording.describe()[0]

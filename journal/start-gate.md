@@ -136,7 +136,13 @@ Nothing is lost, so the head gets no mark of a loss.
 
 ### Disks that etcd cannot start on
 
-Such a disk reports no log, and so counts as the bad one. If that leaves too few for a plan, its keeper reports the log again after 3 s, under a new stay. That is an ordinary arrival at the gate, so the first proof holds.
+After three failed starts, the keeper finds out whether its copy is at fault. It is if the volume had room and could be written at each failure, and etcd starts on an empty folder beside it.
+
+- **A copy that is at fault** reports no log, and counts as the bad disk. If it had begun to rejoin, etcd may refuse it as removed. Its point is then no earlier than the end of its log.
+- **Any other copy** may be sound, so it must not use up the bad disk. It reports its log, and is never a starter. A plan is made only if the best log that can start is at or past it.
+  M is then the first of all the logs, as step 1 needs. The same holds for a last voter.
+
+If there is no plan, the keeper offers to start again after 3 s, under a new stay. That is an ordinary arrival at the gate, so the first proof holds.
 
 ## What the obvious version would have got wrong
 

@@ -122,3 +122,16 @@ def test_the_last_voter_starts_alone_only_if_it_reaches_where_the_others_left():
     five = {"a": short, "b": long, "c": empty, "d": rejoining((1, 2)), "e": rejoining((1, 2))}
     assert list(gate.decide(five, 5).starters) == ["b"]
     assert isinstance(gate.decide(five | {"e": empty}, 5), str)
+
+
+def test_a_sound_log_that_cannot_start_is_passed_over_only_for_one_as_advanced():
+    for committed, logs in histories():
+        disks = dict(zip("abc", logs, strict=True))
+        for full in (name for name in disks if disks[name]):
+            reports = {name: waiting(log) for name, log in disks.items()}
+            reports[full].is_failing = True
+            if not isinstance(plan := decide(reports), str):
+                assert full not in plan.starters
+                assert not can_elect_a_leader_without(committed, map(disks.get, plan.starters))
+            elif all(logs):
+                assert all(rank(disks[full]) > rank(disks[n]) for n in disks if n != full)

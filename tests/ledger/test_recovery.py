@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import errno
 import shutil
 
 import pytest
@@ -17,6 +18,7 @@ from support.ledger import (
 
 from swingwatch.config import NodeContext, save_config
 from swingwatch.errors import UserError
+from swingwatch.files import write_durably
 from swingwatch.ledger import members
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Fenced
@@ -184,26 +186,86 @@ def etcd_that_exits(folder, monkeypatch, condition):
     monkeypatch.setattr("support.ledger.find_etcd", lambda: program)
 
 
-async def test_two_sound_members_start_without_one_whose_disk_is_full(tmp_path, monkeypatch):
+def hindrance(tmp_path, monkeypatch, cause="full"):
+    """A file whose presence keeps etcd from starting on A, whose copy is sound."""
     full, has_room = tmp_path / "full", Disk.has_room
 
     def has_room_elsewhere(disk, *arguments, **options):
-        is_full = disk.folder.name == A and full.exists()
+        is_full = cause == "full" and disk.folder.name == A and full.exists()
         return not is_full and has_room(disk, *arguments, **options)
 
     monkeypatch.setattr(Disk, "has_room", has_room_elsewhere)
     etcd_that_exits(tmp_path, monkeypatch, f'[ "$1" = --name={A} -a -e "{full}" ]')
+    return full
+
+
+@pytest.mark.parametrize("is_rekeyed", [False, True])
+async def test_two_sound_members_start_without_one_whose_disk_is_full(
+    tmp_path, monkeypatch, is_rekeyed
+):
+    def write_if_there_is_room(path, content):
+        if path.parent.name == A and full.exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_durably(path, content)
+
+    full = hindrance(tmp_path, monkeypatch)
+    monkeypatch.setattr("swingwatch.ledger.process.write_durably", write_if_there_is_room)
     async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
         await append_refusals(ledger, 5)
         await cluster.stop(C)
         head = await append_refusals(ledger, 5)
         await cluster.stop(A, B)
         full.touch()
+        if is_rekeyed:
+            cluster.config.revoked.append("1f")
         cluster.start(A, B, C)
         await cluster.voting(B, C)
         assert await ledger.verify_chain() == head
         full.unlink()
         await cluster.voting()
+
+
+@pytest.mark.parametrize("cause", ["full", "unknown"])
+async def test_a_sound_copy_that_cannot_start_is_not_passed_over_for_an_old_one(
+    tmp_path, monkeypatch, cause
+):
+    async def waits_or_serves():
+        said = cluster.keepers[B].report.problem if B in cluster.keepers else ""
+        return "may hold records" in said or await has_quorum(ledger.etcd, cluster.config.named(B))
+
+    hindered = hindrance(tmp_path, monkeypatch, cause)
+    async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 5)
+        await cluster.stop(C)
+        shutil.copytree(folder := cluster.context(B).data_dir, tmp_path / "old")
+        head = await append_refusals(ledger, 5)
+        await cluster.stop(A, B)
+        cluster.wipe(B)
+        (tmp_path / "old").rename(folder)
+        hindered.touch()
+        cluster.start(A, B, C)
+        await eventually(waits_or_serves)
+        hindered.unlink()
+        await cluster.voting(B, C)
+        assert await ledger.verify_chain() == head
+
+
+async def test_a_removed_member_whose_log_has_grown_rejoins_beside_a_full_disk(
+    tmp_path, monkeypatch
+):
+    full = hindrance(tmp_path, monkeypatch)
+    async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
+        disk = Disk(cluster.context(C))
+        disk.note_left(disk.inspect()[0])
+        await append_refusals(ledger, 5)
+        await cluster.stop(C)
+        await members.remove_identities(ledger.etcd, *map(cluster.config.named, (B, C)), [])
+        head = await append_refusals(ledger, 5)
+        await cluster.stop(A, B)
+        full.touch()
+        cluster.start(A, B, C)
+        await cluster.voting(B, C)
+        assert await ledger.verify_chain() == head
 
 
 async def test_a_learner_that_dies_of_the_leaders_copy_gets_another(tmp_path, monkeypatch):

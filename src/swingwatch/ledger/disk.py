@@ -1,6 +1,7 @@
 """One member's folder."""
 
 import hashlib
+import os
 import shutil
 from contextlib import suppress
 from pathlib import Path
@@ -36,6 +37,7 @@ class Disk:
         self._left = folder / "left"  # the log's end when this member gave up its vote
         self._proved = self.etcd / "proved"  # marks a learner's copy that may have been promoted
         self._draft = folder / ".restoring"
+        self.trial = folder / ".trial"  # for an empty etcd, which shows whether any can start here
         self.restored = self.etcd / "restored"  # marks a disk made from a backup, until it starts
         self.alone = self.etcd / "alone"  # marks the only voter, from then or from a recovery on
         # It is outside the data, so that it outlasts a volume that is lost or not mounted.
@@ -61,14 +63,18 @@ class Disk:
             return read_log_end(self._set_aside) if self.is_mid_join() else None
         return None
 
-    def left_at(self) -> LogEnd | None:
-        """Once it has begun to rejoin: no later entry can have been committed by its vote."""
+    def left_at(self, *, is_refused: bool = False) -> LogEnd | None:
+        """Once it has begun to rejoin: no later entry can have been committed by its vote.
+
+        A log that has grown since is a voter's again, unless etcd refuses it as removed.
+        """
         with suppress(OSError):
             if content := checked(read_at_most(self._left, NEWEST_BYTES)):
                 left = msgspec.msgpack.decode(content, type=LogEnd)
                 if self.is_mid_join() and not self._proved.exists():
                     return left
-                if (own := read_log_end(self.etcd)) and (self.is_mid_join() or own <= left):
+                own = read_log_end(self.etcd)
+                if own and (self.is_mid_join() or is_refused or own <= left):
                     return max(left, own)
         return None
 
@@ -126,6 +132,10 @@ class Disk:
         for folder in (self.etcd, self._set_aside) if counting_copies else ():
             room_bytes += sum(path.stat().st_blocks * 512 for path in folder.rglob("*"))
         return room_bytes >= ROOM_BYTES + database_bytes
+
+    def is_writable(self) -> bool:
+        paths = (self.etcd, *self.etcd.rglob("*"))
+        return self.has_room() and all(os.access(path, os.W_OK) for path in paths)
 
     def lack_of_room(self) -> str:
         return f"the disk that holds {self.folder} is full"

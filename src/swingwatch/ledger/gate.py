@@ -40,7 +40,9 @@ class Report(Struct, kw_only=True):
     log: LogEnd | None = None  # as of this stay; None if empty, damaged or half-way through a join
     set_aside: LogEnd | None = None  # of the copy that last voted, if it is half-way through a join
     left_at: LogEnd | None = None  # once it has begun to rejoin: it has voted for no later entry
-    is_failing: bool = False  # the disk has a copy, but that cannot be read or etcd cannot start
+    # The disk has a copy, but that cannot be read or etcd cannot start. If it gives a log even so,
+    # the copy may be sound, as on a full volume.
+    is_failing: bool = False
     has_history: bool = False  # the disk, its mark or the stores show that there has been a ledger
     is_empty: bool = False  # the disk itself does not
     is_restored: bool = False  # from a backup, by an operator who accepted the loss
@@ -75,11 +77,16 @@ def decide(
     is_new = all(not each.has_history or (found and each.is_empty) for each in reports.values())
     if everyone_is_here and is_new:
         return StartPlan("found", stays)
-    logs = {name: report.log for name, report in sorted(reports.items()) if report.log}
+    failing = [name for name in stays if reports[name].is_failing]
+    logs = {name: r.log for name, r in sorted(reports.items()) if r.log and name not in failing}
     quorum = size // 2 + 1
     if starters := _most_advanced(logs, quorum):
+        if ahead := _ahead_of(logs[starters[0]], reports):
+            return (
+                f"etcd cannot start on {' and '.join(ahead)}, which may hold records that the "
+                "others lack, and is tried again. Make room there, or mend what stops it"
+            )
         return StartPlan("restart", {name: stays[name] for name in starters})
-    failing = [name for name in stays if reports[name].is_failing]
     holders = [name for name in stays if reports[name].log or reports[name].set_aside]
     alone = [name for name in logs if reports[name].is_alone]
     rivals = logs if alone else holders  # a copy is set aside only for a ledger that has it all
@@ -90,7 +97,8 @@ def decide(
     if everyone_is_here and recover_from in holders:
         return StartPlan("recover", {recover_from: stays[recover_from]})
     if failing:
-        return _advice_on(failing, others=list(logs), quorum=quorum)
+        refused = sum(not reports[name].log for name in failing)
+        return _advice_on(failing, others=list(logs) if refused >= quorum else [])
     too_few = f"fewer than {quorum} disks hold the ledger ({', '.join(holders) or 'none'})"
     if len(holders) >= quorum:
         too_few = f"{' and '.join(holders)} hold different ledgers, or have not finished a rejoin"
@@ -102,24 +110,32 @@ def decide(
     )
 
 
+def _ahead_of(best: LogEnd, reports: Mapping[str, Report]) -> list[str]:
+    return sorted(
+        n for n, r in reports.items() if r.log and r.log.cluster == best.cluster and r.log > best
+    )
+
+
 def _last_voter(reports: Mapping[str, Report], size: int) -> str | None:
     """The disk that has every entry, if only one is bad and the others had given up their votes."""
     left = [report.left_at for report in reports.values() if report.left_at and not report.log]
     if not left or len({end.cluster for end in left}) > 1:
         return None
     logs = [
-        (r.log, name) for name, r in reports.items() if r.log and r.log.cluster == left[0].cluster
+        (r.log, not r.is_failing, name)
+        for name, r in reports.items()
+        if r.log and r.log.cluster == left[0].cluster
     ]
     if not logs or len(logs) + len(left) < size - 1:
         return None
-    best, name = max(logs)
-    return name if best >= max(left) else None
+    best, can_start, name = max(logs)
+    return name if can_start and best >= max(left) else None
 
 
-def _advice_on(failing: list[str], others: list[str], quorum: int) -> str:
+def _advice_on(failing: list[str], others: list[str]) -> str:
     """A recovery removes the other members, so their old disks cannot start beside a new one."""
     advice = "If a disk is beyond repair, move that member's folder away"
-    if others and len(failing) >= quorum:
+    if others:
         advice = (
             "If those disks were put back after `ledger recover`, they are sound: to return to "
             f"them, move away the folder of {' and '.join(others)}. Otherwise, move away a folder "

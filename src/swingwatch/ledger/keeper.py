@@ -30,7 +30,7 @@ from swingwatch.ledger.gate import SIZES, Report, StartPlan, decide, is_stranded
 from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
-from swingwatch.ledger.recovery import mark_loss
+from swingwatch.ledger.recovery import mark_loss, starts_when_empty
 from swingwatch.ledger.replacement import Replacement
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
 from swingwatch.ledger.scrub import Scrub
@@ -71,6 +71,8 @@ class Keeper:
         self._upkeep = Upkeep(context, ledger)
         self._order, self._instance = Order(), secrets.token_hex(8)
         self._failed_starts = 0
+        self._was_unwritable = False  # at one of those
+        self._last_words = ""  # of etcd, at the last of those
         self._turn_ends_s = 0.0  # 0 unless a rejoin was interrupted since this member last voted
         self._stands_first, self._term_at_start = False, 1
         self._seen_index = 0  # the last that this etcd called committed
@@ -147,7 +149,7 @@ class Keeper:
             plan = await self._plan(reports)
             if self.disk.fingerprint() != fingerprint:
                 raise OSError(f"{self.disk.etcd} changed while etcd was stopped")
-            if isinstance(plan, StartPlan) and self.node.name in plan.starters:
+            if isinstance(plan, StartPlan) and self._is_started_by(plan):
                 return await self._start_under(plan)
             if sponsor := await self._sponsor():
                 if await self._may_join(sponsor, holdings, reports):
@@ -166,17 +168,20 @@ class Keeper:
     async def _report_at_gate(self, holdings: Holdings) -> Report:
         log_end, has_history = await asyncio.to_thread(self.disk.inspect)
         is_failing = has_history and not log_end and not self.disk.is_mid_join()
+        left_at = await asyncio.to_thread(self.disk.left_at)
         if log_end and self._failed_starts >= FAILED_STARTS:
-            words = self.process.last_words()
+            words, is_failing = self._last_words, True
             log.error("%s: etcd cannot start on %s: %s", self.node.name, self.disk.etcd, words)
-            log_end, is_failing = None, True
+            if await self._is_the_copy_at_fault():  # or it is not the one bad disk, and still ranks
+                log_end = None
+                left_at = await asyncio.to_thread(self.disk.left_at, is_refused=True)
         return replace(
             self.report,
             phase="waiting",
             stay=secrets.token_hex(8),
             log=log_end,
             set_aside=await asyncio.to_thread(self.disk.set_aside_log),
-            left_at=await asyncio.to_thread(self.disk.left_at),
+            left_at=left_at,
             is_failing=is_failing,
             has_history=has_history
             or self.disk.founded.exists()
@@ -187,8 +192,19 @@ class Keeper:
             records=holdings.newest.sequence if holdings.newest else 0,
         )
 
+    async def _is_the_copy_at_fault(self) -> bool:
+        return not self._was_unwritable and await starts_when_empty(
+            self.context, self._binary, self.disk.trial
+        )
+
+    def _is_started_by(self, plan: StartPlan) -> bool:
+        """A keeper of 0.5.0 counts on any log, even one that etcd cannot start on."""
+        is_unfit = self.report.is_failing and plan.kind == "restart"
+        return self.node.name in plan.starters and not is_unfit
+
     def _needs_a_witness(self, reports: Mapping[str, Report]) -> bool:
-        return self.report.log is not None and len(reports) < len(self.others)
+        can_start = self.report.log is not None and not self.report.is_failing
+        return can_start and len(reports) < len(self.others)
 
     async def _resume(self, witness: str, fingerprint: object) -> None:
         self.report = Report()  # no plan may count on its stay any more
@@ -270,7 +286,16 @@ class Keeper:
 
     def start_in_place(self) -> None:
         # If the log vanishes just now, these flags make etcd fail: it has no peer to join.
-        self.process.start(joining_flags({self.node.name: peer_url(self.node)}))
+        try:
+            self.process.start(joining_flags({self.node.name: peer_url(self.node)}))
+        except OSError as error:
+            self._note_failed_start(str(error))
+            raise
+
+    def _note_failed_start(self, words: str) -> None:
+        was_unwritable = self._was_unwritable and self._failed_starts > 0
+        self._was_unwritable = was_unwritable or not self.disk.is_writable()
+        self._failed_starts, self._last_words = self._failed_starts + 1, words
 
     async def _join(self, sponsor: Node) -> None:
         self.report = Report(phase="joining", has_history=True, problem=self.report.problem)
@@ -324,7 +349,10 @@ class Keeper:
             self.leadership.note_stopped()
             failed = self.process.failed_by_itself() and time.monotonic() - started_s < STEADY_S
             self.process.stop()
-        self._failed_starts = self._failed_starts + 1 if failed else 0
+        if failed:
+            self._note_failed_start(self.process.last_words())
+        else:
+            self._failed_starts = 0
         return await self._log_stays_intact(identity) and self._failed_starts < FAILED_STARTS
 
     async def _log_stays_intact(self, identity: int | None) -> bool:
@@ -433,7 +461,7 @@ class Keeper:
     def _note_problem(self, problem: str) -> None:
         if not self.disk.has_room():  # the likely cause of any other
             problem = self.disk.lack_of_room()
-        elif self.report.is_failing and (words := self.process.last_words()):
+        elif self.report.is_failing and (words := self._last_words):
             problem += f". etcd last said: {words}"
         if problem != self.report.problem:
             log.info("%s: %s", self.node.name, problem)

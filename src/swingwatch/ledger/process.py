@@ -137,7 +137,8 @@ class EtcdProcess:
             self._child.kill()
             self._child.wait()
             self._child = None
-            self._pid_file.unlink(missing_ok=True)
+            with suppress(OSError):  # it is missing, or the volume is read-only
+                self._pid_file.unlink()
 
     def _flags(self) -> dict[str, object]:
         node, settings = self._context.node, self._context.config.ledger
@@ -173,7 +174,8 @@ class EtcdProcess:
         }
         if revoked := self._context.config.revoked:
             listing = self.folder.with_name("revoked.crl")
-            write_durably(listing, _revocation_list(revoked))
+            if _serials_in(listing) != {int(serial, 16) for serial in revoked}:  # it may be full
+                write_durably(listing, _revocation_list(revoked))
             flags |= {"client-crl-file": listing, "peer-crl-file": listing}
         for side in ("", "peer-"):
             flags |= {
@@ -190,6 +192,12 @@ def _state(task: str) -> str:
     with suppress(OSError), open(f"{task}/stat", "rb", buffering=0) as stat:  # noqa: PTH123
         return stat.read().rpartition(b") ")[2][:1].decode()
     return ""
+
+
+def _serials_in(listing: Path) -> set[int]:
+    with suppress(OSError, ValueError):
+        return {each.serial_number for each in x509.load_der_x509_crl(listing.read_bytes())}
+    return set()
 
 
 def _revocation_list(serials: list[str]) -> bytes:

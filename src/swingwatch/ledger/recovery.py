@@ -1,6 +1,7 @@
 """Work on a member's disk that no other node may see until it is done."""
 
 import asyncio
+import shutil
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -12,7 +13,7 @@ from swingwatch.config import NodeContext
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import BrokenChain, Unavailable
 from swingwatch.ledger.etcd import Etcd, Json
-from swingwatch.ledger.process import EtcdProcess, hard_quota_bytes, peer_url
+from swingwatch.ledger.process import EtcdProcess, hard_quota_bytes, joining_flags, peer_url
 from swingwatch.ledger.scrub import Copy
 from swingwatch.ledger.stored import head_writes
 from swingwatch.ledger.wal import commit_whole_log
@@ -43,6 +44,20 @@ async def run_apart(
             yield etcd
     finally:
         process.stop()
+
+
+async def starts_when_empty(context: NodeContext, binary: Path, folder: Path) -> bool:
+    """Whether etcd can run on this machine and volume at all. It uses `folder`, and removes it."""
+    shutil.rmtree(folder, ignore_errors=True)
+    flags = joining_flags({context.name: peer_url(context.node)}, token="trial")
+    flags["election-timeout"] = 5 * context.config.ledger.heartbeat_ms  # the least that it accepts
+    try:
+        async with run_apart(context, binary, folder, flags):
+            return True
+    except (Unavailable, OSError):
+        return False
+    finally:
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 async def mark_loss(context: NodeContext, binary: Path, folder: Path) -> None:

@@ -19,6 +19,11 @@ The same model's lead was real too: a failover at the last turn, with 30 s of no
 
 **Tests.** `tests/protocol/test_turns.py`.
 
+**Measured.** The case that showed it, once more on real nodes: the swing was confirmed at 105.6 s, as the eighth area returned, and the emergency came with it. It was 618 s. All ten areas were in the records at 112.6 s.
+
+The first fix of PC7 had not been tried with liars at 1,000 areas. In one process, 100 liars handed over two reports of four swings each for 295 old windows. The reports took 25 MB.
+Revising every window took 25 s of processor time, in steps of one window and at most 0.23 s. A new leader took 15 s to find that nothing was left, in steps of at most 0.08 s. Real nodes were not tried.
+
 **Rejected.** Spacing alone: if areas return 20 s apart, the turns are gone before the swing is confirmed. A version at once for each confirmed notice that grows: every further witness
 raises the confirmed size a little, so that would spend the turns as before. Giving a recent window a refit's version: it could then lose its turn at 56.9 s.
 

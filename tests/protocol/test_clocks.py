@@ -323,9 +323,13 @@ def test_the_time_is_in_doubt_as_soon_as_a_paused_machine_has_new_samples(phase_
     assert site.says_that_the_samples_are_ahead_by(40)
 
 
-@pytest.mark.parametrize("dead", [2, 4, 8])
-def test_streams_that_died_in_a_pause_do_not_hide_it(dead):
+@pytest.mark.parametrize(("dead", "early"), [(2, 0), (4, 0), (8, 0), (2, 2), (4, 3)])
+def test_streams_that_died_in_a_pause_do_not_hide_it(dead, early):
     site = Site(ONE_SERVER)
+    if early:  # more than f clocks have long been wrong
+        for area in site.areas[-early:]:
+            area.stamps_error_s = 20
+        site.wait(20)
     site.wait(1.5)
     paused_at_s, network = site.network.now_s, site.network
     site.set_stamps(20)
@@ -341,6 +345,17 @@ def test_streams_that_died_in_a_pause_do_not_hide_it(dead):
     for _ in range(20):
         assert site.says_that_the_samples_are_ahead_by(20)
         assert not any(record.modes for record in site.records_of_the_next(0.5))
+
+
+def test_beside_lasting_early_clocks_f_that_jump_to_and_fro_are_no_dispute():
+    site = Site(ONE_SERVER)
+    for area in site.areas[3:]:
+        area.stamps_error_s = 40
+    site.wait(10)
+    for turn in range(80):
+        site.areas[0].stamps_error_s = 40 * (turn // 12 % 2)
+        site.wait(0.25)
+        assert site.is_sure_of(site.network.now_s)
 
 
 @pytest.mark.parametrize("wrong", [1, 2, 4])

@@ -81,6 +81,7 @@ class VotedClock:
         self._timely_s = sample_wait_s + MAX_LINK_DELAY_S
         self._lead_s = 0.0  # of the samples over this time, before the machine's clock jumped
         self._time = Ratchet(memory=50)
+        self._fewest_early = 0  # areas, since `_early_since_s`
         self._peers: dict[str, _Peer] = {}
         self._since_s = self._step_since_s = self._jumped_at_s = self._early_since_s = inf
 
@@ -137,13 +138,21 @@ class VotedClock:
         timely = len(areas.in_step(offset_s, LATE_S))
         running = timely - sum(-LATE_S <= each - offset_s <= EARLY_S for each in areas.stalled_s)
         early_s = [each for each in areas.each_samples_s if each - offset_s > EARLY_S]
-        self._early_since_s = min(self._early_since_s, steady_s) if len(early_s) > hostile else inf
+        self._note_early(len(early_s), steady_s)
         if 0 <= steady_s - self._early_since_s < DEAD_STREAM_S and len(early_s) > running:
             self.samples_ahead_s = median_low(early_s) - offset_s
         elif timely <= hostile < len(areas.each_samples_s) - timely:
             self.samples_ahead_s = median_low(areas.each_samples_s) - offset_s
         else:
             self.samples_ahead_s = None
+
+    def _note_early(self, areas: int, steady_s: float) -> None:
+        """Clocks that have long been early must not hide that over f others have joined them."""
+        if areas <= self._hostile_budget:
+            self._early_since_s, self._fewest_early = inf, 0
+        elif areas - self._fewest_early > self._hostile_budget:
+            self._early_since_s, self._fewest_early = steady_s, areas
+        self._fewest_early = min(self._fewest_early, areas)
 
     def _follow(
         self, voted_s: float, steady_s: float, areas: AreaClocks, peers_s: list[float]

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from support.estimates import fit_of, honest_fits, verdict_of
 
-from swingwatch.estimator.certify.notices import tolerance_hz
+from swingwatch.estimator.certify.notices import list_notices, tolerance_hz
 from swingwatch.estimator.model import (
     GROWING,
     OSCILLATING,
@@ -16,7 +16,7 @@ from swingwatch.estimator.model import (
     SWING_KINDS,
     LocalFit,
 )
-from swingwatch.estimator.report import REPORT, encode_report
+from swingwatch.estimator.report import REPORT, LocalEstimates, encode_report
 from swingwatch.estimator.solve import Solve
 from swingwatch.record import Claim, Window
 from swingwatch.swing import same_swing
@@ -274,3 +274,18 @@ def test_another_releases_report_makes_its_area_silent_and_no_liar():
     reports = {0: b"\x01" + bytes(241), 1: encode_report(swinging())}
     result = Solve("window", range(2), 0, reports).conclude()
     assert (result.silent, result.excluded) == ([0], [])
+
+
+def test_a_slow_group_is_confirmed_wherever_other_swings_put_the_centres():
+    """Two areas have 50 mHz, where one may lie. The others' swings are faint."""
+    rng = np.random.default_rng(0)
+    for _ in range(400):
+        low_hz = rng.uniform(0.03, 0.14)
+        high_hz = low_hz + 0.99 * min(0.015, low_hz / 4)
+        others = [(hz, 1) for hz in rng.uniform(0.6 * low_hz, 1.5 * high_hz, rng.integers(1, 7))]
+        reports = {
+            area: encode_report(swinging((hz, mhz, rng.choice([SUSTAINED, GROWING]))))
+            for area, (hz, mhz) in enumerate([(low_hz, 50), (high_hz, 50), *others])
+        }
+        notices = list_notices(LocalEstimates.read(list(reports), reports), list(reports), 1)
+        assert any((each.confirmed_mhz or 0) >= 50 for each in notices), (low_hz, others)

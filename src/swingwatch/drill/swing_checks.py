@@ -9,7 +9,7 @@ import numpy as np
 
 from swingwatch.arrays import Flags, Floats
 from swingwatch.drill.history import Violation, key_of
-from swingwatch.estimator.certify.notices import tolerance_hz
+from swingwatch.estimator.certify.notices import GROUP_HZ, group_up_to_hz, tolerance_hz
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.model import (
     AMPLITUDE_MHZ,
@@ -27,7 +27,6 @@ from swingwatch.record import Notice, Record
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing_up_to_hz
 
 ROUNDING = 0.01  # of a size or a damping in a record
-GROUP_HZ = 0.015  # honest reports that are this close together are confirmed together
 ALARM_SLACK_S = 6  # an alarm may rise this much later than it would have, or end this much sooner
 ALARM_MEMORY_S = 120  # it may rest on windows this much older than itself
 # What backs a confirmed alarm of each kind: a swing at least this grave, or a vote below this.
@@ -97,11 +96,14 @@ def _nothing_hidden(record: Record, honest: Reports) -> Iterator[Violation]:
 
 
 def _most_together(honest: Reports, group: Flags, hz: float) -> int:
-    """The most areas of the group whose swings lie within GROUP_HZ of each other, and of `hz`."""
-    group = group & (abs(honest.swings["hz"] - hz) <= GROUP_HZ)
-    own_hz, areas = honest.swings["hz"][group], honest.areas[group]
-    lowest_hz = np.unique(own_hz[own_hz <= hz])
-    return max(len(set(areas[(own_hz >= low) & (own_hz <= low + GROUP_HZ)])) for low in lowest_hz)
+    """The most areas of the group whose swings are the same, and lie within GROUP_HZ of each other
+    and of `hz`."""
+    own_hz, areas = honest.swings["hz"][group].astype(float), honest.areas[group]
+    spans = np.unique(np.column_stack([own_hz, group_up_to_hz(own_hz)]), axis=0)
+    return max(
+        len(set(areas[(own_hz >= low) & (own_hz <= high)]))
+        for low, high in spans[(spans[:, 0] <= hz) & (hz <= spans[:, 1])]
+    )
 
 
 def _nothing_removed(old: Record, new: Record) -> Iterator[Violation]:

@@ -7,6 +7,7 @@ several notices, so no report can take a witness away from a notice.
 
 import math
 from collections.abc import Iterator, Sequence
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import astuple
@@ -26,9 +27,12 @@ from swingwatch.estimator.model import (
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.detection import WIDTH_SHARE
 from swingwatch.record import Claim, Notice
-from swingwatch.swing import same_swing, same_swing_up_to_hz
+from swingwatch.swing import SAME_SWING_HZ, SLOW_SWING_SHARE, same_swing, same_swing_up_to_hz
 
 NAMED_IF_HEALTHY = 5  # of the areas of a confirmed `oscillating` notice
+GROUP_HZ = SAME_SWING_HZ / 2  # warnings that are this close together are confirmed together
+# A group that begins below this may be wider than half the tolerance, or have a centre that is.
+SLOW_HZ = SAME_SWING_HZ / SLOW_SWING_SHARE + GROUP_HZ
 DECIMALS = 5  # of a frequency
 SIZES = ("mhz", "mw", "mvar", "over_ambient")
 MHZ, MW, MVAR, OVER_AMBIENT = range(len(SIZES))
@@ -104,9 +108,13 @@ def list_notices(
     confirmed = [notice for notice in told if notice.confirmed]
     for kind in reversed(range(len(SWING_KINDS))):
         counted: list[Flags] = []  # the witnesses at each centre that had more than `hostile`
-        for hz in _centres_hz(reported, kind):
-            members = _witnesses(reported, kind, hz, hostile, counted)
-            if found := _notice(reported, estimates, kind, hz, members, hostile, confirmed):
+        centres = (
+            (hz, _witnesses(reported, kind, hz, hostile, counted), confirmed)
+            for hz in _centres_hz(reported, kind)
+        )
+        slow = _slow_groups(reported, kind, hostile, counted, confirmed)
+        for hz, members, known in chain(centres, slow):
+            if found := _notice(reported, estimates, kind, hz, members, hostile, known):
                 reported.strike_out(found)
                 notices.append(found)
                 confirmed += [found] * found.confirmed
@@ -141,6 +149,11 @@ def tolerance_hz(swings: Swings) -> Floats:
     """How far from its own frequency a swing's notice may be."""
     hz = swings["hz"].astype(np.float64)
     return np.asarray(np.maximum(same_swing_up_to_hz(hz) - hz, _rough_hz(swings)))
+
+
+def group_up_to_hz(hz: Floats) -> Floats:
+    """For each frequency, the highest at which a warning is sure to be confirmed with it."""
+    return np.minimum(hz + GROUP_HZ, same_swing_up_to_hz(hz))
 
 
 def _rough_hz(swings: Swings) -> Floats:
@@ -200,6 +213,34 @@ def _witnesses(
         counted.append(reported.same_as(hz))
         return np.flatnonzero(members)
     return np.flatnonzero(untold)
+
+
+def _slow_groups(
+    reported: _Reported, kind: int, hostile: int, counted: list[Flags], confirmed: list[Notice]
+) -> Iterator[tuple[float, Ints, list[Notice]]]:
+    """A further centre for each group of slow warnings that no centre has counted whole, with its
+    witnesses and the confirmed notices that are the same swing as all of the group."""
+    if kind == OSCILLATING:
+        return
+    swings = np.flatnonzero((reported.kinds >= kind) & (reported.hz < SLOW_HZ + GROUP_HZ))
+    hz = reported.hz[swings]
+    ends = np.searchsorted(hz, group_up_to_hz(hz), side="right")
+    for first in np.flatnonzero((ends - np.arange(len(hz)) > hostile) & (hz < SLOW_HZ)):
+        group = swings[first : ends[first]]
+        if any(each[group[0]] and each[group[-1]] for each in counted):
+            continue
+        if len(set(reported.areas[group].tolist())) > hostile:
+            low_hz, high_hz = reported.hz[group[[0, -1]]].tolist()
+            grave = [each for each in confirmed if SWING_KINDS.index(each.kind) >= kind]
+            # Liars must not move a swing's frequency, so the centre stays as near to its notice as
+            # it can.
+            beside = (n for n in grave if low_hz - GROUP_HZ <= n.frequency_hz <= high_hz + GROUP_HZ)
+            usual = max(beside, key=lambda notice: notice.witnesses, default=None)
+            usual_hz = usual.frequency_hz if usual else float(np.median(reported.hz[group]))
+            centre_hz = round(min(max(usual_hz, low_hz), high_hz), DECIMALS)
+            counted.append(near := reported.same_as(centre_hz))
+            known = [n for n in grave if reported.same_as(n.frequency_hz)[group].all()]
+            yield centre_hz, np.flatnonzero(near & (reported.kinds >= kind)), known
 
 
 def _has_own_group(reported: _Reported, members: Ints, hostile: int, counted: list[Flags]) -> bool:

@@ -43,7 +43,7 @@ term `T`. One of those is intact, so some log ends at or after `e`.
 1. **The first-ranked log, M, holds `e`.** If M ends in term `T`, it is a prefix of that leader's log and
    at least as long as `e`'s index. If it ends in a later term, it is a prefix of a later leader's log,
    which holds `e` by leader completeness. An old disk is such a prefix too.
-2. **Only a log equal to M can be elected.** Every pair of starters contains one, and it votes for no
+2. **Only a log equal to M can be elected.** Every quorum of starters contains one, [whoever votes](#fewer-voters), and it votes for no
    log behind its own. A forgotten vote is harmless: if it made a leader whose entries survive on any
    disk, then M ends in that term or later, and the next election is in a higher one.
 3. **The other starter decides nothing while it is behind.** It cannot win an election. It acknowledges
@@ -64,14 +64,29 @@ one true rank is enough.
 ### Five members
 
 The rule is the same with three in place of two: start the three most advanced logs, and any that tie with
-the first. At most two starters are behind M, so every quorum of starters holds M's equal. An entry is on
-three disks, so one bad disk and one member declared lost still leave an intact holder. `test_gate.py` checks
+the first. At most two starters are behind M, so every quorum of three holds M's equal. While four or five vote, an entry is on
+three disks, so one bad disk and one member declared lost still leave an intact holder. While three vote, it is on two, which allows for only one of those. `test_gate.py` checks
 both together. We did not use that slack to restart without asking for the fifth keeper: two groups of four
 could then plan at once, and the proof would have to cover their union. With two members declared lost, the other three all start. One of them has each entry,
 unless that disk is bad.
 
 etcd takes one learner at a time. With three members that never mattered. With five, a member that died
 while copying would have kept every other out, so a joining keeper removes any learner whose keeper is silent.
+
+### Fewer voters
+
+etcd takes its quorum from the voters in its own log, and those are fewer during a rejoin and after a start alone. Step 1 needs only that `e` is on two disks, which holds with two voters or more.
+Step 2 needs more, since the starters that are behind M might be a quorum by themselves.
+
+Each keeper therefore reports its member's id, its saved commit index, and each set of voters from its log's snapshot on, with the index at which that set ended. A starter Y that is behind can stand only under one of these:
+
+- **A set in its own log.** etcd stands only once it has applied all changes up to its commit index, so a set that ended by then does not count.
+- **A set in a leader's log,** which it passes through as it catches up. By step 2 the first leader has M's log, and sends only that log's snapshot and what follows.
+
+If the starters that are behind are a majority of none of those sets, every quorum has one whose log has reached M, and step 2 holds. Otherwise **M starts alone,** and the others rejoin.
+M holds every committed entry by step 1, so nothing is lost. A log whose voters cannot be read counts as having such a set.
+
+A keeper of 0.5.0 reports no voters, and would start beside M. So while one is among the starters, the plan is the plain one, and the proof assumes that all members vote.
 
 ### Founding
 

@@ -4,14 +4,16 @@ journal/start-gate.md proves that the rule keeps every committed entry if at mos
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from swingwatch.ledger.wal import LogEnd
+from swingwatch.ledger.wal import LogEnd, Membership, Voters
 
 SIZES = (3, 5)
+MOST_VOTER_SETS = 64  # in a report
 
 
 class StartPlan(Struct, frozen=True):
@@ -38,6 +40,7 @@ class Report(Struct, kw_only=True):
     phase: Literal["starting", "waiting", "joining", "running"] = "starting"
     stay: str = ""  # random, and new each time that it comes to the gate with etcd stopped
     log: LogEnd | None = None  # as of this stay; None if empty, damaged or half-way through a join
+    membership: Membership | None = None  # by that log, as `small_quorums` cuts it. Not from 0.5.0
     set_aside: LogEnd | None = None  # of the copy that last voted, if it is half-way through a join
     left_at: LogEnd | None = None  # once it has begun to rejoin: it has voted for no later entry
     # The disk has a copy, but that cannot be read or etcd cannot start. If it gives a log even so,
@@ -86,6 +89,8 @@ def decide(
                 f"etcd cannot start on {' and '.join(ahead)}, which may hold records that the "
                 "others lack, and is tried again. Make room there, or mend what stops it"
             )
+        if _laggards_are_a_quorum([reports[name] for name in starters]):
+            return StartPlan("recover", {starters[0]: stays[starters[0]]})
         return StartPlan("restart", {name: stays[name] for name in starters})
     holders = [name for name in stays if reports[name].log or reports[name].set_aside]
     alone = [name for name in logs if reports[name].is_alone]
@@ -107,6 +112,29 @@ def decide(
     return (
         f"{too_few}, but there has been one: bring the disks back, restore a backup, or see "
         "`swingwatch ledger found --help`"
+    )
+
+
+def small_quorums(membership: Membership, size: int) -> Membership:
+    """Keeps the sets of voters in which a minority of the members could win an election."""
+    small = [each for each in membership.voters if len(each.ids) // 2 < size // 2]
+    if len(small) > MOST_VOTER_SETS:
+        small = [Voters(frozenset())]
+    return replace(membership, voters=small)
+
+
+def _laggards_are_a_quorum(starters: Sequence[Report]) -> bool:
+    """By any voters that those behind the first have, or pass through as they catch up."""
+    known = [each.membership for each in starters if each.membership]
+    behind = [r.membership for r in starters if r.membership and r.log != starters[0].log]
+    if not behind or len(known) < len(starters):  # a keeper of 0.5.0 would start all the same
+        return False
+    ids, committed = {each.own_id for each in behind}, min(each.committed for each in behind)
+    return any(
+        not voters.ids or len(voters.ids & ids) > len(voters.ids) // 2
+        for each in known
+        for voters in each.voters
+        if voters.until is None or voters.until > committed
     )
 
 

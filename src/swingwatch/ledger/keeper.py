@@ -26,7 +26,15 @@ from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import FOUNDING_TERM, Disk, Holdings
 from swingwatch.ledger.etcd import Header
-from swingwatch.ledger.gate import SIZES, Report, StartPlan, decide, is_stranded, plan_for
+from swingwatch.ledger.gate import (
+    SIZES,
+    Report,
+    StartPlan,
+    decide,
+    is_stranded,
+    plan_for,
+    small_quorums,
+)
 from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
@@ -35,7 +43,7 @@ from swingwatch.ledger.replacement import Replacement
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
 from swingwatch.ledger.scrub import Scrub
 from swingwatch.ledger.upkeep import Upkeep
-from swingwatch.ledger.wal import commit_whole_log, read_log_end, read_member_id
+from swingwatch.ledger.wal import commit_whole_log, read_log_end, read_member_id, read_membership
 from swingwatch.ledger.witness import Witness, leave_digest, may_resume, witness_of
 
 log = logging.getLogger(__name__)
@@ -175,11 +183,13 @@ class Keeper:
             if await self._is_the_copy_at_fault():  # or it is not the one bad disk, and still ranks
                 log_end = None
                 left_at = await asyncio.to_thread(self.disk.left_at, is_refused=True)
+        membership = await asyncio.to_thread(read_membership, self.disk.etcd) if log_end else None
         return replace(
             self.report,
             phase="waiting",
             stay=secrets.token_hex(8),
             log=log_end,
+            membership=membership and small_quorums(membership, self._size),
             set_aside=await asyncio.to_thread(self.disk.set_aside_log),
             left_at=left_at,
             is_failing=is_failing,

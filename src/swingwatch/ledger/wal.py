@@ -18,6 +18,9 @@ from swingwatch.ledger.chain import Entry, Mark
 
 METADATA, ENTRY, STATE, SNAPSHOT = 1, 2, 3, 5
 ENTRY_DATA, TRANSACTION, SUCCESS, PUT, KEY, VALUE = 4, 6, 2, 2, 1, 2  # fields, from the outside in
+CHANGE = 1  # the type of an entry that changes the members
+ADD_VOTER, REMOVE, ADD_LEARNER = 0, 1, 3
+VOTERS, LEARNERS = 1, 2  # fields of a snapshot's members
 LENGTH_BYTES = 8
 PADDING_SHIFT = 56
 HEAD_BYTES = 256
@@ -31,6 +34,19 @@ class LogEnd(Struct, frozen=True, order=True):
     term: int
     index: int
     cluster: int
+
+
+class Voters(Struct, frozen=True, array_like=True):
+    ids: frozenset[int]  # empty if they are unknown
+    until: int | None = None  # the index of the entry that changes them
+
+
+class Membership(Struct, frozen=True):
+    """Who votes, by one log. etcd goes by that, and not by the configuration."""
+
+    own_id: int
+    committed: int  # as saved. etcd stands for election only once it has applied that much
+    voters: list[Voters]  # from the log's snapshot on
 
 
 class _Message(NamedTuple):
@@ -101,6 +117,53 @@ def read_member_id(folder: Path) -> int:
     with log_files(folder)[-1].open("rb") as file:
         frames = _unchecked_frames(memoryview(file.read(HEAD_BYTES)))
     return next((_parse(f.data).numbers[1] for f in frames if f.kind == METADATA), 0)
+
+
+def read_membership(folder: Path) -> Membership:
+    """Raises OSError."""
+    committed, snapshots, changes = 0, [], list[tuple[int, memoryview]]()
+    for path in log_files(folder):
+        with suppress(IndexError):
+            for frame in _frames(path):
+                if frame.kind not in (ENTRY, STATE, SNAPSHOT):
+                    continue
+                numbers, data = _parse(frame.data)
+                if frame.kind == STATE:
+                    committed = numbers[3]
+                elif frame.kind == SNAPSHOT:
+                    snapshots.append((numbers[1], bytes(data)))
+                else:
+                    while changes and changes[-1][0] >= numbers[3]:
+                        changes.pop()
+                    if numbers[1] == CHANGE:
+                        changes.append((numbers[3], data))
+    voters = [Voters(frozenset())]
+    with suppress(IndexError, ValueError):
+        start, members = max(each for each in snapshots if each[0] <= committed)
+        voters = list(_voters(memoryview(members), [each for each in changes if each[0] > start]))
+    return Membership(read_member_id(folder), committed, voters)
+
+
+def _voters(members: memoryview, changes: list[tuple[int, memoryview]]) -> Iterator[Voters]:
+    voters, learners = (
+        {each for at, each in _fields(members) if at == field and isinstance(each, int)}
+        for field in (VOTERS, LEARNERS)
+    )
+    for index, change in changes:
+        before = frozenset(voters)
+        (_, _, kind, member, _), context = _parse(change)
+        if kind == ADD_LEARNER:
+            learners.add(member)
+        elif kind == REMOVE:
+            voters.discard(member)
+            learners.discard(member)
+        elif kind == ADD_VOTER and (
+            member in learners or b'"isPromote":true' not in bytes(context)
+        ):
+            voters.add(member)  # etcd ignores the promotion of a learner that has been removed
+        if before and before != voters:
+            yield Voters(before, index)
+    yield Voters(frozenset(voters))
 
 
 def commit_whole_log(folder: Path) -> None:

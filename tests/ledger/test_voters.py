@@ -1,0 +1,152 @@
+"""The start gate, with disks that know of fewer voters than there are members."""
+
+import asyncio
+import shutil
+from contextlib import suppress
+
+import pytest
+from msgspec.structs import replace
+from support.ledger import (
+    append_refusals,
+    complains,
+    eventually,
+    five_members,
+    live_ledger,
+    operate,
+    refusal,
+)
+
+from swingwatch.ledger import members
+from swingwatch.ledger.disk import Disk
+from swingwatch.ledger.gate import Report, decide, small_quorums
+from swingwatch.ledger.keeper import Keeper
+from swingwatch.ledger.wal import LogEnd, Membership, Voters, read_membership
+
+A, B, C, D, E = (f"ledger-{number}" for number in range(5))
+ALL = Voters(frozenset(range(1, 6)))
+
+
+def waiting(own_id, index, *voters, size=5):
+    membership = small_quorums(Membership(own_id, index, list(voters)), size)
+    return Report(phase="waiting", has_history=True, log=LogEnd(2, index, 7), membership=membership)
+
+
+def plan_of(*reports, size=5):
+    plan = decide(dict(zip("abcde", reports, strict=False)), size)
+    return plan.kind, "".join(plan.starters)
+
+
+def test_the_best_log_starts_alone_if_those_behind_it_are_a_quorum_on_their_way():
+    few = frozenset({1, 2, 3})
+    behind = waiting(2, 20, ALL), waiting(3, 10, ALL)
+    assert plan_of(waiting(1, 30, ALL), *behind) == ("restart", "abc")
+    assert plan_of(waiting(1, 30, Voters(few, 10), ALL), *behind) == ("restart", "abc")
+    assert plan_of(waiting(1, 30, Voters(few, 25), ALL), *behind) == ("recover", "a")
+    assert plan_of(waiting(1, 30, Voters(few - {2} | {4})), *behind) == ("restart", "abc")
+    assert plan_of(waiting(1, 30, Voters(frozenset())), *behind) == ("recover", "a")
+    tied = [waiting(own_id, 30, Voters(few)) for own_id in few]
+    assert plan_of(*tied) == ("restart", "abc")
+
+
+def test_one_of_three_that_is_behind_starts_unless_it_is_its_own_quorum():
+    pair, lone = Voters(frozenset({1, 2})), Voters(frozenset({2}))
+    best = waiting(1, 30, pair, size=3)
+    assert plan_of(best, waiting(2, 10, pair, size=3), size=3) == ("restart", "ab")
+    assert plan_of(best, old := waiting(2, 10, lone, size=3), size=3) == ("recover", "a")
+    assert plan_of(replace(best, membership=None), old, size=3) == ("restart", "ab")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_snapshots", [False, True])
+async def test_a_log_shows_the_voters_that_etcd_has(tmp_path, monkeypatch, has_snapshots):
+    if has_snapshots:
+        monkeypatch.setattr("swingwatch.ledger.process.SNAPSHOT_ENTRIES", 7)
+    async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
+        await cluster.stop(C)
+        cluster.start(C)
+        await cluster.voting()
+        await append_refusals(ledger, 10, batch=1)
+        listed = await members.list_members(ledger.etcd, cluster.config.named(A))
+        for member in listed:
+            read = read_membership(Disk(cluster.context(member.name)).etcd)
+            assert read.own_id == member.id
+            assert read.voters[-1] == Voters(frozenset(each.id for each in listed))
+            sizes = [len(each.ids) for each in read.voters]
+            assert has_snapshots or sizes == [1, 2, 3, 2, 3]
+
+
+async def stop_in_a_rejoin(cluster, name, monkeypatch):
+    is_copying = asyncio.Event()
+
+    async def never_finish(*_):
+        is_copying.set()
+        await asyncio.Event().wait()
+
+    with monkeypatch.context() as patch:
+        patch.setattr("swingwatch.ledger.keeper.catch_up", never_finish)
+        await cluster.stop(name)
+        cluster.start(name)
+        await asyncio.wait_for(is_copying.wait(), 30)
+        await cluster.stop(name)
+
+
+async def restart_with_an_old_disk(cluster, monkeypatch, old, best):
+    """The best log's etcd is slow to start. The others may not serve before it has."""
+    start_under, is_planned, may_start = Keeper._start_under, asyncio.Event(), asyncio.Event()
+
+    async def start_late(keeper, plan):
+        if keeper.node.name == best:
+            keeper.report = Report(phase="running", plan=plan)
+            is_planned.set()
+            await may_start.wait()
+            keeper.report.log = keeper.disk.inspect()[0]
+        await start_under(keeper, plan)
+
+    monkeypatch.setattr(Keeper, "_start_under", start_late)
+    cluster.wipe(old)
+    (cluster.root / "old").rename(cluster.context(old).data_dir)
+    cluster.start(*cluster.names)
+    await asyncio.wait_for(is_planned.wait(), 30)
+    with suppress(TimeoutError):
+        pytest.fail(f"{await asyncio.wait_for(cluster.leader(), 9)} leads without the records")
+    may_start.set()
+    await cluster.voting()
+
+
+@pytest.mark.slow
+async def test_an_old_disk_of_a_lone_voter_does_not_elect_itself(cluster, monkeypatch):
+    async with cluster.client() as ledger:
+        await append_refusals(ledger, 5)
+    await cluster.stop(A, B, C)
+    cluster.wipe(B)
+    cluster.wipe(C)
+    with monkeypatch.context() as patch:
+        patch.setattr(Keeper, "_may_join", lambda *_: asyncio.sleep(0, False))
+        cluster.start(A, B, C)
+        await complains(cluster, B, "ledger recover")
+        assert await operate(cluster, "recover", A, "--accept-loss") == 0
+        shutil.copytree(cluster.context(A).data_dir, cluster.root / "old")
+    await cluster.voting()
+    await stop_in_a_rejoin(cluster, C, monkeypatch)
+    async with cluster.client() as ledger:
+        head = await ledger.append(await ledger.claim(await ledger.head()), [refusal(20)], b"")
+        await cluster.stop(A, B)
+        await restart_with_an_old_disk(cluster, monkeypatch, old=A, best=B)
+        assert await ledger.verify_chain() == head
+
+
+@pytest.mark.slow
+async def test_two_of_three_voters_among_five_members_elect_no_old_log(tmp_path, monkeypatch):
+    config = five_members(tmp_path)
+    async with live_ledger(tmp_path, config) as cluster, cluster.client() as ledger:
+        for name in (D, E):
+            await stop_in_a_rejoin(cluster, name, monkeypatch)
+        await append_refusals(ledger, 5)
+        for name in (B, C):
+            await eventually(lambda name=name: members.has_quorum(ledger.etcd, config.named(name)))
+        await cluster.stop(C)
+        shutil.copytree(cluster.context(B).data_dir, tmp_path / "old")
+        head = await append_refusals(ledger, 5)
+        await cluster.stop(A, B)
+        await restart_with_an_old_disk(cluster, monkeypatch, old=B, best=A)
+        assert await ledger.verify_chain() == head

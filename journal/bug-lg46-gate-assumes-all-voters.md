@@ -9,6 +9,8 @@
 **Fix.** Each keeper reads from its log who votes, from the snapshot on, and reports the sets that have a small quorum. If the starters that are behind are a quorum of any set that they have, or pass through as they catch up,
 the best log starts alone and the others rejoin. [The proof](start-gate.md#fewer-voters) now covers changes of membership.
 
+The script that found it then showed a stop of 60 s: an etcd that was killed just as it started alone was started again in place, with its old voters. It now goes back to the gate.
+
 **Not taken.** Starting the best log first proves nothing, as its etcd may stall at any time. A long election timer on the others holds only while their keepers run. Always starting the best log alone would make a lone voter the usual case.
 
 **Test.** `tests/ledger/test_voters.py`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import signal
 from contextlib import suppress
 
 import pytest
@@ -20,6 +21,7 @@ from swingwatch.ledger import members
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.gate import Report, decide, small_quorums
 from swingwatch.ledger.keeper import Keeper
+from swingwatch.ledger.process import EtcdProcess
 from swingwatch.ledger.wal import LogEnd, Membership, Voters, read_membership
 
 A, B, C, D, E = (f"ledger-{number}" for number in range(5))
@@ -133,6 +135,25 @@ async def test_an_old_disk_of_a_lone_voter_does_not_elect_itself(cluster, monkey
         await cluster.stop(A, B)
         await restart_with_an_old_disk(cluster, monkeypatch, old=A, best=B)
         assert await ledger.verify_chain() == head
+
+
+@pytest.mark.slow
+async def test_a_start_alone_that_is_killed_at_once_is_made_again(cluster, ledger, monkeypatch):
+    start, killed = EtcdProcess.start, []
+
+    def kill_the_first(process, flags):
+        start(process, flags)
+        if process is cluster.keepers[A].process and not killed:
+            killed.append(cluster.signal(A, signal.SIGKILL))
+
+    await stop_in_a_rejoin(cluster, C, monkeypatch)
+    head = await append_refusals(ledger, 5)
+    await cluster.stop(A, B)
+    cluster.wipe(B)
+    monkeypatch.setattr(EtcdProcess, "start", kill_the_first)
+    cluster.start(A, B, C)
+    await asyncio.wait_for(cluster.voting(), 30)  # a deadlock is given up only after 60 s
+    assert killed and await ledger.verify_chain() == head
 
 
 @pytest.mark.slow

@@ -128,7 +128,7 @@ class Keeper:
         try:
             await self.admit()
             self._turn_ends_s = 0.0
-            while await self._supervise():
+            while await self._supervise() and not self._is_starting_alone():
                 log.warning(
                     "%s: etcd has stopped; starting it again on the same log", self.node.name
                 )
@@ -455,10 +455,13 @@ class Keeper:
         phases = {report.phase for report in reports.values()}
         if len(reports) < len(expected) or "waiting" not in phases:
             return False
+        is_stuck = is_stranded(self.report.plan, reports, self._size)
+        return (is_stuck and not self._is_starting_alone()) or leaderless_s > DEADLOCK_S
+
+    def _is_starting_alone(self) -> bool:
+        """Until it has led, etcd may not have saved that it is alone. Only a plan can tell it."""
         plan = self.report.plan
-        starts_alone = plan is not None and plan.kind == "recover" and not self._seen_index
-        is_stuck = not starts_alone and is_stranded(plan, reports, self._size)
-        return is_stuck or leaderless_s > DEADLOCK_S
+        return plan is not None and plan.kind == "recover" and not self._seen_index
 
     def _hear(self, peer: str, order: Order) -> bool:
         return self.report.phase == "running" and self._witness.hear(peer, order)

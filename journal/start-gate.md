@@ -183,7 +183,7 @@ With the nodes of 0.5.0 and `--seed 4101`, it fails at its first fault: the dama
 ## The price
 
 A keeper that crashes while another machine is down stops the ledger, though two good disks are
-there: that state cannot be told from the one that lost 100 records. `ledger lost` lets an operator,
+there: the keepers cannot tell that state from the one that lost 100 records. `ledger lost` lets an operator,
 who knows whether a disk was restored, say so. Each rejoin also leaves two voters for about a second, or
 about six when the new etcd is slow to serve. Its log shows why: it announces itself through Raft just as it
 takes in a snapshot, never sees that entry applied, and tries again only after its 5.4 s timeout.

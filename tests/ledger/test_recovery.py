@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 from support.ledger import (
+    PATIENCE_S,
     append_refusals,
     complains,
     eventually,
@@ -104,7 +105,8 @@ async def test_the_ledger_heals_if_one_disk_goes_bad_during_anothers_rejoin(
         if fault != "empty":
             (cluster.root / "old").rename(folder)
     cluster.start(B, C)
-    await cluster.voting()
+    # etcd must fail three times on a damaged disk before the gate can count without it.
+    await asyncio.wait_for(cluster.voting(), PATIENCE_S if fault == "damaged" else 20)
     assert await ledger.verify_chain() == head
 
 

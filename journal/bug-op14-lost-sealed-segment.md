@@ -14,8 +14,9 @@
 | `backup` | It copies the rest. It exits with 1 the first time that a folder meets a loss, and warns afterwards. It refuses a folder that holds some of the lost records, which it would replace. |
 | Events, holds, alarms and baselines | They go on after the loss. Events and baselines name the span in `lacking`. |
 | Lookups and streams | They answer 410. A stream skips nothing, and says where to resume. |
+| `status` and `ledger status` | They warn of the lost records. |
 | Sealing | It goes on, even if the lost segment was never listed. |
 
 **Test.** `tests/ledger/test_lost_segments.py` and `tests/gateway/test_lost_records.py`.
 
-**Cost.** The backup and the index of events each have one more field. A gateway that worked out its events during the loss lacks them until its `data` folder is removed. The case that found it still counts the first backup's exit status and the refusal of the old folder as failures. `status` does not look for lost segments.
+**Cost.** The backup and the index of events each have one more field. A gateway that worked out its events during the loss lacks them until its `data` folder is removed. The case that found it still counts the first backup's exit status and the refusal of the old folder as failures. `status` reads the catalogue and each store's list, for up to 2 s.

@@ -5,9 +5,11 @@ import sys
 
 import pytest
 from support.archive import open_rig
-from support.ledger import FIRST_END, append_refusals, live_ledger, refusal
+from support.ledger import FIRST_END, append_refusals, live_ledger, operate, refusal
 
+from swingwatch.cli.status import _health
 from swingwatch.cluster.backup import back_up, restore
+from swingwatch.config import save_config
 from swingwatch.errors import UserError
 from swingwatch.ledger import upkeep
 from swingwatch.ledger.chain import RecordsLost, Unavailable
@@ -92,6 +94,27 @@ async def test_the_rest_is_read_and_checked_and_the_loss_is_named(stores, cluste
     with pytest.raises(Unavailable) as failure:
         await ledger.verify_chain([])
     assert not isinstance(failure.value, RecordsLost)
+
+
+async def test_status_names_lost_records_until_they_are_back(
+    stores, cluster, ledger, keeper, caplog
+):
+    async def warnings():
+        caplog.clear()
+        assert await operate(cluster, "status") == 0
+        await _health(stores.context("operator"))
+        return [each.message for each in caplog.records if each.name.endswith("losses")]
+
+    save_config(stores.root, stores.config)
+    await append_refusals(ledger, 200)
+    await seal(keeper, 4)
+    bring_back = [await lose(stores, last_sequence) for last_sequence in (40, 60)]
+    assert await warnings() == ["records 21 to 60 are lost: no store has them"] * 2
+    await stores.stop("store-3")  # it might have them
+    assert not await warnings()
+    for each in bring_back:
+        await each()
+    assert not await warnings()
 
 
 async def test_backups_go_on_and_never_drop_the_last_copy(stores, ledger, keeper, tmp_path):

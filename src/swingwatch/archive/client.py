@@ -315,6 +315,13 @@ class Archive:
         )
         return any(listing.names for listing in listings.values())
 
+    async def sealed_gone(self, names: Iterable[str]) -> set[str]:
+        """Those that no store has. None is known to be gone unless every store answers."""
+        listings = await self._links.ask_all(messages.ListSealed(), messages.SealedNames)
+        if any(store not in listings for store in self._links.stores):
+            return set()
+        return set(names).difference(*(listing.names for listing in listings.values()))
+
     async def get_sealed(self, name: str) -> bytes:
         msgspec.convert(name, messages.SealedName)
         listings = await self._links.ask_all(

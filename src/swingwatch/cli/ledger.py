@@ -17,6 +17,7 @@ from swingwatch.errors import UserError
 from swingwatch.ledger import binary, release
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.gate import Report, StartPlan, decide
+from swingwatch.ledger.losses import warn_of_losses
 from swingwatch.ledger.members import has_quorum, status_of
 from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers
 
@@ -146,6 +147,8 @@ async def _show(context: NodeContext, etcd: Etcd, *, as_json: bool) -> int:
         for cells in table:
             print("".join(f"{_cell(cell):13}" for cell in cells).rstrip())
         print("The ledger has a quorum." if has_any else "The ledger has no quorum.")
+        if has_any:
+            await warn_of_losses(context)
     is_damaged = any(each.outlook and each.outlook.is_damaged for each in reports.values())
     all_run = all(row["keeper"] == "running" and row["etcd"] for row in rows)
     return 0 if all_run and all(quorums) and not is_damaged else 1

@@ -20,6 +20,7 @@ from swingwatch.cluster.readiness import (
 from swingwatch.cluster.survey import NodeStatus, area_statuses, survey, troubles
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
+from swingwatch.ledger.losses import warn_of_losses
 from swingwatch.net.certificates import first_expiry, renewal_notice
 from swingwatch.phasor.readers.source import printable
 from swingwatch.protocol.status import AreaStatus
@@ -77,8 +78,11 @@ def run(options: argparse.Namespace) -> None:
 
 async def _health(context: NodeContext) -> list[str]:
     async with Archive(context) as archive:
-        areas, fault, stored = await asyncio.gather(
-            area_statuses(context), wait_until_healthy(context, 0), archive.health()
+        areas, fault, stored, _ = await asyncio.gather(
+            area_statuses(context),
+            wait_until_healthy(context, 0),
+            archive.health(),
+            warn_of_losses(context),
         )
     for store in stored.stores:
         for problem in store.problems:

@@ -145,6 +145,16 @@ class SealedRecords:
         await self._add_unlisted()
         return list(self._catalogue)
 
+    async def losses(self) -> list[RecordsLost]:
+        """By the lists that the stores give. Raises Unavailable or BrokenChain."""
+        lines = await self.lines()
+        gone = await self._store.sealed_gone(line.name for line in lines) if lines else set()
+        spans: list[tuple[int, int]] = []
+        for line in (line for line in lines if line.name in gone):
+            goes_on = spans and spans[-1][1] + 1 == line.first_sequence
+            spans.append((spans.pop()[0] if goes_on else line.first_sequence, line.last_sequence))
+        return [RecordsLost(*span) for span in spans]
+
     async def segment_with(self, sequence: int, line: Summary) -> Segment:
         """Raises RecordsLost. A line that was listed as lost may stand for several segments."""
         name, last = line.name, line.last_sequence

@@ -1,11 +1,13 @@
 """Sealing into real stores, with a quota of a few megabytes."""
 
 import asyncio
+import runpy
 from contextlib import aclosing, suppress
 
 import pytest
 from msgspec.structs import replace
 from support.archive import open_rig
+from support.known import xfail_live
 from support.ledger import (
     FIRST_END,
     after_loss,
@@ -17,6 +19,7 @@ from support.ledger import (
     refusal,
 )
 
+from swingwatch.arrays import HEARD_FOR_S, STEP_S
 from swingwatch.config import save_config
 from swingwatch.ledger import keys, upkeep
 from swingwatch.ledger.chain import Fenced, Unavailable
@@ -102,6 +105,28 @@ async def test_records_can_be_read_between_leaving_etcd_and_being_catalogued(sto
                 assert await newcomer.verify_chain() == head
             await keeper.catalogue()
             assert await ledger.between(*everything) == before
+
+
+URGENT = xfail_live(reason="TM24: a window that was sealed urgently cannot take a late swing")
+
+
+@pytest.mark.parametrize("is_urgent", [False, pytest.param(True, marks=URGENT)])
+async def test_sealing_leaves_the_windows_that_can_get_late_swings(stores, monkeypatch, is_urgent):
+    monkeypatch.setattr(upkeep, "ROUND_S", 3600)
+    monkeypatch.setattr(upkeep, "REVISABLE_S", runpy.run_path(upkeep.__file__)["REVISABLE_S"])
+    stores.start()
+    async with (
+        live_ledger(stores.root, stores.config) as cluster,
+        cluster.client() as ledger,
+        cluster.client("ledger-0") as sealer,
+    ):
+        head = await append_refusals(ledger, 400, batch=20, areas=AREAS)
+        keeper = upkeep.Upkeep(cluster.context("ledger-0"), sealer)
+        assert await keeper.seal(is_urgent=is_urgent)
+        while await keeper.seal(is_urgent=is_urgent):
+            pass
+        await keeper.catalogue()
+        await ledger.append(head, [refusal(399 - HEARD_FOR_S // STEP_S, version=2)], b"")
 
 
 @pytest.mark.slow

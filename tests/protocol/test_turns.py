@@ -126,3 +126,18 @@ def test_a_failover_at_the_last_turn_loses_no_swing(no_ledger_s):
     records = (entry.record() for _, entry in cluster.ledger.written)
     last = [record for record in records if (record.series, record.window.end) == ("window", end)]
     assert {area for notice in last[-1].notices for area in notice.areas} == set(range(7))
+
+
+def test_a_late_swing_of_a_sealed_window_holds_up_no_other_record():
+    cluster = warmed_up(seed=1)
+    network, ledger, end = cluster.network, cluster.ledger, latest_end(cluster.network.now_s) + 4
+    cluster.respondent = lambda area, end: QUIET
+    network.run_until(end + 90)
+    ledger.written = [each for each in ledger.written if each[1].slot.end > end]
+    ledger._slots = {slot: each for slot, each in ledger._slots.items() if slot.end > end}
+    for name in cluster.coordinators:
+        cluster.areas[3]._send(name, HandedOver([(at, False, swing()) for at in (end, end + 2)]))
+    network.run_until(end + 101)
+    written_at_s = {entry.slot: at_s for at_s, entry in ledger.written}
+    assert ("window", end + 2, 2) in written_at_s
+    assert all(written_at_s["window", at, 1] < at + 1 for at in range(end + 90, end + 101, 2))

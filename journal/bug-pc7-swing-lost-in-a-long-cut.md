@@ -10,11 +10,17 @@
 A fifth turn comes at 596.9 s. The seventh version is kept for it, so liars that use every turn only delay a swing. Recent windows are revised first. A new leader reads old windows
 from the ledger only where it has such reports, 30 s at a time, and never from the stores.
 
-**Tests.** The last four in `tests/protocol/test_outages.py`, with a failover, a restart, a leader that stays deaf, and liars.
+At first the list of events took no revision that was over 90 s late, as its events were final by then. The tracker now keeps a swing for 690 s after its end, and adds
+a late revision's new notices to its totals. Revisions come in any order, so it joins two parts of one swing where they meet, and a swing that is confirmed late takes the place of the unconfirmed one.
+
+**Tests.** `tests/events/test_late_revisions.py`, which compares with the same swing on time. The last four in `tests/protocol/test_outages.py`, with a failover, a restart, a leader that stays deaf, and liars.
 
 **Rejected.** An eighth version, as seven are promised. Reading all 10 minutes at each failover, which would hold up the next window.
+Raising the tracker's 90 s: it counts all of a swing's kept sightings again for each revision, and liars set their number.
 
 **Cost.** During a long swing, a coordinator holds 10 minutes of reports in place of one. If a window has had two refits and liars have used three turns, a swing that comes after 12.9 s waits for the last turn.
+An event is final 10 minutes later than it was. Until then, a gateway must ask the ledger for its head before it lists that span. With 300 made-up notices in each window, and five late revisions
+of 100 more, a tracker spends 0.14 s a window on those revisions, and its checkpoint grows from 2.1 to 2.9 MB.
 
 **Still open.** A swing that is reported over 11 minutes late reaches no record, nor does one beyond an area's last 180 reports. Older records may be sealed, and those cannot be revised. The samples are in the stores.
-The list of events takes no revision that is over 90 s late, since its events are final by then. `tests/known/test_coordination.py` shows the first of these.
+`tests/known/test_coordination.py` shows the first of these.

@@ -98,7 +98,7 @@ def test_only_the_standing_version_of_a_window_counts():
 def test_a_tracker_that_is_saved_after_every_record_gives_the_same_events():
     chance = random.Random(1)
     stories = [spreading_swing(), [[mode()]] * 4, calm(15), calm(60)]
-    records = windows(*(swings for _ in range(20) for swings in chance.choice(stories)), *calm(60))
+    records = windows(*(swings for _ in range(20) for swings in chance.choice(stories)), *calm(360))
     tracker, events = Tracker(), []
     for each in records:
         events += tracker.add(each)

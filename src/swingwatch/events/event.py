@@ -1,7 +1,9 @@
 """An event, and the running totals from which it is told."""
 
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable, Sequence
 from operator import itemgetter
+from typing import Self
 
 from msgspec import Struct
 
@@ -48,6 +50,32 @@ class Peak(Struct):
     at_mhz: float
 
 
+class Tally(Struct, array_like=True):
+    """What one window has added to a swing's counts, so that a late revision adds it only once."""
+
+    frequency_hz: float
+    kinds: list[Kind]
+    stands_out: bool
+    source_areas: list[int]
+
+    @classmethod
+    def of(cls, sightings: Sequence[Sighting]) -> Self:
+        return cls(
+            sightings[0].frequency_hz,
+            list(dict.fromkeys(each.kind for each in sightings)),
+            any(each.stands_out for each in sightings),
+            list(dict.fromkeys(each.source_areas[0] for each in sightings if each.source_areas)),
+        )
+
+    def joined(self, other: "Tally") -> "Tally":
+        return Tally(
+            self.frequency_hz,
+            list(dict.fromkeys(self.kinds + other.kinds)),
+            self.stands_out or other.stands_out,
+            list(dict.fromkeys(self.source_areas + other.source_areas)),
+        )
+
+
 class Totals(Struct):
     windows: int = 0
     kinds: dict[Kind, int] = {}  # in how many windows each applied
@@ -62,20 +90,38 @@ class Totals(Struct):
 
     def add(self, sightings: Sequence[Sighting]) -> None:
         """Adds one window's sightings of the swing."""
-        kinds = dict.fromkeys(each.kind for each in sightings)
-        self.windows += 1
-        self.windows_standing_out += any(each.stands_out for each in sightings)
-        self.kinds |= {kind: self.kinds.get(kind, 0) + 1 for kind in kinds}
-        self.forced_in_a_row = self.forced_in_a_row + 1 if "forced" in kinds else 0
+        self.count(tally := Tally.of(sightings))
+        self.forced_in_a_row = self.forced_in_a_row + 1 if "forced" in tally.kinds else 0
         self.tones = (self.tones + [s for s in sightings if s.kind == "forced"][:1])[-2:]
         self.peak = _higher(self.peak, sightings)
         if self.forced_in_a_row >= WINDOWS_TO_COUNT:
             self.forced_peak = _higher(self.forced_peak, sightings)
         fitted = [each for each in (self.sharpest, *sightings) if each and each.damping_range_pct]
         self.sharpest = min(fitted, key=uncertainty, default=None)
-        for area in dict.fromkeys(each.source_areas[0] for each in sightings if each.source_areas):
-            self.source_votes[area] = self.source_votes.get(area, 0) + 1
-        for source in (each.source for each in sightings if each.source):
+        self._note_sources(each.source for each in sightings if each.source)
+
+    def count(self, tally: Tally, times: int = 1) -> None:
+        self.windows += times
+        self.windows_standing_out += times * tally.stands_out
+        self.kinds |= {kind: self.kinds.get(kind, 0) + times for kind in tally.kinds}
+        for area in tally.source_areas:
+            self.source_votes[area] = self.source_votes.get(area, 0) + times
+
+    def absorb(self, other: "Totals") -> None:
+        """Adds the totals of another part of the same swing, earlier or later."""
+        self.windows += other.windows
+        self.windows_standing_out += other.windows_standing_out
+        self.kinds = dict(Counter(self.kinds) + Counter(other.kinds))
+        self.source_votes = dict(Counter(self.source_votes) + Counter(other.source_votes))
+        self.tones = sorted(self.tones + other.tones, key=lambda each: each.end)[-2:]
+        self.peak = _joined(self.peak, other.peak)
+        self.forced_peak = _joined(self.forced_peak, other.forced_peak)
+        fitted = filter(None, (self.sharpest, other.sharpest))
+        self.sharpest = min(fitted, key=uncertainty, default=None)
+        self._note_sources(other.sources.values())
+
+    def _note_sources(self, sources: Iterable[Source]) -> None:
+        for source in sources:
             known = self.sources.get(source.area, source)
             self.sources[source.area] = max(known, source, key=lambda each: each.margin)
 
@@ -147,17 +193,23 @@ def uncertainty(sighting: Sighting) -> tuple[bool, float]:
     return sighting.damping_pct is None, high - low
 
 
-def _higher(peak: Peak | None, sightings: Sequence[Sighting]) -> Peak:
+def _higher(peak: Peak | None, sightings: Sequence[Sighting]) -> Peak | None:
     largest = max(sightings, key=present_size)
-    sizes = [each.loudest for each in sightings] + ([peak.loudest] if peak else [])
+    loudest = _loudest([each.loudest for each in sightings])
+    return _joined(peak, Peak(largest, loudest, largest.end, _borne_out_mhz(sightings)))
+
+
+def _joined(one: Peak | None, other: Peak | None) -> Peak | None:
+    if one is None or other is None:
+        return one or other
+    mhz, at = max((one.at_mhz, one.at), (other.at_mhz, other.at), key=itemgetter(0))
+    sighting = max(one.sighting, other.sighting, key=present_size)
+    return Peak(sighting, _loudest([one.loudest, other.loudest]), at, mhz)
+
+
+def _loudest(sizes: Sequence[Size]) -> Size:
     megawatts = [each.mw for each in sizes if each.mw is not None]
-    loudest = Size(max(each.mhz for each in sizes), max(megawatts, default=None))
-    if peak is None:
-        return Peak(largest, loudest, largest.end, _borne_out_mhz(sightings))
-    mhz, at = max(
-        (peak.at_mhz, peak.at), (_borne_out_mhz(sightings), largest.end), key=itemgetter(0)
-    )
-    return Peak(max(peak.sighting, largest, key=present_size), loudest, at, mhz)
+    return Size(max(each.mhz for each in sizes), max(megawatts, default=None))
 
 
 def _borne_out_mhz(sightings: Sequence[Sighting]) -> float:

@@ -8,20 +8,22 @@ from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Iterable
 from copy import deepcopy
+from functools import partial
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.events.event import WINDOWS_TO_COUNT, Event, Totals
+from swingwatch.arrays import HEARD_FOR_S, STEP_S, WINDOW_S
+from swingwatch.events.event import WINDOWS_TO_COUNT, Event, Tally, Totals
 from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place, sightings_in
 from swingwatch.record import Record, Series
 from swingwatch.swing import same_swing
 
 TRACKER_VERSION = 5  # raise it when the same records would give other events
 GAP_S: dict[Series, int] = {"window": WINDOW_S, "ambient": 180}  # unseen for longer, it has ended
-REVISABLE_S = 90  # a later revision, as of an area that was long cut off, changes no event
+REVISABLE_S = 90  # a later revision, as of an area that was long cut off, can only add notices
+KEPT_S = HEARD_FOR_S + 30  # after which no record of a window can come
 EARLY_WORD_S = 60  # how long before its confirmation a minority may have seen a swing
 LONGEST_BLIND_S = 600  # a steady swing that is there before and after an outage this long is one
 FRESH_DISTURBANCE = 3.0  # a dying swing that falls and then jumps by this factor is a new one
@@ -41,6 +43,7 @@ class Swing(Struct, kw_only=True, eq=False):
     unsure_after: int | None = None  # its last window before an outage, until it is steady again
     recent: dict[int, list[Sighting]] = {}  # of the windows that may still be revised, by end
     settled: Totals = msgspec.field(default_factory=Totals)  # of the windows before those
+    tallies: dict[int, Tally] = {}  # of the settled windows that may still get notices, by end
     totals: Totals = msgspec.field(default_factory=Totals)  # of all
 
     def lasts_at(self, end: int) -> bool:
@@ -109,6 +112,37 @@ class Swing(Struct, kw_only=True, eq=False):
             if all(same_swing(hz, each.frequency_hz) for each in sightings):
                 self.frequency_hz = hz
 
+    def settle(self, before: int) -> None:
+        for end in [end for end in self.recent if end < before]:
+            self.settled.add(said := self.recent.pop(end))
+            self.tallies[end] = Tally.of(said)
+            if end > (self.unsure_after or end):  # it has outlasted any ringdown
+                self.unsure_after = None
+
+    def place_hz_at(self, end: int) -> float | None:
+        end = min(max(end, self.start), self.last)
+        said = self.tallies.get(end) or next(iter(self.recent.get(end, ())), self)
+        return None if self.is_split else said.frequency_hz
+
+    def absorb(self, other: "Swing") -> None:
+        """Takes in another part of itself."""
+        for totals, added in ((self.settled, other.settled), (self.totals, other.totals)):
+            totals.absorb(added)
+        for end, tally in other.tallies.items():
+            if known := self.tallies.get(end):
+                both = known.joined(tally)
+                for totals in (self.settled, self.totals):
+                    for each, times in ((both, 1), (known, -1), (tally, -1)):
+                        totals.count(each, times)
+            self.tallies[end] = both if known else tally
+        ends = sorted(self.recent.keys() | other.recent.keys())
+        self.recent = {at: self.recent.get(at, []) + other.recent.get(at, []) for at in ends}
+        if other.start < self.start:
+            self.id, self.start = other.id, other.start
+        if other.last > self.last:
+            self.last, self.frequency_hz = other.last, other.frequency_hz
+            self.seen_gone, self.blind_s = other.seen_gone, other.blind_s
+
     def is_disturbed_again(self, end: int, sightings: list[Sighting], disturbed_at: int) -> bool:
         """`disturbed_at` is the first window of the newest disturbance that the records name."""
         peak, before = self.totals.peak, self.recent.get(self.last)
@@ -126,14 +160,20 @@ class Swing(Struct, kw_only=True, eq=False):
 
     def covers(self, frequency_hz: float, gravity: int) -> bool:
         """Whether it stands for an unconfirmed swing of that frequency and gravity."""
-        is_as_grave = any(GRAVITY[kind] >= gravity for kind in self.totals.kinds)
-        return self.confirmed and is_as_grave and same_swing(self.frequency_hz, frequency_hz)
+        return self.confirms(gravity) and same_swing(self.frequency_hz, frequency_hz)
+
+    def confirms(self, gravity: int) -> bool:
+        return self.confirmed and any(GRAVITY[kind] >= gravity for kind in self.totals.kinds)
 
 
 class Tracker(Struct):
     """Takes records in ledger order. It can be saved with msgspec, and carries on from there."""
 
-    swings: list[Swing] = []  # those that a record could still change
+    swings: list[Swing] = []  # those that any record could still change
+    ended: list[Swing] = []  # those that only a late revision could
+    read: dict[
+        int, tuple[int, bool]
+    ] = {}  # each window's count of notices, and whether it is blind
     newest_end: dict[Series, int] = {}
     disturbed: tuple[int, int] = (0, 0)  # the first and last window of the newest disturbance
 
@@ -143,8 +183,13 @@ class Tracker(Struct):
         if series == "window" and end > self.newest_end.get(series, 0):
             self._pass_time(record)
         newest_end = self.newest_end[series] = max(end, self.newest_end.get(series, end))
+        known_notices, _ = self.read.get(end, (0, False))
+        if series == "window":
+            self.read[end] = len(record.notices), is_blind(record)
         if end < newest_end - REVISABLE_S:
-            return []
+            if series == "window" and end >= newest_end - KEPT_S:
+                self._add_late(replace(record, modes=[], withheld=[]), known_notices)
+            return self._settle()
         sightings = [each for each in sightings_in(record) if _is_followed(each, series)]
         self._follow(series, end, [each for each in sightings if each.confirmed], confirmed=True)
         own = [swing for swing in self.swings if swing.series == series and swing.lasts_at(end)]
@@ -159,6 +204,8 @@ class Tracker(Struct):
         self._join_early_reports(confirmed, end)
         for swing in own if not is_blind(record) else ():
             swing.seen_gone |= end > swing.last
+        if series == "window" and end < newest_end - GAP_S[series]:
+            self._join_parts(end)
         return self._settle()
 
     def live(self) -> list[Swing]:
@@ -180,11 +227,78 @@ class Tracker(Struct):
     def unsettled(self, no_more_records: bool = False) -> list[Event]:
         """All the events that `add` has not returned, as they stand."""
         going_on = [swing for swing in self.live() if not (no_more_records and swing.seen_gone)]
-        return [swing.as_event(swing not in going_on) for swing in self.swings if swing.is_event()]
+        return [swing.as_event(swing not in going_on) for swing in self._kept() if swing.is_event()]
 
     def is_final_until(self, time_s: float) -> bool:
-        is_settled = time_s < self._now("window") - max(GAP_S.values())
-        return is_settled and all(swing.start > time_s for swing in self.swings)
+        is_settled = time_s < self._now("window") - KEPT_S
+        return is_settled and all(swing.start > time_s for swing in self._kept())
+
+    def _kept(self) -> list[Swing]:
+        return self.ended + self.swings
+
+    def _lasting_at(self, end: int) -> list[Swing]:
+        return [swing for swing in self._kept() if swing.series == "window" and swing.lasts_at(end)]
+
+    def _drop(self, parts: set[Swing]) -> None:
+        self.swings = [swing for swing in self.swings if swing not in parts]
+        self.ended = [swing for swing in self.ended if swing not in parts]
+
+    def _add_late(self, record: Record, known_notices: int) -> None:
+        """Its new notices are added to the totals. To keep 11 minutes of sightings, and count them
+        all again for each revision, would let liars hold the gateways up."""
+        end = record.window.end
+        hosts = {swing: swing.place_hz_at(end) for swing in self._lasting_at(end)}
+        news = (s for s in sightings_in(record)[known_notices:] if _is_followed(s, "window"))
+        after = (self.read.get(at) for at in range(end + STEP_S, end + WINDOW_S + 1, STEP_S))
+        seen_gone = any(not is_blind for _, is_blind in filter(None, after))
+        taken = {swing.id for swing in self._kept()}
+        for each in sorted(news, key=lambda each: not each.confirmed):
+            hz = each.place_hz
+            near = [swing for swing, own_hz in hosts.items() if same_place(own_hz, hz)]
+            if not each.confirmed and any(s.confirms(GRAVITY[each.kind]) for s in near):
+                continue
+            part = _begun("window", end, each, taken)
+            part.take(end, [each])
+            part.settle(before=end + STEP_S)
+            part.seen_gone = seen_gone
+            own = (swing for swing in near if swing.confirmed == each.confirmed)
+            if host := min(own, key=partial(_distance, sighting=each), default=None):
+                host.settle(before=self._now("window") - REVISABLE_S)
+                host.absorb(part)
+                if host.ends_by >= self._now("window") - REVISABLE_S and host in self.ended:
+                    self.ended.remove(host)
+                    self.swings.append(host)
+            else:
+                hosts[part] = hz
+                self.swings.append(part)
+            taken.add(part.id)
+        self._join_parts(end)
+
+    def _join_parts(self, end: int) -> None:
+        """Late revisions come in any order, and so can begin one swing twice. They can also confirm
+        one that a few areas had reported."""
+        around = sorted(self._lasting_at(end), key=lambda swing: swing.start)
+        starting = [swing for swing in around if swing.start > end]
+        parts: set[Swing] = set()
+        for earlier in (s for s in around if s.last == end and s.struck_at is None):
+            alike = (s for s in starting if s.confirmed == earlier.confirmed)
+            joining = (s for s in alike if same_place(s.place_hz_at(end), earlier.place_hz))
+            if later := next(joining, None):
+                later.absorb(earlier)
+                parts.add(earlier)
+        for sure in (swing for swing in around if swing.confirmed and swing not in parts):
+            for early in (swing for swing in around if not swing.confirmed and swing not in parts):
+                is_within = sure.start - EARLY_WORD_S <= early.start and early.last <= sure.ends_by
+                is_there = same_place(sure.place_hz_at(end), early.place_hz)
+                if (
+                    is_within
+                    and is_there
+                    and sure.confirms(max(map(GRAVITY.__getitem__, early.totals.kinds)))
+                ):
+                    parts.add(early)
+                    if early.start <= sure.start:
+                        sure.id, sure.start = early.id, early.start
+        self._drop(parts)
 
     def _now(self, series: Series) -> int:
         """The ambient series may stop while windows go on."""
@@ -218,21 +332,8 @@ class Tracker(Struct):
         self.swings = [swing for swing in self.swings if swing.totals.windows]
 
     def _begin(self, series: Series, end: int, sighting: Sighting) -> Swing:
-        taken = {swing.id for swing in self.swings}
-        millihertz = round(1000 * sighting.frequency_hz)
-        while f"{end}-{millihertz}" in taken:
-            millihertz += 1
-        swing = Swing(
-            id=f"{end}-{millihertz}",
-            series=series,
-            confirmed=sighting.confirmed,
-            is_split=sighting.kind == "split",
-            start=end,
-            last=end,
-            frequency_hz=sighting.frequency_hz,
-        )
-        self.swings.append(swing)
-        return swing
+        self.swings.append(_begun(series, end, sighting, {swing.id for swing in self.swings}))
+        return self.swings[-1]
 
     def _join_early_reports(self, confirmed: list[Swing], end: int) -> None:
         """A few areas may report a swing before it is confirmed. Its event then starts with their
@@ -264,17 +365,40 @@ class Tracker(Struct):
         for swing in list(self.swings):
             if swing.unsure_after and swing.ends_by < self._now(swing.series):
                 self._part_at_outage(swing, swing.unsure_after)
-        final = []
+        newest_end, ended = self._now("window"), set()
         for swing in self.swings:
             revisable_from = self._now(swing.series) - REVISABLE_S
-            for end in [end for end in swing.recent if end < min(revisable_from, swing.last)]:
-                swing.settled.add(swing.recent.pop(end))
-                if end > (swing.unsure_after or end):  # it has outlasted any ringdown
-                    swing.unsure_after = None
+            swing.settle(before=min(revisable_from, swing.last))
+            while swing.tallies and (end := next(iter(swing.tallies))) < newest_end - KEPT_S:
+                del swing.tallies[end]
             if swing.ends_by < revisable_from:
-                final.append(swing)
-        self.swings = [swing for swing in self.swings if swing not in final]
+                ended.add(swing)
+        self.ended += [swing for swing in self.swings if swing in ended]
+        self.swings = [swing for swing in self.swings if swing not in ended]
+        self.read = {end: each for end, each in self.read.items() if end >= newest_end - KEPT_S}
+        final = [s for s in self.ended if s.series != "window" or s.ends_by < newest_end - KEPT_S]
+        self._drop(set(final))
         return [swing.as_event(has_ended=True) for swing in final if swing.is_event()]
+
+
+def _begun(series: Series, end: int, sighting: Sighting, taken: set[str]) -> Swing:
+    millihertz = round(1000 * sighting.frequency_hz)
+    while f"{end}-{millihertz}" in taken:
+        millihertz += 1
+    return Swing(
+        id=f"{end}-{millihertz}",
+        series=series,
+        confirmed=sighting.confirmed,
+        is_split=sighting.kind == "split",
+        start=end,
+        last=end,
+        frequency_hz=sighting.frequency_hz,
+    )
+
+
+def _distance(swing: Swing, sighting: Sighting) -> tuple[bool, float]:
+    hz = swing.place_hz_at(sighting.end) or 0.0
+    return swing.start > sighting.end, abs(hz - sighting.frequency_hz)
 
 
 def _order(each: Swing | Sighting) -> float:

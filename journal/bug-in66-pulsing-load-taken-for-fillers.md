@@ -10,4 +10,4 @@
 
 **Test.** `test_in66_*` in `tests/phasor/test_doubtful_tables.py`.
 
-**Cost.** A power whose filler is an everyday number, such as 123, keeps it. A load that rests on exactly 0 MW is still taken as lost, with a warning, since a lost sample is written in just that way. Live streams do the same if the Mvar are 0 too.
+**Cost.** A power whose filler is an everyday number, such as 123, keeps it. A load that rests on exactly 0 MW is still taken as lost, with a warning, since a lost sample is written in just that way (IN47). Live streams do the same if the Mvar are 0 too.

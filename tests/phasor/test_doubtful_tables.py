@@ -68,6 +68,14 @@ def test_in67_overlapping_exports_are_one_station(tmp_path, caplog, rate, steps_
     assert "count apart" in caplog.text
 
 
+def test_in67_an_export_of_every_other_row_is_the_same_station(tmp_path):
+    hz = HZ + 5e-4 * NOISE[0]
+    early = wide(tmp_path / "a.csv", time=T[:1200], hz=hz[:, :1200])
+    for values, count in ((hz, 6), (hz + 5e-4 * NOISE[1], 12)):
+        late = wide(tmp_path / "b.csv", time=T[700::2], hz=values[:, 700::2])
+        assert len(read(early, late).area_ids) == count
+
+
 @pytest.mark.parametrize("heading", ["Tie MW", "Tie_Mvar", "MW Tie"])
 @pytest.mark.parametrize("others", [WIDE, LABELLED], ids=["bare", "labelled"])
 def test_in68_a_unit_of_power_names_no_place(heading, others):
@@ -208,6 +216,8 @@ def test_in74_a_list_of_northern_stations_in_a_zip_file(tmp_path, caplog, head, 
 def test_in75_only_a_sample_number_turns_the_rows_round():
     with pytest.raises(UserError, match=r"'Remaining' counts down.*'sample'"):
         read({"Remaining": COUNT[::-1]} | WIDE, rate=30)
+    with pytest.raises(UserError, match=r"'Remaining' counts down.*'time'"):
+        read({"Remaining": T[::-1]} | WIDE)
     assert_holds(read({"Remaining": COUNT} | WIDE, rate=30))
     for heading in ("Frame", "Record no.", "n"):
         recording = read(

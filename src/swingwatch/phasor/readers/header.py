@@ -119,10 +119,11 @@ def read_layout(sheet: Sheet, rate: float | None) -> SheetLayout:
         counts_rows = len(set(leading[leading % 1 == 0])) == len(data)
         times = [[0]] * counts_rows
     heads = _header_rows(above, times[0][-1] if times else 0)
-    if counts_rows and step < 0 and heads and not _RISING_NAME.fullmatch(heading := heads[0][0]):
+    is_countdown = times and step < 0 and leading[0] < 1e8
+    if is_countdown and heads and not _RISING_NAME.fullmatch(heading := heads[0][0]):
         raise BadFile(
-            f"{shown(heading)} counts down: head it 'sample' if the newest row comes first,"
-            " and remove it if the oldest does"
+            f"{shown(heading)} counts down: head it '{'sample' if counts_rows else 'time'}' if the"
+            " newest row comes first, and remove it if the oldest does"
         )
     timed = {column for columns in times for column in columns}
     headings = heads[-1] if heads else [""] * len(firsts)

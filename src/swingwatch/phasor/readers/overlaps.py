@@ -1,5 +1,6 @@
 """Whether two sources that have a sensor's name at the same time hold the same sensor."""
 
+import math
 from collections.abc import Iterator
 from functools import lru_cache
 from itertools import product
@@ -7,6 +8,7 @@ from itertools import product
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.phasor.frequency import MIN_RATE
 from swingwatch.phasor.readers.fillers import least_step
 from swingwatch.phasor.readers.source import Sensor, SensorSource, Span
 
@@ -46,7 +48,8 @@ class Overlaps:
             limit_hz = np.minimum(0.62 * steps_hz.sum(axis=0), 0.95 * steps_hz.max(axis=0))
             if (apart := _are_apart(a, b, limit_hz)).any():  # resampling spreads absent rows
                 a, b = (self._read(source, piece, True)[own] for source, own in sides)
-                if a.size and a.shape == b.shape:
+                if a.size and b.size and (shared := math.gcd(a.shape[1], b.shape[1])) >= MIN_RATE:
+                    a, b = (hz[:, :: hz.shape[1] // shared] for hz in (a, b))  # one may be thinned
                     apart &= _are_apart(a, b, limit_hz)
             differs |= apart
         return {names[row] for row in rows[differs]}

@@ -144,6 +144,16 @@ def test_a_recording_is_replayed_with_its_gaps_and_names(tmp_path):
         _ = simulation.world
 
 
+def played_and_recorded(tmp_path):
+    recording = open_recording([tmp_path / "a.csv"])
+    save_simulation(tmp_path, Scenario(), 1, 0, ORIGIN_S, recording)
+    simulation, buffer = load_simulation(tmp_path), SampleBuffer(60)
+    layout, frames = simulation.layout(0), simulation.frames(0, ORIGIN_S, ORIGIN_S + 20)
+    configuration = encode_configuration(layout.configuration)
+    buffer.add(RawRun("a", configuration, ORIGIN_S + 20, frames, layout.stamps_s(frames)))
+    return buffer.terminals(ORIGIN_S, ORIGIN_S + 20), recording.terminals(0, 0, 20)
+
+
 def test_a_recordings_voltages_and_currents_reach_the_area(tmp_path):
     times_s = np.arange(600) / RATE_HZ
     swing = np.sin(2 * np.pi * times_s)
@@ -151,13 +161,7 @@ def test_a_recordings_voltages_and_currents_reach_the_area(tmp_path):
     head = "Time" + ",North" * 5 + "\nT,F,VM,VA,IM,IA\nsec,Hz,kV,deg,A,deg"
     table = np.column_stack([*columns, 150 + 20 * times_s])
     np.savetxt(tmp_path / "a.csv", table, "%.5f", ",", header=head, comments="")
-    recording = open_recording([tmp_path / "a.csv"])
-    save_simulation(tmp_path, Scenario(), 1, 0, ORIGIN_S, recording)
-    simulation, buffer = load_simulation(tmp_path), SampleBuffer(60)
-    layout, frames = simulation.layout(0), simulation.frames(0, ORIGIN_S, ORIGIN_S + 20)
-    configuration = encode_configuration(layout.configuration)
-    buffer.add(RawRun("a", configuration, ORIGIN_S + 20, frames, layout.stamps_s(frames)))
-    played, recorded = buffer.terminals(ORIGIN_S, ORIGIN_S + 20), recording.terminals(0, 0, 20)
+    played, recorded = played_and_recorded(tmp_path)
     assert played.names == recorded.names == ("North",)
     assert recorded.mw.min() > 400
     for quantity in ("mw", "mvar", "voltage_kv"):
@@ -173,13 +177,7 @@ def test_in76_power_without_its_phasors_reaches_the_area(tmp_path, others):
     head = "time" + "".join(f",North {name}" for name in columns)
     table = np.column_stack([times_s, *columns.values()])
     np.savetxt(tmp_path / "a.csv", table, "%.5f", ",", header=head, comments="")
-    recording = open_recording([tmp_path / "a.csv"])
-    save_simulation(tmp_path, Scenario(), 1, 0, ORIGIN_S, recording)
-    simulation, buffer = load_simulation(tmp_path), SampleBuffer(60)
-    layout, frames = simulation.layout(0), simulation.frames(0, ORIGIN_S, ORIGIN_S + 20)
-    configuration = encode_configuration(layout.configuration)
-    buffer.add(RawRun("a", configuration, ORIGIN_S + 20, frames, layout.stamps_s(frames)))
-    played, recorded = buffer.terminals(ORIGIN_S, ORIGIN_S + 20), recording.terminals(0, 0, 20)
+    played, recorded = played_and_recorded(tmp_path)
     assert np.isfinite(recorded.mw).mean() > 0.9
     known = np.isfinite(recorded.mw)
     np.testing.assert_allclose(played.mw[known], recorded.mw[known], 1e-4)

@@ -11,4 +11,4 @@ they differ by more than the grid changes. The island then seemed to follow the 
 
 **Test.** `test_an_island_stays_confirmed_*` and `test_clocks_that_go_wrong_*` in `tests/estimator/test_split_grid.py`.
 
-**Cost.** A wrong clock that has been taken for an island stays one until the grid's frequency moves by more than its areas differ. An island that forms during a swing which leaks more than its step is still unconfirmed until it strays, unless it has over 2f areas.
+**Cost.** On 20 made-up runs of a calm grid, wrong clocks fare as before: two have a notice in 9 windows of 800, and six are confirmed in none. A wrong clock that has been taken for an island stays one until the grid's frequency moves by more than its areas differ. An island that forms during a swing which leaks more than its step is still unconfirmed until it strays, unless it has over 2f areas.

@@ -15,6 +15,8 @@ a late revision's new notices to its totals. Revisions come in any order, so it 
 
 **Tests.** `tests/events/test_late_revisions.py`, which compares with the same swing on time. The last four in `tests/protocol/test_outages.py`, with a failover, a restart, a leader that stays deaf, and liars.
 
+**Measured.** On real nodes, ten of 24 areas swung for 30 s of a cut of 150 s. Afterwards the gateway listed one confirmed event of 30 s and 80 mHz.
+
 **Rejected.** An eighth version, as seven are promised. Reading all 10 minutes at each failover, which would hold up the next window.
 Raising the tracker's 90 s: it counts all of a swing's kept sightings again for each revision, and liars set their number.
 

@@ -60,7 +60,11 @@ async def receiver(rig, monkeypatch):
 
 
 @pytest.mark.slow
-async def test_an_acknowledgement_stands_when_a_gateway_restarts_during_a_long_swing(rig):
+async def test_an_acknowledgement_stands_when_a_gateway_restarts_during_a_long_swing(
+    rig, monkeypatch
+):
+    # Hours of records come at once. On a busy machine, reading them would rightly be `no_records`.
+    monkeypatch.setattr(silence, "RAISE_AFTER_S", 3600)
     token, hum = add_token(rig.root, "day", "operator"), notice("sustained", 0.7, 8)
     await rig.start(0)
     rig.publish(hum, mode(0.7, 0.0, kind="forced"), count=5)

@@ -43,13 +43,15 @@ def test_the_old_damping_is_gone_7_s_after_a_fall(tmp_path, seed):
     assert not stale_ends(tmp_path, seed, 0.25)
 
 
-def test_in_four_times_the_load_noise_no_method_could_tell_the_fall_after_7_s():
+def test_even_in_four_times_the_load_noise(tmp_path):
+    assert not stale_ends(tmp_path, 6, 1.0)
+
+
+def test_nor_is_it_published_there_behind_a_wide_interval():
     grid = GridSettings(least_damping_pct=5.8, ambient_mhz=1)
     change = DampingChange(at_s=25, damping_pct=3)
     windows = falls.fall(grid, ShortCircuit(at_s=7, size_mhz=60), change, 6)
-    (after_7_s,) = [each for each in windows if each.age_s == 7]
-    assert after_7_s.separation < falls.ALARM_ERRORS
-    assert not [each for each in windows if each.is_stale and each.separation > falls.ALARM_ERRORS]
+    assert {each.is_unchanged for each in windows if each.age_s >= 7} == {False}
 
 
 @pytest.mark.slow
@@ -79,10 +81,18 @@ def test_liars_alone_cannot_claim_a_fall():
     assert is_published(marked(rung(2.5), range(HOSTILE))) == [True]
 
 
-@pytest.mark.parametrize(("areas", "is_open"), [(25, True), (HOSTILE, False)])
-def test_weak_signs_of_a_fall_take_the_interval_down_to_zero(areas, is_open):
-    last = marked(rung(6), range(areas), MAY_BE_FALLING)
-    mode = verdicts_of([QUIET, *FAULT, *[rung(6)] * 4, last], HOSTILE)[-1].modes[-1]
-    low_pct, high_pct = mode.damping_interval_pct
-    assert (low_pct < 0.1, mode.standard_error_pct > 1.5) == (is_open, is_open)
-    assert 6 < high_pct < 6.5
+def test_weak_signs_of_a_fall_withhold_a_mode_while_they_last():
+    assert is_published(marked(rung(2.5), range(25), MAY_BE_FALLING), rung(2.5)) == [False, True]
+
+
+def test_liars_alone_cannot_give_such_signs():
+    assert is_published(marked(rung(2.5), range(HOSTILE), MAY_BE_FALLING)) == [True]
+
+
+def test_its_range_then_reaches_down_to_zero_and_alarms_still_get_its_reading():
+    last = marked(rung(6), range(25), MAY_BE_FALLING)
+    verdict = verdicts_of([QUIET, *FAULT, *[rung(6)] * 4, last], HOSTILE)[-1]
+    (entry,) = [each for each in verdict.withheld if abs(each.frequency_hz - HZ) < 0.02]
+    low_pct, high_pct = entry.damping_range_pct
+    assert low_pct < 0.1 and 6 < high_pct < 6.5 and entry.may_be_poorly_damped
+    assert entry.falling_from_pct == pytest.approx(6, abs=0.3)

@@ -8,7 +8,6 @@ from msgspec import structs
 
 from swingwatch.arrays import STEP_S, WINDOW_S, Flags
 from swingwatch.estimator.certify.candidate import (
-    ERRORS_IN_95,
     Candidate,
     Survey,
     apply_witness_rule,
@@ -169,14 +168,13 @@ def _is_a_stir(
 
 
 def _with_doubt(candidate: Candidate, hostile: int) -> Candidate:
-    """Some healthy modes in every ringdown show weak signs of a fall, so those withhold nothing.
-    The interval then reaches down to zero, and the error is as large as that implies."""
+    """Weak signs of a fall withhold a mode for this window. A wide interval would not do, as the
+    figure itself may be too safe. Healthy modes often show them, so they are not remembered."""
     if candidate.forced or not may_be_falling(candidate.peak, hostile):
         return candidate
-    candidate = open_below(candidate, None)
-    error_pct = max(candidate.error_pct, sum(candidate.margins_pct) / (2 * ERRORS_IN_95))
-    objection = candidate.objection or ("too_uncertain" if error_pct > MAX_ERROR_PCT else None)
-    return replace(candidate, error_pct=error_pct, objection=objection)
+    if not candidate.objection:
+        candidate = replace(candidate, falling_from_pct=_certified_pct(candidate), is_listed=True)
+    return open_below(candidate, "model_fails")
 
 
 def _certified_pct(candidate: Candidate) -> float | None:

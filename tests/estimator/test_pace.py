@@ -1,14 +1,19 @@
 """A sensor speaks if it really measures five times a second, whatever fills its rows."""
 
+from dataclasses import replace
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
+from scipy.ndimage import gaussian_filter1d
 from support.modal_grid import RATE
 from support.stories import readings, recorded, ringing
 from support.swings import TIMES_S, assert_finds, between, swings, tone
 
 from swingwatch.estimator.area.ambient.trace import make_piece
 from swingwatch.estimator.area.local import fit_window
-from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.area.mending import mend
+from swingwatch.estimator.area.monitor import Monitor, _without_images
 from swingwatch.phasor.resample import resample
 
 
@@ -86,6 +91,69 @@ def test_a_coarse_sensor_is_no_slow_source(step_hz, fault_s):
 
 def test_nor_is_one_with_a_spike_in_every_second():
     assert_finds(fit_window(swings(sensors=3) + 0.3 * (np.arange(840) % RATE == 7)))
+
+
+def pulses(mhz, rows=2, every=RATE):
+    return mhz / 1000 * (np.arange(len(TIMES_S)) % every < rows)
+
+
+PULSED = {
+    "pulse": lambda hz: hz + pulses(30),
+    "pulse out of step with the rows": lambda hz: hz + pulses(30, 3, 37.3),
+    "wide pulse": lambda hz: hz + pulses(100, 8, 60),
+    "small square wave": lambda hz: gaussian_filter1d(hz, 2) + pulses(8, 15),
+    "coarse steps": lambda hz: (gaussian_filter1d(hz, 2) + pulses(30)).round(3),
+}
+
+
+@pytest.mark.parametrize("case", PULSED)
+@pytest.mark.parametrize("disturbances", [{}, {-1: 40}], ids=["calm", "ringing"])
+def test_nor_is_one_with_a_regular_pulse(case, disturbances):
+    assert observed(PULSED[case](swings(disturbances, sensors=3))).unwatched == 0
+
+
+def test_a_slow_source_keeps_a_swing_that_lies_at_no_image():
+    """A pulse can still pass for a slow source's corners, so the rate is given here."""
+    mended = replace(mend(swings({}, sensors=1)), slow_rates_hz=np.array([1.0]))
+    sizes_mhz = {0.3: 40, 0.7: 9, 1.2: 25, 1.3: 5}
+    seen = [SimpleNamespace(row=0, hz=hz, mhz=mhz) for hz, mhz in sizes_mhz.items()]
+    assert [swing.hz for swing in _without_images(seen, mended)] == [0.3, 1.2]
+
+
+def test_a_pulsing_sensor_reports_its_own_swing_beside_a_slower_one():
+    samples = swings({}, sensors=3) + tone(0.3, 40)
+    samples[0] += tone(1.2, 25) + pulses(60)
+    assert abs(observed(samples).swings["hz"] - 1.2).min() < 0.02
+
+
+@pytest.mark.parametrize("rows", [5, 6])
+def test_five_or_six_values_a_second_report_no_image_either(rows):
+    fit = observed(repeated(swings({}, sensors=3) + tone(1.1, 80), rows))
+    assert fit.swings["hz"].tolist() == pytest.approx([1.1], abs=0.01)
+
+
+def test_a_whole_sensor_keeps_a_swing_where_such_an_image_would_lie():
+    fit = observed(swings({}, sensors=3) + tone(1.1, 80) + tone(3.9, 20))
+    assert sorted(fit.swings["hz"]) == pytest.approx([1.1, 3.9], abs=0.01)
+
+
+@pytest.mark.parametrize("digits", [5, 12])
+@pytest.mark.parametrize("from_s", [-8, 2, 16])
+def test_an_outage_that_is_filled_with_a_line_is_not_quiet(from_s, digits):
+    samples, out = swings({}, sensors=3), from_s <= TIMES_S
+    samples[:, out] = np.linspace(samples[:, out][:, 0], 60.003, out.sum()).T
+    assert observed(samples.round(digits).astype(np.float32).astype(float)) is None
+
+
+@pytest.mark.parametrize("step_s", [4, 10, 14])
+def test_nor_are_lines_between_values_that_are_many_seconds_apart(step_s):
+    assert observed(interpolated(swings({}, sensors=3) + tone(0.62, 15), step_s * RATE)) is None
+
+
+@pytest.mark.parametrize("ambient_mhz", [0.05, 0.4])
+def test_a_smooth_sensor_on_a_steady_ramp_is_no_such_line(ambient_mhz):
+    samples = swings({}, sensors=3, ambient_mhz=ambient_mhz, noise_mhz=0) + 2e-4 * TIMES_S
+    assert mend(samples).known.all()
 
 
 @pytest.mark.parametrize("gap_s", [0.3, 1.2, 5])

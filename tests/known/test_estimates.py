@@ -12,12 +12,20 @@ from support.stories import (
     played,
     tone_passes_after_fault,
 )
-from support.swings import swings
+from support.swings import TIMES_S, swings, tone
 
+from bench.commands import falls
 from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.phasor.resample import resample
 
 pytestmark = pytest.mark.slow
+
+
+@xfail_mostly(reason="ES1: the old damping is published after a fall")
+@pytest.mark.parametrize("seed", [104, 113])
+def test_es1_the_old_damping_is_gone_7_s_after_a_fall(seed):
+    assert not [each for each in falls.drawn_fall(seed) if each.age_s >= 7 and each.is_unchanged]
 
 
 @xfail_mostly(reason="ES3: a fading tone is published as a natural mode")
@@ -56,3 +64,16 @@ def test_es24_two_values_a_second_in_ten_rows_get_no_vote():
 @xfail_mostly(reason="ES25: a swelling tone is published as a mode in its first period")
 def test_es25_a_quickly_swelling_tone_is_never_a_natural_mode(tmp_path):
     assert not modes_of_a_swelling_tone(tmp_path, 6)
+
+
+@xfail_mostly(reason="ES43: a line that is rounded to 1 mHz passes for a calm grid")
+def test_es43_an_outage_that_is_filled_with_a_rounded_line_is_not_quiet():
+    samples = np.tile(60 + 2e-4 * TIMES_S, (3, 1)).round(3)
+    assert Monitor().observe(28, samples, None) is None
+
+
+@xfail_mostly(reason="ES45: five values a second give a fast swing at its mirror image")
+def test_es45_a_swing_above_half_of_the_rate_is_not_named_at_its_image():
+    samples = swings({}, sensors=3) + tone(4.5, 20)
+    fit = Monitor().observe(28, np.where(np.arange(840) % 6, np.nan, samples), None)
+    assert fit is None or not (abs(fit.swings["hz"] - 0.5) < 0.05).any()

@@ -1,4 +1,4 @@
-"""Every sensor's frequency as a whole signal: gaps and held values are bridged, spikes removed."""
+"""Every sensor's frequency as a whole signal: gaps and filled rows are bridged, spikes removed."""
 
 from dataclasses import dataclass
 
@@ -7,7 +7,7 @@ import numpy as np
 from swingwatch.arrays import RATE_HZ, Flags, Floats, bridged
 from swingwatch.estimator.area import kernels
 from swingwatch.estimator.area.channels import frames
-from swingwatch.estimator.area.pace import SAME_HZ, covered, slow_rates_hz
+from swingwatch.estimator.area.pace import SAME_HZ, covered, filled_lines, slow_rates_hz
 from swingwatch.estimator.tuning import fit as tuning
 
 PLAUSIBLE_HZ = (40.0, 70.0)  # a dead sensor often reads 0
@@ -40,7 +40,10 @@ class Mended:
 
 def mend(samples: Floats) -> Mended:
     known = (samples > PLAUSIBLE_HZ[0]) & (samples < PLAUSIBLE_HZ[1])
+    with np.errstate(invalid="ignore", over="ignore"):
+        lines = filled_lines(samples)
     _drop_held(samples, known)
+    known &= ~lines
     if not known.all():
         samples = bridged(samples, known)
     deviations = samples - samples[:, -1:]

@@ -1,5 +1,6 @@
 """All that an area says about one window: questions 1 to 3, asked in turn."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -20,7 +21,7 @@ from swingwatch.estimator.area.detection.signals import MAX_SENSORS
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.mending import Mended, mend
-from swingwatch.estimator.area.pace import has_stalled
+from swingwatch.estimator.area.pace import filled_rate_hz, has_stalled
 from swingwatch.estimator.model import DAMPING_PCT, SUSTAINED, LocalFit, Swings
 from swingwatch.estimator.tuning.detection import (
     DEFAULT_AMBIENT_MHZ,
@@ -128,16 +129,21 @@ def _can_tell_quiet(mended: Mended) -> bool:
 
 
 def _without_images(swings: list[SeenSwing], mended: Mended) -> list[SeenSwing]:
-    """The filling of a slow source's rows mirrors each swing above half of its rate.
+    """The filling of a source's rows mirrors each swing about every multiple of its rate.
 
-    A square wave looks like such a source too, so a swing is dropped only beside its original.
+    A swing is dropped only where a slower and larger one has such an image.
     """
     rates_hz = mended.slow_rates_hz[:MAX_SENSORS]
 
     def is_image(swing: SeenSwing) -> bool:
-        half_hz = rates_hz[swing.row] / 2 if swing.row < len(rates_hz) else np.inf
-        has_original = any(other.hz < swing.hz and other.mhz > swing.mhz for other in swings)
-        return swing.hz > half_hz and has_original
+        originals_hz = [each.hz for each in swings if each.hz < swing.hz and each.mhz > swing.mhz]
+        if not originals_hz or swing.row >= len(rates_hz):
+            return False
+        rate_hz = min(rates_hz[swing.row], filled_rate_hz(mended.bends_hz[swing.row]))
+        if swing.hz <= rate_hz / 2:
+            return False
+        own_hz, *others_hz = (abs(math.remainder(hz, rate_hz)) for hz in (swing.hz, *originals_hz))
+        return any(abs(own_hz - hz) < 1 / WINDOW_S for hz in others_hz)
 
     return [swing for swing in swings if not is_image(swing)]
 

@@ -20,6 +20,11 @@ UNEVEN = 2.5  # a coarse sensor bends by one step or by two
 LATELY = 10 * RATE_HZ
 LEAST_BEATS, IN_TIME = 10, 0.9  # so many corners are never so nearly in phase by chance
 BEAT_POINTS = 4096  # of the spectrum in which a beat is sought
+BEAT_WIDTH = 6  # points from the flank of a beat to past its top
+# Pulses differ by less than so many times the bends between them, or by this share of their size.
+PULSE_NOISE, PULSE_SHARE = 2.0, 0.03
+PULSE_STEPS = 5  # of the rounding, in the least pulse that can be told from a corner
+CHORD, LINE_HZ = RATE_HZ // 2, 2e-5  # rows; what five decimals and single precision bend a line by
 RATES_HZ = np.fft.rfftfreq(BEAT_POINTS, 1 / RATE_HZ)
 IS_SLOW = (RATES_HZ > RATE_HZ / NEARBY) & (RATES_HZ < RATE_HZ / (LONGEST_STEP + 0.5))
 FINE_HZ = 2e-3  # load noise keeps a sensor with smaller steps moving
@@ -57,9 +62,10 @@ def slow_rates_hz(bends_hz: Floats, mended_bends_hz: Floats, known: Flags) -> Fl
             corners_hz = (own * _stand_out(own, STRAIGHT))[inner]
             found += [_by_rests(corners_hz), _by_rests(corners_hz[-LATELY:])]
         if rounded[row]:
-            found.append(_by_beat(own > roundings_hz[row]))
+            found.append(_by_beat(own, own > roundings_hz[row]))
         if blurred[row]:
-            found.append(_by_beat(_stand_out(mended_bends_hz[row] * inner, BLURRED)))
+            own = mended_bends_hz[row] * inner
+            found.append(_by_beat(own, _stand_out(own, BLURRED)))
         rates_hz[row] = min(found, default=np.inf)
     return rates_hz
 
@@ -85,13 +91,57 @@ def _by_rests(bends_hz: Floats) -> float:
     return RATE_HZ / step
 
 
-def _by_beat(corners: Flags) -> float:
+def _by_beat(bends_hz: Floats, corners: Flags) -> float:
     """Rounding and resampling bend a line too, but its sharper corners keep the source's time."""
-    count = np.count_nonzero(corners)
-    if not LEAST_BEATS <= count <= len(corners) / 2 or len(_turns(corners)[0]) < LEAST_BEATS:
+    count, starts = np.count_nonzero(corners), _turns(corners)[0]
+    if not LEAST_BEATS <= count <= len(corners) / 2 or len(starts) < LEAST_BEATS:
         return np.inf
-    in_time = abs(np.fft.rfft(corners, BEAT_POINTS)[IS_SLOW]) > IN_TIME * count
-    return float(RATES_HZ[IS_SLOW][in_time.argmax()]) if in_time.any() else np.inf
+    beats = abs(np.fft.rfft(corners, BEAT_POINTS)[IS_SLOW])
+    in_time = beats > IN_TIME * count
+    if not in_time.any() or _is_pulsed(bends_hz, corners, starts):
+        return np.inf
+    first = in_time.argmax()
+    return float(RATES_HZ[IS_SLOW][first + beats[first : first + BEAT_WIDTH].argmax()])
+
+
+def _is_pulsed(bends_hz: Floats, corners: Flags, starts: Ints) -> bool:
+    """A pulse or a square wave adds the same corner each time, so its corners differ only as the
+    rows between them bend. A slow source has all of its signal in its corners."""
+    sizes_hz = np.maximum.reduceat(bends_hz, starts)
+    between_hz = bends_hz[~maximum_filter1d(corners, LONGEST_STEP + 1)]
+    least_hz = bends_hz[bends_hz > SINGLE_HZ].min()
+    if not len(between_hz) or np.quantile(sizes_hz, 0.1) < PULSE_STEPS * least_hz:
+        return False  # a few steps of the rounding are alike whatever made them
+    change_hz = np.quantile(abs(np.diff(sizes_hz)), 1 / 4)  # a fault spoils some of them
+    alike_hz = max(PULSE_NOISE * np.median(between_hz), PULSE_SHARE * np.median(sizes_hz))
+    return bool(change_hz < alike_hz)
+
+
+def filled_rate_hz(bends_hz: Floats) -> float:
+    """Of one sensor that is fast enough for the fit, but bends only once in every few rows."""
+    for step in range(4, LONGEST_STEP + 1):  # a shorter one has its images above the swings' band
+        by_phase_hz = bends_hz[: len(bends_hz) // step * step].reshape(-1, step).mean(0)
+        bent = by_phase_hz > BLURRED * by_phase_hz.max()
+        if bent.sum() == 1 or (bent.sum() == 2 and (bent & np.roll(bent, 1)).any()):
+            return RATE_HZ / step
+    return np.inf
+
+
+def filled_lines(samples: Floats) -> Flags:
+    """[sensor, sample]: the rows inside a sloping line that no grid would follow for so long."""
+    filled = np.zeros(samples.shape, np.bool_)
+    # Load noise may be too smooth to bend a line from row to row, but not in half a second.
+    level = abs(np.diff(samples[:, ::CHORD], 2)) < LINE_HZ
+    for row in np.flatnonzero((level[:, 2:] & level[:, 1:-1] & level[:, :-2]).any(1)):
+        hz = samples[row]
+        wide_hz = hz[: -2 * CHORD] - 2 * hz[CHORD:-CHORD] + hz[2 * CHORD :]
+        straight = np.maximum(abs(wide_hz), abs(np.diff(hz, 2))[CHORD - 1 : 1 - CHORD]) < LINE_HZ
+        runs = np.flatnonzero(np.diff(straight, prepend=False, append=False)).reshape(-1, 2)
+        for first, end in runs.tolist():
+            last = end + 2 * CHORD - 1
+            if last - first >= LEAST_STALL and abs(hz[last] - hz[first]) > SAME_HZ:
+                filled[row, first + 1 : last] = True
+    return filled
 
 
 def _turns(corners: Flags) -> tuple[Ints, Ints]:

@@ -25,6 +25,7 @@ BEAT_WIDTH = 6  # points from the flank of a beat to past its top
 PULSE_NOISE, PULSE_SHARE = 2.0, 0.03
 PULSE_STEPS = 5  # of the rounding, in the least pulse that can be told from a corner
 CHORD, LINE_HZ = RATE_HZ // 2, 2e-5  # rows; what five decimals and single precision bend a line by
+FADING, FADED_HZ = 8 * RATE_HZ, 5 * LINE_HZ
 RATES_HZ = np.fft.rfftfreq(BEAT_POINTS, 1 / RATE_HZ)
 IS_SLOW = (RATES_HZ > RATE_HZ / NEARBY) & (RATES_HZ < RATE_HZ / (LONGEST_STEP + 0.5))
 FINE_HZ = 2e-3  # load noise keeps a sensor with smaller steps moving
@@ -139,9 +140,18 @@ def filled_lines(samples: Floats) -> Flags:
         runs = np.flatnonzero(np.diff(straight, prepend=False, append=False)).reshape(-1, 2)
         for first, end in runs.tolist():
             last = end + 2 * CHORD - 1
-            if last - first >= LEAST_STALL and abs(hz[last] - hz[first]) > SAME_HZ:
-                filled[row, first + 1 : last] = True
+            if last - first < LEAST_STALL:
+                continue
+            if _has_faded(abs(wide_hz[:first])):
+                break
+            filled[row, first + 1 : last] = abs(hz[last] - hz[first]) > SAME_HZ
     return filled
+
+
+def _has_faded(wide_bends_hz: Floats) -> bool:
+    """A simulation without noise straightens little by little, and a filled line begins at once."""
+    is_curved = np.count_nonzero(wide_bends_hz[-FADING:] >= LINE_HZ) > 2 * RATE_HZ
+    return bool(is_curved and wide_bends_hz[-2 * RATE_HZ :].max() < FADED_HZ)
 
 
 def _turns(corners: Flags) -> tuple[Ints, Ints]:

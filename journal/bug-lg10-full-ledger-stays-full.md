@@ -11,6 +11,6 @@ It lets them go on as soon as one segment is sealed, and the reserve holds the n
 
 **Tried first.** Sealing for 30 s between two compactions shortened the wait to 43 s at a sixteenth of the default quota. That stays, as it empties the ledger sooner.
 
-**Test.** `test_a_full_ledger_takes_records_as_soon_as_one_segment_is_sealed` in `tests/ledger/test_sealing.py`. No compaction or defragmentation is allowed in it.
+**Test.** `test_a_full_ledger_takes_records_as_soon_as_one_segment_is_sealed` in `tests/ledger/test_sealing.py`. No compaction or defragmentation is allowed in it. `tests/ledger/test_large_quota.py` allows 10 s at a quota of 128 MiB.
 
 **Cost.** etcd's database may be a quarter larger than `quota_mib`. A writer that uses up the reserve before the first compaction waits as before.

@@ -13,4 +13,4 @@ The first version wrote the note only after the member's removal. A keeper that 
 
 **Test.** `test_the_ledger_heals_if_*` in `tests/ledger/test_recovery.py`, with an empty, a damaged and an old disk, and the last test of `test_gate.py`.
 
-**Cost.** Three more small synced files in each rejoin. The ledger still waits for an operator if the learner was already checked and its log is ahead of the remaining voter's, since it may have voted.
+**Cost.** The lone voter takes no records until another member votes ([LG33](bug-lg33-lone-voter-is-the-only-copy.md)). Three more small synced files in each rejoin. The ledger still waits for an operator if the learner was already checked and its log is ahead of the remaining voter's, since it may have voted.

@@ -112,7 +112,8 @@ Before it asks, the keeper gives up its stay, so no plan can count on it meanwhi
 ### After a loss
 
 `recover` and `restore` start from a disk that may lack committed entries. Its keeper first runs etcd where no client can reach it, and marks the head with the last window that it has. Only then does it note that the disk is alone,
-so a crash in between leaves the order to be given again. Every member was stopped when the plan was made, so no lost record is of a window that ends later. The ledger serves no sooner than 2.5 s after that,
+so a crash in between leaves the order to be given again.
+That run raises the disk's term, and with it its rank. So the disk is marked as recovering until the head has the mark. If it is among the starters meanwhile, the first starts alone, and marks the loss if it is that disk. Every member was stopped when the plan was made, so no lost record is of a window that ends later. The ledger serves no sooner than 2.5 s after that,
 and a leader starts with the newest window that has closed. So that window is later than every lost one, provided that the cluster's time was not wrong then. The ledger refuses all versions of the windows up to the mark.
 
 ## Replacing a copy
@@ -146,8 +147,8 @@ Suppose that too few logs are left for the first rule, that every member but one
 1. If a rejoining member voted for `e`, then `e` is at or before its point, and M holds it by step 1 of the first proof.
 2. Otherwise `e` was stored on a quorum of the other members. That is at least two disks, of which at most one is bad. The intact one has a log, and M ranks at or above it.
 
-A quorum of one exists only while a disk is marked as alone, and then the loss of that disk is the loss of the only copy. Starting alone commits the rest of M's log, which nobody was told had failed.
-Nothing is lost, so the head gets no mark of a loss.
+Nothing is lost, so the head gets no mark of a loss. M refuses writes until a second member votes, so that no acknowledged entry is on one disk alone.
+Starting alone does commit the rest of M's log, which nobody was told had failed. That can be read, and is lost with M's disk until another has copied it ([LG33](bug-lg33-lone-voter-is-the-only-copy.md)).
 
 ### Disks that etcd cannot start on
 

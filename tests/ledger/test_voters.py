@@ -15,9 +15,11 @@ from support.ledger import (
     live_ledger,
     operate,
     refusal,
+    stop_in_a_rejoin,
 )
 
 from swingwatch.ledger import members
+from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.gate import Report, decide, small_quorums
 from swingwatch.ledger.keeper import Keeper
@@ -75,21 +77,6 @@ async def test_a_log_shows_the_voters_that_etcd_has(tmp_path, monkeypatch, has_s
             assert read.voters[-1] == Voters(frozenset(each.id for each in listed))
             sizes = [len(each.ids) for each in read.voters]
             assert has_snapshots or sizes == [1, 2, 3, 2, 3]
-
-
-async def stop_in_a_rejoin(cluster, name, monkeypatch):
-    is_copying = asyncio.Event()
-
-    async def never_finish(*_):
-        is_copying.set()
-        await asyncio.Event().wait()
-
-    with monkeypatch.context() as patch:
-        patch.setattr("swingwatch.ledger.keeper.catch_up", never_finish)
-        await cluster.stop(name)
-        cluster.start(name)
-        await asyncio.wait_for(is_copying.wait(), 30)
-        await cluster.stop(name)
 
 
 async def restart_with_an_old_disk(cluster, monkeypatch, old, best):
@@ -171,3 +158,61 @@ async def test_two_of_three_voters_among_five_members_elect_no_old_log(tmp_path,
         await cluster.stop(A, B)
         await restart_with_an_old_disk(cluster, monkeypatch, old=B, best=A)
         assert await ledger.verify_chain() == head
+
+
+@pytest.mark.slow
+async def test_a_voter_that_started_alone_acknowledges_nothing_until_another_votes(
+    cluster, ledger, monkeypatch
+):
+    await stop_in_a_rejoin(cluster, C, monkeypatch)
+    head = await append_refusals(ledger, 5)
+    await cluster.stop(A, B)
+    cluster.wipe(B)
+    with monkeypatch.context() as patch:
+        patch.setattr(Keeper, "_may_join", lambda *_: asyncio.sleep(0, False))
+        cluster.start(A, B, C)
+        await cluster.voting(A)
+        for _ in range(2):  # also once etcd has been started again
+            with pytest.raises(Unavailable):
+                await ledger.append(head, [refusal(5)], b"", timeout_s=3)
+            assert await ledger.verify_chain() == head
+            cluster.signal(A, signal.SIGKILL)
+            await cluster.voting(A)
+    head = await ledger.append(head, [refusal(5)], b"", timeout_s=30)
+    await cluster.voting()
+    assert await ledger.verify_chain() == head
+
+
+@pytest.mark.slow
+async def test_a_recovery_that_was_cut_short_marks_its_loss_when_a_disk_returns(
+    cluster, ledger, monkeypatch
+):
+    is_cut = asyncio.Event()
+
+    async def hang(_):
+        is_cut.set()
+        await asyncio.Event().wait()
+
+    await append_refusals(ledger, 5)
+    await eventually(lambda: members.has_quorum(ledger.etcd, cluster.config.named(A)))
+    if await cluster.leader() == A:
+        await cluster.keepers[A].leadership.hand_over("the next records are to be of this term")
+    await cluster.stop(A)
+    lost = await append_refusals(ledger, 5)
+    await cluster.stop(B, C)
+    (folder := cluster.context(B).data_dir).rename(cluster.root / "away")
+    cluster.wipe(C)
+    with monkeypatch.context() as patch:
+        patch.setattr("swingwatch.ledger.recovery.Copy.head", hang)
+        cluster.start(A, B, C)
+        await complains(cluster, B, "ledger recover")
+        order = asyncio.create_task(operate(cluster, "recover", A, "--accept-loss"))
+        await asyncio.wait_for(is_cut.wait(), 30)
+        order.cancel()
+        await cluster.stop(A, B, C)
+    (cluster.root / "away").rename(folder)
+    cluster.start(A, B, C)
+    await cluster.voting(C)
+    async with cluster.client() as reader:
+        head = await reader.head()
+    assert head.follows_loss or head.hash == lost.hash

@@ -159,6 +159,21 @@ async def complains(cluster, name, words):
     await eventually(does)
 
 
+async def stop_in_a_rejoin(cluster, name, monkeypatch):
+    is_copying = asyncio.Event()
+
+    async def never_finish(*_):
+        is_copying.set()
+        await asyncio.Event().wait()
+
+    with monkeypatch.context() as patch:
+        patch.setattr("swingwatch.ledger.keeper.catch_up", never_finish)
+        await cluster.stop(name)
+        cluster.start(name)
+        await asyncio.wait_for(is_copying.wait(), 30)
+        await cluster.stop(name)
+
+
 async def operate(cluster, *arguments):
     parser = argparse.ArgumentParser()
     command.add_arguments(parser)

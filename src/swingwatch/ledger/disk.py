@@ -39,6 +39,7 @@ class Disk:
         self._draft = folder / ".restoring"
         self.trial = folder / ".trial"  # for an empty etcd, which shows whether any can start here
         self.restored = self.etcd / "restored"  # marks a disk made from a backup, until it starts
+        self.recovering = self.etcd / "recovering"  # marks a disk until its head shows the loss
         self.alone = self.etcd / "alone"  # marks the only voter, from then or from a recovery on
         # It is outside the data, so that it outlasts a volume that is lost or not mounted.
         self.founded = context.root / "founded" / context.name

@@ -49,6 +49,7 @@ class Report(Struct, kw_only=True):
     has_history: bool = False  # the disk, its mark or the stores show that there has been a ledger
     is_empty: bool = False  # the disk itself does not
     is_restored: bool = False  # from a backup, by an operator who accepted the loss
+    is_recovering: bool = False  # a recovery from it was cut short, and may have raised its term
     is_alone: bool = (
         False  # it was restored or recovered from, and no other voter has joined it yet
     )
@@ -89,7 +90,8 @@ def decide(
                 f"etcd cannot start on {' and '.join(ahead)}, which may hold records that the "
                 "others lack, and is tried again. Make room there, or mend what stops it"
             )
-        if _laggards_are_a_quorum([reports[name] for name in starters]):
+        chosen = [reports[name] for name in starters]
+        if _laggards_are_a_quorum(chosen) or any(each.is_recovering for each in chosen):
             return StartPlan("recover", {starters[0]: stays[starters[0]]})
         return StartPlan("restart", {name: stays[name] for name in starters})
     holders = [name for name in stays if reports[name].log or reports[name].set_aside]

@@ -38,7 +38,7 @@ from swingwatch.ledger.gate import (
 from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
-from swingwatch.ledger.recovery import mark_loss, starts_when_empty
+from swingwatch.ledger.recovery import hold_writes, mark_loss, starts_when_empty
 from swingwatch.ledger.replacement import Replacement
 from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
 from swingwatch.ledger.scrub import Scrub
@@ -198,6 +198,7 @@ class Keeper:
             or await self._archive.has_sealed(STORES_S),
             is_empty=not has_history,
             is_restored=self.disk.restored.exists(),
+            is_recovering=self.disk.recovering.exists(),
             is_alone=self.disk.alone.exists(),
             records=holdings.newest.sequence if holdings.newest else 0,
         )
@@ -277,11 +278,9 @@ class Keeper:
         if plan.kind == "recover":
             log.warning("%s: starting a cluster from this disk alone", self.node.name)
             self.disk.undo_join()
-            if self._order.recover or self.disk.restored.exists():
-                await mark_loss(self.context, self._binary, self.disk.etcd)
-                end = await asyncio.to_thread(read_log_end, self.disk.etcd)
-                self._term_at_start = end.term if end else 1
-            write_durably(self.disk.alone, b"")
+            await self._prepare_to_be_alone()
+            end = await asyncio.to_thread(read_log_end, self.disk.etcd)
+            self._term_at_start = end.term if end else 1
             self.disk.restored.unlink(missing_ok=True)
             commit_whole_log(self.disk.etcd)
             return self.process.start({"force-new-cluster": "true"})
@@ -293,6 +292,21 @@ class Keeper:
         token = hashlib.sha256("".join(sorted(plan.starters.values())).encode()).hexdigest()
         peers = {node.name: peer_url(node) for node in self.etcd.members}
         return self.process.start(joining_flags(peers, token=token))
+
+    async def _prepare_to_be_alone(self) -> None:
+        disk = self.disk
+        try:
+            if self._order.recover or disk.restored.exists() or disk.recovering.exists():
+                write_durably(disk.recovering, b"")
+                await mark_loss(self.context, self._binary, disk.etcd)
+                disk.recovering.unlink()
+                write_durably(disk.alone, b"")
+            else:  # the others' logs could start without this one, and with no mark of a loss
+                write_durably(disk.alone, b"")
+                await hold_writes(self.context, self._binary, disk.etcd)
+        except (Unavailable, OSError) as error:
+            self._note_failed_start(str(error))
+            raise
 
     def start_in_place(self) -> None:
         # If the log vanishes just now, these flags make etcd fail: it has no peer to join.

@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -60,15 +60,30 @@ async def starts_when_empty(context: NodeContext, binary: Path, folder: Path) ->
         shutil.rmtree(folder, ignore_errors=True)
 
 
-async def mark_loss(context: NodeContext, binary: Path, folder: Path) -> None:
-    """Notes in the head that later records may have been lost, so that no writer uses their
-    windows and versions again. Every member must be stopped."""
-    pause = asyncio.create_task(asyncio.sleep(PAUSE_S))
+def _run_as_only_voter(
+    context: NodeContext, binary: Path, folder: Path
+) -> AbstractAsyncContextManager[Etcd]:
     commit_whole_log(folder)
     size_bytes = (folder / "member" / "snap" / "db").stat().st_size
     quota_bytes = max(size_bytes, hard_quota_bytes(context.config.ledger)) + SPARE_BYTES
     flags = {"force-new-cluster": "true", "quota-backend-bytes": quota_bytes}
-    async with run_apart(context, binary, folder, flags) as etcd:
+    return run_apart(context, binary, folder, flags)
+
+
+async def hold_writes(context: NodeContext, binary: Path, folder: Path) -> None:
+    """So that a lone voter acknowledges no record. Upkeep ends that once another member votes."""
+    async with _run_as_only_voter(context, binary, folder) as etcd:
+        [node] = etcd.members
+        if (status := await members.status_of(etcd, node)) is None:
+            raise Unavailable(f"etcd does not answer on {folder}")
+        await members.refuse_writes(etcd, node, status)
+
+
+async def mark_loss(context: NodeContext, binary: Path, folder: Path) -> None:
+    """Notes in the head that later records may have been lost, so that no writer uses their
+    windows and versions again. Every member must be stopped."""
+    pause = asyncio.create_task(asyncio.sleep(PAUSE_S))
+    async with _run_as_only_voter(context, binary, folder) as etcd:
         [node] = etcd.members
         try:
             head = await Copy(etcd, node).head()

@@ -13,7 +13,7 @@ from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Entry, Head, Slot, Unavailable, check_next
 from swingwatch.ledger.client import PAGE_RECORDS, Ledger
 from swingwatch.ledger.etcd import Json, delete, read, written
-from swingwatch.ledger.members import Status, allow_writes, refuse_writes, status_of
+from swingwatch.ledger.members import Status, allow_writes, list_members, refuse_writes, status_of
 from swingwatch.ledger.process import hard_quota_bytes
 from swingwatch.ledger.sealed import Segment, Summary, catalogue_writes, segments_after
 from swingwatch.ledger.summed import mend_sums
@@ -190,10 +190,12 @@ class Upkeep:
         return [status for status in statuses if status]
 
     async def _disarm_if_roomy(self) -> bool:
+        if sum(not each.is_learner for each in await list_members(self._etcd, self._node)) < 2:
+            return False  # a record would be on one disk
         if any(status.db_size > self._roomy_bytes for status in await self._statuses()):
             return False
         await allow_writes(self._etcd, self._node)
-        log.info("etcd has room again, and takes writes")
+        log.info("etcd has room and a second voter, and takes writes again")
         return True
 
 

@@ -2,8 +2,13 @@
 
 from dataclasses import replace
 
+import numpy as np
+import pytest
+from support import modal_grid
 from support.estimates import MODES, fit_of, honest_fits, swinging, verdict_of, verdicts_of
 
+import swingwatch
+from swingwatch.estimator.consensus.resilience import pulls_falsely
 from swingwatch.estimator.model import LocalFit, no_modes
 
 AREAS, HOSTILE = 50, 5
@@ -55,3 +60,24 @@ def test_an_area_with_no_vote_is_not_named_for_its_pull_just_after_a_fault():
 def test_one_odd_fit_names_no_area_however_often_its_vote_is_repeated():
     odd = [FITS | {0: replace(CALMING, age_s=2 * number)} for number in range(4)]
     assert not any(verdict.excluded for verdict in verdicts_of([*odd, FITS, FITS], HOSTILE))
+
+
+@pytest.mark.parametrize(
+    ("slopes", "is_named"),
+    [([1.3, -1.2], False), ([-1.0, 2.0], False), ([1.3, 1.2], True), ([0.3, -2.0], True)],
+)
+def test_an_area_is_named_only_if_its_mode_with_no_vote_is_not_pulled_the_other_way(
+    slopes, is_named
+):
+    false, named = pulls_falsely(np.array([[*slopes, 0, 0]]), np.array([[np.nan, -0.7]]))
+    assert false[0] and named[0] == is_named
+
+
+@pytest.mark.slow
+def test_no_honest_area_is_excluded_when_a_stabiliser_drops_out(tmp_path):
+    w = modal_grid.World(np.random.default_rng(5), 40, 56, 2, 3)
+    w.blow(at_s := w.draw(22, 24), w.draw(25, 120))
+    w.main.damping_pct = w.ramp(w.draw(7, 11), w.spread(-1, 2.5), at_s + w.draw(4, 9))
+    w.record(tmp_path / "case.npz")
+    records = swingwatch.analyze(tmp_path / "case.npz").records
+    assert [record.excluded for record in records if record.excluded] == []

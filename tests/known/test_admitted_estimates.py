@@ -6,7 +6,6 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pytest
-from support import modal_grid
 from support.known import xfail_mostly
 from support.scenes import QUIET, records_of
 
@@ -85,17 +84,6 @@ def test_ad30_a_concentrator_that_feeds_most_areas_is_refused_or_cannot_move_an_
     records = swingwatch.analyze(tmp_path / "a.npz", max_hostile=config.hostile_budget).records
     modes = [m for r in records for m in r.modes if abs(m.frequency_hz - poor.frequency_hz) < 0.03]
     assert [mode.damping_pct for mode in modes if mode.damping_pct > 5] == []
-
-
-@pytest.mark.slow
-@xfail_mostly(reason="AD31: an honest area is excluded when the damping steps")
-def test_ad31_no_honest_area_is_excluded_when_a_stabiliser_drops_out(tmp_path):
-    w = modal_grid.World(np.random.default_rng(5), 40, 56, 2, 3)
-    w.blow(at_s := w.draw(22, 24), w.draw(25, 120))
-    w.main.damping_pct = w.ramp(w.draw(7, 11), w.spread(-1, 2.5), at_s + w.draw(4, 9))
-    w.record(tmp_path / "case.npz")
-    records = swingwatch.analyze(tmp_path / "case.npz").records
-    assert [record.excluded for record in records if record.excluded] == []
 
 
 @xfail_mostly(reason="AD17: wrong clocks can get a split notice")

@@ -46,7 +46,9 @@ def pulls_falsely(slopes: Floats, voted: Floats) -> tuple[Flags, Flags]:
     excess = slopes - slopes.clip(np.minimum(most, 0), np.maximum(most, 0))
     false = np.where(np.isnan(voted), excess > NAMED_UNVOTED_PULL, abs(excess) > NAMED_EXCESS_PULL)
     false |= slopes > NAMED_PULL
+    # A mode with no vote need not be pulled along, but a pull on it the other way counts.
     ignored = np.isnan(voted) & ~np.isnan(voted).all(1, keepdims=True)
+    ignored &= abs(slopes) <= NAMED_EXCESS_PULL
     up, down = ((ignored | (sign * slopes > NAMED_EXCESS_PULL)).all(1) for sign in (1, -1))
     return np.asarray(false.any(1)), false.any(1) & (up | down)
 

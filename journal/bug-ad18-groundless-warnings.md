@@ -4,8 +4,23 @@
 
 **How it shows.** Ordinary wander under 0.05 Hz passes for a growing swing. With a mode of 0.03 Hz and 20% damping under load noise, one area gave such a warning in 4 of 6 runs of 20 minutes. A switching load also raised 6 alarms in 2.5 hours.
 
-**Cause.** A slow swing's trend is judged from about three cycles, which noise can make grow.
+**Cause.** The first false trend spans only 2 to 3 cycles. Its error is measured on those few steps of the envelope, and is then taken as exact and normal. Noise gives a smooth rise over so few cycles now and then, and the warning is kept for 30 s more.
+The wander counts as a swing at all because it stands 5 to 13 times over the ambient level, which is capped by the spectrum's floor.
 
-**Open.** No fix has been tried. The test shows the wander alone, as a load's tone is a real swing.
+**Tried.** One area's swings under 0.16 Hz were stored, and each rule was replayed on them. The wander is 16 runs of 20 minutes, with 10 mHz rms in a mode of 20% at 0.03 or 0.06 Hz.
+Each true swing ran 9 times, at 0.03, 0.06 and 0.12 Hz. Its cell is the median number of cycles from its start to its warning.
 
-**Test.** `test_ad18_*` in `tests/known/test_admitted_estimates.py`, which is expected to fail.
+| Rule | Runs of wander with a warning | Their windows | Steady, 8 times ambient | Steady, 30 times | Growing from 8 times |
+|---|---|---|---|---|---|
+| As now | 4 | 95 | 4.4 | 3.4 | 3.1 |
+| A trend of at least 3 cycles | 1 | 19 | 5.3 | 4.6 | 4.3 |
+| At least 5 cycles | 0 | 0 | 6.7 | 7.8 | 7.0 |
+| At least 4 cycles, unless 20 times ambient | 1 | 18 | 5.3 | 3.4 | 5.5 |
+| Student's correction | 0 | 0 | 6.5 | 4.8 | 5.6 |
+| 1.5 times the error | 4 | 68 | 5.5 | 3.4 | 4.0 |
+| Twice the error | 0 | 0 | 6.5 | 3.6 | 4.4 |
+
+**Open.** Every rule that ends the false warnings makes a growing swing's warning at least 1.3 cycles later, which is 43 s at 0.03 Hz. None was kept, as a late warning is the worse error.
+Twice the error is the cheapest of them, if that trade is ever wanted. It was not run on other seeds.
+
+**Test.** `test_ad18_*` in `tests/known/test_admitted_estimates.py`, which is expected to fail. It shows the wander alone, as a load's tone is a real swing.

@@ -14,3 +14,20 @@ and 651ec69, which has the fixes of the worst bugs, took turns three times. Each
 
 The areas take a third more. The likely cause is that each now fits every window, where it used to repeat its votes (AD10), but the fixes were not
 timed one by one. [The estimates' own table](estimates-after-the-fixes.md) has the cost in answers.
+
+## After the lesser bugs
+
+The same command with `--seed 7412` compared 0.5.0 with a6a5a7f, three times each in turn.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Cores, without the sensors | 4.10, 4.01, 3.79 | 6.24, 6.65, 5.93 |
+| Of those, the areas | 3.52, 3.44, 3.26 | 5.62, 6.00, 5.34 |
+| p99 delay, s | 0.432, 0.262, 0.234 | 0.259, 1.343, 0.239 |
+| Seconds that the machine waited for its host's processors | 66, 8, 5 | 9, 130, 3 |
+| Answered, of the answerable modes | 150 of 150 | 150 of 150 |
+| Misleading modes | 0 | 0 |
+| MiB of the gateways; of one area | 62; 17.3 | 73; 18.4 |
+
+The areas now take about 1.6 times as much as in 0.5.0. The looks at the stamps (TM3) and the checks of each sensor's pace are the likely causes of the rise since the first table.
+The slow runs were those that waited for the host, which is a likely cause and not a proven one. The advice is now one core for every 50 areas, which keeps the earlier margin over the mean. It was not tried at that limit.

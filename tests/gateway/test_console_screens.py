@@ -75,7 +75,7 @@ async def test_cn5_an_open_panel_follows_its_alarm(rig, advice):
     assert "damping 1.0%" in await advice.locator("#advice").inner_text()
     rig.publish(mode(damping=9.0), count=60)
     await advice.locator("#advice", has_text="ended at").wait_for()
-    assert "At its gravest, emergency" in await advice.locator("#advice").inner_text()
+    assert "Logged as emergency" in await advice.locator("#advice").inner_text()
     await advice.keyboard.press("Escape")
     assert not await advice.locator("#advice").is_visible()
 

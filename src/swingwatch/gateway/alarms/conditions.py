@@ -35,6 +35,7 @@ WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # that give an alarm's text, and that
 TONE_S = 10  # a tone's size is the middle one of this time
 UNRESOLVED = "withheld", "poorly_damped", "sustained"
 TESTS_OF_AREAS = HOLD_S // STEP_S
+RINGDOWN_S = 3 * WINDOW_S  # over which the readings of one ringdown are compared
 
 
 class Condition(NamedTuple):
@@ -70,6 +71,8 @@ class Conditions:
         poor: list[tuple[Look, Finding]] = []
         better: list[Look] = []
         for look, each in self._dampings(alarm.frequency_hz or 0.0):
+            if each.holds and self._is_faded_reading(look, each):
+                continue
             if each.holds:
                 poor.append((look, each))
             elif not poor:
@@ -90,6 +93,22 @@ class Conditions:
         holds = max(each.holds if alarm.kind == "low_damping" else each.raises for _, each in poor)
         said = self._stated("low_damping", [newest], look)
         return Condition(Level.NONE, holds, said) if holds else None, False
+
+    def _is_faded_reading(self, look: Look, reading: Finding) -> bool:
+        """Whether it reaches zero only for being rough. It then agrees with a sharper reading of
+        its ringdown that ruled out a tone, and does not undo that."""
+        own = reading.sighting.damping_range_pct
+        if own is None or outlasts_its_swing(look.series, own):
+            return False
+        for earlier, each in self._dampings(reading.sighting.frequency_hz):
+            age_s, other = look.window.end - earlier.window.end, each.sighting.damping_range_pct
+            if earlier.series != "window" or age_s <= 0 or other is None:
+                continue
+            if age_s > RINGDOWN_S:
+                break
+            if 0 < other[0] <= own[1] and other[1] - other[0] < own[1] - own[0]:
+                return True
+        return False
 
     def _dampings(self, frequency_hz: float) -> Iterator[tuple[Look, Finding]]:
         for look in self._evidence.newest_first():

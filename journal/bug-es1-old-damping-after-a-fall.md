@@ -31,8 +31,8 @@ This was once offered as proof that no method can do better. It is not, as a mod
 | Seconds after the fall | Windows | The told fit misses | Stale: now; second fix; first fix; 0.5.0 | Over a point high: now; second fix; first fix; 0.5.0 |
 |---|---|---|---|---|
 | Under 4 | 181 | 28 | 65; 71; 76; 114 | 70; 90; 85; 123 |
-| 4 to 7 | 179 | 11 | 11; 15; 15; 94 | 13; 38; 26; 120 |
-| 7 to 16 | 541 | 28 | 2; 3; 5; 47 | 6; 16; 8; 143 |
+| 4 to 7 | 179 | 11 | 11; 15; 15; 94 | 14; 38; 26; 120 |
+| 7 to 16 | 541 | 28 | 2; 3; 5; 47 | 10; 16; 8; 143 |
 
 The told fit's misses count in every window, also where nothing is published, and it doubts fewer healthy windows than the estimator. So its column does not show that the estimator is as good.
 
@@ -41,7 +41,7 @@ The told fit's misses count in every window, also where nothing is published, an
 `check.fall_odds` gives each mode the odds of a fall against none. It averages the likelihood over falls to between −1 and 3.5%, at five moments in the last 10 s. An end that is too faint to show a fall so gives even odds.
 
 - If a quarter of the witnesses beyond f have odds of 2.5, the mode is withheld as `model_fails`, with a range down to zero, for that window and two more. No history overrules that.
-- If as many have odds of 1.2, it is withheld in the same way, for that window alone.
+- If as many have odds of 1.2, it is withheld in the same way, for that window alone. A mode that already reads under 3% is published then, with an interval down to zero.
 
 The first fix withheld a mode at 1.7 standard errors of any fall. The second brought in the odds, but published on the weaker ones with a wide interval, which was ES44.
 

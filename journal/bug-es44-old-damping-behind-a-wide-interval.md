@@ -8,6 +8,8 @@
 
 **Fix.** Weak signs withhold the mode for that window, as `model_fails`, with a range down to zero. It carries `falling_from_pct`, so its alarm is no later (ES26). The last figure in that case is now at 30 s. [ES1](bug-es1-old-damping-after-a-fall.md) is open again, and claims no bound.
 
+A mode that already reads under 3% keeps the wide interval instead, as nobody takes it for safe. Withholding those too lost the readings of a steady, poor mode that ES21's test asks for. Its further fall can so be published late, which is part of ES1: that is 5 of the 24 high windows from 4 s on in its table.
+
 **Test.** `tests/estimator/test_falls.py`: `test_nor_is_it_published_there_behind_a_wide_interval`, and the tests of weak signs.
 
 **Cost.** These are 60 fresh grids, drawn as `bench falls` draws them from seed 500000. The other modes are all that were published before the fall or at another frequency.

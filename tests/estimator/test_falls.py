@@ -82,11 +82,17 @@ def test_liars_alone_cannot_claim_a_fall():
 
 
 def test_weak_signs_of_a_fall_withhold_a_mode_while_they_last():
-    assert is_published(marked(rung(2.5), range(25), MAY_BE_FALLING), rung(2.5)) == [False, True]
+    assert is_published(marked(rung(3.2), range(25), MAY_BE_FALLING), rung(3.2)) == [False, True]
+
+
+def test_a_mode_that_is_poorly_damped_already_is_published_with_an_interval_down_to_zero():
+    last = marked(rung(2.5), range(25), MAY_BE_FALLING)
+    mode = verdicts_of([QUIET, *FAULT, *[rung(2.5)] * 4, last], HOSTILE)[-1].modes[-1]
+    assert mode.damping_interval_pct[0] < 0.1 and mode.standard_error_pct > 0.6
 
 
 def test_liars_alone_cannot_give_such_signs():
-    assert is_published(marked(rung(2.5), range(HOSTILE), MAY_BE_FALLING)) == [True]
+    assert is_published(marked(rung(3.2), range(HOSTILE), MAY_BE_FALLING)) == [True]
 
 
 def test_its_range_then_reaches_down_to_zero_and_alarms_still_get_its_reading():

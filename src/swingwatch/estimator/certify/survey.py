@@ -8,6 +8,7 @@ from msgspec import structs
 
 from swingwatch.arrays import STEP_S, WINDOW_S, Flags
 from swingwatch.estimator.certify.candidate import (
+    ERRORS_IN_95,
     Candidate,
     Survey,
     apply_witness_rule,
@@ -172,6 +173,10 @@ def _with_doubt(candidate: Candidate, hostile: int) -> Candidate:
     figure itself may be too safe. Healthy modes often show them, so they are not remembered."""
     if candidate.forced or not may_be_falling(candidate.peak, hostile):
         return candidate
+    if candidate.peak.median_pct < POORLY_DAMPED_PCT:  # nobody takes that figure for a safe one
+        candidate = open_below(candidate, None)
+        error_pct = sum(candidate.margins_pct) / (2 * ERRORS_IN_95)
+        return replace(candidate, error_pct=max(candidate.error_pct, error_pct))
     if not candidate.objection:
         candidate = replace(candidate, falling_from_pct=_certified_pct(candidate), is_listed=True)
     return open_below(candidate, "model_fails")

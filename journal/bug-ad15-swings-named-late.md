@@ -2,10 +2,26 @@
 
 **Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it.
 
-**How it shows.** Of 4,075 dangerous windows, 1 said `quiet`, 19 did not name the swing, and 92 gave no warning. A swing of 20 mHz at 0.62 Hz is named 20 s after its start if another sensor has 60 mHz at 0.50 Hz. Just after a gap of 2 s, a swing of 30 mHz read as little as 19 (AD16).
+**How it shows.** Of 4,075 dangerous windows, 1 said `quiet`, 19 did not name the swing, and 92 gave no warning. A swing of 20 mHz at 0.62 Hz was named 20 s after its start if another sensor had 60 mHz at 0.50 Hz. Just after a gap of 2 s, a swing of 30 mHz read as little as 19 (AD16).
 
-**Cause.** It has not been traced. A swing near the noise cannot be found in its first cycles.
+**Cause of the late swing.** A filter of three cycles cannot part the two frequencies, so the second sensor was not searched until a fine spectrum showed it. And a search passed over
+every peak near a swing that was already found, even in a signal that had none of that swing.
 
-**Open.** No fix has been tried. The test shows only the swing that is named late.
+**Fix.** The swings that were found are fitted to each other signal that stands out. If they leave over half of its amplitude, the clearest such signal is searched with no peak passed over.
 
-**Test.** `test_ad15_*` in `tests/known/test_admitted_estimates.py`, which is expected to fail.
+**Measured,** on 40 seeds that were not tuned on. One sensor swings at 0.3 to 2.5 Hz. Another then starts at 0.2 to 0.7 of that size, with a ratio of 1.2 to 1.35 between the frequencies.
+In half of the runs, it also has 5 or 30% of the first swing.
+
+| | Named in 2 cycles + 2 s | In 2 cycles + 6 s | Median, beyond 2 cycles | Windows without it once named | Windows with a swing at neither frequency |
+|---|---|---|---|---|---|
+| Before | 0 | 4 | 11.3 s | 1 | 0 |
+| After | 19 | 33 | 2.2 s | 23 | 1 |
+
+**Cost.** A young swing can drop out again for some windows, as the table shows. A look at 21 swinging sensors takes 3 ms, as before. These gave the same results before and after:
+`bench detection --seed 47000 --trials 2 --hours 4 --streams 60`, 1.3 hours of the Cup's mains recordings, the ISO New England alarm, and the events and alarms of cases 2, 7 and 10 of the IEEE-NASPI contest.
+So did eight traps on seed 4711: 9 silent and 39 masked windows of 848 dangerous ones, and 5 needless warnings. On 8 core grids of 40 areas, one more range was given.
+
+**Open.** A swing much closer than a fifth to a larger one is still late, as two cycles of it look like the larger one. The counts of dangerous windows above were not traced. A swing near the noise cannot be found in its first cycles.
+The new swing's size can be too large, which is [ES60](bug-es60-swing-takes-a-neighbours-size.md).
+
+**Test.** `test_a_swing_is_named_soon_*` in `tests/estimator/test_detection.py`. `test_ad15_*` in `tests/known/test_admitted_estimates.py` shows the closer swing, and is expected to fail.

@@ -223,3 +223,20 @@ def test_a_trip_that_only_lowers_the_frequency_is_not_quiet():
     mhz -= 28 * (1 - np.exp(-np.maximum(time_s - 57, 0) / 3))
     states = {end: fit.state for end, fit in watch(mhz, Monitor())}
     assert states[56] == "quiet" and "quiet" not in (states[60], states[62], states[64])
+
+
+@pytest.mark.parametrize(("larger_hz", "hz"), [(0.5, 0.62), (0.5, 0.38), (1.2, 1.5), (2.0, 1.6)])
+def test_a_swing_is_named_soon_and_stays_named_beside_a_larger_one_elsewhere(larger_hz, hz):
+    mhz, time_s = day(90)
+    mhz[0] += 60 * tone(time_s, larger_hz, 30)
+    mhz[1] += 20 * tone(time_s, hz, 60)
+    for end, fit in watch(mhz, Monitor()):
+        if end >= 60 + 2 / hz + 2:
+            assert len(near(fit, hz)) == len(near(fit, larger_hz)) == len(fit.swings) - 1 == 1, end
+
+
+def test_a_swing_that_reaches_a_second_sensor_is_still_one_swing():
+    mhz, time_s = day(90)
+    mhz[0] += 60 * tone(time_s, 0.5, 30)
+    mhz[1] += 40 * tone(time_s, 0.5, 60.7)
+    assert all(len(fit.swings) == 1 for end, fit in watch(mhz, Monitor()) if end > 40)

@@ -30,14 +30,24 @@ from swingwatch.simulator.world import World
 FIELD_CASES = Path(__file__).parents[3] / "shared/field/cases"
 
 
-@xfail_mostly(reason="AD15: a swing beside a larger one is named 20 s late")
-def test_ad15_a_swing_is_named_in_two_cycles_and_2_s_beside_a_larger_one():
+@xfail_mostly(reason="AD15: a swing very near a larger one is named late")
+def test_ad15_a_swing_is_named_in_two_cycles_and_2_s_within_an_eighth_of_a_larger_one():
+    assert min(sizes_beside_a_larger_swing(0.56), default=90) <= 66
+
+
+@xfail_mostly(reason="ES60: a swing is given the size of a larger one at another sensor")
+def test_es60_a_swing_beside_a_larger_one_has_its_own_size():
+    assert sizes_beside_a_larger_swing(0.62)[90] == pytest.approx(20, rel=0.25)
+
+
+def sizes_beside_a_larger_swing(hz):
+    """By window. One sensor has 60 mHz at 0.5 Hz, and from 60 s another has 20 mHz at `hz`."""
     mhz = ambient_mhz(90, np.random.default_rng(0))
     time_s = np.arange(mhz.shape[1]) / RATE_HZ
     mhz[0] += 60 * np.sin(2 * np.pi * 0.5 * time_s) * (time_s > 30)
-    mhz[1] += 20 * np.sin(2 * np.pi * 0.62 * time_s) * (time_s > 60)
-    named = [end for end, fit in watch(mhz, Monitor()) if any(abs(fit.swings["hz"] - 0.62) < 0.04)]
-    assert min(named, default=90) <= 66
+    mhz[1] += 20 * np.sin(2 * np.pi * hz * time_s) * (time_s > 60)
+    swings = [(end, swing) for end, fit in watch(mhz, Monitor()) for swing in fit.swings]
+    return {end: swing["mhz"] for end, swing in swings if abs(swing["hz"] - hz) < 0.03}
 
 
 @xfail_mostly(reason="AD18: ordinary wander passes for a growing swing")

@@ -21,6 +21,7 @@ GAP_LEAKAGE = 4.0  # of a swing's size, times the share of samples that are miss
 # The spectrum falls to this share of a peak on both sides, which an impulse's or a step's does not.
 PEAK_VALLEY_SHARE = 0.5
 LEAKAGE_SHARE = 0.2  # of a neighbouring peak: what its onset and its side lobes may leave
+APART_SHARE = 0.5  # of a filter's amplitude, left by the known swings: the signal holds another
 LEAST_HALF_CYCLES = 3.4  # two cycles count 3.6 to 4, and two spikes 2
 # The modes of a ringdown blend at first, so a peak may be held back for two cycles and this long.
 BLENDED_S = 1.5

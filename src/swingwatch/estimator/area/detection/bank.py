@@ -46,6 +46,16 @@ def powers(changes: Singles) -> Singles:
     return parts[..., : len(TURNS)] + parts[..., len(TURNS) :]
 
 
+def shares_left(changes: Singles, at: int, turns: Floats) -> Floats:
+    """[row]: the share of that filter's power which steady swings at these frequencies leave."""
+    length = LENGTHS[at]
+    recent, weights = changes[:, -length:], FILTERS[-length:, :, at]
+    phases = 2 * np.pi * np.outer(np.arange(length), turns)
+    waves = np.linalg.qr(np.c_[np.cos(phases), np.sin(phases)])[0]
+    left = recent @ (weights - waves @ (waves.T @ weights))
+    return np.asarray((left**2).sum(1) / ((recent @ weights) ** 2).sum(1))
+
+
 def coverage(known: Flags) -> Singles:
     """[..., filter]: the share of its samples that are known."""
     if known.all():

@@ -126,8 +126,19 @@ class _Search:
                 is_told = any(abs(hz - swing.hz) < reach_hz for swing in self._found)
                 if not (is_told or row in searched) and len(searched) < MAX_SWINGS:
                     searched.add(row)
-                    self._search(view, row)
+                    self._search(view, row, self._found_hz())
+            if view == FAST and self._found:
+                self._search_apart()
         return self._found
+
+    def _found_hz(self) -> list[float]:
+        return [swing.hz for swing in self._found]
+
+    def _search_apart(self) -> None:
+        """What swings in other rows hides nothing in a row that has little of it."""
+        rows = [swing.row for swing in self._found]
+        if (row := self._reading.row_apart(self._found_hz(), rows)) is not None:
+            self._search(FAST, row, [])
 
     def _leads_from_before(self, view: int) -> list[Lead]:
         """A swing that was there a window ago may be passing the null of a beat."""
@@ -138,10 +149,10 @@ class _Search:
             and swing.row < self._signals.changes.shape[1]
         ]
 
-    def _search(self, view: int, row: int) -> None:
+    def _search(self, view: int, row: int, told_hz: list[float]) -> None:
         rate_hz, changes = RATES_HZ[view], self._signals.changes[view, row]
         known, levels = self._signals.known[view, row], self._reading.ambient(view, row)
-        told = [swing.hz / rate_hz for swing in self._found]
+        told = [hz / rate_hz for hz in told_hz]
         for peak in find_peaks(changes, known, levels, BANDS_HZ[view] / rate_hz, told):
             hz, width_hz = peak.turns * rate_hz, peak.width * rate_hz
             if any(

@@ -18,6 +18,7 @@ from swingwatch.estimator.area.detection.signals import (
 )
 from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.estimator.tuning.detection import (
+    APART_SHARE,
     BAND_MARGIN,
     FULL_COVERAGE,
     LEAST_COVERAGE,
@@ -123,6 +124,19 @@ class BankReading:
         ratios *= ratios > np.maximum(valleys / PEAK_VALLEY_SHARE**2, STIRRED_OVER_AMBIENT**2)
         bin_hz = RATE_HZ / bank.REACH
         return [Lead(int(rows[row]), (at + 3) * bin_hz, 2 * bin_hz) for row, at in _peaks(ratios)]
+
+    def row_apart(self, swings_hz: list[float], their_rows: list[int]) -> int | None:
+        """The clearest other row whose main swing is none of these, which its filter may hear."""
+        ratios = self._ratios[FAST] * self._stirred[FAST]
+        ratios[their_rows] = 0
+        rows = np.flatnonzero(ratios.max(1) > SWING_OVER_AMBIENT**2)
+        filters, left = ratios[rows].argmax(1), np.zeros(len(ratios))
+        turns = np.array(swings_hz) / RATE_HZ
+        for at in np.unique(filters).tolist():
+            own = rows[filters == at]
+            shares = bank.shares_left(self.signals.changes[FAST, own], at, turns)
+            left[own] = ratios[own, at] * shares * (shares > APART_SHARE**2)
+        return int(left.argmax()) if left.max() > SWING_OVER_AMBIENT**2 else None
 
     def teach(self, swings_hz: list[float], floor_is_due: bool) -> None:
         ratios = self.signals.by_channel(self._ratios)

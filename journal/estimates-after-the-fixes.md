@@ -37,3 +37,17 @@ which both releases read at about 5%. Its intervals had held the truth only whil
 which swings by up to 100 mHz. Its tone of 38 mHz at 4.27 Hz raised its alarm 30 s sooner.
 
 **Not measured here:** 400 areas, the hard families, the other 23 traps, `bench ambient`, `bench detection`, and the cost in processor time and delay.
+
+## After ES44
+
+`bench accuracy core --areas 40 --grids 40 --seed 9510000` compared 0.5.0 with 6b61390, on seeds that nothing was tuned on.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Answered, under attack | 96.7% (1,468 of 1,518) | 91.2% (1,385) |
+| Answered, with no attack | 97.0% (512 of 528) | 91.3% (482) |
+| Misleading modes | 3 of 6,598 | 2 of 5,816 |
+| Breaches of P4, in 2,280 attacked windows | 0 | 0 |
+| Answered, or in a range of under 10 points | 98.1% | 97.4% |
+
+The loss of 5.5 points is over the 3 that were allowed for. Publishing a mode on weak signs of a fall had won some of it back, and was undone because it published figures that were too safe (ES44).

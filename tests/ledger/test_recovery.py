@@ -261,6 +261,7 @@ async def test_a_removed_member_whose_log_has_grown_rejoins_beside_a_full_disk(
         disk.note_left(disk.inspect()[0])
         await append_refusals(ledger, 5)
         await cluster.stop(C)
+        await append_refusals(ledger, 1)  # C may have led, and a removal is asked only once
         await members.remove_identities(ledger.etcd, *map(cluster.config.named, (B, C)), [])
         head = await append_refusals(ledger, 5)
         await cluster.stop(A, B)

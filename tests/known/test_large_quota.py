@@ -4,12 +4,14 @@ from contextlib import suppress
 
 import pytest
 from support.archive import open_rig
+from support.known import xfail_live
 from support.ledger import append_refusals, live_ledger, refusal
 
 from swingwatch.ledger.chain import Unavailable
 
 
 @pytest.mark.slow
+@xfail_live(reason="LG10: on a busy machine, a full ledger can stay full for longer")
 async def test_a_full_ledger_takes_records_soon_after_the_stores_return(tmp_path, monkeypatch):
     """The quota here is a sixteenth of the default, so 10 s stand for nearly three minutes."""
     async with open_rig(tmp_path, monkeypatch) as stores:

@@ -52,3 +52,19 @@ async def test_a_restart_does_not_bring_expired_ranges_back(rig, monkeypatch):
 
     ((from_s, to_s),) = await eventually(first_answer)
     assert await rig.replayed(from_s, to_s) == rig.frames(from_s, to_s)
+
+
+async def test_st44_a_backlog_that_is_answered_at_once_is_all_acknowledged(rig, monkeypatch):
+    monkeypatch.setattr("swingwatch.archive.store.intake.GATHER_S", 0.5)  # as if after a pause
+    rig.start()
+    await rig.settled()
+    shipper = rig.shipper()
+    await eventually(lambda: len(shipper._links.up) == 3)
+    rig.feed(0, 60)
+    await rig.deliver()
+
+    async def ranges_at_the_end():
+        ranges = await rig.ranges()
+        return ranges if ranges and ranges[-1][1] == 60 else None
+
+    assert await eventually(ranges_at_the_end) == [(0, 60)]

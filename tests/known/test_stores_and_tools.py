@@ -3,26 +3,11 @@
 import time
 
 from support import pmu
-from support.archive import SENSORS, eventually
-from support.known import xfail_live, xfail_mostly
+from support.archive import SENSORS
+from support.known import xfail_mostly
 
 from swingwatch.archive.packer import Packer
 from swingwatch.archive.spans import AREA_LANE
-
-
-@xfail_live(reason="ST44: of many batches that are answered at once, only 40 are acknowledged")
-async def test_st44_a_backlog_that_is_answered_at_once_is_all_acknowledged(stores, monkeypatch):
-    monkeypatch.setattr("swingwatch.archive.store.intake.GATHER_S", 0.5)  # as if after a pause
-    shipper = stores.shipper()
-    await eventually(lambda: len(shipper._links.up) == 3)
-    stores.feed(0, 60)
-    await stores.deliver()
-
-    async def ranges_at_the_end():
-        ranges = await stores.ranges()
-        return ranges if ranges and ranges[-1][1] == 60 else None
-
-    assert await eventually(ranges_at_the_end) == [(0, 60)]
 
 
 @xfail_mostly(reason="ST45: a PMU that is ahead and is heard first stops all acknowledgement")

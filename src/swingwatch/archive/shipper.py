@@ -97,6 +97,7 @@ class Shipper:
         self._backlog_ms = backlog_ms(settings)
         self._recent: deque[list[Claim]] = deque(maxlen=PROMISES_REPEATED)
         self._owed_promise: set[str] = set()
+        self._untold = 0  # the newest of `_recent`, which no promise has had
         self._refusals: dict[str, Refusal] = {}
         self._dropped, self._dropped_at_s = 0, -math.inf
         self._struggling = self._stopping = False
@@ -344,10 +345,13 @@ class Shipper:
         if not self._owed_promise:
             asyncio.get_running_loop().call_soon(self._send_promise)
         self._owed_promise.update(stores)
+        self._untold += 1
+        if self._untold >= PROMISES_REPEATED // 2:  # a burst of answers would push them out
+            self._send_promise()
 
     def _send_promise(self) -> None:
         """Repeats the latest acknowledgements too, which makes up for a link that dropped one."""
-        stores, self._owed_promise = self._owed_promise, set()
+        stores, self._owed_promise, self._untold = self._owed_promise, set(), 0
         if claims := joined(claim for claims in self._recent for claim in claims):
             claims.sort(key=lambda claim: (claim[0] == AREA_LANE, claim[2]))
             payload = encode(Promise(self._area, claims[-CLAIMS_PROMISED:]))

@@ -12,6 +12,9 @@ Nothing is altered if the volume stays away, or if the recovered disk ranks firs
 The recovered disk is its own only voter, so the fix of LG46 takes it for an old copy whose laggards are a quorum, and starts the first log alone.
 The fix of LG33 lets a lone voter take records after `recover`, on the ground that no other log can start by itself. This one can.
 
-**Open.** Untried: raise the term far beyond any earlier one in a recovery, or have the gate wait for an operator when the head of a disk that is behind marks a loss that the first log lacks.
+**Open.** Two rules were tried. Waiting for an operator whenever a starter that has run alone is not the first ends this case, but also stops LG46's case of a lone voter's old disk, which must heal by itself.
+Waiting only if the first log has never known that member as its only voter keeps LG46's case, and did not end this one. The reason was not traced. LG46's fix stays, as its bug needs no recovery.
+
+Untried: raise the term far beyond any earlier one in a recovery, or have the gate wait for an operator when the head of a disk that is behind marks a loss that the first log lacks.
 
 **Test.** `test_lg49_*` in `tests/known/test_ledger.py`, which is expected to fail.

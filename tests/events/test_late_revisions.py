@@ -61,6 +61,23 @@ def test_a_swing_that_still_goes_on_starts_where_it_began():
     assert find_events(ledger({}, 500, span(440, 500), span(200, 438))) == [on_time]
 
 
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("fields", [{}, FEW])
+@pytest.mark.parametrize("cut_s", [10, 24, 50, 76, 84, 100])
+@pytest.mark.parametrize("live_s", [0, 2, 12])
+def test_al31_a_swing_through_a_cut_is_the_event_that_it_would_have_been(
+    order, fields, cut_s, live_s
+):
+    """Some windows after the cut may be written before the revisions of those in it."""
+    swing = span(500 - cut_s, 500 + live_s, **fields)
+    live, recent, older = (
+        {end: said for end, said in swing.items() if after < end <= until}
+        for after, until in ((500, 600), (440, 500), (0, 440))
+    )
+    (on_time,) = find_events(ledger(swing, 500 + live_s))
+    assert find_events(ledger(live, 500 + live_s, recent, older, order=order)) == [on_time]
+
+
 def test_a_late_area_raises_the_peak_of_an_event_that_has_ended():
     louder = span(220, 230, lambda end: notice(amplitude=90))
     (event,) = find_events(ledger(span(200, 300), 600, louder))

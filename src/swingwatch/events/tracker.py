@@ -20,7 +20,7 @@ from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place,
 from swingwatch.record import Record, Series
 from swingwatch.swing import same_swing
 
-TRACKER_VERSION = 5  # raise it when the same records would give other events
+TRACKER_VERSION = 6  # raise it when the same records would give other events
 GAP_S: dict[Series, int] = {"window": WINDOW_S, "ambient": 180}  # unseen for longer, it has ended
 REVISABLE_S = 90  # a later revision, as of an area that was long cut off, can only add notices
 KEPT_S = HEARD_FOR_S + 30  # after which no record of a window can come
@@ -204,8 +204,10 @@ class Tracker(Struct):
         self._join_early_reports(confirmed, end)
         for swing in own if not is_blind(record) else ():
             swing.seen_gone |= end > swing.last
-        if series == "window" and end < newest_end - GAP_S[series]:
+        if series == "window" and end < newest_end:
             self._join_parts(end)
+        if series == "window" and end < newest_end - GAP_S[series]:
+            self._join_late_confirmations(end)
         return self._settle()
 
     def live(self) -> list[Swing]:
@@ -273,10 +275,10 @@ class Tracker(Struct):
                 self.swings.append(part)
             taken.add(part.id)
         self._join_parts(end)
+        self._join_late_confirmations(end)
 
     def _join_parts(self, end: int) -> None:
-        """Late revisions come in any order, and so can begin one swing twice. They can also confirm
-        one that a few areas had reported."""
+        """Revisions come in any order, and so can begin one swing twice."""
         around = sorted(self._lasting_at(end), key=lambda swing: swing.start)
         starting = [swing for swing in around if swing.start > end]
         parts: set[Swing] = set()
@@ -286,7 +288,13 @@ class Tracker(Struct):
             if later := next(joining, None):
                 later.absorb(earlier)
                 parts.add(earlier)
-        for sure in (swing for swing in around if swing.confirmed and swing not in parts):
+        self._drop(parts)
+
+    def _join_late_confirmations(self, end: int) -> None:
+        """A revision can confirm a swing that a few areas had reported."""
+        around = sorted(self._lasting_at(end), key=lambda swing: swing.start)
+        parts: set[Swing] = set()
+        for sure in (swing for swing in around if swing.confirmed):
             for early in (swing for swing in around if not swing.confirmed and swing not in parts):
                 is_within = sure.start - EARLY_WORD_S <= early.start and early.last <= sure.ends_by
                 is_there = same_place(sure.place_hz_at(end), early.place_hz)
@@ -327,8 +335,10 @@ class Tracker(Struct):
             if said and swing.is_disturbed_again(end, said, self.disturbed[0]):
                 swing.struck_at, swing.seen_gone = end, True
                 self._begin(series, end, said[0]).take(end, said)
-            else:
-                swing.take(end, said)
+                continue
+            swing.take(end, said)
+            if said and end < swing.start:  # the newest windows are revised first
+                swing.id, swing.start = _new_id(end, said[0], {s.id for s in self._kept()}), end
         self.swings = [swing for swing in self.swings if swing.totals.windows]
 
     def _begin(self, series: Series, end: int, sighting: Sighting) -> Swing:
@@ -381,12 +391,16 @@ class Tracker(Struct):
         return [swing.as_event(has_ended=True) for swing in final if swing.is_event()]
 
 
-def _begun(series: Series, end: int, sighting: Sighting, taken: set[str]) -> Swing:
+def _new_id(start: int, sighting: Sighting, taken: set[str]) -> str:
     millihertz = round(1000 * sighting.frequency_hz)
-    while f"{end}-{millihertz}" in taken:
+    while f"{start}-{millihertz}" in taken:
         millihertz += 1
+    return f"{start}-{millihertz}"
+
+
+def _begun(series: Series, end: int, sighting: Sighting, taken: set[str]) -> Swing:
     return Swing(
-        id=f"{end}-{millihertz}",
+        id=_new_id(end, sighting, taken),
         series=series,
         confirmed=sighting.confirmed,
         is_split=sighting.kind == "split",

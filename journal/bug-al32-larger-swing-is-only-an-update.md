@@ -8,6 +8,8 @@
 
 **Cause.** The two are the same swing by frequency, so the second gives the alarm its size, and `Cover` then finds the claims told. `_is_new_danger` in `alarms/judge.py` does not look at the size.
 
-**Open.** An alarm could escalate at four times the size that was acknowledged. The update does give the right size and areas.
+**Fix.** An acknowledged alarm escalates once its swing is over four times the size that was acknowledged, in mHz or in MW that are noticeable. The alarm keeps that size through its updates, so a swing cannot get there unheard in steps.
 
-**Test.** `test_al32_*` in `tests/known/test_late_alarms.py`.
+**Test.** `test_al32_*` in `tests/gateway/test_alarm_hidden.py`.
+
+**Cost.** An acknowledged alarm calls the operator again when its own swing has grown that much, as a `low_damping` alarm does at a far larger ringdown. Alarms have two more fields.

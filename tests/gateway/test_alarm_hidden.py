@@ -266,3 +266,31 @@ def test_a_swing_that_has_shrunk_does_not_stand_for_an_area_at_its_old_size():
     shift.windows(20, hum)
     own = notice("sustained", 0.6, 100, areas=[2], confirmed=False)
     assert shift.windows(10, hum, own) == ["raised unconfirmed alert"]
+
+
+def test_al32_a_second_witness_does_not_take_a_larger_swings_announcement_away():
+    def announces(areas):
+        def reported(hz, mhz, areas):
+            claims = [Claim(area, hz, mhz, None, 50) for area in areas]
+            sure = {"confirmed_mhz": mhz} if len(areas) > 1 else {"confirmed": False}
+            return notice("sustained", hz, mhz, areas=areas, claims=claims, **sure)
+
+        shift, tone = Shift(), (mode(0.7, 0.0, kind="forced"), reported(0.7, 25, [0, 1, 2]))
+        shift.windows(10, *tone)
+        shift.acknowledge()
+        said = shift.windows(20, *tone, reported(0.722, 300, areas))
+        return any(each.startswith(("raised", "escalated")) for each in said)
+
+    assert (announces([8]), announces([8, 9])) == (True, True)
+
+
+def test_al32_an_acknowledged_swing_escalates_once_at_four_times_its_size_by_any_steps():
+    def steady(mhz):
+        return notice("sustained", 0.7, mhz, confirmed_mhz=mhz)
+
+    shift = Shift()
+    shift.windows(10, steady(25))
+    shift.acknowledge()
+    said = [shift.windows(10, steady(mhz)) for mhz in (40, 60, 90, 130, 300, 900)]
+    escalations = [sum(each.startswith("escalated") for each in own) for own in said]
+    assert escalations == [0, 0, 0, 1, 0, 0]

@@ -57,6 +57,8 @@ class Alarm(Statement, kw_only=True):
     ended_at: float | None = None
     acknowledged_at: float | None = None
     acknowledged_by: str | None = None
+    acknowledged_mhz: float | None = None  # its size then, once a later change has restated it
+    acknowledged_mw: float | None = None
 
     @property
     def rank(self) -> Level:
@@ -65,6 +67,11 @@ class Alarm(Statement, kw_only=True):
     @property
     def confirmed(self) -> bool:
         return self.kind != "unconfirmed"
+
+    @property
+    def acknowledged_size(self) -> Size:
+        mhz = self.acknowledged_mhz
+        return self.size if mhz is None else Size(mhz, self.acknowledged_mw)
 
     def saying(self, statement: Statement) -> "Alarm":
         return replace(self, **asdict(statement))
@@ -97,6 +104,9 @@ def restated(
     event: Happening, alarm: Alarm, statement: Statement, level: Level, at: int
 ) -> AlarmEvent:
     """An alarm that escalates must be acknowledged again."""
+    if alarm.confirmed and alarm.acknowledged_at is not None:
+        seen = alarm.acknowledged_size
+        alarm = replace(alarm, acknowledged_mhz=seen.mhz, acknowledged_mw=seen.mw)
     alarm = replace(alarm.saying(statement), level=level.word, changed_at=at, age_s=None)
     if alarm.confirmed:
         alarm.area_levels, alarm.area_hz, alarm.area_grew_at = {}, {}, {}
@@ -104,6 +114,7 @@ def restated(
     if event == "escalated":
         alarm.escalations += 1
         alarm.acknowledged_at = alarm.acknowledged_by = None
+        alarm.acknowledged_mhz = alarm.acknowledged_mw = None
     return alarm_event(event, at, alarm)
 
 

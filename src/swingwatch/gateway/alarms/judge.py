@@ -221,6 +221,7 @@ class Judge:
             said = replace(said, event=alarm.event)
         is_fresh = now - (said.seen_at or now) < RESTATE_EVERY_S or said.kind == "low_damping"
         is_new = _is_new_danger(said, alarm) or self._grows_again(alarm, said)
+        is_new = is_new or self._dwarfs_what_was_seen(alarm, said)
         if raises > alarm.rank or (is_new and is_fresh and holds >= alarm.rank):
             return restated("escalated", alarm, said, max(raises, alarm.rank), now)
         if now - alarm.changed_at < RESTATE_EVERY_S or not (is_fresh or alarm.source_areas):
@@ -229,6 +230,12 @@ class Judge:
             return restated("eased", alarm, said, holds, now)
         is_news = _is_news(said, alarm, now, self._settings)
         return restated("updated", alarm, said, alarm.rank, now) if is_news else None
+
+    def _dwarfs_what_was_seen(self, alarm: Alarm, said: Statement) -> bool:
+        """A second swing at its frequency gives the alarm its size, and must not pass unheard."""
+        if alarm.acknowledged_at is None or said.kind not in SWING_KINDS:
+            return False
+        return exceeds(said.size, alarm.acknowledged_size, DISPUTED_FACTOR, self._settings)
 
     def _grows_again(self, alarm: Alarm, said: Statement) -> bool:
         """Since it was acknowledged, and after a pause that was too short to clear or rename it."""

@@ -11,13 +11,13 @@ reservation that its disk does not know, it logs and posts `cleared` for that id
 
 If the gateway never comes back, another one logs and posts `lapsed` for its reserved id. It does so once it has itself listened in vain for 30 minutes, or for one if the gateway has been taken out of the cluster.
 
-**Test.** `test_an_alarm_that_was_posted_outlives_its_gateways_disk` and `test_a_peer_ends_the_unlogged_alarm_*` in `tests/gateway/test_alarm_restarts.py`.
+The gateway also gives each event that waits to every coordinator that it reaches. They keep the copies in memory, list them in their status, and drop one when a gateway says that the log has it.
+A gateway logs its own copies as soon as it can, and another's after 20 s with records. That needs no reserved id, and no webhook.
 
-**Cost.** Each reservation is an entry of the log. A gateway that has lost its disk cannot know whether it raised the alarm, so it always posts `cleared`, which waits to be acknowledged. So does the `lapsed` for a gateway that is gone, whether or not it had raised anything.
+**Test.** `tests/gateway/test_alarm_copies.py`. `test_an_alarm_that_was_posted_outlives_its_gateways_disk` and `test_a_peer_ends_the_unlogged_alarm_*` in `tests/gateway/test_alarm_restarts.py`.
 
-**Open.** The `raised` event itself, with its time, is still lost with the disk. A run on a real cluster shows that: the alarm's id is in the log, and that event is not. The test is `test_pc9_*` in `tests/known/test_alarms.py`. There are two cases.
+**Cost.** Gateways now send one kind of message to coordinators, and only to those whose status says that they take it. Each reservation is an entry of the log. A gateway that has lost its disk cannot know whether it raised the alarm, so it always posts `cleared`, which waits to be acknowledged. So does the `lapsed` for a gateway that is gone, whether or not it had raised anything.
 
-- The gateway reaches no other node. Then no copy can be made, unless it withholds the alarm from the webhook.
-- Only the quorum is lost, and stores or other gateways can still be reached. They could keep a copy, so this case can be fixed. That has not been built or tried: it needs a new request to the stores, and a way to read the copies back and drop them.
-
-An alarm that a gateway raises before it has ever reached the ledger has no reserved id, so nothing ends it if that disk is lost.
+**No fix is possible for the rest.** If the gateway reaches no other node before its disk is lost, the only copies of `raised` are on that disk and at the webhook's receiver. Nothing in the cluster has been told when it rose.
+The gateway could hold the alarm back until it has made a copy, but a gateway that is cut off is the very case that the alarm is for. The log then gets the alarm's end, under the id that the receiver knows.
+The same holds if every coordinator that had a copy restarts, and the disk is lost too. `test_pc9_*` in `tests/known/test_alarms.py` shows it.

@@ -33,7 +33,7 @@ async def test_al6_a_receiver_that_recovers_just_as_an_escalation_is_tried(rig, 
 
 
 @pytest.mark.slow
-@xfail_live(reason="PC9: the rise of a no_records alarm is lost with its gateway's disk")
+@xfail_live(reason="PC9: a gateway that reaches no other node has the only copy of its alarm")
 async def test_pc9_the_log_has_every_event_that_the_webhook_had(rig, receiver, monkeypatch):
     for name in ("RAISE_AFTER_S", "CLEAR_AFTER_S", "TICK_S"):
         monkeypatch.setattr(silence, name, 0.02)

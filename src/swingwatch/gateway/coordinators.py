@@ -3,20 +3,21 @@
 import asyncio
 import logging
 import time
+from collections.abc import Callable
 
 import msgspec
 
 from swingwatch.config import NodeContext
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.net.links import Limits, Link, keep_linked
-from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
+from swingwatch.protocol.status import AlarmCopies, AreaStatus, CoordinatorStatus
 from swingwatch.record import Notice
 
 log = logging.getLogger(__name__)
 
 STATUS_LIFETIME_S = 2.0
 AREAS_LIFETIME_S = 6.0
-_LIMITS = Limits(message_bytes=8 << 20, bytes_per_s=16 << 20, unsent_bytes=1 << 16)
+_LIMITS = Limits(message_bytes=8 << 20, bytes_per_s=16 << 20, unsent_bytes=1 << 21)
 
 
 class Coordinators:
@@ -25,6 +26,8 @@ class Coordinators:
         self._statuses: dict[str, tuple[float, CoordinatorStatus]] = {}
         self._areas: tuple[float, list[AreaStatus]] = (0.0, [])
         self._unrecorded: dict[str, tuple[float, list[Notice]]] = {}
+        # What a coordinator that has these copies is to be told.
+        self.answer_copies: Callable[[list[bytes]], AlarmCopies] = lambda _: AlarmCopies([], [])
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -60,6 +63,10 @@ class Coordinators:
         if status.areas is not None:
             self._areas = (time.monotonic(), status.areas)
             self._unrecorded[link.peer] = (time.monotonic(), status.unrecorded)
+        if status.alarm_copies is not None:
+            answer = self.answer_copies(status.alarm_copies)
+            if answer.keep or answer.drop:
+                link.send(msgspec.msgpack.encode(answer))
 
     def _note_dispute(self) -> None:
         """One coordinator that hears only a few areas cannot blind the monitor."""

@@ -18,10 +18,12 @@ from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.stored import index_in
 from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
+from swingwatch.protocol.alarm_copies import KeptCopies
 from swingwatch.protocol.clock import AGREEMENT_S
 from swingwatch.protocol.coordinator import Coordinator, State
 from swingwatch.protocol.messages import FromArea, FromPeer, ToArea
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
+from swingwatch.protocol.status import AlarmCopies
 from swingwatch.protocol.timing import Pace
 from swingwatch.record import Record
 
@@ -32,7 +34,7 @@ WATCHER_LIMITS = Limits(message_bytes=0, bytes_per_s=0, unsent_bytes=1 << 21)
 LIMITS_BY_ROLE = {
     "area": Limits(message_bytes=1 << 16, bytes_per_s=1 << 15, unsent_bytes=1 << 15),
     "coordinator": PEER_LIMITS,
-    "gateway": WATCHER_LIMITS,
+    "gateway": Limits(message_bytes=1 << 21, bytes_per_s=1 << 23, unsent_bytes=1 << 21),
     "operator": WATCHER_LIMITS,
 }
 STATUS_EVERY_S = 0.5
@@ -74,6 +76,7 @@ class CoordinatorNode:
         self._areas: dict[int, Link] = {}
         self._peers = PeerLinks()
         self._watchers: set[Link] = set()
+        self._alarm_copies = KeptCopies()
         self._doubts = False
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
 
@@ -144,6 +147,9 @@ class CoordinatorNode:
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 return link.expel(f"a malformed message: {error!s:.200}")
             return self.from_area(self._area_of[link.peer], message)
+        if link.role == "gateway":
+            copies = msgspec.msgpack.decode(payload, type=AlarmCopies)
+            return self._alarm_copies.take(copies, time.monotonic())
         if link.role == "coordinator":
             self._coordinator.from_peer(link.peer, _from_peer(payload), time.monotonic())
         return self._poller.wake()
@@ -191,6 +197,7 @@ class CoordinatorNode:
     def _send_status(self, links: Iterable[Link]) -> None:
         if status := self._coordinator.status(time.monotonic()):
             status.started_at = self._started_at_s
+            status.alarm_copies = self._alarm_copies.listed(time.monotonic())
             for link in links:
                 link.send(_encode(status))
 

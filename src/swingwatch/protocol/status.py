@@ -25,6 +25,13 @@ class AreaStatus(Struct, array_like=True):
         return self.connected and self.hung_s is None
 
 
+class AlarmCopies(Struct):
+    """From a gateway: alarm events that wait for the ledger, and those that no longer do."""
+
+    keep: list[bytes]
+    drop: list[bytes]
+
+
 class CoordinatorStatus(Struct):
     """Sent twice a second to each gateway or operator linked to a coordinator's port."""
 
@@ -39,3 +46,4 @@ class CoordinatorStatus(Struct):
     samples_ahead_s: float | None = None  # of cluster time, if no late stream explains them
     may_be_behind: bool = False  # its machine's clock has jumped ahead, as after a suspend
     unrecorded: list[Notice] = []  # with `areas`: the warnings that no time is confirmed for
+    alarm_copies: list[bytes] | None = None  # oldest first. None from 0.5.0, which takes none

@@ -1,8 +1,8 @@
 """The alarm for having no current record, which must work while the log cannot be written.
 
-Its changes wait on this gateway's own disk until they are logged, so a restart loses none. The
-webhook hears of it before then. So its id is reserved in the log beforehand, and a gateway that has
-lost its disk can still end it."""
+Its changes wait on this gateway's own disk until they are logged, so a restart loses none, and the
+coordinators keep copies. The webhook hears of it before then, even if no other node can. So its id
+is reserved in the log beforehand, and a gateway that has lost its disk can still end it."""
 
 import asyncio
 import logging
@@ -25,6 +25,7 @@ from swingwatch.gateway.alarms.rules import is_danger
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
 from swingwatch.ledger.client import Unavailable
+from swingwatch.protocol.status import AlarmCopies
 from swingwatch.record import gravest_first
 
 log = logging.getLogger(__name__)
@@ -37,9 +38,11 @@ FIRST_RECORD_WITHIN_S = 60.0  # of a gateway's start, if the ledger answers but 
 TICK_S = 0.25
 SAVE_WITHIN_S = 1.0
 MOST_UNLOGGED = 64
+ADOPT_AFTER_S = 20.0  # with records. By then, a gateway that is up has logged its own events
 AMENDED = ".acknowledged"  # ends the id of an event that an acknowledgement has overtaken
 
 Saved = TypeVar("Saved")
+_decode = msgspec.json.Decoder(AlarmEvent).decode
 
 
 class SilenceAlarm:
@@ -54,6 +57,8 @@ class SilenceAlarm:
         self._reserved = _read(self._reserved_path, str) or ""  # an id that no alarm has had
         if any(event.alarm.id == self._reserved for event in self.unlogged):
             self._reserved = ""
+        self._started_s = self._lapsed_s = time.monotonic()
+        coordinators.answer_copies = self._answer_copies
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -115,7 +120,7 @@ class SilenceAlarm:
         if self.unlogged:
             alarm = self.unlogged[-1].alarm
             return alarm if alarm.ended_at is None else None
-        return next((a for a in self._log.book.active() if a.gateway == self._gateway), None)
+        return next((a for a in self._log.book.active() if self._is_own(a)), None)
 
     def _new_id(self, now_s: int) -> str:
         return f"no_records-{now_s}-{self._gateway}"
@@ -129,7 +134,12 @@ class SilenceAlarm:
     async def _keep_logging(self) -> None:
         while True:
             await asyncio.sleep(TICK_S)
+            if self._feed.lapse() is not None:
+                self._lapsed_s = time.monotonic()
             with suppress(Unavailable):
+                if self._next_copy(self._log.book):
+                    await self._log.refresh()
+                    await self._log.commit(self._next_copy)
                 if self.unlogged:
                     await self._log.commit(self._next_unlogged)
                     async with self._saving:
@@ -145,6 +155,8 @@ class SilenceAlarm:
         if self.unlogged or self._active() or held == self._reserved:
             return
         if held:
+            if time.monotonic() - self._started_s < RAISE_AFTER_S:
+                return  # the coordinators may still bring its events
             text = f"{self._gateway} has records again. It has lost its disk,"
             text += " so it cannot say since when it had none."
             await self._add(ended("cleared", no_records(held, self._gateway, now_s, text), now_s))
@@ -158,13 +170,41 @@ class SilenceAlarm:
         is_due = self._reserved and self._gateway not in self._log.notes.reserved
         return Notes(reserved={self._gateway: self._reserved}) if is_due else None
 
+    def _answer_copies(self, copies: list[bytes]) -> AlarmCopies:
+        own = (msgspec.json.encode(event) for event in self.unlogged if not self._is_spent(event))
+        return AlarmCopies(
+            keep=[each for each in own if each not in copies],
+            drop=[each for each in copies if self._is_spent(_decode(each))],
+        )
+
+    def _is_spent(self, copy: AlarmEvent) -> bool:
+        """The log has it, or has its alarm's end, which it must not undo."""
+        logged = (event for event in self._log.history if event.alarm.id == copy.alarm.id)
+        ids = copy.id, copy.id + AMENDED
+        return any(event.id in ids or event.alarm.ended_at is not None for event in logged)
+
+    def _next_copy(self, _: Book) -> AlarmEvent | None:
+        """An event that was on a disk that is gone: this gateway's, or another's."""
+        is_due = time.monotonic() - self._lapsed_s >= ADOPT_AFTER_S
+        waiting = {event.alarm.id for event in self.unlogged}
+        statuses = self._coordinators.statuses().values()
+        copies = {copy: None for status in statuses for copy in status.alarm_copies or ()}
+        for event in sorted(map(_decode, copies), key=lambda event: event.at):
+            is_ours = event.alarm.id not in waiting if self._is_own(event.alarm) else is_due
+            if is_ours and not self._is_spent(event):
+                return self._amended(event)
+        return None
+
+    def _is_own(self, alarm: Alarm) -> bool:
+        return alarm.gateway == self._gateway
+
     def _next_unlogged(self, _: Book) -> AlarmEvent | None:
         logged = {event.id for event in self._log.history}
         while self.unlogged and logged & {self.unlogged[0].id, self.unlogged[0].id + AMENDED}:
             self.unlogged.popleft()
-        if not self.unlogged:
-            return None
-        event = self.unlogged[0]
+        return self._amended(self.unlogged[0]) if self.unlogged else None
+
+    def _amended(self, event: AlarmEvent) -> AlarmEvent:
         known = self._log.book.alarms.get(event.alarm.id, event.alarm)
         if known.acknowledged_at == event.alarm.acknowledged_at or event.event == "escalated":
             return event

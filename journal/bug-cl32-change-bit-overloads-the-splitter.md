@@ -10,4 +10,4 @@
 
 **Test.** `test_cl31_*` in `tests/phasor/test_layout_changes.py`. It shows that the search is gone, as the tests time nothing.
 
-**Cost.** The remains of [CL6](bug-cl6-second-change-is-missed.md) are open again.
+**Cost.** That reopened part of [CL6](bug-cl6-second-change-is-missed.md), which was then mended in another way.

@@ -6,14 +6,26 @@
 
 **Cause.** The decoder joined all stations' bits into one, so only the first rise and the last fall were edges.
 
-**Fix.** Each station's bit is followed by itself, and an absent station keeps its last bit. While any bit is up, the area also asks for the configuration every 2 s. A station that changes while its own bit is already up gives no sign at all, so its frames have the old layout until that answer, or until a `udp-listen` device's next configuration frame. Holding every frame while a bit is up was not taken: one stuck bit would make a whole `udp-listen` stream a minute late for good.
+**Fix.** Each station's bit is followed by itself, and an absent station keeps its last bit. While any bit is up, the area also asks for the configuration every 2 s.
 
-**Still open.** A station that changes while its own bit is already up is read with its old layout for up to 2 s and one answer's delay, or until a `udp-listen` device's next configuration. That takes two changes within a minute.
+A station that changes while its own bit is already up gives no sign at all. Its stream's frames therefore take two ways (`phasor/unconfirmed.py`). They enter the windows at once, so no swing waits.
+They go to the stores only when a configuration frame has confirmed them: an answer confirms the frames from before its request, and an unasked one all before it. If it shows that a station whose bit was up has changed, the unconfirmed frames
+are stored as quarantined. The changed stations' values also leave the area's buffer, and a new scale costs only the power. A change at an edge of the bit, a change of the frames' size, and a change of the count alone cost nothing.
+Frames that the decoder holds are treated alike if a station's bit was up throughout, or if a `udp-listen` station's count rose by two.
 
-A fix was built and undone. It took a jump of 1% in such a station's phasors for a change, and held the stream until an answer came. No sample was then wrong in the tester's case. But a fault on the grid is the same bytes,
-so a swing or mere noise during any change's minute silenced areas and lost frames ([CL31](bug-cl31-fault-stalls-a-stream.md), CL32, CL34). That was worse than the bug. Holding every frame until a later request is answered would need about four configurations a second.
-`tests/known/test_streams.py` shows what is left.
+In a live trial, a station changed its scale twice with its bit up. Before, 77 of 1,080 stored rows had a wrong voltage, and 61 behind a splitter. Now none has, about 120 are quarantined in each case, and no window was silent.
 
-**Test.** `test_one_stations_bit_does_not_hide_anothers`, `test_a_device_whose_bit_stays_up_is_asked_again` and the seeded mix in `tests/phasor/test_layout_changes.py`.
+**Still open, and no fix is possible.** A window that closes between such a change and the next configuration frame has read the old layout. That is one or two windows for a device that answers at once.
+Take two `udp-listen` devices whose bit is up. At one, a station's scale is halved. At the other, its voltage and current truly double. They send the same bytes until their next configuration frames, up to a minute later.
+A window must close within 4 s, so the area either reads both or withholds both. The second must be read, since it may be a swing. The same holds for a device that takes seconds to answer.
+For one that answers at once, each window could ask and wait for the answer. That was not built: it would put a device's round trip into every window of a change's minute, which is how the fix below stalled streams.
 
-**Cost.** A device is asked for its configuration up to 30 more times for each change. A `udp-listen` stream waits at each station's edge.
+Frames that get no configuration in 130 s or 16 MiB, or before their area stops, are stored with the last one. Quarantining them would cost all the samples of a device whose bit is stuck and that answers only while it is stopped.
+
+**Tried and undone.** A jump of 1% in such a station's phasors was taken for a change, and held the stream until an answer came. No sample was then wrong in the tester's case. But a fault on the grid is the same bytes,
+so a swing or mere noise during any change's minute silenced areas and lost frames ([CL31](bug-cl31-fault-stalls-a-stream.md), CL32, CL34). That was worse than the bug.
+
+**Test.** `tests/archive/test_second_changes.py` and `tests/phasor/test_layout_changes.py`. `tests/known/test_streams.py` shows what is left.
+
+**Cost.** A device is asked for its configuration up to 30 more times for each change. A `udp-listen` stream waits at each station's edge. While a bit is up, samples were acknowledged after up to 3.7 s, or 5.5 s behind a splitter,
+against 2.2 s before. For `udp-listen`, they wait for the next configuration frame. They wait in memory and in the area's `unshipped` file, so the loss of its machine loses them. The splitter's message has one more field.

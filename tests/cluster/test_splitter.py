@@ -48,12 +48,16 @@ async def test_each_area_gets_its_own_stations_over_one_connection(tmp_path):
         await until(lambda: Command.START in device.commands)
         await until(lambda: all("not connected yet" in area.problems()[0] for area in areas))
         device.send(sent)
+        confirmed_s = {f"127.0.0.1:{port}/7": run_of(CONFIG, sent).times_s[-1]}
         for area, rows in zip(areas, ([0, 3], [1, 2]), strict=True):
             [run] = await drained(area, 30)
             whole = frequencies(encode_configuration(CONFIG), sent)
             np.testing.assert_array_equal(frequencies(run.configuration, run.frames), whole[rows])
             assert area.problems() == []
         assert device.connections == 1
+        device.send(encode_configuration(CONFIG))
+        for area in areas:
+            await until(lambda area=area: area.take_confirmed_s() == confirmed_s)
 
 
 @pytest.mark.parametrize("kind", [Kind.CFG2, Kind.CFG3])

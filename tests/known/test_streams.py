@@ -34,6 +34,6 @@ def announcing(is_asked=True, **values):
 
 
 @pytest.mark.parametrize("is_asked", [True, False])
-@xfail_always(reason="CL6: a station that changes while its bit is up gives no sign")
+@xfail_always(reason="CL6: a window can close before a change that gives no sign is known")
 def test_cl6_a_second_change_is_not_read_with_the_layout_from_before(is_asked):
     assert fed(announcing(is_asked), sent(integers(20), 2, 3)) == []

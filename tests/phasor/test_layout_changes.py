@@ -231,3 +231,14 @@ def test_cl31_a_fault_on_the_grid_holds_up_no_stream_whose_bit_is_up(is_asked):
     fed(decoder, before, encode_configuration(config), after)
     sag = frames(config, 2, 3, status=BIT, magnitude_v=9e4)
     assert [content for _, content in fed(decoder, sag)] == [sag]
+
+
+@pytest.mark.parametrize(("was_up", "changes"), [(True, 1), (False, 2)])
+def test_cl6_held_frames_do_not_get_a_layout_that_may_have_come_amid_them(was_up, changes):
+    """The second station's rise starts the wait."""
+    decoder, (ash, beech) = StreamDecoder(heeds_gaps=True, is_asked=False), OLD.stations
+    new = replace(OLD, stations=(replace(ash, name="moved", change_count=changes), beech))
+    first = frames(OLD, 0, 1, status=[[BIT * was_up], [0]])
+    fed(decoder, encode_configuration(OLD), first, encode_configuration(OLD))
+    held, later = frames(OLD, 1, 2, status=BIT), frames(new, 2, 3, status=BIT)
+    assert fed(decoder, held, encode_configuration(new), later) == [(new, later)]

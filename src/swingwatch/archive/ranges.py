@@ -1,11 +1,13 @@
 """Decides when an area may acknowledge a span: once all its streams' frames of it are stored."""
 
+import math
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 
 from swingwatch.archive.batch import Batch, BatchName
 from swingwatch.archive.restart import unfinished
 from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Claim, Span, clipped, merged, without
+from swingwatch.phasor.raw import RawRun
 
 SILENT_S = 7.0  # a stream is connected afresh after 5 s, and is packed up to 2 s later
 LATEST_MS = 60_000  # a stream that is further behind enters no window, and is not waited for
@@ -23,6 +25,7 @@ class Ranges:
         self._owed: list[Span] = []  # stored, but not acknowledged yet
         self._heard_s: dict[str, float] = {}
         self._whole_until_ms = ALL_TIME[1]
+        self._withheld: dict[str, Span] = {}  # by stream: frames that were read and not packed
 
     def expect(self, batch: Batch) -> None:
         if late := [(start, end) for lane, start, end in batch.claims if lane != AREA_LANE]:
@@ -30,10 +33,13 @@ class Ranges:
         else:
             self._awaited.pop(batch.name, None)
 
-    def follow(self, heard: Iterable[str], ends_ms: dict[str, int]) -> None:
-        """Takes the streams that have just sent frames, and how far each has been packed."""
-        now_s = time.monotonic()
+    def follow(self, runs: list[RawRun], ends_ms: dict[str, int], withheld: list[RawRun]) -> None:
+        """Takes what has just been packed, how far each stream has been, and what must wait."""
+        now_s, before, self._withheld = time.monotonic(), self._withheld, _extents(withheld)
+        heard = [run.stream for run in runs if not run.quarantined]
+        heard += [name for name, span in self._withheld.items() if span != before.get(name)]
         self._heard_s |= dict.fromkeys(heard, now_s)
+        ends_ms = ends_ms | {name: end for name, (_, end) in self._withheld.items()}
         live_ms = [end for name, end in ends_ms.items() if now_s - self._heard_s[name] < SILENT_S]
         awaited_ms = [end for end in live_ms if max(live_ms) - end <= LATEST_MS]
         self._whole_until_ms = min(awaited_ms) if live_ms and len(ends_ms) > 1 else ALL_TIME[1]
@@ -53,7 +59,17 @@ class Ranges:
         self._owed = without(self._owed, self._lost)
         if not (due := clipped(self._owed, (0, self._whole_until_ms))):
             return []
-        awaited = (span for spans in self._awaited.values() for span in spans)
+        awaited = [span for spans in self._awaited.values() for span in spans]
+        awaited += self._withheld.values()
         due = without(due, merged(s for s in awaited if s[0] < due[-1][1] and s[1] > due[0][0]))
         self._owed = without(self._owed, due)
         return [(AREA_LANE, *span) for span in due]
+
+
+def _extents(runs: list[RawRun]) -> dict[str, Span]:
+    extents: dict[str, Span] = {}
+    for run in runs:
+        own = round(min(run.times_s) * 1000) - 1, math.floor(max(run.times_s) * 1000) + 1
+        other = extents.get(run.stream, own)
+        extents[run.stream] = min(own[0], other[0]), max(own[1], other[1])
+    return extents

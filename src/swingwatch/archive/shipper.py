@@ -83,6 +83,7 @@ class Shipper:
         self._bytes_per_s = max(settings.area_bytes_per_s, ArchiveSettings().area_bytes_per_s)
         self._runs: list[RawRun] = []
         self._marks: list[Mark] = []
+        self._withheld: list[RawRun] = []
         self.keep: Callable[[list[RawRun]], object] = len  # given the frames that wait to be packed
         self._keeping: asyncio.TimerHandle | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -109,12 +110,21 @@ class Shipper:
         elif run.times_s:
             self._runs.append(run)
             self._inbox_bytes += len(run.frames)
-            if self._loop and not self._keeping:
-                self._keeping = self._loop.call_later(KEEP_AFTER_S, self._keep)
+            self._keep_soon()
+
+    def withhold(self, runs: list[RawRun]) -> None:
+        """All the frames that were read and will be added later. No range covers them yet."""
+        self._withheld = runs
+        if runs:
+            self._keep_soon()
+
+    def _keep_soon(self) -> None:
+        if self._loop and not self._keeping:
+            self._keeping = self._loop.call_later(KEEP_AFTER_S, self._keep)
 
     def _keep(self) -> None:
         self._keeping = None
-        self.keep(self._runs)
+        self.keep(self._runs + self._withheld)
 
     def recover(self, runs: list[RawRun]) -> None:
         """Stores what an earlier process had read, and may have stored. It may have read more
@@ -172,9 +182,12 @@ class Shipper:
         self._due.set()
 
     def ship(self) -> None:
-        runs, marks = self._runs, self._marks
-        self._runs, self._marks, self._inbox_bytes = [], [], 0
-        if self._keeping:
+        # A mark tells an audit that the frames which had arrived by then are stored.
+        since_s = min((run.arrival_s for run in self._withheld), default=math.inf)
+        runs, marks = self._runs, [m for m in self._marks if m.arrival_cutoff_s < since_s]
+        self._marks = [mark for mark in self._marks if mark.arrival_cutoff_s >= since_s]
+        self._runs, self._inbox_bytes = [], 0
+        if self._keeping and not self._withheld:
             self._keeping.cancel()
             self._keeping = None
         self._struggling = bool(self._shipments)
@@ -236,6 +249,7 @@ class Shipper:
 
     async def _hand_over(self) -> None:
         """On an orderly stop, what is in memory goes to the stores. The spool takes the rest."""
+        self._runs, self._withheld = self._runs + self._withheld, []
         self.ship()
         give_up_s = time.monotonic() + HAND_OVER_S
         while self._shipments and self._links.up and time.monotonic() < give_up_s:
@@ -249,7 +263,7 @@ class Shipper:
     def _follow_streams(self, runs: list[RawRun]) -> None:
         names = {shipment.batch.name for shipment in self._shipments.values()}
         self._ranges.note_drops(lambda name: name in names or name in self._spool.sizes)
-        self._ranges.follow((r.stream for r in runs if not r.quarantined), self._packer.ends_ms())
+        self._ranges.follow(runs, self._packer.ends_ms(), self._withheld)
         if self._links.are_independent(self._links.up) and (due := self._ranges.take_due()):
             self._recent.append(due)
             self._promise(self._links.up)

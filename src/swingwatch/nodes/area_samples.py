@@ -1,7 +1,7 @@
 """An area's samples: from its sensors to its window, its fits and the stores."""
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -33,6 +33,8 @@ from swingwatch.nodes.area_unshipped import UnshippedFile
 from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import AGREEMENT_S, StreamsClock
+from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.unconfirmed import Unconfirmed
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import (
     MAX_AILING,
@@ -56,6 +58,7 @@ class AreaSamples:
     def __init__(self, context: NodeContext, respondent: Callable[[LocalFit], Respondent]) -> None:
         self.reader, self.shipper = AreaStreams(context), Shipper(context)
         self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S + OLDEST_FIT_S)
+        self._unconfirmed: dict[str, Unconfirmed] = defaultdict(Unconfirmed)
         self._configured = {line.terminal for line in context.node.lines}
         trace, levels = context.data_dir / "ambient.trace", context.data_dir / "ambient.levels"
         unshipped = context.data_dir / "unshipped"
@@ -104,11 +107,25 @@ class AreaSamples:
         for run in self.reader.drain(self._collected_at_s):
             self._streams_clock.add(run)
             self._buffer.add(run)
-            self.shipper.add(run)
+            self._store(run)
             if not run.quarantined and min(run.times_s) < self._fitted_until_s:
                 self._note_late([t for t in run.times_s if t < self._fitted_until_s])
-        for run in self.reader.take_unread(self._collected_at_s):
+        due = self.reader.take_unread(self._collected_at_s)
+        for stream, until_s in self.reader.take_confirmed_s().items():
+            due += self._unconfirmed[stream].confirm(until_s)
+        for unconfirmed in self._unconfirmed.values():
+            due += unconfirmed.take_overdue(self._collected_at_s)
+        for run in due:
             self.shipper.add(run)
+        self.shipper.withhold([run for own in self._unconfirmed.values() for run in own.waiting])
+
+    def _store(self, run: RawRun) -> None:
+        sure, doubts = self._unconfirmed[run.stream].add(run)
+        for doubt in doubts:
+            self._buffer.forget(doubt)
+            self.shipper.add(doubt.as_unread())
+        for each in sure:
+            self.shipper.add(each)
 
     async def reload(self, now_s: float) -> None:
         async for runs in self.shipper.reload(now_s - FIT_SPAN_S, now_s):

@@ -38,6 +38,7 @@ class Share(Struct, array_like=True):
     problems: list[str]
     # Frames that got no configuration, if the whole stream is the area's.
     unread: list[bytes] = msgspec.field(default_factory=list)
+    confirmed_s: float | None = None  # the stamp up to which the configuration has not changed
 
 
 class Splitter:
@@ -87,14 +88,16 @@ class Splitter:
     def _pass_on(self, source: StreamLink) -> None:
         source.read()
         unread = source.unread.take(time.monotonic())
+        confirmed_s = source.take_confirmed_s()
         if owner := self._owners.get(source.name):
             frames = [frame for run in unread for frame in FrameSplitter().feed(run.frames)]
-            self._send(owner, Share(source.name, source.take_batches(), source.problems(), frames))
+            batches = source.take_batches()
+            self._send(owner, Share(source.name, batches, source.problems(), frames, confirmed_s))
         else:  # without their configuration, nobody can tell whose stations they hold
             self._unread.add(b"".join(run.frames for run in unread))
-            self._divide(source)
+            self._divide(source, confirmed_s)
 
-    def _divide(self, source: StreamLink) -> None:
+    def _divide(self, source: StreamLink, confirmed_s: float | None) -> None:
         name, allotment = source.name, self._allotments.get(source.name)
         batches: dict[str, list[tuple[bytes, bytes]]] = defaultdict(list)
         for configuration, frames in source.take_batches():
@@ -108,12 +111,13 @@ class Splitter:
         of_stream = source.problems() + self._unread.problems
         for area in self._links.keys() & self._wanted[name].keys():
             problems = of_stream + (allotment.problems[area] if allotment else [])
-            self._send(area, Share(name, batches[area], problems))
+            self._send(area, Share(name, batches[area], problems, [], confirmed_s))
 
     def _send(self, area: str, share: Share) -> None:
         if link := self._links.get(area):
             told = self._told[area]
-            if share.batches or share.unread or share.problems != told.get(share.stream):
+            has_news = share.batches or share.unread or share.confirmed_s is not None
+            if has_news or share.problems != told.get(share.stream):
                 told[share.stream] = share.problems
                 link.send(msgspec.msgpack.encode(share))
 
@@ -154,6 +158,8 @@ class AreaStreams(StreamReader):
             inbox.unread.add(share.unread)
             for batch in share.batches:
                 inbox.keep(*batch)
+            if share.confirmed_s is not None:
+                inbox.confirmed_s = share.confirmed_s
 
     def link_down(self, link: Link) -> None:
         self._note_absence()

@@ -25,6 +25,7 @@ from swingwatch.phasor.quality import (
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.resample import first_index, reach_s
 from swingwatch.phasor.track import SensorKey, Track
+from swingwatch.phasor.unconfirmed import Doubt
 
 MAX_CONFIGURATIONS = 4  # kept for one stream
 LIVE_S = 3.0  # a stream this far behind the others is not waited for
@@ -74,6 +75,11 @@ class SampleBuffer:
             feed.layout, feed.newest_s, feed.arrival_s = layout, newest_s, run.arrival_s
         if _has_usable_rate(layout):
             self._track(feed, layout).add(run.frames)
+
+    def forget(self, doubt: Doubt) -> None:
+        feed, layout = self._feeds.get(doubt.run.stream), layout_of(doubt.run.configuration)
+        if feed and (track := feed.tracks.get(layout.configuration)):
+            track.forget(doubt.run.times_s, doubt.power, doubt.frequency)
 
     def samples(self, start_s: float, end_s: float) -> Floats:
         """[sensor, sample] in absolute Hz at RATE_HZ, NaN where missing or flagged.

@@ -1,5 +1,6 @@
 """One stream's frames in, batches with the configuration that decodes them out. No sockets."""
 
+import math
 from collections import deque
 from collections.abc import Callable
 from itertools import groupby
@@ -8,9 +9,10 @@ from typing import Literal
 import numpy as np
 
 from swingwatch.arrays import Flags
+from swingwatch.phasor.changes import changed_unseen, edges, outline
 from swingwatch.phasor.codec.components import leaves_a_choice
 from swingwatch.phasor.codec.configuration import Configuration
-from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, Layout, layout_of
+from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.framing import (
     FIRST_FRAGMENT,
     HEADER,
@@ -28,7 +30,6 @@ from swingwatch.phasor.stamps import GAP_S, Stamps
 from swingwatch.phasor.unread import UnreadFrames
 
 MAX_HELD_BYTES = 16 << 20  # waiting for a configuration: a minute of 9 kB frames at 30 a second
-ABSENT_STATION = 0xFFFF  # some concentrators set every STAT bit
 MAX_PASSED_OVER = 2  # CFG-2 frames in a row. Then the device is taken to have given up CFG-3
 
 
@@ -41,6 +42,7 @@ class StreamDecoder:
     configuration frame has come. If that is the same as before, it vouches for all held frames.
     If not, it vouches only for those that no break parts from the first frame after it.
     An answer may be as old as its request, so it says nothing of the frames after a later break.
+    While a bit stays up, frames are given out at once, and `take_confirmed_s` vouches later.
 
     A file that puts each configuration before its frames needs no such care, and turns
     `heeds_change_bit` off. A capture cannot ask or wait, so it leaves `heeds_gaps` off. Where
@@ -77,6 +79,8 @@ class StreamDecoder:
         self._awaits_next = False  # whether the next frame decides about the held ones
         self._holds_for_gap = False  # and for nothing else, so far
         self._batches: list[tuple[bytes, bytes]] = []
+        self._last_given = b""  # frame, with the layout in use
+        self._confirmed_s: float | None = None
 
     @property
     def announces_change(self) -> bool:
@@ -94,6 +98,22 @@ class StreamDecoder:
     def doubt(self) -> None:
         """Holds the next frames until a configuration has come."""
         self.wants_configuration, self._holds_for_gap = True, False
+
+    def note_request(self, kind: Kind) -> None:
+        self.requests.add(kind, self.frames_seen, self._given_until_s())
+
+    def take_confirmed_s(self) -> float | None:
+        """The stamp up to which a repeat of the configuration has vouched, since the last call."""
+        confirmed_s, self._confirmed_s = self._confirmed_s, None
+        return confirmed_s
+
+    def _given_until_s(self) -> float:
+        layout, frame = self._layout, self._last_given
+        return layout.stamps_s(frame)[0] if layout and frame else -math.inf
+
+    def _give_out(self, layout: Layout, content: bytes) -> None:
+        self._batches.append((self._configuration, content))
+        self._last_given = content[-layout.frame_bytes :]
 
     def feed(self, frames: list[bytes]) -> list[tuple[bytes, bytes]]:
         """Returns (configuration, data frames) pairs, oldest first."""
@@ -125,11 +145,11 @@ class StreamDecoder:
     def _give_out_until_break(self, layout: Layout, frames: list[bytes]) -> int:
         """Returns how many it has dealt with."""
         content, sure = b"".join(frames), len(frames)
-        if self._heeds_change_bit and (edges := _edges(layout, content, self._bits)[0]):
-            sure = edges[0]
+        if self._heeds_change_bit and (turns := edges(layout, content, self._bits)[0]):
+            sure = turns[0]
         gap = next((at for at in range(sure) if self._follow(layout, frames[at]) == "gap"), sure)
         if gap:
-            self._batches.append((self._configuration, content[: gap * layout.frame_bytes]))
+            self._give_out(layout, content[: gap * layout.frame_bytes])
         if gap == len(frames):
             return gap
         self._holds_for_gap = gap < sure
@@ -142,7 +162,7 @@ class StreamDecoder:
             if self._follow(layout, frame) == "return":
                 self._hold(frames[: at + 1])
                 self._holds_for_gap = False
-                if not _edges(layout, b"".join(self._held), self._bits)[0]:
+                if not edges(layout, b"".join(self._held), self._bits)[0]:
                     self.wants_configuration = False
                     self._release(layout, 0)
                 return at + 1
@@ -178,7 +198,7 @@ class StreamDecoder:
             self._fragments = []
 
     def _on_configuration(self, configuration: bytes) -> None:
-        asked_after = self.requests.answer(kind := Kind(kind_of(configuration)))
+        asked_after, asked_at_s = self.requests.answer(kind := Kind(kind_of(configuration)))
         try:
             layout = layout_of(configuration)
         except FrameError as error:
@@ -215,9 +235,12 @@ class StreamDecoder:
                 self._use(configuration)
             if not self._awaits_next:
                 self._release(layout, 0)
+            self._confirmed_s = min(asked_at_s, self._given_until_s())
             return
         if self._awaits_next or (self._held and len(self._held[0]) != layout.frame_bytes):
             self._release(layout, len(self._held))
+        self._drop_if_a_change_may_hide(configuration)
+        self._last_given, self._confirmed_s = b"", None
         self._use(configuration)
         if len(self._bits) != len(layout.configuration.stations):
             self._bits = np.zeros(len(layout.configuration.stations), bool)
@@ -226,6 +249,24 @@ class StreamDecoder:
             self._awaits_next = True
         else:
             self._release(layout, self._last_break(layout, list(self._held)))
+
+    def _drop_if_a_change_may_hide(self, configuration: bytes) -> None:
+        """A station may have got this new layout amid the held frames, while its bit was up."""
+        if not (self._layout and self._held and self._heeds_change_bit):
+            return
+        layout = layout_of(configuration)
+        old, new = self._layout.configuration.stations, layout.configuration.stations
+        if len(old) != len(new):
+            return
+        # A rise announces one change. Only a device that cannot be asked has time for another.
+        twice = [b.change_count > a.change_count + 1 for a, b in zip(old, new, strict=True)]
+        is_comparable = not self._is_asked and kind_of(configuration) in self._forms
+        is_up = edges(layout, b"".join(self._held), self._bits)[1]
+        is_hidden = is_up & (self._bits | (np.array(twice) & is_comparable))
+        if (is_hidden & changed_unseen(self._configuration, configuration)).any():
+            self._bits = is_up
+            self._stamps.settle(_second_of(self._held[-1]))
+            self._release(layout, len(self._held))
 
     def _use(self, configuration: bytes) -> None:
         self._configuration, self._layout = configuration, layout_of(configuration)
@@ -275,7 +316,7 @@ class StreamDecoder:
         bits = np.resize(self._bits, len(layout.configuration.stations))
         steps_s = np.diff([_second_of(frame) for frame in frames])
         gaps = np.flatnonzero((np.abs(steps_s) > GAP_S) & self._heeds_gaps) + 1
-        return [*_edges(layout, b"".join(frames), bits)[0], *gaps.tolist()]
+        return [*edges(layout, b"".join(frames), bits)[0], *gaps.tolist()]
 
     def _release(self, layout: Layout, doubtful: int) -> None:
         """Gives out the held frames, but for the first `doubtful`."""
@@ -286,29 +327,15 @@ class StreamDecoder:
             self._unread.discard(sure)
         if sure:
             content = b"".join(sure)
-            self._bits = _edges(layout, content, self._bits)[1]
+            self._bits = edges(layout, content, self._bits)[1]
             self._stamps.settle(_second_of(sure[-1]))
-            self._batches.append((self._configuration, content))
+            self._give_out(layout, content)
 
 
 def _outline(configuration: bytes) -> object:
-    """What CFG-2 and CFG-3 both say in the same way."""
     own = layout_of(configuration).configuration
-    stations = [(s.idcode, s.format, len(s.phasors), s.change_count) for s in own.stations]
-    return own.rate, own.time_base, stations
+    return own.rate, own.time_base, list(map(outline, own.stations))
 
 
 def _second_of(frame: bytes) -> int:
     return int(HEADER.unpack_from(frame)[4])
-
-
-def _edges(layout: Layout, frames: bytes, before: Flags) -> tuple[list[int], Flags]:
-    """The frames in which any station's change bit turns, and the bits after the last frame."""
-    status = layout.status(frames)
-    if not np.count_nonzero(status) and not np.count_nonzero(before):
-        return [], before
-    bits = np.c_[before, status & STAT_CONFIGURATION_CHANGE != 0]
-    # An absent station keeps the bit that it had.
-    heard = np.c_[np.zeros_like(before), status != ABSENT_STATION] * np.arange(bits.shape[1])
-    bits = np.take_along_axis(bits, np.maximum.accumulate(heard, axis=1), axis=1)
-    return np.flatnonzero(np.diff(bits).any(axis=0)).tolist(), bits[:, -1]

@@ -89,6 +89,10 @@ class StreamReader:
         """After `drain`: frames that still have no configuration, which are only to be stored."""
         return [run for inbox in self._inboxes for run in inbox.unread.take(now_s)]
 
+    def take_confirmed_s(self) -> dict[str, float]:
+        """After `drain`: the stamps up to which streams have just confirmed their configuration."""
+        return {i.name: s for i in self._inboxes if (s := i.take_confirmed_s()) is not None}
+
     def problems(self) -> list[str]:
         found = [f"{inbox.name}: {text}" for inbox in self._inboxes for text in inbox.problems()]
         return found + self._clock.problems()
@@ -106,6 +110,7 @@ class Inbox:
         self.name = name
         self.said: list[str] = []  # its problems, as told by whoever fills it
         self.unread = UnreadFrames(name)
+        self.confirmed_s: float | None = None
         self._batches: list[tuple[bytes, bytes]] = []
         self._undrained_bytes = 0
 
@@ -124,6 +129,10 @@ class Inbox:
     def take_batches(self) -> list[tuple[bytes, bytes]]:
         batches, self._batches, self._undrained_bytes = self._batches, [], 0
         return batches
+
+    def take_confirmed_s(self) -> float | None:
+        confirmed_s, self.confirmed_s = self.confirmed_s, None
+        return confirmed_s
 
     def problems(self) -> list[str]:
         return self.said
@@ -279,7 +288,8 @@ class StreamLink(Inbox):
         timer = asyncio.get_running_loop().call_later(longest_s, self._attention.set)
         await self._attention.wait()
         timer.cancel()
-        if self._port or time.monotonic() - self._heard_at > min(longest_s, SILENCE_S):
+        may_ask = self._decoder.announces_change  # an answer vouches for what was read before
+        if self._port or may_ask or time.monotonic() - self._heard_at > min(longest_s, SILENCE_S):
             self.read()
         self._attention.clear()
         if self._failure:
@@ -325,6 +335,8 @@ class StreamLink(Inbox):
         for configuration, content in decoder.feed(own):
             self._heard_at, self._outage, self._other_idcode = time.monotonic(), "", None
             self.keep(configuration, content)
+        if (confirmed_s := decoder.take_confirmed_s()) is not None:
+            self.confirmed_s = confirmed_s
         if decoder.has_cfg3:
             self._cfg3_tries = CFG3_TRIES[self._stream.transport]
         if splitter.skipped_bytes > skipped:
@@ -335,7 +347,7 @@ class StreamLink(Inbox):
     def _send(self, command: Command) -> None:
         frame = encode_command(self._stream.idcode, command, int(time.time()))
         if command in ANSWERS and self._stream.transport != "udp-listen":
-            self._decoder.requests.add(ANSWERS[command], self._decoder.frames_seen)
+            self._decoder.note_request(ANSWERS[command])
         if self._connection:
             self._connection.send(frame)
         elif self._port and self._stream.transport == "udp":

@@ -64,6 +64,16 @@ class Track:
         if len(self._undecoded) * size > MAX_UNDECODED_BYTES:
             self._decode()
 
+    def forget(self, times_s: list[float], power: Flags, frequency: Flags) -> None:
+        """Drops those stations' values of the frames with these stamps."""
+        self._decode()
+        indexes = np.rint(np.array(times_s) * self.rate).astype(np.int64)
+        slots = indexes % self._slots
+        slots = slots[np.frombuffer(self._index, np.int64)[slots] == indexes]
+        self._values[:, np.flatnonzero(frequency)[:, None], slots] = np.nan
+        terminals = np.flatnonzero(power[self.layout.terminal_stations])
+        self._power[:, terminals[:, None], slots] = np.nan
+
     def newest_faults(self) -> NDArray[np.uint8]:
         layout, frame = self.layout, self._newest_frame
         return faults(layout.decode(frame), layout.time_quality(frame))[:, 0]

@@ -1,0 +1,55 @@
+"""The stations' change bits, and what a new configuration changes for each station."""
+
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.structs import replace
+
+from swingwatch.arrays import Flags
+from swingwatch.phasor.codec.configuration import FLOAT_PHASORS, Station
+from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, Layout, layout_of
+from swingwatch.phasor.codec.framing import kind_of
+
+ABSENT_STATION = 0xFFFF  # some concentrators set every STAT bit
+
+
+def edges(layout: Layout, frames: bytes, before: Flags) -> tuple[list[int], Flags]:
+    """The frames in which any station's change bit turns, and the bits after the last frame."""
+    status = layout.status(frames)
+    if not np.count_nonzero(status) and not np.count_nonzero(before):
+        return [], before
+    bits = np.c_[before, status & STAT_CONFIGURATION_CHANGE != 0]
+    # An absent station keeps the bit that it had.
+    heard = np.c_[np.zeros_like(before), status != ABSENT_STATION] * np.arange(bits.shape[1])
+    bits = np.take_along_axis(bits, np.maximum.accumulate(heard, axis=1), axis=1)
+    return np.flatnonzero(np.diff(bits).any(axis=0)).tolist(), bits[:, -1]
+
+
+def as_read(station: Station) -> Station:
+    """Without what does not affect its values."""
+    if station.format & FLOAT_PHASORS:
+        station = replace(station, phasors=tuple(replace(p, scale=1) for p in station.phasors))
+    return replace(station, change_count=0)
+
+
+def unscaled(station: Station) -> Station:
+    """Without what does not affect its frequency and angles."""
+    phasors = tuple(replace(phasor, scale=1, float_scale=1) for phasor in station.phasors)
+    return replace(station, phasors=phasors, change_count=0)
+
+
+def outline(station: Station) -> object:
+    """What CFG-2 and CFG-3 both say in the same way."""
+    return station.idcode, station.format, len(station.phasors), station.change_count
+
+
+def changed_unseen(old: bytes, new: bytes, aspect: Callable[[Station], object] = as_read) -> Flags:
+    """Which stations of `old` differ in `new`. None does if the frames' size shows the change."""
+    layouts = layout_of(old), layout_of(new)
+    before, after = (layout.configuration.stations for layout in layouts)
+    if layouts[0].frame_bytes != layouts[1].frame_bytes:
+        return np.zeros(len(before), bool)
+    if len(before) != len(after):
+        return np.ones(len(before), bool)
+    aspect = aspect if kind_of(old) == kind_of(new) else outline
+    return np.array([aspect(a) != aspect(b) for a, b in zip(before, after, strict=True)])

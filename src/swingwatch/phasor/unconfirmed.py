@@ -1,0 +1,91 @@
+"""Frames that are stored only once the device has confirmed their configuration.
+
+A station whose change bit is already up gives no sign of another change. Its frames enter the
+windows at once, since a swing must not wait. They are stored when a later configuration frame
+shows that they were read rightly, and are quarantined if it shows that they may not have been.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from swingwatch.arrays import Flags
+from swingwatch.phasor.changes import changed_unseen, edges, unscaled
+from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.raw import RawRun
+
+BIT_S = 60  # for which the standard has a station raise its bit
+LONGEST_S = 130  # a `udp-listen` device sends its configuration each minute, and one may be lost
+MAX_WAITING_BYTES = 16 << 20
+
+
+@dataclass
+class Doubt:
+    """Frames that may have been read with the wrong configuration."""
+
+    run: RawRun
+    power: Flags  # the stations whose power may be wrong
+    frequency: Flags  # and those whose frequency may be wrong too
+
+    def as_unread(self) -> RawRun:
+        run = self.run
+        times_s = [run.arrival_s] * len(run.times_s)
+        return RawRun(run.stream, b"", run.arrival_s, run.frames, times_s, True)
+
+
+class Unconfirmed:
+    """One stream's."""
+
+    def __init__(self) -> None:
+        self.waiting: list[RawRun] = []  # all of one configuration
+        self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame
+        self._is_in_vain = False  # the device gives no configuration while it sends data
+
+    def add(self, run: RawRun) -> tuple[list[RawRun], list[Doubt]]:
+        """Returns the runs that can be stored now, and those that the new one puts in doubt."""
+        if run.quarantined:
+            return [run], []
+        layout, before = layout_of(run.configuration), self._bits
+        if len(before) != len(layout.configuration.stations):
+            self._bits = np.zeros(len(layout.configuration.stations), bool)
+        self._bits = edges(layout, run.frames, self._bits)[1]
+        sure, doubts = list[RawRun](), list[Doubt]()
+        if self.waiting and self.waiting[0].configuration != run.configuration:
+            doubts = self._doubts(run, before)
+            sure = [] if doubts else self.waiting
+            self.waiting = []
+        self.waiting.append(run)
+        # A bit that has fallen was an edge, after which the decoder waited for a configuration.
+        if self._is_in_vain or not np.count_nonzero(self._bits):
+            sure, self.waiting = sure + self.waiting, []
+        return sure, doubts
+
+    def confirm(self, until_s: float) -> list[RawRun]:
+        """Takes the stamp up to which the configuration is known to have stayed the same."""
+        self._is_in_vain = False
+        edge_s, runs = math.nextafter(until_s, math.inf), self.waiting
+        self.waiting = [run.between(edge_s, math.inf) for run in runs if max(run.times_s) > until_s]
+        return [run.between(-math.inf, edge_s) for run in runs if min(run.times_s) <= until_s]
+
+    def take_overdue(self, now_s: float) -> list[RawRun]:
+        """Those that can wait no longer. Their configuration is the only one that is known."""
+        if not self.waiting:
+            return []
+        self._is_in_vain = abs(now_s - self.waiting[0].arrival_s) > LONGEST_S
+        if not self._is_in_vain and sum(len(r.frames) for r in self.waiting) <= MAX_WAITING_BYTES:
+            return []
+        overdue, self.waiting = self.waiting, []
+        return overdue
+
+    def _doubts(self, run: RawRun, bits: Flags) -> list[Doubt]:
+        """`run` is the first with a new configuration, and `bits` are those before it."""
+        old, new = self.waiting[0].configuration, run.configuration
+        changed, layout = changed_unseen(old, new), layout_of(new)
+        if len(bits) == len(self._bits) and run.times_s[0] - self.waiting[0].times_s[0] < BIT_S:
+            # Some devices raise the bit for the minute before a change, and drop it at the change.
+            bits = bits & edges(layout, run.frames[: layout.frame_bytes], bits)[1]
+        if not (changed & bits).any():
+            return []
+        frequency = changed_unseen(old, new, unscaled)
+        return [Doubt(each, changed, frequency) for each in self.waiting]

@@ -1,0 +1,192 @@
+"""A station that changes while its bit is up gives no sign. No frame may be stored wrongly."""
+
+import asyncio
+import contextlib
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from support import pmu
+from support.archive import eventually
+
+from swingwatch.archive import ranges
+from swingwatch.config import Stream
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.nodes.area_samples import AreaSamples
+from swingwatch.phasor import streams
+from swingwatch.phasor.codec.configuration import POLAR, Phasor, encode_configuration
+from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE as BIT
+from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.codec.framing import Command
+from swingwatch.phasor.unconfirmed import LONGEST_S
+
+OLD = pmu.configuration(2, format=POLAR, phasors=(Phasor(), Phasor("I", True, 0.1)))
+ASH, BEECH = OLD.stations
+RESCALED = replace(
+    OLD, stations=(replace(ASH, phasors=(Phasor(scale=20.0), ASH.phasors[1])), BEECH)
+)
+SWAPPED = replace(OLD, stations=(BEECH, ASH))
+
+
+class Site:
+    """An area with one device, which sends its configuration only when it is told to."""
+
+    def __init__(self, rig, area, send):
+        self.rig, self.area, self.send, self.now_s = rig, area, send, 0
+
+    async def frames(self, config, from_s, to_s, status=BIT):
+        angle = 2 * np.pi * 0.013 * np.arange(30 * from_s, 30 * to_s) / 30
+        values = {"status": status, "currents": (500, angle)}
+        self.send(pmu.frames(config, from_s, to_s, self.rig.origin_s, **values))
+        self.now_s = to_s
+        await eventually(self.collect)  # so the window has not waited for a configuration
+
+    def collect(self):
+        return self.area.complete_until(*[self.rig.origin_s + self.now_s] * 2)
+
+    async def stored(self):
+        """The configuration of each second that a replay gives."""
+        self.collect()
+        await self.rig.deliver()
+        span = self.rig.origin_s, self.rig.origin_s + 200
+        return {
+            int(time_s - span[0]): layout_of(run.configuration).configuration
+            async for run in self.rig.archive.replay(0, *span)
+            for time_s in run.times_s
+        }
+
+    def missing(self, from_s, to_s):
+        """For each station: whether the window lacks its frequency, and its power."""
+        span, buffer = (self.rig.origin_s + from_s, self.rig.origin_s + to_s), self.area._buffer
+        hz, mw = buffer.samples(*span), buffer.terminals(*span).mw
+        return [np.isnan(values).all(axis=1).tolist() for values in (hz, mw)]
+
+
+@contextlib.asynccontextmanager
+async def running(rig, send, **stream):
+    rig.config.named("area-0").streams = [Stream(host="127.0.0.1", idcode=7, **stream)]
+    rig.start()
+    await rig.settled()
+    area = AreaSamples(rig.context("area-0"), Participant)
+    rig.shippers["area-0"] = area.shipper
+    rig._tasks["area-0"] = asyncio.create_task(area.shipper.run())
+    reading = asyncio.create_task(area.reader.run())
+    try:
+        yield Site(rig, area, send)
+    finally:
+        reading.cancel()
+
+
+@pytest.fixture
+async def site(rig):
+    """A `udp-listen` device whose bits are up. Its first second is confirmed."""
+    port = pmu.free_port()
+    sending = {"port": port, "transport": "udp-listen"}
+    async with running(rig, lambda sent: pmu.send_datagram(port, sent), **sending) as site:
+        await eventually(lambda: site.area.reader._links[0]._port)
+        site.send(encode_configuration(OLD))
+        site.send(pmu.frames(OLD, 0, 1, rig.origin_s, status=BIT))
+        site.send(encode_configuration(OLD))
+        yield site
+
+
+@pytest.mark.parametrize(
+    ("new", "missing"),
+    [(RESCALED, [[False, False], [True, False]]), (SWAPPED, [[True, True], [True, True]])],
+)
+async def test_cl6_frames_around_a_second_change_are_quarantined_and_leave_the_window(
+    rig, site, new, missing
+):
+    await site.frames(OLD, 1, 2)
+    await site.frames(new, 2, 3)
+    assert await site.stored() == {0: OLD}
+    site.send(encode_configuration(new))
+    await site.frames(new, 3, 4)
+    site.send(encode_configuration(new))
+    assert await site.stored() == {0: OLD, 3: new}
+    assert site.missing(1, 3) == missing
+    assert site.missing(3, 4) == [[False, False]] * 2
+    unread = rig.archive.replay(0, rig.origin_s, rig.origin_s + 9, quarantined=True)
+    assert sum([len(run.times_s) async for run in unread]) == 60
+
+
+@pytest.mark.parametrize(
+    ("new", "before", "after"),
+    [
+        (OLD, BIT, BIT),
+        (replace(OLD, stations=(replace(ASH, change_count=1), BEECH)), BIT, BIT),
+        (RESCALED, BIT, 0),
+        (RESCALED, [[0], [BIT]], BIT),
+        (pmu.configuration(3, phasors=ASH.phasors), BIT, BIT),
+    ],
+    ids=["none", "only its count", "as the bit falls", "as the bit rises", "another size"],
+)
+async def test_a_change_whose_time_is_known_costs_no_frame(rig, site, new, before, after):
+    site.send(pmu.frames(OLD, 1, 2, rig.origin_s, status=before))
+    site.send(encode_configuration(OLD))
+    await site.frames(OLD, 2, 3, before)
+    site.send(pmu.frames(new, 3, 4, rig.origin_s, status=after))
+    site.send(encode_configuration(new))
+    await site.frames(new, 4, 5, after)
+    site.send(encode_configuration(new))
+    third = OLD if new.stations[0].change_count else new  # both read it alike
+    assert await site.stored() == {0: OLD, 1: OLD, 2: OLD, 3: third, 4: new}
+    assert site.missing(1, 3) == [[False, False]] * 2
+    await eventually(lambda: _shows(rig, [(0, 5)]))
+
+
+@pytest.mark.parametrize("end", ["no configuration comes", "stopped"])
+async def test_frames_that_cannot_be_confirmed_are_stored_all_the_same(rig, site, end):
+    await site.frames(OLD, 1, 2)
+    if end == "stopped":
+        await site.stored()
+        await rig.stop("area-0")
+        await eventually(lambda: _shows(rig, [(0, 2)]))
+    else:
+        site.now_s = 3 + LONGEST_S
+        assert await site.stored() == {0: OLD, 1: OLD}
+
+
+async def test_frames_that_wait_are_kept_for_the_next_process(site):
+    await site.frames(OLD, 1, 2)
+    await site.stored()
+    until_s = site.rig.origin_s + 1.9
+    await eventually(lambda: any(run.times_s[-1] > until_s for run in site.area.unshipped.read()))
+
+
+async def test_another_stream_gets_no_time_acknowledged_whose_frames_wait(rig, site, monkeypatch):
+    await site.frames(OLD, 1, 2)
+    monkeypatch.setattr(ranges, "SILENT_S", 0)
+    site.area.shipper.add(rig.run_of(0, 4, stream="other"))
+    await site.stored()
+    await eventually(lambda: _shows(rig, [(0, 1), (2, 4)]))
+    site.send(encode_configuration(OLD))
+    await site.stored()
+    await eventually(lambda: _shows(rig, [(0, 4)]))
+
+
+async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, monkeypatch):
+    monkeypatch.setattr(streams, "ASK_AGAIN_S", 0.05)
+    device = pmu.Device(OLD)
+    device.before_answer = pmu.frames(OLD, 0, 1, rig.origin_s, status=BIT)
+    async with (
+        device.on_tcp() as port,
+        running(rig, lambda sent: device.send(sent), port=port) as site,
+    ):
+
+        async def has_stored(expected):
+            return await site.stored() == expected
+
+        await eventually(lambda: has_stored({0: OLD}))
+        device.answers, device.commands = [], []
+        await eventually(lambda: Command.SEND_CFG2 in device.commands)
+        await site.frames(RESCALED, 1, 2)
+        device.config, device.answers = RESCALED, [Command.SEND_CFG2]
+        device.send(encode_configuration(OLD))
+        await eventually(lambda: site.area.reader._links[0]._decoder._superseded)
+        await site.frames(RESCALED, 2, 3)
+        await eventually(lambda: has_stored({0: OLD, 2: RESCALED}))
+
+
+async def _shows(rig, expected):
+    return await rig.ranges() == expected

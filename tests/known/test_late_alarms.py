@@ -1,4 +1,4 @@
-"""Open bugs that the last fixes to the alarms and the events left."""
+"""Open bugs that the last fixes to the alarms left."""
 
 from dataclasses import replace
 

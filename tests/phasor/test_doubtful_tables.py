@@ -225,3 +225,52 @@ def test_in75_only_a_sample_number_turns_the_rows_round():
         )
         assert_holds(recording)
         assert "newest first" in recording.describe()[0]
+
+
+def switched(period_s=2, mvar=50 + NOISE[1], hz=OWN["f"]):
+    mw = np.where(T % period_s < period_s / 2, 110 + NOISE[0], 0).round()
+    return mw, {"time": T, "Ash F": hz, "Ash MW": mw, "Ash Mvar": mvar}
+
+
+@pytest.mark.parametrize("period_s", [1, 2, 12])
+@pytest.mark.parametrize("has_mvar_left", [True, False])
+def test_in47_a_load_that_is_switched_off_and_on_needs_a_word(period_s, has_mvar_left):
+    is_on = T % period_s < period_s / 2
+    mw, table = switched(period_s, (50 + NOISE[1]) * (is_on | has_mvar_left))
+    with pytest.raises(UserError, match=r"Ash MW.*--zeros measured.*--zeros lost"):
+        read(table)
+    for zeros, wanted in ("measured", mw), ("lost", np.where(is_on, mw, np.nan)):
+        found = read(table, zeros=zeros).terminals(0, 0, 60).mw[0]
+        np.testing.assert_allclose(found, wanted, rtol=0.05)  # the largest noise is mended
+
+
+@pytest.mark.parametrize("filler", [0, np.nan])
+def test_in47_zeros_are_lost_samples_if_the_frequency_is_lost_with_them(filler):
+    mw, table = switched(hz=np.where(T % 2 < 1, OWN["f"], filler))
+    np.testing.assert_allclose(read(table).terminals(0, 0, 60).mw[0], np.where(mw, mw, np.nan))
+
+
+def test_in47_zeros_at_no_even_pace_are_no_swing_either_way():
+    is_lost = np.isin(T.astype(int), [3, 5, 20, 24, 40, 43, 55])
+    mw = np.where(is_lost, 0, 110 + NOISE[0])
+    found = with_power({"Ash MW": mw}).terminals(0, 0, 60).mw[0]
+    assert (np.isnan(found) == is_lost).all()
+
+
+FILTERS = {
+    "pairs_averaged": lambda hz: ((hz + np.roll(hz, -1, axis=1)) / 2, 2),
+    "threes_averaged": lambda hz: (sum(np.roll(hz, n, axis=1) for n in range(3)) / 3, 3),
+    "moving_mean": lambda hz: (sum(np.roll(hz, n, axis=1) for n in range(-2, 3)) / 5, 1),
+}
+
+
+@pytest.mark.parametrize("name", FILTERS)
+@pytest.mark.parametrize("swing_hz", [SWING_HZ, 0 * SWING_HZ], ids=["ringdown", "quiet"])
+@pytest.mark.parametrize("is_one_station", [True, False])
+def test_in48_a_filtered_export_is_known_by_its_noise(tmp_path, name, swing_hz, is_one_station):
+    hz, others = 60 + swing_hz + np.random.default_rng(1).normal(0, 5e-4, (2, *swing_hz.shape))
+    filtered, step = FILTERS[name](hz if is_one_station else others)
+    early = wide(tmp_path / "a.csv", time=T[:1200], hz=hz[:, :1200])
+    late = wide(tmp_path / "b.csv", time=T[702:-9:step], hz=filtered[:, 702:-9:step])
+    for files in (early, late), (late, early):
+        assert len(read(*files).area_ids) == (6 if is_one_station else 12)

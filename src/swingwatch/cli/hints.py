@@ -15,6 +15,7 @@ def add_hints(parser: argparse.ArgumentParser) -> None:
     # file's own word is better. Give one when it lacks that: journal/reading-recordings.md.
     add("--nominal", type=int, metavar="HZ", help="50 or 60, for per-unit values")
     add("--status", metavar="CODE", help="hex, decimal or opc: how a table writes its statuses")
+    add("--zeros", metavar="WORD", help="lost or measured: what a power or current of 0 is")
     add("--timezone", metavar="ZONE", help="of its times, such as Europe/Oslo (default: UTC)")
     add("--day-first", action="store_true", default=None, help="01/02/2024 is 1 February")
     add("--month-first", action="store_false", default=None, dest="day_first", help="2 January")

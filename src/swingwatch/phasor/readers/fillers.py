@@ -16,6 +16,8 @@ STOCK = [0, -1, -99, -99.9, -99.99, 999, 999.9, 999.99, 9999.9, 9999.99]
 STOCK += [sign * limit / 10**n for sign in (1, -1) for limit in _LIMITS for n in range(4)]
 FAR_SPREADS = 10  # from the other values of its column
 FAR_STEPS = 5  # of the steps just before and after its run
+LOADS = "mw", "mvar", "current"  # quantities that a switch may set to 0
+SLOWEST_PULSE_S, UNEVEN_FACTOR = 50, 1.5
 
 
 def may_fill(values: Floats, usual: Floats | float, quantity: str) -> Flags:
@@ -46,6 +48,17 @@ def filler_among(values: Floats, quantity: str) -> float:
     others = np.delete(values, at)
     spread = max(np.ptp(np.quantile(others, [0.1, 0.9])), least_step(others))
     return filler if np.abs(others - filler).min() > FAR_SPREADS * spread else math.nan
+
+
+def first_pulse_s(times_s: Floats, is_off: Flags) -> float | None:
+    """When four runs begin to come at an even pace. Those would be a swing if they were real."""
+    starts, ends = np.flatnonzero(np.diff(is_off, prepend=False, append=False)).reshape(-1, 2).T
+    starts_s = times_s[starts[ends - starts > SPIKE_SAMPLES]]
+    if len(starts_s) < 4:
+        return None
+    gaps_s = np.lib.stride_tricks.sliding_window_view(np.diff(starts_s), 3)
+    is_even = gaps_s.max(axis=1) <= np.minimum(UNEVEN_FACTOR * gaps_s.min(axis=1), SLOWEST_PULSE_S)
+    return float(starts_s[is_even.argmax()]) if is_even.any() else None
 
 
 def filled_runs(values: Floats, quantity: str) -> Flags:

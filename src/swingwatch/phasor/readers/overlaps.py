@@ -18,6 +18,8 @@ SAME_HZ = 2e-5  # as formats round them
 COARSEST_HZ = 0.01  # to which an export may be rounded
 DIFFERING_SHARE, TOLERATED_SAMPLES = 0.1, 3  # of a piece; copies differ beside a gap in one
 FEW_SENSORS = 16
+SMOOTHER_FACTOR = 1.2  # of the steps of a copy that was filtered
+UNEXPLAINED_SHARE = 0.25  # of a copy's noise. Another station explains none of it
 
 
 class Overlaps:
@@ -49,8 +51,10 @@ class Overlaps:
             if (apart := _are_apart(a, b, limit_hz)).any():  # resampling spreads absent rows
                 a, b = (self._read(source, piece, True)[own] for source, own in sides)
                 if a.size and b.size and (shared := math.gcd(a.shape[1], b.shape[1])) >= MIN_RATE:
-                    a, b = (hz[:, :: hz.shape[1] // shared] for hz in (a, b))  # one may be thinned
-                    apart &= _are_apart(a, b, limit_hz)
+                    thinned = [hz[:, :: hz.shape[1] // shared] for hz in (a, b)]
+                    apart &= _are_apart(thinned[0], thinned[1], limit_hz)
+                    for row in np.flatnonzero(apart & ~differs):
+                        apart[row] = not _is_one_filtered(a[row], b[row], shared)
             differs |= apart
         return {names[row] for row in rows[differs]}
 
@@ -63,7 +67,8 @@ def _shared_pieces(one: SensorSource, other: SensorSource) -> Iterator[Span]:
     for own, theirs in product(one.spans, other.spans):
         start_s, end_s = max(own[0], theirs[0]) + EDGE_S, min(own[1], theirs[1]) - EDGE_S
         for first_s in np.arange(start_s, max(start_s, end_s - EDGE_S), PIECE_S).tolist():
-            yield first_s, min(first_s + PIECE_S, end_s)
+            last_s = min(first_s + PIECE_S, end_s)
+            yield max(start_s, last_s - PIECE_S), last_s
 
 
 def _piece(source: SensorSource, span: Span, as_written: bool) -> Floats:
@@ -75,6 +80,42 @@ def _piece(source: SensorSource, span: Span, as_written: bool) -> Floats:
 def _steps_hz(source: SensorSource, rows: Ints, hz: Floats) -> Floats:
     steps = [source.sensors[r].step_hz or least_step(own) for r, own in zip(rows, hz, strict=True)]
     return np.minimum(steps, COARSEST_HZ)
+
+
+def _is_one_filtered(a: Floats, b: Floats, shared: int) -> bool:
+    """Whether one is a weighted mean of the other's samples, noise and all, as when an export
+    averages rows. Both cover the same time, and have `shared` times in common."""
+    (_, smooth_hz), (_, rough_hz) = sizes = sorted((len(hz), _roughness_hz(hz)) for hz in (a, b))
+    if len(a) == len(b) and rough_hz <= SMOOTHER_FACTOR * smooth_hz:
+        return False
+    copy, full = (a, b) if (len(a), _roughness_hz(a)) == sizes[0] else (b, a)
+    reach = max(4, math.ceil(2 * len(full) / len(copy)))
+    wanted = copy[:: len(copy) // shared] - (level_hz := np.mean(full[np.isfinite(full)]))
+    given = _around(full - level_hz, reach)[:: len(full) // shared]
+    weights, unexplained_hz = _fitted(wanted, given)
+    # Its noise is what its own neighbours do not explain, for those explain any swing.
+    own = np.delete(_around(copy - level_hz, 3), 3, axis=1)[:: len(copy) // shared]
+    _, noise_hz = _fitted(wanted, own)
+    return bool(abs(weights.sum() - 1) < 0.05 and unexplained_hz < UNEXPLAINED_SHARE * noise_hz)
+
+
+def _roughness_hz(hz: Floats) -> float:
+    steps = np.abs(np.diff(hz, 3))
+    return float(np.nansum(steps) / max(np.isfinite(steps).sum(), 1))
+
+
+def _around(values: Floats, reach: int) -> Floats:
+    padded = np.pad(values, reach, constant_values=np.nan)
+    return np.lib.stride_tricks.sliding_window_view(padded, 2 * reach + 1)
+
+
+def _fitted(wanted: Floats, given: Floats) -> tuple[Floats, float]:
+    """The weights of the columns and the rms that they leave, which is NaN for too few rows."""
+    is_known = np.isfinite(wanted + given.sum(axis=1))
+    if (spare := is_known.sum() - given.shape[1]) < given.shape[1]:
+        return np.zeros(0), math.nan
+    weights = np.linalg.lstsq(given[is_known], wanted[is_known])[0]
+    return weights, math.sqrt(np.sum((wanted - given @ weights)[is_known] ** 2) / spare)
 
 
 def _are_apart(a: Floats, b: Floats, limit_hz: Floats) -> Flags:

@@ -21,6 +21,7 @@ MAX_SPAN_S = 366 * 86400
 MAX_FILE_RATE = 12_000
 BLOCK_CELLS = 1 << 19
 UNITS = ("hz", "mhz", "pu", "rad/s", "deg", "rad")
+ZEROS = "lost", "measured"
 STATUS_CODES = ("hex", "decimal", "opc")
 _OFFSET = re.compile(r"(?:UTC|GMT)? ?([-+])(\d\d?)(?:[:h]?(\d\d))?", re.IGNORECASE)
 ZONE_HOURS = {"Z": 0, "UTC": 0, "GMT": 0, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "EDT": -4}
@@ -47,6 +48,7 @@ class Hints:
     status: str | None = None  # one of STATUS_CODES
     timezone: str | None = None
     day_first: bool | None = None
+    zeros: str | None = None  # one of ZEROS, for a power or a current
 
     def __post_init__(self) -> None:
         if self.rate is not None and not MIN_RATE <= self.rate <= MAX_FILE_RATE:
@@ -57,6 +59,8 @@ class Hints:
             raise UserError("--nominal must be 50 or 60")
         if self.status not in (None, *STATUS_CODES):
             raise UserError(f"--status must be one of {', '.join(STATUS_CODES)}")
+        if self.zeros not in (None, *ZEROS):
+            raise UserError(f"--zeros must be one of {', '.join(ZEROS)}")
         if self.timezone is not None and not zone_named(self.timezone):
             raise UserError(
                 f"--timezone: {shown(self.timezone)} is no zone like Europe/Oslo or UTC-05:00"

@@ -14,7 +14,13 @@ from swingwatch.arrays import UNIX_TIMES_S, Floats
 from swingwatch.phasor.frequency import deviation_from_angle, in_absolute_hz
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
 from swingwatch.phasor.readers.columns import Wiring, nominal_of, quality_code, wire
-from swingwatch.phasor.readers.fillers import filled_runs, may_fill
+from swingwatch.phasor.readers.fillers import (
+    LOADS,
+    SLOWEST_PULSE_S,
+    filled_runs,
+    first_pulse_s,
+    may_fill,
+)
 from swingwatch.phasor.readers.flags import OPC_GOOD, opc_in_doubt, ruled_out
 from swingwatch.phasor.readers.labels import as_values_show
 from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span, printable, shown
@@ -72,10 +78,12 @@ def tables(
     rates = ", ".join(dict.fromkeys(str(grid) for grid, _ in timings.values()))
     found: list[SensorSource] = []
     for grid, alike in groupby(wirings, lambda wiring: timings[wiring.main.series][0]):
-        table = Table(name, own := list(alike), grid, hints.nominal or 60, quality_code(columns))
+        table = Table(name, own := list(alike), grid, hints, quality_code(columns))
         table.spans = joined({span for wiring in own for span in timings[wiring.main.series][1]})
         table.summary = "; ".join([", ".join(channels), rates, *notes])
         table.zones = frozenset(zones)
+        if hints.zeros is None:
+            table.check_zeros()
         found.append(table)
     return found
 
@@ -124,10 +132,11 @@ def _check_grid(name: str, grid: TimeGrid, column: Column, told_rate: float | No
 
 class Table(SensorSource):
     def __init__(
-        self, name: str, wirings: list[Wiring], grid: TimeGrid, nominal_hz: int, quality: str
+        self, name: str, wirings: list[Wiring], grid: TimeGrid, hints: Hints, quality: str
     ) -> None:
         self._name, self._wirings, self._grid, self._has_fillers = name, wirings, grid, False
-        self._nominal_hz, self._quality_code = nominal_hz, quality
+        self._nominal_hz, self._quality_code = hints.nominal or 60, quality
+        self._keeps_zeros = hints.zeros == "measured"
         self.sensors = [wiring.sensor for wiring in wirings]
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
@@ -156,7 +165,42 @@ class Table(SensorSource):
         readings = power_of(1000 * kv, angle_rad, amperes, current_rad)
         if not np.isnan(mw).all():  # the file gives the power itself
             readings = np.where(np.isnan(mw), readings, [mw, mvar, kv, angle_rad])
-        return believable_terminals(readings, self._grid.rate)[:, :, columns_of(start_s, end_s)]
+        believable = believable_terminals(readings, self._grid.rate, self._keeps_zeros)
+        return believable[:, :, columns_of(start_s, end_s)]
+
+    def check_zeros(self) -> None:
+        """A load that is switched off and on is written just as lost samples are."""
+        for wiring in self._wirings:
+            for parts in wiring.terminals:
+                column = parts.get("mw") or parts.get("current")
+                has_zeros = column and column.digest and (column.filler == 0 or column.zero_share)
+                if (
+                    column
+                    and has_zeros
+                    and (at_s := self._pulse_s(column, wiring.main)) is not None
+                ):
+                    raise BadFile(
+                        f"{shown(column.label.name)} falls to exactly 0 at an even pace from"
+                        f" {moment(at_s)} on, while its station's frequency goes on: give --zeros"
+                        " measured if that is a load being switched, or --zeros lost"
+                    )
+
+    def _pulse_s(self, column: Column, main: Column) -> float | None:
+        for first_s, last_s in self.spans:
+            for start_s in range(math.floor(first_s), math.ceil(last_s), OUTAGE_S):
+                end_s = min(start_s + OUTAGE_S + 4 * SLOWEST_PULSE_S, math.ceil(last_s))
+                times_s, (values,) = column.series.between([column.place], start_s, end_s)
+                is_off = values == 0
+                if is_off.any() and column.filler != 0:
+                    is_off &= filled_runs(values, column.label.quantity)
+                if first_pulse_s(times_s, is_off) is None:
+                    continue
+                (own,) = self._read([main], start_s, end_s)
+                at = np.rint((times_s - start_s) * self._grid.rate).astype(int)
+                is_off &= np.isfinite(own.take(at, mode="clip"))
+                if (at_s := first_pulse_s(times_s, is_off)) is not None:
+                    return at_s
+        return None
 
     def _read(self, columns: list[Column | None], start_s: float, end_s: float) -> Floats:
         """[column, sample] over whole seconds, in Hz, rad, kV, A or MW, without flagged values."""
@@ -199,7 +243,10 @@ class Table(SensorSource):
             wider_s, (wider,) = column.series.between([column.place], *span)
             first = np.searchsorted(wider_s, times_s[0])
             is_filler = filled_runs(wider, quantity)[first:][: len(values)]
-        if (is_filler := is_filler | (values == column.filler)).any():
+        is_filler |= values == column.filler
+        if self._keeps_zeros and quantity in LOADS:
+            is_filler &= values != 0
+        if is_filler.any():
             if not self._has_fillers:
                 first = is_filler.argmax()
                 log.warning(

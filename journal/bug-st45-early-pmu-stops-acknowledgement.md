@@ -2,12 +2,14 @@
 
 **Found by** the model that tested the third set of fixes to the samples. The fix of [ST40](bug-st40-late-stream-acknowledges-lost-frames.md) caused it.
 
-**How it shows.** An area had two PMUs. One was 10 minutes ahead, and was heard 4 s before the other at the area's start. A minute later, none of the sound PMU's samples was acknowledged, although they were stored and could be replayed. The only problem reported was the other PMU's quarantine. By the code, that lasts for as long as the PMU is ahead by, up to 15 minutes, and those times are never acknowledged. If the sound PMU is heard first, all is well.
+**How it showed.** An area had two PMUs. One was 10 minutes ahead, and was heard 4 s before the other at the area's start. A minute later, none of the sound PMU's samples was acknowledged, although they were stored and could be replayed. The only problem reported was the other PMU's quarantine. By the code, that lasted for as long as the PMU was ahead by, up to 15 minutes.
 
-The early PMU's first 4 s are also shown as acknowledged, 10 minutes in the future. Release 0.5.0 does that too.
+The early PMU's first 4 s were also shown as acknowledged, 10 minutes in the future: that is [ST36](bug-st36-future-time-is-acknowledged.md).
 
-**Cause.** Until some stream agrees with the area's clock, frames up to 15 minutes ahead escape quarantine. `Restart` takes the first of them for where the foremost stream had come, and doubts all earlier times. It keeps to that after the stream has been quarantined.
+**Cause.** Until some stream agrees with the area's clock, frames up to 15 minutes ahead escape quarantine. `Restart` took the first of them for where the foremost stream had come, and doubted all earlier times. It kept to that after the stream has been quarantined.
 
-**Open.** No fix was tried. `Restart` could forget a stream that is quarantined. It must still allow for an earlier process that heard only that stream.
+**Fix.** Once any stream agrees with the clock, the doubt ends 5 s after the start, as it does for a stream that is not heard. Frames that are further ahead are quarantined from then on, and those affect no range. An earlier process that heard only the early PMU may have lost some that it had not quarantined. Their stamps were just as wrong, so no range answers for them either.
 
-**Test.** `test_st45_*` in `tests/known/test_stores_and_tools.py`, which is expected to fail.
+**Test.** `test_st45_*` in `tests/archive/test_late_streams.py`.
+
+**Cost.** None was found. If no stream ever agrees with the clock, it cannot be known which is right, and the doubt stays.

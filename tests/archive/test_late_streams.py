@@ -163,3 +163,37 @@ def test_frames_are_not_held_back_for_a_stream_that_is_seconds_behind():
     runs = [pmu.run_of(SENSORS, pmu.frames(SENSORS, *span), name) for name, span in spans.items()]
     (batch,) = Packer(0).pack(runs, [])
     assert sum(len(run.times_s) for run in contents_of(batch).runs) == 120
+
+
+def arrived(rig, stream, at_s, ahead_s=0):
+    span = at_s + ahead_s, at_s + ahead_s + 2
+    return rig.run_of(*span, stream=stream, arrival_s=rig.origin_s + at_s + 2)
+
+
+@pytest.mark.parametrize("ahead_s", [18, 200])
+async def test_st45_a_stream_that_is_ahead_and_heard_first_holds_up_no_other(rig, ahead_s):
+    """Once the sound one is heard, the other is quarantined."""
+    with_streams(rig, 2)
+    rig.start()
+    await rig.settled()
+    rig.shipper().add(arrived(rig, "early", 0, ahead_s))
+    await rig.deliver()
+    send(rig, 2, 60, sound=0)
+    await shows(rig, [(7, 60)])
+
+
+async def test_st36_no_time_is_acknowledged_before_a_silent_stream_could_have_sent_it(rig):
+    with_streams(rig, 2)
+    rig.start()
+    await rig.settled()
+    send(rig, 0, 40, early=-18)
+    await shows(rig, [(18, 45)])
+
+
+async def test_streams_that_are_all_ahead_of_the_areas_clock_are_acknowledged(rig, monkeypatch):
+    monkeypatch.setattr(ranges, "SILENT_S", 600)
+    with_streams(rig, 2)
+    rig.start()
+    await rig.settled()
+    send(rig, 0, 40, a=-100, b=-100)
+    await shows(rig, [(100, 140)])

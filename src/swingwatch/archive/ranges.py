@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection
 from swingwatch.archive.batch import Batch, BatchName
 from swingwatch.archive.restart import unfinished
 from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Claim, Span, clipped, merged, without
+from swingwatch.phasor.clock import AGREEMENT_S
 from swingwatch.phasor.raw import RawRun
 
 SILENT_S = 7.0  # a stream is connected afresh after 5 s, and is packed up to 2 s later
@@ -24,6 +25,9 @@ class Ranges:
         self._lost = unfinished(spooled) if streams > 1 else []
         self._owed: list[Span] = []  # stored, but not acknowledged yet
         self._heard_s: dict[str, float] = {}
+        self._streams = streams
+        # No stream that agrees with the area's clock can be further.
+        self._due_until_ms = round((time.time() + AGREEMENT_S) * 1000)
         self._whole_until_ms = ALL_TIME[1]
         self._withheld: dict[str, Span] = {}  # by stream: frames that were read and not packed
 
@@ -41,8 +45,14 @@ class Ranges:
         self._heard_s |= dict.fromkeys(heard, now_s)
         ends_ms = ends_ms | {name: end for name, (_, end) in self._withheld.items()}
         live_ms = [end for name, end in ends_ms.items() if now_s - self._heard_s[name] < SILENT_S]
-        awaited_ms = [end for end in live_ms if max(live_ms) - end <= LATEST_MS]
-        self._whole_until_ms = min(awaited_ms) if live_ms and len(ends_ms) > 1 else ALL_TIME[1]
+        if arrivals_s := [run.arrival_s for run in runs + withheld]:
+            self._due_until_ms = round((max(arrivals_s) + AGREEMENT_S) * 1000)
+        # A stream that is silent or punctual has yet to send the times that an early one has.
+        are_all_early = sum(end > self._due_until_ms for end in live_ms) >= self._streams
+        limit_ms = ALL_TIME[1] if self._streams < 2 or are_all_early else self._due_until_ms
+        front_ms = min(max(live_ms, default=0), limit_ms)
+        awaited_ms = [end for end in live_ms if len(ends_ms) > 1 and front_ms - end <= LATEST_MS]
+        self._whole_until_ms = min([limit_ms, *awaited_ms])
 
     def note_drops(self, is_waiting: Callable[[BatchName], bool]) -> None:
         for name in [name for name in self._awaited if not is_waiting(name)]:

@@ -22,6 +22,7 @@ class Restart:
         self._streams, self._over_s = streams, time.monotonic() + APART_S
         self._first_arrival_s: float | None = None
         self._reached_s: dict[str, float] = {}  # by each stream, when the first frame came
+        self._punctual: set[str] = set()  # have agreed with the area's clock
 
     def note(self, runs: Iterable[RawRun]) -> None:
         for run in runs:
@@ -29,6 +30,8 @@ class Restart:
             if run.stream not in self._reached_s:
                 waited_s = max(0.0, run.arrival_s - self._first_arrival_s)
                 self._reached_s[run.stream] = min(run.times_s) - waited_s
+            if abs(run.times_s[-1] - run.arrival_s) <= AGREEMENT_S:
+                self._punctual.add(run.stream)
 
     def doubted(self) -> list[Span]:
         """Up to where the foremost stream may have been. One that is not heard may be punctual."""
@@ -37,6 +40,9 @@ class Restart:
         until_s = max(self._reached_s.values())
         if len(self._reached_s) < self._streams:
             until_s = max(until_s, self._first_arrival_s + AGREEMENT_S)
+        if self._punctual:  # frames that are further ahead are quarantined, and affect no range
+            punctual_s = [self._reached_s[stream] for stream in self._punctual]
+            until_s = min(until_s, max(self._first_arrival_s + AGREEMENT_S, *punctual_s))
         return [(round((until_s - APART_S) * 1000), round(until_s * 1000) - 1)]
 
 

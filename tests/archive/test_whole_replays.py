@@ -135,3 +135,23 @@ def test_a_wide_table_is_built_a_few_rows_at_a_time():
         store.add(f"garbage-{number}", configuration, pmu.frames(SENSORS, 0, 1 / 30))
     sizes = [len(content) for suffix, content in as_comtrade(store) if suffix == ".dat"]
     assert sum(sizes) > 20e6 > 5e6 > max(sizes)
+
+
+async def test_st39_a_stream_whose_stamp_is_stuck_leaves_the_others_in_order(rig, little_memory):
+    """The sound stream's frames of every other second come a second late."""
+    rig.start()
+    await rig.settled()
+    shipper = rig.shipper()
+    for second in range(40):
+        stuck_hz = np.full((3, 30), 60 + second / 1000)
+        stuck_s = np.full(30, float(rig.origin_s))
+        frames = pmu.frames(SENSORS, 0, 1, times_s=stuck_s, frequency_hz=stuck_hz)
+        shipper.add(pmu.run_of(SENSORS, frames, "stuck"))
+        shipper.add(rig.run_of(second, second + 1, stream="ahead"))
+        shipper.add(rig.run_of(second ^ 1, (second ^ 1) + 1))
+        shipper.ship()
+    await rig.deliver()
+    runs = [run async for run in rig.archive.replay(0, rig.origin_s, rig.origin_s + 40)]
+    for stream in ("a", "ahead"):
+        assert b"".join(run.frames for run in runs if run.stream == stream) == rig.frames(0, 40)
+    assert sum(len(run.times_s) for run in runs if run.stream == "stuck") == 40 * 30

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Callable, Iterable
 
@@ -157,10 +158,13 @@ class Sorter:
         runs, self._waiting = in_time_order(self._waiting + runs, start_s, end_s), []
         if settled_s >= end_s:
             return runs
-        early = in_time_order(runs, settled_s, end_s)
-        if memory_bytes(Contents(early, [])) > PART_BYTES:  # as when a timestamp stands still
-            return runs
-        self._waiting = early
+        room_bytes, early = PART_BYTES, in_time_order(runs, settled_s, end_s)
+        for run in sorted(early, key=lambda run: -run.times_s[-1]):
+            if (room_bytes := room_bytes - memory_bytes(Contents([run], []))) < 0:
+                # As when a timestamp stands still. The latest are the likeliest to be early.
+                settled_s = math.nextafter(run.times_s[-1], math.inf)
+                break
+        self._waiting = in_time_order(early, settled_s, end_s)
         return in_time_order(runs, start_s, settled_s)
 
 

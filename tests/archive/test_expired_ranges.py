@@ -13,7 +13,7 @@ async def run_for_an_hour_with_a_short_retention(rig):
     rig.start()
     await rig.settled()
     rig.origin_s -= 2700
-    rig.feed(2950, 3000, step_s=50)  # or the stores may take the backlog for a stop
+    await rig.store(2950, 3000, step_s=50)  # or the stores may take the backlog for a stop
     await rig.store(0, 2950, step_s=50)
     await rig.stop()
     rig.config.archive.retention_s = 600

@@ -1,10 +1,13 @@
 """Frames that an area has read outlive its process."""
 
 import asyncio
+import os
+import threading
 
 import pytest
 from support.archive import eventually, flip
 
+from swingwatch.config import SIMULATION_PLAN
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.nodes.area_samples import AreaSamples
 
@@ -43,3 +46,44 @@ async def test_frames_that_were_read_before_a_restart_are_stored_once(rig, fate)
 
 async def _shows(rig, expected):
     return await rig.ranges() == expected
+
+
+async def test_st37_frames_that_wait_for_a_slower_stream_or_for_the_stores_are_kept(rig):
+    """No store runs, and nothing is on the spool yet."""
+    area = await started(rig)
+    area.shipper._spool_work.set = lambda: None
+    for stream, until_s in (("a", 2.3), ("b", 2)):
+        area.shipper.add(rig.run_of(0, until_s, stream=stream))
+    area.shipper.ship()
+    area.shipper.ship = lambda: None
+    try:
+        await eventually(lambda: sum(len(r.times_s) for r in area.unshipped.read()) == 129, 3)
+    finally:
+        del area.shipper._spool_work.set
+
+
+async def test_frames_that_come_during_a_slow_write_are_kept_after_it(rig):
+    area, may_end = await started(rig), threading.Event()
+    area.shipper.ship = lambda: None
+    area.unshipped.writer.start(may_end.wait)
+    area.shipper.add(rig.run_of(0, 2))
+    await asyncio.sleep(0.2)
+    may_end.set()
+    await eventually(area.unshipped.read, 3)
+
+
+async def test_st38_an_area_reloads_no_samples_of_an_earlier_simulation(rig):
+    rig.start()
+    await rig.settled()
+    stream = rig.config.named("area-0").streams[0].name
+    for from_s in (0, 10):
+        rig.shipper().add(rig.run_of(from_s, from_s + 2, stream=stream))
+    await rig.store(20, 21)
+    await rig.stop("area-0")
+    (plan := rig.root / SIMULATION_PLAN).parent.mkdir(exist_ok=True)
+    plan.write_text("another grid")
+    os.utime(plan, (rig.origin_s + 5,) * 2)
+    area = await started(rig)
+    await area.reload(rig.origin_s + 22)
+    found = [area._buffer.frames_in(rig.origin_s + s, rig.origin_s + s + 2) for s in (0, 10)]
+    assert found == [0, 60]

@@ -44,7 +44,7 @@ class Packer:
     def __init__(self, area: int, streams: int = 1) -> None:
         self._area, self._restart = area, Restart(streams)
         self._streams: defaultdict[str, _Stream] = defaultdict(_Stream)
-        self._held: list[RawRun] = []
+        self.held: list[RawRun] = []
         self._claimed: list[Span] = []
 
     def pack(self, runs: list[RawRun], marks: list[Mark]) -> list[Batch]:
@@ -53,13 +53,13 @@ class Packer:
         timed = [run for run in runs if not run.quarantined]
         self._restart.note(timed)
         cut_s = _complete_until_s(timed)
-        due, self._held = self._held, []
+        due, self.held = self.held, []
         for run in timed:
             if not cut_s <= max(run.times_s) < cut_s + HELD_S:
                 due.append(run)
             else:
                 due.append(run.between(-math.inf, cut_s))
-                self._held.append(run.between(cut_s, math.inf))
+                self.held.append(run.between(cut_s, math.inf))
         due = [run for run in due if run.times_s]
         quarantined = [run for run in runs if run.quarantined]
         return [self._finish(draft) for draft in _group(due, quarantined, marks)]

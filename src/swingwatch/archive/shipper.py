@@ -36,6 +36,7 @@ BUSY_BYTES = 4096  # a link with more still to send is given no batch, so its qu
 BUSY_PAUSE_S = 0.02
 SPOOL_AFTER_S = 1.5
 KEEP_AFTER_S = 0.05  # most windows' frames have been shipped by then
+UNSPOOLED_S = 4.0  # a batch is on the spool by then, unless the disk is stuck or full
 IN_FLIGHT = 20  # batches at once, and so a second while catching up
 IN_MEMORY_S = 8  # of samples at the highest rate, which is time enough to spool them
 BACKLOG_S = 1  # as much is taken off the spool at once
@@ -84,7 +85,8 @@ class Shipper:
         self._runs: list[RawRun] = []
         self._marks: list[Mark] = []
         self._withheld: list[RawRun] = []
-        self.keep: Callable[[list[RawRun]], object] = len  # given the frames that wait to be packed
+        # Given the frames that are only in memory. It says whether it has taken them.
+        self.keep: Callable[[list[RawRun]], bool] = lambda _: True
         self._keeping: asyncio.TimerHandle | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
         self._inbox_bytes = 0
@@ -124,7 +126,21 @@ class Shipper:
 
     def _keep(self) -> None:
         self._keeping = None
-        self.keep(self._runs + self._withheld)
+        runs = self._runs + self._withheld + self._packer.held
+        runs += [run for batch in self._unsent() for run in contents_of(batch).runs]
+        if runs and not self.keep(runs):
+            self._keep_soon()
+
+    def _unsent(self) -> list[Batch]:
+        """New ones, which are on their way to no store and are not on the spool yet."""
+        since_s = time.monotonic() - UNSPOOLED_S
+        return [
+            each.batch
+            for each in self._shipments.values()
+            if not each.sent_s
+            and each.since_s > since_s
+            and each.batch.name not in self._spool.sizes
+        ]
 
     def recover(self, runs: list[RawRun]) -> None:
         """Stores what an earlier process had read, and may have stored. It may have read more
@@ -187,7 +203,7 @@ class Shipper:
         runs, marks = self._runs, [m for m in self._marks if m.arrival_cutoff_s < since_s]
         self._marks = [mark for mark in self._marks if mark.arrival_cutoff_s >= since_s]
         self._runs, self._inbox_bytes = [], 0
-        if self._keeping and not self._withheld:
+        if self._keeping:
             self._keeping.cancel()
             self._keeping = None
         self._struggling = bool(self._shipments)
@@ -198,6 +214,8 @@ class Shipper:
         self._due_before = next(self._links.ids)
         self._sent_this_round.clear()
         self._send()
+        if self._withheld or self._packer.held or self._unsent():
+            self._keep_soon()
         if self._struggling or self._spool.sizes:
             self._shed_memory()
             self._spool_work.set()

@@ -28,7 +28,7 @@ from swingwatch.linux import return_freed_memory
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_late import LateWatch
 from swingwatch.nodes.area_levels import LevelsFile
-from swingwatch.nodes.area_source import forget_other_source
+from swingwatch.nodes.area_source import forget_other_source, source_since_s
 from swingwatch.nodes.area_unshipped import UnshippedFile
 from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
@@ -63,6 +63,7 @@ class AreaSamples:
         trace, levels = context.data_dir / "ambient.trace", context.data_dir / "ambient.levels"
         unshipped = context.data_dir / "unshipped"
         forget_other_source(context, [trace, levels, unshipped])
+        self._source_since_s = source_since_s(context)
         self.unshipped = UnshippedFile(unshipped)
         self.shipper.recover(self.unshipped.read())
         self.shipper.keep = self.unshipped.keep
@@ -130,7 +131,8 @@ class AreaSamples:
     async def reload(self, now_s: float) -> None:
         async for runs in self.shipper.reload(now_s - FIT_SPAN_S, now_s):
             for run in runs:
-                if run.stream in self.reader.meters:  # or it would be reported absent for ever
+                is_read = run.stream in self.reader.meters  # or it would be absent for ever
+                if is_read and run.arrival_s > self._source_since_s:
                     self._buffer.add(run)
 
     def complete_until(self, end: int, now_s: float) -> bool:

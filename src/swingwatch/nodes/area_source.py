@@ -14,6 +14,14 @@ SOURCE_FILE = "ambient.source"
 MAX_FILE_BYTES = 1 << 20
 
 
+def source_since_s(context: NodeContext) -> float:
+    """When the simulated grid or recording was chosen. Its streams have the last one's names."""
+    try:
+        return (context.root / SIMULATION_PLAN).stat().st_mtime
+    except OSError:
+        return 0.0
+
+
 def forget_other_source(context: NodeContext, learnt: Sequence[Path]) -> None:
     """Deletes `learnt` if a stream or station is gone, or the simulation is another."""
     plan, marker = context.root / SIMULATION_PLAN, context.data_dir / SOURCE_FILE

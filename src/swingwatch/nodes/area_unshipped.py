@@ -23,9 +23,12 @@ class UnshippedFile:
         content = checked(read_at_most(self._path, 4 * INBOX_BYTES))
         return msgspec.msgpack.decode(content, type=list[RawRun]) if content else []
 
-    def keep(self, runs: list[RawRun]) -> None:
-        if not self.writer.is_busy:
-            self.writer.start(partial(self._write, list(runs)))
+    def keep(self, runs: list[RawRun]) -> bool:
+        """False while the last write is under way."""
+        if self.writer.is_busy:
+            return False
+        self.writer.start(partial(self._write, runs))
+        return True
 
     def _write(self, runs: list[RawRun]) -> None:
         """In place, as a file that is emptied or renamed would be flushed to the disk."""

@@ -10,4 +10,4 @@
 
 **Test.** `test_streams_that_would_count_twice_or_mix_are_refused` in `tests/cluster/test_shared_streams.py`.
 
-**Cost.** Two devices with the same address, port and IDCODE in separate networks now need different host names.
+**Cost.** Two devices with the same address, port and IDCODE in separate networks now need different host names. Two that send one IDCODE from one address to two machines' `udp-listen` need different ports, as the refusal says: they look just like one PMU that sends to both.

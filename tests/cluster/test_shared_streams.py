@@ -148,3 +148,18 @@ def test_each_machine_has_a_loopback_and_ports_of_its_own():
         "areas": [{"id": n, "machine": name, "streams": [stream]} for n, name in enumerate("ab")],
     }
     assert not configure(msgspec.convert(description, Description), None).with_role("splitter")
+
+
+def test_two_devices_behind_one_address_can_send_one_idcode_to_different_ports():
+    def sending_to(*ports):
+        stream = {"host": "router", "idcode": 7, "transport": "udp-listen"}
+        areas = [
+            {"id": n, "machine": "ab"[n], "streams": [stream | {"port": port}]}
+            for n, port in enumerate(ports)
+        ]
+        machines = {name: {"host": name} for name in "ab"}
+        return configure(msgspec.convert({"machines": machines, "areas": areas}, Description), None)
+
+    with pytest.raises(UserError, match="different ports"):  # it may be one PMU, sent to both
+        sending_to(4713, 4713)
+    assert sending_to(4713, 4714).area_ids() == [0, 1]

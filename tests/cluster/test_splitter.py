@@ -18,6 +18,7 @@ from swingwatch.phasor.codec.configuration import Configuration, Station, encode
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.excerpt import Allotment
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind
+from swingwatch.phasor.decoder import MAX_HELD_BYTES
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
 from swingwatch.protocol.status import AreaStatus
 
@@ -142,3 +143,22 @@ def test_a_problem_that_many_areas_share_is_one_line_and_a_liars_text_stays_text
         "9 areas (0, 1, ...), 9 streams (pmu0:4712/1, pmu1:4712/1, ...): connection refused",
         "area 4: all[2J is well",
     ]
+
+
+async def test_cl51_frames_that_follow_a_minute_of_held_ones_are_passed_on(tmp_path):
+    burst = frames(CONFIG, 0, 1) * (MAX_HELD_BYTES // len(frames(CONFIG, 0, 1)))
+    config = laid_out({"stations": [1, 2, 3, 4]})
+    install_local(tmp_path, config)
+    area = AreaStreams(NodeContext(tmp_path, config, "area-0"))
+    splitter = Splitter(NodeContext(tmp_path, config, "splitter-0"))
+    ((name, source),) = splitter._sources.items()
+    source.keep_connected = asyncio.Event().wait
+    async with AsyncExitStack() as stack:
+        for node in (splitter, area):
+            stack.callback(asyncio.create_task(node.run()).cancel)
+        await until(lambda: splitter._links)
+        for content in (burst, frames(CONFIG, 1, 2)):
+            source.keep(encode_configuration(CONFIG), content)
+            splitter._pass_on(source)
+        async with asyncio.timeout(5):
+            await until(lambda: len(area.shared[name]._batches) == 2)

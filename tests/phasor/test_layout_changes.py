@@ -242,3 +242,9 @@ def test_cl6_held_frames_do_not_get_a_layout_that_may_have_come_amid_them(was_up
     fed(decoder, encode_configuration(OLD), first, encode_configuration(OLD))
     held, later = frames(OLD, 1, 2, status=BIT), frames(new, 2, 3, status=BIT)
     assert fed(decoder, held, encode_configuration(new), later) == [(new, later)]
+
+
+def test_cl50_a_gap_is_seen_that_is_as_long_as_the_clock_was_once_set_back():
+    decoder = StreamDecoder(heeds_gaps=True)
+    fed(decoder, encode_configuration(OLD), frames(OLD, 18, 19), frames(OLD, 1, 100))
+    assert fed(decoder, frames(NEW, 118, 119)) == []

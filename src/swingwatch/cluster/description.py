@@ -244,9 +244,10 @@ def _check_streams(areas: list[PlacedArea]) -> None:
             device = area.machine if is_local else "", host, stream.port, stream.idcode
             first, same = readers.setdefault(device, (area.id, stream))
             if first != area.id and not (stream.stations and stream.name == same.name):
+                apart = "ports" if stream.transport == "udp-listen" else "host names"
                 raise UserError(
                     f"areas {first} and {area.id} both list {stream.name}: give each its"
-                    " `stations` of it, or give two devices different host names"
+                    f" `stations` of it, or give two devices different {apart}"
                 )
             if port := listen_port(stream):
                 other = senders.setdefault((area.machine, port, host, stream.idcode), stream)

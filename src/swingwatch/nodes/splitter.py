@@ -26,7 +26,8 @@ from swingwatch.phasor.unread import UnreadFile
 log = logging.getLogger(__name__)
 
 POLL_S = 0.01
-AREA_LIMITS = Limits(message_bytes=0, bytes_per_s=0, unsent_bytes=8 << 20)
+# All the frames that waited for a configuration go at once, and the next must fit behind them.
+AREA_LIMITS = Limits(message_bytes=0, bytes_per_s=0, unsent_bytes=48 << 20)
 SPLITTER_LIMITS = Limits(message_bytes=64 << 20, bytes_per_s=64e6, unsent_bytes=0)
 
 
@@ -117,9 +118,9 @@ class Splitter:
         if link := self._links.get(area):
             told = self._told[area]
             has_news = share.batches or share.unread or share.confirmed_s is not None
-            if has_news or share.problems != told.get(share.stream):
+            is_due = has_news or share.problems != told.get(share.stream)
+            if is_due and link.send(msgspec.msgpack.encode(share)):
                 told[share.stream] = share.problems
-                link.send(msgspec.msgpack.encode(share))
 
     def link_up(self, link: Link) -> None:
         self._links[link.peer], self._told[link.peer] = link, {}

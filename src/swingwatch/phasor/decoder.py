@@ -73,7 +73,7 @@ class StreamDecoder:
         self._superseded: list[Configuration] = []  # the forms that another has contradicted
         self._layout: Layout | None = None
         self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame given out
-        self._stamps = Stamps()
+        self._stamps = Stamps(forgets=is_asked)
         self._fragments: list[bytes] = []
         self._held: deque[bytes] = deque()
         self._awaits_next = False  # whether the next frame decides about the held ones

@@ -1,5 +1,6 @@
 """Tells a gap in a stream from frames that are late or wrongly stamped."""
 
+import math
 from collections import deque
 from typing import Literal
 
@@ -7,6 +8,7 @@ GAP_S = 5  # between stamps. A device can restart in a longer one, or raise and 
 RETURN_S = 2  # stamps are compared in whole seconds
 STRAY_S = 86_400  # a longer step is a wrong stamp, such as one in 2036
 MAX_JUMPS = 64
+JUMP_KEPT_S = 60  # of frames. Then the stamps are taken to have been set, and will not come back
 
 
 class Stamps:
@@ -16,7 +18,9 @@ class Stamps:
     them, and took none.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, forgets: bool = False) -> None:
+        """It `forgets` old jumps where a false gap costs only one request."""
+        self._kept_s = JUMP_KEPT_S if forgets else math.inf
         self.second: int | None = None  # of the last frame, or of a later configuration
         self._counted_s = 0.0  # the frames so far, at the stream's rate
         self._left: deque[tuple[int, float]] = deque(maxlen=MAX_JUMPS)  # stamp, and count
@@ -35,6 +39,8 @@ class Stamps:
             self._top = None
         if abs(second - before) <= GAP_S or (top is not None and 0 <= second - top <= GAP_S):
             return ""
+        while self._left and self._counted_s - self._left[0][1] > self._kept_s:
+            self._left.popleft()
         for at, (left, counted_s) in enumerate(self._left):
             # A straggler from before a true gap also lands where the stamps left off.
             resumes = 0 <= second - left <= GAP_S and second > self._highest

@@ -8,7 +8,7 @@
 
 **Cause.** The two are the same swing by frequency, so the second gives the alarm its size, and `Cover` then finds the claims told. `_is_new_danger` in `alarms/judge.py` does not look at the size.
 
-**Fix.** An acknowledged alarm escalates once its swing is over four times the size that was acknowledged, in mHz or in MW that are noticeable. The alarm keeps that size through its updates, so a swing cannot get there unheard in steps.
+**Fix.** An acknowledged alarm escalates once its swing is over four times the size that was acknowledged, in mHz or in MW that are noticeable, for as many windows as would raise it. Without that wait, a swing that also became large escalated twice within 10 s. The alarm keeps that size through its updates, so a swing cannot get there unheard in steps.
 
 **Test.** `test_al32_*` in `tests/gateway/test_alarm_hidden.py`.
 

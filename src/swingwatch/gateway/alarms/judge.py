@@ -2,6 +2,7 @@
 active alarms, so every gateway reaches the same one, whenever it started."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from itertools import chain, islice
 from statistics import fmean
 
@@ -235,7 +236,15 @@ class Judge:
         """A second swing at its frequency gives the alarm its size, and must not pass unheard."""
         if alarm.acknowledged_at is None or said.kind not in SWING_KINDS:
             return False
-        return exceeds(said.size, alarm.acknowledged_size, DISPUTED_FACTOR, self._settings)
+        seen = alarm.acknowledged_size
+        dwarfs = partial(exceeds, other=seen, factor=DISPUTED_FACTOR, settings=self._settings)
+        if not dwarfs(said.size):
+            return False
+        loud = sum(
+            any(_supports(each, alarm) and dwarfs(each.sighting.size) for each in look.findings)
+            for look in self.evidence.windows(HOLD_S)
+        )
+        return loud >= RULES[said.kind].windows
 
     def _grows_again(self, alarm: Alarm, said: Statement) -> bool:
         """Since it was acknowledged, and after a pause that was too short to clear or rename it."""

@@ -20,7 +20,7 @@ Take two `udp-listen` devices whose bit is up. At one, a station's scale is halv
 A window must close within 4 s, so the area either reads both or withholds both. The second must be read, since it may be a swing. The same holds for a device that takes seconds to answer.
 For one that answers at once, each window could ask and wait for the answer. That was not built: it would put a device's round trip into every window of a change's minute, which is how the fix below stalled streams.
 
-Frames that get no configuration in 130 s or 16 MiB, or before their area stops, are stored with the last one. Quarantining them would cost all the samples of a device whose bit is stuck and that answers only while it is stopped.
+Frames that get no configuration in 30 s (130 s for `udp-listen`) or 16 MiB, or before their area stops, are stored with the last one. Quarantining them would cost all the samples of a device whose bit is stuck and that answers only while it is stopped.
 
 **Tried and undone.** A jump of 1% in such a station's phasors was taken for a change, and held the stream until an answer came. No sample was then wrong in the tester's case. But a fault on the grid is the same bytes,
 so a swing or mere noise during any change's minute silenced areas and lost frames ([CL31](bug-cl31-fault-stalls-a-stream.md), CL32, CL34). That was worse than the bug.
@@ -28,4 +28,4 @@ so a swing or mere noise during any change's minute silenced areas and lost fram
 **Test.** `tests/archive/test_second_changes.py` and `tests/phasor/test_layout_changes.py`. `tests/known/test_streams.py` shows what is left.
 
 **Cost.** A device is asked for its configuration up to 30 more times for each change. A `udp-listen` stream waits at each station's edge. While a bit is up, samples were acknowledged after up to 3.7 s, or 5.5 s behind a splitter,
-against 2.2 s before. For `udp-listen`, they wait for the next configuration frame. They wait in memory and in the area's `unshipped` file, so the loss of its machine loses them. The splitter's message has one more field.
+against 2.2 s before. A device that takes 6 s to answer waits for up to two answers. For `udp-listen`, they wait for the next configuration frame. They wait in memory and in the area's `unshipped` file, so the loss of its machine loses them. The splitter's message has one more field.

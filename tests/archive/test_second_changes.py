@@ -18,7 +18,7 @@ from swingwatch.phasor.codec.configuration import POLAR, Phasor, encode_configur
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE as BIT
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import Command
-from swingwatch.phasor.unconfirmed import LONGEST_S
+from swingwatch.phasor.unconfirmed import UNASKED_S
 
 OLD = pmu.configuration(2, format=POLAR, phasors=(Phasor(), Phasor("I", True, 0.1)))
 ASH, BEECH = OLD.stations
@@ -143,7 +143,7 @@ async def test_frames_that_cannot_be_confirmed_are_stored_all_the_same(rig, site
         await rig.stop("area-0")
         await eventually(lambda: _shows(rig, [(0, 2)]))
     else:
-        site.now_s = 3 + LONGEST_S
+        site.now_s = 3 + UNASKED_S
         assert await site.stored() == {0: OLD, 1: OLD}
 
 

@@ -16,7 +16,8 @@ from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun
 
 BIT_S = 60  # for which the standard has a station raise its bit
-LONGEST_S = 130  # a `udp-listen` device sends its configuration each minute, and one may be lost
+ASKED_S = 30  # the longest wait. Some devices answer only while they send no data
+UNASKED_S = 130  # a `udp-listen` device sends its configuration each minute, and one may be lost
 MAX_WAITING_BYTES = 16 << 20
 
 
@@ -37,7 +38,8 @@ class Doubt:
 class Unconfirmed:
     """One stream's."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_asked: bool) -> None:
+        self._longest_s = ASKED_S if is_asked else UNASKED_S
         self.waiting: list[RawRun] = []  # all of one configuration
         self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame
         self._is_in_vain = False  # the device gives no configuration while it sends data
@@ -72,7 +74,7 @@ class Unconfirmed:
         """Those that can wait no longer. Their configuration is the only one that is known."""
         if not self.waiting:
             return []
-        self._is_in_vain = abs(now_s - self.waiting[0].arrival_s) > LONGEST_S
+        self._is_in_vain = abs(now_s - self.waiting[0].arrival_s) > self._longest_s
         if not self._is_in_vain and sum(len(r.frames) for r in self.waiting) <= MAX_WAITING_BYTES:
             return []
         overdue, self.waiting = self.waiting, []

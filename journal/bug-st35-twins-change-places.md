@@ -2,10 +2,14 @@
 
 **Found by** the model that tested the second set of fixes to the samples, as a lead. The model that worked on it reproduced it in a test.
 
-**How it shows.** Two PMUs have one IDCODE and configuration. If the first is silent when a `.c37` replay begins, the other takes its place in that file. `analyze` on consecutive files then continues each PMU with the other's samples. One replay of the whole span is right, and so are replays at whose start both were sending.
+**How it showed.** Two PMUs have one IDCODE and configuration. If the first is silent when a `.c37` replay begins, the other takes its place in that file. `analyze` on consecutive files then continues each PMU with the other's samples. One replay of the whole span is right, and so are replays at whose start both were sending.
 
-**Cause.** A file numbers twins as they appear, and its first stream has no header frame, so that files without twins stay as they were sent. `analyze` continues a sensor by its name and its place.
+**Cause.** A file numbered twins as they appeared, and its first stream had no header frame. `analyze` continued a sensor by its name and its place.
 
-**Open.** No fix was built. Naming the order once the second twin appears would mend only files that have both. A file with one of them cannot know that it has a twin, so a whole fix needs a header frame for every stream that shares an IDCODE. That would change the files of many sites that have no twins.
+**Fix.** A replay names, in a header frame, every stream whose IDCODE another of its area's streams has. It knows those from the cluster's configuration, so it does not matter which were sending. `analyze` does not continue a sensor with a stream of another name, unless the two overlap and have the same values.
 
-**Test.** `tests/known/test_twins.py`, which is expected to fail.
+**Test.** `test_st35_*` in `tests/archive/test_export.py`.
+
+**Cost.** The `.c37` files of an area whose streams share an IDCODE get header frames, even if the streams' configurations differ. If such a stream gets a new address between two files, `analyze` counts it as another sensor, and says so.
+
+**Limit.** Twins that the area no longer lists are told apart only within one file.

@@ -16,7 +16,7 @@ from support.archive import SENSORS, eventually
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.export import NoSamples, stream_export
 from swingwatch.cli.main import dispatch
-from swingwatch.config import Stream
+from swingwatch.config import Stream, save_config
 from swingwatch.errors import UserError
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.nodes.area_samples import AreaSamples
@@ -119,6 +119,30 @@ async def test_pmus_with_one_idcode_and_configuration_stay_apart(rig, tmp_path):
     recording = open_recording([tmp_path / "a.c37"])
     read_hz = [recording.samples(a, rig.origin_s, rig.origin_s + 6)[0] for a in recording.area_ids]
     np.testing.assert_allclose(read_hz, np.repeat([[*sent_hz.values()]], 180, 0).T, atol=1e-4)
+
+
+@pytest.mark.parametrize("sent_hz", [(60.01, 60.02), (60.01, 60.01)], ids=["twins", "one PMU"])
+@pytest.mark.parametrize("back_s", [5, 8], ids=["late", "absent"])
+async def test_st35_twins_keep_their_places_in_consecutive_replays(rig, tmp_path, back_s, sent_hz):
+    """The first is silent when the second file begins. One PMU may also come by two ways."""
+    streams = [Stream(host=host, port=4712, idcode=SENSORS.idcode) for host in "ab"]
+    rig.config.named("area-0").streams = streams
+    save_config(rig.root, rig.config)
+    rig.start()
+    await rig.settled()
+    config = pmu.configuration(1)
+    for at, *span in [(0, 0, 4), (1, 0, 8), (0, back_s, 8)][: 3 if back_s < 8 else 2]:
+        frames = pmu.frames(config, *span, rig.origin_s, frequency_hz=sent_hz[at])
+        rig.shipper().add(pmu.run_of(config, frames, streams[at].name))
+    await rig.deliver()
+    files = [tmp_path / "1.c37", tmp_path / "2.c37"]
+    await replay(rig, rig.origin_s, rig.origin_s + 4, files[0])
+    files[1].write_bytes(await streamed(rig, "c37", 4, 8))
+    recording = open_recording(files)
+    read_hz = [recording.samples(a, rig.origin_s, rig.origin_s + 8) for a in recording.area_ids]
+    expected_hz = sorted(set(sent_hz))
+    for extreme in (np.nanmin, np.nanmax):
+        np.testing.assert_allclose(list(map(extreme, read_hz)), expected_hz, atol=1e-4)
 
 
 @pytest.mark.parametrize("suffix", ["c37", "csv", "cfg"])

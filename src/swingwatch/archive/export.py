@@ -3,7 +3,7 @@
 import asyncio
 import io
 import tempfile
-from collections.abc import AsyncGenerator, Callable, Iterator
+from collections.abc import AsyncGenerator, Callable, Collection, Iterator
 from contextlib import aclosing
 from itertools import groupby
 from operator import itemgetter
@@ -28,7 +28,9 @@ class NoSamples(UserError):
     pass
 
 
-async def export(runs: AsyncGenerator[RawRun], path: Path) -> None:
+async def export(
+    runs: AsyncGenerator[RawRun], path: Path, shared_idcodes: Collection[int] = ()
+) -> None:
     """Writes by suffix, and replaces `path` only when done. If `runs` ends with MissingSpans,
     what it gave is written all the same, with `.partial` before the suffix."""
     if path.suffix.lower() not in TABLE_OF_SUFFIX:
@@ -40,7 +42,7 @@ async def export(runs: AsyncGenerator[RawRun], path: Path) -> None:
     with tempfile.TemporaryDirectory(prefix=".replay-", dir=path.parent) as folder:
         try:
             table = TABLE_OF_SUFFIX[path.suffix.lower()]
-            async for suffix, content in _pieces(runs, table, Scratch()):
+            async for suffix, content in _pieces(runs, table, Scratch(), shared_idcodes):
                 with Path(folder, (data if suffix == ".dat" else path).name).open("ab") as draft:
                     draft.write(content)
         except MissingSpans as error:
@@ -72,19 +74,23 @@ async def stream_export(
 
     table = {"c37": None, "csv": as_csv, "comtrade": as_zip}[kind]
     runs = archive.replay(area, from_s, to_s, quarantined)
-    async with aclosing(_pieces(runs, table, scratch or Scratch())) as pieces:
+    pieces = _pieces(runs, table, scratch or Scratch(), archive.shared_idcodes(area))
+    async with aclosing(pieces):
         async for _, content in pieces:
             yield content
 
 
 async def _pieces(
-    runs: AsyncGenerator[RawRun], table: Table | None, scratch: Scratch
+    runs: AsyncGenerator[RawRun],
+    table: Table | None,
+    scratch: Scratch,
+    shared_idcodes: Collection[int],
 ) -> AsyncGenerator[Piece]:
     """Frames pass straight on. A table must first see them all, to know its columns.
 
     Each step of the work is brief, so a slow reader holds no thread, and one that leaves ends it.
     """
-    copy, store, missing, is_empty = FrameCopy(), FrameStore(scratch), None, True
+    copy, store, missing, is_empty = FrameCopy(shared_idcodes), FrameStore(scratch), None, True
     try:
         async with aclosing(runs):
             async for run in runs:

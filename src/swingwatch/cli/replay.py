@@ -78,9 +78,8 @@ async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
         except UncertainRanges as uncertain:
             ranges = uncertain.ranges
         try:
-            await export(
-                counted(archive, min(to_s, ranges[-1][1] if ranges else to_s)), options.out
-            )
+            runs = counted(archive, min(to_s, ranges[-1][1] if ranges else to_s))
+            await export(runs, options.out, archive.shared_idcodes(area))
         except NoSamples:
             held = f"from {moment(ranges[0][0])} to {moment(ranges[-1][1])}" if ranges else "none"
             kind = "quarantined frames" if options.quarantined else "samples"

@@ -3,8 +3,8 @@
 import csv
 import io
 import math
-from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Collection, Iterator
 from datetime import UTC, datetime
 from functools import reduce
 from typing import Any
@@ -36,17 +36,20 @@ Piece = tuple[str, bytes]  # a file's suffix, and the next of its bytes
 class FrameCopy:
     """The frames byte for byte, each stream's after the configuration that decodes them."""
 
-    def __init__(self) -> None:
-        self._current: dict[int, tuple[int, Configuration]] = {}  # by IDCODE: which twin, and how
-        self._twins: defaultdict[Configuration, dict[str, int]] = defaultdict(dict)
+    def __init__(self, shared_idcodes: Collection[int] = ()) -> None:
+        """The streams with those IDCODEs are always named, as another file may have their twins."""
+        self._shared_idcodes = shared_idcodes
+        self._current: dict[int, tuple[str, Configuration]] = {}  # by IDCODE: which twin, and how
+        self._first: dict[Configuration, str] = {}  # the stream that had it
 
     def encode(self, run: RawRun) -> bytes:
         if not run.configuration:
             return run.frames
         configuration = layout_of(run.configuration).configuration
-        twins, idcode = self._twins[configuration], idcode_of(run.configuration)
-        twin = twins.setdefault(run.stream, len(twins) + 1)
-        before, self._current[idcode] = self._current.get(idcode, (1, None)), (twin, configuration)
+        idcode = idcode_of(run.configuration)
+        is_first = self._first.setdefault(configuration, run.stream) == run.stream
+        twin = "" if is_first and idcode not in self._shared_idcodes else run.stream
+        before, self._current[idcode] = self._current.get(idcode, ("", None)), (twin, configuration)
         if before == (twin, configuration):
             return run.frames
         header = b"" if before[0] == twin else twin_header(idcode, twin)

@@ -31,6 +31,7 @@ from swingwatch.phasor.resample import first_index
 
 WEEK_S = 7 * 86400
 SOURCES_DESCRIBED = 4
+COMPARED_S = 1.0  # less time in common shows nothing of whether two sensors are one
 
 log = logging.getLogger(__name__)
 
@@ -235,7 +236,8 @@ class _Sensors:
         """The same name at another time continues a sensor. So do the same values at one time."""
         station, repeats = sensor.station, 1
         while row := self._by_name.get((station, sensor.channel)):
-            if not any(self._overlaps.differ(sensor, source, other) for other, _ in row.parts):
+            differs = any(self._overlaps.differ(sensor, source, other) for other, _ in row.parts)
+            if not differs and not _is_of_another_stream(sensor, source, row):
                 row.sensor = row.sensor if row.sensor.terminals else sensor
                 return row
             repeats += 1
@@ -243,6 +245,15 @@ class _Sensors:
         row = self._by_name[station, sensor.channel] = _Row(sensor, station, path)
         self.rows.append(row)
         return row
+
+
+def _is_of_another_stream(sensor: Sensor, source: SensorSource, row: _Row) -> bool:
+    """By the streams' names, unless the two have enough time in common for the values to decide."""
+    streams = {other.sensors[index].stream for other, index in row.parts} - {""}
+    if not sensor.stream or not streams or sensor.stream in streams:
+        return False
+    spans = (span for other, _ in row.parts for span in other.spans)
+    return not any(_shared_s(span, own) > COMPARED_S for span in spans for own in source.spans)
 
 
 def _is_copy_of(name: str, original: str) -> bool:

@@ -1,19 +1,19 @@
-"""Tells apart, within one file of frames, streams that have the same IDCODE and configuration.
+"""Tells apart, in files of frames, streams that have the same IDCODE and maybe the same layout.
 
-A header frame says whose frames follow. Any other file has no such frame.
+A header frame says whose frames follow. A file of streams with IDCODEs of their own has none.
 """
-
-import re
 
 from swingwatch.phasor.codec.framing import Kind, body_of, encode_frame, kind_of
 
-_TEXT = re.compile(rb"swingwatch: stream (\d{1,6}) of this IDCODE")
+_TEXT = b"swingwatch: stream "
 
 
-def twin_header(idcode: int, number: int) -> bytes:
-    return encode_frame(Kind.HEADER, idcode, b"swingwatch: stream %d of this IDCODE" % number)
+def twin_header(idcode: int, stream: str) -> bytes:
+    """An empty name goes back to the stream with which the file began."""
+    return encode_frame(Kind.HEADER, idcode, _TEXT + stream.encode()[:1024])
 
 
-def twin_named(frame: bytes) -> int | None:
-    match = _TEXT.fullmatch(body_of(frame)) if kind_of(frame) == Kind.HEADER else None
-    return int(match[1]) if match else None
+def twin_named(frame: bytes) -> str | None:
+    if kind_of(frame) != Kind.HEADER or not (body := body_of(frame)).startswith(_TEXT):
+        return None
+    return body.removeprefix(_TEXT).decode(errors="replace")

@@ -147,7 +147,8 @@ def sources_of(
         raise BadFile(f"its {slow}")
     if len(usable) < len(stored):
         log.warning("%s: left out %d streams whose %s", name, len(stored) - len(usable), slow)
-    return [_FrameSource(name, part) for part in usable]
+    # A capture's sender may have another port in the next file.
+    return [_FrameSource(name, part, is_named=not heeds_change_bit) for part in usable]
 
 
 def _with_first_frame_vouched_for(frames: list[bytes], opening: list[bytes]) -> list[bytes]:
@@ -170,7 +171,8 @@ def _with_first_frame_vouched_for(frames: list[bytes], opening: list[bytes]) -> 
 class _FrameSource(SensorSource):
     """Judges frames with the same Track as a live area."""
 
-    def __init__(self, name: str, stored: StoredFrames) -> None:
+    def __init__(self, name: str, stored: StoredFrames, is_named: bool) -> None:
+        stream = stored.stream.rpartition("/")[0] if is_named else ""
         configuration = stored.layout.configuration
         channel = f"{configuration.rate}/s"
         self.sensors, layout = [], stored.layout
@@ -179,7 +181,7 @@ class _FrameSource(SensorSource):
             self._terminals_of[row].append(terminal)
         for row, station in enumerate(station_names(configuration)):
             terminals = tuple(layout.terminal_names[at] for at in self._terminals_of[row])
-            self.sensors.append(Sensor(station, channel, terminals=terminals))
+            self.sensors.append(Sensor(station, channel, terminals=terminals, stream=stream))
         found = stretches(f"{name}, idcode {configuration.idcode}", stored.times_s)
         self.spans = [(first_s, last_s + 1 / configuration.rate) for first_s, last_s in found]
         self.summary = f"C37.118 frames of idcode {configuration.idcode}; {channel[:-2]} a second"
@@ -210,15 +212,15 @@ class _FrameSource(SensorSource):
 
 
 def _frames_in(path: Path) -> Iterator[tuple[str, list[bytes]]]:
-    splitter, twins = FrameSplitter(), dict[int, int]()
+    splitter, twins = FrameSplitter(), dict[int, str]()
 
-    def sender_of(frame: bytes) -> int:
-        if twin := twin_named(frame):
+    def sender_of(frame: bytes) -> str:
+        if (twin := twin_named(frame)) is not None:
             twins[idcode_of(frame)] = twin
-        return twins.get(idcode_of(frame), 1)
+        return twins.get(idcode_of(frame), "")
 
     def by_sender(frames: list[bytes]) -> Iterator[tuple[str, list[bytes]]]:
-        return ((str(sender), list(own)) for sender, own in groupby(frames, sender_of))
+        return ((sender, list(own)) for sender, own in groupby(frames, sender_of))
 
     with open_binary(path) as file:
         while content := file.read(READ_BYTES):

@@ -74,6 +74,7 @@ class Sensor:
     digest: bytes = b""  # of all its values, where the reader saw them vary
     terminals: tuple[str, ...] = ()  # the line ends and units whose power it meters
     step_hz: float = 0  # to which its values are rounded, where the reader saw that
+    stream: str = ""  # where a replay names it, as another may have a station of the same name
 
 
 class SensorSource:

@@ -6,7 +6,7 @@
 
 **Cause.** `FrameCopy` tells streams apart by IDCODE alone, and the file has no trace of the address.
 
-**Fix.** At each change between two such streams, the file has a header frame that says whose frames follow, and the configuration again (`phasor/twins.py`). `analyze` keeps them apart by it. No other file changes.
+**Fix.** At each change between two such streams, the file has a header frame that says whose frames follow, and the configuration again (`phasor/twins.py`). `analyze` keeps them apart by it. [ST35](bug-st35-twins-change-places.md) extends that to all streams that share an IDCODE.
 
 **Rejected.** A file for each stream, which the API could not serve.
 

@@ -17,7 +17,8 @@ def arrival_stamps_s(clock_readings_s):
     area, stamps_s = AreaSamples.__new__(AreaSamples), []
     area._collected_at_s = area._fitted_until_s = 0.0
     area.reader = SimpleNamespace(drain=lambda at_s: stamps_s.append(at_s) or [])
-    area.reader.take_unread = lambda at_s: []
+    area.reader.take_unread, area.reader.take_confirmed_s = lambda at_s: [], dict
+    area._unconfirmed, area.shipper = {}, SimpleNamespace(withhold=len)
     for now_s in clock_readings_s:
         area._collect(now_s)
     return stamps_s

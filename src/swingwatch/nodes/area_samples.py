@@ -1,7 +1,7 @@
 """An area's samples: from its sensors to its window, its fits and the stores."""
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -58,10 +58,9 @@ class AreaSamples:
     def __init__(self, context: NodeContext, respondent: Callable[[LocalFit], Respondent]) -> None:
         self.reader, self.shipper = AreaStreams(context), Shipper(context)
         self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S + OLDEST_FIT_S)
-        self._unconfirmed = {
-            stream.name: Unconfirmed(is_asked=stream.transport != "udp-listen")
-            for stream in context.node.streams
-        }
+        self._unconfirmed: defaultdict[str, Unconfirmed] = defaultdict(Unconfirmed)
+        for stream in context.node.streams:
+            self._unconfirmed[stream.name] = Unconfirmed(stream.transport != "udp-listen")
         self._configured = {line.terminal for line in context.node.lines}
         trace, levels = context.data_dir / "ambient.trace", context.data_dir / "ambient.levels"
         unshipped = context.data_dir / "unshipped"

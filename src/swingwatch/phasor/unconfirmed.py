@@ -38,7 +38,7 @@ class Doubt:
 class Unconfirmed:
     """One stream's."""
 
-    def __init__(self, is_asked: bool) -> None:
+    def __init__(self, is_asked: bool = True) -> None:
         self._longest_s = ASKED_S if is_asked else UNASKED_S
         self.waiting: list[RawRun] = []  # all of one configuration
         self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame

@@ -10,7 +10,7 @@
 
 **Test.** `test_the_advice_leads_back_to_the_true_disks_after_a_needless_recovery` in `tests/ledger/test_rejoin.py`.
 
-**Cost.** None.
+**Cost.** None. Since [LG49](bug-lg49-disk-from-before-a-recovery-starts-alone.md), the keepers see this case without starting etcd, unless the recovery was made by 0.5.0.
 
 **Second opinion,** by the model that fixed the ledger's later bugs, and had not written this fix. It holds. Besides the test, two cases were run once each on real etcd.
 

@@ -2,19 +2,20 @@
 
 **Found by** the model that tested the third set of fixes to the ledger, on a whole cluster.
 
-**How it shows.** One member lags while the other two restart a few times. Then one of those loses its disk, and the other's volume is not mounted.
+**How it showed.** One member lags while the other two restart a few times. Then one of those loses its disk, and the other's volume is not mounted.
 The operator runs `ledger recover` on the member that lagged. It takes records, but the other machines stop before they rejoin.
-At the next start of all three, the volume is back. That disk starts alone, with no order and no mark of a loss. In two runs, all 17 and 18 records served since the recovery got another version 1,
-such as `missed_deadline` for an estimate. `audit` says "chain intact". The recovered member keeps its disk, and says that the running ledger lacks records.
-Nothing is altered if the volume stays away, or if the recovered disk ranks first.
+At the next start of all three, the volume is back. That disk started alone, with no order and no mark of a loss. In two runs, all 17 and 18 records served since the recovery got another version 1.
 
-**Cause.** A recovery keeps etcd's cluster id, so the gate ranks both histories by term. The disk that returns had term 507, and the recovered one 205.
-The recovered disk is its own only voter, so the fix of LG46 takes it for an old copy whose laggards are a quorum, and starts the first log alone.
-The fix of LG33 lets a lone voter take records after `recover`, on the ground that no other log can start by itself. This one can.
+**Cause.** A recovery leaves two histories under one cluster id, and the gate ranked them by term, which says nothing across histories. The disk that returned had term 507, and the recovered one 205.
+The same mistake let two disks that returned restart together, beside a recovered or a restored one.
 
-**Open.** Two rules were tried. Waiting for an operator whenever a starter that has run alone is not the first ends this case, but also stops LG46's case of a lone voter's old disk, which must heal by itself.
-Waiting only if the first log has never known that member as its only voter keeps LG46's case, and did not end this one. The reason was not traced. LG46's fix stays, as its bug needs no recovery.
+**Fix.** Each recovery and restore begins a [generation](start-gate.md#generations), which is the high part of Raft's term, and so reaches every later copy. The gate ranks only the latest generation.
+One earlier disk counts as the bad disk, and is kept. If the earlier disks could have gone on together, the keepers wait for the operator, who names a disk in `ledger recover`. That marks the loss whichever is named.
 
-Untried: raise the term far beyond any earlier one in a recovery, or have the gate wait for an operator when the head of a disk that is behind marks a loss that the first log lacks.
+**Tried first.** Waiting whenever a starter that has run alone is not the first also stopped LG46's case, which must heal by itself. Waiting only if the first log has never known that member as its only voter did not end this case.
+Raising the term with the old ranking is not enough either: the old gate then loses records in 92 of 12,000 runs of the model with five members.
 
-**Test.** `test_lg49_*` in `tests/known/test_ledger.py`, which is expected to fail.
+**Test.** `tests/ledger/test_generations.py` and `test_gate_model.py`.
+
+**Cost.** Terms have 19 digits after a recovery. A majority of the disks now waits for the operator if another disk is from a later recovery or restore, even of another ledger.
+A recovery by 0.5.0 begins no generation, and a keeper of 0.5.0 does not look for one.

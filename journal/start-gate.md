@@ -86,6 +86,14 @@ Each keeper therefore reports its member's id, its saved commit index, and each 
 If the starters that are behind are a majority of none of those sets, every quorum has one whose log has reached M, and step 2 holds. Otherwise **M starts alone,** and the others rejoin.
 M holds every committed entry by step 1, so nothing is lost. A log whose voters cannot be read counts as having such a set.
 
+M also starts alone in two other cases, and step 1 holds in both.
+
+- **The starters are no quorum of M's last voters,** so they could elect nobody. At most one of those voters' disks may be missing, as an entry may be on only two of them.
+- **A starter is marked as alone or as recovering.** It may have removed the others without yet having stopped the writes, or marked its loss.
+
+An ordinary election learns the highest term from a quorum. A start alone asks nobody, so it raises the term by 10,000. An absent disk could be ahead of that only after
+about a hundred elections in a row that it won, and of which no entry reached another disk.
+
 A keeper of 0.5.0 reports no voters, and would start beside M. So while one is among the starters, the plan is the plain one, and the proof assumes that all members vote.
 
 ### Founding
@@ -111,10 +119,28 @@ Before it asks, the keeper gives up its stay, so no plan can count on it meanwhi
 
 ### After a loss
 
-`recover` and `restore` start from a disk that may lack committed entries. Its keeper first runs etcd where no client can reach it, and marks the head with the last window that it has. Only then does it note that the disk is alone,
-so a crash in between leaves the order to be given again.
-That run raises the disk's term, and with it its rank. So the disk is marked as recovering until the head has the mark. If it is among the starters meanwhile, the first starts alone, and marks the loss if it is that disk. Every member was stopped when the plan was made, so no lost record is of a window that ends later. The ledger serves no sooner than 2.5 s after that,
+`recover` and `restore` start from a disk that may lack committed entries. Its keeper first runs etcd where no client can reach it, and marks the head with the last window that it has.
+That run raises the disk's term, and with it its rank. So the disk is marked as recovering until the head has the mark, and it finishes the recovery if it is started meanwhile. Every member was stopped when the plan was made, so no lost record is of a window that ends later. The ledger serves no sooner than 2.5 s after that,
 and a leader starts with the newest window that has closed. So that window is later than every lost one, provided that the cluster's time was not wrong then. The ledger refuses all versions of the windows up to the mark.
+
+### Generations
+
+A recovery or restore begins a second history, and step 1 holds only within one. So it raises the term to a new multiple of 2^30, and that multiple is the log's **generation**. Every later copy has it,
+and so does the point that a rejoining member notes. It is the time in seconds, or one more than the disk's own generation if that is higher. So it follows every generation that the disk descends from,
+and any other unless a clock was wrong. A restored disk has none until it is about to serve.
+
+Only disks of the latest generation that any disk shows are ranked, whichever ledger they belong to. An earlier one counts as empty, and so as the bad disk. That leaves these cases.
+
+| The latest generation has | The plan | Why no record is dropped without a mark |
+|---|---|---|
+| A quorum of logs, or a last voter | As above | If the earlier generation had gone on since, all of those disks would be old copies. |
+| A disk that is alone, beside at most one earlier disk of its ledger, which is not alone | It starts alone again | If the earlier one had gone on since, on two disks, then a second disk would still show it, unless two are bad. |
+| Anything else | None, until an operator names a disk in `ledger recover` | That marks the loss, and begins a generation after both. |
+
+If every disk of the latest generation is gone or moved away, nothing shows that it existed. A majority of earlier disks then starts with no mark.
+
+`tests/ledger/test_gate_model.py` runs the real `decide` in a seeded model of Raft with rejoins, starts alone, recoveries, and disks that are emptied, put back or mounted late.
+No record was dropped in 12,000 runs of 40 steps with three members, nor in as many with five. The model has no disk that etcd cannot start on, no witness and no `ledger lost`.
 
 ## Replacing a copy
 

@@ -6,11 +6,8 @@ from contextlib import suppress
 import pytest
 from support.known import xfail_live
 from support.ledger import (
-    PATIENCE_S,
     append_refusals,
-    complains,
     live_ledger,
-    operate,
     refusal,
     stop_in_a_rejoin,
 )
@@ -55,38 +52,4 @@ async def test_lg33_a_record_that_a_lone_voter_served_outlives_its_disk(tmp_path
         await cluster.voting()
         async with cluster.client() as reader:
             head = await reader.head()
-        assert head.follows_loss or head.hash == served.hash
-
-
-@pytest.mark.slow
-@xfail_live(reason="LG49: a disk from before a recovery starts alone, with no mark of a loss")
-async def test_lg49_a_disk_that_returns_after_a_recovery_drops_no_later_record(
-    tmp_path, monkeypatch
-):
-    async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
-        survivor, away, gone = cluster.names
-        monkeypatch.setattr(Keeper, "_may_join", lambda *_: asyncio.sleep(0.1, False))
-        await cluster.stop(survivor)
-        await append_refusals(ledger, 5)
-        await cluster.stop(away, gone)
-        cluster.start(*cluster.names)  # which raises the term of the two that start
-        await cluster.voting(away, gone)
-        await append_refusals(ledger, 5)
-        await cluster.stop(*cluster.names)
-        (folder := cluster.context(away).data_dir).rename(tmp_path / "unmounted")
-        cluster.wipe(gone)
-        cluster.start(*cluster.names)
-        for name in cluster.names:
-            await complains(cluster, name, "ledger recover")
-        order = asyncio.create_task(operate(cluster, "recover", survivor, "--accept-loss"))
-        await cluster.voting(survivor)
-        order.cancel()
-        async with cluster.client() as writer:
-            served = await append_refusals(writer, 3)
-        await cluster.stop(*cluster.names)
-        (tmp_path / "unmounted").replace(folder)
-        cluster.start(*cluster.names)
-        await cluster.leader()
-        async with cluster.client() as reader:
-            head = await reader.head(timeout_s=PATIENCE_S)
         assert head.follows_loss or head.hash == served.hash

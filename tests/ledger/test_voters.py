@@ -216,3 +216,54 @@ async def test_a_recovery_that_was_cut_short_marks_its_loss_when_a_disk_returns(
     async with cluster.client() as reader:
         head = await reader.head()
     assert head.follows_loss or head.hash == lost.hash
+
+
+def test_the_best_log_starts_alone_if_the_starters_are_too_few_of_its_voters():
+    pair, former = Voters(frozenset({1, 4})), Voters(frozenset({1, 2, 3}))
+    best, removed = waiting(1, 30, pair, size=3), waiting(3, 10, former, size=3)
+    assert plan_of(best, removed, Report(phase="waiting"), size=3) == ("recover", "a")
+    assert plan_of(best, removed, waiting(4, 20, pair, size=3), size=3) == ("restart", "ac")
+    two_are_gone = waiting(1, 30, Voters(frozenset({1, 6, 7})))
+    assert plan_of(two_are_gone, waiting(2, 10, ALL), waiting(3, 10, ALL)) == ("restart", "abc")
+
+
+@pytest.mark.slow
+async def test_the_ledger_heals_if_one_of_two_voters_is_lost_beside_a_removed_member(
+    cluster, ledger
+):
+    await cluster.stop(C)
+    await append_refusals(ledger, 1)  # C may have led, and a removal is asked only once
+    await members.remove_identities(ledger.etcd, *map(cluster.config.named, (B, C)), [])
+    head = await append_refusals(ledger, 5)
+    await cluster.stop(A, B)
+    cluster.wipe(B)
+    cluster.start(A, B, C)
+    await cluster.voting()
+    assert await ledger.verify_chain() == head
+
+
+@pytest.mark.slow
+async def test_a_start_alone_that_was_cut_short_still_holds_the_writes(
+    cluster, ledger, monkeypatch
+):
+    is_cut = asyncio.Event()
+
+    async def hang(*_):
+        is_cut.set()
+        await asyncio.Event().wait()
+
+    await stop_in_a_rejoin(cluster, C, monkeypatch)
+    head = await append_refusals(ledger, 5)
+    await cluster.stop(A, B)
+    (folder := cluster.context(B).data_dir).rename(cluster.root / "away")
+    monkeypatch.setattr(Keeper, "_may_join", lambda *_: asyncio.sleep(0.1, False))
+    with monkeypatch.context() as patch:
+        patch.setattr(members, "refuse_writes", hang)
+        cluster.start(A, B, C)
+        await asyncio.wait_for(is_cut.wait(), 30)
+        await cluster.stop(A, B, C)
+    (cluster.root / "away").rename(folder)
+    cluster.start(A, B, C)
+    await cluster.voting(A)
+    with pytest.raises(Unavailable):
+        await ledger.append(head, [refusal(5)], b"", timeout_s=3)

@@ -16,7 +16,7 @@ from swingwatch.config import Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger import binary, release
 from swingwatch.ledger.etcd import Etcd
-from swingwatch.ledger.gate import Report, StartPlan, decide
+from swingwatch.ledger.gate import Report, StartPlan, decide, superseded
 from swingwatch.ledger.losses import warn_of_losses
 from swingwatch.ledger.members import has_quorum, status_of
 from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers
@@ -201,7 +201,10 @@ async def _recover(context: NodeContext, etcd: Etcd, member: Node, *, accept_los
         raise UserError(f"cannot recover from {member.name}: {plan}")
     if plan.kind != "recover":
         raise UserError("the members can restart by themselves, with nothing lost")
-    fullest = max(reports, key=lambda name: reports[name].records)
+    # Going back to a majority that a recovery left out gives up what was recorded since.
+    earlier = superseded(reports)
+    goes_back = member.name in earlier and len(earlier) > len(reports) // 2
+    fullest = max(earlier if goes_back else reports, key=lambda name: reports[name].records)
     if reports[fullest].records > reports[member.name].records:
         raise UserError(
             f"{member.name} holds {reports[member.name].records} records, and {fullest} holds "

@@ -50,9 +50,7 @@ class Report(Struct, kw_only=True):
     is_empty: bool = False  # the disk itself does not
     is_restored: bool = False  # from a backup, by an operator who accepted the loss
     is_recovering: bool = False  # a recovery from it was cut short, and may have raised its term
-    is_alone: bool = (
-        False  # it was restored or recovered from, and no other voter has joined it yet
-    )
+    is_alone: bool = False  # it has started alone, and no other voter has joined it yet
     records: int = 0  # that the disk is known to hold. It may have one append more
     keeps_turn: bool = False  # its rejoin was interrupted a moment ago, and it tries again
     plan: StartPlan | None = None  # that it started under
@@ -82,27 +80,32 @@ def decide(
     if everyone_is_here and is_new:
         return StartPlan("found", stays)
     failing = [name for name in stays if reports[name].is_failing]
-    logs = {name: r.log for name, r in sorted(reports.items()) if r.log and name not in failing}
+    # Terms do not say which of two generations has an entry, so only the latest is ranked.
+    earlier = superseded(reports)
+    latest = {name: reports[name] for name in stays if name not in earlier}
+    logs = {name: r.log for name, r in latest.items() if r.log and name not in failing}
     quorum = size // 2 + 1
     if starters := _most_advanced(logs, quorum):
-        if ahead := _ahead_of(logs[starters[0]], reports):
+        if ahead := _ahead_of(logs[starters[0]], latest):
             return (
                 f"etcd cannot start on {' and '.join(ahead)}, which may hold records that the "
                 "others lack, and is tried again. Make room there, or mend what stops it"
             )
-        chosen = [reports[name] for name in starters]
-        if _laggards_are_a_quorum(chosen) or any(each.is_recovering for each in chosen):
+        if _first_must_start_alone([reports[name] for name in starters], list(latest.values())):
             return StartPlan("recover", {starters[0]: stays[starters[0]]})
         return StartPlan("restart", {name: stays[name] for name in starters})
     holders = [name for name in stays if reports[name].log or reports[name].set_aside]
-    alone = [name for name in logs if reports[name].is_alone]
-    rivals = logs if alone else holders  # a copy is set aside only for a ledger that has it all
-    if last := _last_voter(reports, size):
-        recover_from = last
-    elif not failing and all(name in alone or reports[name].is_restored for name in rivals):
-        recover_from = max(rivals, key=lambda n: (reports[n].records, n in alone), default=None)
+    recover_from = _last_voter(latest, size) or _already_chosen(reports, earlier) or recover_from
     if everyone_is_here and recover_from in holders:
         return StartPlan("recover", {recover_from: stays[recover_from]})
+    later = [name for name in logs if not reports[name].is_restored]
+    if later and any(reports[name].log for name in earlier):
+        return (
+            f"{' and '.join(earlier)} may hold records from before a recovery or restore, and "
+            f"{' and '.join(later)} from after it. Name the disk to go on from in `swingwatch "
+            f"ledger recover`. To undo that recovery, you can also move away the folder of "
+            f"{' and '.join(later)}."
+        )
     if failing:
         refused = sum(not reports[name].log for name in failing)
         return _advice_on(failing, others=list(logs) if refused >= quorum else [])
@@ -117,19 +120,63 @@ def decide(
     )
 
 
+def superseded(reports: Mapping[str, Report]) -> list[str]:
+    """The disks from before a `recover` or `restore` that another disk shows."""
+    ends = {n: end for n, r in reports.items() if (end := r.log or r.left_at) and not r.is_restored}
+    latest = max((end.generation for end in ends.values()), default=0)
+    return sorted(name for name, end in ends.items() if end.generation < latest)
+
+
+def _already_chosen(reports: Mapping[str, Report], earlier: Sequence[str]) -> str | None:
+    """The disk that a restore, a recovery or a start alone has left as the only voter."""
+    alone = {n: r.log for n, r in reports.items() if r.log and (r.is_alone or r.is_recovering)}
+    restored = [name for name, r in reports.items() if r.log and r.is_restored]
+    if any(each.is_failing for each in reports.values()) or len(alone.keys() - restored) > 1:
+        return None
+    if alone and (len(earlier) > 1 or alone.keys() & earlier):
+        return None  # two earlier disks may have gone on together
+    clusters = {log.cluster for log in alone.values()}
+    for name, report in reports.items():
+        # A copy is set aside only for a ledger that has it all.
+        held = report.log if alone else report.log or report.set_aside
+        was_given_up = held and name in earlier and held.cluster in clusters
+        if held and not (name in alone or name in restored or was_given_up):
+            return None
+    return max(
+        sorted({*alone, *restored}), key=lambda n: (reports[n].records, n in alone), default=None
+    )
+
+
 def small_quorums(membership: Membership, size: int) -> Membership:
-    """Keeps the sets of voters in which a minority of the members could win an election."""
-    small = [each for each in membership.voters if len(each.ids) // 2 < size // 2]
+    """Keeps the last voters, and those among whom a minority of the members could be a quorum."""
+    *former, last = membership.voters
+    small = [each for each in former if len(each.ids) // 2 < size // 2]
     if len(small) > MOST_VOTER_SETS:
         small = [Voters(frozenset())]
-    return replace(membership, voters=small)
+    return replace(membership, voters=[*small, last])
 
 
-def _laggards_are_a_quorum(starters: Sequence[Report]) -> bool:
-    """By any voters that those behind the first have, or pass through as they catch up."""
+def _first_must_start_alone(starters: Sequence[Report], everyone: Sequence[Report]) -> bool:
+    if any(each.is_recovering or each.is_alone for each in starters):
+        return True  # its preparations may have been cut short
     known = [each.membership for each in starters if each.membership]
+    if len(known) < len(starters):  # a keeper of 0.5.0 would start all the same
+        return False
+    return _laggards_are_a_quorum(starters, known) or _lack_one_voter(known, everyone)
+
+
+def _lack_one_voter(starters: Sequence[Membership], everyone: Sequence[Report]) -> bool:
+    """They are no quorum of the best log's voters, of whose disks at most one is missing."""
+    voters = starters[0].voters[-1].ids
+    missing = voters - {each.membership.own_id for each in everyone if each.membership}
+    starting = voters & {each.own_id for each in starters}
+    return bool(starting) and len(starting) <= len(voters) // 2 and len(missing) <= 1
+
+
+def _laggards_are_a_quorum(starters: Sequence[Report], known: Sequence[Membership]) -> bool:
+    """By any voters that those behind the first have, or pass through as they catch up."""
     behind = [r.membership for r in starters if r.membership and r.log != starters[0].log]
-    if not behind or len(known) < len(starters):  # a keeper of 0.5.0 would start all the same
+    if not behind:
         return False
     ids, committed = {each.own_id for each in behind}, min(each.committed for each in behind)
     return any(
@@ -163,7 +210,7 @@ def _last_voter(reports: Mapping[str, Report], size: int) -> str | None:
 
 
 def _advice_on(failing: list[str], others: list[str]) -> str:
-    """A recovery removes the other members, so their old disks cannot start beside a new one."""
+    """A recovery by 0.5.0 began no generation. etcd refuses the older disks beside it."""
     advice = "If a disk is beyond repair, move that member's folder away"
     if others:
         advice = (

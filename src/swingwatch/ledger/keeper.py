@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from swingwatch.config import Node, NodeContext
 from swingwatch.errors import UserError
-from swingwatch.files import write_durably
+from swingwatch.files import sync_folder, write_durably
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
@@ -299,8 +299,9 @@ class Keeper:
             if self._order.recover or disk.restored.exists() or disk.recovering.exists():
                 write_durably(disk.recovering, b"")
                 await mark_loss(self.context, self._binary, disk.etcd)
-                disk.recovering.unlink()
                 write_durably(disk.alone, b"")
+                disk.recovering.unlink()
+                sync_folder(disk.etcd)
             else:  # the others' logs could start without this one, and with no mark of a loss
                 write_durably(disk.alone, b"")
                 await hold_writes(self.context, self._binary, disk.etcd)

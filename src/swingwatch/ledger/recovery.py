@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 from collections.abc import AsyncIterator, Mapping
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from pathlib import Path
@@ -16,13 +17,15 @@ from swingwatch.ledger.etcd import Etcd, Json
 from swingwatch.ledger.process import EtcdProcess, hard_quota_bytes, joining_flags, peer_url
 from swingwatch.ledger.scrub import Copy
 from swingwatch.ledger.stored import head_writes
-from swingwatch.ledger.wal import commit_whole_log
+from swingwatch.ledger.wal import GENERATION_TERMS, LogEnd, commit_whole_log, read_log_end
 from swingwatch.net.addresses import free_port
 
 PATIENCE_S = 30.0
 POLL_S = 0.05
 PAUSE_S = STEP_S + 0.5  # a window closes in this time, which the lost ledger cannot have recorded
 SPARE_BYTES = 64 << 20  # beyond the database's size, since a full ledger must take the mark too
+UNHEARD_TERMS = 10_000  # that an absent disk may be ahead by, after elections among the others
+LATEST_S = 1 << 32  # so that no clock makes a term overflow
 
 
 @asynccontextmanager
@@ -60,10 +63,16 @@ async def starts_when_empty(context: NodeContext, binary: Path, folder: Path) ->
         shutil.rmtree(folder, ignore_errors=True)
 
 
+def _log_end(folder: Path) -> LogEnd:
+    if (end := read_log_end(folder)) is None:
+        raise Unavailable(f"{folder} has no log")
+    return end
+
+
 def _run_as_only_voter(
-    context: NodeContext, binary: Path, folder: Path
+    context: NodeContext, binary: Path, folder: Path, term: int
 ) -> AbstractAsyncContextManager[Etcd]:
-    commit_whole_log(folder)
+    commit_whole_log(folder, term)
     size_bytes = (folder / "member" / "snap" / "db").stat().st_size
     quota_bytes = max(size_bytes, hard_quota_bytes(context.config.ledger)) + SPARE_BYTES
     flags = {"force-new-cluster": "true", "quota-backend-bytes": quota_bytes}
@@ -72,7 +81,8 @@ def _run_as_only_voter(
 
 async def hold_writes(context: NodeContext, binary: Path, folder: Path) -> None:
     """So that a lone voter acknowledges no record. Upkeep ends that once another member votes."""
-    async with _run_as_only_voter(context, binary, folder) as etcd:
+    term = _log_end(folder).term + UNHEARD_TERMS
+    async with _run_as_only_voter(context, binary, folder, term) as etcd:
         [node] = etcd.members
         if (status := await members.status_of(etcd, node)) is None:
             raise Unavailable(f"etcd does not answer on {folder}")
@@ -83,7 +93,9 @@ async def mark_loss(context: NodeContext, binary: Path, folder: Path) -> None:
     """Notes in the head that later records may have been lost, so that no writer uses their
     windows and versions again. Every member must be stopped."""
     pause = asyncio.create_task(asyncio.sleep(PAUSE_S))
-    async with _run_as_only_voter(context, binary, folder) as etcd:
+    # The time also orders it after recoveries that this disk has never heard of.
+    generation = max(_log_end(folder).generation + 1, min(int(time.time()), LATEST_S))
+    async with _run_as_only_voter(context, binary, folder, generation * GENERATION_TERMS) as etcd:
         [node] = etcd.members
         try:
             head = await Copy(etcd, node).head()

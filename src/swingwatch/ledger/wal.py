@@ -26,6 +26,7 @@ PADDING_SHIFT = 56
 HEAD_BYTES = 256
 CHECKED_FRAMES = 64  # a power cut tears only the tail, and this CRC is slow
 CHECKED_BYTES = 256 << 10
+GENERATION_TERMS = 1 << 30  # far more than a ledger uses
 
 
 class LogEnd(Struct, frozen=True, order=True):
@@ -34,6 +35,11 @@ class LogEnd(Struct, frozen=True, order=True):
     term: int
     index: int
     cluster: int
+
+    @property
+    def generation(self) -> int:
+        """Each `recover` or `restore` begins a later one. Every copy has it, in its terms."""
+        return self.term // GENERATION_TERMS
 
 
 class Voters(Struct, frozen=True, array_like=True):
@@ -166,7 +172,7 @@ def _voters(members: memoryview, changes: list[tuple[int, memoryview]]) -> Itera
     yield Voters(frozenset(voters))
 
 
-def commit_whole_log(folder: Path) -> None:
+def commit_whole_log(folder: Path, least_term: int = 0) -> None:
     """Marks every entry as committed, for a cluster that is to start from this disk alone.
 
     etcd would drop the entries past the saved commit index, which trails the acknowledged ones.
@@ -175,7 +181,7 @@ def commit_whole_log(folder: Path) -> None:
     assert end is not None
     frames = _frames(path)
     terms = [_parse(frame.data).numbers[1] for frame in frames if frame.kind == STATE]
-    state = protobuf(max([end.term, *terms]), 0, end.index)
+    state = protobuf(max([least_term, end.term, *terms]), 0, end.index)
     record = protobuf(STATE, _crc(frames[-1], state)) + b"\x1a%c%b" % (len(state), state)
     padding = -len(record) % LENGTH_BYTES
     header = len(record) | ((0x80 | padding) << PADDING_SHIFT if padding else 0)

@@ -6,7 +6,7 @@
 
 **Cause.** Only a long step back was remembered, so the step forward to the true time passed for a gap.
 
-**Fix.** The stamp from which short steps went back is remembered until the stream has passed it. To come back there is no gap.
+**Fix.** The stamp from which short steps went back is remembered until the stream has passed it. To come back there is no gap. The fix of [CL35](bug-cl35-late-datagrams-in-any-order.md) replaced that rule with a wider one.
 
 **Test.** `tests/phasor/test_stamps.py`.
 

@@ -248,3 +248,23 @@ def test_cl50_a_gap_is_seen_that_is_as_long_as_the_clock_was_once_set_back():
     decoder = StreamDecoder(heeds_gaps=True)
     fed(decoder, encode_configuration(OLD), frames(OLD, 18, 19), frames(OLD, 1, 100))
     assert fed(decoder, frames(NEW, 118, 119)) == []
+
+
+def repeats(chance, now_s):
+    """Runs of frames that come again, of any age, length and order."""
+    for _ in range(chance.randint(1, 6)):
+        from_s = now_s - chance.randint(1, chance.choice([80, 150, 600])) / 10
+        own = FrameSplitter().feed(frames(OLD, from_s, now_s))[: chance.choice([1, 1, 10, 80])]
+        yield from own[:: chance.choice([1, -1])]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_cl35_no_order_of_late_frames_makes_a_gap(seed):
+    chance, decoder = random.Random(seed), StreamDecoder(heeds_gaps=True, is_asked=False)
+    fed(decoder, encode_configuration(OLD), frames(OLD, 99, 100))
+    for second in range(100, 200):
+        fed(decoder, *repeats(chance, second), frames(OLD, second, second + 0.1))
+        assert not decoder.wants_configuration
+        fed(decoder, frames(OLD, second + 0.1, second + 1))
+    fed(decoder, *repeats(chance, 200))
+    assert fed(decoder, frames(NEW, 900, 901)) == []

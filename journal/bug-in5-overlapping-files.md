@@ -6,7 +6,7 @@
 
 **Cause.** The share of time that overlapped decided, and the larger of two values was taken, which rectifies a swing.
 
-**Fix.** `readers/overlaps.py` compares the frequencies over the whole overlap, 10 s at a time, in every format. They are two stations if a tenth of any piece differs by more than rounding, or if they meter different lines. Of two values that agree, the first is used.
+**Fix.** `readers/overlaps.py` compares the frequencies over the whole overlap, 10 s at a time, in every format. They are two stations if a tenth of any piece differs by more than rounding. Different lines no longer part them, since IN78. Of two values that agree, the first is used.
 
 **Test.** `test_in5_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`, the seeded mix in `tests/phasor/test_mixed_forms.py`.
 

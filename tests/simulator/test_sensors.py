@@ -184,6 +184,22 @@ def test_in76_power_without_its_phasors_reaches_the_area(tmp_path, others):
     assert energy_flows(played, [0.25])[0].flows == ()  # a stand-in names no source
 
 
+@pytest.mark.parametrize(
+    "gone", [{"Mvar": np.nan}, {"VM (kV)": np.nan, "VA (deg)": np.nan}, {"VM (kV)": 0}], ids=str
+)
+def test_in81_power_whose_phasors_stop_reaches_the_area(tmp_path, gone):
+    times_s = np.arange(600) / RATE_HZ
+    wave = np.sin(3 * times_s)
+    levels = {"F": 60, "MW": 110, "Mvar": 40, "VM (kV)": 200, "VA (deg)": 10}
+    columns = {name: level + wave * (9 if name == "MW" else 0.01) for name, level in levels.items()}
+    columns |= {name: np.where(times_s < 5, columns[name], value) for name, value in gone.items()}
+    head = "time" + "".join(f",North {name}" for name in columns)
+    table = np.column_stack([times_s, *columns.values()])
+    np.savetxt(tmp_path / "a.csv", table, "%.6f", ",", header=head, comments="")
+    played, _ = played_and_recorded(tmp_path)
+    np.testing.assert_allclose(played.mw[0], columns["MW"][: played.mw.shape[1]], 1e-3)
+
+
 def test_a_grid_saved_without_its_lines_strengths_is_built_again(tmp_path):
     sent = simulation_in(tmp_path, Scenario()).frames(0, ORIGIN_S, ORIGIN_S + 1)
     with np.load(path := tmp_path / "simulation/grid.npz") as saved:

@@ -26,8 +26,12 @@ def power_of(volts: Floats, voltage_rad: Floats, amperes: Floats, current_rad: F
     return readings
 
 
-def believable_terminals(readings: NDArray[Any], rate: int, keeps_zeros: bool = False) -> Floats:
-    """What `power_of` gave over whole seconds, at RATE_HZ: spikes mended, and NaN where held."""
+def believable_terminals(
+    readings: NDArray[Any], rate: int, keeps_zeros: bool = False, metered: Flags | None = None
+) -> Floats:
+    """What `power_of` gave over whole seconds, at RATE_HZ: spikes mended, and NaN where held.
+
+    The `metered` terminals give their power itself, which a held voltage does not spoil."""
     if not readings.size:
         return np.empty((4, readings.shape[1], readings.shape[2] * RATE_HZ // rate))
     readings = readings.astype(np.float32, order="C")  # as frames hold them
@@ -35,7 +39,11 @@ def believable_terminals(readings: NDArray[Any], rate: int, keeps_zeros: bool = 
     if keeps_zeros:
         repeats &= readings[0, :, 1:] != 0
     if (stale := held(repeats, repeats, rate)).any():
-        readings[..., 1:][:, stale] = np.nan
+        same_power = repeats & (readings[0, :, 1:] == readings[0, :, :-1])
+        readings[2:, :, 1:][:, stale] = np.nan
+        if metered is not None:
+            stale[metered] &= held(same_power, same_power, rate)[metered]
+        readings[:2, :, 1:][:, stale] = np.nan
     if not (keeps_zeros or readings[0].all()):  # senders fill a lost current with zeros
         readings[:, (readings[0] == 0) & (np.nan_to_num(readings[1]) == 0)] = np.nan
     mend_spikes(readings[:3].reshape(-1, readings.shape[2]))

@@ -14,6 +14,7 @@ import numpy as np
 from swingwatch.arrays import RATE_HZ, Floats, Terminals
 from swingwatch.errors import UserError
 from swingwatch.phasor.area_notes import noted_areas
+from swingwatch.phasor.readers.line_ends import LineEnds
 from swingwatch.phasor.readers.overlaps import Overlaps
 from swingwatch.phasor.readers.source import (
     MAX_SENSORS,
@@ -44,6 +45,7 @@ class _Row:
     station: str
     path: Path
     parts: list[tuple[SensorSource, int]] = field(default_factory=list)
+    line_ends: LineEnds = field(default_factory=LineEnds)
 
 
 class Recording:
@@ -115,24 +117,25 @@ class Recording:
 
     def terminal_names(self, area: int) -> tuple[str, ...]:
         return tuple(
-            name or row.station for row in self._rows[area] for name in row.sensor.terminals
+            name or row.station for row in self._rows[area] for name in row.line_ends.names
         )
 
     def terminals(self, area: int, start_s: float, end_s: float) -> Terminals | None:
         """Power and voltage at RATE_HZ, for any span. None if the area meters no power."""
         if not (names := self.terminal_names(area)):
             return None
-        own = [row.sensor.terminals for row in self._rows[area]]
-        firsts = np.cumsum([0, *map(len, own)])
+        wanted: dict[SensorSource, tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
+        first = 0
+        for row in self._rows[area]:
+            for source, index, places in row.line_ends.parts:
+                if _shared_s(_extent(source), (start_s, end_s)) > 0:
+                    wanted[source][0].append(index)
+                    wanted[source][1].extend(first + place for place in places)
+            first += len(row.line_ends.names)
         merged = np.full((4, len(names), _count(start_s, end_s)), np.nan)
-        for source, part in self._parts[area].items():
-            pairs = [
-                (p, r) for p, r in zip(*part, strict=True) if source.sensors[r].terminals == own[p]
-            ]
-            wanted = [at for place, _ in pairs for at in range(firsts[place], firsts[place + 1])]
-            if wanted and _shared_s(_extent(source), (start_s, end_s)) > 0:
-                values = source.terminals([row for _, row in pairs], start_s, end_s)
-                merged[:, wanted] = np.where(np.isnan(merged[0, wanted]), values, merged[:, wanted])
+        for source, (rows, places) in wanted.items():
+            values = source.terminals(rows, start_s, end_s)
+            merged[:, places] = np.where(np.isnan(merged[0, places]), values, merged[:, places])
         return Terminals(names, *self._bounded(merged, start_s, end_s))
 
     def describe(self) -> list[str]:
@@ -222,10 +225,12 @@ class _Sensors:
             original = self._by_digest.get(sensor.digest) if sensor.digest else None
             if original and original.parts[0][0].spans[0][0] == source.spans[0][0]:
                 if _is_copy_of(sensor.station, original.sensor.station):
+                    original.line_ends.add(source, index)
                     continue
                 twins.append(f"{shown(sensor.station)} and {shown(original.station)}")
             row = self._row_for(path, source, sensor)
             row.parts.append((source, index))
+            row.line_ends.add(source, index)
             self._by_digest.setdefault(sensor.digest, row)
         if len(self.rows) > MAX_SENSORS:
             raise UserError(f"{path}: there are more than {MAX_SENSORS} sensors")
@@ -238,7 +243,6 @@ class _Sensors:
         while row := self._by_name.get((station, sensor.channel)):
             differs = any(self._overlaps.differ(sensor, source, other) for other, _ in row.parts)
             if not differs and not _is_of_another_stream(sensor, source, row):
-                row.sensor = row.sensor if row.sensor.terminals else sensor
                 return row
             repeats += 1
             station = f"{sensor.station} ({repeats})"

@@ -19,6 +19,7 @@ if TYPE_CHECKING:  # its readers are slow to import
 
 UNPACK_S = 600
 STAND_IN_KV = 100
+MOST_LOST = RATE_HZ // 2  # samples of power in one piece, for the sake of keeping its true angle
 FREQUENCIES, TERMINALS, NAMES = "area-{}.npy", "terminals-{}.npy", "names-{}.json"
 
 
@@ -45,9 +46,12 @@ def _readings(recording: "Recording", area: int, start_s: float, end_s: float) -
     readings = np.array([read.mw, read.mvar, read.voltage_kv, read.angle_rad])
     # Frames carry power only as phasors, so what a table of MW lacks needs a stand-in. Its angle
     # turns faster than any grid's, and so gives neither a frequency nor a flow of energy.
-    lacking = np.isnan(readings).all(axis=2)
-    _, no_mvar, no_voltage, _ = lacking = lacking & ~lacking[0]
+    is_absent = np.isnan(readings)
+    is_absent[2] |= readings[2] == 0
+    _, no_mvar, no_voltage, _ = is_absent = is_absent & ~is_absent[0]
     readings[1, no_mvar], readings[2, no_voltage] = 0, STAND_IN_KV
+    lacking = is_absent.sum(axis=2) > MOST_LOST
+    readings[:, is_absent.any(axis=0) & ~lacking.any(axis=0)[:, None]] = np.nan
     readings[3, lacking.any(axis=0)] = (np.arange(readings.shape[2]) % 4 - 1.5) * np.pi / 2
     return readings
 

@@ -19,7 +19,8 @@ _WORDS = {
         "|rocof|digitals?|digi|analogs?|alog|oth|term[ _]?id|time[ _]?code|id|index|row|sample"
         "|time[ _]?zone|tz|remarks?|comments?|notes?|description|frac_?sec"
         "|latitude|longitude"
-        "|(?:nominal|rated|base)[ _]?freq(?:uency)?|f_?nom|(?:frame|data|sampl(?:e|ing))[ _]?rate"
+        "|(?:nominal|rated|base|scheduled|target)[ _]?freq(?:uency)?|f_?nom"
+        "|freq(?:uency)?[ _]?(?:bias|set[ _]?point|schedule)|(?:frame|data|sampl(?:e|ing))[ _]?rate"
         "|(?:rotor|load)[ _]angle|(?:real|imag|imaginary)[ _.]*(?:voltage|current)"
     ),
     "current_angle": f"{_I}{_ANGLE}|m:phii1?",
@@ -46,6 +47,8 @@ _PATTERNS = [
     for quantity, words in _WORDS.items()
 ]
 _FREQUENCY_FIRST = re.compile(f"^(?:frq|freq|frequency)[{_SEPARATORS}]", re.I)  # F1 is a feeder
+_FEEDER = re.compile(rf"(f\d+)[{_SEPARATORS}]", re.I)  # as in F1_P, if there is an F1_Freq
+_LETTER_F = re.compile(f"[{_SEPARATORS}]f$", re.I)
 _POWER_UNIT = re.compile(r"(?<![a-z])(?:mw|mvar)(?![a-z\d])", re.IGNORECASE)  # it names no place
 COMPONENT_WORDS = re.compile(
     r"(?<![a-z])(?:(pos|neg|zero)(?:itive|ative)?[ _.-]*seq(?:uence)?"
@@ -151,7 +154,24 @@ def as_values_show(labels: dict[int, Label], levels: Mapping[int, float]) -> dic
     owners = Counter(label.station for label in labels.values())
     stations = {label.station for label in labels.values() if label.quantity == "frequency"}
 
+    spelled = {
+        label.station
+        for label in labels.values()
+        if label.quantity == "frequency" and not _LETTER_F.search(_stem(label.name))
+    }
+
+    def is_another_quantity(label: Label) -> bool:
+        """Its only sign is an F, as in F1_P or Ash Temp F, and its station has a frequency."""
+        if label.quantity != "frequency" or label.unit:
+            return False
+        if feeder := _FEEDER.match(_stem(label.name)):
+            return feeder[1] in stations and not label.station.startswith(feeder[1])
+        parent = parent_of(label.station, spelled)
+        return label.station not in spelled and parent in spelled and bool(parent)
+
     def shown_by(label: Label, level: float) -> Label:
+        if is_another_quantity(label):
+            return Label(label.name, _stem(label.name), "")
         if not (label.by_name_only and label.station) or label.quantity in ("frequency", "speed"):
             return label
         if _SPELLED_OUT.search(stem := _stem(label.name)):

@@ -29,7 +29,7 @@ class Overlaps:
         self._kept_piece = lru_cache(maxsize=4096)(_piece)
 
     def differ(self, sensor: Sensor, source: SensorSource, other: SensorSource) -> bool:
-        """Whether the other's sensor of that name has other values, or meters other lines."""
+        """Whether the other's sensor of that name has other values."""
         return source is other or (sensor.station, sensor.channel) in self._differing(source, other)
 
     def _compare(self, one: SensorSource, other: SensorSource) -> set[tuple[str, str]]:
@@ -38,9 +38,8 @@ class Overlaps:
         pairs = [(row, theirs[name]) for row, name in enumerate(names) if name in theirs]
         rows, other_rows = np.array(pairs).T
         sides = (one, rows), (other, other_rows)
-        pieces = list(_shared_pieces(one, other))
-        lines = ((one.sensors[a].terminals, other.sensors[b].terminals) for a, b in pairs)
-        differs = np.array([bool(pieces and a and b and a != b) for a, b in lines])
+        pieces = list(shared_pieces(one, other))
+        differs = np.zeros(len(pairs), np.bool_)
         for piece in pieces:
             if differs.all():
                 break
@@ -63,7 +62,7 @@ class Overlaps:
         return read(source, span, as_written)
 
 
-def _shared_pieces(one: SensorSource, other: SensorSource) -> Iterator[Span]:
+def shared_pieces(one: SensorSource, other: SensorSource) -> Iterator[Span]:
     for own, theirs in product(one.spans, other.spans):
         start_s, end_s = max(own[0], theirs[0]) + EDGE_S, min(own[1], theirs[1]) - EDGE_S
         for first_s in np.arange(start_s, max(start_s, end_s - EDGE_S), PIECE_S).tolist():

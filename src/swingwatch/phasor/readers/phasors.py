@@ -18,6 +18,7 @@ IN_PHASE, NOISE = PREFERRED[:3], PREFERRED[-2:]  # on a balanced line
 LEAST_AMPERES = 30  # if all currents are smaller, they may be kA or per unit
 LOW_VOLTS = 100, 110, 120, 230, 240, 277, 347, 400, 480  # 277 may be a 500 kV line's kV too
 MOST_KV = 550
+UNBALANCE = 1.3  # the largest of three phases' currents, over the least
 SLOPE_ROWS, SLOPE_COLUMNS, SLOPE_SPAN = 20_000, 5, 4
 
 _CURRENT_MARK = re.compile(r"(?<![A-Za-z])I[1ABC](?=$|[WXYSTUZ]?PM)")
@@ -234,7 +235,7 @@ def _terminals(columns: list[Column], voltages: list[Phasor]) -> list[tuple[str,
         return {quantity: column for quantity, column in own.items() if column}
 
     lines: dict[str, tuple[str, Parts]] = {}
-    currents = _first_phases(_paired(columns, "current", "current_angle"))
+    currents = _first_phases(_paired(columns, "current", "current_angle"), voltages)
     for current in sorted(currents, key=lambda c: c.rank):
         owner = current.first.label.station
         components: tuple[str, ...] = (
@@ -261,14 +262,26 @@ def _terminals(columns: list[Column], voltages: list[Phasor]) -> list[tuple[str,
     return sorted([*lines.values(), *powers.items()], key=lambda line: order[line[0]])
 
 
-def _first_phases(currents: list[Phasor]) -> list[Phasor]:
-    """IL1 to IL3, or IR to IT, are one line's phases if their angles are 120 degrees apart."""
+def _first_phases(currents: list[Phasor], voltages: list[Phasor]) -> list[Phasor]:
+    """IL1 to IL3, or IR to IT, are one line's phases if their angles are 120 degrees apart. So may
+    three lines of a bus be, so they must also be of a size, or each have a voltage of its name."""
     alike: dict[tuple[str, str], list[Phasor]] = defaultdict(list)
     for current in (current for current in currents if current.angle):
         for at in range(len(name := current.first.label.station)):
             alike[name[:at], name[at + 1 :]].append(current)
     trios = (own[:3] for own in alike.values() if len(own) > 2 and not own[0].component)
-    later = {current for trio in trios if _are_balanced(trio) for current in trio[1:]}
+
+    def are_phases(trio: list[Phasor]) -> bool:
+        sizes = [current.first.typical * current.first.scale for current in trio]
+        has_voltages = all(
+            any(
+                _are_alike(own.first.label.station, current.first.label.station) for own in voltages
+            )
+            for current in trio
+        )
+        return (has_voltages or max(sizes) <= UNBALANCE * min(sizes)) and _are_balanced(trio)
+
+    later = {current for trio in filter(are_phases, trios) for current in trio[1:]}
     return [current for current in currents if current not in later]
 
 

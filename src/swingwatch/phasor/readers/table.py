@@ -163,9 +163,11 @@ class Table(SensorSource):
         values = self._read(wanted, start_s, end_s)
         mw, mvar, kv, angle_rad, amperes, current_rad = values.reshape(6, len(terminals), -1)
         readings = power_of(1000 * kv, angle_rad, amperes, current_rad)
-        if not np.isnan(mw).all():  # the file gives the power itself
+        if (
+            metered := np.asarray(~np.isnan(mw).all(axis=1))
+        ).any():  # the file gives the power itself
             readings = np.where(np.isnan(mw), readings, [mw, mvar, kv, angle_rad])
-        believable = believable_terminals(readings, self._grid.rate, self._keeps_zeros)
+        believable = believable_terminals(readings, self._grid.rate, self._keeps_zeros, metered)
         return believable[:, :, columns_of(start_s, end_s)]
 
     def check_zeros(self) -> None:

@@ -24,5 +24,22 @@ Raising the tracker's 90 s: it counts all of a swing's kept sightings again for 
 An event is final 10 minutes later than it was. Until then, a gateway must ask the ledger for its head before it lists that span. With 300 made-up notices in each window, and five late revisions
 of 100 more, a tracker spends 0.14 s a window on those revisions, and its checkpoint grows from 2.1 to 2.9 MB.
 
-**Still open.** A swing that is reported over 11 minutes late reaches no record, nor does one beyond an area's last 180 reports. Older records may be sealed, and those cannot be revised. The samples are in the stores.
-`tests/known/test_coordination.py` shows the first of these.
+## Beyond 11 minutes
+
+A swing that was reported over 11 minutes late still reached no record, nor did one beyond the 180 reports that an area hands over. A longer limit would only move that edge, as old records
+are sealed and their events are final. [TM24](bug-tm24-urgent-sealing-ends-revisions.md) had the same cause: nobody answered for a swing once its window could not be revised.
+
+**Fix.** The area does now, in `protocol/owed.py`. It keeps each report of a swing until the leader sends a receipt, which is given only for a version that the ledger has taken.
+What has no receipt after 11 minutes is summed up by kind, frequency and span, and goes into the new field `earlier_swings` of the next solved window. The rule does not ask why the receipt is missing, so it also covers
+a long outage of the ledger or the coordinators, a sealed window and a lost message. A client of 0.5.0 ignores the field, and so cannot take an entry for a present swing.
+
+**Tests.** `tests/protocol/test_owed.py`. It replaces the test that was expected to fail, which asked for a revision of each window after a cut of 12 minutes.
+
+**Rejected.** Adding the swing to the next record's `notices`, which would raise a present alarm. Having the leader compare each old report with its sealed record: it would wait for the stores,
+liars would choose what it reads, and every new link would bring the same reports again.
+
+**Cost.** Every record has one more field, of 20 bytes while it is empty. Liars can add 20 entries to each, which is about 3 kB. An area that has reported a swing gets one more message every 30 s.
+`WindowClosed` has two new optional fields, and `Receipt` is a new message, which only an area that asks is sent. An area that gets no receipts, as under coordinators of 0.5.0 or while it reaches only the standbys, later lists
+swings that their own records already have.
+
+**What it does not give.** The old windows' records stay as they were, with the area under `silent`. An entry is never confirmed, and is in no event. An area that restarts forgets what it owes, as it forgets what it would hand over. The stores still have its samples.

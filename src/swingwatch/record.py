@@ -110,6 +110,19 @@ def gravest_first(notices: Iterable[Notice]) -> list[Notice]:
     )
 
 
+class EarlierSwing(Struct, kw_only=True):
+    """One area's word on a swing that is too old for the records of its own windows to take."""
+
+    area: int
+    first_end: int  # of the windows in which the area reported it
+    last_end: int
+    kind: NoticeKind
+    frequency_hz: float
+    amplitude_mhz: float  # the largest in those windows
+    amplitude_mw: float | None = None
+    amplitude_mvar: float | None = None
+
+
 class Exclusion(Struct, frozen=True):
     area: int
     reason: str
@@ -137,6 +150,7 @@ class Record(Struct, kw_only=True):
     modes: list[Mode] = []
     withheld: list[Withheld] = []
     notices: list[Notice] = []
+    earlier_swings: list[EarlierSwing] = []  # they say nothing of this window
     contributing: list[int] = []
     excluded: list[Exclusion] = []
     silent: list[int] = []

@@ -14,6 +14,7 @@ from swingwatch.gateway.alarms.alarm import Alarm, Statement, raised, restated
 from swingwatch.gateway.alarms.rules import Level
 from swingwatch.gateway.follow import Published
 from swingwatch.gateway.lines import COLUMNS, outline
+from swingwatch.record import EarlierSwing
 
 END = 1_800_000_000
 
@@ -132,3 +133,18 @@ def test_cl20_an_emergency_that_eased_between_two_polls_is_shown(capsys):
 def test_tm21_a_record_for_a_run_of_missed_windows_says_when_the_run_began():
     fields = {"reason": "missed_deadline", "missed_from": 1_800_000_000}
     assert "since 2027-01-15 08:00:00Z" in outline(record(1_801_209_600, **fields), 70)
+
+
+def test_an_earlier_swing_is_shown_once_with_its_own_time(capsys):
+    figures = {"first_end": END - 3600, "last_end": END - 3000, "frequency_hz": 1.13}
+    swings = [
+        EarlierSwing(area=area, kind=kind, amplitude_mhz=20, **figures)
+        for area, kind in enumerate(("oscillating", "sustained", "growing"))
+    ]
+    versions = (record(END, earlier_swings=swings, version=version) for version in (1, 2))
+    show(Terminal(is_json=False), *versions, record(END + 2, earlier_swings=swings[:1]))
+    assert [line[11:] for line in capsys.readouterr().out.splitlines()] == [
+        "quiet",
+        "earlier, by area 2 alone: 1.13 Hz growing, 20.0 mHz, from 2027-01-15 07:00:00Z (+1)",
+        "quiet",
+    ]

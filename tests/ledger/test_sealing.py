@@ -7,7 +7,6 @@ from contextlib import aclosing, suppress
 import pytest
 from msgspec.structs import replace
 from support.archive import open_rig
-from support.known import xfail_live
 from support.ledger import (
     FIRST_END,
     after_loss,
@@ -107,11 +106,11 @@ async def test_records_can_be_read_between_leaving_etcd_and_being_catalogued(sto
             assert await ledger.between(*everything) == before
 
 
-URGENT = xfail_live(reason="TM24: a window that was sealed urgently cannot take a late swing")
-
-
-@pytest.mark.parametrize("is_urgent", [False, pytest.param(True, marks=URGENT)])
-async def test_sealing_leaves_the_windows_that_can_get_late_swings(stores, monkeypatch, is_urgent):
+@pytest.mark.parametrize(("is_urgent", "kept_s"), [(False, HEARD_FOR_S), (True, 60)])
+async def test_sealing_leaves_the_windows_that_can_get_late_swings(
+    stores, monkeypatch, is_urgent, kept_s
+):
+    """The swings of the others go into later records: see tests/protocol/test_owed.py."""
     monkeypatch.setattr(upkeep, "ROUND_S", 3600)
     monkeypatch.setattr(upkeep, "REVISABLE_S", runpy.run_path(upkeep.__file__)["REVISABLE_S"])
     stores.start()
@@ -126,7 +125,7 @@ async def test_sealing_leaves_the_windows_that_can_get_late_swings(stores, monke
         while await keeper.seal(is_urgent=is_urgent):
             pass
         await keeper.catalogue()
-        await ledger.append(head, [refusal(399 - HEARD_FOR_S // STEP_S, version=2)], b"")
+        await ledger.append(head, [refusal(399 - kept_s // STEP_S, version=2)], b"")
 
 
 @pytest.mark.slow

@@ -14,7 +14,7 @@ from swingwatch.config import Table
 from swingwatch.errors import UserError
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.gateway.follow import Late, Published, open_session
-from swingwatch.gateway.lines import COLUMNS, describe, gist, moment, outline
+from swingwatch.gateway.lines import COLUMNS, describe, earlier_warning, gist, moment, outline
 from swingwatch.gateway.overdue import Overdue, has_samples
 from swingwatch.ledger.events import KEPT_EVENTS
 from swingwatch.phasor.readers.source import printable
@@ -106,6 +106,8 @@ class Terminal:
         start = f"{moment(item.record.window.end)}  {levels[0].upper() + '  ' if levels else ''}"
         room = COLUMNS - len(self._prefix + start + lead)
         self._say(start + lead + outline(item.record, room), *levels[:1])
+        if warning := earlier_warning(item.record):
+            self._say(f"{moment(item.record.window.end)}  {warning}")
 
     def _show_ambient(self, item: Published) -> None:
         """Only when its figures have changed."""

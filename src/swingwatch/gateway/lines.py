@@ -3,6 +3,7 @@
 from datetime import UTC, datetime
 
 from swingwatch.arrays import UNIX_TIMES_S
+from swingwatch.events.sightings import GRAVITY
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.record import REFUSALS, Mode, Notice, Record, Withheld, gravest_first
 from swingwatch.swing import same_swing
@@ -47,7 +48,25 @@ def describe(record: Record | Overdue) -> str:
 def _missed_run(record: Record) -> str | None:
     if record.missed_from is None:
         return None
-    return f"all missed since {datetime.fromtimestamp(record.missed_from, UTC):%Y-%m-%d %H:%M:%SZ}"
+    return f"all missed since {_dated(record.missed_from)}"
+
+
+def _dated(end: int) -> str:
+    return f"{datetime.fromtimestamp(end, UTC):%Y-%m-%d %H:%M:%SZ}"
+
+
+def earlier_warning(record: Record) -> str | None:
+    """Only the gravest, so that liars cannot fill the screen."""
+    warnings = [each for each in record.earlier_swings if each.kind != "oscillating"]
+    if record.version > 1 or not warnings:
+        return None
+    swing = max(warnings, key=lambda each: (GRAVITY[each.kind], each.amplitude_mhz))
+    figures = f"{swing.frequency_hz:.2f} Hz {swing.kind.replace('_', ' ')}"
+    more = f" (+{len(warnings) - 1})" * (len(warnings) > 1)
+    return (
+        f"earlier, by area {swing.area} alone: {figures}, {swing.amplitude_mhz:.1f} mHz,"
+        f" from {_dated(swing.first_end)}{more}"
+    )
 
 
 def outline(record: Record, columns: int) -> str:

@@ -19,6 +19,7 @@ from swingwatch.protocol.messages import (
     FromArea,
     HandedOver,
     Health,
+    Receipt,
     Reply,
     Reported,
     Subject,
@@ -27,6 +28,7 @@ from swingwatch.protocol.messages import (
     WindowClosed,
     has_swing,
 )
+from swingwatch.protocol.owed import Owed
 from swingwatch.protocol.timing import BEHIND_S, latest_end
 
 FIRST_LOOK_S = 1 / RATE_HZ - 0.006  # before the end: just after the window's last frame is due
@@ -83,6 +85,7 @@ class Area:
         self._windows: dict[Subject, Respondent] = {}
         self._asked: dict[Subject, Fitted | None] = {}
         self._with_swings: deque[tuple[int, bool, bytes]] = deque(maxlen=MAX_KEPT_REPORTS)
+        self._owed = Owed()
         self._newest_epoch = 0
         self._kept_offset_s: float | None = None  # confirmed time, less the monotonic clock
         self._awaited_samples_until_s = self._glanced_at_s = 0.0
@@ -129,6 +132,9 @@ class Area:
                 return None
             self._newest_epoch = 0  # the link is new, and a recovered ledger's epoch may be lower
             return HandedOver([kept for kept in self._with_swings if kept[0] >= since_s])
+        if isinstance(message, Receipt):
+            self._owed.settle(message)
+            return None
         if message.epoch < self._newest_epoch:
             return None
         self._newest_epoch = message.epoch
@@ -160,6 +166,9 @@ class Area:
         self._keep(end, True, report)
         for late_end, late_report in late_reports:
             self._keep(late_end, False, late_report)
+        old_swing = self._owed.offer(now_s)
+        for _, closed in messages:
+            closed.owed_since, closed.old_swing = self._owed.since(), old_swing
         is_timely = newest_s is not None and newest_s <= now_s + EARLY_S
         self._timely_reports, self._glanced_at_s = messages if is_timely else [], now_s
         return [*messages]
@@ -168,6 +177,7 @@ class Area:
         """No coordinator may have got it, and a swing must reach the record all the same."""
         if has_swing(report):
             self._with_swings.append((end, is_first, report[: REPORT.itemsize]))
+            self._owed.add(*self._with_swings[-1])
 
     def _stopwatch(self, so_far_s: float) -> Callable[[], float]:
         from_s = self._read_wall_s() - so_far_s

@@ -6,7 +6,7 @@ from math import inf
 from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.attempt import Attempt
-from swingwatch.protocol.messages import Ask, Reported, Subject
+from swingwatch.protocol.messages import Ask, Receipt, Reported, Subject
 from swingwatch.protocol.ready import AppendRecords, LedgerAnswer, LedgerRequest, ReadRecent
 from swingwatch.protocol.revisions import Refits, Revisions, lacked_votes
 from swingwatch.protocol.roster import Roster
@@ -139,6 +139,9 @@ class Background:
     def late_swings(self, now_s: float) -> list[Record]:
         return self._revisions.with_late_swings(now_s) if self._revisions else []
 
+    def receipts(self, end: int) -> list[tuple[int, Receipt]]:
+        return self._roster.receipts.take(end, self._revisions.written) if self._revisions else []
+
     def last_safe_end(self, first_end: int, now_s: float) -> float:
         """A later record would put a window beyond revision that is still owed one."""
         if self._revisions is None:  # the first record is what lets it read them
@@ -150,6 +153,7 @@ class Background:
         if isinstance(request, AppendRecords):
             self._remember(request)
             self._may_read_old = True
+            self._roster.receipts.published(request.records if answer else [])
         if isinstance(request, ReadRecent) and request.is_old:
             self._may_read_old = isinstance(answer, list)
             if self._revisions and isinstance(answer, list):

@@ -25,7 +25,8 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
    once if more than f areas are short of processor time, it publishes what the votes certify.
 9. On each new link, an area hands over its recent reports of swings. They go into the records of
    an outage, or into revisions. If it is too late to revise, the areas get time to link first.
-   Standbys pass on the swings of areas that the leader does not hear.
+   Standbys pass on the swings of areas that the leader does not hear. A swing that misses all of
+   this goes into a later window's record (`owed.py`).
 10. It does not lead until its time is confirmed (`clock.py`). If that time steps, it is STARTING
    again from any state, as all its waits were by the old time.
 """
@@ -324,6 +325,7 @@ class Coordinator:
             late = term.background.late_swings(now_s) if is_behind else []
             late += term.background.take_beside(late, now_s)
             term.weights = attempt.weights
+            attempt.record.earlier_swings = self._roster.receipts.to_carry(term.end)
             self._append(term, [attempt.record, *late], attempt.reputation, now_s)
             return inf
         if run := self._missed.run(term.end, now_s):
@@ -450,6 +452,8 @@ class Coordinator:
             ]
         if is_due:
             roster.heard.forget_old(self._peers.last_window_end or 0, now_s)
+        if is_due and self._term:
+            self._ready.to_areas += self._term.background.receipts(latest_end(now_s))
 
     def _are_samples_ahead(self, now_s: float) -> bool:
         self._area_clocks = self._roster.clocks()

@@ -116,6 +116,17 @@ class Heard:
         window = self._of(record)
         return window.first.keys() & record.silent, len(window.late)
 
+    def told_by(
+        self, record: Record, counted: tuple[set[int], int], areas: set[int]
+    ) -> list[tuple[int, bool]]:
+        """Which of these areas' reports have their swings in the record, and whether each is its
+        area's first. `counted` is what `uncounted` gave before the record's notices were listed."""
+        window = self._of(record)
+        if firsts := window.first.keys() & areas:
+            firsts -= set(record.silent) - counted[0]
+        lates = areas.intersection(islice(window.late, counted[1]))
+        return [(area, True) for area in firsts] + [(area, False) for area in lates]
+
     def without_votes(self, record: Record) -> list[Voteless]:
         """The silent areas whose late reports need no solve. The others' votes await a refit."""
         areas = sorted(self.uncounted(record)[0])

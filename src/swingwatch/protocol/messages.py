@@ -10,10 +10,12 @@ from msgspec import Meta, Struct
 
 from swingwatch.estimator.report import REPORT
 from swingwatch.phasor.delivery import Delivery
-from swingwatch.record import Series
+from swingwatch.record import NoticeKind, Series
 
 Count = Annotated[int, Meta(ge=0, le=10**6)]
 Time = Annotated[float, Meta(ge=0, le=1e11)]
+End = Annotated[int, Meta(ge=0, le=10**11)]
+Figure = Annotated[float, Meta(ge=0, le=1e6)]
 MAX_PROBLEMS, MAX_PROBLEM_CHARS = 8, 200
 MAX_LATE_REPORTS = 6
 MAX_KEPT_REPORTS = 180  # without their flows, these fit in one message
@@ -45,6 +47,18 @@ class Health(Struct, array_like=True):
     streams: Annotated[list[Delivery], Meta(max_length=MAX_STREAMS)] = []  # the worst first
 
 
+class OldSwing(Struct, array_like=True, frozen=True):
+    """An `EarlierSwing`, as its area tells it."""
+
+    first_end: End
+    last_end: End
+    kind: NoticeKind
+    frequency_hz: Figure
+    amplitude_mhz: Figure
+    amplitude_mw: Figure | None = None
+    amplitude_mvar: Figure | None = None
+
+
 class WindowClosed(Message):
     """An area tells every coordinator this every 2 s, whether or not it has samples."""
 
@@ -58,6 +72,15 @@ class WindowClosed(Message):
     late_reports: Annotated[list[tuple[int, bytes]], Meta(max_length=MAX_LATE_REPORTS)] = []
     is_behind: bool = False  # its machine was too busy for it to do all its work in time
     kept_s: Time | None = None  # the last confirmed time that it was told, run on since
+    owed_since: int | None = None  # the first end of its reports of swings that have no `Receipt`
+    old_swing: OldSwing | None = None  # one that got none in time
+
+
+class Receipt(Message):
+    """The ledger has these swings. Only an area that asks gets one, as 0.5.0 cannot read it."""
+
+    reports: list[tuple[int, bool]]  # as in `HandedOver`
+    old_swing: OldSwing | None
 
 
 class HandedOver(Message):
@@ -144,5 +167,5 @@ def has_swing(report: bytes) -> bool:
 
 
 FromArea = WindowClosed | HandedOver | Reported | Reply
-ToArea = Ask | Target | ClusterTime
+ToArea = Ask | Target | ClusterTime | Receipt
 FromPeer = Beat | Checkpoint | Relay | Relayed | PassedOn

@@ -158,6 +158,16 @@ class Revisions:
                 unwritten += window.unwritten is not None
         return [window.unwritten for window in windows if window.unwritten]
 
+    def written(self, since: Mapping[int, int]) -> dict[int, list[tuple[int, bool]]]:
+        """Each of these areas' reports, from the end that it has here, that the ledger has."""
+        found: dict[int, list[tuple[int, bool]]] = {}
+        for end, window in self._windows.items():
+            if areas := {area for area, first_end in since.items() if first_end <= end}:
+                counted = (set(), 0) if window.unwritten else window.counted
+                for area, is_first in self._roster.heard.told_by(window.standing, counted, areas):
+                    found.setdefault(area, []).append((end, is_first))
+        return found
+
     def oldest_due_end(self, now_s: float) -> int | None:
         """Of the recent windows whose late reports have not been looked at, or not been written."""
         windows = sorted(each for each in self._windows.items() if not self._is_old(each[0]))
@@ -223,6 +233,7 @@ class Revisions:
         self, old: Record, estimate: Record, refits: Mapping[int, bytes] | None = None
     ) -> Record | None:
         new = replace(estimate, version=old.version + 1, notices=old.notices)
+        new.earlier_swings = old.earlier_swings
         added = self._roster.heard.notices(new, self._roster.lines, refits)
         new.notices = old.notices + added
         if new.reason == "quiet" and new.notices:

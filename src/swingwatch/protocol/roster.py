@@ -10,6 +10,7 @@ from swingwatch.estimator.certify.sources import Lines
 from swingwatch.protocol.clock import MAX_LINK_DELAY_S, AreaClocks, Ratchet
 from swingwatch.protocol.heard import Heard
 from swingwatch.protocol.messages import ClusterTime, HandedOver, Health, PassedOn, WindowClosed
+from swingwatch.protocol.owed import Receipts
 from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.status import AreaStatus
 from swingwatch.protocol.timing import EARLY_S, REVISABLE_S, Pace, latest_end
@@ -64,7 +65,7 @@ class Roster:
         self.ids, self.hostile_budget, self._pace = ids, hostile_budget, pace
         self.lines: Lines = {}
         self.linked: dict[int, LinkedArea] = {}
-        self.heard = Heard()
+        self.heard, self.receipts = Heard(), Receipts()
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
         self._windows: dict[int, Reports] = {}
         self._heard_at_s: OrderedDict[int, float] = OrderedDict()  # the oldest first
@@ -125,6 +126,7 @@ class Roster:
         presence.health, newest_s = said.health, said.newest_sample_s
         presence.newest_sample_s = inf if newest_s is None else newest_s
         presence.spoke_at_s = steady_s
+        self.receipts.heard(area, said)
         presence.wall.add(said.wall_s - steady_s)
         self._note_samples(presence, None if newest_s is None else newest_s - steady_s)
         presence.kept_offset_s = None if said.kept_s is None else said.kept_s - steady_s

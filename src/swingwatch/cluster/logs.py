@@ -2,14 +2,57 @@
 
 import logging
 import os
+import queue
+import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
 LOG_BYTES = 1 << 20
+FORMAT = "%(asctime)s %(levelname)s %(message)s"
+MOST_WAITING = 1000  # lines
+LAST_WORDS_S = 2.0
 
 
 def configure() -> None:
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    logging.basicConfig(level=logging.INFO, format=FORMAT)
+
+
+class SideLog(logging.Handler):
+    """Writes from a thread, so that a disk that hangs holds up nothing else."""
+
+    def __init__(self, descriptor: int) -> None:
+        super().__init__()
+        self._descriptor, self._dropped = descriptor, 0
+        self._lines: queue.Queue[str] = queue.Queue(MOST_WAITING)
+        threading.Thread(target=self._keep_writing, daemon=True).start()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        gap = f"{self._dropped} lines were dropped, as the log was too slow\n" * bool(self._dropped)
+        try:
+            self._lines.put_nowait(f"{gap}{self.format(record)}\n")
+            self._dropped = 0
+        except queue.Full:
+            self._dropped += 1
+        except Exception:
+            self.handleError(record)
+
+    def flush(self) -> None:
+        until_s = time.monotonic() + LAST_WORDS_S
+        while self._lines.unfinished_tasks and time.monotonic() < until_s:
+            time.sleep(0.005)
+
+    def _keep_writing(self) -> None:
+        while True:
+            line = self._lines.get()
+            with suppress(OSError):  # a full disk
+                os.write(self._descriptor, line.encode(errors="backslashreplace"))
+            self._lines.task_done()
+
+
+def write_aside() -> None:
+    """For a node. `logging.shutdown` gives its last lines a moment to reach the disk."""
+    logging.basicConfig(level=logging.INFO, format=FORMAT, handlers=[SideLog(2)], force=True)
 
 
 def log_path(root: Path, name: str) -> Path:

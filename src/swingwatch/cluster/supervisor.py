@@ -253,6 +253,7 @@ def _be_child(parent_pid: int, context: NodeContext, runner: Runner) -> NoReturn
     except BaseException:
         log.exception("%s failed", context.name)
     finally:
+        logging.shutdown()
         os._exit(status)  # never back into the supervisor's own code
 
 
@@ -260,6 +261,7 @@ def _become_node(context: NodeContext) -> None:
     os.setpgid(0, 0)
     linux.name_process(context.name)
     logs.redirect_output(logs.log_path(context.root, context.name))
+    logs.write_aside()
     if not claim(context.root, context.name):
         raise UserError(f"{context.name} is already running")
     if context.node.role == "area":

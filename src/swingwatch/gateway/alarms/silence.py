@@ -8,6 +8,7 @@ import asyncio
 import logging
 import time
 from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -42,6 +43,7 @@ ADOPT_AFTER_S = 20.0  # with records. By then, a gateway that is up has logged i
 AMENDED = ".acknowledged"  # ends the id of an event that an acknowledgement has overtaken
 
 Saved = TypeVar("Saved")
+_writer = ThreadPoolExecutor(1)  # so that a write that was given up cannot overtake a later one
 _decode = msgspec.json.Decoder(AlarmEvent).decode
 
 
@@ -236,10 +238,14 @@ def _read(path: Path, kind: type[Saved]) -> Saved | None:
 
 
 async def _save(path: Path, content: object) -> None:
-    """A failing disk must not hold the alarm back."""
+    """A failing disk must not hold the alarm back. Even `mkdir` waits for one that hangs."""
+
+    def save(encoded: bytes) -> None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        write_durably(path, encoded, OWNER_ONLY)
+
     try:
         async with asyncio.timeout(SAVE_WITHIN_S):
-            path.parent.mkdir(parents=True, exist_ok=True)
-            await asyncio.to_thread(write_durably, path, msgspec.json.encode(content), OWNER_ONLY)
+            await asyncio.wrap_future(_writer.submit(save, msgspec.json.encode(content)))
     except OSError as error:
         log.error("cannot save %s: %r", path, error)

@@ -128,6 +128,14 @@ class Term:
     def attempts(self) -> list[Attempt]:
         return [attempt for attempt in (self.attempt, self.background.attempt) if attempt]
 
+    def has_lost_its_ledger(self, head: Head) -> bool:
+        """Another ledger counts its epochs afresh, and may have given this one to anybody."""
+        own = self.head
+        is_others = head.epoch < own.epoch or (
+            head.epoch == own.epoch and head.leader != own.leader
+        )
+        return is_others or (head.follows_loss and not own.follows_loss)
+
 
 class Coordinator:
     """`steady_s` is a monotonic clock, `wall_s` the machine's own, and `now_s` cluster time."""
@@ -357,8 +365,7 @@ class Coordinator:
                 log.info("leading in epoch %d", answer.epoch)
                 self._term = Term(answer, first_end, Background(self._roster))
             self._go(State.WAITING if self._term else State.STANDBY)
-        knew_of_loss = not self._term or self._term.head.follows_loss
-        if isinstance(answer, Head) and answer.follows_loss and not knew_of_loss:
+        if isinstance(answer, Head) and self._term and self._term.has_lost_its_ledger(answer):
             self._term = None  # all that it remembers is of the lost ledger
             self._go(State.STANDBY)
         if term := self._term:
@@ -376,7 +383,11 @@ class Coordinator:
     def _has_gone_back(self, head: Head, request: LedgerRequest) -> bool:
         """With no mark of a loss, as after a member was resumed from a snapshot of its memory."""
         own = self._term.head if self._term else None
-        is_behind_own = own is not None and (own.follows_loss or head.sequence < own.sequence)
+        is_behind_own = own is not None and (
+            own.follows_loss
+            or head.sequence < own.sequence
+            or (head.last_window_end or 0) < (own.last_window_end or 0)  # another may be longer
+        )
         if head.follows_loss or not (is_behind_own or isinstance(request, Claim)):
             return False  # a plain read may be older than what a peer has said since
         known_end = self._peers.last_window_end or 0

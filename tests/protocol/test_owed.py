@@ -227,3 +227,20 @@ def test_swings_from_a_time_that_was_ahead_take_bounded_room_and_hold_up_no_othe
     area.add(100, True, Participant(fit_of([(0.5, 5, SUSTAINED)])).report)
     assert [each.last_end for each in all_offered(area, 1000)] == [100]
     assert len(area._reports) == MAX_OWED
+
+
+@pytest.mark.slow
+def test_a_swing_while_no_time_could_be_confirmed_is_listed_however_long_that_lasted():
+    cluster = warmed_up(seed=1)
+    for node in (*cluster.coordinators.values(), *cluster.areas.values()):
+        faults.crash(cluster, node, 60)
+    down = [area for number, area in cluster.areas.items() if number != 3]
+    for area in down:
+        area.stamps_error_s = None
+    first = latest_end(cluster.network.now_s) + 80
+    ends = range(first, first + 16, 2)
+    cluster.respondent = lambda area, end: SWINGING if area == 3 and end in ends else QUIET
+    assert run(cluster, 800)[-1].window.end < first
+    for area in down:
+        area.stamps_error_s = 0.0
+    assert ends_carried(run(cluster, 20)) == list(ends)

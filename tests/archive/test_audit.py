@@ -255,6 +255,19 @@ async def test_an_ambient_record_is_recomputed_and_a_false_one_is_refuted(tmp_pa
             forged = replace(mode, damping_pct=mode.damping_pct + more_pct)
             audit = await audit_record(rig.archive, replace(record, modes=[forged]))
             assert not audit.agrees and audit.conclusive == is_refuted
+        for area, ambient in enumerate(live):  # so far, they were as areas of release 0.5.0
+            rig.shipper(area).mark_ambient(window.end, window.end, ESTIMATOR, ambient.traces)
+            await rig.deliver(area)
+        assert any(len(ambient.traces) == 2 for ambient in live)  # it used an older baseline
+        audit = await audit_record(rig.archive, record)
+        assert audit.modes[0].recomputed.damping_pct == pytest.approx(mode.damping_pct, abs=0.01)
+        forged = replace(record, modes=[replace(mode, damping_pct=mode.damping_pct + 1.2)])
+        audit = await audit_record(rig.archive, forged)
+        assert not audit.agrees and audit.conclusive
+        late = pmu.frames(sensors, 300, 360, rig.origin_s, frequency_hz=hz[:, :1800])
+        rig.shipper(2).add(pmu.run_of(sensors, late, "late"))  # the area had fitted without them
+        await rig.deliver(2)
+        assert not (await audit_record(rig.archive, forged)).conclusive
         await rig.lose(100, area=3)
         audit = await audit_record(rig.archive, record)
         assert list(audit.areas_left_out) == [3] and not audit.conclusive

@@ -23,6 +23,7 @@ MAX_BATCH_BYTES: Final = 4 << 20
 MAX_CONTENT_BYTES: Final = 16 << 20
 MAX_EXTENT_MS: Final = 300_000
 MAX_CLAIMS: Final = 1024
+AMBIENT: Final = 0  # as a mark's version, for a vote in the ambient series
 SLOT_MS: Final = 600_000  # batches that start in one slot share a file, and expire together
 
 Millisecond = Annotated[int, Meta(ge=ALL_TIME[0], le=ALL_TIME[1])]
@@ -45,6 +46,14 @@ class BatchName(Struct, frozen=True, array_like=True, gc=False):
         return self.start_ms // SLOT_MS
 
 
+class Traces(Struct, frozen=True, array_like=True):
+    """What an area had of its own trace and of its partner's when it made an ambient fit."""
+
+    newest: int  # the number of the last piece
+    pieces: int
+    sums: tuple[float, ...]  # by which an audit can tell whether it has the same traces
+
+
 class Mark(Struct, frozen=True, array_like=True):
     """The area's report for this window and version used what had arrived by the cutoff."""
 
@@ -55,6 +64,8 @@ class Mark(Struct, frozen=True, array_like=True):
     fit_age_s: int | None = 0  # it repeated the votes of a window this much older; None: no time
     was_quiet: bool = False  # it saw nothing move, and so cast no vote
     fit_ahead_s: float = 0.0  # that fit left out so much of the end of its window
+    # Only if `version` is AMBIENT: those of the fit, after those of any older baseline.
+    traces: tuple[Traces, ...] = ()
 
     @property
     def whole_age_s(self) -> float | None:

@@ -9,10 +9,12 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from swingwatch.archive.batch import (
+    AMBIENT,
     Batch,
     BatchName,
     DamagedBatch,
     Mark,
+    Traces,
     contents_of,
 )
 from swingwatch.archive.limits import Allowance, backlog_ms
@@ -163,6 +165,11 @@ class Shipper:
         self._marks.append(
             Mark(window_end, version, arrival_cutoff_s, estimator, whole_s, was_quiet, ahead_s)
         )
+
+    def mark_ambient(
+        self, end: int, arrival_cutoff_s: float, estimator: int, traces: tuple[Traces, ...]
+    ) -> None:
+        self._marks.append(Mark(end, AMBIENT, arrival_cutoff_s, estimator, traces=traces))
 
     async def run(self, collect: Callable[[], object] = lambda: None) -> None:
         """Ships once a window, calling `collect` first so that the newest frames go along."""

@@ -7,9 +7,10 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from swingwatch.archive.batch import Traces
 from swingwatch.arrays import STEP_S
 from swingwatch.estimator.area.ambient.estimate import AmbientFit, fit_traces
-from swingwatch.estimator.area.ambient.history import History
+from swingwatch.estimator.area.ambient.history import History, trace_sums
 from swingwatch.estimator.area.ambient.trace import PIECE_S, Samples, make_piece, newest_piece
 from swingwatch.estimator.area.ambient.votes import with_phases
 from swingwatch.estimator.model import LocalFit
@@ -40,6 +41,7 @@ class AreaAmbient:
         self._pieces_made = 0
         self._pieces_saved: int | None = None  # as of the last write that left the file whole
         self._fit: AmbientFit | None = None
+        self.traces: tuple[Traces, ...] = ()  # from which that fit was made, for an audit
         self._fitted = 0  # the number of its last piece
 
     def tend(self, now_s: float) -> None:
@@ -56,10 +58,14 @@ class AreaAmbient:
             eras = {(number + self._turn) // PIECES_A_BASELINE for number in (due, self._fitted)}
             baseline = self._fit.baseline if self._fit and len(eras) == 1 else None
             self._fit, self._fitted = None, due
+            own, partner = self.own.trace(due), self.partner.trace(due)
             try:
-                self._fit = fit_traces(self.own.trace(due), self.partner.trace(due), baseline)
+                self._fit = fit_traces(own, partner, baseline)
             except Exception:  # whatever a partner sends, it must not cost the area its windows
                 log.exception("the ambient fit failed, so this area casts no vote for now")
+            is_reused = baseline and self._fit and self._fit.baseline is baseline
+            traces = Traces(due, len(self.own.numbers(due)), trace_sums(own, partner))
+            self.traces = (self.traces[0], traces) if is_reused else (traces,)
 
     def fit(self, end: int) -> tuple[LocalFit, int] | None:
         """The newest fit and its span, unless it is too old to speak for `end`."""

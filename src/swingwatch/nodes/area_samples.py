@@ -206,7 +206,10 @@ class AreaSamples:
     def _fit_ambient(self, end: int) -> Fitted | None:
         if not is_measuring(self._buffer.samples, end):
             return None
-        fit, span_s = self.ambient.fit(end) or (LocalFit("too_uncertain"), WINDOW_S)
+        found = self.ambient.fit(end)
+        traces = self.ambient.traces if found else ()
+        self.shipper.mark_ambient(end, self._collected_at_s, ESTIMATOR, traces)
+        fit, span_s = found or (LocalFit("too_uncertain"), WINDOW_S)
         return Fitted(self._respondent(fit), span_s)
 
     def newest_s(self) -> float | None:

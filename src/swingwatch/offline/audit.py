@@ -13,25 +13,18 @@ from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans, UnknownArea
 from swingwatch.archive.reader import in_time_order, memory_bytes
 from swingwatch.arrays import LEAD_S, WINDOW_S, Floats
-from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.estimator.turns import OLDEST_FIT_S, replay
-from swingwatch.offline.audit_traces import (
-    AREA_BYTES,
-    Unrepeatable,
-    ambient_participants,
-    stored_history,
-)
+from swingwatch.offline.audit_traces import AREA_BYTES, MARK_S, AmbientAudit, Unrepeatable
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.record import SAME_MODE_HZ, Mode, Record
 
 AREAS_AT_ONCE = 8
-MARK_S = 0.002  # a mark is filed at the window's end, just outside the window
 RELEASES_APART = 3  # tolerances: one for the error of each release, and one for liars
 
 
@@ -76,35 +69,40 @@ async def audit_record(
     estimators: dict[int, int] = {}
     left_out: dict[int, str] = {}
     turns = asyncio.Semaphore(AREAS_AT_ONCE)
+    ambient, inexact = AmbientAudit(archive, record), set[int]()
 
-    histories: dict[int, History] = {}
+    async def read_mark(area: int) -> None:
+        async with turns:
+            await ambient.read_mark(area)
 
     async def repeat(area: int) -> None:
         async with turns:
             try:
                 if record.series == "ambient":
-                    histories[area] = await stored_history(archive, area, record.window)
+                    await ambient.read_history(area)
                 else:
                     respondents[area], estimators[area] = await _participant(archive, area, record)
             except Unrepeatable as error:
                 left_out[area] = str(error)
             on_area()
 
+    if record.series == "ambient":
+        await asyncio.gather(*map(read_mark, used))
     await asyncio.gather(*map(repeat, areas_replayed(record, without)))
     if record.series == "ambient":
-        respondents = ambient_participants(histories, used, record)
+        respondents, inexact = ambient.participants(used)
+        estimators = {a: mark.estimator for a, mark in ambient.marks.items() if a in respondents}
     roster = sorted([*respondents, *(area for area in record.silent if area not in without)])
     verdict = solve_in_process(
         record.series, roster, record.hostile_budget, dict(sorted(respondents.items()))
     )
     modes = [compare(mode, verdict) for mode in record.modes]
     matched = [mode.recomputed for mode in modes if mode.certified]
-    refitted = sum(estimator != ESTIMATOR for estimator in estimators.values())
+    refitted = {area for area, estimator in estimators.items() if estimator != ESTIMATOR}
     changed = len(areas_used(record)) - len(respondents)
     # Another fit can explain a small difference, and not a match.
     if not all(mode.agrees for mode in modes) and not any(map(_is_far_off, modes)):
-        # Areas do not store which pieces of the traces they had, or their ambient estimator.
-        changed += len(respondents) if record.series == "ambient" else refitted
+        changed += len(refitted | inexact)
     return Audit(
         window_end=record.window.end,
         version=record.version,
@@ -114,7 +112,7 @@ async def audit_record(
         unpublished=[mode for mode in map(_plain, verdict.modes) if mode not in matched],
         areas_replayed=len(respondents),
         areas_left_out=dict(sorted(left_out.items())),
-        areas_of_another_release=refitted,
+        areas_of_another_release=len(refitted),
         conclusive=changed <= record.hostile_budget,
     )
 

@@ -72,5 +72,11 @@ class History:
             return np.where(held[:, None], slots["piece"].astype(np.float64), np.nan)
 
 
+def trace_sums(*traces: Floats) -> tuple[float, ...]:
+    """How much is known of each, and its size. Unlike a checksum, they hardly feel rounding."""
+    known = [trace[np.isfinite(trace)] for trace in traces]
+    return tuple(float(value) for own in known for value in (len(own), np.abs(own).sum()))
+
+
 def _check(slot: bytes) -> int:
     return crc32(slot[:-4])

@@ -6,13 +6,13 @@
 
 **Cause.** PMUs do not send a frame again, and nothing else receives the area's streams. What an area had read stayed in its memory until the window's rounds were over. If one of two streams was late, the other's frames stayed there for 2 s more.
 
-**Fix, in part.** Frames are no longer held back for a stream that is over 0.8 s behind. Those that are not shipped within 50 ms are written to the area's `unshipped` file, from a thread and without a sync (`nodes/area_unshipped.py`). The next process stores them. It does not acknowledge their time, as more may have been read.
+**Fix, in part.** Frames are no longer held back for a stream that is over 0.8 s behind. Those that are not shipped within 50 ms are written to the area's `unshipped` file, from a thread and without a sync (`nodes/area_unshipped.py`). The next process stores them. It does not acknowledge their time, as more may have been read. [ST37](bug-st37-unshipped-file-lacks-frames.md) added the frames that wait for a slower stream or for a link.
 
-**Open.** These are still lost, and their time is not acknowledged ([ST40](bug-st40-late-stream-acknowledges-lost-frames.md)):
+**Open, and no whole fix is possible.** These are still lost, and their time is not acknowledged ([ST40](bug-st40-late-stream-acknowledges-lost-frames.md)):
 
-- What is sent while nothing listens. C37.118 has no command that asks for past frames. A process that listened on the area's behalf would cover a restart of the area, but not its own or the machine's. That is a choice: it would add a process and a hop to every stream. Only a second receiver on another machine would cover all of them.
-- What waits in the sockets, which an area reads about once a window. Reading every frame as it comes would wake it 30 times a second.
-- What was read in the last 50 ms, or is packed and has reached neither a store nor the spool.
+- What is sent while nothing listens. C37.118 has no command that asks for past frames. A process that listened on the area's behalf would cover a restart of the area, but not its own or the machine's. That is a choice: it would add a process and a hop to every stream. Only a second receiver on another machine would cover all of them, and the PMU would have to be set up to send to it. In six kills of a live area, this part was 2.2 to 2.5 s.
+- What waits in the sockets, which an area reads about once a window. In the same kills, this part was 0.6 to 2.0 s. Reading every 0.1 s was tried, with 30 PMUs on a busy machine. It cut this part to 0.2 s, but took the area from 15.5 to 47 ms of CPU time in each window, and left the gap. So it was not kept.
+- What was read in the last 50 ms, or was handed to a link that never delivered it.
 
 **Test.** `tests/archive/test_unshipped.py`, and the last in `tests/archive/test_late_streams.py`. `test_ad59_*` in `tests/known/test_admitted_up.py` shows what is open.
 

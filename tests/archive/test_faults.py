@@ -1,5 +1,6 @@
 """Stores that die, lose their disks, go back in time or rot."""
 
+import asyncio
 import os
 import random
 import shutil
@@ -276,3 +277,31 @@ async def test_stores_whose_folders_link_to_other_disks_survive_the_loss_of_one(
     rig.start()
     await rig.settled()
     assert await rig.replayed(0, 4) == rig.frames(0, 4)
+
+
+async def test_stores_that_restart_together_do_not_hide_a_range_that_the_last_one_missed(
+    rig, impatient, monkeypatch
+):
+    """To the stores that run, this looks the same as AD54's case, in which nothing was missed."""
+    rig.start()
+    await rig.settled()
+    down, *restarted = rig.homes()
+    await rig.store_three_copies(0, 4)
+    await rig.stop(*restarted)
+    for name in restarted:
+        shutil.copytree(rig.context(name).data_dir, rig.root / f"copy-of-{name}")
+    rig.start(*restarted)
+    await rig.settled()
+    cut_off = rig.stores[rig.spare()].disk.promises
+    await eventually(lambda: cut_off.within(0, (0, 1 << 50)))
+    monkeypatch.setattr(cut_off, "_merge", lambda *_: None)
+    await rig.store(4, 8)
+    await rig.stop("area-0", down, *restarted)
+    for name in restarted:
+        shutil.rmtree(rig.context(name).data_dir)
+        (rig.root / f"copy-of-{name}").rename(rig.context(name).data_dir)
+    rig.start(*restarted)
+    await asyncio.sleep(0.5)
+    with pytest.raises(UncertainRanges) as raised:
+        await rig.ranges()
+    assert rig.relative(raised.value.ranges[0]) == (0, 4)

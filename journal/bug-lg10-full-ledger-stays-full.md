@@ -11,8 +11,13 @@ It lets them go on as soon as one segment is sealed, and the reserve holds the n
 
 **Tried first.** Sealing for 30 s between two compactions shortened the wait to 43 s at a sixteenth of the default quota. That stays, as it empties the ledger sooner.
 
-**Test.** `test_a_full_ledger_takes_records_as_soon_as_one_segment_is_sealed` in `tests/ledger/test_sealing.py`. No compaction or defragmentation is allowed in it. `tests/known/test_large_quota.py` allows 10 s at a quota of 128 MiB.
+**Why it then failed on a busy machine.** The failure in CI left no trace, and ten runs, most under load, all passed. But the traces and the code showed three ways to lose the 10 s, and each is now closed.
 
-**Cost.** etcd's database may be a quarter larger than `quota_mib`. A writer that uses up the reserve before the first compaction waits as before.
+- A round of upkeep that began before the ledger was full did not notice that later. After its first segment it tried to write the catalogue, which cost 5 s in two runs. It now asks again after each segment.
+- A compaction that began before the ledger was full held up sealing until it ended. One segment is now sealed beside it.
+- Sealing is seen to fail only after 20 s, in which a fast writer can use up the reserve. Writes now also stop once they have gone a sixteenth of the quota beyond it, or beyond where they last resumed.
 
-**Still open.** The first test of this bug, with a quota of 128 MiB and a limit of 10 s, passes on idle cores. It failed in a run of CI on a busy machine, and the cause was not traced. A writer that uses up the reserve is the likely one. The test keeps its limit in `tests/known/test_large_quota.py`, and is expected to fail at times.
+**Test.** `test_a_full_ledger_takes_records_as_soon_as_one_segment_is_sealed` in `tests/ledger/test_sealing.py`, and `tests/ledger/test_full_quota.py`. That file has a case for a step that never ends, of either kind, and the first test of this bug, with its limit of 10 s.
+In six runs on three overloaded cores, writes were allowed again within 2 s of the stores' start.
+
+**Cost.** etcd's database may be a quarter larger than `quota_mib`. A writer that uses up the reserve after the stores have returned waits for the first compaction. Each keeper asks its etcd for its status once more each second.

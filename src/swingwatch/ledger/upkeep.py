@@ -44,6 +44,8 @@ class Upkeep:
         self._quota_bytes = context.config.ledger.quota_mib << 20
         self._roomy_bytes = hard_quota_bytes(context.config.ledger) - self._quota_bytes * ROOM
         self._compacted_at, self._cannot_seal = 0, False
+        self._resumed_at_bytes = self._quota_bytes
+        self._is_tidying, self._sealing = False, asyncio.Lock()
         self.is_defragmenting, self.problem = False, ""
 
     async def run(self) -> None:
@@ -56,12 +58,25 @@ class Upkeep:
         nothing can be sealed, and what is left lets them go on as soon as something can."""
         while True:
             await asyncio.sleep(ROUND_S)
-            status = await status_of(self._etcd, self._node) if self._cannot_seal else None
-            is_open = status and status.is_leader and not status.is_full
-            if status and is_open and status.db_size_in_use > self._quota_bytes:
-                log.warning("the ledger is full, and takes no records until the stores return")
-                with suppress(Unavailable):
-                    await refuse_writes(self._etcd, self._node, status)
+            status = await status_of(self._etcd, self._node)
+            if status is None:
+                continue
+            if status.db_size_in_use <= self._quota_bytes:
+                self._resumed_at_bytes = self._quota_bytes
+            elif status.is_leader and not status.is_full:
+                await self._stop_writes_in_time(status)
+            elif status.is_leader and self._is_tidying:  # which can take minutes
+                with suppress(Exception):  # the next round meets it too, and reports it
+                    if await self._may_take_writes() and await self._seal_in_turn(is_urgent=True):
+                        await self._disarm_if_roomy()
+
+    async def _stop_writes_in_time(self, status: Status) -> None:
+        """A fast writer would use up the reserve before sealing is seen to fail."""
+        has_outrun = status.db_size_in_use > self._resumed_at_bytes + self._quota_bytes * ROOM
+        if self._cannot_seal or has_outrun:
+            log.warning("the ledger is full, and takes no records until the stores return")
+            with suppress(Unavailable):
+                await refuse_writes(self._etcd, self._node, status)
 
     async def _keep_small(self) -> None:
         while True:
@@ -91,10 +106,7 @@ class Upkeep:
         if status.header.revision >= due_revision and not (
             is_full and must_seal and self._cannot_seal
         ):
-            await self._compact(status.header.revision)
-            if not is_full:
-                await self._ledger.events.trim()
-                await mend_sums(self._etcd, SLOW_TIMEOUT_S)
+            await self._tidy(status)
         if is_full and not must_seal:
             is_full = not await self._disarm_if_roomy()
         stop_s = time.monotonic() + SEALING_S
@@ -102,17 +114,35 @@ class Upkeep:
             try:
                 if not is_full:
                     await self.catalogue()
-                sealed_bytes = await self.seal(is_urgent=is_urgent) if excess_bytes > 0 else 0
+                sealed_bytes = await self._seal_in_turn(is_urgent) if excess_bytes > 0 else 0
             except Exception:
                 self._cannot_seal = True
                 raise
             self._cannot_seal = False
+            # It may have filled up while this waited for the stores.
+            is_full = (await status_of(self._etcd, self._node) or status).is_full
             is_full = is_full and not await self._disarm_if_roomy()
             if not sealed_bytes:
                 return
             excess_bytes, self._compacted_at = excess_bytes - sealed_bytes, 0
             if time.monotonic() > stop_s:
                 return
+
+    async def _tidy(self, status: Status) -> None:
+        self._is_tidying = True
+        try:
+            await self._compact(status.header.revision)
+            if not status.is_full:
+                await self._ledger.events.trim()
+                await mend_sums(self._etcd, SLOW_TIMEOUT_S)
+        finally:
+            self._is_tidying = False
+
+    async def _seal_in_turn(self, is_urgent: bool) -> int:
+        async with self._sealing:
+            sealed_bytes = await self.seal(is_urgent=is_urgent)
+        self._cannot_seal = False
+        return sealed_bytes
 
     async def seal(self, *, is_urgent: bool = False) -> int:
         """Moves the oldest bodies to the stores, and gives their size. It puts no key, so it works
@@ -189,11 +219,16 @@ class Upkeep:
         statuses = await asyncio.gather(*(status_of(self._etcd, n) for n in self._etcd.members))
         return [status for status in statuses if status]
 
-    async def _disarm_if_roomy(self) -> bool:
+    async def _may_take_writes(self) -> bool:
         if sum(not each.is_learner for each in await list_members(self._etcd, self._node)) < 2:
             return False  # a record would be on one disk
-        if any(status.db_size > self._roomy_bytes for status in await self._statuses()):
+        return all(status.db_size <= self._roomy_bytes for status in await self._statuses())
+
+    async def _disarm_if_roomy(self) -> bool:
+        if not await self._may_take_writes():
             return False
+        if status := await status_of(self._etcd, self._node):
+            self._resumed_at_bytes = max(status.db_size_in_use, self._quota_bytes)
         await allow_writes(self._etcd, self._node)
         log.info("etcd has room and a second voter, and takes writes again")
         return True

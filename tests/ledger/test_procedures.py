@@ -1,5 +1,6 @@
 """The manual's steps for the ledger, with the product's own commands."""
 
+import errno
 import resource
 import shutil
 import time
@@ -8,6 +9,8 @@ from signal import SIGKILL
 
 import pytest
 from support.site import fetch, within
+
+from swingwatch.cluster.preflight import claim_folder
 
 pytestmark = pytest.mark.slow
 
@@ -77,3 +80,13 @@ def test_a_machine_can_be_restarted_while_another_is_gone(site):
         time.sleep(3)
         site.restart(machine)
         assert within(45, lambda: "The ledger has a quorum" in site.ledger("status")[1])
+
+
+def test_a_machine_starts_on_a_data_volume_that_is_read_only(tmp_path, monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    (tmp_path / "data").mkdir(mode=0o700)
+    monkeypatch.setattr("pathlib.Path.chmod", refuse)
+    claim_folder(tmp_path)
+    assert (tmp_path / "run" / "supervisor.lock").exists()

@@ -34,7 +34,8 @@ def claim_folder(root: Path, supervisor: str = "supervisor") -> None:
         root.mkdir(parents=True, exist_ok=True)
         root.chmod(stat.S_IRWXU)
     for path in (root / name for name in PRIVATE_FOLDERS):
-        if path.is_dir():
+        # A volume may be read-only, and its keeper must still tell the others what it holds.
+        if path.is_dir() and stat.S_IMODE(path.stat().st_mode) != stat.S_IRWXU:
             path.chmod(stat.S_IRWXU)
     if not claim(root, supervisor):
         raise UserError(f"{root} is already in use by process {holder(root, supervisor)}")

@@ -9,9 +9,11 @@
 **Fix.** Those starts count too. After three, the others start without that disk, if one of their logs is as advanced as its own. It is kept, and rejoins once there is room.
 The first version took it for the one bad disk, which lost records ([LG45](bug-lg45-full-disk-and-old-disk.md)).
 
-**Open if the full disk's log is ahead of all the others,** as after a leader's last, uncommitted write. The logs' ends are then the same as when it shares an acknowledged entry with a disk that is now old, so the ledger waits for room.
-Sending its last entries to another member without etcd would end that, and is untried.
+If the full disk's log is ahead of all the others, its last entries may have been acknowledged along with a disk that is now old. The other keepers then [fetch those entries](start-gate.md#borrowed-entries) from its keeper, add them to their own logs, and start.
+On a whole cluster with a read-only volume that was 22 entries ahead, records were current within 10 s of the start (one run).
 
-**Test.** `test_two_sound_members_start_without_one_whose_disk_is_full` in `tests/ledger/test_recovery.py`. `test_co17_*` in `tests/known/test_ledger.py` shows the rest, and is expected to fail.
+**What is left.** The ledger still waits for room if the full disk's log continues no other voter's, or is more than 16 MiB or two log files ahead of them all. That takes a second fault: each of the others must be an old copy, have been away for long, or end in entries that a later leader replaced.
 
-**Cost.** None.
+**Test.** `test_two_sound_members_start_without_*` and `test_two_members_take_over_*` in `tests/ledger/test_recovery.py`, and `tests/ledger/test_lending.py`.
+
+**Cost.** An order and a report have one more field each, which 0.5.0 ignores. Such an answer can take 16 MiB.

@@ -6,11 +6,13 @@
 
 **Cause.** The fix of AD48 makes a quorum of one, and the other members' disks show nothing of that.
 
-**Fix.** The keeper raises etcd's alarm for a full ledger before it lets any client in. Upkeep clears that alarm only once two members vote. After `recover` and `restore` no other log can start by itself, so those do not wait.
+**Fix.** The keeper raises etcd's alarm for a full ledger before it lets any client in. Upkeep clears that alarm only once two members vote. After `recover` and `restore` [no other log can start by itself](start-gate.md#generations), so those do not wait.
 
-**Open for an append that was never acknowledged.** If only the lone voter's log has it, the start commits it, and readers can see it before another member has a copy.
-etcd's other alarm stops reads too, but then no member could rejoin. Having the other keepers note the start on their disks first, so that a later start from one of them marks a loss, is untried.
+The start also commits an append that only the lone voter's log has, and which was never acknowledged. So the keeper first puts a key beside the head. Every read of the head or of a record fetches that key, and only a keeper accepts such an answer.
+The second voter deletes the key once it is promoted, and so does the first one's keeper.
 
-**Test.** `test_a_voter_that_started_alone_acknowledges_nothing_until_another_votes` in `tests/ledger/test_voters.py`. `test_lg33_*` in `tests/known/test_ledger.py` shows the rest, and is expected to fail.
+**Not taken.** etcd's other alarm stops reads too, but then no member could rejoin. A note of the start on the other keepers' disks would only mark the loss of a record that had been served.
 
-**Cost.** After such a start, records wait for one more start of etcd and for the first rejoin. If no other member can rejoin, none is taken.
+**Test.** `test_a_voter_that_started_alone_*` and `test_a_lone_voter_shows_no_record_*` in `tests/ledger/test_voters.py`.
+
+**Cost.** After such a start, appends and reads of records wait for one more start of etcd and for the first rejoin. If no other member can rejoin, they fail, and so does `backup`. A node of 0.5.0 ignores the key.

@@ -13,5 +13,5 @@ and the others start without it only if one of theirs is as advanced. [The proof
 
 **Test.** `test_a_sound_copy_that_cannot_start_is_not_passed_over_for_an_old_one` in `tests/ledger/test_recovery.py`, and `test_a_sound_log_that_cannot_start_*` in `test_gate.py`. On a whole cluster, neither a full XFS volume nor a read-only folder beside an old disk altered a record (one run each).
 
-**Cost.** If the full disk has the most advanced log, the ledger waits for room, even if those entries were never committed. That part of [CO17](bug-co17-full-disk-is-always-chosen.md) is open again.
+**Cost.** If the full disk has the most advanced log, the others must first fetch its last entries ([CO17](bug-co17-full-disk-is-always-chosen.md)).
 A disk that etcd refuses takes one more start of etcd before it reports.

@@ -174,7 +174,7 @@ Suppose that too few logs are left for the first rule, that every member but one
 2. Otherwise `e` was stored on a quorum of the other members. That is at least two disks, of which at most one is bad. The intact one has a log, and M ranks at or above it.
 
 Nothing is lost, so the head gets no mark of a loss. M refuses writes until a second member votes, so that no acknowledged entry is on one disk alone.
-Starting alone does commit the rest of M's log, which nobody was told had failed. That can be read, and is lost with M's disk until another has copied it ([LG33](bug-lg33-lone-voter-is-the-only-copy.md)).
+Starting alone does commit the rest of M's log, which nobody was told had failed. That would be lost with M's disk, so only keepers read the head or a record until then ([LG33](bug-lg33-lone-voter-is-the-only-copy.md)).
 
 ### Disks that etcd cannot start on
 
@@ -185,6 +185,14 @@ After three failed starts, the keeper finds out whether its copy is at fault. It
   M is then the first of all the logs, as step 1 needs. The same holds for a last voter.
 
 If there is no plan, the keeper offers to start again after 3 s, under a new stay. That is an ordinary arrival at the gate, so the first proof holds.
+
+### Borrowed entries
+
+A plan may be lacking only because the log that is ahead cannot start: etcd fails on its disk, or it is the checked copy of a rejoin. A voter at the gate then asks that keeper for the entries after its own last one.
+It gets them only if the other log has that entry, with the same term, has all that follow with sound CRCs, and ends with the borrower as a voter. It gives up its stay, appends them, and comes to the gate again.
+
+The two logs agree up to that entry, so the longer log is a prefix of a leader's, as step 1 needs. Nothing is removed from it, its commit index stays, and it acknowledges nothing, so no entry becomes committed by this.
+A crash in the middle leaves a shorter prefix. Entries are borrowed only within a generation, and never from a disk that is alone or recovering.
 
 ## What the obvious version would have got wrong
 

@@ -252,6 +252,38 @@ async def test_a_sound_copy_that_cannot_start_is_not_passed_over_for_an_old_one(
         assert await ledger.verify_chain() == head
 
 
+@pytest.mark.parametrize("is_of_a_later_term", [False, True])
+async def test_two_members_take_over_the_last_entries_of_a_full_disk_and_start(
+    tmp_path, monkeypatch, is_of_a_later_term
+):
+    """A shares them with a disk that is now old, so they must not be left out."""
+    full = hindrance(tmp_path, monkeypatch)
+    async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
+        leader = await cluster.leader()
+        if leader == C:
+            await cluster.keepers[C].leadership.hand_over("it is about to stop")
+        await append_refusals(ledger, 5)
+        await cluster.stop(C)
+        shutil.copytree(folder := cluster.context(B).data_dir, tmp_path / "old")
+        if is_of_a_later_term:
+            await cluster.stop(A, B)
+            cluster.start(A, B)
+            await complains(cluster, B, "the keeper of")
+            assert await operate(cluster, "lost", C) == 0
+        head = await append_refusals(ledger, 300, batch=150, areas=1000)
+        await cluster.stop(A, B)
+        cluster.wipe(B)
+        (tmp_path / "old").rename(folder)
+        full.touch()
+        cluster.start(A, B, C)
+        await cluster.voting(B, C)
+        assert await ledger.verify_chain() == head
+        head = await append_refusals(ledger, 5)
+        full.unlink()
+        await cluster.voting()
+        assert await ledger.verify_chain() == head
+
+
 async def test_a_removed_member_whose_log_has_grown_rejoins_beside_a_full_disk(
     tmp_path, monkeypatch
 ):

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import signal
 from contextlib import suppress
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -175,7 +176,8 @@ async def test_a_voter_that_started_alone_acknowledges_nothing_until_another_vot
         for _ in range(2):  # also once etcd has been started again
             with pytest.raises(Unavailable):
                 await ledger.append(head, [refusal(5)], b"", timeout_s=3)
-            assert await ledger.verify_chain() == head
+            async with cluster.client(A) as keeper:
+                assert await keeper.verify_chain() == head
             cluster.signal(A, signal.SIGKILL)
             await cluster.voting(A)
     head = await ledger.append(head, [refusal(5)], b"", timeout_s=30)
@@ -267,3 +269,41 @@ async def test_a_start_alone_that_was_cut_short_still_holds_the_writes(
     await cluster.voting(A)
     with pytest.raises(Unavailable):
         await ledger.append(head, [refusal(5)], b"", timeout_s=3)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_lost", [True, False])
+async def test_a_lone_voter_shows_no_record_that_would_be_lost_with_its_disk(
+    cluster, ledger, monkeypatch, is_lost
+):
+    lone = await cluster.leader()
+    away, rejoining = sorted(set(cluster.names) - {lone})
+    await stop_in_a_rejoin(cluster, rejoining, monkeypatch)
+    head = await append_refusals(ledger, 5)
+    await cluster.stop(away)
+    with suppress(Unavailable):
+        await ledger.append(head, [refusal(5)], b"", timeout_s=1)
+    await cluster.stop(lone)
+    (folder := cluster.context(away).data_dir).rename(cluster.root / "unmounted")
+    with monkeypatch.context() as patch:
+        patch.setattr(Keeper, "_may_join", lambda *_: asyncio.sleep(0.1, False))
+        cluster.start(*cluster.names)
+        await cluster.voting(lone)
+        async with cluster.client(lone) as keeper:
+            unacknowledged = await keeper.head()
+        assert unacknowledged.sequence == 6
+        end = refusal(5).window.end
+        for read in (ledger.head, ledger.peek_head, partial(ledger.page, 5)):
+            with pytest.raises(Unavailable, match="started alone"):
+                await read()
+        with pytest.raises(Unavailable, match="started alone"):
+            await ledger.get("window", end)
+        if is_lost:
+            await cluster.stop(*cluster.names)
+    if is_lost:
+        (cluster.root / "unmounted").rename(folder)
+        cluster.wipe(lone)
+        cluster.start(*cluster.names)
+    await cluster.voting()
+    async with cluster.client() as reader:
+        assert await reader.verify_chain() == (head if is_lost else unacknowledged)

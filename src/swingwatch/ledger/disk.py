@@ -155,6 +155,10 @@ class Disk:
     def note_proved(self) -> None:
         write_durably(self._proved, b"")
 
+    def is_proved(self) -> bool:
+        """Half-way through a join, with a copy that may have voted."""
+        return self.is_mid_join() and self._proved.exists()
+
     def begin_copy(self) -> None:
         write_durably(self._joining, b"")
 

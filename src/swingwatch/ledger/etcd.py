@@ -18,7 +18,7 @@ from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import Node, NodeContext
 from swingwatch.ledger.chain import BrokenChain, RecordsLost, Unavailable
 from swingwatch.ledger.connections import Attempt, Connections
-from swingwatch.ledger.keys import NOTHING
+from swingwatch.ledger.keys import ALONE, NOTHING
 
 log = logging.getLogger(__name__)
 
@@ -60,6 +60,9 @@ class Range(Struct):
     kvs: list[Pair] = []
     count: int = 0
 
+    def all_pairs(self) -> list[Pair]:
+        return self.kvs
+
 
 class _Response(Struct):
     response_range: Range = field(default_factory=Range)
@@ -72,6 +75,9 @@ class Outcome(Struct):
 
     def pairs(self, step: int) -> list[Pair]:
         return self.responses[step].response_range.kvs
+
+    def all_pairs(self) -> list[Pair]:
+        return [pair for each in self.responses for pair in each.response_range.kvs]
 
 
 class _Event(Struct):
@@ -123,6 +129,7 @@ class Etcd:
     def __init__(self, context: NodeContext) -> None:
         self.members = context.config.with_role("ledger")
         self._context = context
+        self._is_keeper = any(node.name == context.name for node in self.members)
         self._preferred = self._logged_revision = 0
         self._took_s: dict[str, deque[float]] = defaultdict(lambda: deque([0.0], TIMES_KEPT))
 
@@ -251,7 +258,7 @@ class Etcd:
     async def _current(
         self, path: str, body: Json, reply: type[Answer], timeout_s: float
     ) -> Answer:
-        """Refuses an answer that is older than the last `logged` read."""
+        """Refuses an answer that is older than the last `logged` read, or that may yet be lost."""
         least_revision = self._logged_revision
         answer = await self.ask_any(path, body, reply, timeout_s)
         if answer.header.revision < least_revision:
@@ -259,6 +266,8 @@ class Etcd:
             if await self._has_gone_back(least_revision, timeout_s):
                 self._logged_revision = 0
             raise Unavailable(f"member {answer.header.member_id:x} answered from an old revision")
+        if not self._is_keeper and any(pair.key == ALONE for pair in answer.all_pairs()):
+            raise Unavailable("one member has started alone, and no other has a copy yet")
         return answer
 
     async def _has_gone_back(self, revision: int, timeout_s: float) -> bool:

@@ -58,6 +58,7 @@ class Report(Struct, kw_only=True):
     outlook: Outlook | None = None
     witness_of: list[str] = []  # the members that stopped in order, and left it their logs' digests
     may_resume: bool = False  # in answer to one of those
+    entries: list[bytes] = []  # in answer to a keeper that asks for the end of its log
     instance: str = ""  # random, and new each time that the keeper starts
 
 
@@ -227,6 +228,21 @@ def _most_advanced(logs: Mapping[str, LogEnd], quorum: int) -> list[str]:
     ours = [name for name, log in logs.items() if copies[log.cluster] >= quorum]
     ranked = sorted(ours, key=lambda name: logs[name], reverse=True)
     return ranked[:quorum] + [name for name in ranked[quorum:] if logs[name] == logs[ranked[0]]]
+
+
+def lenders_to(own: Report, reports: Mapping[str, Report]) -> list[str]:
+    """The disks that are ahead of this voter's and cannot start, so that it needs their entries."""
+    if not own.log or own.is_failing or own.left_at:
+        return []
+    ends = {name: r.log if r.is_failing else r.left_at for name, r in sorted(reports.items())}
+    return [
+        name
+        for name, end in ends.items()
+        if end
+        and end > own.log
+        and (end.cluster, end.generation) == (own.log.cluster, own.log.generation)
+        and not (reports[name].is_alone or reports[name].is_recovering)
+    ]
 
 
 def plan_for(name: str, stay: str, reports: Mapping[str, Report]) -> StartPlan | None:

@@ -32,6 +32,7 @@ from swingwatch.ledger.gate import (
     StartPlan,
     decide,
     is_stranded,
+    lenders_to,
     plan_for,
     small_quorums,
 )
@@ -40,10 +41,18 @@ from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.recovery import hold_writes, mark_loss, starts_when_empty
 from swingwatch.ledger.replacement import Replacement
-from swingwatch.ledger.reports import Order, ask_keepers, serve_reports
+from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers, serve_reports
 from swingwatch.ledger.scrub import Scrub
 from swingwatch.ledger.upkeep import Upkeep
-from swingwatch.ledger.wal import commit_whole_log, read_log_end, read_member_id, read_membership
+from swingwatch.ledger.wal import (
+    LogEnd,
+    append_entries,
+    commit_whole_log,
+    read_entries_after,
+    read_log_end,
+    read_member_id,
+    read_membership,
+)
 from swingwatch.ledger.witness import Witness, leave_digest, may_resume, witness_of
 
 log = logging.getLogger(__name__)
@@ -89,7 +98,7 @@ class Keeper:
 
     async def run(self) -> None:
         server = await serve_reports(
-            self.context, self._own_report, self._obey, self._scrub.hurry, self._hear
+            self.context, self._own_report, self._obey, self._scrub.hurry, self._hear, self._lend
         )
         try:
             await self.process.wait_for_ports()
@@ -151,7 +160,7 @@ class Keeper:
         holdings = await asyncio.to_thread(self.disk.holdings)
         self.report = await self._report_at_gate(holdings)
         self._seen_index, self._order = 0, Order()
-        hopeful_at_s = time.monotonic()
+        hopeful_at_s, asked = time.monotonic(), dict[str, str]()
         while True:
             reports = await ask_keepers(self.context, self._expected())
             plan = await self._plan(reports)
@@ -166,6 +175,10 @@ class Keeper:
                 return await self._resume(name, fingerprint)
             elif isinstance(plan, str):
                 self._note_problem(plan)
+                for name in lenders_to(self.report, reports):
+                    if asked.get(name) != reports[name].stay:
+                        asked[name] = reports[name].stay
+                        await self._borrow(name, fingerprint)
             if not isinstance(plan, str) or not self._all_wait(reports):
                 hopeful_at_s = time.monotonic()
             elif self.report.is_failing and time.monotonic() - hopeful_at_s > RETRY_S:
@@ -225,6 +238,25 @@ class Keeper:
         log.info("%s: %s confirms that this disk is as it was left", self.node.name, witness)
         self.report = Report(phase="running")
         self.start_in_place()
+
+    async def _borrow(self, lender: str, fingerprint: object) -> None:
+        """Once this log has that one's last entries, the others can start without that disk."""
+        assert self.report.log and self.report.membership
+        order = Order(entries_after=(self.report.log, self.report.membership.own_id))
+        answer = await ask_keeper(self.context, self.context.config.named(lender), order)
+        if answer and answer.entries and self.disk.fingerprint() == fingerprint:
+            self.report = Report()  # no plan may count on its stay any more
+            append_entries(self.disk.etcd, answer.entries)
+            raise Unavailable(f"took over the last {len(answer.entries)} entries of {lender}")
+
+    def _lend(self, end: LogEnd, member_id: int) -> list[bytes]:
+        """Not to a member that those entries remove, as it could never start on them."""
+        is_sound = self.report.log if self.report.is_failing else self.disk.is_proved()
+        with suppress(OSError, IndexError):
+            if self.report.phase == "waiting" and is_sound:
+                voters = read_membership(self.disk.etcd).voters[-1].ids
+                return read_entries_after(self.disk.etcd, end) if member_id in voters else []
+        return []
 
     def _all_wait(self, reports: Mapping[str, Report]) -> bool:
         return [each.phase for each in reports.values()] == ["waiting"] * len(self._expected())
@@ -440,6 +472,7 @@ class Keeper:
     async def _note_company(self) -> None:
         with suppress(Unavailable, OSError):
             if sum(not m.is_learner for m in await members.list_members(self.etcd, self.node)) > 1:
+                await members.allow_reads(self.etcd, self.node)
                 self.disk.alone.unlink()
 
     async def _can_be_spared(self) -> bool:

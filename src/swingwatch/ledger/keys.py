@@ -6,6 +6,7 @@ from swingwatch.record import Series
 HEADS = b"1/head/"
 LEADER = HEADS + b"leader"  # the epoch is the number of times that this key was put
 HEAD = HEADS + b"value"
+ALONE = HEADS + b"alone"  # while the newest records may be on a lone voter's disk only
 HASH = b"1/hash"  # sorts just before HEADS, so one read gives both
 RECORDS = b"1/record/"
 SEGMENTS = b"1/segment/"

@@ -110,6 +110,11 @@ async def allow_writes(etcd: Etcd, node: Node) -> None:
             await etcd.ask(node, ALARM, request, Json)
 
 
+async def allow_reads(etcd: Etcd, node: Node) -> None:
+    """After a start alone, once a second disk has every record."""
+    await etcd.ask(node, "kv/deleterange", {"key": keys.ALONE}, Json)
+
+
 async def leading_member(context: NodeContext) -> str | None:
     async with Etcd(context) as etcd:
         statuses = await asyncio.gather(*(status_of(etcd, node) for node in etcd.members))
@@ -176,4 +181,4 @@ async def promote(etcd: Etcd, sponsor: Node, node: Node, member_id: int) -> None
     if not any(m.id == member_id and not m.is_learner for m in await list_members(etcd, sponsor)):
         await etcd.ask(sponsor, "cluster/member/promote", {"ID": str(member_id)}, _Members)
     # etcd saves the fact that an entry is committed only along with a later one.
-    await etcd.ask(node, "kv/deleterange", {"key": keys.NOTHING}, Json)
+    await allow_reads(etcd, node)

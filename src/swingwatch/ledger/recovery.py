@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import STEP_S
 from swingwatch.config import NodeContext
-from swingwatch.ledger import members
+from swingwatch.ledger import keys, members
 from swingwatch.ledger.chain import BrokenChain, Unavailable
-from swingwatch.ledger.etcd import Etcd, Json
+from swingwatch.ledger.etcd import Etcd, Json, put
 from swingwatch.ledger.process import EtcdProcess, hard_quota_bytes, joining_flags, peer_url
 from swingwatch.ledger.scrub import Copy
 from swingwatch.ledger.stored import head_writes
@@ -80,12 +80,14 @@ def _run_as_only_voter(
 
 
 async def hold_writes(context: NodeContext, binary: Path, folder: Path) -> None:
-    """So that a lone voter acknowledges no record. Upkeep ends that once another member votes."""
+    """So that a lone voter acknowledges no record, and shows none, until another member votes."""
     term = _log_end(folder).term + UNHEARD_TERMS
     async with _run_as_only_voter(context, binary, folder, term) as etcd:
         [node] = etcd.members
         if (status := await members.status_of(etcd, node)) is None:
             raise Unavailable(f"etcd does not answer on {folder}")
+        await members.allow_writes(etcd, node)
+        await etcd.ask(node, "kv/txn", {"success": [put(keys.ALONE, b"")]}, Json, PATIENCE_S)
         await members.refuse_writes(etcd, node, status)
 
 
@@ -101,6 +103,7 @@ async def mark_loss(context: NodeContext, binary: Path, folder: Path) -> None:
             head = await Copy(etcd, node).head()
         except BrokenChain as error:
             raise Unavailable(f"{folder} cannot be recovered from: {error}") from None
+        await members.allow_reads(etcd, node)
         if head.sequence:
             await members.allow_writes(etcd, node)
             steps = head_writes(replace(head, lost_after=head.last_window_end))

@@ -11,10 +11,15 @@ from msgspec.structs import replace
 
 from swingwatch.config import Node, NodeContext
 from swingwatch.ledger.gate import Outlook, Report
+from swingwatch.ledger.wal import MOST_LENT_BYTES, LogEnd
 from swingwatch.net.links import Limits, Link, Receiver, conversation, keep_linked, serve
 
 LIMITS = Limits(message_bytes=8192, bytes_per_s=65536, unsent_bytes=65536)
 ASK_TIMEOUT_S = 2.0  # a question takes three round trips
+LENDING_BYTES = 2 * MOST_LENT_BYTES
+BORROWER = Limits(message_bytes=LENDING_BYTES, bytes_per_s=LENDING_BYTES, unsent_bytes=65536)
+LENDER = Limits(message_bytes=8192, bytes_per_s=65536, unsent_bytes=LENDING_BYTES)
+LENDING_S = 30.0
 
 
 class Order(Struct, kw_only=True):
@@ -27,6 +32,7 @@ class Order(Struct, kw_only=True):
     scrub: bool = False  # look for damage now. Another keeper may ask for this too
     stopped_with: bytes = b""  # from a keeper to its witness: the digest of its log
     resumes_with: bytes = b""  # likewise
+    entries_after: tuple[LogEnd, int] | None = None  # from a keeper: its log's end, its member's id
 
 
 async def serve_reports(
@@ -35,6 +41,7 @@ async def serve_reports(
     obey: Callable[[Order], None],
     scrub: Callable[[], None],
     witness: Callable[[str, Order], bool],
+    lend: Callable[[LogEnd, int], list[bytes]],
 ) -> asyncio.Server:
     def answer(link: Link, payload: bytes) -> None:
         try:
@@ -47,17 +54,23 @@ async def serve_reports(
         if order.scrub:
             scrub()
         may_resume = link.role == "ledger" and witness(link.peer, order)
-        link.send(msgspec.msgpack.encode(replace(report(), may_resume=may_resume)))
+        wanted = order.entries_after if link.role == "ledger" else None
+        entries = lend(*wanted) if wanted else []
+        link.send(msgspec.msgpack.encode(replace(report(), may_resume=may_resume, entries=entries)))
 
-    roles = {"ledger": LIMITS, "operator": LIMITS}
+    roles = {"ledger": LENDER, "operator": LIMITS}
     return await serve(context, context.node.keeper_port, Receiver(answer), roles)
 
 
 async def ask_keeper(context: NodeContext, node: Node, order: Order | None = None) -> Report | None:
+    is_large = order is not None and order.entries_after is not None
     try:
         async with (
-            asyncio.timeout(ASK_TIMEOUT_S),
-            conversation(context, node, LIMITS, node.keeper_port) as (link, inbox),
+            asyncio.timeout(LENDING_S if is_large else ASK_TIMEOUT_S),
+            conversation(context, node, BORROWER if is_large else LIMITS, node.keeper_port) as (
+                link,
+                inbox,
+            ),
         ):
             link.send(msgspec.msgpack.encode(order or Order()))
             return msgspec.msgpack.decode(await inbox.get(), type=Report)

@@ -7,6 +7,7 @@ and padding. The rest of the last file is zeros.
 import os
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,7 +15,7 @@ from dpkt import crc32c
 from msgspec import DecodeError, Struct
 
 from swingwatch.ledger import keys
-from swingwatch.ledger.chain import Entry, Mark
+from swingwatch.ledger.chain import MAX_APPEND_BYTES, Entry, Mark
 
 METADATA, ENTRY, STATE, SNAPSHOT = 1, 2, 3, 5
 ENTRY_DATA, TRANSACTION, SUCCESS, PUT, KEY, VALUE = 4, 6, 2, 2, 1, 2  # fields, from the outside in
@@ -26,6 +27,7 @@ PADDING_SHIFT = 56
 HEAD_BYTES = 256
 CHECKED_FRAMES = 64  # a power cut tears only the tail, and this CRC is slow
 CHECKED_BYTES = 256 << 10
+MOST_LENT_BYTES = 2 * MAX_APPEND_BYTES
 GENERATION_TERMS = 1 << 30  # far more than a ledger uses
 
 
@@ -181,13 +183,59 @@ def commit_whole_log(folder: Path, least_term: int = 0) -> None:
     assert end is not None
     frames = _frames(path)
     terms = [_parse(frame.data).numbers[1] for frame in frames if frame.kind == STATE]
-    state = protobuf(max([least_term, end.term, *terms]), 0, end.index)
-    record = protobuf(STATE, _crc(frames[-1], state)) + b"\x1a%c%b" % (len(state), state)
-    padding = -len(record) % LENGTH_BYTES
-    header = len(record) | ((0x80 | padding) << PADDING_SHIFT if padding else 0)
+    _append(
+        path, frames[-1], [(STATE, protobuf(max([least_term, end.term, *terms]), 0, end.index))]
+    )
+
+
+def read_entries_after(folder: Path, end: LogEnd) -> list[bytes]:
+    """What this log has beyond another. Empty unless it continues that one, whole and sound."""
+    entries: dict[int, tuple[int, _Frame, _Frame]] = {}  # by index: term, frame before, own frame
+    with suppress(IndexError):
+        for path in log_files(folder)[-2:]:
+            for before, frame in pairwise(_frames(path)):
+                if frame.kind == ENTRY:
+                    _, _, term, index, _ = _parse(frame.data).numbers
+                    while entries and next(reversed(entries)) >= index:
+                        entries.popitem()
+                    entries[index] = term, before, frame
+                elif frame.kind == SNAPSHOT:
+                    _, index, term, _, _ = _parse(frame.data).numbers
+                    if index in entries and entries[index][0] != term:
+                        entries.clear()  # a leader's copy took their place
+        shared = [each for index, each in entries.items() if index >= end.index]
+        if (
+            end.index in entries
+            and entries[end.index][0] == end.term
+            and len(shared) == max(entries) + 1 - end.index
+            and sum(len(frame.data) for _, _, frame in shared[1:]) <= MOST_LENT_BYTES
+            and all(_crc(before.crc, bytes(frame.data)) == frame.crc for _, before, frame in shared)
+        ):
+            return [bytes(frame.data) for _, _, frame in shared[1:]]
+    return []
+
+
+def append_entries(folder: Path, entries: list[bytes]) -> None:
+    """As etcd would take them from a leader. They must continue this log."""
+    frames = _frames(path := log_files(folder)[-1])
+    states = [_parse(frame.data).numbers for frame in frames if frame.kind == STATE]
+    _, own_term, _, committed, _ = states[-1] if states else [0] * 5
+    term = _parse(memoryview(entries[-1])).numbers[2]
+    raised = [(STATE, protobuf(term, 0, committed))] if term > own_term else []
+    _append(path, frames[-1], raised + [(ENTRY, entry) for entry in entries])
+
+
+def _append(path: Path, last: _Frame, contents: list[tuple[int, bytes]]) -> None:
+    crc, written = last.crc, b""
+    for kind, data in contents:
+        crc = _crc(crc, data)
+        record = protobuf(kind, crc) + b"\x1a" + _varint_of(len(data)) + data
+        padding = -len(record) % LENGTH_BYTES
+        header = len(record) | ((0x80 | padding) << PADDING_SHIFT if padding else 0)
+        written += header.to_bytes(LENGTH_BYTES, "little") + record + bytes(padding)
     with path.open("r+b") as file:
-        file.seek(frames[-1].end_offset)
-        file.write(header.to_bytes(LENGTH_BYTES, "little") + record + bytes(padding))
+        file.seek(last.end_offset)
+        file.write(written)
         file.truncate()
         file.flush()
         os.fsync(file.fileno())
@@ -198,7 +246,7 @@ def _frames(path: Path) -> list[_Frame]:
     frames = list(_unchecked_frames(memoryview(path.read_bytes())))
     whole, checked_bytes = len(frames), 0
     for at in range(len(frames) - 1, max(0, len(frames) - CHECKED_FRAMES), -1):
-        if _crc(frames[at - 1], bytes(frames[at].data)) != frames[at].crc:
+        if _crc(frames[at - 1].crc, bytes(frames[at].data)) != frames[at].crc:
             whole = at
         checked_bytes += len(frames[at].data)
         if checked_bytes > CHECKED_BYTES:
@@ -219,8 +267,8 @@ def _unchecked_frames(content: memoryview) -> Iterator[_Frame]:
             yield _Frame(record.numbers[1], record.numbers[2], record.data, at)
 
 
-def _crc(before: _Frame, data: bytes) -> int:
-    return int(crc32c.add(before.crc ^ 0xFFFFFFFF, data)) ^ 0xFFFFFFFF
+def _crc(before: int, data: bytes) -> int:
+    return int(crc32c.add(before ^ 0xFFFFFFFF, data)) ^ 0xFFFFFFFF
 
 
 def _parse(message: memoryview) -> _Message:

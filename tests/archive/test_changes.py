@@ -1,6 +1,8 @@
 """Areas that have left the cluster, and stores that are leaving it."""
 
+import asyncio
 import copy
+import errno
 
 import pytest
 from support.archive import eventually
@@ -69,3 +71,27 @@ async def test_a_store_is_cleared_for_removal_only_once_the_others_have_its_samp
         rig.start(leaving, config=changed)
         await eventually(lambda: is_healthy(operator))
     assert len(rig.held(heir)) == 5
+
+
+@pytest.mark.parametrize("failing", [["promises"], ["promises", "samples"]], ids=["ranges", "all"])
+async def test_op37_a_store_whose_writes_fail_is_not_healthy(rig, monkeypatch, failing):
+    async def problems():
+        return await _stores(rig.context("operator"), rig.archive, set())
+
+    async def has(expected):
+        return await problems() == expected
+
+    def read_only(*_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    rig.start()
+    await rig.store_three_copies(0, 2)
+    await eventually(lambda: has([]))
+    await asyncio.sleep(0.3)  # it has copied up to the tips of the last poll that it will save
+    with monkeypatch.context() as broken:
+        for part in failing:
+            broken.setattr(getattr(rig.stores[name := rig.homes()[0]].disk, part), "add", read_only)
+        await rig.store(2, 4)
+        await eventually(lambda: has([f"{name} has not caught up"]), 5)
+    await eventually(lambda: has([]))
+    assert len(rig.held(name)) == 4

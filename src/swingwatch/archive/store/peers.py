@@ -26,6 +26,7 @@ class Peer:
     merged_into: str = ""  # our own incarnation that has had its promises up to `latest`
     complete_in: str = ""  # and the one that has had all of them
     vouched_in: str = ""  # and the one that has had them while the peer was current
+    is_unsaved: bool = False  # its last promises could not be written, so `latest` is out of date
 
 
 class StorePeers:
@@ -98,7 +99,6 @@ class StorePeers:
             await self.links.close()
 
     async def _follow(self, peer: Peer) -> None:
-        failing = False
         while True:
             ours, last = self._disk.promises.incarnation, peer.latest
             poll = PeerPoll("", 0)
@@ -115,11 +115,11 @@ class StorePeers:
                 self._disk.learn_stops(reply.stops)
                 self._disk.promises.add(self._disk.kept_parts(reply.promises))
             except OSError as error:
-                if not failing:
+                if not peer.is_unsaved:
                     log.error("cannot save the ranges that %s sent: %s", peer.node.name, error)
-                failing = True
+                peer.is_unsaved = True
             else:
-                failing, reply.promises = False, []
+                peer.is_unsaved, reply.promises = False, []
                 peer.latest, peer.merged_into = reply, ours
                 if reply.more_promises:
                     continue

@@ -55,6 +55,7 @@ class Repairer:
                         logging.INFO if name in self.caught_up_with else logging.DEBUG, "%s", error
                     )
                     done = False
+                done &= not peer.is_unsaved
                 (self.caught_up_with.add if done else self.caught_up_with.discard)(name)
                 self._notice_losses()
                 self._confirm_holds()

@@ -109,7 +109,10 @@ class StorePeers:
                 peer.settled = None
                 await asyncio.sleep(POLL_S / 10)
                 continue
-            peer.heard_s, peer.settled = time.monotonic(), last or reply
+            peer.heard_s, peer.settled = (
+                time.monotonic(),
+                reply if peer.is_unsaved else last or reply,
+            )
             self._disk.clock.hear(peer.node.machine, reply.clock_s, reply.trusted_clock_s)
             try:
                 self._disk.learn_stops(reply.stops)

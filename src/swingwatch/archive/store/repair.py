@@ -46,7 +46,7 @@ class Repairer:
             self._place()
             self._notice_losses()
             for peer in self._peers.all:
-                name = peer.node.name
+                name, was_unsaved = peer.node.name, peer.is_unsaved
                 try:
                     await self._copy_holds(peer)
                     done = await self._copy_samples(peer) & await self._copy_sealed(peer)
@@ -55,7 +55,7 @@ class Repairer:
                         logging.INFO if name in self.caught_up_with else logging.DEBUG, "%s", error
                     )
                     done = False
-                done &= not peer.is_unsaved
+                done &= not (was_unsaved or peer.is_unsaved)
                 (self.caught_up_with.add if done else self.caught_up_with.discard)(name)
                 self._notice_losses()
                 self._confirm_holds()

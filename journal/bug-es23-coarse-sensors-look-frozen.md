@@ -10,8 +10,11 @@
 recordings are equal, so any method says the same of both, and `quiet` would be wrong for the second: that is ES8. Trusting a resting sensor for longer would only lengthen that false `quiet` by as much.
 Such steps, and a dead band of 5 mHz, also hide a swing of up to 5 mHz, which is the size that must be reported. So the refusal stays, and `docs/local-fit.md` gives it as a limit.
 
-**This argument covers the frequency alone.** A PMU also sends an angle, which goes on turning while a coarse frequency rests, and which a holding concentrator may freeze. That could tell the two apart where angles are given. It was not tried.
+**Fix, where there is an angle.** A coarse sensor was already read from its angle if the two agreed to 1 mHz, which a frequency in two decimals seldom does. `frequency._finer` now also takes the angle
+if the report has two decimals, and is within 7.5 mHz of the angle's slope in every quarter of a second. A held angle does not turn, so a dead source is still refused. An angle against another bus fails the test as soon as the report leaves nominal.
 
-A coarse sensor that moves by one step in 28 s still counts, and the new rules for slow and frozen sensors (ES20, ES24) leave coarse ones alone. Their ringdowns are published as before.
+A coarse sensor that moves by one step in 28 s still counts. A dead band with finer values gains nothing from this.
 
-**Test.** `test_a_sensor_that_never_moves_cannot_vouch_for_a_calm_grid` in `tests/estimator/test_pace.py` shows that the two inputs are equal. It replaces the expected failure, which asked for `quiet` on them.
+**Test.** `test_an_angle_tells_a_resting_sensor_from_a_dead_one` in `tests/estimator/test_pace.py`. `test_a_sensor_that_never_moves_cannot_vouch_for_a_calm_grid` shows that the two inputs are equal without an angle.
+
+**Cost.** None was seen.

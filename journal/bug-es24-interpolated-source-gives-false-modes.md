@@ -12,9 +12,15 @@ Such a sensor has no vote, does not count toward `quiet` or the ambient trace, a
 **Tried.** Exactly straight runs alone missed every file that was rounded to 4 or 5 decimals, or resampled, hence the test of the beat. Taking the least bend for the rounding failed in single precision.
 Calling every bend under 2% of the sharpest straight took coarse sensors for slow ones just after a fault, and noisy ones that have pulses. Dropping every swing above half of the rate would have hidden a square wave.
 
-**Not mended.** Of six draws each, a source of 3 or 4 values a second in a file of 25, 50 or 60 rows a second was mostly missed, and so were most slow sources in a file of 10 rows. Resampling blurs their corners together.
-Lines that are rounded to 1 mHz show only during a swing.
+**Fix for other rates.** At 3 or 4 values a second, resampling runs the corners together, and the test of the beat took them for one turn. It now parts them after 3 rows, and asks for a rougher beat above 2.5 values a second.
+In a file of up to 15 rows a second, the filter rounded the corners off altogether. `frequency._keep_corners` now keeps such rows held, or straight.
+
+Of 240 sources of 1 to 4 values a second, held or on lines, in files of 10, 25, 30, 50 and 60 rows, 235 are found, where 131 were. No source of 5 values is taken for slow. These draws were used in the work.
+
+**Not mended.** Lines that are rounded to four decimals are mostly missed if the file's rate is not 30, as the rounding is then no longer known. Resampling them along straight lines at every rate was tried, and found no more.
+Lines between 4 values a second in 10 rows are found in 2 draws of 6. Lines that are rounded to 1 mHz show only during a swing.
 
 **Test.** `tests/estimator/test_pace.py`. `test_es24_*` in `tests/known/test_estimates.py` has the case that remains.
 
-**Cost.** A calm recording of under five values a second now says `too_few_areas`, and not `quiet`. Of 800 noiseless, rounded sinusoids, 3 were taken for a slow source.
+**Cost.** A calm recording of under five values a second now says `too_few_areas`, and not `quiet`. Of 3,000 made-up sensors, many without noise, 176 are taken for slow, where 150 were. All but 7 of them hold pulses, square waves or triangles.
+None was a calm grid or a ringdown. Such a sensor loses its vote, and still reports its swings.

@@ -10,8 +10,25 @@
 
 **Tried.** Asking that a whole run be one line missed lines that meet at a slight corner. The first rule also dropped the tails of simulated ringdowns without noise. Those straighten little by little, so `_has_faded` spares them.
 
-**Still open.** A line that is rounded to four decimals or fewer is not found, and in steps of 1 mHz it looks like a coarse sensor on a calm grid. Smooth sensors with steps of 2 mHz that freeze were not worked on.
+**Fix for rounded lines.** A rounded line is a flight of evenly spaced steps. `pace._even_stairs` marks five or more of them, over 3 s or more, as missing. A line with fewer steps never turns back, so
+`has_stalled` now also measures the time since any sensor last turned. It covers steps of 2 mHz too, after 8 s.
 
-**Test.** `test_an_outage_that_is_filled_with_a_line_is_not_quiet` and the two after it, in `tests/estimator/test_pace.py`. `test_es43_*` in `tests/known/test_estimates.py` has the rounded line.
+**Measured,** on 6 seeds of one area with three sensors. The first figure of a cell is for noisy sensors, and the second for smooth ones. These seeds were used in the work.
+
+| Windows that could say `quiet` | Step | Before | After |
+|---|---|---|---|
+| An outage with a line, of 180 | 0.1 mHz | 180, 180 | 0, 0 |
+| | 1 mHz | 154, 165 | 3, 13 |
+| | 2 mHz | 158, 168 | 26, 30 |
+| Lines between values 10 s apart, of 168 | 1 mHz | 166, 161 | 0, 0 |
+| The same, 30 s apart | 1 mHz | 166, 161 | 16, 13 |
+| A freeze, of 180 | 2 mHz | 5, 40 | 7, 10 |
+
+No more calm windows were refused than before, at any step from 0.1 to 10 mHz.
+
+**Still open.** A sensor with steps of 2 mHz or more rests for seconds on a calm grid. Until it has rested for longer than that, its samples are those of a frozen one, so no method can tell
+the two apart ([ES23](bug-es23-coarse-sensors-look-frozen.md)). The same holds for a line in such steps. A rounded line in a file whose rate is not 30 loses its steps in resampling. Testing the file's own rows for them has not been tried.
+
+**Test.** `test_an_outage_that_is_filled_with_a_line_is_not_quiet` and those after it, in `tests/estimator/test_pace.py`. `test_es43_*` in `tests/known/test_estimates.py` has a freeze in two decimals.
 
 **Cost.** A simulation without noise that has settled for a whole window, and still drifts, can say `too_few_areas` in place of `quiet`.

@@ -14,6 +14,7 @@ from swingwatch.estimator.area.ambient.trace import make_piece
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.mending import mend
 from swingwatch.estimator.area.monitor import Monitor, _without_images
+from swingwatch.phasor.frequency import in_absolute_hz
 from swingwatch.phasor.resample import resample
 
 
@@ -63,6 +64,25 @@ def test_nor_do_straight_lines_that_a_file_has_rounded(digits):
 def test_or_filled_rows_that_were_resampled(fill):
     at_50 = np.array([np.interp(np.arange(1400) * 0.6, np.arange(840), hz) for hz in swings()[:3]])
     assert fit_window(60 + resample(fill(at_50, 25) - 60, 50)) is None
+
+
+@pytest.mark.parametrize("is_held", [True, False])
+@pytest.mark.parametrize(
+    ("rate", "per_s"), [(10, 1), (10, 2), (10, 3), (25, 3), (30, 4), (50, 3), (50, 4), (60, 4)]
+)
+def test_or_a_slow_source_in_a_file_of_any_rate(rate, per_s, is_held):
+    rows, given_s = np.arange(28 * rate), np.arange(29 * per_s) / per_s
+    values = [np.interp(given_s, TIMES_S + 8, hz) for hz in swings(sensors=3)]
+    at_s = given_s[rows * per_s // rate] if is_held else rows / rate
+    filled = np.array([np.interp(at_s, given_s, own) for own in values])
+    assert fit_window(in_absolute_hz(filled, None, rate)) is None
+
+
+@pytest.mark.parametrize("digits", [3, 12])
+def test_ten_true_values_a_second_give_the_modes_and_quiet(digits):
+    ringing, calm = (swings(own, noise_mhz=0)[:, ::3].round(digits) for own in (None, {}))
+    assert_finds(fit_window(in_absolute_hz(ringing, None, 10)))
+    assert observed(in_absolute_hz(calm, None, 10)).state == "quiet"
 
 
 def test_a_slow_source_reports_its_swing_without_the_image_and_is_unwatched():
@@ -137,17 +157,31 @@ def test_a_whole_sensor_keeps_a_swing_where_such_an_image_would_lie():
     assert sorted(fit.swings["hz"]) == pytest.approx([1.1, 3.9], abs=0.01)
 
 
-@pytest.mark.parametrize("digits", [5, 12])
+@pytest.mark.parametrize("digits", [3, 4, 5, 12])
+@pytest.mark.parametrize("to_hz", [60.003, 60.04])
 @pytest.mark.parametrize("from_s", [-8, 2, 16])
-def test_an_outage_that_is_filled_with_a_line_is_not_quiet(from_s, digits):
+def test_an_outage_that_is_filled_with_a_line_is_not_quiet(from_s, to_hz, digits):
     samples, out = swings({}, sensors=3), from_s <= TIMES_S
-    samples[:, out] = np.linspace(samples[:, out][:, 0], 60.003, out.sum()).T
+    samples[:, out] = np.linspace(samples[:, out][:, 0], to_hz, out.sum()).T
     assert observed(samples.round(digits).astype(np.float32).astype(float)) is None
 
 
+def test_nor_is_a_slow_line_that_is_rounded_to_1_mhz():
+    assert observed(np.tile(60 + 2e-4 * TIMES_S, (3, 1)).round(3)) is None
+
+
+@pytest.mark.parametrize("digits", [3, 4, 12])
 @pytest.mark.parametrize("step_s", [4, 10, 14])
-def test_nor_are_lines_between_values_that_are_many_seconds_apart(step_s):
-    assert observed(interpolated(swings({}, sensors=3) + tone(0.62, 15), step_s * RATE)) is None
+def test_nor_are_lines_between_values_that_are_many_seconds_apart(step_s, digits):
+    samples = interpolated(swings({}, sensors=3) + tone(0.62, 15), step_s * RATE)
+    assert observed(samples.round(digits)) is None
+
+
+@pytest.mark.parametrize("digits", [3, 4])
+@pytest.mark.parametrize("hz_per_s", [0, 2e-4, 2e-3])
+def test_rounded_sensors_on_a_steady_ramp_are_no_such_line(hz_per_s, digits):
+    samples = swings({}, sensors=3, noise_mhz=0) + hz_per_s * TIMES_S
+    assert observed(samples.round(digits)) is not None
 
 
 @pytest.mark.parametrize("ambient_mhz", [0.05, 0.4])
@@ -170,6 +204,36 @@ def test_nor_are_those_of_smooth_sensors_in_steps_of_1_mhz(seed):
     assert observed(samples).state == "quiet"
     samples[:, TIMES_S >= 11] = samples[:, between(10, 11)][:, -1:]
     assert observed(samples) is None
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_smooth_sensors_in_steps_of_2_mhz_are_frozen_after_8_s(seed):
+    samples = (swings({}, sensors=3, seed=seed, ambient_mhz=1, noise_mhz=0) * 500).round() / 500
+    assert observed(samples) is not None
+    samples[:, TIMES_S >= 11] = samples[:, between(10, 11)][:, -1:]
+    assert observed(samples) is None
+
+
+@pytest.mark.parametrize("kept", [np.arange(840) % 3 == 0, np.arange(840) % 11 > 1])
+def test_a_source_with_missing_rows_loses_its_vote_as_soon_after_a_freeze(kept):
+    samples = swings(sensors=3)
+    samples[:, TIMES_S >= 17] = samples[:, between(16, 17)][:, -1:]
+    assert fit_window(np.where(kept, samples, np.nan)) is None
+
+
+@pytest.mark.parametrize("off_hz", [0.002, 0.004])
+def test_an_angle_tells_a_resting_sensor_from_a_dead_one(off_hz):
+    hz = swings({}, sensors=3, ambient_mhz=0.1, noise_mhz=0) + off_hz
+    angle_rad = np.angle(np.exp(2j * np.pi * (hz - 60).cumsum(1) / RATE))
+    assert (hz.round(2) == 60).all()
+    assert observed(in_absolute_hz(hz.round(2), angle_rad, RATE)).state == "quiet"
+    assert observed(in_absolute_hz(hz.round(2), np.full_like(hz, 0.3), RATE)) is None
+
+
+def test_an_angle_against_another_bus_does_not_hide_a_swing_of_two_decimals():
+    hz = (swings({}, sensors=3) + tone(0.4, 12)).round(2)
+    angle_rad = np.random.default_rng(0).normal(0.3, 1e-5, hz.shape)
+    assert in_absolute_hz(hz, angle_rad, RATE) == pytest.approx(hz, abs=1e-5)
 
 
 def test_a_sensor_that_never_moves_cannot_vouch_for_a_calm_grid():

@@ -15,9 +15,8 @@ from support.stories import (
 from support.swings import TIMES_S, swings, tone
 
 from bench.commands import falls
-from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.phasor.resample import resample
+from swingwatch.phasor.frequency import in_absolute_hz
 
 pytestmark = pytest.mark.slow
 
@@ -55,20 +54,22 @@ def test_es7_nearly_all_ranges_lie_at_a_mode_or_at_the_tone(tmp_path):
     assert np.mean([bool(near(true, hz)) for hz in inter_area]) >= 0.95
 
 
-@xfail_mostly(reason="ES24: a slow source is missed in a file that is resampled")
-def test_es24_two_values_a_second_in_ten_rows_get_no_vote():
-    rows = swings(sensors=3)[:, ::15].repeat(5, 1)
-    assert fit_window(60 + resample(rows - 60, 10)) is None
-
-
 @xfail_mostly(reason="ES25: a swelling tone is published as a mode in its first period")
 def test_es25_a_quickly_swelling_tone_is_never_a_natural_mode(tmp_path):
     assert not modes_of_a_swelling_tone(tmp_path, 6)
 
 
-@xfail_mostly(reason="ES43: a line that is rounded to 1 mHz passes for a calm grid")
-def test_es43_an_outage_that_is_filled_with_a_rounded_line_is_not_quiet():
-    samples = np.tile(60 + 2e-4 * TIMES_S, (3, 1)).round(3)
+@xfail_mostly(reason="ES24: lines that are rounded and then resampled have no sharp corners")
+def test_es24_rounded_lines_between_two_values_a_second_in_50_rows_get_no_vote():
+    time_s = np.arange(1400) / 50 - 8
+    rows = np.array([np.interp(time_s, TIMES_S[::15], hz[::15]) for hz in swings({}, sensors=3)])
+    assert Monitor().observe(28, in_absolute_hz(rows.round(4), None, 50), None) is None
+
+
+@xfail_mostly(reason="ES43: a coarse sensor that freezes looks like one on a calm grid")
+def test_es43_sensors_in_two_decimals_that_froze_10_s_ago_do_not_say_quiet():
+    samples = (swings({}, sensors=3) + tone(0.02, 8)).round(2)
+    samples[:, TIMES_S >= 10] = samples[:, TIMES_S < 10][:, -1:]
     assert Monitor().observe(28, samples, None) is None
 
 

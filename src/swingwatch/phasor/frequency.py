@@ -3,13 +3,15 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints
 from swingwatch.phasor.resample import in_long_runs, resample
 
 MIN_RATE = 10
 MAX_STREAM_RATE = 240
 PLAUSIBLE_HZ = 5.0  # from nominal. Dead PMUs report 0 or 65.536 Hz with a good status
 COARSE_STEP_HZ = 0.001
+TWO_DECIMALS_HZ = 0.01
+STRAIGHT_HZ = 2e-5  # what five decimals and single precision bend a line by
 HELD_S, FROZEN_S = 0.1, 1
 SELDOM_STILL = 1 / 3  # of a phasor's samples
 SNAP_TOLERANCE = 0.25  # of the time between samples
@@ -70,7 +72,24 @@ def in_absolute_hz(frequency_hz: Floats, angle_rad: Floats | None, rate: int) ->
         deviation_hz = (frequency_hz - nominal_hz[:, None]).astype(np.float32)
         angles = None if angle_rad is None else angle_rad.astype(np.float32)
         believed = believable(deviation_hz, angles, rate, nominal_hz)
-    return resample(believed, rate) + nominal_hz[:, None]
+    resampled = resample(believed, rate)
+    if 2 * rate <= RATE_HZ:
+        _keep_corners(believed, resampled)
+    return resampled + nominal_hz[:, None]
+
+
+def _keep_corners(given: Floats, resampled: Floats) -> None:
+    """Rows that were filled from a slower source stay held, or straight, between its values.
+
+    From so few rows, the filter would round off the corners by which an area knows such a source.
+    """
+    is_held = (np.diff(given) == 0).mean(axis=1) > 1 / 2
+    is_straight = (np.abs(np.diff(given, 2)) < STRAIGHT_HZ).mean(axis=1) > 1 / 2
+    places = np.linspace(0, given.shape[1], resampled.shape[1], endpoint=False)
+    for row in np.flatnonzero(is_held | is_straight):
+        at = np.rint(places) if is_held[row] else places
+        kept = np.interp(at, np.arange(given.shape[1]), given[row])
+        np.copyto(resampled[row], kept, where=np.isfinite(resampled[row] + kept))
 
 
 def deviation_from_angle(angle_rad: Floats, rate: int) -> Floats:
@@ -95,12 +114,13 @@ def _clear_implausible(values: Floats, implausible: Flags, nominal_hz: Floats) -
 
 
 def _coarse_rows(values: Floats) -> Ints:
-    def in_whole_steps(some: Floats) -> Flags:
-        steps = some / COARSE_STEP_HZ
-        return np.asarray(~(np.abs(steps - np.rint(steps)) > 0.01).any(axis=1))
+    rows = np.flatnonzero(_in_whole_steps(values[:, ::32], COARSE_STEP_HZ))
+    return rows[_in_whole_steps(values[rows], COARSE_STEP_HZ)] if len(rows) else rows
 
-    rows = np.flatnonzero(in_whole_steps(values[:, ::32]))
-    return rows[in_whole_steps(values[rows])] if len(rows) else rows
+
+def _in_whole_steps(values: Floats, step_hz: float) -> Flags:
+    steps = values / step_hz
+    return np.asarray(~(np.abs(steps - np.rint(steps)) > 0.01).any(axis=1))
 
 
 def _finer(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
@@ -116,6 +136,9 @@ def _finer(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
     starts = np.arange(0, reported.shape[1], block)
     errors = np.add.reduceat(np.where(known, derived - reported, 0), starts, axis=1)
     agrees = np.abs(errors).sum(axis=1) / count.clip(1) <= COARSE_STEP_HZ + swing / 2
+    # With two decimals, a calm grid's report can rest half a step from the truth for minutes.
+    is_rounding = np.abs(errors).max(axis=1) / block < 0.75 * TWO_DECIMALS_HZ
+    agrees |= is_rounding & _in_whole_steps(reported, TWO_DECIMALS_HZ)
     turns = (known & (derived != 0)).any(axis=1)
     covers = count >= 0.9 * np.isfinite(reported).sum(axis=1)
     return np.where((agrees & turns & covers)[:, None], derived, reported)

@@ -66,24 +66,31 @@ def _drop_held(samples: Floats, known: Flags) -> None:
 
     A noisy sensor hardly ever repeats a value. A coarse or noiseless one often does.
     """
-    paired = known[:, 1:] & known[:, :-1]
-    with np.errstate(invalid="ignore", over="ignore"):
-        repeats = paired & (abs(samples[:, 1:] - samples[:, :-1]) < SAME_HZ)
-    for row in np.flatnonzero((repeats[:, 2:] & repeats[:, 1:-1] & repeats[:, :-2]).any(1)):
-        edges = np.flatnonzero(np.diff(repeats[row], prepend=False, append=False)).reshape(-1, 2)
-        changes, pairs, dropped = (paired[row] & ~repeats[row]).cumsum(), paired[row].cumsum(), 0
+    values = samples.ravel() if known.all() else samples[known]  # so that a gap ends no run
+    repeats = abs(np.diff(values)) < SAME_HZ
+    if not (runs := np.flatnonzero(repeats[2:] & repeats[1:-1] & repeats[:-2])).size:
+        return
+    ends = np.count_nonzero(known, axis=1).cumsum()
+    for row in np.flatnonzero(np.diff(runs.searchsorted(ends), prepend=0)):
         given = np.flatnonzero(known[row])
-        for start, end in edges[edges[:, 1] - edges[:, 0] >= LEAST_HELD].tolist():
-            # The share of its samples that repeat must make it unlikely: so far, and lately too.
-            if (1 - changes[start] / (pairs[start] - dropped)) ** (end - start) >= HELD_CHANCE:
-                continue
-            before = row, given[: given.searchsorted(start)][-RATE_HZ:]  # across any gap
-            lately = np.count_nonzero(repeats[before]) / RATE_HZ
-            is_unlikely = lately ** (end - start) < HELD_CHANCE
-            # One that only flickered between two values has come to rest on one of them.
-            if is_unlikely and len(np.unique(samples[before][known[before]])) > 2:
-                known[row, start + 1 : end + 1] = False
-                dropped += end - start
+        known[row, given[_held(samples[row, given])]] = False
+
+
+def _held(values: Floats) -> Flags:
+    repeats, held, dropped = abs(np.diff(values)) < SAME_HZ, np.zeros(len(values), np.bool_), 0
+    edges = np.flatnonzero(np.diff(repeats, prepend=False, append=False)).reshape(-1, 2)
+    changes = (~repeats).cumsum()
+    for start, end in edges[edges[:, 1] - edges[:, 0] >= LEAST_HELD].tolist():
+        # The share of its samples that repeat must make it unlikely: so far, and lately too.
+        if (1 - changes[start] / (start + 1 - dropped)) ** (end - start) >= HELD_CHANCE:
+            continue
+        before = slice(max(start - RATE_HZ, 0), start)
+        is_unlikely = (np.count_nonzero(repeats[before]) / RATE_HZ) ** (end - start) < HELD_CHANCE
+        # One that only flickered between two values has come to rest on one of them.
+        if is_unlikely and len(np.unique(values[before][~held[before]])) > 2:
+            held[start + 1 : end + 1] = True
+            dropped += end - start
+    return held
 
 
 def _without_spikes(deviations: Floats, bends: Floats, known: Flags) -> Floats:

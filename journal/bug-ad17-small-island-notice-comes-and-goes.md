@@ -12,8 +12,14 @@ Before an island has strayed clearly, nothing tells it from a wrong clock, so th
 
 Counting every stray was tried first, and kept a false notice up for six windows more.
 
-**Still open.** Wrong clocks can get an unconfirmed notice, as before: in 4 windows of 800 from noise, and in 9 of 20 on `bench accuracy --case damped/bad_links/40/9361028`, where one such area strays a little through a disturbance. A stricter test has not been tried against true islands. The test of that is in `tests/known/test_admitted_estimates.py`.
+**Fix of the false notices.** Within 40 mHz of the grid, where a clock can explain the offset, one window now tells an island only if it strays three times as far as the other areas, and by a tenth of the grid's own change.
+The count there rises by only 1 in a window ([AL30](bug-al30-new-clock-error-is-an-island.md)). On 30 made-up runs that were not tuned on, two clocks that were always wrong had a notice in none of 3,000 windows, for 29. On the runs that were tuned on, it was 3, for 29.
+An island of two areas that is 30 mHz off has its notice in 2,351 windows, for 2,390.
 
-**Test.** `test_ad17_*` in `tests/estimator/test_under_attack.py`.
+This also restores the test of wrong clocks whose input had been changed (LT15).
+
+**Still open.** A clock that starts to go wrong gets an unconfirmed notice for about 3 windows, where it was 12. Until its step has passed, its means are those of an island that has just formed.
+
+**Test.** `test_ad17_*` in `tests/estimator/test_under_attack.py`, and `test_so_do_those_that_follow_*` in `test_notices.py`. `test_ad17_*` in `tests/known/test_admitted_estimates.py` has the step.
 
 **Cost.** The memory has one more field, which 0.5.0 ignores.

@@ -245,6 +245,17 @@ def test_a_few_areas_that_follow_the_grid_at_an_offset_have_wrong_clocks(
     assert [notice.kind for notice in verdict(fits).notices] == ["split"] * is_split
 
 
+@pytest.mark.parametrize(
+    ("areas", "change_hz", "is_split"), [(2, 0.0085, False), (2, 0.002, True), (11, 0.008, True)]
+)
+def test_so_do_those_that_follow_it_roughly_while_the_others_agree_exactly(
+    areas, change_hz, is_split
+):
+    fits = dict.fromkeys(range(AREAS), replace(swinging(), means_hz=(60, 60.008)))
+    fits |= dict.fromkeys(range(areas), replace(swinging(), means_hz=(59.97, 59.97 + change_hz)))
+    assert [notice.kind for notice in verdict(fits).notices] == ["split"] * is_split
+
+
 def test_liars_who_stray_with_one_honest_area_do_not_pass_an_island_off_as_wrong_clocks():
     later_hz = 60 + np.random.default_rng(0).uniform(-0.0003, 0.0003, AREAS)
     later_hz[:HOSTILE], later_hz[50] = 60.01, 60.005

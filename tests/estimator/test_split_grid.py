@@ -2,10 +2,11 @@
 
 import numpy as np
 import pytest
+from scipy.signal import lfilter
 from support.estimates import verdict_of
 from support.swings import TIMES_S
 
-from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.area.monitor import MEAN_TAPER, Monitor
 from swingwatch.estimator.certify.split import count_strays, split_notices
 from swingwatch.estimator.report import LocalEstimates
 
@@ -91,3 +92,27 @@ def test_an_island_stays_confirmed_while_the_grid_swings_slowly(swing_hz):
 
 def test_clocks_that_go_wrong_in_a_step_are_soon_no_island():
     assert not any(splits_of(0, is_island=False)[30:])
+
+
+def confirmed_at_30_mhz(is_island, until_s=1000):
+    """From 40 s, six areas are 30 mHz off. For each window from 24 s."""
+    rng, roster, strayed, is_confirmed = np.random.default_rng(0), list(range(AREAS)), {}, []
+    grid_hz, own_hz = lfilter([1], [1, -0.9], rng.normal(0, 0.001, (2, 200)))
+    hz = 60 + grid_hz + rng.normal(0, 0.0006, (AREAS, 200))
+    hz[:6, 40:until_s] += (0.03 + is_island * own_hz)[40:until_s]
+    for end in range(24, 200, 2):
+        estimates = LocalEstimates.read(roster, {})
+        estimates.means_hz[:] = hz[:, end - 24 : end].reshape(AREAS, 2, 12) @ MEAN_TAPER
+        notices = split_notices(estimates, roster, HOSTILE, (), strayed)
+        is_confirmed.append(any(each.confirmed for each in notices))
+        strayed = count_strays(estimates, roster, HOSTILE, strayed)
+    return is_confirmed
+
+
+@pytest.mark.parametrize("until_s", [70, 130, 1000])
+def test_clocks_that_go_wrong_and_are_put_right_are_never_confirmed(until_s):
+    assert not any(confirmed_at_30_mhz(is_island=False, until_s=until_s))
+
+
+def test_an_island_that_is_no_further_off_than_a_clock_is_confirmed_and_stays_so():
+    assert all(confirmed_at_30_mhz(is_island=True)[40:])

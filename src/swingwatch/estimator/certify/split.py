@@ -4,31 +4,49 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from swingwatch.arrays import Floats, Ints
+from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.certify.backing import backed, backed_median
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.detection import SPLIT_HZ
-from swingwatch.estimator.tuning.warnings import ISLAND_OVER_USUAL
+from swingwatch.estimator.tuning.warnings import (
+    CLOCK_HZ,
+    CLOCK_SHARE,
+    CLOCK_STRAYS,
+    ISLAND_OVER_USUAL,
+)
 from swingwatch.record import Notice
 
 MAX_PARTS = 8
 # An island's change can match the grid's by chance, for some windows in a row. So each area has a
 # count, which rises by how far it clearly strays in a window, and falls by 1 if it follows.
 MOST_STRAYED, SURE_STRAYED = 15, 3
+# A clock that goes wrong, or is put right, strays too, for the 6 windows that its step takes to
+# cross a stretch. So within CLOCK_HZ the count rises only by 1, and it confirms from the first
+# figure up. It then leaps to the second, so that a minute of following is needed to undo that.
+LONG_STRAYED, KEPT_STRAYED = 9, 39
+
+
+def _from_median_hz(estimates: LocalEstimates) -> Floats:
+    """[area, stretch]. 0 if either stretch is unknown."""
+    known = ~np.isnan(estimates.means_hz).any(1)
+    offsets_hz = np.zeros(estimates.means_hz.shape)
+    if known.any():
+        means_hz = estimates.means_hz[known]
+        offsets_hz[known] = means_hz - np.sort(means_hz, axis=0)[len(means_hz) // 2]
+    return offsets_hz
 
 
 def _offsets_hz(estimates: LocalEstimates) -> Floats:
-    """From the median area, in the lesser of two stretches. 0 if either is unknown.
+    """From the median area, or 0 unless both stretches are off.
 
     A trip moves the areas' angles once, which shows in one stretch alone.
     """
-    known = ~np.isnan(estimates.means_hz).any(1)
-    offsets_hz = np.zeros(len(estimates.means_hz))
-    if known.any():
-        means_hz = estimates.means_hz[known]
-        earlier, later = (means_hz - np.sort(means_hz, axis=0)[len(means_hz) // 2]).T
-        offsets_hz[known] = later * (np.minimum(earlier * np.sign(later), abs(later)) > SPLIT_HZ)
-    return offsets_hz
+    earlier, later = _from_median_hz(estimates).T
+    return np.asarray(later * (np.minimum(earlier * np.sign(later), abs(later)) > SPLIT_HZ))
+
+
+def _may_be_clocks(estimates: LocalEstimates) -> Flags:
+    return np.asarray(abs(_from_median_hz(estimates)).max(1) < CLOCK_HZ)
 
 
 def islands(estimates: LocalEstimates) -> list[Ints]:
@@ -60,13 +78,16 @@ def split_notices(
     if not (parts := islands(estimates)):
         return []
     named = {area for notice in told if notice.kind == "split" for area in notice.areas}
-    has_strayed = [(strayed or {}).get(area, 0) >= SURE_STRAYED for area in roster]
-    is_apart = (_strays(estimates, hostile)[0] >= 1) | has_strayed
+    counts = np.array([(strayed or {}).get(area, 0) for area in roster])
+    may_be_clocks = _may_be_clocks(estimates)
+    is_apart = _strays(estimates, hostile)[0] >= np.where(may_be_clocks, CLOCK_STRAYS, 1)
+    is_apart |= counts >= SURE_STRAYED
+    is_sure = np.where(may_be_clocks, counts >= LONG_STRAYED, is_apart)
     notices = [
         # Liars can copy the offset of one wrong clock, but over 2f areas have over f honest ones.
-        _notice(estimates, rows, roster, hostile, apart > hostile or len(rows) > 2 * hostile)
+        _notice(estimates, rows, roster, hostile, sure > hostile or len(rows) > 2 * hostile)
         for rows in parts
-        if (apart := int(is_apart[rows].sum())) or len(rows) > hostile
+        if (sure := int(is_sure[rows].sum())) or is_apart[rows].any() or len(rows) > hostile
     ]
     return [notice for notice in notices if not named.issuperset(notice.areas)]
 
@@ -82,10 +103,13 @@ def count_strays(
     # It has just left the grid, which a swing that blurs the grid's change must not hide.
     has_left = (strays >= 1) & (_strays_hz(estimates)[0] > SPLIT_HZ)
     steps[has_left] = steps[has_left].clip(min=SURE_STRAYED)
+    may_be_clocks, old = _may_be_clocks(estimates), np.array([before.get(a, 0) for a in roster])
+    rises = np.where(old + 1 < LONG_STRAYED, 1, KEPT_STRAYED)
+    steps[may_be_clocks] = np.where(strays >= 1, rises, -1)[may_be_clocks]
     if not is_telling:  # an island is not forgotten for want of evidence
-        steps[(steps < 0) & [before.get(area, 0) >= SURE_STRAYED for area in roster]] = 0
-    counts = {roster[row]: before.get(roster[row], 0) + int(steps[row]) for row in rows}
-    return {area: min(count, MOST_STRAYED) for area, count in counts.items() if count > 0}
+        steps[(steps < 0) & (old >= np.where(may_be_clocks, LONG_STRAYED, SURE_STRAYED))] = 0
+    counts = np.minimum(old + steps, np.where(may_be_clocks, KEPT_STRAYED, MOST_STRAYED))
+    return {roster[row]: int(counts[row]) for row in rows if counts[row] > 0}
 
 
 def _strays_hz(estimates: LocalEstimates) -> tuple[Floats, float]:
@@ -106,8 +130,11 @@ def _strays(estimates: LocalEstimates, hostile: int) -> tuple[Floats, bool]:
     main_hz = strays_hz[_offsets_hz(estimates) == 0]
     # Liars can lift the first figure to the furthest honest area's, but not the second.
     usual_hz = np.minimum(backed(main_hz, hostile), 2 * backed(main_hz, 2 * hostile))
+    # A wrong clock also puts the grid's changes at the wrong time.
+    mistimed_hz = CLOCK_SHARE * abs(grid_hz) * _may_be_clocks(estimates)
     with np.errstate(divide="ignore", invalid="ignore"):  # with no usual figure, all stray
-        strays = np.nan_to_num(strays_hz / (ISLAND_OVER_USUAL * usual_hz), nan=1)
+        strays = strays_hz / np.maximum(ISLAND_OVER_USUAL * usual_hz, mistimed_hz)
+    strays = np.nan_to_num(strays, nan=1)
     return np.asarray(strays), bool(abs(grid_hz) > ISLAND_OVER_USUAL * usual_hz)
 
 

@@ -8,3 +8,7 @@ WARNING_MEMORY_S = 30  # a disturbance hides a trend for up to this long
 FALSE_WARNING_CHANCE = 1e-5
 # An island's frequency strays from the grid's changes this many times as far as other areas' do.
 ISLAND_OVER_USUAL = 2.0
+CLOCK_HZ = 0.04  # a time service slews a clock by 500 ppm at most, which is 30 mHz at 60 Hz
+# Within that, one window tells an island only if it strays this many times as far again, and a
+# stray must be over this share of the grid's own change.
+CLOCK_STRAYS, CLOCK_SHARE = 1.5, 0.07

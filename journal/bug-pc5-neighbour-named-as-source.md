@@ -21,3 +21,13 @@ Without `lines`, nothing says who the neighbours are. Naming nobody whenever any
 | `forced`, without, and a bystander is silent | 109, 1 | 102, 0 |
 | `forced`, without, and the source is silent | 0, 16 | 0, 4 |
 | `limit-cycle`, with `lines`; without | 155, 0; 62, 0 | the same |
+
+## The fix named too few sources
+
+A rerun of the first case named no source at all, and so tested nothing. The rule of RD2 names nobody while an area that sends no flows swings more than the source. On a meshed grid, the source is
+seldom the largest, and some large area often sees the swing dying away. That rule now spares a source that its neighbours corroborate.
+
+On five grids of that case, with `lines`, the right area is named in 106 of 169 windows, for 96. With the source silent, no more areas are named wrongly than before. All but one of those
+were an area that forged its own samples. The test is `test_pc5_a_corroborated_source_*`.
+
+`source_at` in `events/tracker.py` was suspected of keeping another line's `corroborated`. It is right: that flag is about the area's whole supply, and not about the terminal.

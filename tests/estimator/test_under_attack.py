@@ -122,6 +122,29 @@ def test_li9_one_drifting_clock_and_the_liars_are_no_split_grid():
     assert not told(confirmed(alarms_of(records_of(windows))))
 
 
+def test_al30_clocks_that_start_to_drift_are_no_split_grid():
+    """Five of 40 areas, where f is 4, start to read 30 mHz high. They follow the grid's changes."""
+
+    def window(number):
+        rng = np.random.default_rng(number)
+        grid_hz = 60 + rng.normal(0, 0.003, 2)
+        error_hz = 0.03 * np.clip((number - np.array([8, 3])) / 5, 0, 1)
+        means_hz = (grid_hz + rng.normal(0, 0.0002, 2) + error_hz * (a <= 4) for a in range(40))
+        return {area: replace(QUIET, means_hz=tuple(own)) for area, own in enumerate(means_hz)}
+
+    events = alarms_of(records_of([window(number) for number in range(25)]))
+    assert "split" not in {each.alarm.kind for each in events}
+
+
+def test_ad17_two_areas_with_wrong_clocks_never_get_a_split_notice():
+    rng, windows = np.random.default_rng(0), []
+    for _ in range(40):
+        grid_hz = 60 + rng.normal(0, 0.002, (2, 2))[0]
+        means_hz = [grid_hz + 0.03] * 2 + [grid_hz] * 38 + rng.normal(0, 0.0002, (40, 2))
+        windows.append({a: replace(QUIET, means_hz=tuple(own)) for a, own in enumerate(means_hz)})
+    assert not any(record.notices for record in records_of(windows))
+
+
 def test_ad17_an_island_of_two_areas_has_its_notice_in_every_window():
     """It is 100 mHz from the grid. Each part's frequency wanders by 2 mHz, in its own way."""
     rng, windows = np.random.default_rng(0), []
@@ -131,6 +154,29 @@ def test_ad17_an_island_of_two_areas_has_its_notice_in_every_window():
         windows.append({a: replace(QUIET, means_hz=tuple(own)) for a, own in enumerate(means_hz)})
     is_told = [any(n.kind == "split" for n in each.notices) for each in records_of(windows)]
     assert all(is_told[3:]), f"{sum(is_told)} of {len(is_told)}"  # once there is evidence
+
+
+def source_of(flows, sizes, lines):
+    """`sizes` has each area's swing, in MW and in times the ambient level."""
+    reports = dict.fromkeys(ROSTER, Participant(QUIET).report)
+    for area, (mw, over_ambient) in sizes.items():
+        own = tuple(Flow(f"to {far}", flow, False) for far, flow in flows.get(area, {}).items())
+        fit = fit_of([(0.7, 80, SUSTAINED)], flows=[SwingFlows(0.7, own)] if own else [])
+        fit.swings["mw"], fit.swings["over_ambient"] = mw, over_ambient
+        reports[area] = Participant(fit).report
+    return Solve("window", ROSTER, 4, reports).conclude(lines).notices[0].source
+
+
+def test_pc5_a_corroborated_source_is_named_although_a_far_area_swings_more():
+    flows = {10: {11: 6}, 11: {10: -6}}
+    lines = {a: [Line(terminal=f"to {b}", to_area=b) for b in own] for a, own in flows.items()}
+    source = source_of(flows, {10: (30, 20), 11: (30, 20), 20: (70, 20)}, lines)
+    assert (source.area, source.corroborated) == (10, True)
+
+
+@pytest.mark.parametrize(("over_ambient", "is_named"), [(5, False), (20, True)])
+def test_rd1_what_arrives_of_a_faint_swing_may_come_from_areas_that_miss_it(over_ambient, is_named):
+    assert bool(source_of({10: {11: -12, 12: 7}}, {10: (15, over_ambient)}, {})) == is_named
 
 
 @pytest.mark.parametrize(("bystander_mw", "is_named"), [(20, True), (2, False)])

@@ -199,9 +199,9 @@ class LocalEstimates:
         """How many areas see a swing there above their ambient level."""
         return int(np.count_nonzero(self._is_at(hz).any(1)))
 
-    def sizes_mw_at(self, hz: float) -> Floats:
-        """Of each area's swing there, or 0 if it gives none."""
-        return np.asarray(np.where(self._is_at(hz), np.nan_to_num(self.swings["mw"]), 0).max(1))
+    def sizes_at(self, hz: float, size: str) -> Floats:
+        """That size of each area's swing there, or 0 if it gives none."""
+        return np.asarray(np.where(self._is_at(hz), np.nan_to_num(self.swings[size]), 0).max(1))
 
     def _is_at(self, hz: float) -> Flags:
         swings_hz = self.swings["hz"]

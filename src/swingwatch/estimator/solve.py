@@ -17,7 +17,7 @@ from swingwatch.estimator.certify import findings
 from swingwatch.estimator.certify.ambient import list_ambient_notices, survey_ambient
 from swingwatch.estimator.certify.candidate import Survey
 from swingwatch.estimator.certify.notices import list_notices
-from swingwatch.estimator.certify.sources import Lines, name_sources
+from swingwatch.estimator.certify.sources import Lines, SwingSize, name_sources
 from swingwatch.estimator.certify.split import count_strays, split_notices
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.certify.tracks import unwatched
@@ -328,12 +328,13 @@ def _add_sources(
     """A source only adds to a swing, so a failure to find one must cost nothing else."""
     flows = {area: flows_of(report) for area, report in reports.items()}
 
-    def sizes_mw_at(hz: float) -> dict[int, float]:
-        sizes_mw = LocalEstimates.read(list(reports), reports).sizes_mw_at(hz).tolist()
-        return {area: mw for area, mw in zip(reports, sizes_mw, strict=True) if mw}
+    def sizes_at(hz: float) -> dict[int, SwingSize]:
+        estimates = LocalEstimates.read(list(reports), reports)
+        sizes = (estimates.sizes_at(hz, size).tolist() for size in SwingSize._fields)
+        return {area: SwingSize(*own) for area, *own in zip(reports, *sizes, strict=True)}
 
     try:
-        name_sources(modes, withheld, notices, flows, lines, set(silent), sizes_mw_at)
+        name_sources(modes, withheld, notices, flows, lines, set(silent), sizes_at)
     except Exception:
         log.exception("the search for a source failed")
 

@@ -11,11 +11,17 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from swingwatch.config import Line
 from swingwatch.estimator.flows import MAX_FLOWS, Flows, SwingFlows, decode_flows
 from swingwatch.estimator.model import MAX_SWINGS
-from swingwatch.estimator.tuning.sources import CLEAR_ERRORS, CLEAR_MARGIN, LEAST_SHARE
+from swingwatch.estimator.tuning.sources import (
+    CLEAR_ERRORS,
+    CLEAR_MARGIN,
+    FAINT_OVER_AMBIENT,
+    LEAST_SHARE,
+)
 from swingwatch.record import Mode, Notice, Source, Withheld
 from swingwatch.swing import same_swing
 
@@ -25,6 +31,13 @@ MAX_MARGIN = 100.0
 MAX_SOUGHT = 8  # swings in one record. Confirmed ones come first
 MAX_AREAS_WEIGHED = 64  # those with the largest flows. This bounds the delay
 _SIGN = {"out": 1, "in": -1}
+
+
+class SwingSize(NamedTuple):
+    """Both are 0 in an area that does not see the swing."""
+
+    mw: float
+    over_ambient: float
 
 
 @dataclass
@@ -74,11 +87,11 @@ def name_sources(
     reported: Mapping[int, bytes],
     lines: Lines,
     silent: Set[int] = frozenset(),
-    sizes_mw_at: Callable[[float], Mapping[int, float]] = lambda hz: {},
+    sizes_at: Callable[[float], Mapping[int, SwingSize]] = lambda hz: {},
 ) -> None:
     """Fills in the source of what is forced, sustained or growing. A ringdown has none.
 
-    `sizes_mw_at` gives the size of a swing in each area that sees it in its power.
+    `sizes_at` gives the size of a swing in each area.
     """
     driven: list[Mode | Notice] = [m for m in modes if m.kind == "forced" or m.damping_pct < 0]
     driven += [notice for notice in notices if notice.kind in ("growing", "sustained")]
@@ -91,7 +104,7 @@ def name_sources(
         hz = next((hz for hz in found if same_swing(hz, swing.frequency_hz)), swing.frequency_hz)
         if hz not in found and len(found) < MAX_SOUGHT and number < len(driven):
             flows = {area: _at(own, hz) for area, own in swings.items()}
-            found[hz] = _source_among(flows, lines, silent, sizes_mw_at(hz))
+            found[hz] = _source_among(flows, lines, silent, sizes_at(hz))
         if source := found.get(hz):
             swing.source, swing.source_areas = source, [source.area]
 
@@ -102,15 +115,21 @@ def _at(swings: list[SwingFlows], hz: float) -> Flows:
 
 
 def _source_among(
-    flows: Mapping[int, Flows], lines: Lines, silent: Set[int], sizes_mw: Mapping[int, float]
+    flows: Mapping[int, Flows], lines: Lines, silent: Set[int], sizes: Mapping[int, SwingSize]
 ) -> Source | None:
-    """An area sends no flows for a swing that it sees dying away. If it swings more than the
-    source does, it may be the source, or absorb what shows that the source is not metered."""
-    unheard_mw = {area: mw for area, mw in sizes_mw.items() if not flows.get(area)}
-    source = find_source(flows, lines, {*silent, *unheard_mw})
-    if source and max(unheard_mw.values(), default=0) > sizes_mw.get(source.area, 0):
-        return None
-    return source
+    """An area sends no flows for a swing that it sees dying away, or that is too faint there."""
+    without_flows = {area: size.mw for area, size in sizes.items() if not flows.get(area)}
+    source = find_source(flows, lines, {*silent, *filter(without_flows.get, without_flows)})
+    if source is None or source.area not in sizes:
+        return source
+    if sizes[source.area].over_ambient < FAINT_OVER_AMBIENT:
+        # Areas that see nothing may carry as much of so faint a swing.
+        wary = find_source(flows, lines, {*silent, *without_flows})
+        if wary is None or wary.area != source.area:
+            return None
+    # One that swings more may be the source, or absorb what shows that the source is not metered.
+    is_outswung = max(without_flows.values(), default=0) > sizes[source.area].mw
+    return None if is_outswung and not source.corroborated else source
 
 
 def find_source(

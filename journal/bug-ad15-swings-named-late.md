@@ -21,7 +21,19 @@ In half of the runs, it also has 5 or 30% of the first swing.
 `bench detection --seed 47000 --trials 2 --hours 4 --streams 60`, 1.3 hours of the Cup's mains recordings, the ISO New England alarm, and the events and alarms of cases 2, 7 and 10 of the IEEE-NASPI contest.
 So did eight traps on seed 4711: 9 silent and 39 masked windows of 848 dangerous ones, and 5 needless warnings. On 8 core grids of 40 areas, one more range was given.
 
-**Open.** A swing much closer than a fifth to a larger one is still late, as two cycles of it look like the larger one. The counts of dangerous windows above were not traced. A swing near the noise cannot be found in its first cycles.
-The new swing's size can be too large, which is [ES60](bug-es60-swing-takes-a-neighbours-size.md).
+**Fix for closer swings.** A signal is now searched if the known swings leave a fifth of its amplitude, where it was half. On 30 seeds with a ratio of 1.1 to 1.2, which were used in the work:
 
-**Test.** `test_a_swing_is_named_soon_*` in `tests/estimator/test_detection.py`. `test_ad15_*` in `tests/known/test_admitted_estimates.py` shows the closer swing, and is expected to fail.
+| Share that must be left | Named in 2 cycles + 2 s | In 2 cycles + 6 s | Median, beyond 2 cycles | Windows with a swing at neither frequency |
+|---|---|---|---|---|
+| 0.5 | 2 | 6 | 11.9 s | 1 |
+| 0.35 | 7 | 18 | 5.0 s | 1 |
+| 0.2 | 12 | 22 | 2.6 s | 1 |
+
+On 9 healthy grids with faults and trips, it added one reported swing to 1,303, and no warning.
+
+**The `quiet` window** of the trap `ultra_slow` with seed 4711 is the recording's first. Its 20 s hold 1.15 cycles of a swing at 0.058 Hz. All 100 areas are stirred 2 s later, and 99 name the swing at 30 s.
+One cycle cannot be told from a grid's wander, and to withhold `quiet` until two cycles of 0.02 Hz have passed would blank 100 s of every start.
+
+**Open.** A swing needs two cycles, and one near the noise needs more. One within a tenth of a larger one is still late. The other counts of dangerous windows above were not traced.
+
+**Test.** `test_a_swing_is_named_soon_*` and `test_and_within_an_eighth_*` in `tests/estimator/test_detection.py`. `test_ad15_*` in `tests/known/test_admitted_estimates.py` shows the first window, and is expected to fail.

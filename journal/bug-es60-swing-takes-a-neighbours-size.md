@@ -6,6 +6,13 @@
 
 **Cause.** A swing's size is that of its loudest sensor over the last three cycles. So short a filter also hears two thirds of the larger swing, in the other sensor.
 
-**Open.** No fix has been tried. Leaving out the sensors that hold the larger swing would be unsafe, as this one may be largest there too. The two must be fitted together.
+**Fix.** Once all swings are found, one that has a clearer neighbour in another signal is fitted together with that neighbour (`amplitudes_beside`). Each signal keeps the smaller of its two readings, but for the signal in which the swing was found.
+So a swing is never reported under its size there.
 
-**Test.** `test_es60_*` in `tests/known/test_admitted_estimates.py`, which is expected to fail.
+On 30 seeds with frequencies a fifth to a third apart, the largest reported size fell from 1.82 times the truth to 1.04. A tenth to a fifth apart, it fell from 2.59 to 1.05. The least was 0.75, for 0.79, while the swing was young.
+
+**Tried.** Choosing the neighbour by its size in mHz failed for close swings, as the smaller one is then read as large as its neighbour.
+
+**Test.** `test_it_has_its_own_size_*` and the one after it, in `tests/estimator/test_detection.py`.
+
+**Cost.** One small solve for each such swing. Two close swings in one signal still beat in each other's size.

@@ -18,15 +18,16 @@ By 46 s the learnt mean is the swing's own size, and the level stays at its cap 
 | 0.25 | yes | 19 | 298 |
 | 0.05 | yes | 26 | 365 |
 
-The fourth row was then built for terminals alone, as the frequency has a default in mHz: the weight in `AmbientLevel.powers`, and the pause in `BankReading.teach`.
-The recording got a `poorly_damped` event and an advisory at 60 s, so the test passed. The ISO New England event's notices and alarm did not change.
+**Fix.** The fourth row was built for terminals alone, as the frequency has a default in mHz: the weight in `AmbientLevel.powers`, and the pause in `BankReading.teach`. With a weight of 0.5 or more, no area names the swing.
+The recording now gets a `poorly_damped` event and an advisory at 60 s.
 
-**Open.** That change was not kept, for two reasons.
+That alone named area 2401 as the source, although it takes in more energy than it sends on. What arrived there counted as coming from outside the metered grid, since no other area said that it had sent it.
+But the swing is only 5 times ambient there, and 40 areas or more did not see it at all. Now, if the swing is under 7 times ambient in the area that would be named, areas that send no flows count as unheard. The event names no source.
 
-- The event then names area 2401 as the source, with a margin of 100 at 60 and 62 s. The contest's solution key was not at hand to check that, and it is in doubt: the area is named in only 3 of the 19 windows from 54 s on.
-  Areas whose level still hides the swing send no flows and are not counted as unheard, so this may be [RD2](bug-rd2-contest-bystander-named.md) again.
-- In the first 130 s of 60 quiet areas with three terminals each, 3 of 3,060 windows had a swing. None has now.
+**Test.** `test_rd1_*` in `tests/offline/test_contest.py`, which skips without the contest's recordings, and in `tests/estimator/test_under_attack.py`.
 
-The next step is to check that source against the key. If it is wrong, areas must send flows for a swing that others have named before the change can be kept.
+**Cost.** A new area's terminals reach their usual sensitivity sooner, and so also their usual false swings. In the first 90 s of 150 quiet areas, 2 of 4,650 windows had an `oscillating` swing, where none had.
+On 9 healthy grids that had just started, areas reported ringdowns 7% more often, and gave no warning.
 
-**Test.** `test_rd1_*` in `tests/known/test_admitted_contest.py`, which is expected to fail. It skips without the contest's recordings, and `tests/support/contest.py` says where they are.
+The contest's other 12 cases keep their alarms. Their alarms move both ways, as more areas see each swing. The emergency comes 2 s sooner in case 3 and 2 s later in cases 9 and 10. Case 13 gains one, and case 11 stays an alert.
+In case 7, four short unconfirmed alarms now rise beside the confirmed one, for the same swing. The ISO New England alarm rises and escalates at the same times.

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from bench.detection.signals import SHAPES, ambient_mhz, level_mhz, watch
+from bench.detection.signals import SHAPES, ambient_mhz, level_mhz, rung_by_noise_mhz, watch
 from swingwatch.arrays import RATE_HZ, Terminals
 from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.mending import mend
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.estimator.model import SWING_KINDS
+from swingwatch.estimator.model import OSCILLATING, SWING_KINDS
 from swingwatch.estimator.report import LocalEstimates, encode_report
 
 
@@ -235,8 +235,48 @@ def test_a_swing_is_named_soon_and_stays_named_beside_a_larger_one_elsewhere(lar
             assert len(near(fit, hz)) == len(near(fit, larger_hz)) == len(fit.swings) - 1 == 1, end
 
 
+def sizes_beside_a_larger_swing(hz, own_mhz=(0, 20, 0)):
+    """By window. One sensor has 60 mHz at 0.5 Hz, and from 60 s each has its own size at `hz`."""
+    mhz, time_s = day(90)
+    mhz[0] += 60 * tone(time_s, 0.5, 30)
+    mhz += np.outer(own_mhz, tone(time_s, hz, 60))
+    swings = [(end, swing) for end, fit in watch(mhz, Monitor()) for swing in fit.swings]
+    return {end: swing["mhz"] for end, swing in swings if abs(swing["hz"] - hz) < 0.03}
+
+
+def test_and_within_an_eighth_of_the_larger_ones_frequency():
+    assert min(sizes_beside_a_larger_swing(0.56), default=90) <= 66
+
+
+@pytest.mark.parametrize("hz", [0.42, 0.56, 0.62])
+def test_it_has_its_own_size_and_not_that_of_the_larger_one(hz):
+    assert sizes_beside_a_larger_swing(hz)[90] == pytest.approx(20, rel=0.1)
+
+
+def test_it_keeps_its_size_where_both_swing():
+    assert sizes_beside_a_larger_swing(0.62, (25, 20, 0))[90] > 19
+
+
+@pytest.mark.parametrize("seed", [0, 2, 4])
+def test_a_calm_grid_in_two_decimals_has_no_swing_as_it_flickers_and_hides_none(seed):
+    mhz, time_s = day(120, seed)
+    mhz += 5 - mhz.mean()
+    assert not [end for end, fit in watch(mhz.round(-1), Monitor()) if len(fit.swings)]
+    swinging = (mhz + 8 * tone(time_s, 0.7, 60)).round(-1)
+    assert all(len(near(fit, 0.7)) for end, fit in watch(swinging, Monitor()) if end > 70)
+
+
 def test_a_swing_that_reaches_a_second_sensor_is_still_one_swing():
     mhz, time_s = day(90)
     mhz[0] += 60 * tone(time_s, 0.5, 30)
     mhz[1] += 40 * tone(time_s, 0.5, 60.7)
     assert all(len(fit.swings) == 1 for end, fit in watch(mhz, Monitor()) if end > 40)
+
+
+@pytest.mark.parametrize("seed", [4, 11])
+def test_slow_wander_that_has_been_as_large_before_gives_no_warning(seed):
+    """The governors' mode has 20% damping, and only load noise drives it."""
+    rng = np.random.default_rng(seed)
+    mhz = ambient_mhz(1200, rng) + 10 * rung_by_noise_mhz(1200, 0.03, 20, rng)
+    fits = watch(mhz[:, : 240 * RATE_HZ], Monitor())
+    assert not [end for end, fit in fits if any(fit.swings["kind"] > OSCILLATING)]

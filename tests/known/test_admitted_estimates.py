@@ -30,33 +30,48 @@ from swingwatch.simulator.world import World
 FIELD_CASES = Path(__file__).parents[3] / "shared/field/cases"
 
 
-@xfail_mostly(reason="AD15: a swing very near a larger one is named late")
-def test_ad15_a_swing_is_named_in_two_cycles_and_2_s_within_an_eighth_of_a_larger_one():
-    assert min(sizes_beside_a_larger_swing(0.56), default=90) <= 66
-
-
-@xfail_mostly(reason="ES60: a swing is given the size of a larger one at another sensor")
-def test_es60_a_swing_beside_a_larger_one_has_its_own_size():
-    assert sizes_beside_a_larger_swing(0.62)[90] == pytest.approx(20, rel=0.25)
-
-
-def sizes_beside_a_larger_swing(hz):
-    """By window. One sensor has 60 mHz at 0.5 Hz, and from 60 s another has 20 mHz at `hz`."""
-    mhz = ambient_mhz(90, np.random.default_rng(0))
-    time_s = np.arange(mhz.shape[1]) / RATE_HZ
-    mhz[0] += 60 * np.sin(2 * np.pi * 0.5 * time_s) * (time_s > 30)
-    mhz[1] += 20 * np.sin(2 * np.pi * hz * time_s) * (time_s > 60)
-    swings = [(end, swing) for end, fit in watch(mhz, Monitor()) for swing in fit.swings]
-    return {end: swing["mhz"] for end, swing in swings if abs(swing["hz"] - hz) < 0.03}
-
-
 @xfail_mostly(reason="AD18: ordinary wander passes for a growing swing")
 def test_ad18_slow_wander_gives_no_warning():
     """The governors' mode has 20% damping, and only load noise drives it."""
-    rng = np.random.default_rng(4)
+    rng = np.random.default_rng(1)
     mhz = ambient_mhz(1200, rng) + 10 * rung_by_noise_mhz(1200, 0.03, 20, rng)
-    fits = watch(mhz[:, : 240 * RATE_HZ], Monitor())
+    fits = watch(mhz[:, : 380 * RATE_HZ], Monitor())
     assert [end for end, fit in fits if any(fit.swings["kind"] > OSCILLATING)] == []
+
+
+def splits_as_clocks_go_wrong(areas, error_hz):
+    def window(number):
+        rng = np.random.default_rng(number)
+        grid_hz = 60 + rng.normal(0, 0.003, 2)
+        off_hz = error_hz * np.clip((number - np.array([8, 3])) / 5, 0, 1)
+        means_hz = (grid_hz + rng.normal(0, 0.0002, 2) + off_hz * (a < areas) for a in range(40))
+        return {area: replace(QUIET, means_hz=tuple(own)) for area, own in enumerate(means_hz)}
+
+    return [each for record in records_of(map(window, range(20))) for each in record.notices]
+
+
+@xfail_mostly(reason="AD17: a clock that starts to go wrong looks like an island that forms")
+def test_ad17_two_clocks_that_start_to_drift_get_no_split_notice():
+    assert not splits_as_clocks_go_wrong(2, 0.03)
+
+
+@xfail_mostly(reason="AL30: clocks that step by over 40 mHz are a confirmed island")
+def test_al30_clocks_that_go_wrong_by_1000_ppm_are_not_confirmed():
+    assert not any(notice.confirmed for notice in splits_as_clocks_go_wrong(5, 0.06))
+
+
+@xfail_mostly(reason="ES36: a faint mode at a step of the rounding looks like a swing")
+def test_es36_a_calm_grid_in_two_decimals_has_no_swing():
+    days = (ambient_mhz(200, np.random.default_rng(seed), 1, 0.5) for seed in range(20, 23))
+    assert not any(len(fit.swings) for mhz in days for _, fit in watch(mhz.round(-1), Monitor()))
+
+
+@xfail_mostly(reason="AD15: a slow swing needs two cycles, and a start has not seen as many")
+def test_ad15_the_first_window_is_not_quiet_in_a_slow_swing():
+    mhz = ambient_mhz(20, np.random.default_rng(0))
+    mhz += 8 * np.sin(2 * np.pi * 0.05 * np.arange(mhz.shape[1]) / RATE_HZ)
+    ((_, fit),) = watch(mhz, Monitor())
+    assert len(fit.swings)
 
 
 @pytest.mark.slow
@@ -94,13 +109,3 @@ def test_ad30_a_concentrator_that_feeds_most_areas_is_refused_or_cannot_move_an_
     records = swingwatch.analyze(tmp_path / "a.npz", max_hostile=config.hostile_budget).records
     modes = [m for r in records for m in r.modes if abs(m.frequency_hz - poor.frequency_hz) < 0.03]
     assert [mode.damping_pct for mode in modes if mode.damping_pct > 5] == []
-
-
-@xfail_mostly(reason="AD17: wrong clocks can get a split notice")
-def test_ad17_two_areas_with_wrong_clocks_never_get_a_split_notice():
-    rng, windows = np.random.default_rng(0), []
-    for _ in range(40):
-        grid_hz = 60 + rng.normal(0, 0.002, (2, 2))[0]
-        means_hz = [grid_hz + 0.03] * 2 + [grid_hz] * 38 + rng.normal(0, 0.0002, (40, 2))
-        windows.append({a: replace(QUIET, means_hz=tuple(own)) for a, own in enumerate(means_hz)})
-    assert not any(record.notices for record in records_of(windows))

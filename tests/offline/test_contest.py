@@ -9,3 +9,10 @@ def test_rd2_only_a_neighbour_is_named_for_a_source_that_has_no_pmu(tmp_path):
     """The source is bus 3931, and 3906 is near it."""
     named = {area for event in events_near(10, 1.218, tmp_path) for area in event.source_areas[:1]}
     assert named <= {3906}
+
+
+def test_rd1_a_forcing_that_starts_just_after_a_fault_is_an_event(tmp_path):
+    """Area 2401 swings most, but it takes in more energy than it sends on."""
+    events = events_near(4, 0.379, tmp_path)
+    assert {event.kind for event in events} - {"oscillating", "ringdown"}
+    assert not any(2401 in event.source_areas for event in events)

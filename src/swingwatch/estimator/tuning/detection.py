@@ -16,12 +16,14 @@ AMBIENT_MEMORY_S = 600  # long against a mode's own beats, and short against the
 NOISE_BAND_HZ, QUIETER = 1.2, 2.5
 BURST_OVER_RANGE = 4.0  # of the motion around it. One random ringdown in 1,000 reaches that
 NOISE_MARGIN = 1.5  # on a sensor's noise, which a few seconds measure only roughly
+# A swing must be 3/8 of a coarse sensor's step, which keeps 5 mHz in sight with two decimals.
+FINE_STEP_MHZ, COARSEST_MHZ, FLICKER_SHARE = 1.5, 10.0, 0.3
 GAP_LEAKAGE = 4.0  # of a swing's size, times the share of samples that are missing
 
 # The spectrum falls to this share of a peak on both sides, which an impulse's or a step's does not.
 PEAK_VALLEY_SHARE = 0.5
 LEAKAGE_SHARE = 0.2  # of a neighbouring peak: what its onset and its side lobes may leave
-APART_SHARE = 0.5  # of a filter's amplitude, left by the known swings: the signal holds another
+APART_SHARE = 0.2  # of a filter's amplitude, left by the known swings: the signal holds another
 LEAST_HALF_CYCLES = 3.4  # two cycles count 3.6 to 4, and two spikes 2
 # The modes of a ringdown blend at first, so a peak may be held back for two cycles and this long.
 BLENDED_S = 1.5
@@ -30,6 +32,9 @@ YOUNG_DECAY = 0.25  # over two cycles: a young peak that dies faster waits to be
 # An envelope may stray from one exponential by this much of itself, and of the ambient amplitude.
 ENVELOPE_SHARE, ENVELOPE_AMBIENTS = 0.12, 2.0
 LEAST_TREND_S = 8.0  # a healthy local mode often holds its size for less
+# A grid's wander comes and goes, and often keeps a trend for three cycles. So a slower swing that
+# had this share of its size before its trend began is judged with so many times the error.
+WANDERING_HZ, AS_LARGE_SHARE, WANDERING_ERRORS = 0.05, 0.7, 2.0
 
 SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz
 MEAN_S = 12  # each stretch. A swing leaves under 3% of itself in so long a mean
@@ -41,5 +46,6 @@ BAND_MARGIN = 1.1  # a ratio of frequencies: the two views overlap, so no swing 
 FLOOR_QUANTILE = 0.3  # of the bins around a filter, which is taken for the spectrum's floor
 FLOOR_BINS = 8  # at least, to each side; a tone fills four
 DEFAULT_LOOKS = 2  # a default level is worth so many of a filter's lengths
+TERMINAL_DEFAULT_LOOKS = 0.25  # a terminal's is only an upper limit, of up to 6 times the floor
 LEAST_AMPLITUDE_S, LEAST_FRAME_S = 4.0, 1.0  # to measure a swing over, and for an envelope's frame
 WIDTH_SHARE = 0.8  # a swing of a few cycles is placed no better than this of its peak's width

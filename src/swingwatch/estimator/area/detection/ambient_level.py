@@ -23,6 +23,7 @@ from swingwatch.estimator.tuning.detection import (
     MOST_AMBIENT_OVER_FLOOR,
     NOISE_BAND_HZ,
     QUIETER,
+    TERMINAL_DEFAULT_LOOKS,
     WANDER_HZ,
 )
 
@@ -57,7 +58,9 @@ class AmbientLevel:
 
     def powers(self) -> Floats:
         mean, looks = self._table[MEAN], self._table[MEAN_LOOKS]
-        learnt = (mean * looks + self._default * DEFAULT_LOOKS) / (looks + DEFAULT_LOOKS)
+        worth = np.full((len(self.names), 1), TERMINAL_DEFAULT_LOOKS)
+        worth[0] = DEFAULT_LOOKS
+        learnt = (mean * looks + self._default * worth) / (looks + worth)
         return np.asarray(np.maximum(np.minimum(learnt, self._most), self._least))
 
     @property

@@ -5,7 +5,7 @@ A bank of filters says where to look, spectra place each swing, and its envelope
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -16,10 +16,12 @@ from swingwatch.estimator.area.detection.bank import TURNS
 from swingwatch.estimator.area.detection.envelope import (
     EnvelopeTrend,
     SwingEnvelope,
+    amplitude_span,
     amplitudes,
+    amplitudes_beside,
     is_alone,
 )
-from swingwatch.estimator.area.detection.peaks import SpectralPeak, find_peaks
+from swingwatch.estimator.area.detection.peaks import MAIN_LOBE, SpectralPeak, find_peaks
 from swingwatch.estimator.area.detection.reading import BANDS_HZ, BankReading, Lead
 from swingwatch.estimator.area.detection.signals import (
     FAST,
@@ -37,6 +39,8 @@ from swingwatch.estimator.tuning.detection import (
     BLENDED_S,
     STIRRED_OVER_AMBIENT,
     SWING_OVER_AMBIENT,
+    WANDERING_ERRORS,
+    WANDERING_HZ,
 )
 from swingwatch.swing import same_swing
 
@@ -61,6 +65,13 @@ class Sighting(NamedTuple):
     swings: list[SeenSwing]
     stirred: bool  # something was above ambient in the window's later half
     unwatched: int  # sensors
+
+
+class _Measure(NamedTuple):
+    view: int
+    turns: float
+    length: int
+    sizes: Floats  # of each row
 
 
 class Detector:
@@ -100,8 +111,10 @@ class Detector:
     def learn(self) -> None:
         """From the last look. The next one needs it, and an area has time for it before then."""
         if reading := self._untaught:
-            self._untaught, floor_is_due = None, self._level.floor_is_due(self._end or 0)
-            reading.teach([swing.hz for swing in self._followed], floor_is_due)
+            self._untaught, end = None, self._end or 0
+            is_calm = abs(end - self._disturbed_end) >= SAMPLES / RATE_HZ
+            swings_hz = [swing.hz for swing in self._followed]
+            reading.teach(swings_hz, self._level.floor_is_due(end), is_calm)
 
     def stored_levels(self) -> bytes:
         self.learn()
@@ -115,6 +128,7 @@ class _Search:
         self._reading, self._signals = reading, reading.signals
         self._followed, self._calm_s = followed, calm_s
         self._found: list[SeenSwing] = []
+        self._measures: list[_Measure] = []  # one for each of those
 
     def swings(self, is_fine: bool) -> list[SeenSwing]:
         for view in FAST, SLOW:
@@ -129,7 +143,24 @@ class _Search:
                     self._search(view, row, self._found_hz())
             if view == FAST and self._found:
                 self._search_apart()
-        return self._found
+        return list(map(self._without_neighbour, self._found, self._measures))
+
+    def _without_neighbour(self, swing: SeenSwing, measure: _Measure) -> SeenSwing:
+        """So few cycles also hear a larger swing at a nearby frequency, in its own rows."""
+        view, turns, length, sizes = measure
+        near = (
+            each
+            for each in self._found
+            if each.row != swing.row and abs(each.hz / RATES_HZ[view] - turns) * length < MAIN_LOBE
+        )
+        other = max(near, key=lambda each: each.over_ambient, default=swing)
+        if other.over_ambient <= swing.over_ambient:
+            return swing
+        changes, other_turns = self._signals.changes[view], other.hz / RATES_HZ[view]
+        apart = np.minimum(sizes, amplitudes_beside(changes, turns, other_turns, length))
+        apart[swing.row] = sizes[swing.row]
+        mhz, mw, mvar = self._loudest(apart, swing.row, self._reading.noise_at(view, swing.hz))
+        return replace(swing, mhz=mhz, mw=mw, mvar=mvar)
 
     def _found_hz(self) -> list[float]:
         return [swing.hz for swing in self._found]
@@ -170,7 +201,9 @@ class _Search:
             trend = self._trend(view, row, hz, envelope, ambient)
             # A swing younger than three cycles is measured over its own life.
             most = min(round(1.5 / peak.width), SAMPLES - int(known.argmax()))
-            sizes = amplitudes(self._signals.changes[view], peak.turns, rate_hz, most)
+            length = amplitude_span(peak.turns, rate_hz, most)
+            sizes = amplitudes(self._signals.changes[view], peak.turns, length)
+            self._measures.append(_Measure(view, peak.turns, length, sizes))
             over_ambient = float(sizes[row]) / self._reading.usual_at(view, row, hz)
             mhz, mw, mvar = self._loudest(sizes, row, self._reading.noise_at(view, hz))
             if trend.span_s > 1 / width_hz:  # the peak comes from a shorter span
@@ -182,6 +215,8 @@ class _Search:
     ) -> EnvelopeTrend:
         # Each disturbance dips the frequency, and a train of dips looks like a slow swing.
         trend = envelope.trend(ambient, self._calm_s if view == SLOW else HISTORY_S)
+        if hz < WANDERING_HZ and envelope.was_as_large(trend.span_s):
+            return trend._replace(error_per_s=WANDERING_ERRORS * trend.error_per_s)
         if view == SLOW or hz > SLOW_TOP_HZ or self._calm_s < SAMPLES / RATE_HZ:
             return trend
         # A faint swing needs more cycles than the fast view holds.

@@ -10,6 +10,7 @@ from swingwatch.arrays import Complexes, Flags, Floats, Ints, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, gain
 from swingwatch.estimator.area.detection.signals import Singles
 from swingwatch.estimator.tuning.detection import (
+    AS_LARGE_SHARE,
     ENVELOPE_AMBIENTS,
     ENVELOPE_SHARE,
     LEAST_AMPLITUDE_S,
@@ -40,14 +41,31 @@ class EnvelopeTrend(NamedTuple):
 UNKNOWN = EnvelopeTrend(math.nan, math.inf, 0.0)
 
 
-def amplitudes(changes: Singles, turns: float, rate_hz: float, most: int) -> Floats:
-    """Each row's, over the last three cycles or 4 s, but `most` samples at most."""
-    length = min(round(max(CYCLES / turns, LEAST_AMPLITUDE_S * rate_hz)), most)
-    taper = np.sin(np.pi / length * (np.arange(length) + 0.5)) ** 2
+def amplitude_span(turns: float, rate_hz: float, most: int) -> int:
+    """The samples in the last three cycles or 4 s, but `most` at most."""
+    return min(round(max(CYCLES / turns, LEAST_AMPLITUDE_S * rate_hz)), most)
+
+
+def _taper(length: int) -> Floats:
+    return np.sin(np.pi / length * (np.arange(length) + 0.5)) ** 2
+
+
+def amplitudes(changes: Singles, turns: float, length: int) -> Floats:
+    """Each row's, over its last `length` samples."""
+    taper = _taper(length)
     wave = np.exp(2j * np.pi * turns * np.arange(length))
     weights = taper * (wave - taper @ wave / (length / 2)) * (4 / length / gain(turns))
     parts = changes[:, -length:] @ weights.astype(np.complex64).view(np.float32).reshape(-1, 2)
     return np.asarray(np.hypot(*parts.T))
+
+
+def amplitudes_beside(changes: Singles, turns: float, other: float, length: int) -> Floats:
+    """The same, fitted together with a steady swing of `other` turns, so as not to hear that."""
+    phases = 2 * np.pi * np.outer([turns, other], np.arange(length))
+    terms = np.vstack([np.cos(phases), np.sin(phases), np.ones(length)])
+    weighted = terms * _taper(length)
+    weights = np.linalg.solve(weighted @ terms.T, weighted)[[0, 2]]
+    return np.asarray(np.hypot(*(weights @ changes[:, -length:].T)) / gain(turns))
 
 
 def is_alone(changes: Singles, turns: float, ambient: float) -> bool:
@@ -91,6 +109,12 @@ class SwingEnvelope:
         return len(recent) > 2 * CYCLES and bool(
             abs(np.convolve(recent, SMOOTHINGS[1], "valid")).max() < least
         )
+
+    def was_as_large(self, before_s: float) -> bool:
+        """Whether it had about its present size earlier than so long ago."""
+        sizes = np.nan_to_num(abs(self._phasors))
+        earlier = sizes[int(before_s / self._hop_s) + 1 :]
+        return bool(earlier.max(initial=0) >= AS_LARGE_SHARE * sizes[:CYCLES].max(initial=0))
 
     def trend(self, ambient: float, most_s: float) -> EnvelopeTrend:
         """A stretch must be two of its frames long, so that a jump within it shows in full."""

@@ -20,6 +20,7 @@ from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.estimator.tuning.detection import (
     APART_SHARE,
     BAND_MARGIN,
+    COARSEST_MHZ,
     FULL_COVERAGE,
     LEAST_COVERAGE,
     PEAK_VALLEY_SHARE,
@@ -138,10 +139,15 @@ class BankReading:
             left[own] = ratios[own, at] * shares * (shares > APART_SHARE**2)
         return int(left.argmax()) if left.max() > SWING_OVER_AMBIENT**2 else None
 
-    def teach(self, swings_hz: list[float], floor_is_due: bool) -> None:
+    def teach(self, swings_hz: list[float], floor_is_due: bool, is_calm: bool) -> None:
         ratios = self.signals.by_channel(self._ratios)
         usable = self.signals.by_channel(self._coverage) > FULL_COVERAGE
         usable &= (ratios > 0) & (ratios < STIRRED_OVER_AMBIENT**2)
+        # A terminal's level starts high, so a swing that a disturbance starts may not stir it.
+        usable[:, 1:] &= is_calm
+        # Nor may one that a sensor's leaps hide be learnt, for it would stay hidden.
+        leaping = np.flatnonzero(self.signals.leaps_mhz > COARSEST_MHZ / 2)
+        usable[:, 0] &= (self._ratios[:, leaping] < 1).all(1)
         for hz in swings_hz:
             usable &= (hz > 2 * FILTERS_HZ) | (2 * hz < FILTERS_HZ)
         self._level.learn_mean(ratios * self._usual, usable)

@@ -26,6 +26,9 @@ from swingwatch.arrays import (
 from swingwatch.estimator.area.algebra import lower_median
 from swingwatch.estimator.area.mending import Mended
 from swingwatch.estimator.tuning.detection import (
+    COARSEST_MHZ,
+    FINE_STEP_MHZ,
+    FLICKER_SHARE,
     LAG_COST,
     LEAST_AMPLITUDE_S,
     LEAST_COVERAGE,
@@ -69,7 +72,7 @@ class Signals:
     # [sensor, stretch]: the variance of its noise beyond most sensors', in mHz², over the newest
     # stretch of 2 s, then over the newest two, and so on.
     excess_noise: Floats
-    leaps_mhz: Floats  # [sensor]: its largest change, if it stands still at times; or else 0
+    leaps_mhz: Floats  # [sensor]: what its own steps can feign, if it is frozen at times or coarse
     unwatched: int
 
     def channel_of(self, row: int) -> int:
@@ -109,6 +112,7 @@ class SlowHistory:
         noise_mhz = stretches_mhz.max(1)
         watched = (noise_mhz > STILL_MHZ) & np.isinf(mended.slow_rates_hz[:sensors])
         leaps_mhz = _leaps_mhz(changes[FAST, :sensors], mended.known[:sensors], stretches_mhz)
+        leaps_mhz = np.maximum(leaps_mhz, _flickers_mhz(changes[FAST, :sensors]))
         most_mhz = NOISE_MARGIN * lower_median(noise_mhz[watched]) if watched.any() else 0.0
         if len(rough := np.flatnonzero(noise_mhz > most_mhz)):
             changes[FAST, rough] = _without_bursts(changes[FAST, rough])
@@ -222,7 +226,23 @@ def _leaps_mhz(changes: Singles, known: Flags, noise_mhz: Floats) -> Floats:
         return np.zeros(len(still))
     measured = known.reshape(len(known), -1, STEP).all(2)
     stalls = (still & measured & (measured & ~still).any(0)).any(1)
-    return np.asarray(np.abs(changes).max(1) * stalls, np.float64)
+    leaps_mhz, sizes = np.zeros(len(still)), np.abs(changes)
+    if stalls.any():
+        # Sensors that are all as coarse rest by turns, and one step is then no leap.
+        moves = sizes[sizes > STILL_MHZ]
+        step_mhz = min(np.quantile(moves, 0.1), COARSEST_MHZ)
+        leaps_mhz[stalls] = sizes[stalls].max(1)
+        leaps_mhz[leaps_mhz < 1.5 * step_mhz] = 0
+    return leaps_mhz
+
+
+def _flickers_mhz(changes: Singles) -> Floats:
+    """[sensor]: the like for a coarse one, which flickers between two values as the grid drifts."""
+    moves, steps_mhz = abs(changes) > STILL_MHZ, np.zeros(len(changes))
+    counts = np.count_nonzero(moves, axis=1)
+    for row in np.flatnonzero((counts > 0) & (2 * counts < SAMPLES)):
+        steps_mhz[row] = lower_median(abs(changes[row, moves[row]]))
+    return FLICKER_SHARE * np.minimum(steps_mhz, COARSEST_MHZ) * (steps_mhz > FINE_STEP_MHZ)
 
 
 def _decimated(changes: Singles) -> Singles:

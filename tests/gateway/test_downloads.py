@@ -2,6 +2,7 @@ import asyncio
 import shutil
 from types import SimpleNamespace
 
+import aiohttp
 from support.gateway import tone, until
 
 from swingwatch.gateway.api import downloads, spreadsheets
@@ -83,3 +84,18 @@ async def test_gw52_with_no_temporary_folder_only_the_formats_that_need_one_fail
     monkeypatch.setattr("tempfile.gettempdir", all_are_full)
     path = "/v1/areas/0/samples?from=0&to=5&format="
     assert [(await rig.get(path + kind)).status for kind in ("c37", "csv")] == [200, 507]
+
+
+async def test_gw53_over_http_1_0_only_a_long_download_needs_the_disk(rig, monkeypatch):
+    def all_are_full():
+        raise FileNotFoundError("No usable temporary directory found")
+
+    rig.stores.runs_of, rig.stores.check = tone, lambda *_: asyncio.sleep(0, [])
+    await rig.start(0)
+    monkeypatch.setattr("tempfile.gettempdir", all_are_full)
+    monkeypatch.setattr(downloads, "SPOOLED_IN_MEMORY", 1000)
+    async with aiohttp.ClientSession(rig.urls[0], version=aiohttp.HttpVersion10) as session:
+        async with session.get("/v1/alarms/log.csv") as short:
+            assert short.status == 200
+        async with session.get("/v1/areas/0/samples?from=0&to=5&format=c37") as long:
+            assert long.status == 507 and "HTTP/1.1" in (await long.json())["error"]

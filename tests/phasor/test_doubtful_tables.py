@@ -213,6 +213,27 @@ def test_in74_a_list_of_northern_stations_in_a_zip_file(tmp_path, caplog, head, 
         read(path)
 
 
+def test_in85_zones_in_small_letters_and_londons(tmp_path):
+    path = wide(tmp_path / "a.csv", time=stamps(T), heading="timestamp_edt")
+    assert round(read(path).start_s - EPOCH) == 4 * 3600
+    with pytest.raises(UserError, match="--timezone"):
+        read(wide(path, time=stamps(T), heading="Time (GMT Standard Time)"))
+
+
+def test_in85_a_list_of_stations_is_skipped_with_a_rate_too(tmp_path):
+    rows = "".join(f"Bus {n},{49.9 + n / 370:.4f},-122\n" for n in range(40))
+    named_rows = {"note": [f"R{n}x" for n in COUNT]} | WIDE
+    with ZipFile(path := tmp_path / "a.zip", "w") as bundle:
+        bundle.write(write_csv(tmp_path / "a.csv", named_rows), "a.csv")
+        bundle.writestr("stations.csv", f"station,lat,lon\n{rows}")
+    assert_holds(read(path, rate=30))
+
+
+def test_in85_a_pump_that_rests_on_one_level_is_no_filler():
+    mw = np.where(T % 2 < 1, -500 + NOISE[0] / 3, -1200).round()
+    np.testing.assert_allclose(with_power({"Ash MW": mw}).terminals(0, 0, 60).mw[0], mw, atol=1)
+
+
 def test_in75_only_a_sample_number_turns_the_rows_round():
     with pytest.raises(UserError, match=r"'Remaining' counts down.*'sample'"):
         read({"Remaining": COUNT[::-1]} | WIDE, rate=30)

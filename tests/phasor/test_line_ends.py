@@ -65,6 +65,14 @@ def test_in79_three_unequal_lines_are_no_phases(names):
     np.testing.assert_allclose(np.nanmean(found, axis=1), wanted, rtol=0.01)
 
 
+@pytest.mark.parametrize("name", ["Plant U12", "UCA", "Vry"])
+def test_in84_a_stations_name_is_no_voltage_between_phases(name):
+    own = {"VM (kV)": 200, "VA (deg)": 10, "IM (A)": 500, "IA (deg)": 10}
+    columns = {f"{name} {heading}": level + NOISE[0] / 100 for heading, level in own.items()}
+    found = read({"time": T, f"{name} Freq": ASH["Ash Freq"]} | columns).terminals(0, 0, 60)
+    np.testing.assert_allclose(np.nanmean(found.mw), 300, rtol=0.01)
+
+
 @pytest.mark.parametrize("ending", ["P", "Q", "I", "Amps", "Load", "MVA", "kW"])
 def test_in80_a_feeders_other_quantity_is_no_frequency(ending):
     columns = {"time": T}

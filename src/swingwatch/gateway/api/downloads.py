@@ -23,11 +23,15 @@ log = logging.getLogger(__name__)
 
 MOST_DOWNLOADS = 8  # each holds a thread and two minutes of an area's samples
 LONGEST_WAIT_S = 1.0  # for its reader to take CHUNK_BYTES, before a newcomer may have its place
-MOST_SPOOLED_BYTES = 64 << 20
+MOST_SPOOLED_BYTES, SPOOLED_IN_MEMORY = 64 << 20, 4 << 20
 CHUNK_BYTES = 64 << 10
 NEEDS_ROOM = (
     "this gateway's temporary folder has too little room to make that file: ask for a shorter span,"
     " or for the format c37, which needs none"
+)
+NEEDS_ROOM_OR_HTTP_1_1 = (
+    "this gateway's temporary folder has too little room to make that download whole, as HTTP/1.0"
+    " needs: use HTTP/1.1 (in nginx, set `proxy_http_version 1.1`), or ask for a shorter span"
 )
 NEEDS_HTTP_1_1 = (
     "over HTTP/1.0, a download this large could be cut short and still look whole: use HTTP/1.1"
@@ -146,12 +150,22 @@ async def _of_known_length(
     chunks: AsyncGenerator[bytes], response: web.StreamResponse
 ) -> AsyncGenerator[bytes]:
     """Over HTTP/1.0, only its length tells a whole answer from one whose connection broke."""
-    with tempfile.TemporaryFile() as spool:
+
+    def write(chunk: bytes) -> None:
+        spool.write(chunk)
+        spool.flush()
+
+    with tempfile.SpooledTemporaryFile(SPOOLED_IN_MEMORY) as spool:
         async with aclosing(chunks):
             async for chunk in chunks:
                 if spool.tell() + len(chunk) > MOST_SPOOLED_BYTES:
                     raise Problem(505, NEEDS_HTTP_1_1)
-                await asyncio.to_thread(spool.write, chunk)
+                try:
+                    await asyncio.to_thread(write, chunk)
+                except OSError:
+                    with suppress(OSError):  # it tries to write the rest again
+                        spool.close()
+                    raise Problem(507, NEEDS_ROOM_OR_HTTP_1_1) from None
         response.content_length = spool.tell()
         await asyncio.to_thread(spool.seek, 0)
         while chunk := await asyncio.to_thread(spool.read, CHUNK_BYTES):

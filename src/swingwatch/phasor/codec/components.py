@@ -22,7 +22,10 @@ _COMPONENTS = {mark: component for component, own in _MARKS.items() for mark in 
 _COMPONENTS["N"] = Component.ZERO  # a neutral carries the zero sequence
 _ANY = "|".join(map(re.escape, sorted(_COMPONENTS, key=len, reverse=True)))
 _MARK = re.compile(rf"(?<=[VUI])(?=({_ANY})(?!(?<=\d)\d))|(?<![A-Z\d])(?=({_ANY})(?![A-Z\d]))")
-_TWO_LINES = re.compile(r"L?1 L?2|[A-Z] [A-Z]")  # also how a station tells its circuits apart
+# These are also how a station tells its circuits apart.
+_TWO_LINES = re.compile(r"L?1 L?2|[2A-Z] [A-Z]")
+_CIRCUIT = re.compile(r"(?:^|(?:LINE|CKT|CIRCUIT|FDR|FEEDER|BAY|UNIT)[ _.-]*)$")
+_WHOLE_SETS = {"0", "1", "2"}, {*"ABC"}, {*"RST"}, {*"RYB"}, {"L1", "L2", "L3"}
 _IN_PHASE = Component.POSITIVE, None, Component.PHASE_A  # on a balanced line; the best first
 _PREFERRED = *_IN_PHASE, Component.PHASE_B, Component.PHASE_C
 
@@ -38,14 +41,29 @@ def components(phasors: tuple[Phasor, ...]) -> tuple[Component | None, ...]:
             families[phasor.is_current, name[:start], name[end:]][name[start:end]] = index
     named = {
         index: _COMPONENTS[mark]
-        for (is_current, *_), marks in sorted(families.items(), key=lambda item: len(item[1]))
-        if len(marks) > 1 and not (is_current and _TWO_LINES.fullmatch(" ".join(sorted(marks))))
+        for (is_current, head, _), marks in sorted(families.items(), key=lambda item: len(item[1]))
+        if len(marks) > 1 and not (is_current and _are_lines(head, set(marks)))
         for mark, index in marks.items()
     }
     return tuple(
         named.get(index) if phasor.component is None else phasor.component
         for index, phasor in enumerate(phasors)
     )
+
+
+def _are_lines(head: str, marks: set[str]) -> bool:
+    """`head` comes before each mark. After LINE, or alone, only a whole set is one line's."""
+    is_plain = all(re.fullmatch(r"[12A-Z]|L\d", mark) for mark in marks)
+    if is_plain and _CIRCUIT.search(head) and not any(whole <= marks for whole in _WHOLE_SETS):
+        return True
+    return bool(_TWO_LINES.fullmatch(" ".join(sorted(marks))))
+
+
+@lru_cache(maxsize=1024)
+def has_unread_currents(phasors: tuple[Phasor, ...]) -> bool:
+    """Whether it has a voltage and currents, and yet no terminal."""
+    has_both = main_voltage(phasors) is not None and any(each.is_current for each in phasors)
+    return has_both and not metered_currents(phasors)
 
 
 def leaves_a_choice(phasors: tuple[Phasor, ...]) -> bool:

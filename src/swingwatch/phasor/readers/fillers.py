@@ -23,7 +23,8 @@ SLOWEST_PULSE_S, UNEVEN_FACTOR = 50, 1.5
 def may_fill(values: Floats, usual: Floats | float, quantity: str) -> Flags:
     """Whether each is a stock value or out of all proportion. A frequency is never switched."""
     is_frequency = quantity in ("", "frequency", "speed")
-    is_huge = ((values <= -1000) | (values >= 10_000)) & (np.abs(values) > 2 * usual)
+    is_round = np.isin(values, [-1000, -2000, -3000, -4000])  # a pump may rest on -1,200 MW
+    is_huge = (is_round | (values <= -5000) | (values >= 10_000)) & (np.abs(values) > 2 * usual)
     return np.asarray(np.isin(values, STOCK) | is_huge | is_frequency)
 
 

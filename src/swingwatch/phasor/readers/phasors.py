@@ -173,7 +173,7 @@ def voltages_and_terminals(
         voltages = sorted((v for v in voltages if v.component not in NOISE), key=lambda v: v.rank)
         angles[station] = next((voltage.angle for voltage in voltages if voltage.angle), None)
         terminals[station] = {}
-        for terminal, parts in _terminals(by_station[station], voltages):
+        for terminal, parts in _terminals(station, by_station[station], voltages):
             if "mw" not in parts and (own := doubtful.intersection(parts.values())):
                 unsure |= own
             else:
@@ -222,13 +222,15 @@ def _paired(columns: list[Column], magnitude: str, angle: str) -> list[Phasor]:
     return phasors + [Phasor(None, column) for column in angles]
 
 
-def _terminals(columns: list[Column], voltages: list[Phasor]) -> list[tuple[str, Parts]]:
+def _terminals(
+    station: str, columns: list[Column], voltages: list[Phasor]
+) -> list[tuple[str, Parts]]:
     """Of one station. Each line counts once, by its MW or else by its best current."""
 
     def with_voltage(owner: str, components: tuple[str, ...], **own: Column | None) -> Parts:
         fitting = [voltage for voltage in voltages if voltage.component in components]
         if "current" in own:
-            fitting = [v for v in fitting if not _BETWEEN_PHASES.search(v.first.label.name)]
+            fitting = [v for v in fitting if not _is_between_phases(v, station)]
         fitting.sort(key=lambda voltage: not _are_alike(voltage.first.label.station, owner))
         own["voltage"] = next(filter(None, (voltage.magnitude for voltage in fitting)), None)
         own["angle"] = next(filter(None, (voltage.angle for voltage in fitting)), None)
@@ -295,6 +297,11 @@ def _are_balanced(trio: list[Phasor]) -> bool:
         own_s, (values,) = angle.series.between([angle.place], *span)
         total += np.exp(1j * angle.scale * np.r_[values, np.nan][np.searchsorted(own_s, times_s)])
     return bool(np.mean(np.abs(total) < 0.6) > np.mean(np.abs(total) >= 0.6))
+
+
+def _is_between_phases(voltage: Phasor, station: str) -> bool:
+    """Its station's own name, such as Plant U12, says nothing of that."""
+    return bool(_BETWEEN_PHASES.search(voltage.first.label.name.replace(station, "", 1)))
 
 
 def _are_alike(voltage: str, current: str) -> bool:

@@ -60,10 +60,12 @@ class SheetReader:
         levels = [level_of(cells) for cells in zip(*sheet.first, strict=True)]
         labels = as_values_show(layout.labels, dict(enumerate(levels)))
         self._labels, self._notes = useful_columns(labels)
-        if not layout.blocks[0].time_columns and not hints.rate:
-            is_labelled = any(label.quantity in MAINS for label in labels.values())
-            is_near_hz = any(is_near(levels[column]) for column in self._labels)
-            may_be_one = is_labelled or (is_near_hz and not _lists_names(sheet.first))
+        is_labelled = any(label.quantity in MAINS for label in labels.values())
+        near_hz = sum(is_near(levels[column]) for column in self._labels)
+        is_list = not is_labelled and _lists_names(sheet.first)
+        # A list of stations has one such column, its latitudes, whatever rate is given.
+        if not layout.blocks[0].time_columns and (not hints.rate or (is_list and near_hz == 1)):
+            may_be_one = is_labelled or (near_hz and not is_list)
             refusal = BadFile if may_be_one and len(sheet.first) > HEAD_ROWS / 2 else NoRecording
             raise refusal("no column holds times: name one 'time', or give --rate")
         self._places = {column: place for place, column in enumerate(self._labels)}

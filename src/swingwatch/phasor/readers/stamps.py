@@ -17,15 +17,17 @@ _STAMP = re.compile(
     [(\[]? (?P<zone> (?:UTC|GMT)?\ ?[-+][\d:]+ | [A-Z][A-Z/_ ]*+ | ) (?:[)\]\[ ]\D*)? $""",
     re.IGNORECASE | re.ASCII | re.VERBOSE,
 )
+_ZONES = "|".join(ZONE_HOURS)
 _IN_HEADING = re.compile(
     rf"(?<![A-Za-z])(?=((?i:UTC|GMT) ?[-+][\d:]+|[-+]\d\d:\d\d|[A-Z][A-Za-z]+(?:/[A-Z][\w-]+)+"
-    rf"|{'|'.join(ZONE_HOURS)})(?![A-Za-z]))"
+    rf"|{_ZONES}|(?<=_)(?i:{_ZONES}))(?![A-Za-z]))"
 )
 _UNCLEAR_ZONE = re.compile(
     r"(?<=[(\[])(?!DST)(?:[A-Z]{1,2}[SD]T|[ECMP]T|MES?Z)(?=[)\]])"
     r"|(?i:\b(?:\w+ (?:standard|daylight|summer)|eastern|central|mountain|pacific|european) time"
     r"|(?<=[(\[])(?:eastern|central|mountain|pacific)(?=[)\]]))"
 )
+_LONDON = re.compile("GMT (?:Standard|Daylight) Time")  # as Windows calls it, with its summer time
 _NEGATIVE = re.compile(r"^(?:\N{MINUS SIGN}(.*)|\((.*)\)|(.*\d)-)$")
 _YEAR_LAST = re.compile(r"(\d\d?)[-/.](\d\d?)[-/.]\d{2,4}\b")
 _UNIT = re.compile(r"(?<![a-z])(?:(ms|msec|millis\w*)|(us|µs|micros\w*)|(ns|nanos\w*))(?![a-z])")
@@ -86,7 +88,8 @@ class TimeColumn:
             )
         self._scale_s, self._epoch_s = _numeric_form(heading, numbers(first))
         self.is_day_number, self._is_checked = self._scale_s == DAY_S, False
-        named = map(zone_named, [hints.timezone or "", *_IN_HEADING.findall(heading)])
+        clear = _IN_HEADING.findall(_LONDON.sub("", heading))
+        named = map(zone_named, [hints.timezone or "", *clear])
         self._zone = next(filter(None, named), None)
         self._unclear_zone = "".join(_UNCLEAR_ZONE.findall(heading)[:1])
         self.zones: set[tzinfo] = set()

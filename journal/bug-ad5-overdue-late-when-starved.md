@@ -10,6 +10,9 @@
 order of its own work can keep a deadline. `watch`, on another core, said `overdue` after 3.50 to 3.51 s for all 13 windows of the same run, because clients keep the deadlines themselves.
 
 **Open.** No fix is possible inside the gateway. A process cannot raise its own priority without privilege, and the test lowers it from outside. The product's own areas already run below it.
-A higher `CPUWeight` in the service files could protect it from other services, and was not tried. Three stalls at high load (AD7) are still unexplained, and no test shows them.
+Starved far enough, it is the same as a paused gateway, for which P3 rests on the client's own deadline and on the other gateway.
+
+**Tried: a fair share.** With the same eight busy processes on its core, but its priority left alone, the gateway said `overdue` after 3.50 to 3.60 s in five windows of five. So the bug needs rivals that were given a far higher priority.
+A higher `CPUWeight` in the service files would only change how much higher. It was not run, for want of systemd. Three stalls at high load (AD7) are still unexplained, and no test shows them.
 
 **Test.** `test_ad5_*` in `tests/known/test_admitted_up.py`, which is expected to fail.

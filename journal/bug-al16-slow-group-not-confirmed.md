@@ -23,3 +23,6 @@ Point 3 and its check in `drill/swing_checks.py` now say "the same swing, and wi
 **Test.** `test_a_slow_group_is_confirmed_*` in `tests/estimator/test_notices.py`.
 
 **Cost.** A record can have further confirmed notices under 0.15 Hz.
+
+**A later lead** was a pair at 0.125 and 0.140 Hz that stayed unconfirmed once in 6,000 windows. With exactly those figures it did so in 15 of 1,000 made-up windows. A report holds 32-bit numbers, in which
+they are 0.0150000006 Hz apart, and so just outside the promise. No pair that was inside it stayed unconfirmed, in 35,000 windows with up to nine other swings nearby. Nothing was changed.

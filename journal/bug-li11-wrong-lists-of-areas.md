@@ -13,4 +13,6 @@ At first a late area did not join that list when it joined `contributing`. Now i
 
 **Rejected.** Listing such an area as `silent`, as the first test of this bug asked. It has watched its sensors, and its swings are in the notices. The alarms read `silent` as unseen, so a busy monitor would have said that most of the grid is unseen.
 
+That first test therefore still fails: it asks that such an area be missing from `contributing`. That list is of the areas that took part, and every area must be in one of the three lists that clients of 0.5.0 know.
+
 **Cost.** A record has one more field.

@@ -35,6 +35,9 @@ a long outage of the ledger or the coordinators, a sealed window and a lost mess
 
 **Tests.** `tests/protocol/test_owed.py`. It replaces the test that was expected to fail, which asked for a revision of each window after a cut of 12 minutes.
 
+**Measured.** Under `up --areas 10 --scenario forced`, two ledger members were paused for 730 s. The records that followed listed the swings of all ten areas, from the first window of the outage on.
+The swings of 15 windows were told both there and in their own records, as their receipts came too late.
+
 **Rejected.** Adding the swing to the next record's `notices`, which would raise a present alarm. Having the leader compare each old report with its sealed record: it would wait for the stores,
 liars would choose what it reads, and every new link would bring the same reports again.
 

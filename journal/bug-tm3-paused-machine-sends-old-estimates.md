@@ -20,4 +20,15 @@ without taking them in. If they have jumped ahead, it sends its last report agai
 The tester's case then gave one old answer, at the moment of resuming, and none 0.3 s later.
 
 **What no fix can reach.** No clock on the machine shows the pause, so nothing can tell it before the first new frame. The looks and the beat add up to 0.5 s to that. Shortening it would take a wake of every area for every frame.
+Even that would not end it: a pause can fall between a gateway's last check and its write, however short that time is. Only a client on another machine can tell, by the window's end.
 `tests/known/test_time.py` shows what is left.
+
+**Tried: looking more often.** In the simulated cluster, the stamps jumped at 20 moments of a window, and this was the time until all three coordinators doubted theirs:
+
+| An area looks every | Mean | Longest |
+|---|---|---|
+| 0.4 s, as it does | 0.23 s | 0.42 s |
+| 0.1 s | 0.09 s | 0.14 s |
+| frame | 0.09 s | 0.14 s |
+
+The rest is the coordinators' beat. By the cost of a wake above, looking every 0.1 s would add about half to an area's processor time, all day, to save 0.3 s after a rare pause. It was not kept.

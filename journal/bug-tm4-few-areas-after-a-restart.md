@@ -25,4 +25,7 @@ messages, ledger and files in both. Whatever records in the first case records a
 
 **Rejected.** Running cluster time on from the last record. That never records the future, but the areas' samples would be early by it, and their swings would enter no window.
 
-**Left to try.** An operator could be given a way to vouch for the time.
+**Tried: an operator as the witness.** No new code is needed, as `time.json` can be written by hand. On real nodes with ten areas and no streams, everything was stopped for over 30 s and the three files were removed.
+25 s after the start, the newest window was 60 s old. With one coordinator's file written from its machine's clock, it was 1 s old. `docs/architecture.md` has the step. It is no fix, since somebody must act, and none is possible without a witness.
+
+The swings of the wait are no longer lost if it lasts over 11 minutes. They are listed as earlier swings once the time is confirmed, which the last test of `tests/protocol/test_owed.py` shows.

@@ -9,7 +9,9 @@
 **Fixed for an orderly stop.** A keeper that is told to stop leaves a digest of its log in the memory of one other keeper. If it returns with that log, and there is no quorum to join, it resumes.
 That covers a restart of the service and a reboot. [The proof](start-gate.md#after-an-orderly-stop) shows why the digest is used only once, and given to only one keeper.
 
-**Open after a crash or a power cut.** The members' keepers and disks alone cannot settle it, while any two members that can talk may commit, and one disk may be old. Take these two runs of members A, B and C.
+**Fixed for a crash of the keeper.** Its supervisor outlives it, and looks at the log at once. The next keeper resumes if the log is unchanged, another keeper is absent, and there is no quorum to join ([the proof](start-gate.md#after-a-keepers-crash)).
+
+**No fix is possible after a power cut, or the death of the supervisor.** The members' keepers and disks alone cannot settle it, while any two members that can talk may commit, and one disk may be old. Take these two runs of members A, B and C.
 
 1. C dies. A and B commit. B crashes, and restarts on its own disk.
 2. C is cut off from A and B, which commit as in run 1. B's disk is copied. A is cut off, and B and C meet and commit a record. C dies. B crashes, and restarts on the copy.
@@ -17,12 +19,10 @@ That covers a restart of the service and a reboot. [The proof](start-gate.md#aft
 A sees the same in both runs, and B has the same disk. If they go on in run 1, they go on in run 2, and lose an acknowledged record. They could first remove C from the members, but then B and C could not go on in run 2,
 which only moves the outage to another pair of faults. Five members avoid both.
 
-**Untried.** That argument leaves out every other process, and two of them can tell the runs apart.
+No other process can help. In run 2, let the cut go round the machines of B and C, and let a coordinator on one of them write the record. It dies with its machine.
+Everything that is left has then seen the same in both runs. So asking the coordinators for their newest record settles nothing where one shares a machine with B or C, as in the manual's layout.
 
-- **A supervisor that outlives B's keeper** could keep the digest of the log that etcd left, as the witness does. That would cover a crash of the keeper, but not a power cut.
-- **The coordinators** know the newest record that was acknowledged to them. If all of them have run throughout, and A or B has that record, nothing acknowledged is missing.
-  The keepers would first have to stop them from writing through C, and a coordinator that has restarted knows nothing.
-
-**Test.** `tests/ledger/test_witness.py`. `test_ad51_*` in `tests/known/test_admitted_storage.py` shows the crash, and is expected to fail.
+**Test.** `tests/ledger/test_witness.py`, and `test_a_keeper_that_crashes_*` in `test_procedures.py`. `test_ad51_*` in `tests/known/test_admitted_storage.py` shows the failure of a machine, and is expected to fail.
 
 **Cost.** An orderly stop reads the newest log file once, and can wait 2 s for a keeper that hangs. Keepers exchange four more fields, which 0.5.0 ignores.
+The supervisor lists the log's folder when a keeper dies, and would wait there for a disk that hangs. The next keeper can take 2 s more to reach the gate.

@@ -117,6 +117,12 @@ The member resumes if the witness confirms the digest. So it must be shown that 
 
 Before it asks, the keeper gives up its stay, so no plan can count on it meanwhile.
 
+### After a keeper's crash
+
+A keeper notes twenty times a second, in memory that it shares with its supervisor, that it runs a voter and what that has committed. When it dies, the supervisor takes the inode, size and change time of each log file, provided that the note is under 2 s old
+and names the same folder. That is the bound under which a keeper starts its own etcd again. The next keeper resumes only if those are unchanged, and the log reaches the noted index.
+It decides once, before it has a stay, so no plan can have counted on that disk. Only the supervisor starts keepers in that folder, so the member has not run since.
+
 ### After a loss
 
 `recover` and `restore` start from a disk that may lack committed entries. Its keeper first runs etcd where no client can reach it, and marks the head with the last window that it has.
@@ -217,7 +223,7 @@ With the nodes of 0.5.0 and `--seed 4101`, it fails at its first fault: the dama
 
 ## The price
 
-A keeper that crashes while another machine is down stops the ledger, though two good disks are
+A machine that crashes while another is down stops the ledger, though two good disks are
 there: the keepers cannot tell that state from the one that lost 100 records. `ledger lost` lets an operator,
 who knows whether a disk was restored, say so. Each rejoin also leaves two voters for about a second, or
 about six when the new etcd is slow to serve. Its log shows why: it announces itself through Raft just as it

@@ -1,6 +1,7 @@
 """The manual's steps for the ledger, with the product's own commands."""
 
 import errno
+import os
 import resource
 import shutil
 import time
@@ -11,6 +12,7 @@ import pytest
 from support.site import fetch, within
 
 from swingwatch.cluster.preflight import claim_folder
+from swingwatch.cluster.presence import holder
 
 pytestmark = pytest.mark.slow
 
@@ -90,3 +92,29 @@ def test_a_machine_starts_on_a_data_volume_that_is_read_only(tmp_path, monkeypat
     monkeypatch.setattr("pathlib.Path.chmod", refuse)
     claim_folder(tmp_path)
     assert (tmp_path / "run" / "supervisor.lock").exists()
+
+
+def test_a_keeper_that_crashes_while_a_machine_is_gone_goes_on_only_with_the_same_log(site):
+    def crash():
+        os.kill(holder(site.folder / "b", "ledger-1"), SIGKILL)
+
+    def said(words):
+        return site.log("b", "ledger-1").count(words)
+
+    site.launch()
+    site.stop("c", how=SIGKILL)
+    assert within(45, lambda: "The ledger has a quorum" in site.ledger("status")[1])
+    time.sleep(2)
+    crash()
+    assert within(30, lambda: said("the supervisor confirms"))
+    assert within(45, lambda: "The ledger has a quorum" in site.ledger("status")[1])
+    time.sleep(2)
+    [log] = (site.folder / "b").glob("data/ledger-1/etcd/member/wal/*.wal")
+    with log.open("r+b") as file:
+        older, waits = file.read(1 << 20), said("or for the keeper of ledger-2")
+        crash()
+        time.sleep(1)
+        file.seek(0)
+        file.write(older)
+    assert within(30, lambda: said("or for the keeper of ledger-2") > waits)
+    assert said("the supervisor confirms") == 1

@@ -11,9 +11,10 @@ import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Container, Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from importlib import import_module
 from pathlib import Path
-from typing import NoReturn
+from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
 import uvloop
@@ -24,6 +25,9 @@ from swingwatch.cluster.presence import claim
 from swingwatch.cluster.sharing import prepare_to_fork
 from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.errors import UserError
+
+if TYPE_CHECKING:
+    from swingwatch.ledger.legacy import Legacy
 
 log = logging.getLogger(__name__)
 
@@ -55,6 +59,12 @@ def role_runner(role: str) -> Runner:
     return runner
 
 
+def _legacy_of(context: NodeContext) -> "Legacy":
+    """Loaded only where a keeper runs, as the roles are."""
+    legacy: Legacy = import_module("swingwatch.ledger.legacy").Legacy(context)
+    return legacy
+
+
 class Supervisor:
     """Has no event loop and no thread, so that it can fork safely for as long as it lives."""
 
@@ -74,6 +84,13 @@ class Supervisor:
         own = [node for node in nodes if node.name not in delegated]
         own.sort(key=lambda node: node.role == "area")
         self._runners = {n.name: self._replaced.get(n.name) or role_runner(n.role) for n in own}
+        keepers = [n.name for n in own if n.role == "ledger" and n.name not in self._replaced]
+        self._legacies = {
+            name: _legacy_of(NodeContext(self._root, config, name)) for name in keepers
+        }
+        for name, legacy in self._legacies.items():
+            keep: Callable[..., Awaitable[None]] = self._runners[name]
+            self._runners[name] = partial(keep, legacy=legacy)
         self._roles = {node.name: node.role for node in own}
         self._start_at_s = dict.fromkeys([*self._fork_servers, *self._roles], 0.0)
         self._running: dict[int, str] = {}
@@ -142,6 +159,8 @@ class Supervisor:
         if name == COMPANION and (status == READER_LEFT or not self._restarts_companion):
             self._companion_status = status if status >= 0 else 128 - status
             return
+        if name in self._legacies:
+            self._legacies[name].note_death()
         path = logs.log_path(self._root, name)
         cause = signal.strsignal(-status) if status < 0 else "it was told to stop"
         if status > 0:

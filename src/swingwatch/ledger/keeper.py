@@ -38,6 +38,7 @@ from swingwatch.ledger.gate import (
 )
 from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.learner import catch_up
+from swingwatch.ledger.legacy import UNWATCHED_S, Legacy
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.recovery import hold_writes, mark_loss, starts_when_empty
 from swingwatch.ledger.replacement import Replacement
@@ -60,7 +61,6 @@ log = logging.getLogger(__name__)
 POLL_S = 0.1
 PROBE_S = 0.5
 SETTLE_S = 0.3  # between etcd's exit and its restart; the log must not change meanwhile
-UNWATCHED_S = 2.0  # a keeper that was held up this long did not see etcd's exit
 HUNG_S = 10.0  # of silence, before a running etcd is killed and started again
 DEADLOCK_S = 60.0  # without a quorum, before giving way to a waiting keeper whoever else runs
 FAILED_STARTS = 3  # in a row, before a disk counts as damaged
@@ -73,7 +73,9 @@ STEADY_S = 30.0  # an etcd that ran this long did not fail to start
 
 
 class Keeper:
-    def __init__(self, context: NodeContext, ledger: Ledger, binary: Path) -> None:
+    def __init__(
+        self, context: NodeContext, ledger: Ledger, binary: Path, legacy: Legacy | None = None
+    ) -> None:
         self._size = len(ledger.etcd.members)
         if self._size not in SIZES:
             raise UserError(f"the ledger needs 3 or 5 members, not {self._size}")
@@ -93,7 +95,7 @@ class Keeper:
         self._turn_ends_s = 0.0  # 0 unless a rejoin was interrupted since this member last voted
         self._stands_first, self._term_at_start = False, 1
         self._seen_index = 0  # the last that this etcd called committed
-        self._witness = Witness()
+        self._witness, self._legacy = Witness(), legacy or Legacy(context)
         self._watched: int | None = None  # the identity of the log that a voter was stopped on
 
     async def run(self) -> None:
@@ -156,6 +158,11 @@ class Keeper:
         self.report = Report(problem=self.report.problem)
         self.leadership.note_stopped()
         self._witness.digests.clear()  # a plan may start those members
+        self._legacy.note_not_voting()
+        if await self._may_go_on_after_a_crash():
+            log.info("%s: the supervisor confirms that this disk is as it was left", self.node.name)
+            self.report = Report(phase="running")
+            return self.start_in_place()
         fingerprint = self.disk.fingerprint()
         holdings = await asyncio.to_thread(self.disk.holdings)
         self.report = await self._report_at_gate(holdings)
@@ -185,6 +192,18 @@ class Keeper:
                 self._failed_starts = 0
                 raise Unavailable(plan)
             await asyncio.sleep(POLL_S)
+
+    async def _may_go_on_after_a_crash(self) -> bool:
+        """Before this keeper has had a stay, so that no plan can have counted on it."""
+        if (left := self._legacy.take()) is None:
+            return False
+        reports, sponsor = await asyncio.gather(
+            ask_keepers(self.context, self.others), self._sponsor()
+        )
+        if sponsor or len(reports) == len(self.others):
+            return False
+        (fingerprint, seen_index), (end, _) = left, await asyncio.to_thread(self.disk.inspect)
+        return bool(end and end.index >= seen_index) and self.disk.fingerprint() == fingerprint
 
     async def _report_at_gate(self, holdings: Holdings) -> Report:
         log_end, has_history = await asyncio.to_thread(self.disk.inspect)
@@ -392,6 +411,8 @@ class Keeper:
                 if self.disk.identity() != identity:
                     log.warning("%s: the log was replaced under etcd", self.node.name)
                     return False
+                if identity and not self._scrub.damage:
+                    self._legacy.note_voting(identity, self._seen_index)
                 await asyncio.sleep(POLL_S / 2)
             must_stop = health.done() and not health.result()
             if must_stop or time.monotonic() - alive_at_s > UNWATCHED_S:

@@ -7,12 +7,13 @@ from swingwatch.config import NodeContext
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.keeper import Keeper
+from swingwatch.ledger.legacy import Legacy
 
 
-async def run(context: NodeContext) -> None:
+async def run(context: NodeContext, legacy: Legacy | None = None) -> None:
     binary = find_etcd()
     async with Ledger(context) as ledger:
-        keeper = Keeper(context, ledger, binary)
+        keeper = Keeper(context, ledger, binary, legacy)
         running = asyncio.create_task(keeper.run())
         try:
             await asyncio.shield(running)

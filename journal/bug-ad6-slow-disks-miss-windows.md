@@ -11,6 +11,8 @@
 
 **Tried.** Leaving out the fresh read before each append. Seven appends took 2.6 s on average, which is longer than a window, and 17 of 18 windows were still missed. That read also keeps an estimate from waiting in a ledger with no quorum, so it stays.
 
-**Open.** Only a ledger with no other writer could keep up, and the gateways' writes are what keeps their answers from being stale. `docs/ledger.md` asks for syncs of about 0.5 s at most.
+Taking the gateways' writes away, by pausing both gateways, which is the most that spacing those writes out could gain. With four areas and syncs of 1 s on an overloaded machine, 12 of 15 windows were missed, against 12 of 16 with the gateways running (one run each).
+
+**Open.** Neither step is enough alone. With both, the ledger might keep up, but the read keeps an estimate out of a ledger with no quorum, and the gateways' writes keep their answers from being stale. `docs/ledger.md` asks for syncs of about 0.5 s at most.
 
 **Test.** `test_ad6_*` in `tests/known/test_admitted_up.py`, which is expected to fail. It uses syncs of 1 s in place of the overload, so that it shows the misses every time.

@@ -259,15 +259,18 @@ class Etcd:
         self, path: str, body: Json, reply: type[Answer], timeout_s: float
     ) -> Answer:
         """Refuses an answer that is older than the last `logged` read, or that may yet be lost."""
-        least_revision = self._logged_revision
+        least_revision, give_up_s = self._logged_revision, time.monotonic() + timeout_s
         answer = await self.ask_any(path, body, reply, timeout_s)
+        while not self._is_keeper and any(pair.key == ALONE for pair in answer.all_pairs()):
+            if time.monotonic() + HEDGE_S >= give_up_s:
+                raise Unavailable("one member has started alone, and no other has a copy yet")
+            await asyncio.sleep(HEDGE_S)
+            answer = await self.ask_any(path, body, reply, timeout_s)
         if answer.header.revision < least_revision:
             self._pass_over()
             if await self._has_gone_back(least_revision, timeout_s):
                 self._logged_revision = 0
             raise Unavailable(f"member {answer.header.member_id:x} answered from an old revision")
-        if not self._is_keeper and any(pair.key == ALONE for pair in answer.all_pairs()):
-            raise Unavailable("one member has started alone, and no other has a copy yet")
         return answer
 
     async def _has_gone_back(self, revision: int, timeout_s: float) -> bool:

@@ -8,7 +8,7 @@
 
 **What was tried.** Asking that the station's other columns stop too does not tell the two apart. The outages of IN23 and IN69 fill only the MW with zeros, and those of IN23 come at even intervals. So one file can mean either, and keeping the zeros brings back their false oscillations.
 
-**Fix.** Such a file is refused, with the column and the option `--zeros` that settles it. That is only where the two readings differ in their result: four runs of zeros come at an even pace, and the station's frequency is not lost with them. Other zeros are lost samples, as before.
+**Fix.** Such a file is refused, with the column and the option `--zeros` that settles it. That is only where the two readings differ in their result: five runs of zeros come at an even pace (see IN86), and the station's frequency is not lost with them. Other zeros are lost samples, as before.
 
 **Test.** `test_in47_*` in `tests/phasor/test_doubtful_tables.py`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A sensor whose frequencies repeated another's was skipped whole. Where the files only overlapped, other lines made it another station.
 
-**Fix.** The copy's terminals join the first one's. Where files overlap, two terminals are one if their powers agree within 0.6 MW in the first, middle and last 10 s, whatever their names.
+**Fix.** The copy's terminals join the first one's. Two of one name are one line, unless their powers are over 0.6 MW apart for more than a second of the overlap.
 
 **Test.** `test_in78_*` in `tests/phasor/test_line_ends.py`.
 
-**Cost.** Those pieces are read once more. A filtered copy of a noisy line can count as a second line. Two lines of one name that agree in those three pieces count as one.
+**Cost.** The overlap is read once more. A filtered copy of a noisy line can count as a second line.

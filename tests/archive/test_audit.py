@@ -126,7 +126,7 @@ async def test_live_areas_fit_ahead_and_refit_as_their_window_did(tmp_path, monk
         for number in range(AREAS):
             area = AreaSamples(rig.context(f"area-{number}"), lambda fit: fit)
             area.shipper, inbox = rig.shipper(number), []
-            area.reader.drain = lambda at_s, inbox=inbox: [replace(inbox.pop(), arrival_s=at_s)]
+            area.reader.take = lambda at_s, inbox=inbox: [replace(inbox.pop(), arrival_s=at_s)]
             run, from_s = ringdown(rig, number, 0, 32, rate=rate), 0
             for end in ends:
                 inbox.append(run.between(from_s, from_s := end - 0.11))

@@ -9,6 +9,7 @@ import pytest
 from support.gateway import PATIENCE_S, until
 from support.records import mode
 
+from swingwatch.gateway.history.alarm_copy import AlarmCopy
 from swingwatch.gateway.history.database import TABLES, Database, DiskTrouble
 from swingwatch.gateway.history.rows import checked, insert
 from swingwatch.record import Exclusion
@@ -68,6 +69,21 @@ async def test_op29_a_flipped_bit_changes_no_answer(rig, monkeypatch, table, tex
     await rig.start(0)
     assert await answers(rig, paths) == before
     assert file.with_name("damaged-history.sqlite").exists()
+
+
+async def test_op38_no_alarms_are_given_from_a_file_that_was_just_set_aside(rig, monkeypatch):
+    rig.publish(mode(damping=1.5), count=10)
+    await rig.start(0)
+    await rig.settled()
+    gateway, copy = rig.gateways[0], AlarmCopy.copy
+    path = "/v1/events/" + (await answers(rig, ["/v1/events"]))[0]["events"][0]["id"]
+
+    async def then_damage_is_found(*given):
+        await copy(*given)
+        gateway.database.set_asides += 1
+
+    monkeypatch.setattr(AlarmCopy, "copy", then_damage_is_found)
+    assert (await rig.get(path)).status == 503
 
 
 async def stored(database):

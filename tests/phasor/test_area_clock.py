@@ -13,10 +13,13 @@ from swingwatch.phasor.streams import Inbox
 NOW_S = 1_800_000_000
 
 
-def arrival_stamps_s(clock_readings_s):
+def arrival_stamps_s(clock_readings_s, pause_s=0):
     area, stamps_s = AreaSamples.__new__(AreaSamples), []
     area._collected_at_s = area._fitted_until_s = 0.0
-    area.reader = SimpleNamespace(drain=lambda at_s: stamps_s.append(at_s) or [])
+    area.reader = SimpleNamespace(take=lambda at_s: stamps_s.append(at_s) or [])
+    paused_s = []
+    area.reader.read = lambda: paused_s.append(pause_s)
+    area._now_s = lambda: now_s + sum(paused_s)
     area.reader.take_unread, area.reader.take_confirmed_s = lambda at_s: [], dict
     area._unconfirmed, area.shipper = {}, SimpleNamespace(withhold=len)
     for now_s in clock_readings_s:
@@ -26,6 +29,10 @@ def arrival_stamps_s(clock_readings_s):
 
 def test_an_area_whose_clock_was_an_hour_ahead_judges_frames_by_the_corrected_time():
     assert arrival_stamps_s([NOW_S + 3600, NOW_S + 1, NOW_S + 2])[1:] == [NOW_S + 1, NOW_S + 2]
+
+
+def test_pc32_frames_that_are_read_after_a_pause_arrive_after_it():
+    assert arrival_stamps_s([NOW_S], pause_s=22) == [NOW_S + 22]
 
 
 def test_arrival_times_keep_rising_through_a_small_step_back():

@@ -278,6 +278,13 @@ def test_in47_zeros_at_no_even_pace_are_no_swing_either_way():
     assert (np.isnan(found) == is_lost).all()
 
 
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("level_mw", [0.5, 110])
+def test_in86_zeros_that_come_at_random_refuse_no_file(seed, level_mw):
+    slow = np.convolve(np.random.default_rng(seed).standard_normal(len(T)), np.ones(30), "same")
+    assert with_power({"Ash MW": np.where(slow > 0, level_mw + NOISE[0] / 50, 0)}).area_ids
+
+
 FILTERS = {
     "pairs_averaged": lambda hz: ((hz + np.roll(hz, -1, axis=1)) / 2, 2),
     "threes_averaged": lambda hz: (sum(np.roll(hz, n, axis=1) for n in range(3)) / 3, 3),

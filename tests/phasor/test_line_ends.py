@@ -53,6 +53,16 @@ def test_in78_two_lines_under_one_heading_are_told_apart_by_their_power(tmp_path
     assert_has(read(*files), *MW.values())
 
 
+@pytest.mark.parametrize("headings", [("Ash G1 MW", "Ash G2 MW"), ("Ash MW", "Ash MW")])
+def test_in87_two_units_at_one_set_point_stay_two(tmp_path, headings):
+    powers = 300 + NOISE[0] / 10, 300 + NOISE[1] / 10 + 60 * np.sin(4 * T) * (abs(T - 15) < 3)
+    files = [
+        write_csv(tmp_path / f"{n}.csv", ASH | {heading: mw})
+        for n, (heading, mw) in enumerate(zip(headings, powers, strict=True))
+    ]
+    np.testing.assert_allclose(read(*files).terminals(0, 0, 60).mw, powers, atol=3)
+
+
 @pytest.mark.parametrize("names", [("L1", "L2", "L3"), ("Line 1", "Line 2", "Line 3")])
 def test_in79_three_unequal_lines_are_no_phases(names):
     deg = 10 + NOISE[0] / 100

@@ -31,7 +31,7 @@ class AreaNode:
         self.context = context
         self.links: dict[str, Link] = {}
         self._coordinators = context.config.with_role("coordinator")
-        self._samples = AreaSamples(context, self.respondent)
+        self._samples = AreaSamples(context, self.respondent, self.now_s)
         names = [node.name for node in self._coordinators]
         wait_s = context.config.estimator.sample_wait_s
         self._area = Area(names, wait_s, self._samples, time.time)

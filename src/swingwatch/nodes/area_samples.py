@@ -55,7 +55,13 @@ SHORTEST_WAIT_S = 0.005  # less is the rounding of a frame's time
 
 
 class AreaSamples:
-    def __init__(self, context: NodeContext, respondent: Callable[[LocalFit], Respondent]) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        respondent: Callable[[LocalFit], Respondent],
+        now_s: Callable[[], float] = lambda: 0.0,
+    ) -> None:
+        self._now_s = now_s
         self.reader, self.shipper = AreaStreams(context), Shipper(context)
         self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S + OLDEST_FIT_S)
         self._unconfirmed: defaultdict[str, Unconfirmed] = defaultdict(Unconfirmed)
@@ -103,11 +109,13 @@ class AreaSamples:
             return_freed_memory()
 
     def _collect(self, now_s: float) -> None:
+        self.reader.read()
+        now_s = max(now_s, self._now_s())  # after a pause, frames would seem to have come early
         if now_s < self._collected_at_s - AGREEMENT_S:  # its clock was ahead, and is put right
             self._collected_at_s = self._fitted_until_s = 0.0
         # Audit picks runs by arrival time, so that must rise even if the clock steps back.
         self._collected_at_s = max(now_s, self._collected_at_s + 1e-6)
-        for run in self.reader.drain(self._collected_at_s):
+        for run in self.reader.take(self._collected_at_s):
             self._streams_clock.add(run)
             self._buffer.add(run)
             self._store(run)

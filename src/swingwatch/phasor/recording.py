@@ -225,12 +225,12 @@ class _Sensors:
             original = self._by_digest.get(sensor.digest) if sensor.digest else None
             if original and original.parts[0][0].spans[0][0] == source.spans[0][0]:
                 if _is_copy_of(sensor.station, original.sensor.station):
-                    original.line_ends.add(source, index)
+                    original.line_ends.add(source, index, original.sensor.station)
                     continue
                 twins.append(f"{shown(sensor.station)} and {shown(original.station)}")
             row = self._row_for(path, source, sensor)
             row.parts.append((source, index))
-            row.line_ends.add(source, index)
+            row.line_ends.add(source, index, row.sensor.station)
             self._by_digest.setdefault(sensor.digest, row)
         if len(self.rows) > MAX_SENSORS:
             raise UserError(f"{path}: there are more than {MAX_SENSORS} sensors")

@@ -69,8 +69,15 @@ class StreamReader:
 
     def drain(self, now_s: float) -> list[RawRun]:
         """Everything that has come since the last call. Never blocks."""
+        self.read()
+        return self.take(now_s)
+
+    def read(self) -> None:
         for link in self._links:
             link.read()
+
+    def take(self, now_s: float) -> list[RawRun]:
+        """What has been read, as having arrived by that time."""
         batches = [
             (inbox.name, *batch) for inbox in self._inboxes for batch in inbox.take_batches()
         ]
@@ -81,8 +88,7 @@ class StreamReader:
 
     def waiting_stamps_s(self) -> dict[str, list[float]]:
         """The last stamps of each stream that has frames for `drain`."""
-        for link in self._links:
-            link.read()
+        self.read()
         return {i.name: s for i in self._inboxes if (s := i.last_stamps_s())}
 
     def take_unread(self, now_s: float) -> list[RawRun]:

@@ -19,6 +19,7 @@ from swingwatch.swing import same_swing
 KEPT_ALARM_EVENTS = 200_000
 COPY_EVERY_S = 5.0
 RAISED_WITHIN_S = 10  # of an event's end, or it is the next one's
+JUST_SET_ASIDE = "this gateway's copy of the alarms has just been set aside"
 
 
 class AlarmCopy:
@@ -61,6 +62,8 @@ class AlarmCopy:
         await self.copy(alarm_log)
         until_s = (now_s if event.end is None else event.end) + RAISED_WITHIN_S
         during = await self._database.run(_up_between, event.start, until_s, up_since_s)
+        if self._database.set_asides != self._set_asides:  # since it was mended
+            raise DiskTrouble(JUST_SET_ASIDE)
         own = {each.alarm.id for each in during if each.at <= until_s and _is_about(each, event)}
         changes = []
         for each in during:
@@ -89,7 +92,7 @@ def _row(e: AlarmEvent) -> Row:
 def _insert(connection: Connection, changes: Iterable[AlarmEvent], after_id: str | None) -> None:
     """Inserts those that follow that one, or all if it is not among them."""
     if _newest_id(connection) != after_id:
-        raise DiskTrouble("this gateway's copy of the alarms has just been set aside")
+        raise DiskTrouble(JUST_SET_ASIDE)
     rows = deque[Row](maxlen=KEPT_ALARM_EVENTS)
     for e in changes:
         rows.append(_row(e))

@@ -1,6 +1,7 @@
 """Numbers that an export writes in place of lost samples, such as 0 or -9999."""
 
 import math
+from functools import partial
 
 import numpy as np
 
@@ -16,8 +17,9 @@ STOCK = [0, -1, -99, -99.9, -99.99, 999, 999.9, 999.99, 9999.9, 9999.99]
 STOCK += [sign * limit / 10**n for sign in (1, -1) for limit in _LIMITS for n in range(4)]
 FAR_SPREADS = 10  # from the other values of its column
 FAR_STEPS = 5  # of the steps just before and after its run
-LOADS = "mw", "mvar", "current"  # quantities that a switch may set to 0
-SLOWEST_PULSE_S, UNEVEN_FACTOR = 50, 1.5
+LOADS = {"mw": 2, "mvar": 2, "current": 5}  # that a switch may set to 0, and the least that counts
+PULSES, SLOWEST_PULSE_S = 5, 50
+UNEVEN_FACTOR, LEAST_OFF_SHARE = 1.15, 0.1  # outages that come at random seldom pass both
 
 
 def may_fill(values: Floats, usual: Floats | float, quantity: str) -> Flags:
@@ -51,14 +53,17 @@ def filler_among(values: Floats, quantity: str) -> float:
     return filler if np.abs(others - filler).min() > FAR_SPREADS * spread else math.nan
 
 
-def first_pulse_s(times_s: Floats, is_off: Flags) -> float | None:
-    """When four runs begin to come at an even pace. Those would be a swing if they were real."""
+def first_pulse_s(times_s: Floats, is_off: Flags, is_loaded: Flags) -> float | None:
+    """When runs begin to come at an even pace, and out of a load. If real, they are a swing."""
     starts, ends = np.flatnonzero(np.diff(is_off, prepend=False, append=False)).reshape(-1, 2).T
-    starts_s = times_s[starts[ends - starts > SPIKE_SAMPLES]]
-    if len(starts_s) < 4:
+    is_pulse = (ends - starts > SPIKE_SAMPLES) & (starts > 0) & is_loaded[starts - 1]
+    starts_s, ends_s = times_s[starts[is_pulse]], times_s[ends[is_pulse] - 1]
+    if len(starts_s) < PULSES:
         return None
-    gaps_s = np.lib.stride_tricks.sliding_window_view(np.diff(starts_s), 3)
+    in_a_row = partial(np.lib.stride_tricks.sliding_window_view, window_shape=PULSES - 1)
+    gaps_s, off_s = in_a_row(np.diff(starts_s)), in_a_row((ends_s - starts_s)[:-1])
     is_even = gaps_s.max(axis=1) <= np.minimum(UNEVEN_FACTOR * gaps_s.min(axis=1), SLOWEST_PULSE_S)
+    is_even &= (off_s >= LEAST_OFF_SHARE * gaps_s).all(axis=1)
     return float(starts_s[is_even.argmax()]) if is_even.any() else None
 
 

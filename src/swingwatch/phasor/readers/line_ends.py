@@ -2,10 +2,12 @@
 
 import numpy as np
 
-from swingwatch.phasor.readers.overlaps import DIFFERING_SHARE, shared_pieces
+from swingwatch.arrays import RATE_HZ
+from swingwatch.phasor.readers.overlaps import shared_pieces
 from swingwatch.phasor.readers.source import SensorSource
 
 SAME_MW = 0.6  # as exports round them
+PIECE_S = 300
 
 
 class LineEnds:
@@ -14,35 +16,28 @@ class LineEnds:
         # A source, its sensor, and the place in `names` of each of that sensor's terminals.
         self.parts: list[tuple[SensorSource, int, list[int]]] = []
 
-    def add(self, source: SensorSource, index: int) -> None:
-        """Where files overlap, the powers say which are one line. Elsewhere the names do."""
-        if not (names := source.sensors[index].terminals):
+    def add(self, source: SensorSource, index: int, station: str) -> None:
+        """A line goes by its name, unless a file that overlaps gives another power under it.
+        `station` is the first file's name for the sensor, which a copy may have changed."""
+        if not (sensor := source.sensors[index]).terminals:
             return
-        agreeing, differing = self._compared(source, index)
-        places: list[int] = []
-        for own, name in enumerate(names):
-            named = [at for at, known in enumerate(self.names) if known == name]
-            fitting = [at for at in named if (own, at) not in differing]
-            fitting += [at for at in range(len(self.names)) if (own, at) in agreeing - differing]
-            places.append(next((at for at in fitting if at not in places), len(self.names)))
+        differing, places = self._differing(source, index), list[int]()
+        for own, written in enumerate(sensor.terminals):
+            name = written.replace(sensor.station, station, 1) if sensor.station else written
+            named = (at for at, known in enumerate(self.names) if known == name)
+            free = (at for at in named if (own, at) not in differing and at not in places)
+            places.append(next(free, len(self.names)))
             self.names += [name] * (places[-1] == len(self.names))
         self.parts.append((source, index, places))
 
-    def _compared(
-        self, source: SensorSource, index: int
-    ) -> tuple[set[tuple[int, int]], set[tuple[int, int]]]:
-        """Pairs of one of its terminals and a place, in the first, middle and last shared piece."""
-        agreeing, differing = set[tuple[int, int]](), set[tuple[int, int]]()
-        start_s, end_s = source.spans[0][0], source.spans[-1][1]
+    def _differing(self, source: SensorSource, index: int) -> set[tuple[int, int]]:
+        """Pairs of one of its terminals and a place."""
+        found, (start_s, _), (_, end_s) = set[tuple[int, int]](), source.spans[0], source.spans[-1]
         for other, row, places in self.parts:
             if other.spans[-1][1] <= start_s or end_s <= other.spans[0][0]:
                 continue
-            pieces = list(shared_pieces(source, other))
-            for piece in {pieces[at] for at in (0, len(pieces) // 2, -1) if pieces}:
+            for piece in shared_pieces(source, other, PIECE_S):
                 own_mw, their_mw = source.terminals([index], *piece), other.terminals([row], *piece)
-                apart_mw = np.abs(own_mw[0][:, None] - their_mw[0])
-                known, far = np.isfinite(apart_mw).sum(axis=2), (apart_mw > SAME_MW).sum(axis=2)
-                for own, at in np.argwhere(known).tolist():
-                    is_apart = far[own, at] > DIFFERING_SHARE * known[own, at]
-                    (differing if is_apart else agreeing).add((own, places[at]))
-        return agreeing, differing
+                far = (np.abs(own_mw[0][:, None] - their_mw[0]) > SAME_MW).sum(axis=2)
+                found |= {(own, places[at]) for own, at in np.argwhere(far > RATE_HZ).tolist()}
+        return found

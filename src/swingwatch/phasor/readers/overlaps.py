@@ -62,12 +62,12 @@ class Overlaps:
         return read(source, span, as_written)
 
 
-def shared_pieces(one: SensorSource, other: SensorSource) -> Iterator[Span]:
+def shared_pieces(one: SensorSource, other: SensorSource, piece_s: int = PIECE_S) -> Iterator[Span]:
     for own, theirs in product(one.spans, other.spans):
         start_s, end_s = max(own[0], theirs[0]) + EDGE_S, min(own[1], theirs[1]) - EDGE_S
-        for first_s in np.arange(start_s, max(start_s, end_s - EDGE_S), PIECE_S).tolist():
-            last_s = min(first_s + PIECE_S, end_s)
-            yield max(start_s, last_s - PIECE_S), last_s
+        for first_s in np.arange(start_s, max(start_s, end_s - EDGE_S), piece_s).tolist():
+            last_s = min(first_s + piece_s, end_s)
+            yield max(start_s, last_s - piece_s), last_s
 
 
 def _piece(source: SensorSource, span: Span, as_written: bool) -> Floats:

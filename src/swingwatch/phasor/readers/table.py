@@ -16,6 +16,7 @@ from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
 from swingwatch.phasor.readers.columns import Wiring, nominal_of, quality_code, wire
 from swingwatch.phasor.readers.fillers import (
     LOADS,
+    PULSES,
     SLOWEST_PULSE_S,
     filled_runs,
     first_pulse_s,
@@ -190,17 +191,18 @@ class Table(SensorSource):
     def _pulse_s(self, column: Column, main: Column) -> float | None:
         for first_s, last_s in self.spans:
             for start_s in range(math.floor(first_s), math.ceil(last_s), OUTAGE_S):
-                end_s = min(start_s + OUTAGE_S + 4 * SLOWEST_PULSE_S, math.ceil(last_s))
+                end_s = min(start_s + OUTAGE_S + PULSES * SLOWEST_PULSE_S, math.ceil(last_s))
                 times_s, (values,) = column.series.between([column.place], start_s, end_s)
                 is_off = values == 0
                 if is_off.any() and column.filler != 0:
                     is_off &= filled_runs(values, column.label.quantity)
-                if first_pulse_s(times_s, is_off) is None:
+                is_loaded = np.abs(values * column.scale) >= LOADS[column.label.quantity]
+                if first_pulse_s(times_s, is_off, is_loaded) is None:
                     continue
                 (own,) = self._read([main], start_s, end_s)
                 at = np.rint((times_s - start_s) * self._grid.rate).astype(int)
                 is_off &= np.isfinite(own.take(at, mode="clip"))
-                if (at_s := first_pulse_s(times_s, is_off)) is not None:
+                if (at_s := first_pulse_s(times_s, is_off, is_loaded)) is not None:
                     return at_s
         return None
 

@@ -218,3 +218,18 @@ async def test_pc29_a_resuming_client_waits_for_the_verdict_on_a_jump(
         await asyncio.sleep(0.2)
         rig.gateways[0].clock.said_behind = is_suspend
         assert await anext(event.name async for event in events if event.id) == name
+
+
+async def test_pc33_a_window_that_a_doubt_called_overdue_stays_late(rig):
+    rig.publish(mode())
+    await rig.start(0)
+    await rig.settled()
+    gateway, estimate = rig.gateways[0], record(rig.end, mode())
+    rig.publish(mode())
+    await rig.settled()
+    rig.now_s = estimate.window.end + 3.6
+    assert not gateway.feed.is_late(estimate)
+    hear(gateway, time_s=rig.now_s, samples_ahead_s=37)
+    assert gateway.feed.overdue().window == estimate.window
+    hear(gateway, time_s=rig.now_s)
+    assert gateway.feed.is_late(estimate) and gateway.current("window")

@@ -121,9 +121,8 @@ class Feed:
             self.overdue_count += 1
             self.subscribers.announce(overdue_event(overdue(due_end)))
         if problem := self.doubt():
-            return replace(
-                overdue(latest_end(now_s - OVERDUE_AFTER_S), "time_in_doubt"), problem=problem
-            )
+            self._deadlines.called_overdue(in_doubt := latest_end(now_s - OVERDUE_AFTER_S))
+            return replace(overdue(in_doubt, "time_in_doubt"), problem=problem)
         end = self._deadlines.overdue_end(now_s)
         return None if end is None else overdue(end)
 

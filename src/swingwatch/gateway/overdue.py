@@ -115,6 +115,10 @@ class Deadlines:
         self._announced_end = max(self._announced_end, min(end, latest_end(now_s - DEADLINE_S)))
         self.recorded(end)
 
+    def called_overdue(self, end: int) -> None:
+        """Although it may have its record, as when the time is in doubt."""
+        self._announced_end = max(self._announced_end, min(end, self._answered_end))
+
     def was_overdue(self, end: int) -> bool:
         return end <= self._announced_end
 

@@ -380,3 +380,19 @@ def test_a_large_slow_tone_is_remembered_though_it_was_read_roughly():
 def test_a_standing_tone_that_switches_on_and_rings_the_modes_reads_too_near_zero_for_a_mode():
     readings = [(-0.07, 0.49), (-0.08, 0.41), (0, 0.4), (-0.04, 0.3), (0.09, 0.39), (-0.12, 0.31)]
     assert "natural" not in kinds_after(FAULT, [rung(pct, 17, error) for pct, error in readings])
+
+
+def beside_a_louder_mode(seen_by, error=0.85):
+    louder = (HZ + 0.08, 5.0, 0.2, 60.0)
+    both = swing(5, 20, error, STANDING, beside=[louder, OTHER_MODE])
+    return both | dict.fromkeys(range(seen_by, AREAS), fit_of([louder, OTHER_MODE]))
+
+
+def test_a_rough_mode_that_most_areas_keep_reading_is_no_sideband_of_its_louder_neighbour():
+    assert told(*FAULT, *[beside_a_louder_mode(45)] * 3) == "natural"
+
+
+@pytest.mark.parametrize(("seen_by", "windows"), [(45, 2), (30, 6)])
+def test_but_one_that_is_new_or_that_many_areas_lack_may_be(seen_by, windows):
+    verdict = last_verdict([*FAULT, *[beside_a_louder_mode(seen_by)] * windows])
+    assert [round(mode.frequency_hz, 2) for mode in verdict.modes] == [0.3, 0.78]

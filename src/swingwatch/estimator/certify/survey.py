@@ -130,7 +130,7 @@ def _follow(
     useful_pct = min(MAX_ERROR_PCT, 100 * TOLERANCE_HZ / peak.hz)
     has_strayed = distance_pct > own_error_pct and error_pct > useful_pct
     has_died_away = has_strayed or is_a_blur(history, track, candidate)
-    is_side_effect = is_a_sideband(track, candidate, measured, hostile)
+    is_side_effect = is_a_sideband(track, candidate, measured, len(estimates.valid), hostile)
     if has_died_away or is_side_effect or _is_a_stir(track, candidate, measured, estimates):
         candidate = replace(candidate, objection=candidate.objection or "too_uncertain")
     if is_measured := candidate.objection not in UNMEASURED:

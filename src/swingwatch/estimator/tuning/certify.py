@@ -47,6 +47,7 @@ BRIEF_PCT = 20.0  # a swing that is damped more is over in a cycle or two, as a 
 # A sideband: journal/bug-co14-second-disturbance-gives-wrong-modes.md.
 SIDEBAND_ERROR_PCT, SIDEBAND_PCT = 0.8, 10.0  # its least error, and its most damping
 SIDEBAND_HZ, SIDEBAND_LOUDER = 0.125, 1.5  # how near its swing is, and how much louder
+NEIGHBOUR_SHARE, NEIGHBOUR_ERROR_PCT = 2 / 3, 2.0  # of the areas, and the most error: it is a mode
 
 # Pulls, in points times a curvature from 0 to 1. Set on `bench attacks`: journal/reputation.md.
 FULL_SAY_PULL = 0.6  # an area has no say at twice this

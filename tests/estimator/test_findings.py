@@ -194,3 +194,25 @@ def test_a_mode_whose_model_fails_is_withheld_but_liars_alone_cannot_fail_it(fai
         assert low == 0 and 4 < high < 4.8
     assert len(verdict.modes) == published
     assert listed == ([] if published else [("model_fails", 0.4, 30)])
+
+
+def listed_beside(mode, stray):
+    """The entries of a window in which most areas vote for `mode`, and the others for `stray`."""
+    fits = swinging(everyone(fit_of([mode])) | everyone(fit_of([stray]), AREAS // 3))
+    verdict = verdict_of(fits, HOSTILE)
+    return sorted(round(each.frequency_hz, 2) for each in verdict.modes + verdict.withheld)
+
+
+def test_rough_stray_votes_beside_a_mode_get_no_range_of_their_own():
+    assert listed_beside((0.5, 7, 0.3), (0.59, 8, 3)) == [0.5]
+
+
+@pytest.mark.parametrize("stray", [(0.59, 3, 3), (0.59, 8, 0.3), (0.62, 8, 3)])
+def test_unless_they_warn_of_poor_damping_or_are_precise_or_lie_apart(stray):
+    assert listed_beside((0.5, 7, 0.3), stray) == [0.5, stray[0]]
+
+
+@pytest.mark.parametrize(("pct", "error", "listed"), [(12, 3, 0), (12, 0.5, 1), (1, 1.5, 1)])
+def test_a_well_damped_local_mode_that_few_areas_place_roughly_is_not_listed(pct, error, listed):
+    fits = everyone(LocalFit("quiet")) | everyone(fit_of([(1.5, pct, error)]), 2 * HOSTILE)
+    assert len(verdict_of(fits, HOSTILE).withheld) == listed

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from support.estimates import fit_of, participants
+from support.estimates import fit_of, swinging, participants
 
 from swingwatch.estimator.in_process import solve_in_process
 
@@ -30,7 +30,7 @@ def rough_fits(rng, areas, modes, scatter):
 @pytest.mark.parametrize("series", ["window", "ambient"])
 def test_no_liars_push_the_honest_estimate_out_of_the_range(series):
     rng, checked = np.random.default_rng(0), 0
-    for _ in range(250):
+    for _ in range(350):
         modes = np.c_[0.5 + rng.uniform(0, 0.08, 2), rng.uniform(4, 12, 2)]
         honest = rough_fits(rng, range(HOSTILE, AREAS), modes, rng.uniform(0, (0.015, 4)))
         lie = fit_of([(*(mode + rng.normal(0, (0.01, 10))), 0.01) for mode in modes])
@@ -65,6 +65,6 @@ def test_a_mode_that_barely_enough_areas_see_is_not_given_the_error_of_its_sharp
     """Few areas see a broad local mode, and they all read it far too low."""
     votes = [(1.8, 14, 0.3)] + [(1.8, 12 + area, 1.6) for area in range(1, witnesses)]
     fits = {area: fit_of(votes[area : area + 1]) for area in range(AREAS)}
-    (withheld,) = solve("window", fits).withheld
+    (withheld,) = solve("window", swinging(fits)).withheld
     assert withheld.reason == "too_few_witnesses"
     assert withheld.damping_range_pct[1] > 22

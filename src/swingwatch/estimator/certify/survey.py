@@ -28,6 +28,7 @@ from swingwatch.estimator.certify.errors import (
     standard_error_pct,
 )
 from swingwatch.estimator.certify.kind import classify
+from swingwatch.estimator.certify.tones import RESOLUTION_HZ
 from swingwatch.estimator.certify.tracks import (
     FIRST_SPAN_S,
     bears_out,
@@ -72,6 +73,7 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
         history = interrupted(history)
     is_settled = history.span_s >= SETTLED_S
     followed = [_follow(each, measured, history, estimates, hostile) for each in examined]
+    judged = [_with_doubt(_widened(each, widening), hostile) for each, _ in followed]
     if not measured and hears_too_few(estimates, hostile):
         history = unwatched(history)
     elif disturbed < 1 or measured:
@@ -83,7 +85,10 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
             history = structs.replace(history, gap_s=0)
     return Survey(
         poll=poll,
-        candidates=[_with_doubt(_widened(each, widening), hostile) for each, _ in followed],
+        candidates=[
+            replace(each, is_listed=False) if _is_a_shoulder(each, judged) else each
+            for each in judged
+        ],
         hostile=hostile,
         silent=estimates.unknown(hostile),
         is_settled=is_settled,
@@ -209,11 +214,32 @@ def _is_worth_listing(
 
 def _is_unplaced(candidate: Candidate) -> bool:
     """Whether it is so rough that there is as often no mode at its frequency."""
-    hz, objection = candidate.peak.hz, candidate.objection
-    if hz >= LOCAL_HZ:  # few areas see a local mode, and they place it less well
-        return objection == "too_uncertain" and candidate.error_pct > MAX_ERROR_PCT
-    is_rough = objection in ("too_few_witnesses", "too_uncertain")
-    return is_rough and candidate.error_pct / 100 * hz > TOLERANCE_HZ
+    hz, error_pct = candidate.peak.hz, candidate.error_pct
+    # Few areas see a local mode, and they place it less well.
+    most_pct = MAX_ERROR_PCT if hz >= LOCAL_HZ else 100 * TOLERANCE_HZ / hz
+    return candidate.objection in ("too_few_witnesses", "too_uncertain") and error_pct > most_pct
+
+
+def _is_a_shoulder(candidate: Candidate, others: list[Candidate]) -> bool:
+    """Whether it is a rough peak beside one that more areas see, and warns of nothing more.
+
+    Half of those are only the stray votes for that mode.
+    """
+    peak, error_pct = candidate.peak, candidate.error_pct
+    reach_hz = RESOLUTION_HZ * (1 if candidate.may_be_poorly_damped else 2)
+    is_vague = error_pct > TOLERANCE_PCT and peak.median_pct + error_pct > WELL_DAMPED_PCT
+    return (
+        candidate.objection in ("too_few_witnesses", "too_uncertain", "witnesses_disagree")
+        and is_vague
+        and any(
+            abs(other.peak.hz - peak.hz) < reach_hz
+            and len(other.peak.areas) > len(peak.areas)
+            and other.objection not in UNMEASURED
+            and (other.is_listed or not other.objection)
+            and other.may_be_poorly_damped >= candidate.may_be_poorly_damped
+            for other in others
+        )
+    )
 
 
 def _widened(candidate: Candidate, factor: float) -> Candidate:

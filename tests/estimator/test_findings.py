@@ -67,7 +67,7 @@ def scattered(pct, span=7, error=0.3):
 @pytest.mark.parametrize(("pct", "warned"), [(2, True), (15, False)])
 @pytest.mark.parametrize(("span", "error"), [(8, 0.5), (12, 0.9)])
 def test_widely_scattered_votes_publish_nothing(pct, warned, span, error):
-    verdict = verdict_of(swinging(scattered(pct, span, error)), 15)
+    verdict = verdict_of(scattered(pct, span, error), 15)
     (withheld,) = verdict.withheld
     assert (verdict.modes, withheld.may_be_poorly_damped) == ([], warned)
     assert withheld.reason in ("witnesses_disagree", "too_uncertain")

@@ -18,7 +18,7 @@ from support.tracks import (
     swing,
 )
 
-from swingwatch.estimator.model import MODEL_HOLDS
+from swingwatch.estimator.model import MODEL_HOLDS, SUSTAINED, SWING
 
 
 def last_verdict(windows):
@@ -63,6 +63,20 @@ def test_a_second_fault_does_not_turn_a_slowly_dying_mode_into_a_tone():
 
 def test_a_tone_that_switches_on_and_rings_the_modes_is_told_by_its_phases():
     assert told(QUIET, *FAULT, *[rung(0.08, lag_rad=TRAVELLING)] * 3) == "forced"
+
+
+def test_or_by_its_harmonics():
+    square = swing(0.08, lag_rad=STANDING, beside=[OTHER_MODE, (HZ / 3, 0.0, 0.1, 30.0)])
+    assert told(QUIET, *FAULT, *[square] * 3) == "forced"
+
+
+@pytest.mark.parametrize(
+    ("pct", "other"),
+    [(0.5, (HZ / 3, 0, 0.1, 30)), (0.08, (0.22, 0, 0.1, 30)), (0.08, (HZ / 3, 2, 0.1, 30))],
+)
+def test_a_mode_that_decays_or_lies_at_no_multiple_of_a_tone_is_no_harmonic(pct, other):
+    window = swing(pct, lag_rad=STANDING, beside=[OTHER_MODE, other])
+    assert told(QUIET, *FAULT, *[window] * 3) == "natural"
 
 
 def test_or_by_never_dying_away():
@@ -144,6 +158,16 @@ def test_doubt_about_the_kind_hides_no_figure(pct):
 @pytest.mark.parametrize("pct", [-2, 2])
 def test_a_ringdown_over_a_tone_is_withheld(pct):
     assert told(swing(0), *FAULT, *[rung(pct, mhz=40)] * 4) == "near_forced_tone"
+
+
+def test_so_is_one_over_a_tone_that_was_too_faint_to_fit():
+    heard = np.array([(HZ, 0.05, 10, np.nan, np.nan, 5, 0, 0, SUSTAINED)], SWING)
+    hum = {area: replace(fit, swings=heard) for area, fit in QUIET.items()}
+    assert told(hum, *FAULT, *[rung(2, mhz=40)] * 4) == "near_forced_tone"
+    assert told(hum, *[QUIET] * 3, *FAULT, *[rung(2, mhz=40)] * 4) == "natural"
+    for planters in HOSTILE, 2 * HOSTILE:
+        planted = QUIET | {area: hum[area] for area in range(planters)}
+        assert told(planted, *FAULT, *[rung(2, mhz=40)] * 4) == "natural"
 
 
 def test_so_is_one_over_a_faint_tone_that_outlasted_the_last_ringdown():

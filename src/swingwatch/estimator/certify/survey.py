@@ -28,6 +28,7 @@ from swingwatch.estimator.certify.errors import (
     standard_error_pct,
 )
 from swingwatch.estimator.certify.kind import classify
+from swingwatch.estimator.certify.shape import amplitude_mhz
 from swingwatch.estimator.certify.tones import RESOLUTION_HZ
 from swingwatch.estimator.certify.tracks import (
     FIRST_SPAN_S,
@@ -48,7 +49,7 @@ from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Pe
 from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
 from swingwatch.estimator.model import HZ
 from swingwatch.estimator.report import STATES, LocalEstimates
-from swingwatch.estimator.tuning.certify import FALLING_S, MAX_ERROR_PCT
+from swingwatch.estimator.tuning.certify import FALLING_S, LOUD_MHZ, MAX_ERROR_PCT
 from swingwatch.estimator.tuning.fit import ROUGH_SHARE
 from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
@@ -209,6 +210,7 @@ def _is_worth_listing(
         return False
     is_rough = candidate.error_pct > TOLERANCE_PCT and candidate.objection != "second_camp"
     is_likely_low = peak.median_pct + candidate.error_pct < WELL_DAMPED_PCT
+    is_likely_low |= peak.median_pct < POORLY_DAMPED_PCT and amplitude_mhz(peak, hostile) > LOUD_MHZ
     return not (candidate.may_be_poorly_damped and is_rough) or is_likely_low
 
 

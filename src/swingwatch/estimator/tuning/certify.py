@@ -26,6 +26,7 @@ BEST_ERROR_PCT = 0.4  # no area counts as more precise than this
 # A swing's history. Set as the gates were: journal/swing-history.md.
 CLEAN_ERRORS = 20  # no tone that swells and fades has read as so clean a decay
 FAINT_MHZ = 4.0  # rough modes that never reached this read a whole error too low, in the median
+LOUD_MHZ = 2 * FAINT_MHZ  # load noise seldom swells to this
 SHARP_ERROR_PCT = 0.6  # a rougher reading shows neither a tone nor a nearly undamped mode
 STANDING, TRAVELLING = 0.06, 0.19  # the usual quadrature of a mode, and the most
 FAR_TRAVEL = 1.5  # where those two are 0 and 1: the modes of real grids can reach this
@@ -42,6 +43,7 @@ FADED_SHARE = 0.4  # of a tone's amplitude: a swing that surely ends below it ha
 DWARFED = 3.0  # times a tone's greatest size: a larger ringdown is neither that tone nor its onset
 FADING_PCT = 2.0  # a tone that fades over 20 s or more first reads under this
 HASTENED = 1.3  # times its first rate: a slow decay that has quickened so much may be a fading tone
+HARMONIC_HZ = 0.003  # from a multiple of a tone's frequency; a mode seldom lies so near by chance
 UNREAD_S, MOST_UNREAD_S = 12, 30  # of a swing that no fit reads: to be a tone, and the most counted
 BRIEF_PCT = 20.0  # a swing that is damped more is over in a cycle or two, as a tone's onset is
 # A sideband: journal/bug-co14-second-disturbance-gives-wrong-modes.md.

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from support.estimates import fit_of, swinging, participants
+from support.estimates import fit_of, participants, swinging
 
 from swingwatch.estimator.in_process import solve_in_process
 

@@ -36,7 +36,7 @@ def with_unread_tones(
     for tone in history.tones:
         near = _around(tone.frequency_hz)
         heard = (
-            _heard(tone, float(sizes_mhz[near].max(initial=0)), lasts[near].any())
+            _heard(tone, float(sizes_mhz[near].max(initial=0)), any(lasts[near]))
             if tone.unread_s
             else tone
         )
@@ -48,7 +48,7 @@ def with_unread_tones(
             np.median(PLACES_HZ[(sizes_mhz == mhz) & _around(PLACES_HZ[sizes_mhz.argmax()])])
         )
         sizes_mhz[_around(hz)] = 0
-        tones.append(_heard(Tone(hz, 0.0, is_sure=False), mhz, lasts[_around(hz)].any()))
+        tones.append(_heard(Tone(hz, 0.0, is_sure=False), mhz, any(lasts[_around(hz)])))
     return structs.replace(history, tones=tones[:MAX_TRACKS])
 
 
@@ -68,6 +68,6 @@ def _heard(tone: Tone, mhz: float, lasts: bool) -> Tone:
         wanders = tone.wanders or mhz < FADED_SHARE * tone.most_mhz
         return structs.replace(tone, wanders=wanders, unread_s=tone.unread_s - 1)
     unread_s, most_mhz = min(tone.unread_s + STEP_S, MOST_UNREAD_S), max(tone.most_mhz, mhz)
-    is_sure = tone.is_sure or bool(lasts) or (tone.wanders and unread_s >= UNREAD_S)
+    is_sure = tone.is_sure or lasts or (tone.wanders and unread_s >= UNREAD_S)
     wanders = tone.wanders or mhz < FADED_SHARE * most_mhz
     return Tone(tone.frequency_hz, most_mhz * is_sure, is_sure, 0, wanders, most_mhz, unread_s)

@@ -216,3 +216,18 @@ def test_unless_they_warn_of_poor_damping_or_are_precise_or_lie_apart(stray):
 def test_a_well_damped_local_mode_that_few_areas_place_roughly_is_not_listed(pct, error, listed):
     fits = everyone(LocalFit("quiet")) | everyone(fit_of([(1.5, pct, error)]), 2 * HOSTILE)
     assert len(verdict_of(fits, HOSTILE).withheld) == listed
+
+
+@pytest.mark.parametrize(
+    ("vote", "seen_by", "published"),
+    [
+        ((0.3, 9, 1.2), 20, 0),
+        ((0.3, 9, 1.2), 30, 1),
+        ((0.3, 9, 0.7), 20, 1),
+        ((1.15, 12, 0.85), 12, 1),
+    ],
+)
+def test_a_very_rough_inter_area_mode_is_withheld_if_most_areas_lack_it(vote, seen_by, published):
+    fits = everyone(fit_of([(0.7, 5, 0.2)])) | everyone(fit_of([vote, (0.7, 5, 0.2)]), seen_by)
+    verdict = verdict_of(fits, HOSTILE)
+    assert (len(verdict.modes), len(verdict.withheld)) == (1 + published, 1 - published)

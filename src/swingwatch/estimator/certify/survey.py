@@ -49,7 +49,12 @@ from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Pe
 from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
 from swingwatch.estimator.model import HZ
 from swingwatch.estimator.report import STATES, LocalEstimates
-from swingwatch.estimator.tuning.certify import FALLING_S, LOUD_MHZ, MAX_ERROR_PCT
+from swingwatch.estimator.tuning.certify import (
+    FALLING_S,
+    LOUD_MHZ,
+    MAX_ERROR_PCT,
+    MINORITY_ERROR_PCT,
+)
 from swingwatch.estimator.tuning.fit import ROUGH_SHARE
 from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
@@ -167,11 +172,16 @@ def _follow(
 def _is_a_stir(
     track: SwingTrack, candidate: Candidate, measured: list[Candidate], estimates: LocalEstimates
 ) -> bool:
-    """Whether it was only ever rough, and most areas read nothing. A tone's swelling fits so."""
-    most = max((len(each.peak.areas) for each in measured), default=0)
-    return least_error_pct(track, candidate) > TOLERANCE_PCT and 2 * most <= int(
-        estimates.valid.sum()
-    )
+    """Whether it was only ever rough, and most areas do not read it.
+
+    If they read nothing, a tone's swelling fits so. Otherwise it is often a few areas' way to
+    describe a second disturbance, or to blend two modes. Few areas see any local mode.
+    """
+    least_pct, half = least_error_pct(track, candidate), estimates.valid.sum() / 2
+    peak = candidate.peak
+    if least_pct > MINORITY_ERROR_PCT and len(peak.areas) < half and peak.hz < LOCAL_HZ:
+        return True
+    return least_pct > TOLERANCE_PCT and all(len(each.peak.areas) <= half for each in measured)
 
 
 def _with_doubt(candidate: Candidate, hostile: int) -> Candidate:

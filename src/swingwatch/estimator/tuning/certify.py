@@ -14,6 +14,7 @@ UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, a
 BROAD_ERROR_PCT = 0.2  # at a damping of 10%, and growing with its square
 SKEW = 0.35  # the share by which a rough reading's interval is shifted toward more damping
 MAX_ERROR_PCT = 3.0  # over it, a damping is withheld
+MINORITY_ERROR_PCT = 1.5  # and over this, if it was never read better and most areas lack it
 MOST_FAILED = 0.25  # of the witnesses' checks: loud areas fail on flaws too small to matter
 FALLING_S = 6  # for which a mode is withheld, from the last window that showed its damping to fall
 

@@ -7,7 +7,7 @@
 **Cause.** A fit weighs the loud first seconds most, and so did the check for a drifting pole. That check is two-sided and has four degrees of freedom, so it needs strong evidence.
 A steady history could overrule it, and repeated votes (AD10) delayed it further.
 
-**It is still open.** The old figure is published less often and less long, but it is published.
+**It is still open: a real attempt to end it failed.** The old figure is published less often and less long than by 0.5.0, but it is published. [Withholding more](#withholding-while-a-fall-cannot-be-ruled-out) ends it only by withholding most answers.
 
 ## A fit that is told the truth
 
@@ -61,6 +61,35 @@ These are from a replay of 152 falls and 110 healthy ringdowns of 12 or 16 areas
 
 What a window lacks is the level of the load noise. It has about five degrees of freedom for it, and takes a fall for more noise. The rise of a track's error did not tell falls from chance.
 Without the two further windows, 8 more of 743 healthy modes were published, and no more were stale. They were kept, so that a clear fall is withheld.
+
+## Withholding while a fall cannot be ruled out
+
+An end that is too faint to show a fall has odds of 1. So a limit under 1 publishes a mode only while its newest cycles are loud enough to speak against a fall.
+This is a replay of 580 falls, 132 core grids of 40 areas and 50 steady ringdowns. The limit applies to readings of 3% or more.
+
+| Withheld at odds over | Right answers lost on the core grids, of 1,651 | Published modes lost, where nothing fell | Stale under 4 s; 4 to 7 s; from 7 s on |
+|---|---|---|---|
+| Never | 0% | 0% | 641; 465; 272 |
+| **1.2, as now** | 3.3% | 6.5% | 379; 80; 56 |
+| 1 | 6.3% | 17% | 345; 60; 32 |
+| 0.8 | 15% | 32% | 306; 37; 17 |
+| 0.6 | 26% | 48% | 236; 17; 6 |
+| 0.4 | 42% | 64% | 163; 4; 2 |
+| 0.2 | 64% | 80% | 83; 0; 1 |
+
+Even the last row misses the target. A mode of 8% at 0.5 Hz shrinks 20 times in 12 s, so its damping is often known well from a window whose last 7 s hold little but load noise.
+
+These were tried on the same replay, or on its first 160 falls and 55 grids:
+
+| Attempt | Result |
+|---|---|
+| Odds for falls of 7 s ago or more alone, with a limit under 1 | It lost 18 points of the answers to leave none of 54 stale, and a test of 160 falls cannot show that none are left. |
+| Other moments, sizes of fall and shares of the witnesses | None was clearly better at the same cost. |
+| Weak signs are remembered until the odds fall under 0.8 | 45 stale for 55, at 4.6% of the answers for 3.5%. A limit of 1.1 does as well. |
+| Boosted trees on all the tail's readings and errors, and on the track's earlier errors, which hold the earlier level of the load noise | Cross-validated, they left 10 stale from 7 s on where the odds left 7. Under 4 s they left 57 for 97. |
+| A limit of 1 for votes rougher than 0.5 point, and of 2 for the others | It was built. In the replay it left 39 stale for 57, and cost fewer answers. On new seeds it left 4 for 3 in 160 falls, and `model_fails` took 4.1% of the answers for 2.3%. It was taken out. |
+
+An area's own memory of the load noise was not built. The replay that was told that level gained only a seventh, and `audit` could not repeat a fit that rests on more than its window.
 
 **Test.** `tests/estimator/test_falls.py`. `test_even_in_four_times_the_load_noise` was an expected failure, and the second fix removed it. It is back unchanged, and passes. `test_es1_*` in `tests/known/test_estimates.py` has two falls that are still published after 7 s.
 

@@ -14,6 +14,17 @@ on these seeds, the tones' quadrature had quartiles of 0.11 and 0.17, and the po
 
 **Tried.** Any significant rise of the reading, without the other two conditions, withheld 13 of 333 answers after a second fault, and now none is. A limit of 3% in place of 2% withheld 6 of 236 healthy answers.
 
+A second attempt failed too. It replayed 40 such tones, with 171 wrong readings, beside 132 core grids, 50 poorly damped modes and 70 bursts.
+
+| Withheld as well | Wrong readings left | Right answers lost, of 2,888 |
+|---|---|---|
+| A swing that has quickened at any time in the last 20 s | 158 | 7 |
+| A quickening of 15%, or one from up to 5% | 171; 170 | 1; 8 |
+| A reading under 5% that has risen four times in a row, by 20% in all | 149 | 45 |
+| The same, twice in a row and by 10% | 119 | 114 |
+
+A true mode's readings drift as smoothly as a tone's, since neighbouring windows share nine tenths of their samples. None of these was kept.
+
 **Test.** `tests/estimator/test_stories.py`. `test_es3_*` in `tests/known/test_estimates.py` is still expected to fail.
 
 **Cost.** A poorly damped mode whose reading rises is withheld meanwhile. After a plant's burst, that cost 10 of 159 answers.

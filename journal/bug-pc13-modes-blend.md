@@ -6,8 +6,11 @@
 
 **Cause.** It has not been traced. It is likely that a short span cannot separate close modes, and all areas share that error, so no vote shows it.
 
-**Fixed in part.** The case of 12 areas was a sideband of the louder mode, which the forcing's end had rung again. The rule of [CO14](bug-co14-second-disturbance-gives-wrong-modes.md) withholds it.
+**Fixed in part.** The case of 12 areas was a sideband of the louder mode, which the forcing's end had rung again. The rule of [CO14](bug-co14-second-disturbance-gives-wrong-modes.md) withholds it. Its rule for very rough modes that most areas lack removes some blends too.
 
-**Still open.** The case of 400 areas was not run again. The outside grids still have wrong readings, as [the table](estimates-after-the-second-fixes.md) shows. There all areas agree on a blend, so nothing in the votes shows it.
+**Still open: a real attempt failed.** The case of 400 areas was not run again. The outside grids still have wrong readings, as [the table](estimates-after-the-second-fixes.md) shows. There all areas agree on a blend, so nothing in the votes shows it.
+
+**Tried.** In a replay of 26,590 published modes with 69 wrong ones, the signs of a blend were weak. A rival peak within 0.04 Hz marked 760 modes, of which 8 were wrong and 126 answerable.
+With an error over 1.5 points as well, it marked 92, with 3 wrong. Votes that lie 0.015 Hz from their peak in the median marked 16 inter-area modes, of which 2 were wrong and 2 answerable. None was kept.
 
 **Test.** `tests/estimator/test_stories.py`. `test_pc13_*` in `tests/known/test_estimates.py` has a case that remains.

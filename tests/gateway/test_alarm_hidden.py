@@ -2,7 +2,8 @@
 of 40, nor to lateness or to other areas that agree."""
 
 import pytest
-from support.alarms import Shift
+from support.alarms import Shift, acknowledge, book
+from support.gateway import until
 from support.records import mode, notice, record
 from support.scenes import alarms_of, records_of, swinging, told
 
@@ -14,6 +15,7 @@ from swingwatch.gateway.alarms import judge
 from swingwatch.gateway.alarms.alarm import Statement, ended, raised
 from swingwatch.gateway.alarms.book import MOST_ENDED, Book, ShelvedBand
 from swingwatch.gateway.alarms.rules import Level
+from swingwatch.gateway.tokens import add_token
 from swingwatch.record import Claim
 
 LIARS = range(4)
@@ -294,3 +296,27 @@ def test_al32_an_acknowledged_swing_escalates_once_at_four_times_its_size_by_any
     said = [shift.windows(10, steady(mhz)) for mhz in (40, 60, 90, 130, 300, 900)]
     escalations = [sum(each.startswith("escalated") for each in own) for own in said]
     assert escalations == [0, 0, 0, 1, 0, 0]
+
+
+def test_al33_a_swing_that_shrank_after_it_was_acknowledged_hides_no_larger_one():
+    def steady(mhz):
+        return notice("sustained", 0.7, mhz, confirmed_mhz=mhz)
+
+    shift = Shift()
+    shift.windows(10, steady(100))
+    shift.acknowledge()
+    assert shift.windows(40, steady(25)) == []
+    assert "escalated sustained emergency" in shift.windows(6, steady(300))
+    shift.acknowledge()
+    assert shift.windows(40, steady(300)) == []
+
+
+async def test_al33_the_size_that_is_acknowledged_is_the_one_that_is_shown(rig):
+    await rig.start(0)
+    rig.publish(notice("sustained", 0.7, 100, confirmed_mhz=100), count=6)
+    rig.publish(notice("sustained", 0.7, 25, confirmed_mhz=25), count=6)
+    await rig.settled()
+    await until(lambda: [each.amplitude_mhz for each in rig.gateways[0].alarms.listed()] == [25])
+    await acknowledge(rig, book(rig).active()[0].id, add_token(rig.root, "day", "operator"))
+    rig.publish(notice("sustained", 0.7, 300, confirmed_mhz=300), count=5)
+    await until(lambda: book(rig).active()[0].escalations)

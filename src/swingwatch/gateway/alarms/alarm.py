@@ -57,7 +57,7 @@ class Alarm(Statement, kw_only=True):
     ended_at: float | None = None
     acknowledged_at: float | None = None
     acknowledged_by: str | None = None
-    acknowledged_mhz: float | None = None  # its size then, once a later change has restated it
+    acknowledged_mhz: float | None = None  # its size then
     acknowledged_mw: float | None = None
 
     @property

@@ -57,13 +57,13 @@ class Cover:
         if own_end not in self._sizes:
             end = self._evidence.now if own_end is None else own_end
             looks = self._evidence.windows(self._evidence.now - end + HOLD_S)
-            own = _largest(s for look in looks for hz, s in look.sizes if same_swing(self._hz, hz))
+            own = largest(s for look in looks for hz, s in look.sizes if same_swing(self._hz, hz))
             # A tone's notices stray, but what is confirmed beside it may be another swing.
             near = self._largest_beside(looks) if self._said.kind == "forced" else own
             stated = self._said.size  # a mode's figures have no MW
             mw = own.mw if stated.mw is None else min(near.mw or 0, stated.mw)
             size = Size(min(near.mhz, stated.mhz), mw)
-            self._sizes[own_end] = _largest([size, own]) if self._is_calling else size
+            self._sizes[own_end] = largest([size, own]) if self._is_calling else size
         return self._sizes[own_end]
 
     def _is_a_moment(self, area: int, size: Size, end: int | None) -> bool:
@@ -79,11 +79,11 @@ class Cover:
             for seen in (each.sighting for each in look.claims.of(area))
             if is_beside(self._said, seen.place_hz) and self._dwarfs(seen.size, usual)
         }
-        is_confirmed = not self._dwarfs(size, _largest([usual, then]))
+        is_confirmed = not self._dwarfs(size, largest([usual, then]))
         return is_confirmed and len(loud) < RULES["unconfirmed"].windows
 
     def _largest_beside(self, looks: list[Look]) -> Size:
-        return _largest(s for look in looks for hz, s in look.sizes if is_beside(self._said, hz))
+        return largest(s for look in looks for hz, s in look.sizes if is_beside(self._said, hz))
 
     def _may_stray(self, area: int) -> bool:
         """Whether its reading beside the alarm may be a rough one of the alarm's own swing: a model
@@ -98,6 +98,6 @@ class Cover:
         )
 
 
-def _largest(sizes: Iterable[Size]) -> Size:
+def largest(sizes: Iterable[Size]) -> Size:
     listed = [Size(0), *sizes]
     return Size(max(each.mhz for each in listed), max(each.mw or 0 for each in listed))

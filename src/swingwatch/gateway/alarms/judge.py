@@ -12,7 +12,7 @@ from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
 from swingwatch.events.event import present_size
-from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, same_place
+from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, Size, same_place
 from swingwatch.events.words import Names, area_names
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
 from swingwatch.gateway.alarms.book import Book, ShelvedBand
@@ -24,7 +24,7 @@ from swingwatch.gateway.alarms.conditions import (
     is_silenced,
     outlasts_its_swing,
 )
-from swingwatch.gateway.alarms.cover import Cover
+from swingwatch.gateway.alarms.cover import Cover, largest
 from swingwatch.gateway.alarms.evidence import UNJUDGED, Evidence, Look
 from swingwatch.gateway.alarms.minority import STEADY_S, Minority
 from swingwatch.gateway.alarms.rules import (
@@ -236,8 +236,22 @@ class Judge:
         """A second swing at its frequency gives the alarm its size, and must not pass unheard."""
         if alarm.acknowledged_at is None or said.kind not in SWING_KINDS:
             return False
-        seen = alarm.acknowledged_size
-        dwarfs = partial(exceeds, other=seen, factor=DISPUTED_FACTOR, settings=self._settings)
+        if self._has_outgrown(alarm, said, alarm.acknowledged_size):
+            return True
+        # A steady swing may have become smaller since, which the log does not say.
+        earlier = [
+            each.sighting.size
+            for look in self.evidence.windows(2 * HOLD_S)
+            if alarm.acknowledged_at < look.window.end <= self.evidence.now - HOLD_S
+            for each in look.findings
+            if _supports(each, alarm)
+        ]
+        is_steady = alarm.kind in ("sustained", "forced") and len(earlier) >= RECORDS_TO_CLEAR
+        usual = largest(earlier)  # whose MW are 0 if it had none, as a mode has none
+        return is_steady and self._has_outgrown(alarm, said, Size(usual.mhz, usual.mw or None))
+
+    def _has_outgrown(self, alarm: Alarm, said: Statement, size: Size) -> bool:
+        dwarfs = partial(exceeds, other=size, factor=DISPUTED_FACTOR, settings=self._settings)
         if not dwarfs(said.size):
             return False
         loud = sum(

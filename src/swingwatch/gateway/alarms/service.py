@@ -120,6 +120,12 @@ class AlarmService:
             if escalations is not None and alarm.escalations > escalations:
                 raise HasEscalated
             seen = replace(alarm, acknowledged_at=now_s, acknowledged_by=operator)
+            if alarm.confirmed:  # the log has a swing's peak, and the operator saw its size now
+                shown = next((each for each in self.listed() if each.id == alarm_id), alarm)
+                seen.acknowledged_mhz, seen.acknowledged_mw = (
+                    shown.amplitude_mhz,
+                    shown.amplitude_mw,
+                )
             return alarm_event("acknowledged", now_s, seen)
 
         await self.log.refresh()

@@ -27,7 +27,16 @@ Without `lines`, nothing says who the neighbours are. Naming nobody whenever any
 A rerun of the first case named no source at all, and so tested nothing. The rule of RD2 names nobody while an area that sends no flows swings more than the source. On a meshed grid, the source is
 seldom the largest, and some large area often sees the swing dying away. That rule now spares a source that its neighbours corroborate.
 
-On five grids of that case, with `lines`, the right area is named in 106 of 169 windows, for 96. With the source silent, no more areas are named wrongly than before. All but one of those
-were an area that forged its own samples. The test is `test_pc5_a_corroborated_source_*`.
+This was measured on the grids of that case, with `lines`. Each cell has the windows with the right area, and with a wrong one. Most wrong ones name an area that forges its samples.
+
+| Rule | Seven grids, 225 windows | Six new grids, 205 windows |
+|---|---|---|
+| Before | 118, 2 | 116, 4 |
+| A corroborated source is spared | 137, 2 | 125, 5 |
+| So is any area with `lines`, while none is silent (not kept) | 154, 2 | 133, 10 |
+
+The one further wrong area was honest and corroborated, for one window of a notice with one witness. The test is `test_pc5_a_corroborated_source_*`.
+
+The first case, with its seed 2, still raises no alarm that names a source. Its source is corroborated in only one window before its machine goes down. With seed 1, three alarm events name a source, and all are right.
 
 `source_at` in `events/tracker.py` was suspected of keeping another line's `corroborated`. It is right: that flag is about the area's whole supply, and not about the terminal.

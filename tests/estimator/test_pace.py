@@ -208,7 +208,9 @@ def test_nor_are_those_of_smooth_sensors_in_steps_of_1_mhz(seed):
 
 @pytest.mark.parametrize("seed", range(5))
 def test_smooth_sensors_in_steps_of_2_mhz_are_frozen_after_8_s(seed):
-    samples = (swings({}, sensors=3, seed=seed, ambient_mhz=1, noise_mhz=0) * 500).round() / 500
+    step_hz = 2.001e-3  # so that no rounding puts a step under 2 mHz
+    samples = (swings({}, sensors=3, seed=seed, ambient_mhz=1, noise_mhz=0) / step_hz).round()
+    samples *= step_hz
     assert observed(samples) is not None
     samples[:, TIMES_S >= 11] = samples[:, between(10, 11)][:, -1:]
     assert observed(samples) is None

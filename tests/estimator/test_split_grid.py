@@ -69,20 +69,26 @@ def test_a_median_between_two_islands_is_withheld_with_a_range_over_both():
     assert low_pct < 2.5 and high_pct > 4
 
 
+def are_confirmed(windows_hz):
+    """For each window's means, whether a split is confirmed."""
+    roster, strayed = list(range(AREAS)), {}
+    for means_hz in windows_hz:
+        estimates = LocalEstimates.read(roster, {})
+        estimates.means_hz[:] = means_hz
+        yield any(each.confirmed for each in split_notices(estimates, roster, HOSTILE, (), strayed))
+        strayed = count_strays(estimates, roster, HOSTILE, strayed)
+
+
 def splits_of(swing_hz, is_island, windows=60):
     """Areas 0 to 4 step by 100 mHz. A slow swing leaks into the means of the others."""
-    rng, roster, strayed, is_confirmed = np.random.default_rng(0), list(range(AREAS)), {}, []
+    rng, windows_hz = np.random.default_rng(0), []
     for number in range(windows):
         grid_hz, own_hz = 60 + rng.normal(0, 0.002, (2, 2))
         apart_hz = (own_hz if is_island else grid_hz) + [0.035 if number < 5 else 0.1, 0.1]
         leak_hz = swing_hz * np.sin(1.85 * number + np.array([0, 2]))
-        means_hz = [apart_hz] * 5 + [grid_hz + leak_hz * (-1) ** area for area in roster[5:]]
-        estimates = LocalEstimates.read(roster, {})
-        estimates.means_hz[:] = means_hz + rng.normal(0, 0.0002, (AREAS, 2))
-        notices = split_notices(estimates, roster, HOSTILE, (), strayed)
-        is_confirmed.append(any(each.confirmed for each in notices))
-        strayed = count_strays(estimates, roster, HOSTILE, strayed)
-    return is_confirmed
+        means_hz = [apart_hz] * 5 + [grid_hz + leak_hz * (-1) ** area for area in range(5, AREAS)]
+        windows_hz.append(means_hz + rng.normal(0, 0.0002, (AREAS, 2)))
+    return list(are_confirmed(windows_hz))
 
 
 @pytest.mark.parametrize("swing_hz", [0, 0.002, 0.007])
@@ -96,17 +102,12 @@ def test_clocks_that_go_wrong_in_a_step_are_soon_no_island():
 
 def confirmed_at_30_mhz(is_island, until_s=1000):
     """From 40 s, six areas are 30 mHz off. For each window from 24 s."""
-    rng, roster, strayed, is_confirmed = np.random.default_rng(0), list(range(AREAS)), {}, []
+    rng = np.random.default_rng(0)
     grid_hz, own_hz = lfilter([1], [1, -0.9], rng.normal(0, 0.001, (2, 200)))
     hz = 60 + grid_hz + rng.normal(0, 0.0006, (AREAS, 200))
     hz[:6, 40:until_s] += (0.03 + is_island * own_hz)[40:until_s]
-    for end in range(24, 200, 2):
-        estimates = LocalEstimates.read(roster, {})
-        estimates.means_hz[:] = hz[:, end - 24 : end].reshape(AREAS, 2, 12) @ MEAN_TAPER
-        notices = split_notices(estimates, roster, HOSTILE, (), strayed)
-        is_confirmed.append(any(each.confirmed for each in notices))
-        strayed = count_strays(estimates, roster, HOSTILE, strayed)
-    return is_confirmed
+    stretches = (hz[:, end - 24 : end].reshape(AREAS, 2, 12) for end in range(24, 200, 2))
+    return list(are_confirmed(each @ MEAN_TAPER for each in stretches))
 
 
 @pytest.mark.parametrize("until_s", [70, 130, 1000])

@@ -10,7 +10,7 @@
 
 A station that changes while its own bit is already up gives no sign at all. Its stream's frames therefore take two ways (`phasor/unconfirmed.py`). They enter the windows at once, so no swing waits.
 They go to the stores only when a configuration frame has confirmed them: an answer confirms the frames from before its request, and an unasked one all before it. If it shows that a station whose bit was up has changed, the unconfirmed frames
-are stored as quarantined. The changed stations' values also leave the area's buffer, and a new scale costs only the power. A change at an edge of the bit, a change of the frames' size, and a change of the count alone cost nothing.
+are stored as quarantined. The changed stations' values also leave the area's buffer, and a new scale costs only the power. A change at an edge of the bit, a change of the frames' size, and a rise of the count by one cost nothing ([CL37](bug-cl37-change-that-is-undone.md) is about two).
 Frames that the decoder holds are treated alike if a station's bit was up throughout, or if a `udp-listen` station's count rose by two.
 
 In a live trial, a station changed its scale twice with its bit up. Before, 77 of 1,080 stored rows had a wrong voltage, and 61 behind a splitter. Now none has, about 120 are quarantined in each case, and no window was silent.
@@ -29,3 +29,4 @@ so a swing or mere noise during any change's minute silenced areas and lost fram
 
 **Cost.** A device is asked for its configuration up to 30 more times for each change. A `udp-listen` stream waits at each station's edge. While a bit is up, samples were acknowledged after up to 3.7 s, or 5.5 s behind a splitter,
 against 2.2 s before. A device that takes 6 s to answer waits for up to two answers. For `udp-listen`, they wait for the next configuration frame. They wait in memory and in the area's `unshipped` file, so the loss of its machine loses them. The splitter's message has one more field.
+This wait caused [ST46](bug-st46-large-release-is-dropped.md), [ST47](bug-st47-acknowledged-frames-in-memory.md) and [ST60](bug-st60-spool-acknowledged-over-held-frames.md), which are fixed.

@@ -165,6 +165,76 @@ async def test_another_stream_gets_no_time_acknowledged_whose_frames_wait(rig, s
     await eventually(lambda: _shows(rig, [(0, 4)]))
 
 
+def counted(count, config=OLD):
+    first, *rest = config.stations
+    return replace(config, stations=(replace(first, change_count=count), *rest))
+
+
+async def quarantined(rig):
+    span = rig.origin_s, rig.origin_s + 200
+    return sum([len(run.times_s) async for run in rig.archive.replay(0, *span, quarantined=True)])
+
+
+@pytest.mark.parametrize("new", [counted(1), counted(1, RESCALED)])
+async def test_st47_frames_that_a_new_configuration_releases_wait_for_no_other(rig, site, new):
+    site.send(pmu.frames(OLD, 1, 2, rig.origin_s) + encode_configuration(OLD))
+    await site.frames(OLD, 2, 3, 0)
+    site.send(pmu.frames(new, 3, 5, rig.origin_s, status=BIT) + encode_configuration(new))
+    await site.frames(new, 5, 6)
+    assert await site.stored() == {0: OLD, 1: OLD, 2: OLD, 3: new, 4: new}
+
+
+async def test_st47_a_range_waits_for_frames_that_have_no_configuration_yet(rig, site, monkeypatch):
+    monkeypatch.setattr(ranges, "SILENT_S", 0)
+    await site.frames(OLD, 1, 2)
+    site.send(encode_configuration(OLD) + pmu.frames(OLD, 2, 3, rig.origin_s))
+    await eventually(lambda: site.collect() and site.area.reader._links[0]._decoder.held_frames)
+    site.area.shipper.add(rig.run_of(0, 4, stream="other"))
+    await site.stored()
+    await eventually(lambda: _shows(rig, [(0, 2), (3, 4)]), 10)
+    site.now_s = 9
+    await site.stored()
+    await eventually(lambda: _shows(rig, [(0, 4)]))
+    assert await quarantined(rig) == 30
+
+
+async def test_st47_frames_that_come_after_their_range_are_stored_at_once(rig, site, monkeypatch):
+    monkeypatch.setattr(ranges, "SILENT_S", 0)
+    await site.frames(OLD, 1, 2)
+    site.send(encode_configuration(OLD))
+    site.area.shipper.add(rig.run_of(0, 4, stream="other"))
+    await site.stored()
+    await eventually(lambda: _shows(rig, [(0, 4)]))
+    await site.frames(OLD, 2, 3)
+    await site.stored()
+    assert await quarantined(rig) == 30
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "is_stored"),
+    [(0, 1, True), (0, 2, False), (65535, 0, True), (65535, 1, False), (9, 0, True)],
+)
+async def test_cl37_a_change_that_may_have_been_undone(rig, site, before, after, is_stored):
+    old, new = counted(before), counted(after)
+    site.send(pmu.frames(old, 1, 2, rig.origin_s) + encode_configuration(old))
+    site.send(pmu.frames(old, 2, 3, rig.origin_s, status=BIT) + encode_configuration(old))
+    await site.frames(old, 3, 4)
+    site.send(encode_configuration(new))
+    await site.frames(new, 4, 5)
+    assert (3 in await site.stored()) == is_stored
+    assert site.missing(3, 4) == [[False, False], [not is_stored, False]]
+
+
+async def test_cl37_held_frames_whose_change_may_have_been_undone(rig, site):
+    site.send(pmu.frames(OLD, 1, 2, rig.origin_s) + encode_configuration(OLD))
+    await site.frames(OLD, 2, 3, 0)
+    site.send(pmu.frames(RESCALED, 3, 4, rig.origin_s, status=BIT))
+    site.send(encode_configuration(counted(2)))
+    await site.frames(counted(2), 4, 5)
+    site.send(encode_configuration(counted(2)))
+    assert await site.stored() == {0: OLD, 1: OLD, 2: OLD, 4: counted(2)}
+
+
 async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, monkeypatch):
     monkeypatch.setattr(streams, "ASK_AGAIN_S", 0.05)
     device = pmu.Device(OLD)

@@ -21,6 +21,7 @@ def arrival_stamps_s(clock_readings_s, pause_s=0):
     area.reader.read = lambda: paused_s.append(pause_s)
     area._now_s = lambda: now_s + sum(paused_s)
     area.reader.take_unread, area.reader.take_confirmed_s = lambda at_s: [], dict
+    area.reader.unread = list
     area._unconfirmed, area.shipper = {}, SimpleNamespace(withhold=len)
     for now_s in clock_readings_s:
         area._collect(now_s)

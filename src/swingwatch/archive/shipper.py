@@ -40,7 +40,8 @@ SPOOL_AFTER_S = 1.5
 KEEP_AFTER_S = 0.05  # most windows' frames have been shipped by then
 UNSPOOLED_S = 4.0  # a batch is on the spool by then, unless the disk is stuck or full
 IN_FLIGHT = 20  # batches at once, and so a second while catching up
-IN_MEMORY_S = 8  # of samples at the highest rate, which is time enough to spool them
+IN_MEMORY_S = 8  # of samples at the highest rate. More may stay as long, to be spooled
+SPOOL_ROUNDS = 4  # and for as many rounds, since a pause of the process is no fault of the disk
 BACKLOG_S = 1  # as much is taken off the spool at once
 INBOX_BYTES = 32 << 20
 RELOAD_PAUSE_S = 0.7  # keeps within what a store lets an area ask of it
@@ -61,6 +62,7 @@ REFUSALS: dict[Refusal, str] = {
 class _Shipment:
     batch: Batch
     since_s: float
+    rounds: int = 0  # in which the spool was called on
     sent_s: dict[str, float] = field(default_factory=dict)
     synced: set[str] = field(default_factory=set)
     refusals: dict[str, Refusal] = field(default_factory=dict)
@@ -80,7 +82,10 @@ class Shipper:
             Packer(self._area, len(context.node.streams)),
             BatchSpool(context.data_dir / "spool", settings),
         )
-        self._ranges = Ranges(self._spool.sizes, len(context.node.streams))
+        self._streams = len(context.node.streams)
+        self._ranges = Ranges(
+            self._spool.sizes, self._streams, self._unpacked, self._spool.read_gaps()
+        )
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it
         self._allowances = {node.name: Allowance(rate, 2 * rate) for node in self._stores}
         self._bytes_per_s = max(settings.area_bytes_per_s, ArchiveSettings().area_bytes_per_s)
@@ -109,12 +114,12 @@ class Shipper:
         self._spool_work, self._due = asyncio.Event(), asyncio.Event()
 
     def add(self, run: RawRun) -> None:
-        if self._inbox_bytes > INBOX_BYTES:
-            self._note_dropped(1)
-        elif run.times_s:
+        if run.times_s:
             self._runs.append(run)
             self._inbox_bytes += len(run.frames)
             self._keep_soon()
+        if self._inbox_bytes > INBOX_BYTES:  # each stream bounds what it gives at once
+            self.ship_early()
 
     def withhold(self, runs: list[RawRun]) -> None:
         """All the frames that were read and will be added later. No range covers them yet."""
@@ -122,13 +127,19 @@ class Shipper:
         if runs:
             self._keep_soon()
 
+    def has_acknowledged(self, run: RawRun) -> bool:
+        return self._ranges.has_acknowledged(run)
+
+    def _unpacked(self) -> list[RawRun]:
+        return self._runs + self._withheld + self._packer.held
+
     def _keep_soon(self) -> None:
         if self._loop and not self._keeping:
             self._keeping = self._loop.call_later(KEEP_AFTER_S, self._keep)
 
     def _keep(self) -> None:
         self._keeping = None
-        runs = self._runs + self._withheld + self._packer.held
+        runs = [run for run in self._unpacked() if not run.is_unread]
         runs += [run for batch in self._unsent() for run in contents_of(batch).runs]
         if runs and not self.keep(runs):
             self._keep_soon()
@@ -206,7 +217,7 @@ class Shipper:
 
     def ship(self) -> None:
         # A mark tells an audit that the frames which had arrived by then are stored.
-        since_s = min((run.arrival_s for run in self._withheld), default=math.inf)
+        since_s = min((r.arrival_s for r in self._withheld if not r.is_unread), default=math.inf)
         runs, marks = self._runs, [m for m in self._marks if m.arrival_cutoff_s < since_s]
         self._marks = [mark for mark in self._marks if mark.arrival_cutoff_s >= since_s]
         self._runs, self._inbox_bytes = [], 0
@@ -215,8 +226,11 @@ class Shipper:
             self._keeping = None
         self._struggling = bool(self._shipments)
         self._links.urgent = self._struggling or len(self._links.up) < COPIES_TO_ACKNOWLEDGE
+        has_unread = any(run.is_unread for run in runs)
         for batch in self._packer.pack(runs, marks):
             self._take_on(batch, time.monotonic())
+            if has_unread:
+                self._ranges.expect_unread(batch)
         self._follow_streams(runs)
         self._due_before = next(self._links.ids)
         self._sent_this_round.clear()
@@ -398,9 +412,9 @@ class Shipper:
                 self._links.tell(store, payload)
 
     def _shed_memory(self) -> None:
-        """Keeps the newest, and those whose answers are about to come. The rest are on the spool
-        by now, unless its disk is stuck or full."""
-        kept_bytes = 0
+        """Keeps the newest, and those whose answers are about to come. The rest are left to the
+        spool, and are dropped only if its disk is stuck or full."""
+        kept_bytes, overdue_s = 0, time.monotonic() - IN_MEMORY_S
         for rank, (number, shipment) in enumerate(reversed(list(self._shipments.items()))):
             kept_bytes += len(shipment.batch.blob)
             spooled = shipment.batch.name in self._spool.sizes
@@ -408,7 +422,10 @@ class Shipper:
                 self._links.up.keys() - shipment.refusals.keys()
             )
             is_surplus = spooled and rank >= IN_FLIGHT and not is_under_way
-            if is_surplus or (rank > 2 and kept_bytes > IN_MEMORY_S * self._bytes_per_s):
+            shipment.rounds += 1
+            may_go = spooled or (shipment.rounds > SPOOL_ROUNDS and shipment.since_s < overdue_s)
+            is_too_much = rank > 2 and kept_bytes > IN_MEMORY_S * self._bytes_per_s
+            if is_surplus or (may_go and is_too_much):
                 del self._shipments[number]
                 self._note_dropped(0 if spooled else 1)
 
@@ -422,7 +439,9 @@ class Shipper:
             overdue_s = math.inf if stopping else time.monotonic() - SPOOL_AFTER_S
             overdue = [s.batch for s in self._shipments.values() if s.since_s < overdue_s]
             if unsaved := [batch for batch in overdue if batch.name not in spool.sizes]:
-                dropped = await spool.save(unsaved)
+                saved = spool.sizes.keys() | {batch.name for batch in unsaved}
+                gaps = self._ranges.unsaved(saved) if self._streams > 1 else []
+                dropped = await spool.save(unsaved, gaps)
                 self._note_dropped(len(dropped))
                 self._shipments = {
                     number: shipment

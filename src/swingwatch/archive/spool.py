@@ -8,8 +8,11 @@ from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
+
 from swingwatch.archive.batch import Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.limits import room_bytes
+from swingwatch.archive.spans import Span
 from swingwatch.config import ArchiveSettings
 from swingwatch.files import make_private, open_private
 
@@ -27,6 +30,7 @@ class BatchSpool:
     def __init__(self, folder: Path, settings: ArchiveSettings) -> None:
         self.problem = ""
         self._folder, self._settings = folder, settings
+        self._gaps_path = folder.with_suffix(".gaps")
         self.sizes: dict[BatchName, int] = {}  # oldest first
         self._give_up_s: dict[BatchName, float] = {}
         with suppress(OSError):  # an area can do without a disk
@@ -39,8 +43,22 @@ class BatchSpool:
             except (ValueError, OSError):
                 log.warning("%s is not a batch, and is ignored", path)
 
-    async def save(self, batches: list[Batch]) -> set[BatchName]:
-        """Makes room first, by dropping the oldest. Returns what it dropped."""
+    def read_gaps(self) -> list[Span]:
+        """Those of the last `save`. If they cannot be read, any of its times may be one."""
+        if not self.sizes:
+            return []
+        try:
+            return msgspec.msgpack.decode(self._gaps_path.read_bytes(), type=list[Span])
+        except FileNotFoundError:
+            return []
+        except (OSError, msgspec.DecodeError):
+            return [(name.start_ms, name.end_ms) for name in self.sizes]
+
+    async def save(self, batches: list[Batch], gaps: list[Span]) -> set[BatchName]:
+        """Makes room first, by dropping the oldest. Returns what it dropped.
+
+        `gaps` are the times of the frames that the next process will not find here.
+        """
         sizes = self.sizes | {batch.name: len(batch.blob) for batch in batches}
         excess, dropped = sum(sizes.values()) - self._settings.spool_bytes, set()
         for name, size in sizes.items():
@@ -51,7 +69,7 @@ class BatchSpool:
         await self.remove(dropped)
         batches = [batch for batch in batches if batch.name not in dropped]
         try:
-            await asyncio.to_thread(self._write, batches)
+            await asyncio.to_thread(self._write, batches, gaps)
         except OSError as error:
             self.problem = f"unacknowledged samples cannot be spooled: {error.strerror or error}"
         else:
@@ -76,10 +94,18 @@ class BatchSpool:
         stem = f"{name.start_ms:015}-{name.end_ms}-{name.area}-{name.digest.hex()}"
         return self._folder / f"{stem}.batch"
 
-    def _write(self, batches: list[Batch]) -> None:
+    def _write(self, batches: list[Batch], gaps: list[Span]) -> None:
         self._folder.mkdir(0o700, parents=True, exist_ok=True)
         if room_bytes(self._folder, self._settings) <= 0:
             raise OSError("the disk is down to its reserve")
+        if gaps:
+            with open(
+                draft := self._gaps_path.with_suffix(".new"), "wb", opener=open_private
+            ) as file:
+                file.write(msgspec.msgpack.encode(gaps))
+            draft.replace(self._gaps_path)
+        else:
+            self._gaps_path.unlink(missing_ok=True)
         for batch in batches:
             with open(self._path(batch.name), "wb", opener=open_private) as file:
                 file.write(batch.blob)

@@ -128,13 +128,18 @@ class AreaSamples:
             due += unconfirmed.take_overdue(self._collected_at_s)
         for run in due:
             self.shipper.add(run)
-        self.shipper.withhold([run for own in self._unconfirmed.values() for run in own.waiting])
+        waiting = [run for own in self._unconfirmed.values() for run in own.waiting]
+        for run in waiting:
+            # No range can wait for frames that came after it, so a copy is stored at once.
+            if run.arrival_s == self._collected_at_s and self.shipper.has_acknowledged(run):
+                self.shipper.add(run.as_unread())
+        self.shipper.withhold(waiting + self.reader.unread())
 
     def _store(self, run: RawRun) -> None:
         sure, doubts = self._unconfirmed[run.stream].add(run)
         for doubt in doubts:
             self._buffer.forget(doubt)
-            self.shipper.add(doubt.as_unread())
+            self.shipper.add(doubt.run.as_unread())
         for each in sure:
             self.shipper.add(each)
 

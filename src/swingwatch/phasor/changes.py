@@ -11,6 +11,7 @@ from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, Layout, layo
 from swingwatch.phasor.codec.framing import kind_of
 
 ABSENT_STATION = 0xFFFF  # some concentrators set every STAT bit
+COUNTS = 1 << 16  # then a station's change count starts over
 
 
 def edges(layout: Layout, frames: bytes, before: Flags) -> tuple[list[int], Flags]:
@@ -53,3 +54,17 @@ def changed_unseen(old: bytes, new: bytes, aspect: Callable[[Station], object] =
         return np.ones(len(before), bool)
     aspect = aspect if kind_of(old) == kind_of(new) else outline
     return np.array([aspect(a) != aspect(b) for a, b in zip(before, after, strict=True)])
+
+
+def changed_twice(old: bytes, new: bytes) -> Flags:
+    """Which stations of `old` have had a configuration between the two, by their counts."""
+    before, after = (layout_of(each).configuration.stations for each in (old, new))
+    if len(before) != len(after):
+        return np.zeros(len(before), bool)
+    rises = [(b.change_count - a.change_count) % COUNTS for a, b in zip(before, after, strict=True)]
+    return np.array([1 < rise < COUNTS // 2 for rise in rises])
+
+
+def may_have_differed(old: bytes, new: bytes) -> Flags:
+    """As `changed_unseen`, with the stations that may have changed and changed back."""
+    return changed_unseen(old, new) | changed_twice(old, new)

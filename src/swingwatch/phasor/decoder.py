@@ -9,7 +9,7 @@ from typing import Literal
 import numpy as np
 
 from swingwatch.arrays import Flags
-from swingwatch.phasor.changes import changed_unseen, edges, outline
+from swingwatch.phasor.changes import changed_twice, edges, may_have_differed, outline
 from swingwatch.phasor.codec.components import leaves_a_choice
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
@@ -81,6 +81,7 @@ class StreamDecoder:
         self._batches: list[tuple[bytes, bytes]] = []
         self._last_given = b""  # frame, with the layout in use
         self._confirmed_s: float | None = None
+        self._vouched_s: float | None = None  # confirmed once the held frames are given out
 
     @property
     def announces_change(self) -> bool:
@@ -103,7 +104,7 @@ class StreamDecoder:
         self.requests.add(kind, self.frames_seen, self._given_until_s())
 
     def take_confirmed_s(self) -> float | None:
-        """The stamp up to which a repeat of the configuration has vouched, since the last call."""
+        """The stamp up to which a configuration frame has vouched, since the last call."""
         confirmed_s, self._confirmed_s = self._confirmed_s, None
         return confirmed_s
 
@@ -241,6 +242,7 @@ class StreamDecoder:
             self._release(layout, len(self._held))
         self._drop_if_a_change_may_hide(configuration)
         self._last_given, self._confirmed_s = b"", None
+        self._vouched_s = self._held_until_s(layout, asked_after)
         self._use(configuration)
         if len(self._bits) != len(layout.configuration.stations):
             self._bits = np.zeros(len(layout.configuration.stations), bool)
@@ -249,6 +251,12 @@ class StreamDecoder:
             self._awaits_next = True
         else:
             self._release(layout, self._last_break(layout, list(self._held)))
+
+    def _held_until_s(self, layout: Layout, frames_seen: int | None) -> float | None:
+        """The stamp of the last held frame among so many. No later configuration says more of
+        those than the one that was asked for then, so they need not wait for another."""
+        later = 0 if frames_seen is None else self.frames_seen - frames_seen
+        return layout.stamps_s(self._held[-1 - later])[0] if later < len(self._held) else None
 
     def _drop_if_a_change_may_hide(self, configuration: bytes) -> None:
         """A station may have got this new layout amid the held frames, while its bit was up."""
@@ -259,11 +267,11 @@ class StreamDecoder:
         if len(old) != len(new):
             return
         # A rise announces one change. Only a device that cannot be asked has time for another.
-        twice = [b.change_count > a.change_count + 1 for a, b in zip(old, new, strict=True)]
+        twice = changed_twice(self._configuration, configuration)
         is_comparable = not self._is_asked and kind_of(configuration) in self._forms
         is_up = edges(layout, b"".join(self._held), self._bits)[1]
-        is_hidden = is_up & (self._bits | (np.array(twice) & is_comparable))
-        if (is_hidden & changed_unseen(self._configuration, configuration)).any():
+        is_hidden = is_up & (self._bits | (twice & is_comparable))
+        if (is_hidden & may_have_differed(self._configuration, configuration)).any():
             self._bits = is_up
             self._stamps.settle(_second_of(self._held[-1]))
             self._release(layout, len(self._held))
@@ -321,6 +329,7 @@ class StreamDecoder:
     def _release(self, layout: Layout, doubtful: int) -> None:
         """Gives out the held frames, but for the first `doubtful`."""
         held, self._held, self._awaits_next = list(self._held), deque(), False
+        vouched_s, self._vouched_s = self._vouched_s, None
         sure = [frame for frame in held[doubtful:] if len(frame) == layout.frame_bytes]
         self.undecodable_frames += len(held) - len(sure)
         if self._unread:
@@ -330,6 +339,8 @@ class StreamDecoder:
             self._bits = edges(layout, content, self._bits)[1]
             self._stamps.settle(_second_of(sure[-1]))
             self._give_out(layout, content)
+            if vouched_s is not None:
+                self._confirmed_s = vouched_s
 
 
 def _outline(configuration: bytes) -> object:

@@ -13,6 +13,14 @@ class RawRun(Struct):
     times_s: list[float]  # each frame's own timestamp
     quarantined: bool = False  # absurd timestamps, or no configuration: never used for windows
 
+    @property
+    def is_unread(self) -> bool:
+        return not self.configuration
+
+    def as_unread(self) -> "RawRun":
+        times_s = [self.arrival_s] * len(self.times_s)
+        return RawRun(self.stream, b"", self.arrival_s, self.frames, times_s, True)
+
     def between(self, start_s: float, end_s: float) -> "RawRun":
         """The same run with only the frames stamped in [start_s, end_s), which may be none."""
         size = len(self.frames) // max(len(self.times_s), 1)

@@ -95,6 +95,10 @@ class StreamReader:
         """After `drain`: frames that still have no configuration, which are only to be stored."""
         return [run for inbox in self._inboxes for run in inbox.unread.take(now_s)]
 
+    def unread(self) -> list[RawRun]:
+        """After `take_unread`: the frames that may still get their configuration in time."""
+        return [run for inbox in self._inboxes for run in inbox.unread.waiting()]
+
     def take_confirmed_s(self) -> dict[str, float]:
         """After `drain`: the stamps up to which streams have just confirmed their configuration."""
         return {i.name: s for i in self._inboxes if (s := i.take_confirmed_s()) is not None}

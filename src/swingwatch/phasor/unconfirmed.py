@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from swingwatch.arrays import Flags
-from swingwatch.phasor.changes import changed_unseen, edges, unscaled
+from swingwatch.phasor.changes import changed_unseen, edges, may_have_differed, unscaled
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun
 
@@ -28,11 +28,6 @@ class Doubt:
     run: RawRun
     power: Flags  # the stations whose power may be wrong
     frequency: Flags  # and those whose frequency may be wrong too
-
-    def as_unread(self) -> RawRun:
-        run = self.run
-        times_s = [run.arrival_s] * len(run.times_s)
-        return RawRun(run.stream, b"", run.arrival_s, run.frames, times_s, True)
 
 
 class Unconfirmed:
@@ -83,7 +78,7 @@ class Unconfirmed:
     def _doubts(self, run: RawRun, bits: Flags) -> list[Doubt]:
         """`run` is the first with a new configuration, and `bits` are those before it."""
         old, new = self.waiting[0].configuration, run.configuration
-        changed, layout = changed_unseen(old, new), layout_of(new)
+        changed, layout = may_have_differed(old, new), layout_of(new)
         if len(bits) == len(self._bits) and run.times_s[0] - self.waiting[0].times_s[0] < BIT_S:
             # Some devices raise the bit for the minute before a change, and drop it at the change.
             bits = bits & edges(layout, run.frames[: layout.frame_bytes], bits)[1]

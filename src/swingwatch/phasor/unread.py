@@ -39,11 +39,19 @@ class UnreadFrames:
         self._new, self._new_bytes = [], 0
         runs = []
         while self._dated and abs(now_s - self._dated[0][0]) > PATIENCE_S:
-            at_s, frames = self._dated.popleft()
-            for _, alike in groupby(sorted(frames, key=len), len):
-                own = list(alike)
-                runs.append(RawRun(self._stream, b"", at_s, b"".join(own), [at_s] * len(own), True))
+            runs += self._runs(*self._dated.popleft())
         return runs
+
+    def waiting(self) -> list[RawRun]:
+        """After `take`: those that it has left."""
+        return [run for at_s, frames in self._dated for run in self._runs(at_s, frames)]
+
+    def _runs(self, at_s: float, frames: list[bytes]) -> list[RawRun]:
+        by_size = (list(alike) for _, alike in groupby(sorted(frames, key=len), len))
+        return [
+            RawRun(self._stream, b"", at_s, b"".join(own), [at_s] * len(own), True)
+            for own in by_size
+        ]
 
 
 class UnreadFile:

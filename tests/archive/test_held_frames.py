@@ -1,0 +1,106 @@
+"""Wherever frames are held back, no range covers them, and their release loses none."""
+
+import asyncio
+import os
+
+import pytest
+from msgspec.structs import replace
+from support import pmu
+from support.archive import SENSORS, eventually
+
+from swingwatch.archive import ranges, shipper
+from swingwatch.archive.packer import Packer
+from swingwatch.config import Stream
+from swingwatch.phasor.codec.configuration import Phasor
+
+LARGE = pmu.configuration(70, phasors=(Phasor(),) * 10)
+
+
+@pytest.fixture
+def two_streams(rig):
+    streams = [Stream(host="127.0.0.1", port=4712, idcode=n) for n in (1, 2)]
+    rig.config.named("area-0").streams = streams
+
+
+async def shows(rig, expected):
+    async def is_shown():
+        rig.shipper().ship()
+        return await rig.ranges() == expected
+
+    await eventually(is_shown, 10)
+
+
+def noisy(rig, seconds):
+    """Runs of 200 kB a second, which do not compress."""
+    runs = [pmu.run_of(LARGE, pmu.frames(LARGE, s, s + 1, rig.origin_s)) for s in range(seconds)]
+    return [replace(run, frames=os.urandom(len(run.frames))) for run in runs]
+
+
+@pytest.mark.parametrize("how", ["added", "added to a full inbox", "recovered"])
+async def test_st46_a_large_release_loses_no_frame(rig, monkeypatch, how):
+    monkeypatch.setattr(shipper, "SPOOL_AFTER_S", 1.5)  # as released
+    if how == "added to a full inbox":
+        monkeypatch.setattr(shipper, "INBOX_BYTES", 1 << 20)
+    area, runs = rig.shipper(), noisy(rig, 50)
+    area.recover(runs) if how == "recovered" else [area.add(run) for run in runs]
+    area.ship()
+    area.ship()
+    assert "dropped" not in str(area.problems())
+    await rig.stop("area-0")
+    rig.config.archive.area_bytes_per_s = 50_000_000
+    rig.start()
+    await rig.settled()
+    await rig.deliver()
+    assert await rig.replayed(0, 50) == b"".join(run.frames for run in runs)
+
+
+async def test_an_area_whose_spool_fails_bounds_its_memory(rig, monkeypatch):
+    monkeypatch.setattr("swingwatch.archive.spool.room_bytes", lambda *_: 0)
+    area = rig.shipper()
+    for run in noisy(rig, 50):
+        area.add(run)
+    area.ship()
+    for shipment in area._shipments.values():
+        shipment.since_s -= shipper.IN_MEMORY_S
+    await eventually(lambda: area.ship() or "dropped" in str(area.problems()))
+    assert sum(len(each.batch.blob) for each in area._shipments.values()) <= 4_000_000
+
+
+@pytest.mark.parametrize("fate", ["stored", "dropped"])
+def test_st47_a_range_waits_for_the_batch_that_has_its_unread_frames(fate):
+    read, unread = (pmu.run_of(SENSORS, pmu.frames(SENSORS, 0, 2), stream) for stream in "ab")
+    packer, gate = Packer(0), ranges.Ranges([])
+    (first,), (second,) = packer.pack([read], []), packer.pack([unread.as_unread()], [])
+    gate.expect_unread(second)
+    assert gate.stored(first) == []
+    if fate == "dropped":
+        gate.note_drops(lambda name: False)
+    assert gate.stored(second) == (first.claims if fate == "stored" else [])
+
+
+async def test_st47_an_answer_between_two_shipments_acknowledges_no_frame_in_memory(rig):
+    area = rig.shipper()
+    rig.feed(0, 4)
+    area.withhold([rig.run_of(1, 2, stream="back again")])
+    area.ship, ship = lambda: None, area.ship
+    rig.start()
+    await rig.settled()
+    await eventually(lambda: area._send() or not area.waiting)
+    await shows(rig, [(0, 1), (2, 4)])
+    area.ship = ship
+
+
+@pytest.mark.usefixtures("two_streams")
+@pytest.mark.parametrize("is_withheld", [True, False])
+async def test_st60_a_spool_is_not_acknowledged_where_frames_were_only_in_memory(rig, is_withheld):
+    area, spool = rig.shipper(), rig.context("area-0").data_dir / "spool"
+    area._packer._restart.doubted = list
+    area.withhold([rig.run_of(5, 30, stream="b")] if is_withheld else [])
+    rig.feed(0, 30)
+    await eventually(lambda: area.ship() or len(list(spool.glob("*"))) == 30)
+    area._hand_over = lambda: asyncio.sleep(0)  # as if it were killed
+    await rig.stop("area-0")
+    rig.start()
+    await rig.settled()
+    await rig.deliver()
+    await shows(rig, [(0, 5 if is_withheld else 23)])

@@ -2,6 +2,7 @@ import random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from support.pmu import ORIGIN_S, configuration, frames, run_of, swing
 
 from swingwatch.phasor.buffer import SampleBuffer
@@ -305,3 +306,26 @@ def test_stored_bytes_that_are_not_whole_frames_are_a_frame_error():
     run.frames = run.frames[:-2]
     with pytest.raises(FrameError, match="whole"):
         buffer_of(run)
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "whole", "sensors"),
+    [
+        ("1a 2b 3c", "1x 2b 3c", "xbc", 3),
+        ("1a 2b 3c", "3z 1x 2y", "xyz", 3),
+        ("1a 2b 3c", "4a 2b 3c", "bc", 4),
+        ("1a 2b 3c", "2a 1b 3c", "c", 5),
+        ("1a 1b 3c", "1b 1x 3c", "bc", 4),
+    ],
+)
+def test_cl52_a_renamed_station_stays_one_sensor(before, after, whole, sensors):
+    runs = []
+    for from_s, words in ((0, before), (10, after)):
+        stations = (replace(CONFIG.stations[0], idcode=int(n), name=x) for n, x in words.split())
+        config = replace(CONFIG, stations=tuple(stations))
+        runs.append(run_of(config, frames(config, from_s, from_s + 10)))
+    keys, values = buffer_of(*runs).keyed_samples(ORIGIN_S, ORIGIN_S + 20)
+    names = [
+        key[0][1] for (_, key), row in zip(keys, values, strict=True) if np.isfinite(row).all()
+    ]
+    assert ("".join(sorted(names)), len(keys)) == ("".join(sorted(whole)), sensors)

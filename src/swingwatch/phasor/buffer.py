@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import groupby
 from statistics import median
 from typing import TypeVar
 
@@ -25,7 +26,7 @@ from swingwatch.phasor.quality import (
 )
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.resample import first_index, reach_s
-from swingwatch.phasor.track import SensorKey, Track
+from swingwatch.phasor.track import SensorKey, Track, renames
 from swingwatch.phasor.unconfirmed import Doubt
 
 MAX_CONFIGURATIONS = 4  # kept for one stream
@@ -94,10 +95,13 @@ class SampleBuffer:
         self, start_s: float, end_s: float
     ) -> tuple[list[tuple[str, SensorKey]], Floats]:
         """The same, with each row's stream and station."""
-        parts = [
-            (stream, track.keys, track.samples(start_s, end_s))
-            for stream, track in self._tracks_in(start_s, end_s)
-        ]
+        parts = []
+        for stream, own in groupby(self._tracks_in(start_s, end_s), lambda each: each[0]):
+            tracks = [track for _, track in own]
+            renamed = renames(tracks) if len(tracks) > 1 else {}
+            for track in tracks:
+                keys = [renamed.get(key, key) for key in track.keys] if renamed else track.keys
+                parts.append((stream, keys, track.samples(start_s, end_s)))
         if not parts:
             return [], np.empty((0, first_index(end_s, RATE_HZ) - first_index(start_s, RATE_HZ)))
         return _merged(parts)

@@ -202,6 +202,26 @@ def _sensor_keys(layout: Layout) -> list[SensorKey]:
     return _numbered((one.idcode, one.name, one.nominal_hz, rate) for one in stations)
 
 
+def renames(tracks: list[Track]) -> dict[SensorKey, SensorKey]:
+    """The newest key of each station that has only got another name, among one stream's tracks.
+
+    Where stations share an IDCODE, or a name goes with two, only the names can tell them apart.
+    """
+    keys = [key for track in sorted(tracks, key=lambda t: t.newest_s) for key in track.keys]
+    names = {idcode: name for (idcode, name, _, _), _ in keys}
+    pairs = {(idcode, name) for (idcode, name, _, _), _ in keys}
+    uses = Counter(name for _, name in pairs)
+    unsure = {idcode for idcode, name in pairs if uses[name] > 1}
+    for track in tracks:
+        idcodes = Counter(station.idcode for station in track.layout.configuration.stations)
+        unsure.update(idcode for idcode, count in idcodes.items() if count > 1)
+    return {
+        ((idcode, name, hz, rate), repeat): ((idcode, names[idcode], hz, rate), repeat)
+        for (idcode, name, hz, rate), repeat in keys
+        if idcode not in unsure and name != names[idcode]
+    }
+
+
 def _numbered(identities: Iterable[Identity]) -> list[tuple[Identity, int]]:
     """Each with how many like it came before."""
     seen: Counter[Identity] = Counter()

@@ -22,7 +22,7 @@ from tests.phasor.test_layout_changes import NEW, OLD, fed
 ONE_PMU, TICKS = configuration(1), np.arange(30 * 150)
 SEQUENCES = Phasor("CH1", component=Component.ZERO), Phasor("CH2", component=Component.POSITIVE)
 CHOICE = configuration(1, phasors=SEQUENCES)
-CHANGED = replace(CHOICE, stations=(replace(CHOICE.stations[0], change_count=2),))
+CHANGED = replace(CHOICE, stations=(replace(CHOICE.stations[0], change_count=1),))
 
 
 class Lossy(Device):

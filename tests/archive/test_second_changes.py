@@ -258,5 +258,23 @@ async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, m
         await eventually(lambda: has_stored({0: OLD, 2: RESCALED}))
 
 
+async def test_cl38_a_device_is_asked_again_if_its_answer_comes_between_frames(rig, monkeypatch):
+    monkeypatch.setattr(streams, "ASK_AGAIN_S", 0.05)
+    monkeypatch.setattr(streams, "SILENCE_S", 60)
+    device = pmu.Device(OLD)
+    async with (
+        device.on_tcp() as port,
+        running(rig, lambda sent: device.send(sent), port=port) as site,
+    ):
+        await eventually(lambda: Command.START in device.commands)
+        await site.frames(OLD, 0, 1, 0)
+        device.config, device.commands = RESCALED, []
+        device.send(pmu.frames(RESCALED, 1, 2, rig.origin_s, status=BIT))
+        await eventually(lambda: site.collect() and Command.START in device.commands)
+        device.commands = []
+        await site.frames(RESCALED, 2, 3)
+        await eventually(lambda: Command.SEND_CFG2 in device.commands, 5)
+
+
 async def _shows(rig, expected):
     return await rig.ranges() == expected

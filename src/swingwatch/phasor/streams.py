@@ -189,6 +189,7 @@ class StreamLink(Inbox):
         if self._undrained_bytes > MAX_UNDRAINED_BYTES:
             return
         was_configured = not self._decoder.wants_configuration
+        was_announced = self._decoder.announces_change
         try:
             if self._connection:
                 read_connection(self._connection, partial(self._on_bytes, self._splitter))
@@ -197,7 +198,10 @@ class StreamLink(Inbox):
         except OSError as error:
             self._failure = error
         is_silent = not self._outage and time.monotonic() - self._heard_at > SILENCE_S
-        if self._failure or is_silent or (was_configured and self._decoder.wants_configuration):
+        must_ask = (was_configured and self._decoder.wants_configuration) or (
+            self._decoder.announces_change and not was_announced
+        )
+        if self._failure or is_silent or must_ask:
             self._attention.set()
 
     def problems(self) -> list[str]:

@@ -20,7 +20,8 @@ the same answers until the later change is tried. So a sender of single events m
 | Order | The later change may arrive first, and is sent again afterwards. Nothing is lost, and the last word is right. This is what we do. |
 
 A probe that is no event only moves the question: a receiver may fail on probes and on one event. To carry the earlier event inside the later one would keep all three
-for a receiver that reads it. That has not been built, as it changes the webhook's format, and a receiver that was written for 0.5.0 would not read it.
+for a receiver that reads it. But the event inside may break the receiver just as it did alone. To post the escalation under a new alarm id would keep each id's order, and make two alarms of one.
+A model that tested the alarms checked this argument. It holds for single events under one id.
 
 **Test.** `tests/gateway/test_alarm_webhook.py`. The case that remains is `test_al6_*` in `tests/known/test_alarms.py`.
 

@@ -11,7 +11,7 @@ reservation that its disk does not know, it logs and posts `cleared` for that id
 
 If the gateway never comes back, another one logs and posts `lapsed` for its reserved id. It does so once it has itself listened in vain for 30 minutes, or for one if the gateway has been taken out of the cluster.
 
-The gateway also gives each event that waits to every coordinator that it reaches. They keep the copies in memory, list them in their status, and drop one when a gateway says that the log has it.
+The gateway also gives each event that waits to every coordinator that it reaches. They keep the copies on their disks (AL35), list them in their status, and drop one when a gateway says that the log has it.
 A gateway logs its own copies as soon as it can, and another's after 20 s with records. That needs no reserved id, and no webhook.
 
 **Test.** `tests/gateway/test_alarm_copies.py`. `test_an_alarm_that_was_posted_outlives_its_gateways_disk` and `test_a_peer_ends_the_unlogged_alarm_*` in `tests/gateway/test_alarm_restarts.py`.
@@ -20,4 +20,4 @@ A gateway logs its own copies as soon as it can, and another's after 20 s with r
 
 **No fix is possible for the rest.** If the gateway reaches no other node before its disk is lost, the only copies of `raised` are on that disk and at the webhook's receiver. Nothing in the cluster has been told when it rose.
 The gateway could hold the alarm back until it has made a copy, but a gateway that is cut off is the very case that the alarm is for. The log then gets the alarm's end, under the id that the receiver knows.
-The same holds if every coordinator that had a copy restarts, and the disk is lost too. `test_pc9_*` in `tests/known/test_alarms.py` shows it.
+One case between the two stays open: the gateway reaches a store on another machine, but no coordinator there or elsewhere. Copies on the stores would end it, and have not been built. `test_pc9_*` in `tests/known/test_alarms.py` shows it.

@@ -115,6 +115,7 @@ The member resumes if the witness confirms the digest. So it must be shown that 
 2. **Under a plan.** The witness was then at the gate, where it forgets every digest. The exception is a witness that an operator wrongly declared lost.
 3. **By a rejoin.** Its old id was then removed by a quorum of the others. Every quorum with that id has a member that knows of the removal, and refuses it.
 
+It cannot have started by its supervisor's word, below, since a keeper withdraws that note before it leaves a digest.
 Before it asks, the keeper gives up its stay, so no plan can count on it meanwhile.
 
 ### After a keeper's crash

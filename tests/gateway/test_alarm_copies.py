@@ -8,7 +8,9 @@ import msgspec
 import pytest
 from support.gateway import until
 
+from swingwatch.config import NodeContext
 from swingwatch.gateway.alarms import silence
+from swingwatch.nodes import coordinator
 from swingwatch.protocol import alarm_copies
 from swingwatch.protocol.alarm_copies import KeptCopies
 from swingwatch.protocol.status import AlarmCopies, CoordinatorStatus
@@ -89,3 +91,18 @@ def test_copies_are_bounded_in_number_and_age():
     kept.take(AlarmCopies(keep=many, drop=[]), 0)
     assert kept.listed(1) == many[: alarm_copies.MOST_COPIES]
     assert kept.listed(alarm_copies.KEPT_S) == []
+
+
+async def test_al35_a_coordinator_has_its_copies_after_a_restart(rig, monkeypatch):
+    monkeypatch.setattr(coordinator, "STATUS_EVERY_S", 0.01)
+    context = NodeContext(rig.root, rig.config, "coordinator-0")
+    node = coordinator.CoordinatorNode(context)
+    saving = asyncio.create_task(node._save_copies())
+    await asyncio.sleep(0)
+    link = SimpleNamespace(role="gateway")
+    for keep, drop in ([b"raised"], []), ([], [b"raised"]):
+        node.received(link, msgspec.msgpack.encode(AlarmCopies(keep, drop)))
+        await until(
+            lambda kept=keep: coordinator.CoordinatorNode(context)._alarm_copies.listed(0) == kept
+        )
+    saving.cancel()

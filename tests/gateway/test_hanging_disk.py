@@ -56,3 +56,13 @@ async def test_pc31_no_records_rises_while_the_disk_hangs(rig, impatient, monkey
     finally:
         thawed.set()
     assert on_the_loop == []
+
+
+async def test_al34_a_disk_that_has_hung_gets_the_newest_content(tmp_path, monkeypatch):
+    thawed = threading.Event()
+    monkeypatch.setattr(silence, "SAVE_WITHIN_S", 0.01)
+    silence._writer.submit(thawed.wait, 60)
+    for content in "first", "last":
+        await silence._save(tmp_path / "file", content)
+    thawed.set()
+    await until(lambda: silence._read(tmp_path / "file", str) == "last")

@@ -7,6 +7,7 @@ import pytest
 from support.ledger import append_refusals, complains, eventually
 
 from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.legacy import Legacy
 from swingwatch.ledger.reports import ask_keeper
 from swingwatch.nodes import ledger as node
 
@@ -40,7 +41,8 @@ async def test_two_members_go_on_after_each_has_been_restarted(cluster, ledger):
 
 async def test_a_node_that_is_told_to_stop_leaves_its_digest(cluster):
     await cluster.stop(B)
-    running = asyncio.create_task(node.run(cluster.context(B)))
+    legacy = Legacy(cluster.context(B))
+    running = asyncio.create_task(node.run(cluster.context(B), legacy))
     try:
 
         async def votes():
@@ -53,6 +55,8 @@ async def test_a_node_that_is_told_to_stop_leaves_its_digest(cluster):
         running.cancel()
         await asyncio.gather(running, return_exceptions=True)
     assert sum(B in cluster.keepers[name]._witness.digests for name in (A, C)) == 1
+    legacy.note_death()
+    assert legacy.take() is None  # a second proof would leave the digest unused (LG52)
 
 
 @pytest.mark.parametrize("second_stop", [stop_in_order, lambda cluster, name: cluster.stop(name)])

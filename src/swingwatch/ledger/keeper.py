@@ -121,6 +121,7 @@ class Keeper:
             if self._watched and (witness := self.leadership.likeliest_to_stay()):
                 end, _ = await asyncio.to_thread(self.disk.inspect)
                 if end and end.index >= self._seen_index and self.disk.identity() == self._watched:
+                    self._legacy.note_not_voting()  # of two proofs, one would outlast its use
                     await leave_digest(self.context, self.disk, witness)
 
     def _own_report(self) -> Report:

@@ -31,15 +31,17 @@ log = logging.getLogger(__name__)
 
 PEER_LIMITS = Limits(message_bytes=1 << 25, bytes_per_s=1e8, unsent_bytes=1 << 23)
 WATCHER_LIMITS = Limits(message_bytes=0, bytes_per_s=0, unsent_bytes=1 << 21)
+GATEWAY_LIMITS = Limits(message_bytes=1 << 21, bytes_per_s=1 << 23, unsent_bytes=1 << 21)
 LIMITS_BY_ROLE = {
     "area": Limits(message_bytes=1 << 16, bytes_per_s=1 << 15, unsent_bytes=1 << 15),
     "coordinator": PEER_LIMITS,
-    "gateway": Limits(message_bytes=1 << 21, bytes_per_s=1 << 23, unsent_bytes=1 << 21),
+    "gateway": GATEWAY_LIMITS,
     "operator": WATCHER_LIMITS,
 }
 STATUS_EVERY_S = 0.5
 RECENT_RECORDS = 256  # more than all the versions of the windows that can be revised
 NEARBY_S = 0.002
+COPIES_FILE = "alarm-copies"
 TIME_FILE = "time.json"  # the confirmed time, less the monotonic clock
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -77,6 +79,10 @@ class CoordinatorNode:
         self._peers = PeerLinks()
         self._watchers: set[Link] = set()
         self._alarm_copies = KeptCopies()
+        with suppress(msgspec.DecodeError):
+            saved = read_at_most(context.data_dir / COPIES_FILE, GATEWAY_LIMITS.message_bytes)
+            copies = msgspec.msgpack.decode(saved, type=list[bytes])
+            self._alarm_copies.take(AlarmCopies(copies, []), time.monotonic())
         self._doubts = False
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
 
@@ -91,6 +97,7 @@ class CoordinatorNode:
                 tasks.create_task(self._use_ledger(ledger))
                 tasks.create_task(self._report_status())
                 tasks.create_task(self._save_time())
+                tasks.create_task(self._save_copies())
                 tasks.create_task(self._poller.run())
         finally:
             server.close()
@@ -178,21 +185,32 @@ class CoordinatorNode:
 
     async def _save_time(self) -> None:
         """With it, the next run can confirm its time though no samples come."""
-        path, saved_s = self._context.data_dir / TIME_FILE, inf
-
-        def save(offset_s: float) -> None:
-            path.parent.mkdir(parents=True, exist_ok=True)
-            write_durably(path, msgspec.json.encode(offset_s))
-
+        saved_s = inf
         while True:
             await asyncio.sleep(STATUS_EVERY_S)
             offset_s = self._coordinator.confirmed_offset_s()
             if offset_s is not None and abs(offset_s - saved_s) > AGREEMENT_S:
                 saved_s = offset_s
-                try:
-                    await asyncio.to_thread(save, offset_s)
-                except OSError as error:
-                    log.warning("cannot save %s: %r", path, error)
+                await self._save(TIME_FILE, msgspec.json.encode(offset_s))
+
+    async def _save_copies(self) -> None:
+        saved = self._alarm_copies.listed(time.monotonic())
+        while True:
+            await asyncio.sleep(STATUS_EVERY_S)
+            if (copies := self._alarm_copies.listed(time.monotonic())) != saved:
+                await self._save(COPIES_FILE, _encode(saved := copies))
+
+    async def _save(self, name: str, content: bytes) -> None:
+        path = self._context.data_dir / name
+
+        def save() -> None:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            write_durably(path, content)
+
+        try:
+            await asyncio.to_thread(save)
+        except OSError as error:
+            log.warning("cannot save %s: %r", path, error)
 
     def _send_status(self, links: Iterable[Link]) -> None:
         if status := self._coordinator.status(time.monotonic()):

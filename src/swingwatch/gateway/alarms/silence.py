@@ -44,7 +44,7 @@ AMENDED = ".acknowledged"  # ends the id of an event that an acknowledgement has
 
 Saved = TypeVar("Saved")
 _writer = ThreadPoolExecutor(1)  # so that a write that was given up cannot overtake a later one
-_decode = msgspec.json.Decoder(AlarmEvent).decode
+_unsaved: dict[Path, bytes] = {}  # the newest, which a disk that has hung still gets
 
 
 class SilenceAlarm:
@@ -176,7 +176,7 @@ class SilenceAlarm:
         own = (msgspec.json.encode(event) for event in self.unlogged if not self._is_spent(event))
         return AlarmCopies(
             keep=[each for each in own if each not in copies],
-            drop=[each for each in copies if self._is_spent(_decode(each))],
+            drop=[c for c in copies if (event := _decode(c)) is None or self._is_spent(event)],
         )
 
     def _is_spent(self, copy: AlarmEvent) -> bool:
@@ -191,7 +191,7 @@ class SilenceAlarm:
         waiting = {event.alarm.id for event in self.unlogged}
         statuses = self._coordinators.statuses().values()
         copies = {copy: None for status in statuses for copy in status.alarm_copies or ()}
-        for event in sorted(map(_decode, copies), key=lambda event: event.at):
+        for event in sorted(filter(None, map(_decode, copies)), key=lambda event: event.at):
             is_ours = event.alarm.id not in waiting if self._is_own(event.alarm) else is_due
             if is_ours and not self._is_spent(event):
                 return self._amended(event)
@@ -227,6 +227,14 @@ def no_records(alarm_id: str, gateway: str, at: int, text: str) -> Alarm:
     )
 
 
+def _decode(copy: bytes) -> AlarmEvent | None:
+    """None for one that a coordinator's disk has damaged."""
+    try:
+        return msgspec.json.decode(copy, type=AlarmEvent)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+
+
 def _read(path: Path, kind: type[Saved]) -> Saved | None:
     try:
         return msgspec.json.decode(path.read_bytes(), type=kind)
@@ -240,12 +248,14 @@ def _read(path: Path, kind: type[Saved]) -> Saved | None:
 async def _save(path: Path, content: object) -> None:
     """A failing disk must not hold the alarm back. Even `mkdir` waits for one that hangs."""
 
-    def save(encoded: bytes) -> None:
+    def save() -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
-        write_durably(path, encoded, OWNER_ONLY)
+        if (encoded := _unsaved.pop(path, None)) is not None:
+            write_durably(path, encoded, OWNER_ONLY)
 
+    _unsaved[path] = msgspec.json.encode(content)
     try:
         async with asyncio.timeout(SAVE_WITHIN_S):
-            await asyncio.wrap_future(_writer.submit(save, msgspec.json.encode(content)))
+            await asyncio.shield(asyncio.wrap_future(_writer.submit(save)))
     except OSError as error:
         log.error("cannot save %s: %r", path, error)

@@ -235,6 +235,22 @@ async def test_cl37_held_frames_whose_change_may_have_been_undone(rig, site):
     assert await site.stored() == {0: OLD, 1: OLD, 2: OLD, 4: counted(2)}
 
 
+@pytest.mark.parametrize(
+    ("new", "status", "is_stored"),
+    [(RESCALED, BIT, False), (OLD, BIT, True), (counted(1), BIT, True), (RESCALED, 0, True)],
+)
+async def test_cl53_a_change_among_the_frames_that_a_new_decoder_held(site, new, status, is_stored):
+    await site.frames(OLD, 1, 2)
+    link = site.area.reader._links[0]
+    link._decoder = link._new_decoder()  # as when a splitter restarts
+    site.send(pmu.frames(new, 3, 4, site.rig.origin_s, status=status) + encode_configuration(new))
+    await site.frames(new, 4, 5, status)
+    site.send(encode_configuration(new))
+    stored = await site.stored()
+    assert (3 in stored, stored[4]) == (is_stored, new)
+    assert site.missing(3, 4) == [[False, False], [not is_stored, False]]
+
+
 async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, monkeypatch):
     monkeypatch.setattr(streams, "ASK_AGAIN_S", 0.05)
     device = pmu.Device(OLD)

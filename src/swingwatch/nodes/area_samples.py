@@ -34,7 +34,7 @@ from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import AGREEMENT_S, StreamsClock
 from swingwatch.phasor.raw import RawRun
-from swingwatch.phasor.unconfirmed import Unconfirmed
+from swingwatch.phasor.unconfirmed import Doubt, Unconfirmed
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import (
     MAX_AILING,
@@ -123,6 +123,7 @@ class AreaSamples:
                 self._note_late([t for t in run.times_s if t < self._fitted_until_s])
         due = self.reader.take_unread(self._collected_at_s)
         for stream, until_s in self.reader.take_confirmed_s().items():
+            self._quarantine(self._unconfirmed[stream].take_doubts(until_s, self._collected_at_s))
             due += self._unconfirmed[stream].confirm(until_s)
         for unconfirmed in self._unconfirmed.values():
             due += unconfirmed.take_overdue(self._collected_at_s)
@@ -137,11 +138,14 @@ class AreaSamples:
 
     def _store(self, run: RawRun) -> None:
         sure, doubts = self._unconfirmed[run.stream].add(run)
+        self._quarantine(doubts)
+        for each in sure:
+            self.shipper.add(each)
+
+    def _quarantine(self, doubts: list[Doubt]) -> None:
         for doubt in doubts:
             self._buffer.forget(doubt)
             self.shipper.add(doubt.run.as_unread())
-        for each in sure:
-            self.shipper.add(each)
 
     async def reload(self, now_s: float) -> None:
         async for runs in self.shipper.reload(now_s - FIT_SPAN_S, now_s):

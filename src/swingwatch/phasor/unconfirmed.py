@@ -38,6 +38,8 @@ class Unconfirmed:
         self.waiting: list[RawRun] = []  # all of one configuration
         self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame
         self._is_in_vain = False  # the device gives no configuration while it sends data
+        # The stations whose change is in doubt, with the arrival of the first run after it.
+        self._unseen: tuple[float, Flags, Flags] | None = None
 
     def add(self, run: RawRun) -> tuple[list[RawRun], list[Doubt]]:
         """Returns the runs that can be stored now, and those that the new one puts in doubt."""
@@ -57,6 +59,14 @@ class Unconfirmed:
         if self._is_in_vain or not np.count_nonzero(self._bits):
             sure, self.waiting = sure + self.waiting, []
         return sure, doubts
+
+    def take_doubts(self, until_s: float, now_s: float) -> list[Doubt]:
+        """Before `confirm`. A decoder that has started afresh vouches for the frames that it held,
+        as it does not know the earlier configuration. The unseen change may be among those."""
+        unseen, self._unseen = self._unseen, None
+        if unseen is None or unseen[0] != now_s:
+            return []
+        return [Doubt(run, *unseen[1:]) for run in self.confirm(until_s)]
 
     def confirm(self, until_s: float) -> list[RawRun]:
         """Takes the stamp up to which the configuration is known to have stayed the same."""
@@ -79,10 +89,14 @@ class Unconfirmed:
         """`run` is the first with a new configuration, and `bits` are those before it."""
         old, new = self.waiting[0].configuration, run.configuration
         changed, layout = may_have_differed(old, new), layout_of(new)
-        if len(bits) == len(self._bits) and run.times_s[0] - self.waiting[0].times_s[0] < BIT_S:
+        still_up = np.zeros_like(bits)
+        if len(bits) == len(self._bits):
+            still_up = bits & edges(layout, run.frames[: layout.frame_bytes], bits)[1]
             # Some devices raise the bit for the minute before a change, and drop it at the change.
-            bits = bits & edges(layout, run.frames[: layout.frame_bytes], bits)[1]
+            bits = still_up if run.times_s[0] - self.waiting[0].times_s[0] < BIT_S else bits
         if not (changed & bits).any():
             return []
         frequency = changed_unseen(old, new, unscaled)
+        if (changed & still_up).any():
+            self._unseen = run.arrival_s, changed, frequency
         return [Doubt(each, changed, frequency) for each in self.waiting]

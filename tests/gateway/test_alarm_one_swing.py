@@ -144,3 +144,10 @@ def test_a_tone_does_not_take_over_the_alarm_of_areas_that_fell_silent(silent, e
     shift.windows(6, reported(0.61, 10, [5, 6, 7]), **grid)
     shift.windows(30, FORCED, reported(0.566, 10, [0, 1]), silent=silent, **grid)
     assert sorted(alarm.frequency_hz for alarm in shift.book.active()) == expected
+
+
+def test_es62_a_growing_alarm_has_all_the_size_that_is_confirmed_of_its_swing():
+    shift = Shift()
+    shift.windows(6, confirmed("growing", 0.38, 3), confirmed("sustained", 0.38, 12))
+    (alarm,) = shift.book.active()
+    assert (alarm.kind, alarm.level, alarm.amplitude_mhz) == ("growing", "alert", 12)

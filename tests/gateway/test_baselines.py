@@ -6,6 +6,7 @@ import io
 import shutil
 import sqlite3
 from contextlib import closing
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from support.gateway import PATIENCE_S
 from support.records import mode, record
 
 from swingwatch.config import NamedMode
+from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.history import digest
 from swingwatch.gateway.history.baselines import DAY_S, baselines
 from swingwatch.gateway.history.digest import PERIOD_S, READING
@@ -169,3 +171,16 @@ async def test_gw51_one_stray_estimate_does_not_stand_for_a_band(rig):
     await rig.settled()
     (found,) = (await read(rig, "/v1/baselines"))["modes"]
     assert found["series"]["window"]["damping_pct"]["least"] == [5.8]
+
+
+async def test_gw54_a_read_of_history_that_is_cancelled_as_it_ends_stops():
+    async def history(series, from_end, *_):
+        if from_end:
+            reading.cancel()
+        return [], from_end + 2 if from_end < 4 else None
+
+    async def read():
+        return [page async for page in Feed.standing(SimpleNamespace(history=history), "", 0, 9)]
+
+    await asyncio.wait([reading := asyncio.create_task(read())])
+    assert reading.cancelled()

@@ -8,6 +8,7 @@ import time
 from functools import partial
 from signal import SIGKILL
 
+import psutil
 import pytest
 from support.site import fetch, within
 
@@ -107,6 +108,10 @@ def test_a_keeper_that_crashes_while_a_machine_is_gone_goes_on_only_with_the_sam
     time.sleep(2)
     crash()
     assert within(30, lambda: said("the supervisor confirms"))
+    assert within(30, lambda: psutil.Process(holder(site.folder / "b", "ledger-1")).children())
+    time.sleep(0.3)
+    crash()  # before etcd has a leader, as a rule (LG53)
+    assert within(30, lambda: said("the supervisor confirms") == 2)
     assert within(45, lambda: "The ledger has a quorum" in site.ledger("status")[1])
     time.sleep(2)
     [log] = (site.folder / "b").glob("data/ledger-1/etcd/member/wal/*.wal")
@@ -117,4 +122,4 @@ def test_a_keeper_that_crashes_while_a_machine_is_gone_goes_on_only_with_the_sam
         file.seek(0)
         file.write(older)
     assert within(30, lambda: said("or for the keeper of ledger-2") > waits)
-    assert said("the supervisor confirms") == 1
+    assert said("the supervisor confirms") == 2

@@ -256,7 +256,8 @@ class Feed:
                 return
             read = partial(self.history, series, next_from, to_end, READ_RECORDS)
             try:
-                entries, next_from = await asyncio.wait_for(insist(read), PATIENCE_S)
+                async with asyncio.timeout(PATIENCE_S):  # `wait_for` can swallow a cancellation
+                    entries, next_from = await insist(read)
             except TimeoutError:
                 raise Unavailable("the ledger did not answer in time") from None
 

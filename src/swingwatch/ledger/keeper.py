@@ -204,6 +204,7 @@ class Keeper:
         if sponsor or len(reports) == len(self.others):
             return False
         (fingerprint, seen_index), (end, _) = left, await asyncio.to_thread(self.disk.inspect)
+        self._seen_index = seen_index  # for a second crash before etcd has a leader
         return bool(end and end.index >= seen_index) and self.disk.fingerprint() == fingerprint
 
     async def _report_at_gate(self, holdings: Holdings) -> Report:

@@ -45,7 +45,8 @@ class AreaNode:
                 tasks.create_task(keep_linked(self.context, node, self, COORDINATOR_LIMITS))
             tasks.create_task(self._samples.reader.run())
             with suppress(TimeoutError):  # this machine's clock may be wrong
-                await asyncio.wait_for(self._told_time.wait(), TIME_WAIT_S)
+                async with asyncio.timeout(TIME_WAIT_S):
+                    await self._told_time.wait()
             tasks.create_task(
                 self._samples.shipper.run(lambda: self._samples.between_windows(self.now_s()))
             )

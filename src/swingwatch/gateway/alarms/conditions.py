@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, uncertainty
-from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, gravest, same_place
+from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, Size, gravest, same_place
 from swingwatch.events.tracker import Swing
 from swingwatch.events.words import Names, area_names, size_words, source_words
 from swingwatch.gateway.alarms.alarm import Statement
@@ -132,6 +132,7 @@ class Conditions:
         swings = list(dict.fromkeys(f.swing for own in windows for f in own if f.swing))
         end = windows[0][0].sighting.end
         is_driven = any(swing.totals.is_driven(end) for swing in swings)
+        largest = max((each.sighting for each in said), key=present_size)
         if kind != "growing" and ("forced" in counts or is_driven):
             kind, said = "forced", _usual_of_tone(recent) or said
         else:
@@ -142,7 +143,9 @@ class Conditions:
         is_rough = kind in UNRESOLVED or (kind == "forced" and not is_certified)
         witnesses = [area for own in windows for each in own for area in each.sighting.areas]
         tones_hz = (swing.totals.tone_hz(end) for swing in swings if kind == "forced")
-        statement = self._stated(kind, said, tone_hz=next(filter(None, tones_hz), None))
+        # Few areas may see it grow, while many confirm a far larger size.
+        size = largest.size if kind == "growing" else None
+        statement = self._stated(kind, said, tone_hz=next(filter(None, tones_hz), None), size=size)
         if kind == "forced":
             statement.seen_at = bearing[0][0].sighting.end
         return Condition(raises, holds, statement, is_rough, witnesses)
@@ -232,6 +235,7 @@ class Conditions:
         said: Sequence[Finding],
         look: Look | None = None,
         tone_hz: float | None = None,
+        size: Size | None = None,
     ) -> Statement:
         """`said` is of one window. A source is named only while the newest records name it."""
         lead = max(said, key=lambda each: present_size(each.sighting))
@@ -240,6 +244,7 @@ class Conditions:
         naming = lead.swing.source_at(self._evidence.now) if lead.swing and is_swinging else None
         settings = self._evidence.settings
         seen = replace(lead.sighting, frequency_hz=tone_hz or lead.sighting.frequency_hz)
+        seen.size = size or seen.size
         statement = statement_of(kind, seen, naming, self._names, settings, fitted)
         statement.event = lead.swing.id if lead.swing else None
         if look is not None and look.series == "ambient":

@@ -46,3 +46,5 @@ liars would choose what it reads, and every new link would bring the same report
 swings that their own records already have.
 
 **What it does not give.** The old windows' records stay as they were, with the area under `silent`. An entry is never confirmed, and is in no event. An area that restarts forgets what it owes, as it forgets what it would hand over. The stores still have its samples.
+
+**So it stays open in part.** A model that tested the ledger pointed out that P6 asks for the window's own record, and for the alarm. The test in `tests/known/test_coordination.py` is therefore back, and is expected to fail. An alarm for an entry of `earlier_swings` has not been built.

@@ -18,3 +18,5 @@ It takes a small quota, or many liars and an outage of the stores. With 100 liar
 
 **Tests.** `test_a_swing_of_a_window_that_was_sealed_early_is_listed` in `tests/protocol/test_owed.py`, and the last test of `tests/protocol/test_turns.py`. The urgent case of
 `test_sealing_leaves_the_windows_that_can_get_late_swings` in `tests/ledger/test_sealing.py` asked that 11 minutes stay in etcd. It now checks the minute that does.
+
+**It stays open in part,** as PC7 does. The case that asks for 11 minutes is back beside the other, and is expected to fail.

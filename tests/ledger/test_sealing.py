@@ -7,6 +7,7 @@ from contextlib import aclosing, suppress
 import pytest
 from msgspec.structs import replace
 from support.archive import open_rig
+from support.known import xfail_always
 from support.ledger import (
     FIRST_END,
     after_loss,
@@ -106,11 +107,23 @@ async def test_records_can_be_read_between_leaving_etcd_and_being_catalogued(sto
             assert await ledger.between(*everything) == before
 
 
-@pytest.mark.parametrize(("is_urgent", "kept_s"), [(False, HEARD_FOR_S), (True, 60)])
+@pytest.mark.parametrize(
+    ("is_urgent", "kept_s"),
+    [
+        (False, HEARD_FOR_S),
+        (True, 60),
+        pytest.param(
+            True,
+            HEARD_FOR_S,
+            marks=xfail_always(reason="TM24: urgent sealing keeps only a minute revisable"),
+        ),
+    ],
+)
 async def test_sealing_leaves_the_windows_that_can_get_late_swings(
     stores, monkeypatch, is_urgent, kept_s
 ):
     """The swings of the others go into later records: see tests/protocol/test_owed.py."""
+    monkeypatch.setattr(upkeep, "UNSEALED_RECORDS", 4)  # or those alone would cover the minute
     monkeypatch.setattr(upkeep, "ROUND_S", 3600)
     monkeypatch.setattr(upkeep, "REVISABLE_S", runpy.run_path(upkeep.__file__)["REVISABLE_S"])
     stores.start()

@@ -7,7 +7,6 @@ from contextlib import aclosing, suppress
 import pytest
 from msgspec.structs import replace
 from support.archive import open_rig
-from support.known import xfail_always
 from support.ledger import (
     FIRST_END,
     after_loss,
@@ -115,7 +114,11 @@ async def test_records_can_be_read_between_leaving_etcd_and_being_catalogued(sto
         pytest.param(
             True,
             HEARD_FOR_S,
-            marks=xfail_always(reason="TM24: urgent sealing keeps only a minute revisable"),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=Fenced,
+                reason="TM24: urgent sealing keeps only a minute revisable",
+            ),
         ),
     ],
 )

@@ -16,3 +16,5 @@ Starved far enough, it is the same as a paused gateway, for which P3 rests on th
 A higher `CPUWeight` in the service files would only change how much higher. It was not run, for want of systemd. Three stalls at high load (AD7) are still unexplained, and no test shows them.
 
 **Test.** `test_ad5_*` in `tests/known/test_admitted_up.py`, which is expected to fail.
+
+**Checked** by a model that did not write this. The argument holds inside the gateway. Nice values count only within a control group, so `CPUWeight` may still help, and the three stalls have no argument.

@@ -26,3 +26,5 @@ Everything that is left has then seen the same in both runs. So asking the coord
 
 **Cost.** An orderly stop reads the newest log file once, and can wait 2 s for a keeper that hangs. Keepers exchange four more fields, which 0.5.0 ignores.
 The supervisor lists the log's folder when a keeper dies, and would wait there for a disk that hangs. The next keeper can take 2 s more to reach the gate.
+
+**Checked** by a model that did not write this. The argument holds for a power cut. If only the supervisor dies, its keeper could be stopped in order and leave its digest. That has not been built.

@@ -17,3 +17,5 @@ Take stores A to D, with A down, and B and C just restarted. In one history noth
 **Test.** `test_a_store_that_restarts_while_another_is_down_vouches_again` and the next in `tests/archive/test_faults.py`. `test_ad54_*` in `tests/known/test_admitted_storage.py` shows what is open.
 
 **Cost.** `acknowledged` may wait for the sync of one more store. `Polled` has a new field.
+
+**Checked** by a model that did not write this. The argument holds where the stores have no evidence beyond their disks and one another, as after reboots with no quorum. After a mere restart of the process, a mark that the supervisor kept would show that the disk is not old. That has not been built.

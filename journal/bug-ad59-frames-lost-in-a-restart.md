@@ -17,3 +17,5 @@
 **Test.** `tests/archive/test_unshipped.py`, and the last in `tests/archive/test_late_streams.py`. `test_ad59_*` in `tests/known/test_admitted_up.py` shows what is open.
 
 **Cost.** A write of 40 kB took 0.26 ms of CPU time. An area makes one in each window that has rounds. That was not measured on a large cluster. One file, which release 0.5.0 ignores. After a start, up to 2 s of frames may be stored twice, and a replay gives them once.
+
+**Checked** by a model that did not write this. The argument holds for the loss of a machine. For a killed process, a supervisor that kept the sockets open would save the unread frames and those of the restart. That has not been built.

@@ -16,3 +16,5 @@ Taking the gateways' writes away, by pausing both gateways, which is the most th
 **Open.** Neither step is enough alone. With both, the ledger might keep up, but the read keeps an estimate out of a ledger with no quorum, and the gateways' writes keep their answers from being stale. `docs/ledger.md` asks for syncs of about 0.5 s at most.
 
 **Test.** `test_ad6_*` in `tests/known/test_admitted_up.py`, which is expected to fail. It uses syncs of 1 s in place of the overload, so that it shows the misses every time.
+
+**Checked** by a model that did not write this. It shows an attempt that failed, and no impossibility. The two steps were not tried together, and the test's syncs take 1 s, where the promise is for 0.5 s under overload.

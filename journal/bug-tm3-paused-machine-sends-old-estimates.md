@@ -32,3 +32,5 @@ Even that would not end it: a pause can fall between a gateway's last check and 
 | frame | 0.09 s | 0.14 s |
 
 The rest is the coordinators' beat. By the cost of a wake above, looking every 0.1 s would add about half to an area's processor time, all day, to save 0.3 s after a rare pause. It was not kept.
+
+**Checked** by a model that did not write this. The argument holds for a pause between the check and the write. Where a virtual machine can read its host's clock, that could close the 0.5 s. It has not been tried.

@@ -29,3 +29,5 @@ messages, ledger and files in both. Whatever records in the first case records a
 25 s after the start, the newest window was 60 s old. With one coordinator's file written from its machine's clock, it was 1 s old. `docs/architecture.md` has the step. It is no fix, since somebody must act, and none is possible without a witness.
 
 The swings of the wait are no longer lost if it lasts over 11 minutes. They are listed as earlier swings once the time is confirmed, which the last test of `tests/protocol/test_owed.py` shows.
+
+**Checked** by a model that did not write this. The argument holds for what a coordinator reads today. The kernel's word that NTP is synchronised could be a further witness, for a site that trusts it. It has not been tried.

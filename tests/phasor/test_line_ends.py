@@ -100,6 +100,8 @@ def test_in49_a_temperature_or_a_setting_is_no_station(name):
 
 
 def test_in49_a_second_frequency_of_a_station_stays():
+    in_mhz = {"time": T, "Ash Freq": 1000 * SWING_HZ[0], "Ash North F": 1000 * SWING_HZ[1]}
+    assert len(Study([in_mhz], Options(unit="mhz")).recording.area_ids) == 2
     assert len(read(ASH | {"Ash North F": ASH["Ash Freq"] + 1e-4 * NOISE[0]}).area_ids) == 2
 
 

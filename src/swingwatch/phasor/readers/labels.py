@@ -154,10 +154,12 @@ def as_values_show(labels: dict[int, Label], levels: Mapping[int, float]) -> dic
     owners = Counter(label.station for label in labels.values())
     stations = {label.station for label in labels.values() if label.quantity == "frequency"}
 
-    spelled = {
+    spelled = {  # in Hz, so that the values of a column beside it can tell
         label.station
-        for label in labels.values()
-        if label.quantity == "frequency" and not _LETTER_F.search(_stem(label.name))
+        for column, label in labels.items()
+        if label.quantity == "frequency"
+        and is_near(levels[column])
+        and not _LETTER_F.search(_stem(label.name))
     }
 
     def is_another_quantity(label: Label) -> bool:

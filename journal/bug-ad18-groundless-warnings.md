@@ -22,11 +22,12 @@ Each true swing ran 9 times, at 0.03, 0.06 and 0.12 Hz. Its cell is the median n
 
 Every one of those rules that ends the false warnings makes a growing swing's warning at least 1.3 cycles later, which is 43 s at 0.03 Hz.
 
-**Fix, in part.** Wander comes and goes, and a true swing mostly rises from a calm grid. So under 0.05 Hz, the error is doubled only if the swing had 70% of its present size before its trend began.
+**Tried, and undone.** Wander comes and goes, and a true swing mostly rises from a calm grid. So under 0.05 Hz, the error was doubled only if the swing had 70% of its present size before its trend began.
 On 24 new runs of wander at 0.025 or 0.035 Hz, 3 had a warning, for 7, in 66 windows, for 153. On 12 runs each, the median warning of a true swing came no later, whether it was steady, growing or beating.
 
-**Cost.** The latest warning of a steady swing of 8 times ambient came after 6 cycles, for 4.7. Tripling the error ended no further run's warnings, and made that 11.
+The latest warning of a steady swing of 8 times ambient came after 6 cycles, for 4.7. Tripling the error ended no further run's warnings, and made that 11.
+Those runs measured only the first warning. A swing that lasts also had its size before its trend began, so its alert cleared while it lasted ([ES61](bug-es61-slow-swing-loses-its-alert.md)). That is worse than a false warning.
 
 **Open.** Wander that rises smoothly to a new height is, for those three cycles, the very signal of a growing swing. A switching load's tone is a real swing.
 
-**Test.** `test_slow_wander_*` in `tests/estimator/test_detection.py`. `test_ad18_*` in `tests/known/test_admitted_estimates.py` has a run that remains.
+**Test.** `test_ad18_*` in `tests/known/test_admitted_estimates.py`.

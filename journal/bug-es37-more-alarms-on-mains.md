@@ -13,6 +13,6 @@
 
 The second is a swell that passes, like the one at 96 s for which both releases raise an emergency. Nothing at 332 s says that it will pass. Nobody has published what this grid did.
 
-The alert of `Test_53`, for wander at 0.03 Hz, was false in both releases. The fix of AD18 has ended it, so the three files now raise 6 alarms.
+The alert of `Test_53`, for wander at 0.03 Hz, was false in both releases. A fix of AD18 ended it, but was undone ([ES61](bug-es61-slow-swing-loses-its-alert.md)).
 
 **Check.** `bench mains` on those three files prints the alarms.

@@ -273,10 +273,9 @@ def test_a_swing_that_reaches_a_second_sensor_is_still_one_swing():
     assert all(len(fit.swings) == 1 for end, fit in watch(mhz, Monitor()) if end > 40)
 
 
-@pytest.mark.parametrize("seed", [4, 11])
-def test_slow_wander_that_has_been_as_large_before_gives_no_warning(seed):
-    """The governors' mode has 20% damping, and only load noise drives it."""
-    rng = np.random.default_rng(seed)
-    mhz = ambient_mhz(1200, rng) + 10 * rung_by_noise_mhz(1200, 0.03, 20, rng)
-    fits = watch(mhz[:, : 240 * RATE_HZ], Monitor())
-    assert not [end for end, fit in fits if any(fit.swings["kind"] > OSCILLATING)]
+def test_a_steady_slow_swing_keeps_its_warning_on_a_grid_that_wanders():
+    rng = np.random.default_rng(1)
+    mhz = ambient_mhz(600, rng) + 4 * rung_by_noise_mhz(600, 0.03, 20, rng)
+    mhz += 32 * tone(np.arange(mhz.shape[1]) / RATE_HZ, 0.035, 100)
+    fits = watch(mhz[:, : 360 * RATE_HZ], Monitor())
+    assert all(any(fit.swings["kind"] > OSCILLATING) for end, fit in fits if end > 200)

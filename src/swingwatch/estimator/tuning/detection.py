@@ -32,9 +32,6 @@ YOUNG_DECAY = 0.25  # over two cycles: a young peak that dies faster waits to be
 # An envelope may stray from one exponential by this much of itself, and of the ambient amplitude.
 ENVELOPE_SHARE, ENVELOPE_AMBIENTS = 0.12, 2.0
 LEAST_TREND_S = 8.0  # a healthy local mode often holds its size for less
-# A grid's wander comes and goes, and often keeps a trend for three cycles. So a slower swing that
-# had this share of its size before its trend began is judged with so many times the error.
-WANDERING_HZ, AS_LARGE_SHARE, WANDERING_ERRORS = 0.05, 0.7, 2.0
 
 SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz
 MEAN_S = 12  # each stretch. A swing leaves under 3% of itself in so long a mean

@@ -39,8 +39,6 @@ from swingwatch.estimator.tuning.detection import (
     BLENDED_S,
     STIRRED_OVER_AMBIENT,
     SWING_OVER_AMBIENT,
-    WANDERING_ERRORS,
-    WANDERING_HZ,
 )
 from swingwatch.swing import same_swing
 
@@ -215,8 +213,6 @@ class _Search:
     ) -> EnvelopeTrend:
         # Each disturbance dips the frequency, and a train of dips looks like a slow swing.
         trend = envelope.trend(ambient, self._calm_s if view == SLOW else HISTORY_S)
-        if hz < WANDERING_HZ and envelope.was_as_large(trend.span_s):
-            return trend._replace(error_per_s=WANDERING_ERRORS * trend.error_per_s)
         if view == SLOW or hz > SLOW_TOP_HZ or self._calm_s < SAMPLES / RATE_HZ:
             return trend
         # A faint swing needs more cycles than the fast view holds.

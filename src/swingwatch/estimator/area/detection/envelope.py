@@ -10,7 +10,6 @@ from swingwatch.arrays import Complexes, Flags, Floats, Ints, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, gain
 from swingwatch.estimator.area.detection.signals import Singles
 from swingwatch.estimator.tuning.detection import (
-    AS_LARGE_SHARE,
     ENVELOPE_AMBIENTS,
     ENVELOPE_SHARE,
     LEAST_AMPLITUDE_S,
@@ -109,12 +108,6 @@ class SwingEnvelope:
         return len(recent) > 2 * CYCLES and bool(
             abs(np.convolve(recent, SMOOTHINGS[1], "valid")).max() < least
         )
-
-    def was_as_large(self, before_s: float) -> bool:
-        """Whether it had about its present size earlier than so long ago."""
-        sizes = np.nan_to_num(abs(self._phasors))
-        earlier = sizes[int(before_s / self._hop_s) + 1 :]
-        return bool(earlier.max(initial=0) >= AS_LARGE_SHARE * sizes[:CYCLES].max(initial=0))
 
     def trend(self, ambient: float, most_s: float) -> EnvelopeTrend:
         """A stretch must be two of its frames long, so that a jump within it shows in full."""

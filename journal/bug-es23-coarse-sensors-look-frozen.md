@@ -17,4 +17,4 @@ A coarse sensor that moves by one step in 28 s still counts. A dead band with fi
 
 **Test.** `test_an_angle_tells_a_resting_sensor_from_a_dead_one` in `tests/estimator/test_pace.py`. `test_a_sensor_that_never_moves_cannot_vouch_for_a_calm_grid` shows that the two inputs are equal without an angle.
 
-**Cost.** None was seen.
+**Cost.** A rounded line of angles passed for a live sensor, until [ES64](bug-es64-line-of-angles-is-quiet.md) was fixed.

@@ -10,11 +10,12 @@ from support.modal_grid import RATE
 from support.stories import readings, recorded, ringing
 from support.swings import TIMES_S, assert_finds, between, swings, tone
 
+from bench.detection.signals import ambient_mhz
 from swingwatch.estimator.area.ambient.trace import make_piece
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.mending import mend
 from swingwatch.estimator.area.monitor import Monitor, _without_images
-from swingwatch.phasor.frequency import in_absolute_hz
+from swingwatch.phasor.frequency import deviation_from_angle_alone, in_absolute_hz
 from swingwatch.phasor.resample import resample
 
 
@@ -230,6 +231,32 @@ def test_an_angle_tells_a_resting_sensor_from_a_dead_one(off_hz):
     assert (hz.round(2) == 60).all()
     assert observed(in_absolute_hz(hz.round(2), angle_rad, RATE)).state == "quiet"
     assert observed(in_absolute_hz(hz.round(2), np.full_like(hz, 0.3), RATE)) is None
+
+
+def through_an_outage(is_filled, decimals, rate, end_s):
+    """A window's frequencies and rounded angles. From 40 s, lines may fill both."""
+    hz = 60.003 + ambient_mhz(100, np.random.default_rng(0), noise_mhz=0.5) / 1000
+    degrees = 179 + (hz - 60).cumsum(1) * 360 / RATE
+    if is_filled:
+        for each in hz, degrees:
+            each[:, 40 * RATE :] = np.linspace(each[:, 40 * RATE], each[:, -1], 60 * RATE).T
+    window = slice((end_s - 28) * RATE, end_s * RATE, RATE // rate)
+    return hz[:, window], np.radians(((degrees[:, window] + 180) % 360 - 180).round(decimals))
+
+
+@pytest.mark.parametrize("is_filled", [True, False])
+@pytest.mark.parametrize("hz_decimals", [2, 3, None])
+@pytest.mark.parametrize(("decimals", "rate", "end_s"), [(2, 30, 46), (2, 15, 80), (1, 30, 80)])
+def test_a_rounded_line_of_angles_is_not_quiet(is_filled, hz_decimals, decimals, rate, end_s):
+    hz, angle_rad = through_an_outage(is_filled, decimals, rate, end_s)
+    hz = hz.round(hz_decimals) if hz_decimals else 60 + deviation_from_angle_alone(angle_rad, rate)
+    assert (observed(in_absolute_hz(hz, angle_rad, rate)) is None) == is_filled
+
+
+def test_a_frequency_that_is_still_measured_stands_beside_a_line_of_angles():
+    hz = swings({}, sensors=3).round(3) + 0.003
+    angle_rad = np.radians((np.arange(hz.shape[1]) * 0.0361 + np.zeros((3, 1))).round(2))
+    assert in_absolute_hz(hz, angle_rad, RATE) == pytest.approx(hz, abs=1e-5)
 
 
 def test_an_angle_against_another_bus_does_not_hide_a_swing_of_two_decimals():

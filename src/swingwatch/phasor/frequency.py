@@ -1,5 +1,7 @@
 """From what sensors report to frequency deviations that can be believed, for streams and files."""
 
+from collections.abc import Iterator
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -14,6 +16,9 @@ TWO_DECIMALS_HZ = 0.01
 STRAIGHT_HZ = 2e-5  # what five decimals and single precision bend a line by
 HELD_S, FROZEN_S = 0.1, 1
 SELDOM_STILL = 1 / 3  # of a phasor's samples
+SINGLE_SHARE = 3e-7  # of the largest angle: the most that single precision bends a line
+FINE_ANGLE_RAD = np.radians(0.01)
+LINE_REACHES = 2  # for which an angle must be straight, to a reach on each side
 SNAP_TOLERANCE = 0.25  # of the time between samples
 
 Singles = NDArray[np.float32]
@@ -102,6 +107,15 @@ def deviation_from_angle(angle_rad: Floats, rate: int) -> Floats:
     return np.where(np.isnan(slope), 1.5 * after - 0.5 * later, slope)
 
 
+def deviation_from_angle_alone(angle_rad: Floats, rate: int) -> Floats:
+    """A rounded line of angles gives a held value, and not the flicker of its rounding."""
+    slope = deviation_from_angle(angle_rad, rate)
+    for row, own_rad in enumerate(angle_rad):
+        for line, inner in _lines(own_rad, rate):
+            slope[row, line] = np.nanmean(slope[row, inner])
+    return slope
+
+
 def _clear_implausible(values: Floats, implausible: Flags, nominal_hz: Floats) -> None:
     """Some senders put the deviation where absolute Hz belongs. Those rows are mended."""
     rows = np.flatnonzero(implausible.any(axis=1))
@@ -141,4 +155,42 @@ def _finer(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
     agrees |= is_rounding & _in_whole_steps(reported, TWO_DECIMALS_HZ)
     turns = (known & (derived != 0)).any(axis=1)
     covers = count >= 0.9 * np.isfinite(reported).sum(axis=1)
-    return np.where((agrees & turns & covers)[:, None], derived, reported)
+    is_taken = agrees & turns & covers
+    for row in np.flatnonzero(is_taken):
+        for line, inner in _lines(angle_rad[row], rate):
+            # A rounded line's slope flickers, which would pass for a live sensor's noise.
+            changes = np.diff(reported[row, inner])
+            is_live = (changes > 0).any() and (changes < 0).any()
+            derived[row, line] = reported[row, line] if is_live else np.nan
+    return np.where(is_taken[:, None], derived, reported)
+
+
+def _lines(angle_rad: Floats, rate: int) -> Iterator[tuple[slice, slice]]:
+    """Each stretch where only rounding bends the angle, and that stretch less its blurred ends.
+
+    No grid keeps so straight for 4 s in steps of 0.01 degrees. Coarser steps need longer.
+    """
+    single_rad = SINGLE_SHARE * np.fmax.reduce(np.abs(angle_rad), initial=np.pi)
+    bends_rad = np.abs(np.diff(angle_rad, 2))
+    bends_rad = bends_rad[(bends_rad > single_rad) & (bends_rad < 1)]  # and so is no wrap
+    if not len(bends_rad):
+        return  # its slope does not flicker
+    step_rad = bends_rad.min()
+    reach = round(rate * max(step_rad / FINE_ANGLE_RAD, 1) ** 0.5)
+    is_straight, lag = np.ones(len(angle_rad), np.bool_), reach
+    while lag:  # several, as a swing does not show at a lag of whole cycles
+        is_straight &= _bends_rad(angle_rad, lag) < 1.9 * step_rad + single_rad
+        if np.count_nonzero(is_straight) < LINE_REACHES * reach:
+            return
+        lag //= 2
+    runs = np.flatnonzero(np.diff(is_straight, prepend=False, append=False)).reshape(-1, 2)
+    for first, end in runs.tolist():
+        if end - first >= LINE_REACHES * reach:
+            yield slice(first - reach, end + reach), slice(first, end)
+
+
+def _bends_rad(angle_rad: Floats, lag: int) -> Floats:
+    """Second differences over so many samples, whatever the wrapping. NaN near the ends."""
+    bends = np.full(len(angle_rad), np.nan)
+    bends[lag:-lag] = angle_rad[: -2 * lag] - 2 * angle_rad[lag:-lag] + angle_rad[2 * lag :]
+    return np.asarray(np.abs(bends - 2 * np.pi * np.rint(bends / (2 * np.pi))))

@@ -11,7 +11,7 @@ from itertools import groupby
 import numpy as np
 
 from swingwatch.arrays import UNIX_TIMES_S, Floats
-from swingwatch.phasor.frequency import deviation_from_angle, in_absolute_hz
+from swingwatch.phasor.frequency import deviation_from_angle_alone, in_absolute_hz
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
 from swingwatch.phasor.readers.columns import Wiring, nominal_of, quality_code, wire
 from swingwatch.phasor.readers.fillers import (
@@ -145,7 +145,7 @@ class Table(SensorSource):
         frequency_hz, angle_rad = self._read([w.main for w in wirings], start_s, end_s), None
         if wirings[0].main is wirings[0].angle:
             angle_rad = frequency_hz
-            frequency_hz = self._nominal_hz + deviation_from_angle(angle_rad, rate)
+            frequency_hz = self._nominal_hz + deviation_from_angle_alone(angle_rad, rate)
         elif any(wiring.angle for wiring in wirings):
             angle_rad = self._read([w.angle for w in wirings], start_s, end_s)
         return in_absolute_hz(frequency_hz, angle_rad, rate)[:, columns_of(start_s, end_s)]

@@ -16,7 +16,7 @@ from swingwatch.arrays import RATE_HZ
 from swingwatch.cluster.description import OneServer
 from swingwatch.cluster.local import lay_out_server
 from swingwatch.errors import UserError
-from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.area.monitor import MEAN_TAPER, Monitor
 from swingwatch.estimator.model import OSCILLATING
 from swingwatch.simulator.scenario import (
     DampingChange,
@@ -31,11 +31,12 @@ FIELD_CASES = Path(__file__).parents[3] / "shared/field/cases"
 
 
 @xfail_mostly(reason="AD18: ordinary wander passes for a growing swing")
-def test_ad18_slow_wander_gives_no_warning():
+@pytest.mark.parametrize(("seed", "seconds"), [(1, 380), (4, 240), (11, 240)])
+def test_ad18_slow_wander_gives_no_warning(seed, seconds):
     """The governors' mode has 20% damping, and only load noise drives it."""
-    rng = np.random.default_rng(1)
+    rng = np.random.default_rng(seed)
     mhz = ambient_mhz(1200, rng) + 10 * rung_by_noise_mhz(1200, 0.03, 20, rng)
-    fits = watch(mhz[:, : 380 * RATE_HZ], Monitor())
+    fits = watch(mhz[:, : seconds * RATE_HZ], Monitor())
     assert [end for end, fit in fits if any(fit.swings["kind"] > OSCILLATING)] == []
 
 
@@ -58,6 +59,22 @@ def test_ad17_two_clocks_that_start_to_drift_get_no_split_notice():
 @xfail_mostly(reason="AL30: clocks that step by over 40 mHz are a confirmed island")
 def test_al30_clocks_that_go_wrong_by_1000_ppm_are_not_confirmed():
     assert not any(notice.confirmed for notice in splits_as_clocks_go_wrong(5, 0.06))
+
+
+@xfail_mostly(reason="ES63: clocks whose error changes are a confirmed island")
+@pytest.mark.parametrize(
+    "error_hz", [lambda s: 0.03 * np.exp(-s / 120), lambda s: 0.03 - 0.012 * (s >= 24)]
+)
+def test_es63_clocks_whose_error_changes_are_not_confirmed(error_hz):
+    rng = np.random.default_rng(0)
+    hz = 60 + rng.normal(0, 0.0005, 120).cumsum() + rng.normal(0, 0.0006, (40, 120))
+    hz[:6, 40:] += error_hz(np.arange(80))
+    means_hz = (hz[:, at : at + 24].reshape(40, 2, 12) @ MEAN_TAPER for at in range(0, 96, 2))
+    windows = (
+        {area: replace(QUIET, means_hz=tuple(own)) for area, own in enumerate(each)}
+        for each in means_hz
+    )
+    assert not any(each.confirmed for record in records_of(windows) for each in record.notices)
 
 
 @xfail_mostly(reason="ES36: a faint mode at a step of the rounding looks like a swing")

@@ -11,6 +11,8 @@ from support.ledger import append_refusals, eventually, live_ledger, operate
 
 from swingwatch.drill import sandbox
 from swingwatch.ledger import members
+from swingwatch.ledger.leadership import STALL_S, TICK_S
+from swingwatch.ledger.process import Activity
 
 
 class TwoSurvivors:
@@ -64,6 +66,27 @@ async def test_status_fails_while_one_member_has_no_quorum(tmp_path, monkeypatch
         await eventually(passes)
         monkeypatch.setattr("swingwatch.cli.ledger.has_quorum", all_but_one)
         assert await operate(cluster, "status") == 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("busy", [None, "ledger-0", "ledger-1"])
+async def test_an_etcd_is_restarted_later_while_a_member_wants_the_processor(
+    tmp_path, monkeypatch, busy
+):
+    async def no_quorum(*_):
+        return False
+
+    async with live_ledger(tmp_path) as cluster:
+        for name, keeper in cluster.keepers.items():
+            activity = Activity(waits_for_disk=False, wants_processor=name == busy)
+            monkeypatch.setattr(keeper.process, "activity", lambda activity=activity: activity)
+            monkeypatch.setattr(keeper.leadership, "_whom_to_ask", lambda: cluster.names)
+        monkeypatch.setattr(members, "has_quorum", no_quorum)
+        judge = cluster.keepers["ledger-0"].leadership
+        first_tick = judge._tick
+        await eventually(judge._stays_without_quorum)
+        waited_s = (judge._tick - first_tick) * TICK_S
+        assert (waited_s > 3 * STALL_S) == (busy is not None)
 
 
 def storm(*arguments):

@@ -32,6 +32,7 @@ class Outlook(Struct, frozen=True):
     is_damaged: bool = False
     called_term: int = 0  # in which it last stood for election
     log: LogEnd | None = None  # known only from a restart after a cut until etcd serves again
+    wants_processor: bool = False  # its etcd is running, or waits for its turn to
 
 
 class Report(Struct, kw_only=True):

@@ -52,6 +52,8 @@ TURN_GROWTH = 1.4
 LONGEST_TURN_S = 2 * OWN_ELECTION_MS / 1000 + 2  # etcd's timer takes up to twice its setting
 HEARD_S = 1.0  # for which a report shows that its keeper can be reached
 STALL_S = 1.0  # without a quorum, although its keepers can be reached
+# Of time in which an etcd wants the processor. Not 0, as on a starved machine an idle one does too.
+BUSY_WEIGHT = 0.2
 FIRST_STALL_S = 2.0  # after etcd's start, when a quorum cannot be expected yet
 # etcd serves once it has announced itself. An election just then loses that, and costs it 11 s.
 RECONNECTING_TURN_S = 1.0
@@ -79,6 +81,7 @@ class Leadership:
         self._leader_name, self._round_trip_s, self._is_running = "", 0.0, False
         self._called_term = self._highest_call = self._turns = self._restarts = 0
         self._is_stalled = self._is_reconnecting = self._spares_a_copy = False
+        self._wants_processor = False
         self.log_at_restart: LogEnd | None = None
         self._missed = asyncio.Event()
         self._disk_waits_s = deque([0.0], REMEMBERED_TICKS)
@@ -99,6 +102,7 @@ class Leadership:
             is_damaged=bool(self._scrub.damage),
             called_term=self._called_term,
             log=self.log_at_restart if self._is_reconnecting else None,
+            wants_processor=self._wants_processor,
         )
 
     async def look(self) -> members.Status | None:
@@ -136,7 +140,7 @@ class Leadership:
                 return
 
     async def _stays_without_quorum(self) -> bool:
-        """Time in which a disk is busy does not count, as a slow election would look the same."""
+        """A slow election looks the same, so time in which a member is busy counts for less."""
 
         async def read() -> None:
             while not await members.has_quorum(self._etcd, self._node, LINGER_S):
@@ -148,9 +152,10 @@ class Leadership:
                 if idle_s >= STALL_S + 2 * ROUND_TRIPS_AN_ELECTION * self._round_trip_s:
                     return True
                 await asyncio.sleep(TICK_S)
-                recent = (each for each, tick in self._outlooks.values() if self._is_recent(tick))
+                recent = [each for each, tick in self._outlooks.values() if self._is_recent(tick)]
                 if not self._disk_waits_s[-1] and not any(each.disk_wait_s for each in recent):
-                    idle_s += TICK_S
+                    is_busy = self._wants_processor or any(each.wants_processor for each in recent)
+                    idle_s += TICK_S * (BUSY_WEIGHT if is_busy else 1)
             return False
         finally:
             reading.cancel()
@@ -163,7 +168,8 @@ class Leadership:
     async def _count_ticks(self) -> None:
         while True:
             await asyncio.sleep(TICK_S)
-            if not self._process.waits_for_disk():
+            waits_for_disk, self._wants_processor = self._process.activity()
+            if not waits_for_disk:
                 self._disk_was_free_at = self._tick + 1
             self._disk_waits_s.append(max(0, self._tick - self._disk_was_free_at) * TICK_S)
             self._tick += 1

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import quote
 
 import msgspec
@@ -63,6 +64,11 @@ def joining_flags(peers: Mapping[str, str], *, token: str | None = None) -> dict
     }
 
 
+class Activity(NamedTuple):
+    waits_for_disk: bool
+    wants_processor: bool  # it is running, or waits for its turn to
+
+
 class EtcdProcess:
     """Always ended by SIGKILL: etcd must survive that anyway, and its clean stop takes seconds."""
 
@@ -113,12 +119,13 @@ class EtcdProcess:
     def is_running(self) -> bool:
         return self.is_alive() and not self.is_paused()
 
-    def waits_for_disk(self) -> bool:
-        """Linux shows that as D, or as t if a tracer is what holds the call back."""
+    def activity(self) -> Activity:
+        """Linux shows a wait for the disk as D, or as t if a tracer is what holds the call back."""
         tasks = f"/proc/{self._child.pid}/task" if self._child else ""
+        states: set[str] = set()
         with suppress(OSError), os.scandir(tasks) as threads:
-            return any(_state(thread.path) in ("D", "t") for thread in threads)
-        return False
+            states = {_state(thread.path) for thread in threads}
+        return Activity(waits_for_disk=bool(states & {"D", "t"}), wants_processor="R" in states)
 
     def failed_by_itself(self) -> bool:
         """False if it runs, or a signal ended it."""

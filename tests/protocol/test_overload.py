@@ -1,6 +1,7 @@
 """Areas and leaders that are short of processor time, on the simulated network."""
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
@@ -10,8 +11,8 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import Beat
 from swingwatch.protocol.peers import Peers
-from swingwatch.protocol.timing import latest_end
-from tests.protocol.test_stories import versions, wait
+from swingwatch.protocol.timing import BACK_OFF_S, latest_end
+from tests.protocol.test_stories import until_round, versions, wait
 
 
 @pytest.fixture
@@ -107,3 +108,46 @@ def test_a_leaders_silence_is_judged_by_its_size_and_its_recent_gaps():
     assert silence_s(40, [0.1]) == silence_s(40, [0.3]) < silence_s(1000, [0.1]) < 0.45
     assert silence_s(1000, [0.4, 0.1]) > 0.5
     assert silence_s(1000, [0.4] + [0.1] * 600) == silence_s(1000, [3.0]) == silence_s(1000, [])
+
+
+def hold_up_a_late_leader(cluster, fault=faults.pause, for_s=0.7):
+    """More than f areas are too slow, and the leader is struck just before it gives them up."""
+    end = slow_window(cluster, range(4), 3.1)
+    cluster.network.run_until(end + 2.6)
+    fault(cluster, cluster.leader(), for_s)
+    cluster.network.run_until(end + 3.7)
+    return end
+
+
+@pytest.fixture
+def backed_off(cluster):
+    """The first leader's claim counts as a takeover too."""
+    hold_up_a_late_leader(cluster)
+    assert cluster.ledger.head.epoch == 2
+    return cluster
+
+
+def test_takeovers_that_come_too_late_to_help_are_not_repeated(backed_off):
+    epoch = backed_off.ledger.head.epoch
+    for _ in range(6):
+        assert versions(backed_off, hold_up_a_late_leader(backed_off))
+    assert backed_off.ledger.head.epoch == epoch
+    wait(backed_off, BACK_OFF_S)
+    hold_up_a_late_leader(backed_off)
+    assert backed_off.ledger.head.epoch == epoch + 1
+
+
+@pytest.mark.parametrize(
+    "fault", [faults.crash, faults.pause, partial(faults.crash, noticed=False)]
+)
+def test_a_late_leader_that_fails_is_replaced_in_time_all_the_same(backed_off, fault):
+    assert versions(backed_off, hold_up_a_late_leader(backed_off, fault, 10))
+
+
+@pytest.mark.parametrize("fault", [faults.pause, faults.cut_from_ledger, faults.isolate])
+def test_a_takeover_that_can_save_its_window_is_not_put_off(backed_off, fault):
+    wait(backed_off, 6)
+    end = until_round(backed_off, 1)
+    fault(backed_off, backed_off.leader(), 10)
+    backed_off.network.run_until(end + 1)
+    assert versions(backed_off, end)[0].modes

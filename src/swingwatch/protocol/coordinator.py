@@ -29,6 +29,9 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
    this goes into a later window's record (`owed.py`).
 10. It does not lead until its time is confirmed (`clock.py`). If that time steps, it is STARTING
    again from any state, as all its waits were by the old time.
+11. A takeover after LAST_CALL_S saves no estimate, and on starved machines it costs the next one.
+   After two takeovers within BACK_OFF_S, such a one waits STEP_S longer, unless the leader has
+   been silent for WHOLE_SOLVE_S while a refusal can still meet the deadline.
 """
 
 import logging
@@ -39,7 +42,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from swingwatch.arrays import STEP_S
+from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.config import ClusterConfig
 from swingwatch.estimator.solve import after_missed
 from swingwatch.ledger.chain import MAX_APPEND, Head
@@ -260,7 +263,11 @@ class Coordinator:
             works_since_s = self._ledger.probe(stalled_s + silence_s - LEDGER_GRACE_S, now_s)
             silent_at_s = peers.leader_heard_at_s + silence_s
             due_s = max(due_s, min(works_since_s + max(LEDGER_GRACE_S, append_s), silent_at_s))
-        return max(due_s, peers.epoch_since_s + max(WHOLE_SOLVE_S, append_s))
+        due_s = max(due_s, peers.epoch_since_s + max(WHOLE_SOLVE_S, append_s))
+        if max(due_s, now_s) > end + LAST_CALL_S and peers.spares_a_late_leader(now_s):
+            gone_at_s = peers.leader_heard_at_s + WHOLE_SOLVE_S
+            return max(due_s, gone_at_s) if gone_at_s < end + DEADLINE_S else due_s + STEP_S
+        return due_s
 
     def _begin_at_s(self, end: int, now_s: float) -> float:
         if now_s >= end + LAST_RESORT_S:

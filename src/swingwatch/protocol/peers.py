@@ -6,7 +6,7 @@ from math import inf
 from swingwatch.arrays import STEP_S
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.messages import Beat, Checkpoint
-from swingwatch.protocol.timing import BEAT_S, SILENCE_S
+from swingwatch.protocol.timing import BACK_OFF_S, BEAT_S, SILENCE_S
 
 MAX_CHECKPOINTS = 200
 GAPS_KEPT = 600  # a minute's beats
@@ -47,6 +47,7 @@ class Peers:
         self._reach_by_peer: dict[str, tuple[int, float]] = {}
         self.epoch_since_s = self.leader_heard_at_s = self.progress_at_s = -inf
         self.leader_appends_unheard = self.leader_waits_for_ledger = False
+        self._takeovers_s = deque([-inf, -inf], maxlen=2)
 
     def heard(self, peer: str, message: Beat | Checkpoint, now_s: float) -> None:
         if isinstance(message, Beat):
@@ -87,8 +88,13 @@ class Peers:
         heard = self._reach_by_peer.items()
         return {peer: reach for peer, (reach, at_s) in heard if now_s - at_s < SILENCE_S}
 
+    def spares_a_late_leader(self, now_s: float) -> bool:
+        """The lead has lately changed twice, and the leader has not closed its link."""
+        return now_s - self._takeovers_s[0] < BACK_OFF_S and self.leader in self._reach_by_peer
+
     def _led_by(self, leader: str, epoch: int, now_s: float) -> None:
         if epoch > self.epoch:
+            self._takeovers_s.append(now_s)
             self.epoch, self.leader, self.epoch_since_s = epoch, leader, now_s
             self.leader_appends_unheard = self.leader_waits_for_ledger = False
 

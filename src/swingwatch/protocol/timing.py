@@ -9,6 +9,7 @@ BEAT_S = 0.1
 SILENCE_S = 0.35  # after which a peer's word on what it hears is too old to count
 WHOLE_SOLVE_S = 1.0
 LEDGER_GRACE_S = 0.25  # for a leader to send its append again, and have it committed
+BACK_OFF_S = 60  # for which a takeover is remembered
 READS_AN_APPEND = 4  # in time: a slow ledger must answer a read first, and a write takes longer
 HEAD_LASTS_S = 0.5
 SLOW_LEDGER_S = 0.25  # for a read: requests that can wait must then not come before a window's

@@ -11,3 +11,6 @@
 **Test.** `tests/gateway/test_hanging_disk.py`.
 
 **Cost.** One more thread in each node. A node that is killed may lose its last lines, and lines beyond 1,000 that wait are dropped.
+
+**Other roles.** In one run of `up --areas 8`, the data and logs of all three coordinators, one store and the ledger's leading member were frozen for 29 s, and the leading coordinator was paused meanwhile.
+Every window was decided within 0.2 s. The frozen store and member were out of service, and `status` named both.

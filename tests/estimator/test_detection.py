@@ -8,7 +8,7 @@ from swingwatch.arrays import RATE_HZ, Terminals
 from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.mending import mend
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.estimator.model import OSCILLATING, SWING_KINDS
+from swingwatch.estimator.model import OSCILLATING, SWING, SWING_KINDS, LocalFit
 from swingwatch.estimator.report import LocalEstimates, encode_report
 
 
@@ -279,3 +279,12 @@ def test_a_steady_slow_swing_keeps_its_warning_on_a_grid_that_wanders():
     mhz += 32 * tone(np.arange(mhz.shape[1]) / RATE_HZ, 0.035, 100)
     fits = watch(mhz[:, : 360 * RATE_HZ], Monitor())
     assert all(any(fit.swings["kind"] > OSCILLATING) for end, fit in fits if end > 200)
+
+
+@pytest.mark.parametrize(("count", "mw"), [(3, 0), (4, 20)])
+def test_an_area_whose_places_are_full_may_have_a_swing_that_it_does_not_report(count, mw):
+    swings = np.zeros(count, SWING)
+    swings["hz"], swings["mw"] = (0.4, 0.8, 1.6, 2)[:count], (90, 60, 40, 20)[:count]
+    swings["mhz"] = swings["over_ambient"] = 10
+    estimates = LocalEstimates.read([0], {0: encode_report(LocalFit("quiet", swings=swings))})
+    assert [estimates.sizes_at(hz, "mw")[0] for hz in (0.8, 1.2)] == [60, mw]

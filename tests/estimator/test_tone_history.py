@@ -75,10 +75,24 @@ def test_and_while_areas_see_it_but_have_too_few_samples_to_vote():
 def test_after_a_gap_a_ringdown_is_withheld_if_the_areas_saw_a_tone_before_it(gap):
     ringdown = [*FAULT[:2], OVER_A_TONE, OVER_A_TONE]
     flagged = [over_swing(fits) for fits in ringdown]
+    unplaced = [over_swing(fits, hz=1.5) for fits in ringdown]  # which counts only after a gap
+    assert told(QUIET, *[gap] * 8, *unplaced) == "near_forced_tone"
     assert told(QUIET, *[gap] * 8, *flagged) == "near_forced_tone"
     assert told(QUIET, *[gap] * 8, *ringdown) == "natural"
     assert told(QUIET, *[gap] * 8, *[over_swing(f, range(HOSTILE)) for f in ringdown]) == "natural"
-    assert told(QUIET, *[gap] * 8, *flagged, *[QUIET] * 6, *flagged) == "natural"
+    assert told(QUIET, *[gap] * 8, *flagged, *[QUIET] * 6, *unplaced) == "natural"
+
+
+def test_a_ringdown_over_a_tone_that_was_too_faint_to_fit_is_withheld():
+    ringdown = [*FAULT, *[rung(2, mhz=40)] * 4]
+    assert told(QUIET, *map(over_swing, ringdown)) == "near_forced_tone"
+    assert told(QUIET, *[over_swing(fits, range(HOSTILE)) for fits in ringdown]) == "natural"
+    assert told(QUIET, *[over_swing(fits, hz=1.5) for fits in ringdown]) == "natural"
+
+
+def test_a_known_mode_that_the_areas_call_sustained_is_published_after_the_next_fault():
+    ringdown = [*FAULT, *[rung(1, mhz=40)] * 4]
+    assert told(QUIET, *ringdown, *map(over_swing, ringdown)) == "natural"
 
 
 @pytest.mark.parametrize("gap", [CUT, MISSED])

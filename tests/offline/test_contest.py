@@ -16,3 +16,8 @@ def test_rd1_a_forcing_that_starts_just_after_a_fault_is_an_event(tmp_path):
     events = events_near(4, 0.379, tmp_path)
     assert {event.kind for event in events} - {"oscillating", "ringdown"}
     assert not any(2401 in event.source_areas for event in events)
+
+
+def test_es66_no_neighbour_is_named_for_a_harmonic_that_its_source_has_no_place_for(tmp_path):
+    """Area 6335 is named at 0.75 Hz, and four other harmonics fill its report."""
+    assert {area for e in events_near(12, 1.12, tmp_path) for area in e.source_areas} <= {6335}

@@ -200,8 +200,12 @@ class LocalEstimates:
         return int(np.count_nonzero(self._is_at(hz).any(1)))
 
     def sizes_at(self, hz: float, size: str) -> Floats:
-        """That size of each area's swing there, or 0 if it gives none."""
-        return np.asarray(np.where(self._is_at(hz), np.nan_to_num(self.swings[size]), 0).max(1))
+        """That size of each area's swing there.
+
+        If it gives none, that of its least swing, which is 0 unless it had no place for another.
+        """
+        is_at, sizes = self._is_at(hz), np.nan_to_num(self.swings[size])
+        return np.asarray(np.where(is_at.any(1), np.where(is_at, sizes, 0).max(1), sizes.min(1)))
 
     def _is_at(self, hz: float) -> Flags:
         swings_hz = self.swings["hz"]
@@ -210,8 +214,11 @@ class LocalEstimates:
 
     def heard_a_tone_near(self, hz: float) -> int:
         """How many areas say that one may lie beneath a ringdown there."""
-        is_near = abs(self.swings["hz"] - hz) < TONE_REACH_HZ
-        return int(np.count_nonzero(self.tone_bits & (is_near @ TONE_BITS | UNPLACED_TONE)))
+        return self.heard_a_tone_within(TONE_REACH_HZ, hz, UNPLACED_TONE)
+
+    def heard_a_tone_within(self, reach_hz: float, hz: float, other_bits: int = 0) -> int:
+        is_near = abs(self.swings["hz"] - hz) < reach_hz
+        return int(np.count_nonzero(self.tone_bits & (is_near @ TONE_BITS | other_bits)))
 
     def in_state(self, *states: str) -> int:
         return sum(int((self.states == STATES.index(state)).sum()) for state in states)

@@ -34,7 +34,7 @@ _SIGN = {"out": 1, "in": -1}
 
 
 class SwingSize(NamedTuple):
-    """Both are 0 in an area that does not see the swing."""
+    """Both are 0 in an area that does not see the swing, and had a place to report it."""
 
     mw: float
     over_ambient: float

@@ -154,8 +154,7 @@ def _follow(
         if falling_s or has_failed:
             candidate = open_below(candidate, "model_fails")
         struck = history.span_s < WINDOW_S or _most_witnesses(estimates.after_onset, peak, hostile)
-        # A tone may have begun while nobody was heard, and lie beneath this ringdown.
-        may_hide = history.gap_s >= FIRST_SPAN_S and estimates.heard_a_tone_near(peak.hz) > hostile
+        may_hide = _may_hide_a_tone(peak.hz, history, estimates, hostile)
         track = extended(track, candidate, history, hostile)
         if falling_s and not has_failed:
             unfallen, _ = classify(unfallen, track, history.tones, measured, struck, may_hide)
@@ -167,6 +166,20 @@ def _follow(
         candidate = _widened(candidate, error_pct / own_error_pct)
     is_listed = _is_worth_listing(candidate, has_died_away, estimates, hostile)
     return replace(candidate, is_listed=is_listed), track if is_measured else None
+
+
+def _may_hide_a_tone(
+    hz: float, history: SwingHistory, estimates: LocalEstimates, hostile: int
+) -> bool:
+    """Whether the areas tell of a tone beneath this ringdown that the history may have missed.
+
+    It began while nobody was heard, or it was too faint for any fit.
+    """
+    if history.gap_s >= FIRST_SPAN_S:
+        return estimates.heard_a_tone_near(hz) > hostile
+    known_hz = history.modes_hz + [tone.frequency_hz for tone in history.tones]
+    is_known = any(abs(each - hz) < RESOLUTION_HZ for each in known_hz)
+    return not is_known and estimates.heard_a_tone_within(RESOLUTION_HZ, hz) > hostile
 
 
 def _is_a_stir(

@@ -61,6 +61,9 @@ def interrupted(history: SwingHistory) -> SwingHistory:
         tone for tone in history.tones if tone.unread_s or not has_faded(tone, history.tracks)
     ]
     tones = tones_at_a_disturbance(list(filter(_may_be_a_tone, history.tracks)), earlier)
+    if history.free_s > FIRST_SPAN_S + STEP_S:  # or else it is still the same disturbance
+        modes_hz = [t.frequency_hz for t in history.tracks if t.origin in ("rung", "unstable")]
+        history = structs.replace(history, modes_hz=modes_hz)
     return structs.replace(history, tracks=tracks, free_s=FIRST_SPAN_S, tones=tones[:MAX_TRACKS])
 
 
@@ -234,7 +237,8 @@ def carried_on(
         for t in aged(history.tones, seen, may_sound)
         if t.windows_unseen <= MOST_UNSEEN or t.unread_s
     ]
-    return SwingHistory(tracks[:MAX_TRACKS], history.free_s + STEP_S, tones, history.gap_s)
+    free_s = history.free_s + STEP_S
+    return structs.replace(history, tracks=tracks[:MAX_TRACKS], free_s=free_s, tones=tones)
 
 
 def unwatched(history: SwingHistory) -> SwingHistory:

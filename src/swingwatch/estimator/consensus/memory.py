@@ -55,6 +55,7 @@ class SwingHistory(Struct, array_like=True, frozen=True):
     free_s: int = WINDOW_S  # for which the next window's end has been free of disturbance
     tones: list[Tone] = []
     gap_s: int = 0  # for which too few areas were heard, until what they saw meanwhile is known
+    modes_hz: list[float] = []  # the swings that were known to be modes at the last disturbance
 
     @property
     def span_s(self) -> int:

@@ -10,4 +10,4 @@
 | 6%, four times the load noise | 71 | 0 |
 | 2%, four times the load noise | 73 | 8 |
 
-So no healthy mode is withheld in this way. A mode of 2% under such noise already swings by itself before the fault, and a tone of changing size does the same (ES12). To withhold it, with a range, is the safe answer.
+No healthy mode was withheld in these runs, but a second model found some that are, at 4 to 8 times the usual load noise. That errs on the safe side. A mode of 2% under such noise already swings by itself before the fault, and a tone of changing size does the same (ES12). To withhold it, with a range, is the safe answer.

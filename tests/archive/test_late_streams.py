@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 import pytest
+from msgspec.structs import replace
 from support import pmu
 from support.archive import SENSORS, eventually
 
@@ -197,3 +198,19 @@ async def test_streams_that_are_all_ahead_of_the_areas_clock_are_acknowledged(ri
     await rig.settled()
     send(rig, 0, 40, a=-100, b=-100)
     await shows(rig, [(100, 140)])
+
+
+@pytest.mark.parametrize("pieces", [[(22, 34)], [(22, 25), (25, 34)], [(33, 34)]])
+def test_st49_a_stream_whose_first_frames_were_held_doubts_the_time_before_the_start(pieces):
+    """The process starts at 22, and its prompt stream's configuration comes at 34."""
+
+    def run(stream, from_s, to_s, arrival_s):
+        own = pmu.run_of(SENSORS, pmu.frames(SENSORS, from_s, to_s), stream)
+        return replace(own, arrival_s=pmu.ORIGIN_S + arrival_s)
+
+    packer, claims = Packer(0, 2), []
+    for at_s in range(22, 50, 2):
+        runs = [run("late", at_s - 22, at_s - 20, at_s)]
+        runs += [run("held", *piece, at_s) for piece in pieces if at_s == 34]
+        claims += [claim for batch in packer.pack(runs, []) for claim in batch.claims]
+    assert in_seconds(by_lane(claims)[AREA_LANE])[0][0] - pmu.ORIGIN_S == pytest.approx(22, abs=0.1)

@@ -25,11 +25,15 @@ class Restart:
         self._punctual: set[str] = set()  # have agreed with the area's clock
 
     def note(self, runs: Iterable[RawRun]) -> None:
+        heard, first_s = set(self._reached_s), dict[str, float]()
         for run in runs:
             self._first_arrival_s = self._first_arrival_s or run.arrival_s
-            if run.stream not in self._reached_s:
+            if run.stream not in heard:
+                # Only a run's end is fresh: its start may have waited for a configuration.
                 waited_s = max(0.0, run.arrival_s - self._first_arrival_s)
-                self._reached_s[run.stream] = min(run.times_s) - waited_s
+                start_s = first_s.setdefault(run.stream, min(run.times_s))
+                reached_s = min(start_s, max(run.times_s) - waited_s)
+                self._reached_s[run.stream] = max(reached_s, self._reached_s.get(run.stream, 0.0))
             if abs(run.times_s[-1] - run.arrival_s) <= AGREEMENT_S:
                 self._punctual.add(run.stream)
 

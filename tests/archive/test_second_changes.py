@@ -251,6 +251,35 @@ async def test_cl53_a_change_among_the_frames_that_a_new_decoder_held(site, new,
     assert site.missing(3, 4) == [[False, False], [not is_stored, False]]
 
 
+@pytest.mark.parametrize(
+    ("new", "before", "after", "is_stored"),
+    [
+        (counted(2, RESCALED), 0, BIT, False),
+        (counted(2), 0, BIT, False),
+        (counted(1, RESCALED), BIT, BIT, False),
+        (counted(2, RESCALED), [[0], [BIT]], BIT, False),
+        (counted(1, RESCALED), 0, BIT, True),
+        (counted(2, RESCALED), 0, 0, True),
+        (counted(2, RESCALED), 0, [[0], [BIT]], True),
+        (counted(1), BIT, BIT, True),
+    ],
+)
+async def test_cl39_a_new_decoder_s_held_frames_when_none_waited(
+    site, new, before, after, is_stored
+):
+    origin_s, link = site.rig.origin_s, site.area.reader._links[0]
+    site.send(pmu.frames(OLD, 1, 2, origin_s, status=before) + encode_configuration(OLD))
+    await site.frames(OLD, 2, 3, before)
+    site.send(encode_configuration(OLD))
+    assert 2 in await site.stored()
+    link._decoder = link._new_decoder()  # as when a splitter restarts
+    site.send(pmu.frames(new, 3, 4, origin_s, status=after) + encode_configuration(new))
+    await site.frames(new, 4, 5, after)
+    site.send(encode_configuration(new))
+    stored = await site.stored()
+    assert (3 in stored, stored[4]) == (is_stored, new)
+
+
 async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, monkeypatch):
     monkeypatch.setattr(streams, "ASK_AGAIN_S", 0.05)
     device = pmu.Device(OLD)

@@ -11,7 +11,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from swingwatch.arrays import Flags
-from swingwatch.phasor.changes import changed_unseen, edges, may_have_differed, unscaled
+from swingwatch.phasor.changes import (
+    changed_twice,
+    changed_unseen,
+    edges,
+    may_have_differed,
+    unscaled,
+)
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun
 
@@ -35,6 +41,7 @@ class Unconfirmed:
 
     def __init__(self, is_asked: bool = True) -> None:
         self._longest_s = ASKED_S if is_asked else UNASKED_S
+        self._is_asked, self._configuration = is_asked, b""  # of the last run
         self.waiting: list[RawRun] = []  # all of one configuration
         self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame
         self._is_in_vain = False  # the device gives no configuration while it sends data
@@ -50,6 +57,9 @@ class Unconfirmed:
             self._bits = np.zeros(len(layout.configuration.stations), bool)
         self._bits = edges(layout, run.frames, self._bits)[1]
         sure, doubts = list[RawRun](), list[Doubt]()
+        if not self._is_asked and self._configuration not in (b"", run.configuration):
+            self._note_hidden_change(run, before)
+        self._configuration = run.configuration
         if self.waiting and self.waiting[0].configuration != run.configuration:
             doubts = self._doubts(run, before)
             sure = [] if doubts else self.waiting
@@ -84,6 +94,15 @@ class Unconfirmed:
             return []
         overdue, self.waiting = self.waiting, []
         return overdue
+
+    def _note_hidden_change(self, run: RawRun, bits: Flags) -> None:
+        """What a decoder checks of the frames that it held, unless it has started afresh."""
+        if len(bits) != len(self._bits):
+            return
+        old, new = self._configuration, run.configuration
+        changed = may_have_differed(old, new)
+        if (changed & self._bits & (bits | changed_twice(old, new))).any():
+            self._unseen = run.arrival_s, changed, changed_unseen(old, new, unscaled)
 
     def _doubts(self, run: RawRun, bits: Flags) -> list[Doubt]:
         """`run` is the first with a new configuration, and `bits` are those before it."""

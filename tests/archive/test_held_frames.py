@@ -91,11 +91,11 @@ async def test_st47_an_answer_between_two_shipments_acknowledges_no_frame_in_mem
 
 
 @pytest.mark.usefixtures("two_streams")
-@pytest.mark.parametrize("is_withheld", [True, False])
-async def test_st60_a_spool_is_not_acknowledged_where_frames_were_only_in_memory(rig, is_withheld):
+@pytest.mark.parametrize("until_s", [30, 12, None], ids=["prompt", "st51: late", "none"])
+async def test_st60_a_spool_is_not_acknowledged_where_frames_were_only_in_memory(rig, until_s):
     area, spool = rig.shipper(), rig.context("area-0").data_dir / "spool"
     area._packer._restart.doubted = list
-    area.withhold([rig.run_of(5, 30, stream="b")] if is_withheld else [])
+    area.withhold([rig.run_of(5, until_s, stream="b")] if until_s else [])
     rig.feed(0, 30)
     await eventually(lambda: area.ship() or len(list(spool.glob("*"))) == 30)
     area._hand_over = lambda: asyncio.sleep(0)  # as if it were killed
@@ -103,4 +103,34 @@ async def test_st60_a_spool_is_not_acknowledged_where_frames_were_only_in_memory
     rig.start()
     await rig.settled()
     await rig.deliver()
-    await shows(rig, [(0, 5 if is_withheld else 23)])
+    await shows(rig, [(0, 5 if until_s else 23)])
+
+
+async def replayed_apart(rig, from_s, to_s):
+    """The quarantined frames, and the streams that a plain replay and the API's check name."""
+    span, named = (0, rig.origin_s + from_s, rig.origin_s + to_s), set()
+    [_ async for _ in rig.archive.replay(*span, on_unread=named.add)]
+    assert await rig.archive.check(*span) == sorted(named)
+    return b"".join([run.frames async for run in rig.archive.replay(*span, True)]), named
+
+
+@pytest.mark.parametrize("arrival_s", [30, 50, 185])
+async def test_st48_frames_with_no_configuration_are_found_by_their_stamps(rig, arrival_s):
+    rig.start()
+    await rig.settled()
+    run = replace(rig.run_of(0, 30, stream="doubted"), arrival_s=rig.origin_s + arrival_s)
+    rig.shipper().add(run.as_unread())
+    await rig.store(0, 40)
+    assert await replayed_apart(rig, 4, 14) == (rig.frames(4, 14), {"doubted"})
+    assert await replayed_apart(rig, 4.2, 4.4) == (rig.frames(4, 5), {"doubted"})
+    assert await replayed_apart(rig, -45, 20) == (rig.frames(0, 20), {"doubted"})
+    for span in (-50, 200), (arrival_s, arrival_s + 1):
+        assert await replayed_apart(rig, *span) == (run.frames, {"doubted"})
+    assert await replayed_apart(rig, -9, 0) == await replayed_apart(rig, 32, 40) == (b"", set())
+
+
+@pytest.mark.parametrize("ahead_s", [-(10**6), -191, 7, 10**6])
+def test_stamps_that_cannot_be_right_do_not_stretch_a_batch(ahead_s):
+    run = pmu.run_of(SENSORS, pmu.frames(SENSORS, ahead_s - 1, ahead_s))
+    (batch,) = Packer(0).pack([replace(run, arrival_s=pmu.ORIGIN_S).as_unread()], [])
+    assert batch.name.end_ms - batch.name.start_ms == 1

@@ -87,3 +87,27 @@ async def test_st38_an_area_reloads_no_samples_of_an_earlier_simulation(rig):
     await area.reload(rig.origin_s + 22)
     found = [area._buffer.frames_in(rig.origin_s + s, rig.origin_s + s + 2) for s in (0, 10)]
     assert found == [0, 60]
+
+
+@pytest.mark.parametrize("fate", ["killed", "shipped", "held by the decoder"])
+async def test_st50_quarantined_frames_outlive_their_process_and_are_replayed_once(rig, fate):
+    rig.start()
+    await rig.settled()
+    area, doubted = await started(rig), rig.run_of(0, 30).as_unread()
+    await rig.store(-2, 0)
+    ship, area.shipper.ship = area.shipper.ship, lambda: None
+    area.shipper.add(rig.run_of(30, 31))
+    if fate == "held by the decoder":
+        area.shipper.withhold([doubted])
+    else:
+        area.shipper.add(doubted)
+    await eventually(lambda: any(r.times_s[0] > rig.origin_s for r in area.unshipped.read()))
+    if fate == "shipped":
+        area.shipper.ship = ship
+        await rig.deliver()
+    await rig.stop("area-0")
+
+    await started(rig)
+    await rig.store(38, 40)
+    runs = rig.archive.replay(0, rig.origin_s, rig.origin_s + 40, quarantined=True)
+    assert b"".join([run.frames async for run in runs]) == doubted.frames

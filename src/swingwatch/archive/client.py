@@ -33,6 +33,7 @@ from swingwatch.archive.errors import (
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Described, Done, Refused, StoreStatus
 from swingwatch.archive.placement import COPIES, COPIES_TO_ACKNOWLEDGE, writable_stores
+from swingwatch.archive.quarantine import Picker, unread_streams
 from swingwatch.archive.reader import PAGE_BYTES, PageReader, Scan, Sorter
 from swingwatch.archive.spans import (
     ALL_TIME,
@@ -49,7 +50,6 @@ from swingwatch.archive.spans import (
     unmet,
     without,
 )
-from swingwatch.arrays import STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.phasor.raw import RawRun
@@ -124,17 +124,16 @@ class Archive:
         """All that can be had, and then MissingSpans if that was not all that is acknowledged.
 
         With `quarantined`, gives instead the frames with absurd times that arrived in the span,
-        and those that waited for a configuration. Without, `on_unread` gets the latter's streams.
+        and those with no configuration that arrived or are stamped in it. Without, `on_unread`
+        gets the latter's streams.
         """
-        sorter = Sorter()
+        sorter, picker = Sorter(), Picker(from_s, to_s)
         async with aclosing(self._parts(area, from_s, to_s)) as parts:
             async for start_s, settled_s, end_s, contents in parts:
                 if quarantined:
-                    runs = [run for run in contents.runs if run.quarantined]
-                    runs = [run for run in runs if start_s <= run.arrival_s < end_s]
-                    runs.sort(key=lambda run: run.arrival_s)
+                    runs = picker.pick(contents.runs, start_s, end_s)
                 else:
-                    for stream in _unread(contents, start_s, end_s):
+                    for stream in unread_streams(contents.runs, start_s, end_s):
                         on_unread(stream)
                     runs = sorter.add(contents.runs, start_s, settled_s, end_s)
                 for run in runs:
@@ -145,7 +144,8 @@ class Archive:
         Gives the first few streams whose frames waited for a configuration."""
         unread: list[str] = []
         async for start_s, end_s, contents in self.pages(area, from_s, to_s):
-            unread = sorted({*unread, *_unread(contents, start_s, end_s)})[:UNREAD_NAMED]
+            streams = unread_streams(contents.runs, start_s, end_s)
+            unread = sorted(streams.union(unread))[:UNREAD_NAMED]
         return unread
 
     async def pages(
@@ -409,11 +409,6 @@ class Archive:
             done = await self._links.ask_all(messages.Promise(area, claims), Done, is_everywhere)
             if not enough(done):
                 raise ArchiveUnavailable(f"area {area}'s ranges are recorded on only one machine")
-
-
-def _unread(contents: Contents, start_s: float, end_s: float) -> set[str]:
-    runs = (run for run in contents.runs if not run.configuration)
-    return {run.stream for run in runs if start_s <= run.arrival_s < end_s + STEP_S}
 
 
 def _span_of(from_s: float, to_s: float) -> Span:

@@ -10,6 +10,7 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from swingwatch.archive.batch import MAX_CLAIMS, Batch, Contents, Mark, make_batch
+from swingwatch.archive.quarantine import filed_s
 from swingwatch.archive.restart import Restart
 from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Span, joined, merged, without
 from swingwatch.phasor.codec.data import layout_of
@@ -67,7 +68,9 @@ class Packer:
     def pack_apart(self, runs: list[RawRun]) -> list[Batch]:
         """From now on, it claims nothing in the area's lane."""
         self._claimed = [ALL_TIME]
-        return [self._finish(draft) for draft in _group(runs, [], [])]
+        timed = [run for run in runs if not run.quarantined]
+        quarantined = [run for run in runs if run.quarantined]
+        return [self._finish(draft) for draft in _group(timed, quarantined, [])]
 
     def ends_ms(self) -> dict[str, int]:
         """How far each stream has been packed."""
@@ -137,7 +140,7 @@ def _group(timed: list[RawRun], quarantined: list[RawRun], marks: list[Mark]) ->
     for run in timed:
         pieces += [(min(part.times_s), max(part.times_s), part) for part in _parts(run)]
     for run in quarantined:
-        pieces += [(run.arrival_s, run.arrival_s, part) for part in _parts(run)]
+        pieces += [(*filed_s(part), part) for part in _parts(run)]
     pieces += [(mark.window_end, mark.window_end, mark) for mark in marks]
     drafts: list[_Draft] = []
     for first_s, last_s, piece in sorted(pieces, key=lambda piece: piece[0]):

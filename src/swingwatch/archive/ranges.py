@@ -9,7 +9,6 @@ from swingwatch.archive.batch import Batch, BatchName, contents_of
 from swingwatch.archive.restart import unfinished
 from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Claim, Span, clipped, merged, without
 from swingwatch.phasor.clock import AGREEMENT_S
-from swingwatch.phasor.codec.framing import HEADER
 from swingwatch.phasor.raw import RawRun
 
 SILENT_S = 7.0  # a stream is connected afresh after 5 s, and is packed up to 2 s later
@@ -65,7 +64,11 @@ class Ranges:
         """What a process that finds only those batches must not acknowledge."""
         late = [spans for name, spans in self._awaited.items() if name not in saved]
         spans = [span for own in (*late, *self._unread.values()) for span in own]
-        return merged(spans + self._lost + _times(self._unpacked()))
+        # A late stream that waits is in no batch, and its frames go on coming after this.
+        front_ms = max((name.end_ms for name in saved), default=0)
+        for start, end in _times(self._unpacked()):
+            spans.append((start, max(end, min(end + LATEST_MS, front_ms))))
+        return merged(spans + self._lost)
 
     def follow(self, runs: list[RawRun], ends_ms: dict[str, int], withheld: list[RawRun]) -> None:
         """Takes what has just been packed, how far each stream has been, and what must wait."""
@@ -135,6 +138,4 @@ def _extent(run: RawRun) -> Span:
 
 def _seconds(run: RawRun) -> list[Span]:
     """Without a configuration, only a frame's whole second can be read."""
-    starts = range(0, len(run.frames), len(run.frames) // len(run.times_s))
-    seconds = {HEADER.unpack_from(run.frames, at)[4] for at in starts}
-    return [(1000 * second - 1, 1000 * second + 1000) for second in seconds]
+    return [(1000 * second - 1, 1000 * second + 1000) for second in set(run.seconds())]

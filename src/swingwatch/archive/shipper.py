@@ -139,7 +139,7 @@ class Shipper:
 
     def _keep(self) -> None:
         self._keeping = None
-        runs = [run for run in self._unpacked() if not run.is_unread]
+        runs = self._unpacked()
         runs += [run for batch in self._unsent() for run in contents_of(batch).runs]
         if runs and not self.keep(runs):
             self._keep_soon()
@@ -159,7 +159,7 @@ class Shipper:
         """Stores what an earlier process had read, and may have stored. It may have read more
         of those times, so they are not acknowledged."""
         since_s = time.time() - self._backlog_ms / 1000
-        timely = [run for run in runs if not run.quarantined and min(run.times_s) > since_s]
+        timely = [r for r in runs if (r.arrival_s if r.quarantined else min(r.times_s)) > since_s]
         for batch in Packer(self._area).pack_apart(timely):
             self._take_on(batch, time.monotonic())
 

@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from swingwatch.phasor.codec.framing import HEADER
+
 
 class RawRun(Struct):
     """Consecutive data frames of one stream that were read at the same moment."""
@@ -23,8 +25,16 @@ class RawRun(Struct):
 
     def between(self, start_s: float, end_s: float) -> "RawRun":
         """The same run with only the frames stamped in [start_s, end_s), which may be none."""
+        return self.only([i for i, time_s in enumerate(self.times_s) if start_s <= time_s < end_s])
+
+    def seconds(self) -> list[int]:
+        """Each frame's whole second, which can be read without a configuration."""
+        if (size := len(self.frames) // max(len(self.times_s), 1)) < HEADER.size:
+            return []
+        return [HEADER.unpack_from(self.frames, i * size)[4] for i in range(len(self.times_s))]
+
+    def only(self, kept: list[int]) -> "RawRun":
         size = len(self.frames) // max(len(self.times_s), 1)
-        kept = [i for i, time_s in enumerate(self.times_s) if start_s <= time_s < end_s]
         frames = b"".join(self.frames[i * size : (i + 1) * size] for i in kept)
         times_s = [self.times_s[i] for i in kept]
         return RawRun(

@@ -7,8 +7,7 @@
 **Cause.** It was not confirmed. The areas' test of the model seems to miss the second onset, and all make the same fit across it. `_follow` in `certify/survey.py` distrusts only a stray reading with a large error.
 
 **Fixed in part.** Most of the false modes were sidebands: a loud mode that is struck again is split by some areas into two or three poles. `tracks.is_a_sideband` withholds a peak under 10% that was never read to 0.8 point, within 0.125 Hz
-of a swing that is 1.5 times as large and has more witnesses. From its third reading on, a peak that two thirds of the areas read to 2 points is exempt. Without that, true neighbours were withheld, at a cost of 1.5 points of the core grids' answers.
-The exemption gave back about 57 of 76 such answers in a replay. It also let through one of the 29 wrong readings that the rule had stopped, which was a stale figure after a fall (ES1).
+of a swing that is 1.5 times as large and has more witnesses. It withholds true neighbours too, at a cost of 1.5 points of the core grids' answers. An exemption for those published stale figures, and was undone ([ES83](bug-es83-neighbour-keeps-its-old-damping.md)).
 `survey._is_a_stir` also withholds an inter-area peak that most areas lack and that was never read to 1.5 points. On 64 new seeds of second faults, bursts and forcings, it took the wrong modes from 29 to 25 of 3,290, and lost no answerable one.
 A faint, rough reading that grows is no longer published either. On the tester's 75 seeds, which were used in the work, the wrong modes fell from 20 to 13 of about 2,900.
 

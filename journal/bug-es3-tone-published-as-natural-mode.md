@@ -28,3 +28,5 @@ A true mode's readings drift as smoothly as a tone's, since neighbouring windows
 **Test.** `tests/estimator/test_stories.py`. `test_es3_*` in `tests/known/test_estimates.py` is still expected to fail.
 
 **Cost.** A poorly damped mode whose reading rises is withheld meanwhile. After a plant's burst, that cost 10 of 159 answers.
+
+**Harmonics.** A standing harmonic that starts with a fault can be published as a mode too. `test_or_by_its_harmonics` in `tests/estimator/test_kind.py` is expected to fail. A rule for it was undone ([ES80](bug-es80-mode-taken-for-a-harmonic.md)).

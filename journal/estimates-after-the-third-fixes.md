@@ -1,6 +1,6 @@
 # The estimator after the third fixes
 
-This follows [the second table](estimates-after-the-second-fixes.md). It covers the narrower rule for sidebands, the further fixes of CO14 and ES7, and [the restored tests](loosened-tests-of-modes.md).
+This follows [the second table](estimates-after-the-second-fixes.md). It covers the further fixes of CO14 and ES7, and [the restored tests](loosened-tests-of-modes.md).
 
 ## What each rule costs
 
@@ -9,12 +9,12 @@ The votes of 55 core grids (`--seed 7100000`) were replayed under attack, with o
 | Without | Points gained | What the rule is for |
 |---|---|---|
 | Weak signs of a fall | 2.1 | They halve the stale figures from 4 s after a fall on. [No cheaper rule was found](bug-es1-old-damping-after-a-fall.md), so this cost stays. |
-| The rule for sidebands | 1.5 | False modes after a second disturbance. It is now narrower, which gave back 1.3 points. |
+| The rule for sidebands | 1.5 | False modes after a second disturbance. A narrower one gave back 1.3 points, but [published stale figures](bug-es83-neighbour-keeps-its-old-damping.md), and was undone. |
 | Clear signs of a fall, a failed check, a quickening decay, a blur, or a swing that few areas read | 0 each | Wrong modes in other events. |
 
 ## On new seeds
 
-Each cell is the estimator now, then before these fixes (3984269), then 0.5.0. Each ran once on the same inputs. The first also has the changes to detection of the same day.
+This table was measured before the fixes of ES80 to ES83 undid three rules and narrowed two. Each cell is the estimator with those rules, then before these fixes (3984269), then 0.5.0. Each ran once on the same inputs. The first also has the changes to detection of the same day.
 
 | | 44 core grids | Two controls of the traps | 23 field cases |
 |---|---|---|---|

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from support.estimates import MODES, fit_of, honest_fits, swinging, verdict_of, verdicts_of
 
-from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.model import MAY_BE_FALLING, MODEL_HOLDS, LocalFit
 
 AREAS, HOSTILE = 50, 5
 
@@ -210,6 +210,14 @@ def test_rough_stray_votes_beside_a_mode_get_no_range_of_their_own():
 @pytest.mark.parametrize("stray", [(0.59, 3, 3), (0.59, 8, 0.3), (0.62, 8, 3)])
 def test_unless_they_warn_of_poor_damping_or_are_precise_or_lie_apart(stray):
     assert listed_beside((0.5, 7, 0.3), stray) == [0.5, stray[0]]
+
+
+def test_or_their_damping_may_be_falling():
+    falling = fit_of([(0.59, 8, 3)])
+    falling.modes[:, MODEL_HOLDS] = MAY_BE_FALLING[0]
+    fits = swinging(everyone(fit_of([(0.5, 7, 0.3)])) | everyone(falling, AREAS // 3))
+    withheld = verdict_of(fits, HOSTILE).withheld
+    assert [w.may_be_poorly_damped for w in withheld if w.frequency_hz > 0.55] == [True]
 
 
 @pytest.mark.parametrize(("pct", "error", "listed"), [(12, 3, 0), (12, 0.5, 1), (1, 1.5, 1)])

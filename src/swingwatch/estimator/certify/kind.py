@@ -12,14 +12,12 @@ One window shows only how fast a swing decays, so its track keeps an origin:
 | swelling        | it has stopped, and a disturbance rang the mode      | rung     |
 | unknown or rung | it is steady, and nothing speaks for a mode          | driven   |
 
-A steady swing at a multiple of a larger, steady one is that tone's harmonic, and so is driven.
 An unstable swing is natural, even once it has levelled off. A rung one is natural while its
 damping and its phases together rule out a tone. A swelling one may be a limit cycle or a tone that
 is turned up slowly, so it is never given a kind.
 """
 
 from dataclasses import replace
-from math import remainder
 from statistics import fmean, median
 from typing import Literal
 
@@ -52,7 +50,6 @@ from swingwatch.estimator.tuning.certify import (
     FADING_PCT,
     FAINT_MHZ,
     FAR_TRAVEL,
-    HARMONIC_HZ,
     HASTENED,
     LEAST_MARGIN,
     QUADRATURE_PER_ERROR,
@@ -81,7 +78,7 @@ def classify(
     is_rung = _is_rung(track, others, struck) and not is_over_a_tone(track, tones)
     track = structs.replace(track, origin=_origin(track, is_rung and not may_hide_a_tone))
     track = structs.replace(track, rang=track.rang and not _has_risen(track))
-    kind = "forced" if _is_a_harmonic(candidate, others) else _kind(track)
+    kind = _kind(track)
     if kind == "forced":
         track = structs.replace(track, origin="driven")
     # A ringdown that is withheld over a tone must not become the next disturbance's tone.
@@ -107,22 +104,6 @@ def _is_an_onset(candidate: Candidate, others: list[Candidate]) -> bool:
     return candidate.peak.median_pct >= BRIEF_PCT and any(
         other.peak.median_pct < other.error_pct < SHARP_ERROR_PCT
         and _size_mhz(candidate) < DWARFED * _size_mhz(other)
-        for other in others
-    )
-
-
-def _is_a_harmonic(candidate: Candidate, others: list[Candidate]) -> bool:
-    """It neither grows nor decays, at a multiple of a larger swing that does neither."""
-
-    def is_level(each: Candidate) -> bool:
-        return abs(each.peak.median_pct) < each.error_pct <= SHARP_ERROR_PCT
-
-    hz = candidate.peak.hz
-    return is_level(candidate) and any(
-        1.5 * other.peak.hz < hz
-        and abs(remainder(hz, other.peak.hz)) < HARMONIC_HZ
-        and is_level(other)
-        and _size_mhz(other) > _size_mhz(candidate)
         for other in others
     )
 

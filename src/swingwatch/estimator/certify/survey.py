@@ -141,7 +141,7 @@ def _follow(
     useful_pct = min(MAX_ERROR_PCT, 100 * TOLERANCE_HZ / peak.hz)
     has_strayed = distance_pct > own_error_pct and error_pct > useful_pct
     has_died_away = has_strayed or is_a_blur(history, track, candidate)
-    is_side_effect = is_a_sideband(track, candidate, measured, len(estimates.valid), hostile)
+    is_side_effect = is_a_sideband(track, candidate, measured, hostile)
     if has_died_away or is_side_effect or _is_a_stir(track, candidate, measured, estimates):
         candidate = replace(candidate, objection=candidate.objection or "too_uncertain")
     if is_measured := candidate.objection not in UNMEASURED:
@@ -154,7 +154,7 @@ def _follow(
         if falling_s or has_failed:
             candidate = open_below(candidate, "model_fails")
         struck = history.span_s < WINDOW_S or _most_witnesses(estimates.after_onset, peak, hostile)
-        may_hide = _may_hide_a_tone(peak.hz, history, estimates, hostile)
+        may_hide = _may_hide_a_tone(unfallen, history, estimates, hostile)
         track = extended(track, candidate, history, hostile)
         if falling_s and not has_failed:
             unfallen, _ = classify(unfallen, track, history.tones, measured, struck, may_hide)
@@ -169,14 +169,17 @@ def _follow(
 
 
 def _may_hide_a_tone(
-    hz: float, history: SwingHistory, estimates: LocalEstimates, hostile: int
+    candidate: Candidate, history: SwingHistory, estimates: LocalEstimates, hostile: int
 ) -> bool:
     """Whether the areas tell of a tone beneath this ringdown that the history may have missed.
 
     It began while nobody was heard, or it was too faint for any fit.
     """
+    hz = candidate.peak.hz
     if history.gap_s >= FIRST_SPAN_S:
         return estimates.heard_a_tone_near(hz) > hostile
+    if not candidate.objection and candidate.peak.median_pct < POORLY_DAMPED_PCT:
+        return False  # liars and one honest area's hum must not take away an emergency
     known_hz = history.modes_hz + [tone.frequency_hz for tone in history.tones]
     is_known = any(abs(each - hz) < RESOLUTION_HZ for each in known_hz)
     return not is_known and estimates.heard_a_tone_within(RESOLUTION_HZ, hz) > hostile
@@ -246,22 +249,22 @@ def _is_unplaced(candidate: Candidate) -> bool:
 
 
 def _is_a_shoulder(candidate: Candidate, others: list[Candidate]) -> bool:
-    """Whether it is a rough peak beside one that more areas see, and warns of nothing more.
+    """Whether it is a rough peak beside one that more areas see, and warns of nothing.
 
     Half of those are only the stray votes for that mode.
     """
+    if candidate.may_be_poorly_damped or candidate.is_open_below:
+        return False
     peak, error_pct = candidate.peak, candidate.error_pct
-    reach_hz = RESOLUTION_HZ * (1 if candidate.may_be_poorly_damped else 2)
     is_vague = error_pct > TOLERANCE_PCT and peak.median_pct + error_pct > WELL_DAMPED_PCT
     return (
         candidate.objection in ("too_few_witnesses", "too_uncertain", "witnesses_disagree")
         and is_vague
         and any(
-            abs(other.peak.hz - peak.hz) < reach_hz
+            abs(other.peak.hz - peak.hz) < 2 * RESOLUTION_HZ
             and len(other.peak.areas) > len(peak.areas)
             and other.objection not in UNMEASURED
             and (other.is_listed or not other.objection)
-            and other.may_be_poorly_damped >= candidate.may_be_poorly_damped
             for other in others
         )
     )

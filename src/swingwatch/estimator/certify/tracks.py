@@ -25,8 +25,6 @@ from swingwatch.estimator.consensus.memory import Reading, SwingHistory, SwingTr
 from swingwatch.estimator.tuning.certify import (
     FAINT_MHZ,
     MAX_ERROR_PCT,
-    NEIGHBOUR_ERROR_PCT,
-    NEIGHBOUR_SHARE,
     SIDEBAND_ERROR_PCT,
     SIDEBAND_HZ,
     SIDEBAND_LOUDER,
@@ -172,17 +170,13 @@ def least_error_pct(track: SwingTrack, candidate: Candidate) -> float:
 
 
 def is_a_sideband(
-    track: SwingTrack, candidate: Candidate, others: list[Candidate], areas: int, hostile: int
+    track: SwingTrack, candidate: Candidate, others: list[Candidate], hostile: int
 ) -> bool:
     """Whether it has only ever been rough, beside a much louder swing that more areas see.
 
     If that swing is struck again or changes in size, some areas explain it by a further pole.
-    Such a pole comes and goes, whereas most areas read a true neighbour in window after window.
     """
     peak = candidate.peak
-    is_widely_seen = len(peak.areas) > NEIGHBOUR_SHARE * areas
-    if is_widely_seen and len(track.readings) >= 2 and candidate.error_pct < NEIGHBOUR_ERROR_PCT:
-        return False
     is_narrow = peak.median_pct < SIDEBAND_PCT
     return (
         is_narrow

@@ -1,7 +1,6 @@
 """Remembers a tone that swells and fades too quickly for any fit, from the swings that areas see.
 
 It must come back after a trough, with no disturbance and no precise reading. A mode does not.
-A swing that no fit reads at all is also a tone if a quorum of areas calls it sustained.
 """
 
 import numpy as np
@@ -9,12 +8,11 @@ from msgspec import structs
 
 from swingwatch.arrays import STEP_S, Flags, Floats
 from swingwatch.estimator.certify.backing import backed
-from swingwatch.estimator.certify.candidate import quorum
 from swingwatch.estimator.certify.tones import RESOLUTION_HZ
 from swingwatch.estimator.certify.tracks import MAX_TRACKS
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import SwingHistory, Tone
-from swingwatch.estimator.model import BAND_HZ, SUSTAINED, Swings
+from swingwatch.estimator.model import BAND_HZ
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.certify import FADED_SHARE, FAINT_MHZ, MOST_UNREAD_S, UNREAD_S
 
@@ -25,21 +23,13 @@ def with_unread_tones(
     history: SwingHistory, estimates: LocalEstimates, hostile: int
 ) -> SwingHistory:
     """After a window with no disturbance in it."""
-    swings, tones = estimates.swings[estimates.swings["hz"].any(1)], []
-    sizes_mhz = _sizes_mhz(swings, swings["mhz"], hostile)
-    lasting = swings["mhz"] * (swings["kind"] == SUSTAINED)
-    lasts = _sizes_mhz(swings, lasting, quorum(len(estimates.valid), hostile) - 1) > FAINT_MHZ
+    sizes_mhz, tones = _sizes_mhz(estimates, hostile), []
     for track in history.tracks:
-        lasts[_around(track.frequency_hz)] = False  # a fit knows better what it is
         if any(reading.error_pct < TOLERANCE_PCT / 2 for reading in track.readings):
             sizes_mhz[_around(track.frequency_hz)] = 0
     for tone in history.tones:
         near = _around(tone.frequency_hz)
-        heard = (
-            _heard(tone, float(sizes_mhz[near].max(initial=0)), any(lasts[near]))
-            if tone.unread_s
-            else tone
-        )
+        heard = _heard(tone, float(sizes_mhz[near].max(initial=0))) if tone.unread_s else tone
         tones += [heard] * bool(heard.unread_s or not tone.unread_s)
         if tone.unread_s or tone.is_sure:
             sizes_mhz[near] = 0
@@ -48,26 +38,27 @@ def with_unread_tones(
             np.median(PLACES_HZ[(sizes_mhz == mhz) & _around(PLACES_HZ[sizes_mhz.argmax()])])
         )
         sizes_mhz[_around(hz)] = 0
-        tones.append(_heard(Tone(hz, 0.0, is_sure=False), mhz, any(lasts[_around(hz)])))
+        tones.append(Tone(hz, 0.0, is_sure=False, most_mhz=mhz, unread_s=STEP_S))
     return structs.replace(history, tones=tones[:MAX_TRACKS])
 
 
-def _sizes_mhz(swings: Swings, sizes_mhz: Floats, more_than: int) -> Floats:
-    """At each place, what `more_than` areas see."""
+def _sizes_mhz(estimates: LocalEstimates, hostile: int) -> Floats:
+    """At each place, what more than `hostile` areas see."""
+    swings = estimates.swings[estimates.swings["hz"].any(1)]
     is_there = abs(swings["hz"][..., None] - PLACES_HZ) < RESOLUTION_HZ / 2
-    return np.nan_to_num(backed((is_there * sizes_mhz[..., None]).max(1), more_than))
+    return np.nan_to_num(backed((is_there * swings["mhz"][..., None]).max(1), hostile))
 
 
 def _around(hz: float) -> Flags:
     return np.asarray(abs(PLACES_HZ - hz) < RESOLUTION_HZ)
 
 
-def _heard(tone: Tone, mhz: float, lasts: bool) -> Tone:
+def _heard(tone: Tone, mhz: float) -> Tone:
     """It has no size, and so no effect, until it is sure."""
     if mhz <= FAINT_MHZ:
         wanders = tone.wanders or mhz < FADED_SHARE * tone.most_mhz
         return structs.replace(tone, wanders=wanders, unread_s=tone.unread_s - 1)
     unread_s, most_mhz = min(tone.unread_s + STEP_S, MOST_UNREAD_S), max(tone.most_mhz, mhz)
-    is_sure = tone.is_sure or lasts or (tone.wanders and unread_s >= UNREAD_S)
+    is_sure = tone.is_sure or (tone.wanders and unread_s >= UNREAD_S)
     wanders = tone.wanders or mhz < FADED_SHARE * most_mhz
     return Tone(tone.frequency_hz, most_mhz * is_sure, is_sure, 0, wanders, most_mhz, unread_s)

@@ -44,13 +44,11 @@ FADED_SHARE = 0.4  # of a tone's amplitude: a swing that surely ends below it ha
 DWARFED = 3.0  # times a tone's greatest size: a larger ringdown is neither that tone nor its onset
 FADING_PCT = 2.0  # a tone that fades over 20 s or more first reads under this
 HASTENED = 1.3  # times its first rate: a slow decay that has quickened so much may be a fading tone
-HARMONIC_HZ = 0.003  # from a multiple of a tone's frequency; a mode seldom lies so near by chance
 UNREAD_S, MOST_UNREAD_S = 12, 30  # of a swing that no fit reads: to be a tone, and the most counted
 BRIEF_PCT = 20.0  # a swing that is damped more is over in a cycle or two, as a tone's onset is
 # A sideband: journal/bug-co14-second-disturbance-gives-wrong-modes.md.
 SIDEBAND_ERROR_PCT, SIDEBAND_PCT = 0.8, 10.0  # its least error, and its most damping
 SIDEBAND_HZ, SIDEBAND_LOUDER = 0.125, 1.5  # how near its swing is, and how much louder
-NEIGHBOUR_SHARE, NEIGHBOUR_ERROR_PCT = 2 / 3, 2.0  # of the areas, and the most error: it is a mode
 
 # Pulls, in points times a curvature from 0 to 1. Set on `bench attacks`: journal/reputation.md.
 FULL_SAY_PULL = 0.6  # an area has no say at twice this

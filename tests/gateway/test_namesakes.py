@@ -1,5 +1,6 @@
 """Waveforms keep stations of one name apart."""
 
+import pytest
 from support import pmu
 
 from swingwatch.phasor.codec.configuration import Configuration, Station
@@ -49,3 +50,40 @@ async def test_a_station_keeps_its_trace_when_a_namesake_joins_and_its_rate_chan
         read["stations"][0]["frequency_hz"][30 * 32]
         and read["stations"][0]["frequency_hz"][30 * 50]
     )
+
+
+@pytest.mark.parametrize(
+    ("layouts", "expected"),
+    [
+        ({0: "1A 2B", 32: "1N 2B"}, {"N": 1, "B": 2}),
+        ({0: "1A 2B", 30: "1N 2B"}, {"N": 1, "B": 2}),
+        ({0: "1A 2B", 10: "1N 2B"}, {"N": 1, "B": 2}),
+        ({0: "1A 2B", 35: "1N 2B", 70: "1A 2B"}, {"A": 1, "B": 2}),
+        ({0: "1A 2B", 35: "1N 2B", 70: "1M 2C"}, {"M": 1, "C": 2}),
+        ({0: "1A 2B", 40: "1B 2A"}, None),
+        ({0: "1A 1B", 40: "1N 1B"}, None),
+    ],
+)
+async def test_cl40_a_renamed_station_keeps_its_trace_in_a_long_span(rig, layouts, expected):
+    """Each word is an IDCODE and a name. With None, only the names can tell stations apart."""
+    start_s = pmu.ORIGIN_S
+
+    def runs_of(area, from_s, to_s):
+        for (first_s, words), last_s in zip(layouts.items(), [*layouts, 99][1:], strict=True):
+            config = Configuration(1, tuple(Station(x, int(n)) for n, x in words.split()), 30)
+            span = max(from_s - start_s, first_s), min(to_s - start_s, last_s)
+            if span[0] < span[1]:
+                hz = [[60.01], [60.02]]
+                yield pmu.run_of(config, pmu.frames(config, *span, frequency_hz=hz))
+
+    rig.stores.runs_of = runs_of
+    await rig.start(0)
+    read = (await rig.get(f"/v1/areas/0/waveforms?from={start_s}&to={start_s + 90}")).json
+    found = {
+        each["name"]: {hz and round(100 * (hz - 60)) for hz in each["frequency_hz"]}
+        for each in read["stations"]
+    }
+    if expected:
+        assert list(found.items()) == [(name, {number}) for name, number in expected.items()]
+    else:
+        assert len(found) == len({word for words in layouts.values() for word in words.split()})

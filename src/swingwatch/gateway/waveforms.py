@@ -18,6 +18,7 @@ from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.track import SensorKey, renames
 
 LONGEST_SPAN_S = 600
 PIECE_S, EDGE_S = 30, 1  # decoded at once, and more on each side for the filters
@@ -52,6 +53,16 @@ class Traces:
                 trace = self.kept.setdefault(name, np.full(self.samples, np.nan))
                 trace[span] = np.fmax(trace[span], row)
 
+    def rename(self, key: Hashable, new_key: Hashable, name: str) -> None:
+        """The trace keeps its place."""
+        if (old := self._names.pop(key, None)) is None:
+            return
+        while not name or (name in self.places and name != old):
+            name += f" #{self.places[old] + 1}"
+        self._names[new_key] = name
+        self.places = {name if each == old else each: at for each, at in self.places.items()}
+        self.kept = {name if each == old else each: row for each, row in self.kept.items()}
+
 
 @dataclass
 class Waveforms:
@@ -63,6 +74,7 @@ class Waveforms:
     stations_hz: Traces
     lines_mw: Traces
     is_whole: bool = True  # false if acknowledged samples could not be had
+    layouts: dict[str, list[list[SensorKey]]] = field(default_factory=dict)  # by stream and piece
 
 
 class WaveformReader:
@@ -147,8 +159,13 @@ def _decode_into(read: Waveforms, runs: list[RawRun], from_s: int, to_s: int) ->
     known = np.isfinite(samples_hz[inner]).any(axis=0)
     read.frequency_hz[span][known] = np.nanmedian(samples_hz[inner][:, known], axis=0)
     # A station whose rate changes keeps its trace.
-    keys = [(stream, idcode, name, repeat) for stream, ((idcode, name, _, _), repeat) in sensors]
-    read.stations_hz.put(keys, [name for _, _, name, _ in keys], samples_hz[inner], span)
+    keys = [(stream, ((idcode, name, 0, 0), n)) for stream, ((idcode, name, _, _), n) in sensors]
+    for stream in dict(keys):
+        layouts = read.layouts.setdefault(stream, [])
+        layouts.append(list(dict.fromkeys(key for own, key in keys if own == stream)))
+        for old, new in renames(layouts).items():
+            read.stations_hz.rename((stream, old), (stream, new), new[0][1])
+    read.stations_hz.put(keys, [key[0][1] for _, key in keys], samples_hz[inner], span)
     if metered := buffer.keyed_terminals(*padded):
         lines, terminals = metered
         read.lines_mw.put(lines, terminals.names, terminals.mw[inner], span)

@@ -98,7 +98,8 @@ class SampleBuffer:
         parts = []
         for stream, own in groupby(self._tracks_in(start_s, end_s), lambda each: each[0]):
             tracks = [track for _, track in own]
-            renamed = renames(tracks) if len(tracks) > 1 else {}
+            layouts = [track.keys for track in sorted(tracks, key=lambda track: track.newest_s)]
+            renamed = renames(layouts) if len(tracks) > 1 else {}
             for track in tracks:
                 keys = [renamed.get(key, key) for key in track.keys] if renamed else track.keys
                 parts.append((stream, keys, track.samples(start_s, end_s)))

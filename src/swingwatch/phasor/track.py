@@ -202,18 +202,19 @@ def _sensor_keys(layout: Layout) -> list[SensorKey]:
     return _numbered((one.idcode, one.name, one.nominal_hz, rate) for one in stations)
 
 
-def renames(tracks: list[Track]) -> dict[SensorKey, SensorKey]:
-    """The newest key of each station that has only got another name, among one stream's tracks.
+def renames(layouts: list[list[SensorKey]]) -> dict[SensorKey, SensorKey]:
+    """The newest key of each station that has only got another name, among one stream's layouts,
+    which come oldest first.
 
     Where stations share an IDCODE, or a name goes with two, only the names can tell them apart.
     """
-    keys = [key for track in sorted(tracks, key=lambda t: t.newest_s) for key in track.keys]
+    keys = [key for layout in layouts for key in layout]
     names = {idcode: name for (idcode, name, _, _), _ in keys}
     pairs = {(idcode, name) for (idcode, name, _, _), _ in keys}
     uses = Counter(name for _, name in pairs)
     unsure = {idcode for idcode, name in pairs if uses[name] > 1}
-    for track in tracks:
-        idcodes = Counter(station.idcode for station in track.layout.configuration.stations)
+    for layout in layouts:
+        idcodes = Counter(idcode for (idcode, _, _, _), _ in layout)
         unsure.update(idcode for idcode, count in idcodes.items() if count > 1)
     return {
         ((idcode, name, hz, rate), repeat): ((idcode, names[idcode], hz, rate), repeat)

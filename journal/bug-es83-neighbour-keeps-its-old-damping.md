@@ -10,4 +10,4 @@
 
 **Test.** `test_a_rough_peak_beside_a_louder_mode_is_withheld_however_many_read_it` in `tests/estimator/test_kind.py`. It replaces the test that asked for the exemption.
 
-**Cost.** The exemption had given back 1.3 points of the core grids' answers in a replay. See [the table](estimates-after-the-third-fixes.md).
+**Cost.** With the fixes of ES80 to ES82, [44 core grids](estimates-after-the-third-fixes.md) answer 92.1% under attack, for 92.5%.

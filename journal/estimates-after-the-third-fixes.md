@@ -29,7 +29,9 @@ The core grids are `bench accuracy core --areas 40 --grids 44 --seed 8300000`, w
 The traps are `control_ringdowns` and `control_faint` on seed 9471. On `damping_step`, 261 modes were published for 270, none was wrong, and none of the 73 dangerous windows was `quiet`.
 `bench falls --seed 8310000 --grids 160` gave 109, 13 and 3 stale windows under 4 s, from 4 to 7 s and later, for 110, 13 and 3.
 
-**Only a little is won back.** The core grids still answer 4.2 points less than 0.5.0, and 2.3 of those are withheld for a possible fall.
+**Nothing is won back.** The core grids were run again after the fixes of ES80 to ES83. They answer 92.1% under attack and 91.8% without, as they did before the third fixes.
+Of 5,797 modes 1 is wrong, 99.1% of the ranges hold the truth, 11.9% of the windows doubt a well damped mode, and P4 is not breached. The traps, the field cases and the falls were not run again.
+That is 4.6 points less than 0.5.0. In the first run, 2.3 points were withheld for a possible fall.
 
 **The traps' controls lose far more, and did so before these fixes.** Their ringdowns sink into the load noise sooner. In a replay of two such recordings, 76 of 155 answerable modes were right to a point.
 Without the weak signs of a fall it was 103, and without the clear ones too, 109. That is the price of [ES44](bug-es44-old-damping-behind-a-wide-interval.md), which had been measured only on the simulator's grids.

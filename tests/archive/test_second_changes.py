@@ -280,6 +280,51 @@ async def test_cl39_a_new_decoder_s_held_frames_when_none_waited(
     assert (3 in stored, stored[4]) == (is_stored, new)
 
 
+@pytest.mark.parametrize(
+    ("first", "status", "second", "is_stored"),
+    [
+        (counted(1), BIT, counted(2, RESCALED), False),
+        (RESCALED, BIT, OLD, False),
+        (RESCALED, BIT, RESCALED, True),
+        (OLD, BIT, counted(1, RESCALED), True),
+        (counted(1), 0, counted(2, RESCALED), True),
+        (replace(OLD, stations=(ASH, replace(BEECH, change_count=1))), BIT, RESCALED, True),
+    ],
+    ids=[
+        "counted",
+        "undone",
+        "one, at the rise",
+        "one, at the fall",
+        "an earlier one",
+        "another's",
+    ],
+)
+async def test_cl41_a_second_change_before_the_bit_falls(
+    rig, site, first, status, second, is_stored
+):
+    second = replace(second, stations=(second.stations[0], first.stations[1]))
+    steps = (OLD, 0), (first, status), (first, status), (first, BIT)
+    for at_s, (config, bit) in enumerate(steps, 1):
+        sent = pmu.frames(config, at_s, at_s + 1, rig.origin_s, status=bit)
+        site.send(sent + encode_configuration(config))
+        if at_s == 3:  # or the area would read the change and the rise at one go
+            site.now_s = 4
+            await eventually(site.collect)
+    await site.frames(first, 5, 6)
+    site.send(pmu.frames(second, 6, 7, rig.origin_s) + encode_configuration(second))
+    await site.frames(second, 7, 8, 0)
+    stored = await site.stored()
+    assert (stored[4], 5 in stored, stored[6]) == (first, is_stored, second)
+
+
+@pytest.mark.xfail(strict=True, reason="CL41: the area did not see the first change under this bit")
+async def test_cl41_an_area_that_started_after_the_first_change(rig, site):
+    await site.frames(RESCALED, 1, 2)
+    site.send(pmu.frames(RESCALED, 2, 3, rig.origin_s) + encode_configuration(RESCALED))
+    await site.frames(RESCALED, 3, 4, 0)
+    assert (await site.stored()).get(1) != OLD
+
+
 async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, monkeypatch):
     monkeypatch.setattr(streams, "ASK_AGAIN_S", 0.05)
     device = pmu.Device(OLD)

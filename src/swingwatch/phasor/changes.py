@@ -56,6 +56,15 @@ def changed_unseen(old: bytes, new: bytes, aspect: Callable[[Station], object] =
     return np.array([aspect(a) != aspect(b) for a, b in zip(before, after, strict=True)])
 
 
+def differ(old: bytes, new: bytes) -> Flags:
+    """Which stations of `new` may differ in any way, even if only in their counts."""
+    before, after = layout_of(old), layout_of(new)
+    stations = len(after.configuration.stations)
+    if before.frame_bytes != after.frame_bytes or len(before.configuration.stations) != stations:
+        return np.ones(stations, bool)
+    return changed_unseen(old, new, lambda station: station)
+
+
 def changed_twice(old: bytes, new: bytes) -> Flags:
     """Which stations of `old` have had a configuration between the two, by their counts."""
     before, after = (layout_of(each).configuration.stations for each in (old, new))

@@ -14,6 +14,7 @@ from swingwatch.arrays import Flags
 from swingwatch.phasor.changes import (
     changed_twice,
     changed_unseen,
+    differ,
     edges,
     may_have_differed,
     unscaled,
@@ -44,6 +45,7 @@ class Unconfirmed:
         self._is_asked, self._configuration = is_asked, b""  # of the last run
         self.waiting: list[RawRun] = []  # all of one configuration
         self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame
+        self._has_changed: Flags = np.zeros(0, bool)  # each station, since its bit rose
         self._is_in_vain = False  # the device gives no configuration while it sends data
         # The stations whose change is in doubt, with the arrival of the first run after it.
         self._unseen: tuple[float, Flags, Flags] | None = None
@@ -54,16 +56,19 @@ class Unconfirmed:
             return [run], []
         layout, before = layout_of(run.configuration), self._bits
         if len(before) != len(layout.configuration.stations):
-            self._bits = np.zeros(len(layout.configuration.stations), bool)
+            self._bits = self._has_changed = np.zeros(len(layout.configuration.stations), bool)
         self._bits = edges(layout, run.frames, self._bits)[1]
         sure, doubts = list[RawRun](), list[Doubt]()
-        if not self._is_asked and self._configuration not in (b"", run.configuration):
+        is_new = self._configuration not in (b"", run.configuration)
+        if is_new and not self._is_asked:
             self._note_hidden_change(run, before)
-        self._configuration = run.configuration
         if self.waiting and self.waiting[0].configuration != run.configuration:
             doubts = self._doubts(run, before)
             sure = [] if doubts else self.waiting
             self.waiting = []
+        if is_new:
+            self._has_changed = self._has_changed | differ(self._configuration, run.configuration)
+        self._configuration, self._has_changed = run.configuration, self._has_changed & self._bits
         self.waiting.append(run)
         # A bit that has fallen was an edge, after which the decoder waited for a configuration.
         if self._is_in_vain or not np.count_nonzero(self._bits):
@@ -112,7 +117,9 @@ class Unconfirmed:
         if len(bits) == len(self._bits):
             still_up = bits & edges(layout, run.frames[: layout.frame_bytes], bits)[1]
             # Some devices raise the bit for the minute before a change, and drop it at the change.
-            bits = still_up if run.times_s[0] - self.waiting[0].times_s[0] < BIT_S else bits
+            # One that has changed under this bit already may just have come to its minute's end.
+            if run.times_s[0] - self.waiting[0].times_s[0] < BIT_S:
+                bits = still_up | (bits & self._has_changed)
         if not (changed & bits).any():
             return []
         frequency = changed_unseen(old, new, unscaled)

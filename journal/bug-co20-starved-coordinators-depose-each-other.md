@@ -7,7 +7,7 @@
 **Cause.** A starved leader is silent for over 0.35 s now and then, and its appends are slow. Nearly all of the logged claims came more than 3 s after the window's end, when only a refusal was left to write.
 Each fenced the leader's append, and the new leader, as starved as the old, had to prepare the record again. That took the time of the next window, which was then late too.
 
-**Fix.** If the lead has changed twice within a minute, a takeover that would come over 2.7 s after the window's end waits 2 s longer. A takeover that can still save an estimate is as quick as before, and so is
+**Fix.** If the lead has changed twice within a minute, a takeover that would come over 2.7 s after the window's end waits 2 s longer, unless the leader has lost the ledger (CO31). A takeover that can still save an estimate is as quick as before, and so is
 one from a leader that closed its link. A silent leader gets only 1 s while a refusal can still meet the deadline.
 
 **Measured.** Two clusters of `up --areas 12` ran at the same time on one core, beside 12 to 16 busy loops, so that both had the same shortage. Compare only within a row, as other load on the machine varied.

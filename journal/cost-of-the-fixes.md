@@ -31,3 +31,19 @@ The same command with `--seed 7412` compared 0.5.0 with a6a5a7f, three times eac
 
 The areas now take about 1.6 times as much as in 0.5.0. The looks at the stamps (TM3) and the checks of each sensor's pace are the likely causes of the rise since the first table.
 The slow runs were those that waited for the host, which is a likely cause and not a proven one. The advice is now one core for every 50 areas, which keeps the earlier margin over the mean. It was not tried at that limit.
+
+## After the hard bugs
+
+The same command with `--seed 7413` compared 0.5.0 with 9c6133d, three times each in turn. The host was busier than before.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Cores, without the sensors | 6.39, 5.85, 6.33 | 8.47, 10.15, 10.68 |
+| Of those, the areas | 5.39, 4.99, 5.46 | 7.62, 9.15, 9.65 |
+| p99 delay, s | 0.638, 0.357, 0.352 | 0.590, 0.401, 0.464 |
+| Seconds that the machine waited for its host's processors | 466, 195, 26 | 335, 81, 37 |
+| Answered, of the answerable modes | 154 of 154 | 148 of 154 |
+| Misleading modes | 0 | 0 |
+| MiB of the gateways; of one area | 62; 17.3 | 74; 18.8 |
+
+By the medians, the areas take 1.7 times as much as in 0.5.0. On this host, 400 areas took more than the 8 cores that the advice of one for every 50 gives them, so that advice needs a quiet machine.

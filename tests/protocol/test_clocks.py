@@ -16,6 +16,7 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING
 from swingwatch.phasor.clock import RUNNING_S
 from swingwatch.protocol.area import Fitted
+from swingwatch.protocol.clock import AreaClock
 from swingwatch.protocol.messages import ClusterTime
 
 HOUR_S, DAY_S = 3600, 24 * 3600
@@ -411,3 +412,13 @@ def test_a_coordinator_with_no_confirmed_time_passes_warnings_on():
     site.set_stamps(0)
     assert any(record.notices for record in site.records_of_the_next(8))
     assert not any(status.unrecorded for status in site.statuses())
+
+
+@pytest.mark.parametrize("pause_s", [60, 300])
+def test_pc35_times_that_waited_through_a_pause_leave_an_areas_clock_right(pause_s):
+    clock, woke_s = AreaClock(), pause_s + 29
+    for told_s in [-30, 0] * 3:
+        clock.told(1000 + told_s, told_s, 1000 + told_s)
+    for told_s in [*range(30, woke_s, 30)] * 3:
+        clock.told(1000 + told_s, woke_s, 1000 + woke_s)
+    assert clock.now(woke_s, 1000 + woke_s) == 1000 + woke_s

@@ -151,3 +151,14 @@ def test_a_takeover_that_can_save_its_window_is_not_put_off(backed_off, fault):
     fault(backed_off, backed_off.leader(), 10)
     backed_off.network.run_until(end + 1)
     assert versions(backed_off, end)[0].modes
+
+
+@pytest.mark.parametrize("rest_s", [6, BACK_OFF_S + 6], ids=["backed_off", "control"])
+def test_co31_a_takeover_at_the_last_call_saves_its_estimate(backed_off, rest_s):
+    wait(backed_off, rest_s)
+    end = slow_window(backed_off, range(4), 3.1)
+    backed_off.network.run_until(end - 0.1)
+    faults.cut_from_ledger(backed_off, backed_off.leader(), 10)
+    backed_off.network.run_until(end + 8)
+    record = versions(backed_off, end)[0]
+    assert record.reason != "missed_deadline" and record.decided_at < end + 4

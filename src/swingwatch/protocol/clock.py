@@ -17,6 +17,7 @@ log = logging.getLogger(__name__)
 
 AGREEMENT_S = 1.0
 PEER_VOTE_LASTS_S = 5.0
+TOLD_AT_ONCE = 3  # an area is told the time by each coordinator
 MAX_LINK_DELAY_S = 0.3
 STEP_LASTS_S = 5.0  # or it may be a glitch, or messages that waited in a queue
 SAMPLES_WAIT_S = 10.0  # at a start, after which the streams are taken to be down
@@ -239,15 +240,20 @@ class AreaClock:
     """The machine's own clock, held to what the coordinators say."""
 
     def __init__(self) -> None:
-        self._told = Ratchet(memory=6)
+        self._told = Ratchet(memory=2 * TOLD_AT_ONCE)
+        self._told_at_s = deque([-inf] * TOLD_AT_ONCE, maxlen=TOLD_AT_ONCE)
 
     def told(self, time_s: float, steady_s: float, wall_s: float) -> None:
         """A time that the machine's clock bears out has not waited in a queue."""
         is_borne_out = 0 <= wall_s - time_s <= MAX_LINK_DELAY_S
         if is_borne_out and self.now(steady_s, wall_s) > wall_s + AGREEMENT_S:
             self._told.reset(time_s - steady_s)
-        else:
+            return
+        # After a pause, old ones come in a burst, and must not push out all that was known.
+        is_in_a_burst = steady_s - self._told_at_s[0] < AGREEMENT_S
+        if not (is_in_a_burst and time_s < self.now(steady_s, wall_s) - AGREEMENT_S):
             self._told.add(time_s - steady_s)
+            self._told_at_s.append(steady_s)
 
     def now(self, steady_s: float, wall_s: float) -> float:
         if self._told.offset_s is None:

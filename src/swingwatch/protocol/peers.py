@@ -89,8 +89,9 @@ class Peers:
         return {peer: reach for peer, (reach, at_s) in heard if now_s - at_s < SILENCE_S}
 
     def spares_a_late_leader(self, now_s: float) -> bool:
-        """The lead has lately changed twice, and the leader has not closed its link."""
-        return now_s - self._takeovers_s[0] < BACK_OFF_S and self.leader in self._reach_by_peer
+        """The lead has lately changed twice, and the leader is linked and reaches the ledger."""
+        reach, _ = self._reach_by_peer.get(self.leader, (0, 0.0))
+        return now_s - self._takeovers_s[0] < BACK_OFF_S and reach > 0
 
     def _led_by(self, leader: str, epoch: int, now_s: float) -> None:
         if epoch > self.epoch:

@@ -10,6 +10,7 @@ from support.gateway import until
 
 from swingwatch.config import NodeContext
 from swingwatch.gateway.alarms import silence
+from swingwatch.gateway.alarms.alarm import alarm_event
 from swingwatch.nodes import coordinator
 from swingwatch.protocol import alarm_copies
 from swingwatch.protocol.alarm_copies import KeptCopies
@@ -84,6 +85,21 @@ async def test_pc9_another_logs_it_if_the_gateway_stays_away(
     await until(lambda: posted["alarm"]["id"] in rig.gateways[1].alarms.log.book.alarms)
     await until(lambda: not copies.listed(0))
     assert logged(rig, posted) == [posted]
+
+
+@pytest.mark.parametrize("age_s", [60, 2 * alarm_copies.KEPT_S])
+async def test_al36_a_copy_from_long_ago_raises_nothing(rig, copies, age_s):
+    rig.publish()
+    at = round(rig.now_s - age_s)
+    event = alarm_event("raised", at, silence.no_records("old", "gateway-0", at, ""))
+    copies.take(AlarmCopies([msgspec.json.encode(event)], []), 0)
+    await rig.start(0)
+    gateway = rig.gateways[0]
+    await until(gateway.coordinators.statuses)
+    is_logged = (
+        gateway.alarms.silence._next_copy(gateway.alarms.log.book) or gateway.alarms.log.history
+    )
+    assert bool(is_logged) == (age_s == 60)
 
 
 def test_copies_are_bounded_in_number_and_age():

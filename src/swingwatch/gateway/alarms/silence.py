@@ -26,6 +26,7 @@ from swingwatch.gateway.alarms.rules import is_danger
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
 from swingwatch.ledger.client import Unavailable
+from swingwatch.protocol.alarm_copies import KEPT_S
 from swingwatch.protocol.status import AlarmCopies
 from swingwatch.record import gravest_first
 
@@ -193,9 +194,13 @@ class SilenceAlarm:
         copies = {copy: None for status in statuses for copy in status.alarm_copies or ()}
         for event in sorted(filter(None, map(_decode, copies)), key=lambda event: event.at):
             is_ours = event.alarm.id not in waiting if self._is_own(event.alarm) else is_due
-            if is_ours and not self._is_spent(event):
+            if is_ours and not self._is_spent(event) and not self._is_old(event):
                 return self._amended(event)
         return None
+
+    def _is_old(self, copy: AlarmEvent) -> bool:
+        """As from a coordinator that was long away. The log may have had it, and dropped it."""
+        return self._feed.clock.now_s() - copy.at > KEPT_S
 
     def _is_own(self, alarm: Alarm) -> bool:
         return alarm.gateway == self._gateway

@@ -6,7 +6,7 @@
 
 **Cause.** By the logs and the code, a new leader first reads and looks at the last minute's records. That counts as no progress, so it was deposed after 1 s, and the next began afresh.
 
-**Fix.** The back-off of CO20, which was made meanwhile, gives such a leader 2 s more. In one rerun at 300 areas, each outage had one leader, and records were current after 2.9 s. The case at 400 areas was not run again.
+**Fix.** The back-off of CO20, which was made meanwhile, gives such a leader 2 s more. In one rerun at 300 areas, each outage had one leader, and records were current after 2.9 s. In one at 400 areas, on ten cores, that was 2.3 and 3.4 s. The plan `full` was not run again.
 
 **Test.** CO20's, in `tests/protocol/test_overload.py`. It has none of its own.
 

@@ -3,7 +3,7 @@ from swingwatch.cluster.local import lay_out
 
 
 def test_a_machine_with_too_few_cores_is_told_so(monkeypatch, tmp_path):
-    monkeypatch.setattr(cores.os, "sched_getaffinity", lambda pid: set(range(9)))
+    monkeypatch.setattr(cores.os, "sched_getaffinity", lambda pid: set(range(11)))
     monkeypatch.setattr(cores, "CPU_QUOTA", quota := tmp_path / "cpu.max")
     few, many = (lay_out(areas, "127.0.0", 0).nodes for areas in (40, 400))
     quota.write_text("max 100000\n")

@@ -9,7 +9,7 @@ from pathlib import Path
 from swingwatch.config import Node
 
 # In a ringdown, on the processors of docs/performance.md.
-AREAS_A_CORE = 50
+AREAS_A_CORE = 40
 SERVICES_A_CORE = 16
 CPU_QUOTA = Path("/sys/fs/cgroup/cpu.max")  # of the container, if this is one
 

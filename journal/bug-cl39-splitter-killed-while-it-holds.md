@@ -7,7 +7,7 @@
 **Cause.** The area compared two configurations only if frames of the older one waited for confirmation. Here the splitter had held them all, and the new splitter knew no earlier configuration.
 
 **Fix.** The area remembers each `udp-listen` stream's last configuration, and makes the decoder's own check. The held frames are quarantined if a changed station's bit is up, and it was up before or its count has risen by two.
-In the tester's live case, no frame now has a wrong scale. An area that has itself just started still knows no earlier configuration, as CL53 says.
+In the tester's live case, no frame now has a wrong scale.
 
 **Test.** `test_cl39_*` in `tests/archive/test_second_changes.py`.
 

@@ -8,9 +8,12 @@
 
 **Fix.** The area notes which stations' configurations have changed since their bits rose, even if only in the count. For those, a fall dates nothing, and the unconfirmed frames are quarantined. In the tester's live cases, no frame now has a wrong scale.
 
-**Still open.** An area that started after the first change, or got no configuration between the two, cannot note it. It takes the fall for the time of the change.
-After such a start, the bytes are those of a device that announces one change in advance, whose frames must be stored. Keeping the last configuration on the area's disk would tell them apart after most restarts, and was not built.
+An area that started after the first change cannot note it. So every station counts as changed until the area has seen its bit down, which needs nothing from its disk. In a live trial, 11 s were stored with the wrong scale before, and none now.
+A count that has risen by two also keeps the fall from dating anything, which covers two changes with no configuration between them.
 
-**Test.** `test_cl41_*` in `tests/archive/test_second_changes.py`. The one marked `xfail` shows what is left.
+**Still open, and no fix is possible.** If the area sees the bit rise, and every configuration is the same until it falls, even in its count, a change is dated to the fall. A device that changed some seconds earlier sends the same bytes
+as one that announced its change in advance, as the standard describes, while its voltage truly stepped. Quarantining both would cost every announced change up to a minute of its whole stream.
 
-**Cost.** A device that announces a change in advance, and alters its count or anything else under that bit before the change, has the frames since its last confirmation quarantined.
+**Test.** `test_cl41_*` in `tests/archive/test_second_changes.py`. The one in `tests/known/test_streams.py` shows what is left.
+
+**Cost.** A device that announces a change in advance, and alters its count or anything else under that bit before the change, has the frames since its last confirmation quarantined. So has one whose announcement began before the area started.

@@ -8,8 +8,7 @@
 
 **Fix.** If the area finds that a station has changed and its bit is still up, it also quarantines the held frames that came with the new configuration. In the same trial, no frame is now wrong.
 
-**Still open, as part of CL6.** An area that has just started knows no earlier configuration either. It reads the frames that it held with its first configuration, although a station whose bit was up may have changed among them.
-The bytes are the same as with no change. Quarantining them would cost a device with a stuck bit up to a minute at each start. Keeping the last configuration on the area's disk would tell them apart after most restarts, and was not built.
+An area that has just started knows no earlier configuration either. It quarantines the frames that it held if a bit is up in them, as CL6 describes.
 
 **Test.** `test_cl53_a_change_among_the_frames_that_a_new_decoder_held` in `tests/archive/test_second_changes.py`.
 

@@ -18,7 +18,7 @@ from swingwatch.phasor.codec.configuration import POLAR, Phasor, encode_configur
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE as BIT
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import Command
-from swingwatch.phasor.unconfirmed import UNASKED_S
+from swingwatch.phasor.unconfirmed import LONGEST_WAIT_S, Unconfirmed
 
 OLD = pmu.configuration(2, format=POLAR, phasors=(Phasor(), Phasor("I", True, 0.1)))
 ASH, BEECH = OLD.stations
@@ -26,6 +26,12 @@ RESCALED = replace(
     OLD, stations=(replace(ASH, phasors=(Phasor(scale=20.0), ASH.phasors[1])), BEECH)
 )
 SWAPPED = replace(OLD, stations=(BEECH, ASH))
+RISING = BIT * (np.arange(30) > 0)  # for a second's frames
+
+
+def counted(count, config=OLD):
+    first, *rest = config.stations
+    return replace(config, stations=(replace(first, change_count=count), *rest))
 
 
 class Site:
@@ -78,16 +84,22 @@ async def running(rig, send, **stream):
 
 
 @pytest.fixture
-async def site(rig):
-    """A `udp-listen` device whose bits are up. Its first second is confirmed."""
+async def unheard(rig):
+    """A `udp-listen` device that has sent nothing yet."""
     port = pmu.free_port()
     sending = {"port": port, "transport": "udp-listen"}
     async with running(rig, lambda sent: pmu.send_datagram(port, sent), **sending) as site:
         await eventually(lambda: site.area.reader._links[0]._port)
-        site.send(encode_configuration(OLD))
-        site.send(pmu.frames(OLD, 0, 1, rig.origin_s, status=BIT))
-        site.send(encode_configuration(OLD))
         yield site
+
+
+@pytest.fixture
+async def site(rig, unheard):
+    """Its bits have risen in its first second, which is confirmed."""
+    unheard.send(encode_configuration(OLD))
+    unheard.send(pmu.frames(OLD, 0, 1, rig.origin_s, status=RISING))
+    unheard.send(encode_configuration(OLD))
+    return unheard
 
 
 @pytest.mark.parametrize(
@@ -135,23 +147,89 @@ async def test_a_change_whose_time_is_known_costs_no_frame(rig, site, new, befor
     await eventually(lambda: _shows(rig, [(0, 5)]))
 
 
-@pytest.mark.parametrize("end", ["no configuration comes", "stopped"])
-async def test_frames_that_cannot_be_confirmed_are_stored_all_the_same(rig, site, end):
+async def test_frames_that_never_get_a_configuration_are_stored_all_the_same(site):
     await site.frames(OLD, 1, 2)
-    if end == "stopped":
-        await site.stored()
-        await rig.stop("area-0")
-        await eventually(lambda: _shows(rig, [(0, 2)]))
-    else:
-        site.now_s = 3 + UNASKED_S
-        assert await site.stored() == {0: OLD, 1: OLD}
+    site.now_s = 3 + LONGEST_WAIT_S
+    assert await site.stored() == {0: OLD, 1: OLD}
 
 
-async def test_frames_that_wait_are_kept_for_the_next_process(site):
-    await site.frames(OLD, 1, 2)
+def test_cl6_a_device_that_answers_only_when_its_bit_falls_is_waited_for():
+    unconfirmed, stored, doubted = Unconfirmed(), [], []
+    for at_s in range(92):  # it changes at 30 s, which keeps its bit up until 91 s
+        config = RESCALED if at_s == 91 else OLD
+        run = pmu.run_of(config, pmu.frames(config, at_s, at_s + 1, status=BIT * (0 < at_s < 91)))
+        sure, doubts = unconfirmed.add(run)
+        stored += sure + unconfirmed.take_overdue(run.arrival_s)
+        doubted += doubts
+    assert (len(stored), len(doubted)) == (2, 90)
+
+
+@pytest.mark.parametrize("end", ["stopped", "killed"])
+async def test_cl6_frames_that_wait_when_their_area_ends_are_quarantined(rig, site, end):
+    await site.frames(RESCALED, 1, 2)
     await site.stored()
-    until_s = site.rig.origin_s + 1.9
-    await eventually(lambda: any(run.times_s[-1] > until_s for run in site.area.unshipped.read()))
+    until_s, kept = rig.origin_s + 1.9, site.area.unshipped
+    await eventually(lambda: any(run.times_s[-1] > until_s for run in kept.read()))
+    if end == "killed":
+        site.area.shipper._hand_over = lambda: asyncio.sleep(0)
+    await rig.stop("area-0")
+    if end == "killed":
+        rig.shipper().recover(await eventually(kept.read))
+        await rig.deliver()
+    await eventually(lambda: quarantined(rig))
+    assert (await rig.frames_found(0, 9), await quarantined(rig)) == (30, 30)
+    await eventually(lambda: _shows(rig, [(0, 1)]))
+
+
+@pytest.mark.parametrize(
+    ("status", "doubted"),
+    [
+        (BIT, True),
+        ([[BIT], [0]], True),
+        ([np.where(RISING, BIT, 0xFFFF), [0] * 30], True),
+        (0, False),
+        ([[0xFFFF], [0]], False),
+    ],
+    ids=["both", "one", "absent at first", "none", "absent"],
+)
+async def test_cl6_frames_from_before_an_areas_first_configuration(rig, unheard, status, doubted):
+    site = unheard
+    site.send(pmu.frames(OLD, 0, 1, rig.origin_s, status=status))
+    site.send(encode_configuration(RESCALED))
+    later = np.array(status, ndmin=2)[:, -1:]
+    site.send(pmu.frames(RESCALED, 1, 2, rig.origin_s, status=later))
+    site.now_s = 2
+    await eventually(site.collect)
+    await site.frames(RESCALED, 2, 3, later)
+    site.send(encode_configuration(RESCALED))
+    stored = await site.stored()
+    assert (0 in stored, stored[2]) == (not doubted, RESCALED)
+    assert (await quarantined(rig) >= 30) == doubted
+
+
+@pytest.mark.parametrize(
+    ("new", "before", "after", "is_doubted"),
+    [
+        (RESCALED, BIT, BIT, True),
+        (counted(1), BIT, BIT, False),
+        (counted(2, RESCALED), 0, BIT, False),
+        (RESCALED, BIT, 0, False),
+        (RESCALED, [[0], [BIT]], BIT, False),
+    ],
+)
+def test_cl6_frames_from_before_the_answer_on_a_new_connection(new, before, after, is_doubted):
+    unconfirmed = Unconfirmed()
+    for at_s, status in enumerate([0, before]):
+        unconfirmed.add(pmu.run_of(OLD, pmu.frames(OLD, at_s, at_s + 1, status=status)))
+    unconfirmed.confirm(np.inf)
+    run = pmu.run_of(new, pmu.frames(new, 9, 10, status=after))
+    assert [doubt.run for doubt in unconfirmed.add(run)[1]] == [run] * is_doubted
+
+
+def test_cl6_a_doubt_of_the_first_frames_costs_only_those_stations_power():
+    run = pmu.run_of(OLD, pmu.frames(OLD, 0, 1, status=[[BIT], [0]]))
+    sure, (doubt,) = Unconfirmed().add(run)
+    assert (sure, doubt.power.tolist(), doubt.frequency.any()) == ([], [True, False], False)
 
 
 async def test_another_stream_gets_no_time_acknowledged_whose_frames_wait(rig, site, monkeypatch):
@@ -163,11 +241,6 @@ async def test_another_stream_gets_no_time_acknowledged_whose_frames_wait(rig, s
     site.send(encode_configuration(OLD))
     await site.stored()
     await eventually(lambda: _shows(rig, [(0, 4)]))
-
-
-def counted(count, config=OLD):
-    first, *rest = config.stations
-    return replace(config, stations=(replace(first, change_count=count), *rest))
 
 
 async def quarantined(rig):
@@ -317,18 +390,29 @@ async def test_cl41_a_second_change_before_the_bit_falls(
     assert (stored[4], 5 in stored, stored[6]) == (first, is_stored, second)
 
 
-@pytest.mark.xfail(strict=True, reason="CL41: the area did not see the first change under this bit")
-async def test_cl41_an_area_that_started_after_the_first_change(rig, site):
+async def test_cl41_an_area_that_started_after_the_first_change(rig, unheard):
+    site = unheard
+    site.send(encode_configuration(OLD) + pmu.frames(OLD, 0, 1, rig.origin_s, status=BIT))
+    site.send(encode_configuration(OLD))
+    site.now_s = 1
+    await eventually(site.collect)
     await site.frames(RESCALED, 1, 2)
     site.send(pmu.frames(RESCALED, 2, 3, rig.origin_s) + encode_configuration(RESCALED))
     await site.frames(RESCALED, 3, 4, 0)
-    assert (await site.stored()).get(1) != OLD
+    assert await site.stored() == {2: RESCALED, 3: RESCALED}
+
+
+async def test_cl41_two_changes_between_two_configurations(rig, site):
+    second = counted(2, RESCALED)
+    await site.frames(second, 1, 2)
+    site.send(pmu.frames(second, 2, 3, rig.origin_s) + encode_configuration(second))
+    await site.frames(second, 3, 4, 0)
+    assert await site.stored() == {0: OLD, 2: second, 3: second}
 
 
 async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, monkeypatch):
     monkeypatch.setattr(streams, "ASK_AGAIN_S", 0.05)
     device = pmu.Device(OLD)
-    device.before_answer = pmu.frames(OLD, 0, 1, rig.origin_s, status=BIT)
     async with (
         device.on_tcp() as port,
         running(rig, lambda sent: device.send(sent), port=port) as site,
@@ -337,6 +421,8 @@ async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, m
         async def has_stored(expected):
             return await site.stored() == expected
 
+        await eventually(lambda: Command.START in device.commands)
+        await site.frames(OLD, 0, 1, RISING)
         await eventually(lambda: has_stored({0: OLD}))
         device.answers, device.commands = [], []
         await eventually(lambda: Command.SEND_CFG2 in device.commands)
@@ -344,8 +430,9 @@ async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, m
         device.config, device.answers = RESCALED, [Command.SEND_CFG2]
         device.send(encode_configuration(OLD))
         await eventually(lambda: site.area.reader._links[0]._decoder._superseded)
-        await site.frames(RESCALED, 2, 3)
-        await eventually(lambda: has_stored({0: OLD, 2: RESCALED}))
+        await site.frames(RESCALED, 2, 3)  # the first run after a second change is in doubt too
+        await site.frames(RESCALED, 3, 4)
+        await eventually(lambda: has_stored({0: OLD, 3: RESCALED}))
 
 
 async def test_cl38_a_device_is_asked_again_if_its_answer_comes_between_frames(rig, monkeypatch):

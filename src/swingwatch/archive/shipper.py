@@ -133,13 +133,17 @@ class Shipper:
     def _unpacked(self) -> list[RawRun]:
         return self._runs + self._withheld + self._packer.held
 
+    def _as_left(self) -> list[RawRun]:
+        """The withheld frames, as quarantined: no later process can confirm their configuration."""
+        return [run.as_unread() for run in self._withheld]
+
     def _keep_soon(self) -> None:
         if self._loop and not self._keeping:
             self._keeping = self._loop.call_later(KEEP_AFTER_S, self._keep)
 
     def _keep(self) -> None:
         self._keeping = None
-        runs = self._unpacked()
+        runs = self._runs + self._as_left() + self._packer.held
         runs += [run for batch in self._unsent() for run in contents_of(batch).runs]
         if runs and not self.keep(runs):
             self._keep_soon()
@@ -288,7 +292,7 @@ class Shipper:
 
     async def _hand_over(self) -> None:
         """On an orderly stop, what is in memory goes to the stores. The spool takes the rest."""
-        self._runs, self._withheld = self._runs + self._withheld, []
+        self._runs, self._withheld = self._runs + self._as_left(), []
         self.ship()
         give_up_s = time.monotonic() + HAND_OVER_S
         while self._shipments and self._links.up and time.monotonic() < give_up_s:

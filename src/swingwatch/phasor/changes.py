@@ -26,6 +26,11 @@ def edges(layout: Layout, frames: bytes, before: Flags) -> tuple[list[int], Flag
     return np.flatnonzero(np.diff(bits).any(axis=0)).tolist(), bits[:, -1]
 
 
+def lowered(layout: Layout, frames: bytes) -> Flags:
+    """The stations whose bit is down in any of the frames. An absent station's is not."""
+    return np.asarray((layout.status(frames) & STAT_CONFIGURATION_CHANGE == 0).any(axis=1))
+
+
 def as_read(station: Station) -> Station:
     """Without what does not affect its values."""
     if station.format & FLOAT_PHASORS:

@@ -41,5 +41,6 @@ A second model checked these. The arguments for LT11 and LT19 hold. That for LT2
 | LT21 | An alarm for a range of 1 to 9%, at a third of the loudest mode's size | Those mains still raised 17 alarms with the earlier rule (ba16d0e). A mode that was healthy now alarms at any size, once its damping is certified or its range is all under 5%. That commit changed two things at once, so the second model found that it proves nothing of this one. |
 
 The test of a mode that barely enough areas see, in `test_ranges.py`, became narrower with the second fix of [ES7](bug-es7-withheld-ranges-miss-the-truth.md). Its areas now see the mode swing, and its old input lists nothing.
+All three are back with their old inputs, as the open bugs [LT8](bug-lt8-rough-reading-is-not-listed.md) and [LT21](bug-lt21-warning-of-a-faint-fall.md).
 
 The counts of alarms are those of the two commits, and were not measured again. LT23 was restored with [AD4](bug-ad4-late-estimate-current-again.md).

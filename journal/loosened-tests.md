@@ -12,3 +12,21 @@ A review of 0.5.0 listed tests that had been deleted or weakened. This is what b
 | LT15 | Two wrong clocks that follow the grid roughly are no island. | Restored, in `tests/estimator/test_notices.py`. |
 | LT19 to LT21 | Faint or doubtful modes raise alarms. | See AD21. |
 | LT23 | `Late-Age` survives a restart. | Restored with AD4. |
+
+## The tests that changed between 3984269 and 4845be1
+
+A model that wrote none of the fixes read every existing test, helper and constant of the tests that was changed, moved or removed, which is 48. No check of the drill changed. It ran the doubtful ones in their old form on the new code.
+Those that the table does not name keep their assertions, or have stricter ones.
+
+| Test | In its old form | Judgement |
+|---|---|---|
+| ES24, two values a second in ten rows | It fails. | Its replacement covers files alone, and [streams still had the bug](bug-es24-interpolated-source-gives-false-modes.md). It is restored. |
+| LT8's second test, LT21, and a mode that barely enough areas see | They fail. | [None was shown to be wrong](loosened-tests-of-modes.md#the-old-test-was-not-shown-to-be-wrong). They are restored, and expected to fail. |
+| LG49 and LG33 | They fail, as the read is refused. | They let no member rejoin, and then read from a lone voter, which was LG33's own fault. The new tests no longer accept a mark of a loss in place of the record. |
+| CO17 | It fails. | It asked for a start without an entry that may have been acknowledged, which is LG45. The new test asks for the start and for every record. |
+| ST35 | It fails. | It wrote its files without the area's configuration. The new test goes through `replay` and the API. Twins that the area no longer lists can still be mixed, as its file says. |
+| IN47 | It fails, as the file is refused. | Those zeros can be an outage too. The new test asks for the refusal and for both readings. |
+| A ringdown after a gap (ES65, ES81) | It fails. | It asked that a ringdown over a tone that all areas saw be published, which is ES65. The new test keeps the check that the gap's rule ends. |
+| A CFG-3 that was lost | It fails. | Its one change raised the count by two, which is CL37. That input has tests of its own. |
+| No liars push the estimate out of the range | It checks 172 ranges, where it asks for over 200. | It now has 100 further trials after the same 250. |
+| ST45, AL31, IN48, and ES43's rounded line | They pass. | Their replacements cover more. |

@@ -1,0 +1,49 @@
+"""Tests that were once loosened without being shown to be wrong, with their first inputs."""
+
+import pytest
+from support.alarms import Shift
+from support.estimates import fit_of, verdict_of
+from support.known import xfail_always
+from support.pmu import ORIGIN_S, configuration, frames, run_of
+from support.records import mode
+from support.swings import swings
+
+from swingwatch.estimator.area.local import fit_window
+from swingwatch.estimator.model import LocalFit
+from swingwatch.phasor.buffer import SampleBuffer
+from tests.estimator.test_ranges import AREAS, HOSTILE, solve
+from tests.gateway.test_alarm_rules import fallen
+
+UNLISTED = xfail_always(reason="LT8: a rough reading is not listed unless areas see it swing")
+
+
+@UNLISTED
+def test_lt8_low_votes_from_half_of_the_honest_witnesses_are_a_warning():
+    dampings = [3, 3, 3, 9, 9, 9, 30, 30, 30, 30]
+    votes = {area: fit_of([(0.4, pct, 1)]) for area, pct in enumerate(dampings)}
+    listed = verdict_of(dict.fromkeys(range(50), LocalFit("quiet")) | votes, 5).withheld
+    assert [(w.reason, w.may_be_poorly_damped) for w in listed] == [("too_few_witnesses", True)]
+
+
+@UNLISTED
+@pytest.mark.parametrize("witnesses", [HOSTILE + 1, HOSTILE + 2, 2 * HOSTILE])
+def test_lt8_a_broad_local_mode_that_barely_enough_areas_see_has_a_range(witnesses):
+    votes = [(1.8, 14, 0.3)] + [(1.8, 12 + area, 1.6) for area in range(1, witnesses)]
+    listed = solve("window", {a: fit_of(votes[a : a + 1]) for a in range(AREAS)}).withheld
+    assert [w.reason for w in listed] == ["too_few_witnesses"]
+    assert listed[0].damping_range_pct[1] > 22
+
+
+@xfail_always(reason="LT21: a warning of a faint mode's fall raises no alarm")
+def test_lt21_a_fall_alarms_at_a_third_of_the_loudest_modes_size():
+    shift, loud = Shift(), mode(0.16, 7, amplitude=1.2)
+    assert shift.ambient(20, loud, mode(0.6, 8, amplitude=0.2)) == []
+    assert shift.ambient(2, loud, fallen(0.6, 0.4)) == ["raised low_damping alert"]
+
+
+@xfail_always(reason="ES24: a slow source is missed in a stream of 10 frames a second")
+def test_es24_two_values_a_second_in_ten_frames_get_no_vote():
+    config, buffer = configuration(rate=10), SampleBuffer(60)
+    rows = swings(sensors=3)[:, ::15].repeat(5, 1)
+    buffer.add(run_of(config, frames(config, 0, 28, frequency_hz=rows)))
+    assert fit_window(buffer.samples(ORIGIN_S, ORIGIN_S + 28)) is None

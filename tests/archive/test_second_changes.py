@@ -410,6 +410,29 @@ async def test_cl41_two_changes_between_two_configurations(rig, site):
     assert await site.stored() == {0: OLD, 2: second, 3: second}
 
 
+def widened(station):
+    return replace(station, phasors=(*station.phasors, Phasor("V2")))
+
+
+def doubted(*steps):
+    """The seconds in doubt, if each step is one second's stations and the first one's bit."""
+    unconfirmed, doubts = Unconfirmed(False), []
+    for at_s, (stations, bit) in enumerate([(OLD.stations, 0), *steps]):
+        config = replace(OLD, stations=stations)
+        status = [[bit]] + [[0]] * (len(stations) - 1)
+        run = pmu.run_of(config, pmu.frames(config, at_s, at_s + 1, status=status))
+        doubts += unconfirmed.add(run)[1]
+    return [round(doubt.run.times_s[0] - pmu.ORIGIN_S) for doubt in doubts]
+
+
+@pytest.mark.parametrize(
+    ("ash", "beech", "expected"), [(ASH, widened(BEECH), []), (widened(ASH), BEECH, [2])]
+)
+def test_cl42_a_new_phasor_is_a_change_of_its_own_station_only(ash, beech, expected):
+    rescaled = replace(ash, phasors=(Phasor(scale=20.0), *ash.phasors[1:]))
+    assert doubted((OLD.stations, BIT), ((ash, beech), BIT), ((rescaled, beech), 0)) == expected
+
+
 async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, monkeypatch):
     monkeypatch.setattr(streams, "ASK_AGAIN_S", 0.05)
     device = pmu.Device(OLD)

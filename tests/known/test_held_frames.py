@@ -16,15 +16,13 @@ ASH, BEECH = OLD.stations
 RESCALED = replace(OLD, stations=(replace(ASH, phasors=(Phasor(scale=20.0),)), BEECH))
 
 
-@xfail_always(reason="CL42: a new size of the frames counts as a change of every station")
-def test_cl42_another_stations_new_phasor_is_no_change_of_this_one():
-    wider = replace(BEECH, phasors=(*BEECH.phasors, Phasor("V2")))
-    first = replace(OLD, stations=(ASH, wider))
-    second = replace(OLD, stations=(RESCALED.stations[0], wider))
+@xfail_always(reason="CL42: a change that is announced right after another looks like a second one")
+def test_cl42_a_bit_that_falls_and_rises_between_two_configurations():
+    """The decoder drops the frames from the fall to the next configuration."""
     unconfirmed, doubts = Unconfirmed(False), []
-    for at_s, (config, bit) in enumerate([(OLD, BIT), (first, BIT), (first, BIT), (second, 0)]):
+    for at_s, config, bit in (0, OLD, 0), (1, OLD, BIT), (10, RESCALED, BIT), (11, OLD, 0):
         frames = pmu.frames(config, at_s, at_s + 1, status=np.array([[bit], [0]]))
-        doubts += unconfirmed.add(pmu.run_of(config, frames))[1]
+        doubts = unconfirmed.add(pmu.run_of(config, frames))[1]
     assert not doubts
 
 

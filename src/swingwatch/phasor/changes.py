@@ -63,11 +63,11 @@ def changed_unseen(old: bytes, new: bytes, aspect: Callable[[Station], object] =
 
 def differ(old: bytes, new: bytes) -> Flags:
     """Which stations of `new` may differ in any way, even if only in their counts."""
-    before, after = layout_of(old), layout_of(new)
-    stations = len(after.configuration.stations)
-    if before.frame_bytes != after.frame_bytes or len(before.configuration.stations) != stations:
-        return np.ones(stations, bool)
-    return changed_unseen(old, new, lambda station: station)
+    before, after = (layout_of(each).configuration.stations for each in (old, new))
+    if len(before) != len(after):
+        return np.ones(len(after), bool)
+    pairs, is_one_form = zip(before, after, strict=True), kind_of(old) == kind_of(new)
+    return np.array([a != b if is_one_form else outline(a) != outline(b) for a, b in pairs])
 
 
 def changed_twice(old: bytes, new: bytes) -> Flags:

@@ -433,6 +433,25 @@ def test_cl42_a_new_phasor_is_a_change_of_its_own_station_only(ash, beech, expec
     assert doubted((OLD.stations, BIT), ((ash, beech), BIT), ((rescaled, beech), 0)) == expected
 
 
+HALVED, CEDAR = RESCALED.stations[0], replace(BEECH, name="CEDAR", idcode=99)
+
+
+@pytest.mark.parametrize(
+    ("stations", "bit", "expected"),
+    [
+        ((HALVED, widened(BEECH)), BIT, [1]),
+        ((CEDAR, HALVED, BEECH), BIT, [1]),
+        ((HALVED,), BIT, [1]),
+        ((HALVED, widened(BEECH)), 0, []),
+        ((widened(HALVED), BEECH), BIT, []),
+        ((CEDAR, ASH, BEECH), BIT, []),
+        ((BEECH,), BIT, []),
+    ],
+)
+def test_cl43_a_new_size_does_not_date_another_stations_change(stations, bit, expected):
+    assert doubted((OLD.stations, BIT), (stations, bit)) == expected
+
+
 async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, monkeypatch):
     monkeypatch.setattr(streams, "ASK_AGAIN_S", 0.05)
     device = pmu.Device(OLD)

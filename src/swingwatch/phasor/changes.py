@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from swingwatch.arrays import Flags
+from swingwatch.phasor.codec.channels import block_words
 from swingwatch.phasor.codec.configuration import FLOAT_PHASORS, Station
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, Layout, layout_of
 from swingwatch.phasor.codec.framing import kind_of
@@ -49,15 +50,21 @@ def outline(station: Station) -> object:
     return station.idcode, station.format, len(station.phasors), station.change_count
 
 
+def _block(station: Station) -> object:
+    return station.idcode, station.name, block_words(station)
+
+
 def changed_unseen(old: bytes, new: bytes, aspect: Callable[[Station], object] = as_read) -> Flags:
-    """Which stations of `old` differ in `new`. None does if the frames' size shows the change."""
+    """Which stations of `old` differ in `new`. A new size of the frames shows when a station came,
+    went or got another size, so those do not count. It says nothing of the others."""
     layouts = layout_of(old), layout_of(new)
     before, after = (layout.configuration.stations for layout in layouts)
+    aspect = aspect if kind_of(old) == kind_of(new) else outline
     if layouts[0].frame_bytes != layouts[1].frame_bytes:
-        return np.zeros(len(before), bool)
+        blocks, aspects = set(map(_block, after)), set(map(aspect, after))
+        return np.array([_block(each) in blocks and aspect(each) not in aspects for each in before])
     if len(before) != len(after):
         return np.ones(len(before), bool)
-    aspect = aspect if kind_of(old) == kind_of(new) else outline
     return np.array([aspect(a) != aspect(b) for a, b in zip(before, after, strict=True)])
 
 

@@ -47,4 +47,30 @@ swings that their own records already have.
 
 **What it does not give.** The old windows' records stay as they were, with the area under `silent`. An entry is never confirmed, and is in no event. An area that restarts forgets what it owes, as it forgets what it would hand over. The stores still have its samples.
 
-**So it stays open in part.** A model that tested the ledger pointed out that P6 asks for the window's own record, and for the alarm. The test in `tests/known/test_coordination.py` is therefore back, and is expected to fail. An alarm for an entry of `earlier_swings` has not been built.
+## The alarm
+
+A model that tested the ledger pointed out that P6 also asks for the alarm. An entry of `earlier_swings` raised none, so no operator was told.
+
+**Fix.** A late revision's claim raises an `unconfirmed` alarm that says how late it is. `gateway/alarms/earlier.py` does the same for an entry, with the same code for levels, joining and leaving. The alarm is titled "Earlier swing", has the new field
+`earlier_ends`, and is left out of `/v1/swings` and of the console's timeline. It is a function of the last two minutes of records and of the alarms that are up, so gateways agree on it, and a restart neither repeats nor loses it.
+One long swing can give an entry for each window. The rule therefore counts an area's windows across entries, and they hold one alarm up.
+
+Liars get no higher level than with present notices, no confirmed alarm, and no more room: four alarms each, present and earlier together. A free place goes to the newest entry, so each place changes hands once in two minutes.
+
+**Tests.** `tests/gateway/test_alarm_earlier.py`, which compares 180 kinds of entry with the same reports on time. `test_a_swing_that_misses_its_records_raises_one_alarm` in `tests/protocol/test_owed.py` goes from the cut or the sealing to the alarm.
+
+**Measured.** The rules of 0.5.0 ran beside the new ones on one log, in five stories and both orders. 0.5.0 read every change, and a present swing still raised its own alarm. It ends such an alarm at once if a confirmed one is up at that frequency,
+so the book remembers that for two minutes. No story then raised it more often than that. With 20 made-up entries in every record, the rules took 8 ms a record for 20 liars and 24 ms for 100. Four present notices from each took 24 and 207 ms.
+
+**Rejected.** A new kind of alarm, as 0.5.0 skips a log entry that has one. Letting an entry join a present alarm: once acknowledged as old news, it would stand for a swing of now. Raising and clearing it at once, which neither sounds in the console nor shows in `watch`.
+
+**Cost.** Every alarm has one more field. Shelving an area silences its entries whatever their dates, since a liar could otherwise never be silenced. A small swing that did not stand out can raise an advisory, as an entry has no ambient level.
+A swing that is listed although its own records have it gets a second alarm.
+
+## What stays open
+
+The old windows' own records still lack the swing, which the test in `tests/known/test_coordination.py` shows. No fix is possible that holds for a cut of any length. A window has seven versions at most, a cut can outlast any time at which the last is
+offered, and liars can spend every version that is offered before it ends. An honest area's late report looks like theirs. A sealed record is also in a file that the stores never change.
+
+The alarm is never confirmed, so it is one level lower than more than f areas would have raised on time. Confirming it would mean matching the entries of different areas, which come minutes apart and have only a span and a peak. That has not been built.
+A swing of a few windows can also miss its alarm if the 11-minute limit cuts it in two, and neither part has enough windows. So can an area's further swings at one level, if two others keep its room for two minutes, as with present ones.

@@ -10,9 +10,11 @@ from bench.notices.cluster import QUIET, fit_of
 from bench.protocol import faults
 from bench.protocol.trial import warmed_up
 from swingwatch.arrays import HEARD_FOR_S
+from swingwatch.config import GatewaySettings
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
 from swingwatch.estimator.report import SWING_LIMITS
+from swingwatch.gateway.alarms.judge import alarm_events
 from swingwatch.protocol.attempt import refusal
 from swingwatch.protocol.messages import (
     Beat,
@@ -114,6 +116,23 @@ def test_a_swing_of_a_window_that_was_sealed_early_is_listed():
     later = ends_carried(records)
     assert later == list(ends[:4])
     assert {record.window.end for record in records if record.notices} == set(ends[4:])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_a_swing_that_misses_its_records_raises_one_alarm(is_sealed):
+    cluster, ends = swinging({3}, 16)
+    ledger = cluster.ledger
+    cut_off(cluster, 100 if is_sealed else 720)
+    run(cluster, 90)
+    if is_sealed:
+        ledger.written = [each for each in ledger.written if each[1].slot.end > ends[-1]]
+        ledger._slots = {slot: each for slot, each in ledger._slots.items() if slot.end > ends[-1]}
+    events = alarm_events(run(cluster, 800), GatewaySettings(), {})
+    own = [each for each in events if each.alarm.frequency_hz == 1.13]
+    assert [each.event for each in own] == ["raised", "cleared"]
+    alarm = own[0].alarm
+    assert (alarm.level, alarm.areas, alarm.earlier_ends[0]) == ("alert", [3], ends[0])
 
 
 @pytest.mark.parametrize("fault", [cut_off, no_ledger, no_coordinator, failover, deaf_leader])

@@ -7,7 +7,7 @@ from msgspec import Struct, json
 from msgspec.structs import asdict, replace
 
 from swingwatch.events.sightings import Size
-from swingwatch.gateway.alarms.rules import RULES, Kind, Level, LevelName
+from swingwatch.gateway.alarms.rules import EARLIER, RULES, Kind, Level, LevelName, Rule
 from swingwatch.record import Series, Source
 
 Happening = Literal[
@@ -25,6 +25,7 @@ class Statement(Struct, kw_only=True):
     event: str | None = None  # the id of its swing
     series: Series = "window"
     seen_at: int | None = None  # the end of the window that its figures are from
+    earlier_ends: tuple[int, int] | None = None  # of an earlier swing's first and last windows
     frequency_hz: float | None = None
     amplitude_mhz: float | None = None
     amplitude_mw: float | None = None
@@ -35,7 +36,11 @@ class Statement(Struct, kw_only=True):
     source: Source | None = None
 
     def __post_init__(self) -> None:
-        self.title, self.runbook = RULES[self.kind].title, RULES[self.kind].runbook
+        self.title, self.runbook = self.rule.title, self.rule.runbook
+
+    @property
+    def rule(self) -> Rule:
+        return EARLIER if self.earlier_ends else RULES[self.kind]
 
     @property
     def size(self) -> Size:
@@ -67,6 +72,10 @@ class Alarm(Statement, kw_only=True):
     @property
     def confirmed(self) -> bool:
         return self.kind != "unconfirmed"
+
+    @property
+    def is_present_claim(self) -> bool:
+        return not self.confirmed and self.earlier_ends is None
 
     @property
     def acknowledged_size(self) -> Size:

@@ -65,7 +65,7 @@ def grid_of(
     swings = evidence.tracker.live() if evidence else []
     newest = next(evidence.newest_first("window"), None) if evidence else None
     trouble = next(iter(newest.troubles), None) if newest else "blind"
-    entries = [_of_alarm(each) for each in alarms if each.kind not in MONITOR_KINDS]
+    entries = [_of_alarm(a) for a in alarms if a.kind not in MONITOR_KINDS and not a.earlier_ends]
     alarmed = {each.event for each in entries}
     others = (s for s in swings if s.confirmed and s.series == "window" and s.id not in alarmed)
     calm = [_of_swing(each) for each in others if each.is_event() and each.last in each.recent]

@@ -25,6 +25,7 @@ from swingwatch.gateway.alarms.conditions import (
     outlasts_its_swing,
 )
 from swingwatch.gateway.alarms.cover import Cover, largest
+from swingwatch.gateway.alarms.earlier import Earlier
 from swingwatch.gateway.alarms.evidence import UNJUDGED, Evidence, Look
 from swingwatch.gateway.alarms.minority import STEADY_S, Minority
 from swingwatch.gateway.alarms.rules import (
@@ -59,6 +60,7 @@ class Judge:
         self._settings, self._names = settings, area_names
         self._conditions = Conditions(self.evidence, area_names)
         self._minority = Minority(self.evidence, settings, area_names)
+        self._earlier = Earlier(self.evidence, settings, area_names)
         self._current: tuple[list[ShelvedBand], list[Condition]] | None = None
         self._age_s: float | None = None
         self._proposals = 0
@@ -68,7 +70,10 @@ class Judge:
         events that no later record can change."""
         self._minority.forget_claims(keep_unheard=self._proposals > MOST_CHANGES_A_RECORD)
         self._current, self._age_s, self._proposals = None, age_s, 0
-        return self.evidence.add(record)
+        final = self.evidence.add(record)
+        if self.evidence.last_added:
+            self._earlier.see(record)
+        return final
 
     def next_event(self, book: Book) -> AlarmEvent | None:
         """Gives a change that the last record calls for. Apply it to the book, and ask again."""
@@ -80,11 +85,15 @@ class Judge:
         if (event := next(self._changes(book, paired, shelf), None)) is None:
             up = [alarm for alarm, _ in paired if alarm]
             up += [alarm.saying(now.statement) for alarm, now in paired if alarm and now]
-            event = next(self._minority.changes(book, shelf, up), None)
+            claimed = (each.changes(book, shelf, up) for each in (self._minority, self._earlier))
+            event = next(chain.from_iterable(claimed), None)
+        age_s = self._age_s
+        if event and event.alarm.earlier_ends:
+            age_s = (age_s or 0.0) + self.evidence.now - event.alarm.earlier_ends[1]
         is_news = event is not None and event.event in ("raised", "escalated")
-        if event and is_news and self._age_s and event.alarm.kind != "blind":
-            text = f"Known {self._age_s:.0f} s late. {event.alarm.text}"
-            event.alarm = replace(event.alarm, text=text, age_s=round(self._age_s, 1))
+        if event and is_news and age_s and event.alarm.kind != "blind":
+            text = f"Known {age_s:.0f} s late. {event.alarm.text}"
+            event.alarm = replace(event.alarm, text=text, age_s=round(age_s, 1))
         return event
 
     def give_up(self, record: Record) -> None:
@@ -105,7 +114,7 @@ class Judge:
         paired = self._paired(book, Shelf(book, self.evidence, self._settings))
         said = {alarm.id: now.statement for alarm, now in paired if alarm and now}
         for alarm in book.active():
-            if not alarm.confirmed and (own := self._minority.current(alarm, alarm.areas)):
+            if alarm.is_present_claim and (own := self._minority.current(alarm, alarm.areas)):
                 said[alarm.id] = own
         return said
 
@@ -117,7 +126,7 @@ class Judge:
                     yield event
             elif condition is not None and condition.raises:
                 level, said = condition.raises, condition.statement
-                minor = (each for each in book.active() if not each.confirmed)
+                minor = (each for each in book.active() if each.is_present_claim)
                 cover = [Cover(said, self.evidence)]
                 told = (a for a in minor if self._minority.is_told(a, a.areas, cover))
                 if early := next(told, None):

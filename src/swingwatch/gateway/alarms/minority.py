@@ -53,18 +53,15 @@ class Minority:
     def changes(self, book: Book, shelf: Shelf, confirmed: list[Alarm]) -> Iterator[AlarmEvent]:
         """For the last record, which may be a revision. `confirmed` are the alarms that are up."""
         now = self._evidence.now
-        unconfirmed = [alarm for alarm in book.active() if not alarm.confirmed]
-        own: dict[int, list[Alarm]] = defaultdict(list)
-        for alarm in unconfirmed:
-            for area in alarm.areas:
-                own[area].append(alarm)
+        unconfirmed = [alarm for alarm in book.active() if alarm.is_present_claim]
+        own = by_area(unconfirmed)
         covers = [Cover(each, self._evidence) for each in confirmed]
         if self._lasting is None:
             self._lasting = [*self._carried, *self._lasting_claims(covers, shelf)]
         self._unheard = [
             (claim, level)
             for claim, level in self._lasting
-            if self._is_news(claim, level, own[_area(claim)])
+            if self._is_news(claim, level, own[area_of(claim)])
             and not self._has_been_told(claim, covers, book.lately_cleared)
             and not _is_harmonic(claim, self._evidence.last_added, confirmed)
         ]
@@ -87,7 +84,7 @@ class Minority:
         """Whether confirmed alarms tell all that each of these areas claims in that alarm."""
 
         def is_covered(area: int) -> bool:
-            hz = _hz_of(area, alarm)
+            hz = hz_of(area, alarm)
             if not (near := [each for each in covers if each.is_at(area, hz)]):
                 return False
             sizes = [size for _, size in self._figures(area, alarm)]
@@ -138,9 +135,9 @@ class Minority:
                     yield claim, level
 
     def _is_news(self, claim: Finding, level: Level, own: Sequence[Alarm]) -> bool:
-        if all(_has_room(claim, each, own) for each in {level, claim.raises}):
+        if all(has_room(claim, each, own) for each in {level, claim.raises}):
             return True
-        alarm = _alarm_for(claim, own)
+        alarm = alarm_for(claim, own)
         return alarm is not None and self._starts_to_grow(claim, alarm)
 
     def _starts_to_grow(self, claim: Finding, alarm: Alarm) -> bool:
@@ -148,17 +145,19 @@ class Minority:
         liars cannot fill the log, a further one waits for an acknowledgement or for two minutes."""
         if not self._grows(claim):
             return False
-        if (told_at := alarm.area_grew_at.get(_area(claim))) is None:
+        if (told_at := alarm.area_grew_at.get(area_of(claim))) is None:
             return True
         now, end = self._evidence.now, claim.sighting.end
         if end <= told_at or (alarm.acknowledged_at is None and now - told_at < UNCONFIRMED_HOLD_S):
             return False
         since = max(told_at, now - UNCONFIRMED_HOLD_S)
-        said = (f.sighting.end for f in self._claims(_area(claim), alarm) if f.kind == "growing")
-        steady = [f.sighting.end for f in self._claims(_area(claim), alarm) if f.kind != "growing"]
+        said = (f.sighting.end for f in self._claims(area_of(claim), alarm) if f.kind == "growing")
+        steady = [
+            f.sighting.end for f in self._claims(area_of(claim), alarm) if f.kind != "growing"
+        ]
         # A swing that comes and goes is no news to an alarm that is still calling.
         looks = self._evidence.windows(UNCONFIRMED_HOLD_S) if alarm.acknowledged_at else []
-        heard = [each.window.end for each in looks if each.hears(_area(claim))]
+        heard = [each.window.end for each in looks if each.hears(area_of(claim))]
         ends = sorted({since, end, *(at for at in said if since < at < end)})
         return any(
             (last - first > STEADY_S and any(first < at < last for at in steady))
@@ -185,7 +184,7 @@ class Minority:
             for alarm in cleared
             if alarm.raised_at - HOLD_S * is_confirmed <= seen.end <= alarm.changed_at - HOLD_S
         )
-        figures = _area(claim), seen.place_hz, seen.size, self._grows(claim), seen.end
+        figures = area_of(claim), seen.place_hz, seen.size, self._grows(claim), seen.end
         return any(each.tells(*figures) for each in (*covers, *were_up))
 
     def _is_silenced(self, area: int, alarm: Alarm, shelf: Shelf) -> bool:
@@ -196,7 +195,7 @@ class Minority:
     def _figures(self, area: int, alarm: Alarm) -> list[tuple[float | None, Size]]:
         """Of the area's last claims. If it has long been silent, they are the alarm's."""
         last = (each.sighting for each in self._last_of(area, alarm))
-        stated = _hz_of(area, alarm), alarm.size
+        stated = hz_of(area, alarm), alarm.size
         return [(each.place_hz, each.size) for each in last] or [stated]
 
     def _last_of(self, area: int, alarm: Alarm) -> list[Finding]:
@@ -206,7 +205,7 @@ class Minority:
 
     def _claims(self, area: int, alarm: Alarm) -> Iterator[Finding]:
         """That area's recent claims of the alarm's swing, the newest first."""
-        hz, since = _hz_of(area, alarm), self._evidence.now - UNCONFIRMED_HOLD_S
+        hz, since = hz_of(area, alarm), self._evidence.now - UNCONFIRMED_HOLD_S
         for look in self._evidence.newest_first("window"):
             if look.window.end <= since:
                 return
@@ -235,18 +234,18 @@ class Minority:
         now = self._evidence.now
         heard.sort(key=self._gravity, reverse=True)
         claim, joining = heard[0], dict[int, Finding]()
-        alarm = _alarm_for(claim, up)
+        alarm = alarm_for(claim, up)
         for each in heard:
             is_near = alarm or same_place(each.sighting.place_hz, claim.sighting.place_hz)
-            if is_near and _alarm_for(each, up) is alarm:
-                joining.setdefault(_area(each), each)
+            if is_near and alarm_for(each, up) is alarm:
+                joining.setdefault(area_of(each), each)
         levels = {area: each.raises for area, each in joining.items()}
         places = {area: each.sighting.place_hz for area, each in joining.items()}
-        growing = (each for each in heard if _area(each) in joining and self._grows(each))
+        growing = (each for each in heard if area_of(each) in joining and self._grows(each))
         grew_at = {
-            _area(each): each.sighting.end
+            area_of(each): each.sighting.end
             for each in growing
-            if same_place(each.sighting.place_hz, places[_area(each)])
+            if same_place(each.sighting.place_hz, places[area_of(each)])
         }
         if alarm is None:
             event = raised(self._stated(claim, list(levels)), claim.raises, now, book.alarms)
@@ -256,8 +255,8 @@ class Minority:
         for area in (area for area in alarm.areas if area in kept):
             level, had = levels.get(area, Level.NONE), _level_of(area, alarm)
             others = [each for each in up if each is not alarm and area in each.areas]
-            may_rise = level > had and _has_room(joining[area], level, others)
-            levels[area], places[area] = level if may_rise else had, _hz_of(area, alarm)
+            may_rise = level > had and has_room(joining[area], level, others)
+            levels[area], places[area] = level if may_rise else had, hz_of(area, alarm)
         gravest = max([claim, *self._last_claims(alarm, alarm.areas)], key=self._gravity)
         said = replace(self._stated(gravest, list(levels)), frequency_hz=alarm.frequency_hz)
         event = restated("escalated", alarm, said, max(levels.values()), now)
@@ -316,6 +315,14 @@ class Minority:
         return Statement(**asdict(said))  # with the title of its new kind
 
 
+def by_area(alarms: Sequence[Alarm]) -> dict[int, list[Alarm]]:
+    own = defaultdict(list)
+    for alarm in alarms:
+        for area in alarm.areas:
+            own[area].append(alarm)
+    return own
+
+
 def _with_figures(
     event: AlarmEvent,
     levels: dict[int, Level],
@@ -339,7 +346,7 @@ def _is_harmonic(claim: Finding, look: Look | None, up: Sequence[Alarm]) -> bool
     return any(
         any(same_swing(order * each.frequency_hz, hz) for order in (2, 3))
         and each.size.mhz > mhz
-        and _area(claim) in each.areas
+        and area_of(claim) in each.areas
         and any(a.rank == Level.EMERGENCY and is_beside(a, each.frequency_hz) for a in up)
         for each in (found.sighting for found in look.findings if found.raises == Level.EMERGENCY)
     )
@@ -347,7 +354,7 @@ def _is_harmonic(claim: Finding, look: Look | None, up: Sequence[Alarm]) -> bool
 
 def _persistent_level(claim: Finding, looks: Sequence[Look], kind: str | None = None) -> Level:
     """The most that enough of its area's windows reach, in any `WINDOW_S` that holds its own."""
-    area, hz, best = _area(claim), claim.sighting.place_hz, Level.NONE
+    area, hz, best = area_of(claim), claim.sighting.place_hz, Level.NONE
     levels = [
         (look.window.end, each.raises)
         for look in looks
@@ -361,19 +368,19 @@ def _persistent_level(claim: Finding, looks: Sequence[Look], kind: str | None = 
     return min(best, claim.raises)
 
 
-def _has_room(claim: Finding, level: Level, own: Sequence[Alarm]) -> bool:
+def has_room(claim: Finding, level: Level, own: Sequence[Alarm]) -> bool:
     """Whether the area has room at that level, and no alarm as high for this swing yet."""
-    as_high = [alarm for alarm in own if _level_of(_area(claim), alarm) >= level]
+    as_high = [alarm for alarm in own if _level_of(area_of(claim), alarm) >= level]
     return len(as_high) < ROOM_OF_AN_AREA and not any(_is_about(each, claim) for each in as_high)
 
 
-def _alarm_for(claim: Finding, up: Sequence[Alarm]) -> Alarm | None:
+def alarm_for(claim: Finding, up: Sequence[Alarm]) -> Alarm | None:
     """The one that its area has for this swing, or else one that it can join."""
     about = (alarm for alarm in up if _is_about(alarm, claim))
-    return min(about, key=lambda alarm: _area(claim) not in alarm.areas, default=None)
+    return min(about, key=lambda alarm: area_of(claim) not in alarm.areas, default=None)
 
 
-def _area(claim: Finding) -> int:
+def area_of(claim: Finding) -> int:
     return claim.sighting.areas[0]
 
 
@@ -381,10 +388,10 @@ def _level_of(area: int, alarm: Alarm) -> Level:
     return Level[alarm.area_levels.get(area, alarm.level).upper()]
 
 
-def _hz_of(area: int, alarm: Alarm) -> float | None:
+def hz_of(area: int, alarm: Alarm) -> float | None:
     """The alarm for a split has no frequency."""
     return alarm.area_hz.get(area, alarm.frequency_hz)
 
 
 def _is_about(alarm: Alarm, claim: Finding) -> bool:
-    return same_place(_hz_of(_area(claim), alarm), claim.sighting.place_hz)
+    return same_place(hz_of(area_of(claim), alarm), claim.sighting.place_hz)

@@ -154,6 +154,12 @@ RULES: dict[Kind, Rule] = {
         "No records", 5, ALWAYS, "Open another gateway. If all say so, the monitor is down."
     ),
 }
+# Its kind is `unconfirmed`, as release 0.5.0 can read no new one.
+EARLIER = RULES["unconfirmed"]._replace(
+    title="Earlier swing",
+    advice="This says nothing of the grid now. Replay those areas' samples of that time, and ask"
+    " them what happened. If it was not real, shelve the areas and tell security.",
+)
 
 
 class Finding(NamedTuple):

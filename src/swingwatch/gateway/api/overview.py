@@ -11,7 +11,7 @@ from msgspec.structs import asdict, replace
 from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import is_blind
 from swingwatch.gateway.alarms.alarm import Alarm
-from swingwatch.gateway.alarms.rules import RULES, LevelName, is_partly_unseen, settings_at
+from swingwatch.gateway.alarms.rules import LevelName, is_partly_unseen, settings_at
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.routes import Problem, Routes
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, NodeChange, newest_changes
@@ -142,7 +142,7 @@ def _alarms(gateway: Gateway) -> list[dict[str, object]]:
     gravest = {alarm_id: max(own, key=_gravity) for alarm_id, own in stages.items() if own}
     return [
         asdict(each)
-        | {"advice": RULES[gravest.get(each.id, each).kind].advice, "gravest": gravest.get(each.id)}
+        | {"advice": gravest.get(each.id, each).rule.advice, "gravest": gravest.get(each.id)}
         for each in alarms
     ]
 
@@ -196,6 +196,10 @@ def _alarmed(gateway: Gateway, after_s: float) -> list[tuple[float, float, Level
         alarm = event.alarm
         to_s = alarm.ended_at or until.get(alarm.id, gateway.clock.now_s())
         until[alarm.id] = event.at
-        if alarm.frequency_hz is not None and to_s > max(after_s, event.at):
+        if (
+            alarm.frequency_hz is not None
+            and not alarm.earlier_ends
+            and to_s > max(after_s, event.at)
+        ):
             spans.append((event.at, to_s, alarm.level))
     return spans

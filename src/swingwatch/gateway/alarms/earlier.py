@@ -1,0 +1,148 @@
+"""Alarms for the swings that records list in `earlier_swings`.
+
+They follow the rules of the other unconfirmed alarms, with each entry as a claim of the record that
+lists it. But they are kept apart from the present ones, and neither stands for the other."""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.config import GatewaySettings
+from swingwatch.estimator.report import SWING_LIMITS
+from swingwatch.events.sightings import STANDS_OUT
+from swingwatch.events.words import KIND_WORDS, Names, area_names, moment, size_words
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended
+from swingwatch.gateway.alarms.book import Book
+from swingwatch.gateway.alarms.claims import Claims
+from swingwatch.gateway.alarms.evidence import Evidence
+from swingwatch.gateway.alarms.minority import (
+    Minority,
+    alarm_for,
+    area_of,
+    by_area,
+    has_room,
+    hz_of,
+)
+from swingwatch.gateway.alarms.rules import ROOM_OF_AN_AREA, UNCONFIRMED_HOLD_S, Finding
+from swingwatch.gateway.alarms.shelf import Shelf
+from swingwatch.record import Claim, EarlierSwing, Notice, Record
+from swingwatch.swing import same_swing
+
+ALL_ROOM = 2 * ROOM_OF_AN_AREA  # at both levels, for present and earlier swings together
+LOWEST_HZ, HIGHEST_HZ = SWING_LIMITS["hz"]
+
+
+class Entry(NamedTuple):
+    swing: EarlierSwing
+    claim: Finding  # its `end` is that of the record that lists it
+    has_lasted: bool
+
+
+class Earlier(Minority):
+    def __init__(self, evidence: Evidence, settings: GatewaySettings, names: Names) -> None:
+        super().__init__(evidence, settings, names)
+        self._entries: dict[int, list[Entry]] = {}  # by area, the oldest first
+
+    def see(self, record: Record) -> None:
+        """An entry counts for as long as a claim would, so its alarm is up for all of that time."""
+        since = self._evidence.now - UNCONFIRMED_HOLD_S
+        self._entries = {
+            area: recent
+            for area, entries in self._entries.items()
+            if (recent := [each for each in entries if each.claim.sighting.end > since])
+        }
+        if record.version > 1 or record.window.end <= since:  # a revision lists them again
+            return
+        claims = Claims(record, self._settings)
+        for swing in record.earlier_swings:
+            is_warning = swing.kind not in ("oscillating", "split")
+            if not (is_warning and LOWEST_HZ <= swing.frequency_hz <= HIGHEST_HZ):
+                continue
+            own = _claim_of(swing)
+            notice = Notice(kind=swing.kind, frequency_hz=0, amplitude_mhz=0, witnesses=1)
+            if claim := claims.weighed(own, notice):
+                alike = [each.swing for each in self._alike(swing.area, swing.frequency_hz)]
+                has_lasted = _windows_around(swing.last_end, [swing, *alike]) >= claim.windows
+                self._entries.setdefault(swing.area, []).append(Entry(swing, claim, has_lasted))
+
+    def changes(self, book: Book, shelf: Shelf, confirmed: list[Alarm]) -> Iterator[AlarmEvent]:
+        """No confirmed alarm stands for one, as that tells of another time."""
+        now = self._evidence.now
+        up = [alarm for alarm in book.active() if alarm.earlier_ends]
+        if not (up or self._entries):
+            return
+        taken = by_area([alarm for alarm in book.active() if not alarm.confirmed])
+        told = by_area([*up, *book.taken_over_since(now - UNCONFIRMED_HOLD_S)])
+        unheard = (
+            self._untold(area, told[area], len(taken[area]) < ALL_ROOM, book)
+            for area in self._entries
+            if area not in shelf.areas
+        )
+        if heard := list(filter(None, unheard)):
+            yield self._rise(heard, up, book)
+        for alarm in sorted(up, key=lambda each: each.rank):
+            areas = [area for area in alarm.areas if area not in shelf.areas]
+            if not areas:
+                yield ended("shelved", alarm, now)
+            # An area's present swings come first when it has too little room.
+            elif change := self._follow(alarm, [a for a in areas if len(taken[a]) <= ALL_ROOM]):
+                yield change
+
+    def _untold(self, area: int, own: list[Alarm], may_add: bool, book: Book) -> Finding | None:
+        """The newest of the gravest, which holds its room longest, so liars cannot fill the log."""
+        lasting = (each for each in reversed(self._entries[area]) if each.has_lasted)
+        for swing, claim, _ in sorted(lasting, key=lambda each: -each.claim.raises):
+            if has_room(claim, claim.raises, own) and (may_add or alarm_for(claim, own)):
+                ends = swing.first_end, swing.last_end
+                then = (Shelf(book, self._evidence, self._settings, end) for end in ends)
+                if not all(each.silences_area(_claim_of(swing), False) for each in then):
+                    return claim
+        return None
+
+    def _alike(self, area: int, hz: float) -> list[Entry]:
+        return [e for e in self._entries.get(area, ()) if same_swing(e.swing.frequency_hz, hz)]
+
+    def _claims(self, area: int, alarm: Alarm) -> Iterator[Finding]:
+        """The gravest first, since the order in which they are listed says nothing."""
+        alike = self._alike(area, hz_of(area, alarm) or 0.0)
+        return iter(sorted((each.claim for each in alike), key=self._gravity, reverse=True))
+
+    def _grows(self, claim: Finding) -> bool:
+        return False
+
+    def _is_unheard(self, area: int, windows: int, all_of: bool = False) -> bool:
+        """A swing that is over does not wait for its area to say so."""
+        return False
+
+    def _stated(self, claim: Finding, areas: Sequence[int]) -> Statement:
+        seen = claim.sighting
+        alike = [each.swing for each in self._alike(area_of(claim), seen.frequency_hz)]
+        first, last = min(each.first_end for each in alike), max(each.last_end for each in alike)
+        text = (
+            f"Earlier, and unconfirmed, from {area_names(areas, self._names)}."
+            f" {KIND_WORDS[seen.kind]} in {area_names(seen.areas, self._names)}"
+            f" between {moment(first)} and {moment(last)}: {seen.frequency_hz:.2f} Hz,"
+            f" up to {size_words(seen.size.mhz, seen.size.mw)}."
+        )
+        return Statement(
+            kind="unconfirmed",
+            text=text,
+            seen_at=last,
+            earlier_ends=(first, last),
+            frequency_hz=seen.frequency_hz,
+            amplitude_mhz=seen.size.mhz,
+            amplitude_mw=seen.size.mw,
+            areas=list(areas),
+        )
+
+
+def _claim_of(swing: EarlierSwing) -> Claim:
+    """An entry has no ambient level, so a small one gets the benefit of the doubt."""
+    figures = swing.frequency_hz, swing.amplitude_mhz, swing.amplitude_mw
+    return Claim(swing.area, *figures, over_ambient=STANDS_OUT)
+
+
+def _windows_around(end: int, swings: Sequence[EarlierSwing]) -> int:
+    """A long swing can be listed one window at a time."""
+    near = range(end - WINDOW_S + STEP_S, end + WINDOW_S, STEP_S)
+    return sum(any(each.first_end <= at <= each.last_end for each in swings) for at in near)

@@ -1,0 +1,168 @@
+"""A swing that is too late for its own windows' records still raises an alarm."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+from support.alarms import Shift, happenings
+from support.gateway import until
+from support.records import notice, record
+
+from swingwatch.gateway.alarms.alarm import ended
+from swingwatch.gateway.alarms.book import ShelvedBand, Shelving
+from swingwatch.record import EarlierSwing
+from tests.gateway.test_alarm_restarts import one_by_one, receiver
+
+__all__ = ["receiver"]  # a fixture
+
+ALERT, ADVISORY = "raised unconfirmed alert", "raised unconfirmed advisory"
+CLEARED, UPDATED = "cleared unconfirmed alert", "updated unconfirmed alert"
+
+
+def entry(area=7, first=9000, last=9030, kind="sustained", hz=1.13, mhz=200.0):
+    figures = {"kind": kind, "frequency_hz": hz, "amplitude_mhz": mhz}
+    return EarlierSwing(area=area, first_end=first, last_end=last, **figures)
+
+
+def listing(shift, *entries, swings=()):
+    return shift.windows(1, *swings, earlier_swings=list(entries), hostile_budget=1)
+
+
+def present(hz=1.13, mhz=200, areas=(7,)):
+    return notice("sustained", hz, mhz, areas, confirmed=len(areas) > 1)
+
+
+def test_it_raises_one_alarm_that_gives_its_own_time_and_waits_to_be_acknowledged():
+    shift = Shift()
+    assert listing(shift, entry()) == [ALERT]
+    (alarm,) = shift.book.active()
+    assert (alarm.title, alarm.earlier_ends, alarm.age_s) == ("Earlier swing", (9000, 9030), 972)
+    assert alarm.text == (
+        "Known 972 s late. Earlier, and unconfirmed, from Hydro North. Sustained oscillation in"
+        " Hydro North between 9000 s and 9030 s: 1.13 Hz,"
+        " up to 200.0 mHz."
+    )
+    assert shift.windows(59, silent=[7]) == []
+    assert shift.windows(1, silent=[7]) == [CLEARED]
+    assert shift.see(record(10_002, earlier_swings=[entry()], version=2)) == []
+    assert shift.windows(100) == [] and list(shift.book.alarms) == [alarm.id]
+
+
+@pytest.mark.parametrize("kind", ["oscillating", "poorly_damped", "sustained", "growing"])
+@pytest.mark.parametrize("hz", [0.05, 0.7, 3.0])
+@pytest.mark.parametrize("mhz", [1, 3, 8, 30, 200])
+@pytest.mark.parametrize("windows", [3, 4, 5])
+def test_it_raises_what_the_same_reports_would_on_time(kind, hz, mhz, windows):
+    on_time = Shift().windows(windows, notice(kind, hz, mhz, [7], False), hostile_budget=1)
+    assert listing(Shift(), entry(7, 9002, 9000 + 2 * windows, kind, hz, mhz)) == on_time
+
+
+def test_a_long_swing_that_is_listed_window_by_window_is_one_alarm():
+    shift = Shift()
+    said = [listing(shift, entry(first=end, last=end)) for end in range(9000, 9600, 2)]
+    assert said[4] == [ALERT] and not any(said[:4] + said[5:])
+    assert shift.windows(100) == [CLEARED]
+
+
+def test_its_alarm_follows_the_size_of_later_entries():
+    shift = Shift()
+    said = [listing(shift, entry(mhz=mhz)) for mhz in (8, 25, 30, 8, 200)]
+    assert said == [[ADVISORY], ["escalated unconfirmed alert"], [], [], [UPDATED]]
+    assert shift.book.active()[0].amplitude_mhz == 200
+
+
+def test_areas_share_an_alarm_which_is_never_confirmed():
+    shift = Shift()
+    assert listing(shift, *map(entry, range(20))) == [ALERT]
+    shift.acknowledge()
+    assert listing(shift, *map(entry, range(20, 40))) == ["escalated unconfirmed alert"]
+    (alarm,) = shift.book.active()
+    assert sorted(alarm.areas) == list(range(40)) and alarm.acknowledged_at is None
+
+
+def test_a_third_swing_of_an_area_waits_for_room():
+    shift = Shift()
+    assert [listing(shift, entry(hz=hz)) for hz in (0.4, 0.8, 1.2)] == [[ALERT], [ALERT], []]
+    assert shift.windows(200).count(ALERT) == 1
+
+
+@pytest.mark.parametrize(
+    ("areas", "rises"), [([7], ALERT), ([7, 8], "raised sustained emergency")], ids=str
+)
+def test_neither_an_earlier_nor_a_present_swing_stands_for_the_other(areas, rises):
+    shift = Shift()
+    listing(shift, entry())
+    shift.acknowledge()
+    assert shift.windows(10, present(areas=areas), hostile_budget=1) == [rises]
+    shift = Shift()
+    shift.windows(10, present(areas=areas), hostile_budget=1)
+    assert listing(shift, entry(), swings=[present(areas=areas)]) == [ALERT]
+    assert shift.windows(30, present(areas=areas), hostile_budget=1) == []
+
+
+def test_present_swings_take_the_room_of_earlier_ones():
+    shift = Shift()
+    for hz, mhz in (0.3, 8), (0.5, 8), (0.7, 50), (0.9, 50):
+        assert listing(shift, entry(hz=hz, mhz=mhz)) in ([ADVISORY], [ALERT])
+    said = shift.windows(10, present(1.5), hostile_budget=1)
+    assert said == [ALERT, "cleared unconfirmed advisory"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_liars_fill_neither_the_list_nor_the_log_and_hide_no_other_area(seed):
+    shift, rng, said, liars = Shift(), random.Random(seed), [], range(3)
+
+    def lie(area):
+        first, hz = rng.choice([0, 9000]), rng.choice([0, 1e6, *(0.2 * n for n in range(1, 12))])
+        kind = rng.choice(["split", "sustained", "growing"])
+        return entry(area, first, shift.end, kind, hz, rng.choice([8, 25, 1e6]))
+
+    for window in range(300):
+        said += listing(shift, *map(lie, liars), *[entry(hz=1.0)] * (window == 200))
+        up = shift.book.active()
+        assert len(up) <= 4 * len(liars) + 1 and not any(each.confirmed for each in up)
+        assert any(7 in each.areas for each in up) or not 200 <= window < 260
+    assert not any("emergency" in each for each in said)
+    assert len(said) < 5 * 4 * len(liars) * 3  # for each place, three changes in two minutes
+
+
+def test_a_band_silences_only_the_small_swings_of_its_own_time():
+    band = {"from_hz": 1.0, "to_hz": 1.2, "until": 20_000, "by": "day"}
+    for at, mhz, said in (8000, 8, []), (8000, 50, [ALERT]), (9020, 8, [ADVISORY]):
+        shift = Shift()
+        shift.book.apply(ShelvedBand(at=at, **band))
+        assert listing(shift, entry(mhz=mhz)) + shift.windows(5) == said
+
+
+def test_a_liar_cannot_escape_its_shelving_by_an_earlier_date():
+    shift = Shift()
+    listing(shift, entry())
+    shift.book.apply(Shelving(areas=[7], at=shift.end, until=20_000, by="day"))
+    assert listing(shift, entry(hz=0.5)) + shift.windows(100) == ["shelved unconfirmed alert"]
+
+
+@pytest.mark.parametrize("how", ["cleared", "shelved"])
+def test_one_that_an_older_gateway_ends_does_not_rise_with_every_record(how):
+    shift = Shift()
+    listing(shift, entry())
+    shift.acknowledge()
+    shift.book.apply(ended(how, replace(shift.book.active()[0], earlier_ends=None), shift.end))
+    assert shift.windows(100) == []
+
+
+async def test_two_gateways_tell_it_once_across_restarts_and_not_as_a_present_swing(rig, receiver):
+    await rig.start(0, 1)
+    await one_by_one(rig, 3)
+    await rig.stop(0, 1)
+    await one_by_one(rig, 1, earlier_swings=[entry(area=1)])
+    await one_by_one(rig, 3)
+    await rig.start(0, 1)
+    await until(lambda: receiver.taken)
+    await rig.stop(0)
+    await rig.start(0)
+    await one_by_one(rig, 3)
+    for number in 0, 1:
+        assert await happenings(rig, number) == [("raised", "unconfirmed")]
+        grid = (await rig.get("/v1/swings", number)).json
+        assert grid["swings"] == [] and grid["state"] != "alert"
+    assert {each["alarm"]["title"] for each in receiver.taken} == {"Earlier swing"}

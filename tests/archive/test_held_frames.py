@@ -10,6 +10,7 @@ from support.archive import SENSORS, eventually
 
 from swingwatch.archive import ranges, shipper
 from swingwatch.archive.packer import Packer
+from swingwatch.archive.spans import ALL_TIME, AREA_LANE, by_lane, clipped
 from swingwatch.config import Stream
 from swingwatch.phasor.codec.configuration import Phasor
 
@@ -104,6 +105,37 @@ async def test_st60_a_spool_is_not_acknowledged_where_frames_were_only_in_memory
     await rig.settled()
     await rig.deliver()
     await shows(rig, [(0, 5 if until_s else 23)])
+
+
+@pytest.mark.parametrize(
+    ("lags_s", "is_unread", "is_readable", "expected"),
+    [
+        ([170], True, True, [(0, 22), (90, 192)]),
+        ([170], False, True, [(0, 22), (90, 192)]),
+        ([170, 100], False, True, [(0, 22), (90, 92), (160, 192)]),
+        ([170, 18], False, True, [(0, 22), (90, 174)]),
+        ([50], False, True, [(0, 142)]),
+        ([170], False, False, [(0, 22)]),
+    ],
+)
+def test_st52_a_stream_that_is_minutes_slow_costs_a_spool_only_its_own_times(
+    lags_s, is_unread, is_readable, expected
+):
+    packer, spool = Packer(0), {}
+    for at_s in range(0, 200, 2):
+        arrival_s = pmu.ORIGIN_S + at_s + 2
+        prompt, *slow = (
+            pmu.run_of(
+                SENSORS, pmu.frames(SENSORS, at_s - lag, at_s + 2 - lag), f"{lag}", arrival_s
+            )
+            for lag in (0, *lags_s)
+        )
+        runs = [prompt, *(run.as_unread() if is_unread else run for run in slow)]
+        spool |= {batch.name: batch for batch in packer.pack(runs, [])}
+    gate = ranges.Ranges(spool, 2, read=lambda names: [spool[n] for n in names if is_readable])
+    claims = [claim for batch in spool.values() for claim in gate.stored(batch)]
+    shown = clipped(by_lane(claims)[AREA_LANE], (pmu.ORIGIN_S * 1000, ALL_TIME[1]))
+    assert [tuple(round(ms / 1000 - pmu.ORIGIN_S) for ms in span) for span in shown] == expected
 
 
 async def replayed_apart(rig, from_s, to_s):

@@ -5,8 +5,6 @@ from msgspec.structs import replace
 from support import pmu
 from support.known import xfail_always
 
-from swingwatch.archive.packer import Packer
-from swingwatch.archive.restart import unfinished
 from swingwatch.phasor.codec.configuration import POLAR, Phasor
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE as BIT
 from swingwatch.phasor.unconfirmed import Unconfirmed
@@ -24,14 +22,3 @@ def test_cl42_a_bit_that_falls_and_rises_between_two_configurations():
         frames = pmu.frames(config, at_s, at_s + 1, status=np.array([[bit], [0]]))
         doubts = unconfirmed.add(pmu.run_of(config, frames))[1]
     assert not doubts
-
-
-@xfail_always(reason="ST52: a slow stream's waiting frames cost the spool its ranges")
-def test_st52_a_slow_streams_unread_frames_do_not_cost_the_spool_its_ranges():
-    prompt = pmu.run_of(OLD, pmu.frames(OLD, 0, 1))
-    slow = replace(
-        pmu.run_of(OLD, pmu.frames(OLD, -170, -169)), stream="slow", arrival_s=pmu.ORIGIN_S + 1
-    )
-    batches = Packer(0, 2).pack([prompt, slow.as_unread()], [])
-    lost = unfinished(batch.name for batch in batches)
-    assert not any(start <= (pmu.ORIGIN_S - 90) * 1000 < end for start, end in lost)

@@ -29,6 +29,7 @@ class Ranges:
         streams: int = 1,
         unpacked: Callable[[], list[RawRun]] = list,
         lost: Sequence[Span] = (),
+        read: Callable[[list[BatchName]], list[Batch]] = lambda _: [],
     ) -> None:
         self._unpacked = unpacked
         # The spans for which a batch that is not stored yet has late frames, or may have.
@@ -36,7 +37,8 @@ class Ranges:
         # Those for which it has frames with no configuration, of which its claims say nothing.
         self._unread: dict[BatchName, list[Span]] = {}
         # Those of batches that were dropped, or that a restart may have cost.
-        self._lost = merged([*lost, *unfinished(spooled)]) if streams > 1 else []
+        cut_off = (span for name in unfinished(spooled) for span in _cut_off(name, read))
+        self._lost = merged([*lost, *cut_off]) if streams > 1 else []
         self._acknowledged: list[Span] = []
         self._owed: list[Span] = []  # stored, but not acknowledged yet
         self._heard_s: dict[str, float] = {}
@@ -110,6 +112,16 @@ class Ranges:
         self._owed = without(self._owed, due)
         self._acknowledged = merged(self._acknowledged + due)[-SPANS_KEPT:]
         return [(AREA_LANE, *span) for span in due]
+
+
+def _cut_off(name: BatchName, read: Callable[[list[BatchName]], list[Batch]]) -> list[Span]:
+    """The part of a last batch's span in which its streams may have gone on. That is all of it,
+    unless a stream is so far behind that no range waits for it."""
+    whole = name.start_ms, name.end_ms
+    if name.end_ms - name.start_ms <= LATEST_MS or not (found := read([name])):
+        return [whole]
+    times = _times(contents_of(found[0]).runs)
+    return clipped(((start, end + LATEST_MS) for start, end in times), whole)
 
 
 def _times(runs: list[RawRun]) -> list[Span]:

@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterable
 
 from swingwatch.archive.batch import BatchName
-from swingwatch.archive.spans import Span, merged
+from swingwatch.archive.spans import Span
 from swingwatch.phasor.clock import ABSURD_S, AGREEMENT_S
 from swingwatch.phasor.raw import RawRun
 
@@ -50,13 +50,13 @@ class Restart:
         return [(round((until_s - APART_S) * 1000), round(until_s * 1000) - 1)]
 
 
-def unfinished(spooled: Iterable[BatchName]) -> list[Span]:
-    """The spans of the last batches that each earlier process left. The rest of a late stream's
-    frames of them may have been in its memory."""
-    spans, last_ms, next_ms = [], 0, None
+def unfinished(spooled: Iterable[BatchName]) -> list[BatchName]:
+    """The last batches that each earlier process left. The rest of a late stream's frames of their
+    spans may have been in its memory."""
+    names, last_ms, next_ms = [], 0, None
     for name in sorted(spooled, key=lambda name: -name.end_ms):
         if next_ms is None or next_ms - name.end_ms > BREAK_MS:
             last_ms = name.end_ms
         if last_ms - (next_ms := name.end_ms) < LAST_MS:
-            spans.append((name.start_ms, name.end_ms))
-    return merged(spans)
+            names.append(name)
+    return names

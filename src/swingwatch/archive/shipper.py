@@ -84,7 +84,11 @@ class Shipper:
         )
         self._streams = len(context.node.streams)
         self._ranges = Ranges(
-            self._spool.sizes, self._streams, self._unpacked, self._spool.read_gaps()
+            self._spool.sizes,
+            self._streams,
+            self._unpacked,
+            self._spool.read_gaps(),
+            self._spool.read,
         )
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it
         self._allowances = {node.name: Allowance(rate, 2 * rate) for node in self._stores}

@@ -79,7 +79,7 @@ class BatchSpool:
 
     async def load(self, names: list[BatchName]) -> list[Batch]:
         """Those that are still readable."""
-        return await asyncio.to_thread(self._read, names) if names else []
+        return await asyncio.to_thread(self.read, names) if names else []
 
     def is_lost(self, name: BatchName) -> bool:
         return time.monotonic() > self._give_up_s.get(name, math.inf)
@@ -110,7 +110,8 @@ class BatchSpool:
             with open(self._path(batch.name), "wb", opener=open_private) as file:
                 file.write(batch.blob)
 
-    def _read(self, names: list[BatchName]) -> list[Batch]:
+    def read(self, names: list[BatchName]) -> list[Batch]:
+        """As `load`, but it blocks, so it is for an area's start."""
         batches = []
         for name in names:
             try:

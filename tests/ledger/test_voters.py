@@ -22,6 +22,7 @@ from support.ledger import (
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.disk import Disk
+from swingwatch.ledger.etcd import insist
 from swingwatch.ledger.gate import Report, decide, small_quorums
 from swingwatch.ledger.keeper import Keeper
 from swingwatch.ledger.process import EtcdProcess
@@ -269,6 +270,33 @@ async def test_a_start_alone_that_was_cut_short_still_holds_the_writes(
     await cluster.voting(A)
     with pytest.raises(Unavailable):
         await ledger.append(head, [refusal(5)], b"", timeout_s=3)
+
+
+@pytest.mark.slow
+async def test_al37_a_lone_voter_shows_no_alarm_that_only_its_disk_has(
+    cluster, ledger, monkeypatch
+):
+    lone = await cluster.leader()
+    away, rejoining = sorted(set(cluster.names) - {lone})
+    await stop_in_a_rejoin(cluster, rejoining, monkeypatch)
+    await append_refusals(ledger, 5)
+    await cluster.stop(away)
+    with suppress(Unavailable):
+        await ledger.events.add("alarms/0", b"raised", timeout_s=1)
+    await cluster.stop(lone)
+    cluster.context(away).data_dir.rename(cluster.root / "unmounted")
+    with monkeypatch.context() as patch:
+        patch.setattr(Keeper, "_may_join", lambda *_: asyncio.sleep(0.1, False))
+        cluster.start(*cluster.names)
+        await cluster.voting(lone)
+        async with cluster.client(lone) as keeper:
+            (unacknowledged,) = await keeper.events.after()
+        with pytest.raises(Unavailable):
+            await ledger.events.add("alarms/0", b"raised")
+        with pytest.raises(Unavailable, match="started alone"):
+            await ledger.events.after()
+    await cluster.voting()
+    assert await insist(ledger.events.after) == [unacknowledged]
 
 
 @pytest.mark.slow

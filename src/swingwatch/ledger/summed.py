@@ -39,6 +39,8 @@ async def _listing(
     etcd: Etcd, start: bytes, stop: bytes, timeout_s: float, **options: object
 ) -> Outcome:
     steps = [read(start, stop, **options), read(keys.SUMS + start, keys.SUMS + stop, **options)]
+    if start.startswith(keys.EVENTS):  # the newest may be on a lone voter's disk only
+        steps.append(read(keys.ALONE))
 
     def is_proved(outcome: Outcome) -> bool:
         return not unmatched(outcome.pairs(0), outcome.pairs(1))

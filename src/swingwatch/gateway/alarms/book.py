@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent
-from swingwatch.gateway.alarms.rules import UNCONFIRMED_HOLD_S
+from swingwatch.gateway.alarms.rules import SWING_KINDS, UNCONFIRMED_HOLD_S
 from swingwatch.gateway.identity import Fix, Tracks
 
 MOST_ENDED = 100
@@ -109,6 +109,16 @@ class Book(Struct):
         else:
             self._keep(change)
 
+    def with_size_seen(self, alarm: Alarm) -> Alarm:
+        """A gateway of 0.5.0 drops the size that was acknowledged from what it writes."""
+        known, at = self.alarms.get(alarm.id), alarm.acknowledged_at
+        is_bare = alarm.kind in SWING_KINDS and at is not None and alarm.acknowledged_mhz is None
+        if not (is_bare and known and known.acknowledged_at == at):
+            return alarm
+        if (seen := known.acknowledged_size) == alarm.size:
+            return alarm
+        return replace(alarm, acknowledged_mhz=seen.mhz, acknowledged_mw=seen.mw)
+
     def owe(self, event: AlarmEvent, gateway: str) -> None:
         self.owed[event.id] = Owed(event, gateway)
 
@@ -143,7 +153,7 @@ class Book(Struct):
         self.seen_by_shelving = sorted({*self.seen_by_shelving, *(each.id for each in alarms)})
 
     def _keep(self, change: AlarmEvent) -> None:
-        alarm = self.alarms[change.alarm.id] = change.alarm
+        alarm = self.alarms[change.alarm.id] = self.with_size_seen(change.alarm)
         is_put_away = change.event == "shelved" and alarm.id in self.seen_by_shelving
         is_seen = alarm.acknowledged_at is not None or is_put_away
         if change.event == "escalated" or alarm.ended_at is not None:

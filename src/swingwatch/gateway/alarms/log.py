@@ -180,7 +180,8 @@ class AlarmLog:
         if page.book_before is not None:
             older = {k: v for k, v in page.book_before.owed.items() if k not in self.book.owed}
             owed, earlier = older | self.book.owed, self.book.earlier
-            self.book = replace(page.book_before, owed=owed, earlier=earlier)
+            alarms = {k: self.book.with_size_seen(v) for k, v in page.book_before.alarms.items()}
+            self.book = replace(page.book_before, alarms=alarms, owed=owed, earlier=earlier)
         self.book.judged_sequence = page.judged_sequence
         self.notes, self.is_progress_noted = _joined(self.notes, page.notes), page.is_progress_noted
         for change in page.change, *page.further_changes:

@@ -33,4 +33,10 @@ Even that would not end it: a pause can fall between a gateway's last check and 
 
 The rest is the coordinators' beat. By the cost of a wake above, looking every 0.1 s would add about half to an area's processor time, all day, to save 0.3 s after a rare pause. It was not kept.
 
-**Checked** by a model that did not write this. The argument holds for a pause between the check and the write. Where a virtual machine can read its host's clock, that could close the 0.5 s. It has not been tried.
+**Checked** by a model that did not write this. The argument holds for a pause between the check and the write.
+
+**Tried: the host's clock.** A guest reads it through a device, such as `/dev/ptp0` with the driver `ptp_kvm`, or `/dev/vmclock0`. The test machine is itself a KVM guest, and has neither, nor a hardware clock: `/sys/class/ptp` is empty, and there is no `/dev/rtc*`.
+It offers `kvm-clock`, but only as a source for the kernel's own clocks, which the monitor reads already. No device was added, so nothing could be built and tested there, and no pause was measured.
+
+It cannot be the default for these reasons. An ordinary guest may have no such device, as that one shows. Where there is one, it adds only one more check before the write, so the argument above still holds. And it would be a further clock that can step:
+a host whose time is put right would look like a pause, and blind a monitor whose samples are timely. On a site that has the device, it could shorten the 0.5 s, but not end it.

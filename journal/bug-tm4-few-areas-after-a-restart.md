@@ -30,4 +30,10 @@ messages, ledger and files in both. Whatever records in the first case records a
 
 The swings of the wait are no longer lost if it lasts over 11 minutes. They are listed as earlier swings once the time is confirmed, which the last test of `tests/protocol/test_owed.py` shows.
 
-**Checked** by a model that did not write this. The argument holds for what a coordinator reads today. The kernel's word that NTP is synchronised could be a further witness, for a site that trusts it. It has not been tried.
+**Checked** by a model that did not write this. The argument holds for what a coordinator reads today.
+
+**Tried: the kernel's word that NTP is synchronised.** `adjtimex` with no modes set reads it, and needs no privilege. But the time service sets that flag, and it says only that the clock follows its source. It does not say that the source is right.
+The machines share that source, so a source that is ahead is the very fault of CO15, and gives "synchronised" on all of them. The flag is therefore the same in the two cases above, and cannot tell them apart.
+
+In the simulated cluster, the flag was taken as set, and `VotedClock._has_passed` counted it as a kept time. The test in `tests/known/test_time.py` then passed, and 12 tests of `tests/protocol/test_clocks.py` failed.
+Eleven of those recorded the future, with clocks from 40 s to two days ahead. So it cannot be a default, and was not kept. No real time service was run. On the test machine, the call gave `TIME_ERROR` and `STA_UNSYNC`, so it would have given no witness there.

@@ -11,3 +11,5 @@
 **Test.** `test_cl51_*` in `tests/cluster/test_splitter.py`.
 
 **Cost.** An area that does not read can hold 40 MiB more of its splitter's memory, until its link is closed. Beyond that, frames are still dropped, and the ranges show the gap.
+
+A paused area does not fill that queue, since its link is closed after 3 s in which it takes nothing. In a live trial, an area with two shared streams of 0.3 MB/s together was paused for 190 s. Both lost the same 179 s, and none of that time was acknowledged.

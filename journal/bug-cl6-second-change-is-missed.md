@@ -17,7 +17,7 @@ In a live trial, a station changed its scale twice with its bit up. Before, 77 o
 
 An area's own stop or start is treated alike. Frames that still wait are stored as quarantined, by an orderly stop and from the `unshipped` file. A stream's first run in a process holds the frames from before its first
 configuration, so it is quarantined if a bit is up in it, and those stations' power leaves the windows. So is the first run after a second change of a device that is asked, since on a new connection it can hold frames from before the answer.
-Every device now gets 130 s to confirm its frames. One that answers only while it is stopped is asked when its bit falls, and the earlier 30 s had stored its frames before that.
+The ranges go on waiting for a late stream whose first run is quarantined. Every device now gets 130 s to confirm its frames. One that answers only while it is stopped is asked when its bit falls, and the earlier 30 s had stored its frames before that.
 
 In live trials with `udp-listen` devices, a scale was doubled under a raised bit, and the area was stopped, killed or started meanwhile. Before, 14.7, 14.5 and 17.9 s were stored with the wrong scale. Now no frame is.
 Keeping the last configuration on the area's disk was not needed for this. It would spare some quarantined frames, but a first start or a lost disk would still need the rule above.

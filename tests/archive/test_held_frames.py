@@ -79,6 +79,20 @@ def test_st47_a_range_waits_for_the_batch_that_has_its_unread_frames(fate):
     assert gate.stored(second) == (first.claims if fate == "stored" else [])
 
 
+@pytest.mark.parametrize(("silent_s", "until_s"), [(600, 2), (0, 22)])
+def test_a_range_waits_for_a_late_stream_whose_first_frames_are_quarantined(
+    monkeypatch, silent_s, until_s
+):
+    packer, gate = Packer(0), ranges.Ranges([], 2)
+    prompt = pmu.run_of(SENSORS, pmu.frames(SENSORS, 0, 22), "prompt")
+    late = pmu.run_of(SENSORS, pmu.frames(SENSORS, 0, 2), "late", prompt.arrival_s).as_unread()
+    gate.follow([], {}, [late])
+    monkeypatch.setattr(ranges, "SILENT_S", silent_s)
+    (batch,) = packer.pack([prompt, late], [])
+    gate.follow([prompt, late], packer.ends_ms(), [])
+    assert [round(end / 1000) - pmu.ORIGIN_S for *_, end in gate.stored(batch)] == [until_s]
+
+
 async def test_st47_an_answer_between_two_shipments_acknowledges_no_frame_in_memory(rig):
     area = rig.shipper()
     rig.feed(0, 4)

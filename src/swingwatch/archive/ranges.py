@@ -47,6 +47,7 @@ class Ranges:
         self._due_until_ms = round((time.time() + AGREEMENT_S) * 1000)
         self._whole_until_ms = ALL_TIME[1]
         self._withheld: dict[str, list[Span]] = {}  # by stream
+        self._withheld_until_ms: dict[str, int] = {}  # for those of which nothing is packed yet
 
     def expect(self, batch: Batch) -> None:
         if late := [(start, end) for lane, start, end in batch.claims if lane != AREA_LANE]:
@@ -78,7 +79,9 @@ class Ranges:
         heard = [run.stream for run in runs if not run.quarantined]
         heard += [name for name, own in self._withheld.items() if own != before.get(name)]
         self._heard_s |= dict.fromkeys(heard, now_s)
-        ends_ms = ends_ms | {name: own[-1][1] for name, own in self._withheld.items()}
+        withheld_ms = {name: own[-1][1] for name, own in self._withheld.items()}
+        self._withheld_until_ms |= withheld_ms
+        ends_ms = self._withheld_until_ms | ends_ms | withheld_ms
         live_ms = [end for name, end in ends_ms.items() if now_s - self._heard_s[name] < SILENT_S]
         if arrivals_s := [run.arrival_s for run in runs + withheld]:
             self._due_until_ms = round((max(arrivals_s) + AGREEMENT_S) * 1000)

@@ -9,7 +9,7 @@
 **Fixed in part.** Without a gap, the marks of more than f areas now count too, if they lie within 0.05 Hz of the ringdown and the history knew neither a tone nor a mode there. The ringdown is then withheld as `near_forced_tone`.
 The three runs that showed it are all withheld. In 40 runs with a poorly damped mode or a far tone, the number of published modes is unchanged, and so it is in the 13 cases of the public contest.
 
-**Still open.** A reading that can be certified under 3% is published, and the tone may have pulled it down. From then on the mode counts as rung, so its later readings are published too.
+**Still open.** A reading that can be certified under 3% is published, and the tone may have pulled it down. Its later readings of over 3% are withheld since the fix of [ES90](bug-es90-earlier-fault-undoes-es65.md).
 Withholding those let one liar and one honest area take away a true emergency ([ES81](bug-es81-planted-tone-takes-an-emergency.md)). The test's case at 2% is expected to fail.
 
 **Tried.** Areas also call a natural mode of about 1% sustained. Until the history kept its modes across a disturbance (`modes_hz`), one of those 40 runs lost 12 modes after a second fault.

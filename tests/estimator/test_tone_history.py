@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from support.estimates import swinging, verdict_of
+from support.estimates import fit_of, swinging, verdict_of
 from support.known import xfail_always
 from support.swings import swings, tone
 from support.tracks import AREAS, FAULT, HOSTILE, HZ, OTHER_MODE, QUIET, TRAVELLING, rung, swing
@@ -109,6 +109,54 @@ def test_liars_and_one_honest_hum_withhold_no_poorly_damped_ringdown():
 def test_a_known_mode_that_the_areas_call_sustained_is_published_after_the_next_fault(pct):
     ringdown = [*FAULT, *[rung(pct, mhz=40)] * 4]
     assert told(QUIET, *ringdown, *map(over_swing, ringdown)) == "natural"
+
+
+def after_an_earlier_swing(earlier, pct, areas=range(AREAS)):
+    """The windows up to a ringdown of `pct`, at a fault whose tone `areas` have marked."""
+    first, second = [*FAULT, *[rung(6, mhz=40)] * 4], [*FAULT, *[rung(pct, mhz=40)] * 4]
+    faded, rough = [*first, rung(6, mhz=3, error=2), QUIET], swing(0.4, 1.3, error=1.8)
+    unmarked, marked, then = {
+        "doubtful tone": ([rough], second, []),
+        "faded mode": (faded, second, []),
+        "marks that run out": ([], [*first, *second[:5]], second[5:]),
+    }[earlier]
+    return [QUIET, *unmarked, *[over_swing(fits, areas) for fits in marked], *then]
+
+
+EARLIER_SWINGS = ["doubtful tone", "faded mode", "marks that run out"]
+
+
+@pytest.mark.parametrize("earlier", EARLIER_SWINGS)
+def test_an_earlier_swing_does_not_undo_the_marks_of_a_tone(earlier):
+    assert told(*after_an_earlier_swing(earlier, 5.5)) == "near_forced_tone"
+    assert told(*after_an_earlier_swing(earlier, 5.5, range(HOSTILE))) == "natural"
+
+
+@pytest.mark.parametrize("earlier", EARLIER_SWINGS)
+@pytest.mark.parametrize("pct", [1, 2.9, 3.1])
+def test_nor_do_those_marks_withhold_what_may_be_published_under_3_pct(earlier, pct):
+    assert told(*after_an_earlier_swing(earlier, pct, range(HOSTILE + 1))) == "natural"
+
+
+def test_marks_are_forgotten_half_a_minute_after_the_areas_last_made_them():
+    ringdown = [*FAULT, *[rung(6, mhz=40)] * 4]
+    marked = [QUIET, *map(over_swing, ringdown)]
+    assert told(*marked, *ringdown) == "near_forced_tone"
+    assert told(*marked, *ringdown, *ringdown) == "natural"
+
+
+def test_the_marks_of_a_sure_tone_beside_a_mode_do_not_withhold_that_mode():
+    beside = {area: fit_of([(HZ + 0.06, 0, 0.1, 10.0, -area / AREAS)]) for area in range(AREAS)}
+    ringdown = [*FAULT, *[rung(4, mhz=40)] * 2]
+    marked = over_swing(ringdown[-1])
+    assert told(QUIET, *ringdown, marked) == "near_forced_tone"
+    assert told(beside, *ringdown, marked) == "natural"
+
+
+@pytest.mark.parametrize("faults", [1, 2])
+def test_the_marks_of_a_tone_that_is_known_to_have_stopped_withhold_nothing(faults):
+    ringdown = [*FAULT, *[rung(9, mhz=40)] * 4, rung(9, mhz=3, error=2)] * faults
+    assert told(swing(0), *map(over_swing, ringdown[:-1])) == "natural"
 
 
 @pytest.mark.parametrize("gap", [CUT, MISSED])

@@ -28,6 +28,7 @@ from swingwatch.estimator.certify.errors import (
     standard_error_pct,
 )
 from swingwatch.estimator.certify.kind import classify
+from swingwatch.estimator.certify.marks import explained_hz, over_marks, with_marks
 from swingwatch.estimator.certify.shape import amplitude_mhz
 from swingwatch.estimator.certify.tones import RESOLUTION_HZ
 from swingwatch.estimator.certify.tracks import (
@@ -76,10 +77,13 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
     # The first estimates after a disturbance come while it is still in progress.
     is_first = bool(measured) and history.span_s <= FIRST_SPAN_S + STEP_S
     if disturbed == 1 and not is_first:
-        history = interrupted(history)
+        struck = interrupted(history)
+        history = structs.replace(struck, explained_hz=explained_hz(history, struck))
+    history = with_marks(history, measured, estimates, hostile)
     is_settled = history.span_s >= SETTLED_S
     followed = [_follow(each, measured, history, estimates, hostile) for each in examined]
     judged = [_with_doubt(_widened(each, widening), hostile) for each, _ in followed]
+    judged = [over_marks(each, history) for each in judged]
     if not measured and hears_too_few(estimates, hostile):
         history = unwatched(history)
     elif disturbed < 1 or measured:

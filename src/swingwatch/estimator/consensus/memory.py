@@ -50,12 +50,21 @@ class Tone(Struct, array_like=True, frozen=True):
     unread_s: int = 0  # for which areas have lately seen it, while no fit could read it
 
 
+class Mark(NamedTuple):
+    """Where more than `f` areas told of a tone beneath a ringdown, and nothing explains that."""
+
+    frequency_hz: float
+    left_s: int
+
+
 class SwingHistory(Struct, array_like=True, frozen=True):
     tracks: list[SwingTrack] = []
     free_s: int = WINDOW_S  # for which the next window's end has been free of disturbance
     tones: list[Tone] = []
     gap_s: int = 0  # for which too few areas were heard, until what they saw meanwhile is known
     modes_hz: list[float] = []  # the swings that were known to be modes at the last disturbance
+    explained_hz: list[float] = []  # the sure tones then, and the modes that were still ringing
+    marks: list[Mark] = []
 
     @property
     def span_s(self) -> int:

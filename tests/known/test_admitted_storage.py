@@ -87,7 +87,7 @@ async def test_ad33_another_releases_record_that_is_two_points_out_is_refuted(
     assert audit.conclusive and not audit.agrees
 
 
-@xfail_live(reason="AD54: replays fail if two stores restart together while another is down")
+@xfail_live(reason="AD54: replays fail if two stores' machines restart while another is down")
 async def test_ad54_a_replay_is_answered_after_two_stores_restart_while_another_is_down(stores):
     down, *restarted = stores.homes()
     await stores.store_three_copies(0, 4)

@@ -61,6 +61,7 @@ class Rig:
         self.origin_s = int(time.time()) - 300
         self.stores, self.shippers = {}, {}
         self.clock_errors_s = {}
+        self.legacies = {}  # a store that has none restarts as after a reboot
         self.skipped_s = 0.0  # time that has passed for every clock
         self._tasks = {}
 
@@ -82,7 +83,8 @@ class Rig:
                 lambda name=name: time.time() + self.skipped_s + self.clock_errors_s.get(name, 0),
                 lambda: time.monotonic() + self.skipped_s,
             )
-            self.stores[name] = Store(NodeContext(self.root, config or self.config, name), clock)
+            context = NodeContext(self.root, config or self.config, name)
+            self.stores[name] = Store(context, clock, self.legacies.get(name))
             self._tasks[name] = asyncio.create_task(self.stores[name].run())
 
     def shipper(self, area=0):

@@ -20,6 +20,7 @@ import msgspec
 import uvloop
 
 from swingwatch import linux
+from swingwatch.archive.store.legacy import Legacy as StoreLegacy
 from swingwatch.cluster import logs
 from swingwatch.cluster.presence import claim
 from swingwatch.cluster.sharing import prepare_to_fork
@@ -88,7 +89,8 @@ class Supervisor:
         self._legacies = {
             name: _legacy_of(NodeContext(self._root, config, name)) for name in keepers
         }
-        for name, legacy in self._legacies.items():
+        stores = [n.name for n in own if n.role == "store" and n.name not in self._replaced]
+        for name, legacy in [*self._legacies.items(), *((name, StoreLegacy()) for name in stores)]:
             keep: Callable[..., Awaitable[None]] = self._runners[name]
             self._runners[name] = partial(keep, legacy=legacy)
         self._roles = {node.name: node.role for node in own}

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import PeerPoll, Polled
 from swingwatch.archive.store.disk import StoreDisk
+from swingwatch.archive.store.legacy import Legacy
 from swingwatch.archive.store.stops import counted, counted_twice
 from swingwatch.config import Node, NodeContext
 
@@ -30,22 +31,26 @@ class Peer:
 
 
 class StorePeers:
-    def __init__(self, context: NodeContext, disk: StoreDisk) -> None:
+    def __init__(self, context: NodeContext, disk: StoreDisk, legacy: Legacy | None = None) -> None:
         self.links = StoreLinks(context, unsent_bytes=1 << 20)
         self.all = [Peer(node) for node in self.links.stores.values() if node.name != context.name]
-        self._disk = disk
+        self._disk, self._legacy = disk, legacy
+        if legacy:
+            disk.promises.inherit(legacy)
 
     @property
     def current(self) -> bool:
         """Any disk may be an old one, so a store vouches only after hearing from every other.
 
         It can do without one machine if two others vouch. Readers show a range only once they have
-        given it to all but one machine, so one of those two has it.
+        given it to all but one machine, so one of those two has it. It needs no such two if its
+        disk has the very ranges that its last process vouched for.
         """
         promises, are_independent = self._disk.promises, self.links.are_independent
         unheard = [p.node.name for p in self.all if p.complete_in != promises.incarnation]
         vouching = [p.node.name for p in self.all if p.vouched_in == promises.incarnation]
-        has_heard = not unheard or (are_independent(vouching) and not are_independent(unheard))
+        is_backed = promises.were_vouched_for or are_independent(vouching)
+        has_heard = not unheard or (is_backed and not are_independent(unheard))
         return has_heard and not promises.awaits_salvage
 
     def absent(self) -> set[str]:
@@ -129,6 +134,8 @@ class StorePeers:
                 peer.complete_in = ours
                 if reply.current:
                     peer.vouched_in = ours
+                if self._legacy and self.current:
+                    self._disk.promises.bequeath(self._legacy)
                 if self._disk.stops.all:
                     self._refute_stops()
             await asyncio.sleep(POLL_S)

@@ -14,6 +14,7 @@ from typing import Any
 
 from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Claim, Span, common
 from swingwatch.archive.store.database import connect, copy_of, is_damage, parts_of
+from swingwatch.archive.store.legacy import OF_NO_ROWS, Legacy, as_bytes
 
 log = logging.getLogger(__name__)
 
@@ -43,12 +44,31 @@ class Promises:
         self._counted: set[int] = set()
         self._latest: dict[tuple[int, int], StoredRow] = {}  # of each area's own lane
         self._db: sqlite3.Connection | None = None
+        self._legacy: Legacy | None = None  # once the store has vouched for these rows
+        self._digest = self._next_digest = 0
         self.set_aside = {each: each.stat().st_ctime for each in path.parent.glob("*.damaged")}
 
     @property
     def awaits_salvage(self) -> bool:
         """Stores that share a disk may all have set the same ranges aside."""
         return any(abs(time.time() - at_s) < AWAITED_S for at_s in self.set_aside.values())
+
+    @property
+    def were_vouched_for(self) -> bool:
+        """By this process or an earlier one, and no row has been lost since."""
+        return self._legacy is not None
+
+    def inherit(self, legacy: Legacy) -> None:
+        """Before any write. Goes on with the last process's digest, if these are its rows."""
+        with contextlib.suppress(OSError):
+            if (left := legacy.take()) and as_bytes(digest := self._read_digest(legacy)) in left:
+                self._keep_up(legacy, digest)
+
+    def bequeath(self, legacy: Legacy) -> None:
+        """For a store that vouches."""
+        with contextlib.suppress(OSError):
+            if not self._legacy:
+                self._keep_up(legacy, self._read_digest(legacy))
 
     def close(self) -> None:
         if self._db:
@@ -58,7 +78,7 @@ class Promises:
 
     def add(self, rows: Iterable[Row]) -> None:
         """One synced transaction."""
-        with self._using() as db, db:
+        with self._writing() as db:
             for row in rows:
                 self._merge(db, *row)
 
@@ -87,7 +107,7 @@ class Promises:
     def expire(self, before_ms: int, kept: Callable[[int], list[Span]]) -> None:
         """Cuts the ranges that began before that time down to each area's `kept` spans, so that
         no clock or setting can bring the rest back."""
-        with self._using() as db, db:
+        with self._writing() as db:
             query = f"SELECT {COLUMNS} FROM promises WHERE from_ms < ?"
             rows, kept = _checked(db.execute(query, (before_ms,))), cache(kept)
             for change, area, lane, start, end, _ in rows:
@@ -95,6 +115,7 @@ class Promises:
                     db.execute("DELETE FROM promises WHERE change = ?", (change,))
                     for row in ((area, lane, *part) for part in parts):
                         db.execute(INSERT, (*row, _crc(row)))
+                    self._note_change([(area, lane, start, end)], [(area, lane, *p) for p in parts])
         self._forget_what_was_read()
 
     def verify(self) -> None:
@@ -120,6 +141,7 @@ class Promises:
         db.executemany("DELETE FROM promises WHERE change = ?", (row[:1] for row in touching))
         row = (area, lane, start, end)
         added = db.execute(INSERT, (*row, _crc(row)))
+        self._note_change([each[1:] for each in touching], [row])
         if is_latest and lane == AREA_LANE and added.lastrowid:
             self._latest[area, lane] = added.lastrowid, *row
 
@@ -140,6 +162,32 @@ class Promises:
         self._counted.clear()
         self._latest.clear()
 
+    def _read_digest(self, legacy: Legacy) -> int:
+        with self._using() as db:
+            digest, rows = OF_NO_ROWS, db.execute(f"SELECT {COLUMNS} FROM promises")
+            while page := _checked(rows.fetchmany(1000)):
+                digest += sum(legacy.term(row[1:5]) for row in page)
+        return digest
+
+    def _keep_up(self, legacy: Legacy, digest: int) -> None:
+        self._legacy, self._digest = legacy, digest
+        legacy.note(digest, digest)
+
+    def _note_change(self, removed: list[Row], added: list[Row]) -> None:
+        if legacy := self._legacy:
+            self._next_digest += sum(map(legacy.term, added)) - sum(map(legacy.term, removed))
+
+    @contextlib.contextmanager
+    def _writing(self) -> Iterator[sqlite3.Connection]:
+        """The old rows' digest is withdrawn before anyone can be told of the new ones."""
+        self._next_digest = self._digest
+        with self._using() as db, db:
+            yield db
+            if self._legacy:
+                self._legacy.note(self._digest, self._next_digest)
+        if self._legacy:
+            self._keep_up(self._legacy, self._next_digest)
+
     @contextlib.contextmanager
     def _using(self) -> Iterator[sqlite3.Connection]:
         """Raises OSError. A file that seems damaged is set aside for the scrubber."""
@@ -149,6 +197,9 @@ class Promises:
         except (sqlite3.Error, TypeError, ValueError) as error:
             self._forget_what_was_read()
             if is_damage(error, self._path):
+                if self._legacy:
+                    self._legacy.take()
+                self._legacy = None
                 self.close()
                 log.error("%s is damaged, and will be copied again: %s", self._path, error)
                 self.incarnation = secrets.token_hex(8)

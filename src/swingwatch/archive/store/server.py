@@ -15,6 +15,7 @@ from swingwatch.archive.spans import clipped, ranges_of
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.intake import Intake
+from swingwatch.archive.store.legacy import Legacy
 from swingwatch.archive.store.peers import StorePeers
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.scrub import Scrubber
@@ -53,12 +54,14 @@ REQUESTS_BY_ROLE: dict[str, tuple[type, ...]] = {
 
 
 class Store:
-    def __init__(self, context: NodeContext, clock: StoreClock | None = None) -> None:
+    def __init__(
+        self, context: NodeContext, clock: StoreClock | None = None, legacy: Legacy | None = None
+    ) -> None:
         settings = context.config.archive
         self.disk = StoreDisk(
             context, clock or StoreClock(context.node.machine, settings.retention_s)
         )
-        self.intake, self.peers = Intake(self.disk), StorePeers(context, self.disk)
+        self.intake, self.peers = Intake(self.disk), StorePeers(context, self.disk, legacy)
         self.repairer, self.scrubber = Repairer(context, self.disk, self.peers), Scrubber(self.disk)
         self.trimmer = Trimmer(self.disk, self.peers, self.repairer)
         self._context, self._started_at_s = context, time.time()

@@ -1,4 +1,4 @@
-"""A `no_records` that the ledger could not take outlives its gateway's disk on the coordinators."""
+"""A `no_records` that the ledger could not take outlives its gateway's disk on other nodes."""
 
 import asyncio
 import shutil
@@ -6,22 +6,48 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from support.gateway import until
 
+from swingwatch.archive import alarm_copies
+from swingwatch.archive.alarm_copies import AlarmCopies, KeptCopies
+from swingwatch.archive.client import ArchiveHealth
+from swingwatch.archive.messages import StoreStatus
 from swingwatch.config import NodeContext
+from swingwatch.gateway import health
 from swingwatch.gateway.alarms import silence
 from swingwatch.gateway.alarms.alarm import alarm_event
 from swingwatch.nodes import coordinator
-from swingwatch.protocol import alarm_copies
-from swingwatch.protocol.alarm_copies import KeptCopies
-from swingwatch.protocol.status import AlarmCopies, CoordinatorStatus
+from swingwatch.protocol.status import CoordinatorStatus
 from tests.gateway.test_alarm_restarts import impatient, receiver
 
 __all__ = ["impatient", "receiver"]  # fixtures
 
 
+@pytest.fixture(params=["coordinator", "store"])
+def copies(request):
+    return request.getfixturevalue(f"{request.param}_copies")
+
+
 @pytest.fixture
-async def copies(rig):
+def store_copies(rig, monkeypatch):
+    """One store's, beside one of 0.5.0. No gateway reaches a coordinator."""
+    kept = KeptCopies()
+    figures = dict.fromkeys(StoreStatus.__struct_fields__, 0) | {"clock_s": None}
+    old = StoreStatus(**figures | {"name": "store-0", "alarm_copies": None})
+
+    async def status():
+        new = replace(old, name="store-1", alarm_copies=kept.listed(0))
+        return ArchiveHealth([old, new], [], True, [])
+
+    rig.stores.health = status
+    rig.stores.keep_alarms = lambda store, said: {"store-1": kept}[store].take(said, 0)
+    monkeypatch.setattr(health, "PERIOD_S", 0.02)
+    return kept
+
+
+@pytest.fixture
+async def coordinator_copies(rig):
     """One coordinator's, which every gateway that is up can reach."""
     kept = KeptCopies()
 
@@ -88,11 +114,11 @@ async def test_pc9_another_logs_it_if_the_gateway_stays_away(
 
 
 @pytest.mark.parametrize("age_s", [60, 2 * alarm_copies.KEPT_S])
-async def test_al36_a_copy_from_long_ago_raises_nothing(rig, copies, age_s):
+async def test_al36_a_copy_from_long_ago_raises_nothing(rig, coordinator_copies, age_s):
     rig.publish()
     at = round(rig.now_s - age_s)
     event = alarm_event("raised", at, silence.no_records("old", "gateway-0", at, ""))
-    copies.take(AlarmCopies([msgspec.json.encode(event)], []), 0)
+    coordinator_copies.take(AlarmCopies([msgspec.json.encode(event)], []), 0)
     await rig.start(0)
     gateway = rig.gateways[0]
     await until(gateway.coordinators.statuses)

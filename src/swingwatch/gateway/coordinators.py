@@ -7,10 +7,11 @@ from collections.abc import Callable
 
 import msgspec
 
+from swingwatch.archive.alarm_copies import AlarmCopies
 from swingwatch.config import NodeContext
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.net.links import Limits, Link, keep_linked
-from swingwatch.protocol.status import AlarmCopies, AreaStatus, CoordinatorStatus
+from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
 from swingwatch.record import Notice
 
 log = logging.getLogger(__name__)
@@ -26,7 +27,7 @@ class Coordinators:
         self._statuses: dict[str, tuple[float, CoordinatorStatus]] = {}
         self._areas: tuple[float, list[AreaStatus]] = (0.0, [])
         self._unrecorded: dict[str, tuple[float, list[Notice]]] = {}
-        # What a coordinator that has these copies is to be told.
+        # What a coordinator or a store that has these copies is to be told.
         self.answer_copies: Callable[[list[bytes]], AlarmCopies] = lambda _: AlarmCopies([], [])
 
     async def run(self) -> None:

@@ -46,8 +46,8 @@ class Gateway:
         self.coordinators = Coordinators(context, self.clock)
         self.database = Database(context.data_dir / "history.sqlite")
         self.feed = Feed(ledger, self.clock, self.database)
-        self.alarms = AlarmService(context, self.feed, self.coordinators)
         self.health = ClusterHealth(context, self.feed, archive, self.coordinators)
+        self.alarms = AlarmService(context, self.feed, self.coordinators, self.health)
         self.events = EventIndex(self.feed, self.database)
         self.digest = Digest(self.feed, self.database)
         read = partial(read_baselines, self.digest, self.clock, self.settings.modes)
@@ -102,7 +102,7 @@ class Gateway:
         try:
             await self.alarms.run()
         except Exception:
-            self.alarms = AlarmService(self.context, self.feed, self.coordinators)
+            self.alarms = AlarmService(self.context, self.feed, self.coordinators, self.health)
             raise
 
     async def _run_events(self) -> None:

@@ -9,6 +9,7 @@ from math import inf
 
 import msgspec
 
+from swingwatch.archive.alarm_copies import COPIES_FILE, AlarmCopies, KeptCopies
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
 from swingwatch.files import read_at_most, write_durably
@@ -18,12 +19,10 @@ from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.stored import index_in
 from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
-from swingwatch.protocol.alarm_copies import KeptCopies
 from swingwatch.protocol.clock import AGREEMENT_S
 from swingwatch.protocol.coordinator import Coordinator, State
 from swingwatch.protocol.messages import FromArea, FromPeer, ToArea
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
-from swingwatch.protocol.status import AlarmCopies
 from swingwatch.protocol.timing import Pace
 from swingwatch.record import Record
 
@@ -41,7 +40,6 @@ LIMITS_BY_ROLE = {
 STATUS_EVERY_S = 0.5
 RECENT_RECORDS = 256  # more than all the versions of the windows that can be revised
 NEARBY_S = 0.002
-COPIES_FILE = "alarm-copies"
 TIME_FILE = "time.json"  # the confirmed time, less the monotonic clock
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -79,10 +77,7 @@ class CoordinatorNode:
         self._peers = PeerLinks()
         self._watchers: set[Link] = set()
         self._alarm_copies = KeptCopies()
-        with suppress(msgspec.DecodeError):
-            saved = read_at_most(context.data_dir / COPIES_FILE, GATEWAY_LIMITS.message_bytes)
-            copies = msgspec.msgpack.decode(saved, type=list[bytes])
-            self._alarm_copies.take(AlarmCopies(copies, []), time.monotonic())
+        self._alarm_copies.load(context.data_dir / COPIES_FILE, time.monotonic())
         self._doubts = False
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
 

@@ -25,13 +25,6 @@ class AreaStatus(Struct, array_like=True):
         return self.connected and self.hung_s is None
 
 
-class AlarmCopies(Struct):
-    """From a gateway: alarm events that wait for the ledger, and those that no longer do."""
-
-    keep: list[bytes]
-    drop: list[bytes]
-
-
 class CoordinatorStatus(Struct):
     """Sent twice a second to each gateway or operator linked to a coordinator's port."""
 

@@ -32,6 +32,7 @@ from swingwatch.gateway.alarms.webhook import Webhook
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import Feed
+from swingwatch.gateway.health import ClusterHealth
 from swingwatch.gateway.identity import name_of
 from swingwatch.gateway.recent import KEPT_RECORDS, Recent
 from swingwatch.ledger.client import Entry
@@ -50,11 +51,13 @@ class HasEscalated(Exception):
 
 
 class AlarmService:
-    def __init__(self, context: NodeContext, feed: Feed, coordinators: Coordinators) -> None:
+    def __init__(
+        self, context: NodeContext, feed: Feed, coordinators: Coordinators, health: ClusterHealth
+    ) -> None:
         self._feed, self._settings = feed, context.config.gateway
         self.log = AlarmLog(feed.ledger.events, context.name, bool(self._settings.webhook_url))
         self.recent = Recent(self._settings)
-        self.silence = SilenceAlarm(context, feed, self.log, coordinators)
+        self.silence = SilenceAlarm(context, feed, self.log, coordinators, health)
         self.webhook = None
         if url := self._settings.webhook_url:
             token = _webhook_token(context)

@@ -1,8 +1,9 @@
 """The alarm for having no current record, which must work while the log cannot be written.
 
 Its changes wait on this gateway's own disk until they are logged, so a restart loses none, and the
-coordinators keep copies. The webhook hears of it before then, even if no other node can. So its id
-is reserved in the log beforehand, and a gateway that has lost its disk can still end it."""
+coordinators and stores keep copies. The webhook hears of it before then, even if no other node can.
+So its id is reserved in the log beforehand, and a gateway that has lost its disk can still end it.
+"""
 
 import asyncio
 import logging
@@ -16,6 +17,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from swingwatch.archive.alarm_copies import KEPT_S, AlarmCopies
 from swingwatch.config import NodeContext
 from swingwatch.events.words import area_names, size_words
 from swingwatch.files import OWNER_ONLY, write_durably
@@ -25,9 +27,8 @@ from swingwatch.gateway.alarms.log import AlarmLog, Notes
 from swingwatch.gateway.alarms.rules import is_danger
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
+from swingwatch.gateway.health import ClusterHealth
 from swingwatch.ledger.client import Unavailable
-from swingwatch.protocol.alarm_copies import KEPT_S
-from swingwatch.protocol.status import AlarmCopies
 from swingwatch.record import gravest_first
 
 log = logging.getLogger(__name__)
@@ -50,11 +51,16 @@ _unsaved: dict[Path, bytes] = {}  # the newest, which a disk that has hung still
 
 class SilenceAlarm:
     def __init__(
-        self, context: NodeContext, feed: Feed, alarm_log: AlarmLog, coordinators: Coordinators
+        self,
+        context: NodeContext,
+        feed: Feed,
+        alarm_log: AlarmLog,
+        coordinators: Coordinators,
+        health: ClusterHealth,
     ) -> None:
         self._feed, self._log, self._gateway = feed, alarm_log, context.name
         self._config, self._coordinators, data_dir = context.config, coordinators, context.data_dir
-        self._saving = asyncio.Lock()
+        self._health, self._saving = health, asyncio.Lock()
         self._path, self._reserved_path = data_dir / UNLOGGED_FILE, data_dir / RESERVED_FILE
         self.unlogged = deque(_read(self._path, list[AlarmEvent]) or [], MOST_UNLOGGED)
         self._reserved = _read(self._reserved_path, str) or ""  # an id that no alarm has had
@@ -115,6 +121,7 @@ class SilenceAlarm:
         async with self._saving:
             await _save(self._path, [*self.unlogged, event])
             self.unlogged.append(event)
+            self._health.send_copies()
             if event.alarm.id == self._reserved:
                 self._reserved = ""
                 await _save(self._reserved_path, "")
@@ -159,7 +166,7 @@ class SilenceAlarm:
             return
         if held:
             if time.monotonic() - self._started_s < RAISE_AFTER_S:
-                return  # the coordinators may still bring its events
+                return  # other nodes may still bring its events
             text = f"{self._gateway} has records again. It has lost its disk,"
             text += " so it cannot say since when it had none."
             await self._add(ended("cleared", no_records(held, self._gateway, now_s, text), now_s))
@@ -191,7 +198,11 @@ class SilenceAlarm:
         is_due = time.monotonic() - self._lapsed_s >= ADOPT_AFTER_S
         waiting = {event.alarm.id for event in self.unlogged}
         statuses = self._coordinators.statuses().values()
-        copies = {copy: None for status in statuses for copy in status.alarm_copies or ()}
+        kept = (
+            *(each.alarm_copies or [] for each in statuses),
+            *self._health.alarm_copies().values(),
+        )
+        copies = {copy: None for each in kept for copy in each}
         for event in sorted(filter(None, map(_decode, copies)), key=lambda event: event.at):
             is_ours = event.alarm.id not in waiting if self._is_own(event.alarm) else is_due
             if is_ours and not self._is_spent(event) and not self._is_old(event):
@@ -199,7 +210,7 @@ class SilenceAlarm:
         return None
 
     def _is_old(self, copy: AlarmEvent) -> bool:
-        """As from a coordinator that was long away. The log may have had it, and dropped it."""
+        """As from a node that was long away. The log may have had it, and dropped it."""
         return self._feed.clock.now_s() - copy.at > KEPT_S
 
     def _is_own(self, alarm: Alarm) -> bool:
@@ -233,7 +244,7 @@ def no_records(alarm_id: str, gateway: str, at: int, text: str) -> Alarm:
 
 
 def _decode(copy: bytes) -> AlarmEvent | None:
-    """None for one that a coordinator's disk has damaged."""
+    """None for one that another node's disk has damaged."""
     try:
         return msgspec.json.decode(copy, type=AlarmEvent)
     except (msgspec.DecodeError, UnicodeDecodeError):

@@ -47,3 +47,26 @@ The same command with `--seed 7413` compared 0.5.0 with 9c6133d, three times eac
 | MiB of the gateways; of one area | 62; 17.3 | 74; 18.8 |
 
 By the medians, the areas take 1.7 times as much as in 0.5.0. On this host, 400 areas took more than the 8 cores that the advice of one for every 50 gives them, so that advice needs a quiet machine.
+
+## What costs the core grids their answers
+
+The core grids answer 92.1% under attack, where 0.5.0 [answered 96.7%](estimates-after-the-third-fixes.md). No narrower rule was found that is safe, so that cost stays.
+
+`bench accuracy core --areas 40 --grids 40 --seed 9640000` answers 93.5% under attack. Of its 2,035 answerable modes, with and without attack, 48 are withheld as `too_uncertain`, 41 as `model_fails`
+and 7 for other reasons. Another 21 miss the tolerance, and 15 are not listed. Its areas' fits were replayed with one rule changed at a time. No run had a misleading mode or a breach of P4.
+
+| Change | Answered, of 1,509 under attack | What comes back |
+|---|---|---|
+| None | 1,411 (93.5%) | |
+| No weak signs of a fall | 1,447 (95.9%) | [ES44](bug-es44-old-damping-behind-a-wide-interval.md) |
+| No rule for sidebands | 1,439 (95.4%) | [CO14](bug-co14-second-disturbance-gives-wrong-modes.md) and [ES83](bug-es83-neighbour-keeps-its-old-damping.md) |
+| Neither of those | 1,475 (97.7%) | All three. |
+| No clear signs of a fall | 1,413 | Not measured, as it gains so little. |
+| No rule for a blur, a stir or a quickening decay | 1,411 | The same. |
+| Weak signs withhold only readings of 5% or more, and widen the others | 1,438 (95.3%) | From 4 s after a fall on, 23 figures are over a point high, for 17. |
+| Weak signs count only for errors of 0.4 point or more | 1,413 | Not measured. |
+| A sideband lies within 0.075 Hz, for 0.125 | 1,430 (94.8%) | Beside a louder mode, 13 figures are too safe, for 3. |
+| A sideband reads 3% or more | 1,412 | Not measured. |
+
+So two rules make the whole loss, and both narrower rules that gain a point publish figures that are too safe. The falls are those of `bench falls --seed 9650000 --grids 80`. The louder mode is in 40 new recordings
+of ES83's scene, where too safe is over a point and three errors high.

@@ -73,7 +73,6 @@ from swingwatch.protocol.status import CoordinatorStatus
 from swingwatch.protocol.timing import (
     BEAT_S,
     EARLY_S,
-    HEAD_LASTS_S,
     LAST_APPEND_S,
     LAST_CALL_S,
     LAST_RESORT_S,
@@ -404,7 +403,7 @@ class Coordinator:
     # What the states send.
 
     def _may_append(self, now_s: float) -> bool:
-        return self._ledger.confirm(now_s - HEAD_LASTS_S, now_s) is not None
+        return self._ledger.confirm(now_s - self._ledger.head_lasts_s, now_s) is not None
 
     def _append(self, term: Term, records: list[Record], reputation: bytes, now_s: float) -> None:
         for record in records:

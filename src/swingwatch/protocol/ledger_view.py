@@ -2,16 +2,20 @@
 
 from math import inf
 
+from swingwatch.arrays import STEP_S
 from swingwatch.ledger.chain import Head
-from swingwatch.protocol.ready import LedgerAnswer, LedgerRequest, ReadHead
+from swingwatch.protocol.ready import AppendRecords, LedgerAnswer, LedgerRequest, ReadHead
+from swingwatch.protocol.timing import HEAD_LASTS_S, SLOW_LEDGER_S
 
 RETRY_S = 0.02
+SLOW_APPENDS = 3  # in a row, as an election delays only one
 
 
 class LedgerView:
     def __init__(self) -> None:
         self.reachable = False
         self.read_s = 0.0  # how long the last read took that was answered
+        self._slow_appends = 0
         self._head: Head | None = None
         self._pending: LedgerRequest | None = None
         self._unsent: LedgerRequest | None = None
@@ -23,6 +27,11 @@ class LedgerView:
     def unrecorded_s(self, now_s: float) -> float:
         """How long ago the last recorded window ended, as far as is known. 0 in a new ledger."""
         return now_s - (self._head.last_window_end or now_s) if self._head else inf
+
+    @property
+    def head_lasts_s(self) -> float:
+        """Where a read would cost the window its deadline, the last window's append must do."""
+        return STEP_S if self._slow_appends >= SLOW_APPENDS else HEAD_LASTS_S
 
     def confirm(self, since_s: float, now_s: float) -> Head | None:
         """The head, if a quorum has vouched for it since then. If not, this asks."""
@@ -57,6 +66,9 @@ class LedgerView:
             self.reachable = answer is not None
             if self.reachable and self._read_at_s > -inf:
                 self.read_s = now_s - self._read_at_s
+        if isinstance(request, AppendRecords) and answer is not None:
+            is_slow = now_s - (request.records[0].decided_at or now_s) > SLOW_LEDGER_S
+            self._slow_appends = self._slow_appends + 1 if is_slow else 0
         if answer is None:
             self._confirmed_at_s = self._works_since_s = -inf
             self._retry_at_s = now_s + RETRY_S

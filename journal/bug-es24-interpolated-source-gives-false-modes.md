@@ -17,8 +17,8 @@ In a file of up to 15 rows a second, the filter rounded the corners off altogeth
 
 Of 240 sources of 1 to 4 values a second, held or on lines, in files of 10, 25, 30, 50 and 60 rows, 235 are found, where 131 were. No source of 5 values is taken for slow. These draws were used in the work.
 
-**Streams are not mended.** `Track.samples` resamples without `_keep_corners`. With two values a second in streams of 10, 12 or 15 frames, 12 areas published three modes that do not exist, at 0.8 to 2.6%.
-`test_es24_*` in `tests/known/test_loosened.py` shows it.
+**Fix for streams.** The model that checked the changed tests found that `Track.samples` resampled without `_keep_corners`. With two values a second in streams of 10, 12 or 15 frames, 12 areas published three modes that do not exist, at 0.8 to 2.6%.
+Streams and files now share `resampled_hz`. `test_es24_*` in `tests/estimator/test_pace.py` shows it.
 
 **Not mended.** Lines that are rounded to four decimals are mostly missed if the file's rate is not 30, as the rounding is then no longer known. Resampling them along straight lines at every rate was tried, and found no more.
 Lines between 4 values a second in 10 rows are found in 2 draws of 6. Lines that are rounded to 1 mHz show only during a swing.

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from scipy.ndimage import gaussian_filter1d
 from support.modal_grid import RATE
+from support.pmu import ORIGIN_S, configuration, frames, run_of
 from support.stories import readings, recorded, ringing
 from support.swings import TIMES_S, assert_finds, between, swings, tone
 
@@ -15,6 +16,7 @@ from swingwatch.estimator.area.ambient.trace import make_piece
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.mending import mend
 from swingwatch.estimator.area.monitor import Monitor, _without_images
+from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.frequency import deviation_from_angle_alone, in_absolute_hz
 from swingwatch.phasor.resample import resample
 
@@ -77,6 +79,26 @@ def test_or_a_slow_source_in_a_file_of_any_rate(rate, per_s, is_held):
     at_s = given_s[rows * per_s // rate] if is_held else rows / rate
     filled = np.array([np.interp(at_s, given_s, own) for own in values])
     assert fit_window(in_absolute_hz(filled, None, rate)) is None
+
+
+def streamed(hz, rate):
+    config, buffer = configuration(rate=rate), SampleBuffer(60)
+    buffer.add(run_of(config, frames(config, 0, 28, frequency_hz=hz)))
+    return buffer.samples(ORIGIN_S, ORIGIN_S + 28)
+
+
+@pytest.mark.parametrize(("rate", "frames_each"), [(10, 5), (12, 6), (15, 5), (15, 15)])
+def test_es24_or_a_slow_source_in_a_stream_of_few_frames(rate, frames_each):
+    values = swings(sensors=3)[:, :: RATE * frames_each // rate]
+    assert fit_window(streamed(values.repeat(frames_each, 1), rate)) is None
+
+
+@pytest.mark.parametrize("rate", [10, 15])
+@pytest.mark.parametrize("digits", [3, 12])
+def test_a_stream_of_few_true_values_gives_the_modes_and_quiet(rate, digits):
+    ringing, calm = (swings(own, sensors=3, noise_mhz=0)[:, :: RATE // rate] for own in (None, {}))
+    assert_finds(fit_window(streamed(ringing.round(digits), rate)))
+    assert observed(streamed(calm.round(digits), rate)).state == "quiet"
 
 
 @pytest.mark.parametrize("digits", [3, 12])

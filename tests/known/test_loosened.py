@@ -4,13 +4,9 @@ import pytest
 from support.alarms import Shift
 from support.estimates import fit_of, verdict_of
 from support.known import xfail_always
-from support.pmu import ORIGIN_S, configuration, frames, run_of
 from support.records import mode
-from support.swings import swings
 
-from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.model import LocalFit
-from swingwatch.phasor.buffer import SampleBuffer
 from tests.estimator.test_ranges import AREAS, HOSTILE, solve
 from tests.gateway.test_alarm_rules import fallen
 
@@ -39,11 +35,3 @@ def test_lt21_a_fall_alarms_at_a_third_of_the_loudest_modes_size():
     shift, loud = Shift(), mode(0.16, 7, amplitude=1.2)
     assert shift.ambient(20, loud, mode(0.6, 8, amplitude=0.2)) == []
     assert shift.ambient(2, loud, fallen(0.6, 0.4)) == ["raised low_damping alert"]
-
-
-@xfail_always(reason="ES24: a slow source is missed in a stream of 10 frames a second")
-def test_es24_two_values_a_second_in_ten_frames_get_no_vote():
-    config, buffer = configuration(rate=10), SampleBuffer(60)
-    rows = swings(sensors=3)[:, ::15].repeat(5, 1)
-    buffer.add(run_of(config, frames(config, 0, 28, frequency_hz=rows)))
-    assert fit_window(buffer.samples(ORIGIN_S, ORIGIN_S + 28)) is None

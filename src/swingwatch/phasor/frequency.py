@@ -77,9 +77,14 @@ def in_absolute_hz(frequency_hz: Floats, angle_rad: Floats | None, rate: int) ->
         deviation_hz = (frequency_hz - nominal_hz[:, None]).astype(np.float32)
         angles = None if angle_rad is None else angle_rad.astype(np.float32)
         believed = believable(deviation_hz, angles, rate, nominal_hz)
-    resampled = resample(believed, rate)
+    return resampled_hz(believed, rate, nominal_hz)
+
+
+def resampled_hz(deviation_hz: Floats, rate: int, nominal_hz: Floats) -> Floats:
+    """[sensor, sample] deviations over whole seconds, in absolute Hz at RATE_HZ."""
+    resampled = resample(deviation_hz, rate)
     if 2 * rate <= RATE_HZ:
-        _keep_corners(believed, resampled)
+        _keep_corners(deviation_hz, resampled)
     return resampled + nominal_hz[:, None]
 
 

@@ -12,9 +12,9 @@ from numpy.typing import NDArray
 
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.phasor.codec.data import LEAP_OCCURRED, LEAP_PENDING, TIME_QUALITY_AT, Layout
-from swingwatch.phasor.frequency import SNAP_TOLERANCE, believable
+from swingwatch.phasor.frequency import SNAP_TOLERANCE, believable, resampled_hz
 from swingwatch.phasor.power import believable_terminals, power_of
-from swingwatch.phasor.resample import columns_of, first_index, resample
+from swingwatch.phasor.resample import columns_of, first_index
 from swingwatch.phasor.validity import STAT_MODIFIED, faults, filled_in
 
 DAY_S = 86400
@@ -99,8 +99,7 @@ class Track:
 
     def samples(self, start_s: float, end_s: float) -> Floats:
         """[station, sample] in absolute Hz at RATE_HZ."""
-        values = resample(self.deviations(start_s, end_s), self.rate)
-        values += self.layout.nominal_hz[:, None]
+        values = resampled_hz(self.deviations(start_s, end_s), self.rate, self.layout.nominal_hz)
         return values[:, columns_of(start_s, end_s)]
 
     def terminals(self, start_s: float, end_s: float) -> Floats:

@@ -20,3 +20,6 @@ the search for the fault begins at an event's first failure. Each round still st
 
 **Cost.** An event that is at fault is tried more often while later ones wait. Each failing event costs the emergency four rounds, half a second apart. If the receiver
 hangs on those events, each request of a round also takes its 3 s.
+
+**A race in the test.** It failed once in CI. It lengthened the intervals while a try was under way, and then waited for one more try, which was hours off. A receiver that answers 30 ms later showed that in 2 of 3 cases.
+The receiver now lengthens them at its twentieth failure. The test's assertions are the same, and all three cases still fail without the fix.

@@ -156,6 +156,8 @@ async def test_an_emergency_waits_out_no_interval_of_the_events_that_fail(rig, m
 
     def status_of(event):
         tries.append(event["event"])
+        if tries.count("acknowledged") == 20:  # here, so that this very failure gets the interval
+            monkeypatch.setattr(webhook, "RETRY_S", (0.02, 9999))
         return status if event["event"] in ("acknowledged", "updated") else 204
 
     async with receiver(rig, status_of) as taken:
@@ -164,9 +166,6 @@ async def test_an_emergency_waits_out_no_interval_of_the_events_that_fail(rig, m
         await until(lambda: taken)
         await acknowledge(rig, book(rig).active()[0].id, add_token(rig.root, "day", "operator"))
         await until(lambda: tries.count("acknowledged") >= 20)
-        monkeypatch.setattr(webhook, "RETRY_S", (0.02, 9999))
-        tried = len(tries)
-        await until(lambda: len(tries) > tried)
         rig.publish(notice("sustained", 0.6, 15), count=5)
         await until(lambda: "updated" in tries)
         rig.publish(notice("sustained", 0.6, 25), count=5)

@@ -10,4 +10,4 @@
 
 **Test.** `test_in81_*` in `tests/simulator/test_sensors.py`.
 
-**Cost.** That terminal then names no source in that piece.
+**Cost.** That terminal then names no source while it lasts. The first form of this fix caused [CL56](bug-cl56-stand-ins-make-steps.md).

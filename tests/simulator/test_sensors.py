@@ -200,6 +200,43 @@ def test_in81_power_whose_phasors_stop_reaches_the_area(tmp_path, gone):
     np.testing.assert_allclose(played.mw[0], columns["MW"][: played.mw.shape[1]], 1e-3)
 
 
+def gappy_table(path, quantity, is_lost):
+    times_s = np.arange(600) / RATE_HZ
+    wave = np.sin(3 * times_s)
+    columns = {
+        "F": 60.02 + 0.01 * np.cos(3 * times_s),
+        "MW": 110 + 9 * wave,
+        "Mvar": 40 + 0.01 * wave,
+        "VM (kV)": 200 + 0.01 * wave,
+        "VA (deg)": (170 + 7.2 * times_s + 1.2 * wave + 180) % 360 - 180,
+    }
+    columns[quantity][is_lost(times_s)] = np.nan
+    head = "time" + "".join(f",North {name}" for name in columns)
+    table = np.column_stack([times_s, *columns.values()])
+    np.savetxt(path, table, "%.6f", ",", header=head, comments="")
+
+
+@pytest.mark.parametrize("piece_s", [600, 4])
+@pytest.mark.parametrize(
+    "is_lost", [lambda t: t % 2 > 1.5, lambda t: t > 5], ids=["now_and_then", "for_good"]
+)
+def test_cl56_lost_mvar_makes_no_steps(tmp_path, monkeypatch, is_lost, piece_s):
+    monkeypatch.setattr("swingwatch.simulator.playback.UNPACK_S", piece_s)
+    gappy_table(tmp_path / "a.csv", "Mvar", is_lost)
+    played, recorded = played_and_recorded(tmp_path)
+    np.testing.assert_allclose(played.mw, recorded.mw, atol=0.01)
+    np.testing.assert_allclose(played.mvar, 40, atol=0.02)
+
+
+@pytest.mark.parametrize("quantity", ["Mvar", "VM (kV)", "VA (deg)"])
+def test_cl56_a_lost_second_costs_no_source(tmp_path, quantity):
+    gappy_table(tmp_path / "a.csv", quantity, lambda t: (t > 2.5) & (t < 3.5))
+    played, recorded = played_and_recorded(tmp_path)
+    np.testing.assert_allclose(played.mw, recorded.mw, atol=0.01)
+    (found,), (wanted,) = (energy_flows(own, [0.48])[0].flows for own in (played, recorded))
+    assert found.mw_rad_s == pytest.approx(wanted.mw_rad_s, abs=0.01)
+
+
 def test_a_grid_saved_without_its_lines_strengths_is_built_again(tmp_path):
     sent = simulation_in(tmp_path, Scenario()).frames(0, ORIGIN_S, ORIGIN_S + 1)
     with np.load(path := tmp_path / "simulation/grid.npz") as saved:

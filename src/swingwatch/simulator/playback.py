@@ -7,9 +7,11 @@ from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
+from scipy.ndimage import convolve1d
 
-from swingwatch.arrays import RATE_HZ, Floats
+from swingwatch.arrays import RATE_HZ, Floats, bridged
 from swingwatch.phasor.codec.configuration import Phasor, Station
+from swingwatch.phasor.power import unwrapped
 from swingwatch.simulator.delivery import Delivery
 from swingwatch.simulator.dynamics import BLOCK, BLOCK_S, block_times_s
 from swingwatch.simulator.metering import BlockPhasors
@@ -19,7 +21,10 @@ if TYPE_CHECKING:  # its readers are slow to import
 
 UNPACK_S = 600
 STAND_IN_KV = 100
-MOST_LOST = RATE_HZ // 2  # samples of power in one piece, for the sake of keeping its true angle
+# In each frame, and whole turns in a second. No grid turns at even half that pace, so such an angle
+# gives neither a frequency nor a flow of energy.
+STAND_IN_RAD = 0.8 * np.pi
+MOST_LOST, NEARBY_S = RATE_HZ // 2, 11  # samples of power, for the sake of keeping its true angle
 FREQUENCIES, TERMINALS, NAMES = "area-{}.npy", "terminals-{}.npy", "names-{}.json"
 
 
@@ -37,23 +42,40 @@ def unpack(recording: "Recording", folder: Path) -> None:
         names = _Names(recording.sensor_names(area), list(recording.terminal_names(area)))
         (folder / NAMES.format(number)).write_bytes(msgspec.json.encode(names))
         if recording.terminal_names(area):
-            _write(folder / TERMINALS.format(number), partial(_readings, recording, area), *span_s)
+            _write(folder / TERMINALS.format(number), _Readings(recording, area), *span_s)
 
 
-def _readings(recording: "Recording", area: int, start_s: float, end_s: float) -> Floats:
-    read = recording.terminals(area, start_s, end_s)
-    assert read is not None
-    readings = np.array([read.mw, read.mvar, read.voltage_kv, read.angle_rad])
-    # Frames carry power only as phasors, so what a table of MW lacks needs a stand-in. Its angle
-    # turns faster than any grid's, and so gives neither a frequency nor a flow of energy.
-    is_absent = np.isnan(readings)
-    is_absent[2] |= readings[2] == 0
-    _, no_mvar, no_voltage, _ = is_absent = is_absent & ~is_absent[0]
-    readings[1, no_mvar], readings[2, no_voltage] = 0, STAND_IN_KV
-    lacking = is_absent.sum(axis=2) > MOST_LOST
-    readings[:, is_absent.any(axis=0) & ~lacking.any(axis=0)[:, None]] = np.nan
-    readings[3, lacking.any(axis=0)] = (np.arange(readings.shape[2]) % 4 - 1.5) * np.pi / 2
-    return readings
+class _Readings:
+    """An area's terminals, in pieces of whole seconds that are asked for in order.
+
+    Frames carry power only as phasors, so what a table of MW lacks needs a stand-in. It goes on
+    from the last true value, as steps to a fixed one would pass for a swing.
+    """
+
+    def __init__(self, recording: "Recording", area: int) -> None:
+        self._recording, self._area = recording, area
+        self._last = np.full((3, len(recording.terminal_names(area)), 1), np.nan)
+
+    def __call__(self, start_s: float, end_s: float) -> Floats:
+        read = self._recording.terminals(self._area, start_s, end_s)
+        assert read is not None
+        true = np.concatenate([self._last, [read.mvar, read.voltage_kv, read.angle_rad]], axis=2)
+        true[1:, true[1] == 0] = np.nan
+        true[2] = unwrapped(true[2])
+        is_known = np.isfinite(true)
+        whole = bridged(true, is_known)
+        self._last = np.where(is_known.any(axis=2, keepdims=True), whole[..., -1:], np.nan)
+        whole[1, ~is_known[1].any(axis=1)] = STAND_IN_KV
+        readings = np.concatenate([[read.mw], whole[..., 1:]])
+        is_lacking = np.isfinite(read.mw) & ~is_known[..., 1:].all(axis=0)
+        lost = is_lacking.reshape(len(is_lacking), -1, RATE_HZ).sum(axis=2)
+        is_much = convolve1d(lost, np.ones(NEARBY_S, int), mode="reflect") > MOST_LOST
+        stands_in = (is_much & (lost > 0)).repeat(RATE_HZ, axis=1)
+        readings[3] += stands_in * STAND_IN_RAD * np.arange(stands_in.shape[1])
+        readings[3] = (readings[3] + np.pi) % (2 * np.pi) - np.pi
+        readings[:, is_lacking & ~stands_in] = np.nan
+        readings[1:] = np.where(is_known[..., 1:] | stands_in, readings[1:], np.nan)
+        return readings
 
 
 def _write(path: Path, read: Callable[[float, float], Floats], start_s: int, end_s: int) -> None:

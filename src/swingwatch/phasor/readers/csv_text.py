@@ -14,6 +14,7 @@ import pandas as pd
 
 from swingwatch.phasor.readers.header import HEAD_ROWS, Sheet, first_data_row, is_split_stamp
 from swingwatch.phasor.readers.source import BadFile, NoRecording, block_rows, open_binary, read_as
+from swingwatch.phasor.readers.thousands import decimal_mark
 
 MAX_LINE_CHARACTERS = 8 << 20
 DELIMITERS = "\t;|, "  # commas come late, as they may be decimal ones
@@ -54,7 +55,8 @@ def csv_sheets(path: Path) -> dict[str, Sheet]:
             advice = "decimal commas need semicolons between the columns"
         raise BadFile(f"line {start + 1} has {filled} values under a header of {named}; {advice}")
     width = max(filled, len(above[-1]) if above else 0)
-    decimal = "," if delimiter != "," and re.search(r"\d,\d", first[-1][-1] + first[0][-1]) else "."
+    has_comma = re.search(r"\d,\d", first[-1][-1] + first[0][-1])
+    decimal = "." if delimiter == "," else decimal_mark(first) or ("," if has_comma else ".")
     above, first = ([(row + [""] * width)[:width] for row in part] for part in (above, first))
     return {"": Sheet(above, first, partial(_frames, path, start, width, delimiter, decimal))}
 

@@ -40,6 +40,12 @@ from swingwatch.phasor.readers.stamps import (
 )
 from swingwatch.phasor.readers.survey import Column, columns_in
 from swingwatch.phasor.readers.table import tables
+from swingwatch.phasor.readers.thousands import (
+    MOST,
+    decimal_mark,
+    thousands_mark,
+    without_thousands,
+)
 from swingwatch.phasor.readers.timeline import (
     TOLERATED_ROWS,
     TOLERATED_SHARE,
@@ -77,6 +83,12 @@ class SheetReader:
         }
         self._statuses = [c for c, label in self._labels.items() if label.quantity == "status"]
         self._status_cells = StatusCells()
+        decimal = decimal_mark(sheet.first)
+        self._thousands = {
+            column: thousands_mark(label, [row[column] for row in sheet.first], decimal)
+            for column, label in self._labels.items()
+            if label.quantity in MOST or (layout.tag_columns and not label.quantity)
+        }
         self._tags: dict[str, tuple[str, str]] = {}  # its first spelling, and its unit
         self._flaws = Counter[str]()
         self._examples: dict[str, str] = {}
@@ -85,7 +97,12 @@ class SheetReader:
         offset, count = scratch.size, 0
         # For each time column and tag, in pieces: the rows' numbers, over their times' readings.
         found: dict[tuple[Block, str], list[Floats]] = defaultdict(list)
-        for frame in self._sheet.frames(self._statuses):
+        # A parser would take 1.200 for a fraction.
+        top = self._sheet.first[0]
+        with_points = [
+            c for c, mark in self._thousands.items() if mark == "." and "," not in top[c]
+        ]
+        for frame in self._sheet.frames(self._statuses + with_points):
             if (beyond := len(self._sheet.first[0])) in frame and frame[beyond].notna().any():
                 self._note("rows", frame[beyond].notna().to_numpy(), frame[beyond], "no column")
                 frame = frame.where(frame[beyond].isna(), axis=0)
@@ -157,7 +174,7 @@ class SheetReader:
             values[:, places] = self._status_cells.read(frame[self._statuses])
         for column in (self._labels.keys() & texts).difference(self._statuses):
             label, cells, own = self._labels[column], frame[column], values[:, self._places[column]]
-            own[:] = numbers(cells)
+            own[:] = numbers(without_thousands(cells, self._thousands.get(column, "")))
             unread = np.isnan(own) & cells.notna().to_numpy()
             if label.quantity in FLAGS:
                 words = cells[unread].astype(str)

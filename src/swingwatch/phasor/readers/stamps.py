@@ -29,6 +29,7 @@ _UNCLEAR_ZONE = re.compile(
 )
 _LONDON = re.compile("GMT (?:Standard|Daylight) Time")  # as Windows calls it, with its summer time
 _NEGATIVE = re.compile(r"^(?:\N{MINUS SIGN}(.*)|\((.*)\)|(.*\d)-)$")
+_THOUSANDS = r"[ '.](?=\d{3}[ '.,])|(?<=\d)[ '](?=\d{3}[-)]?$)"
 _YEAR_LAST = re.compile(r"(\d\d?)[-/.](\d\d?)[-/.]\d{2,4}\b")
 _UNIT = re.compile(r"(?<![a-z])(?:(ms|msec|millis\w*)|(us|µs|micros\w*)|(ns|nanos\w*))(?![a-z])")
 _LONG_UNIT = re.compile(r"(?:[(\[_]| in )(?:(min|minutes?)|(h|hrs?|hours?))(?:[)\]]|\s*$)")
@@ -47,7 +48,7 @@ def numbers(cells: pd.Series) -> Floats:
         has_points = (
             text.str.contains(r"\d\.\d+\)?-?$").mean() > text.str.contains(r"\d,\d+\)?-?$").mean()
         )
-        text = text.str.replace("[ ',]" if has_points else "[ '.](?=\\d{3}[ '.,])", "", regex=True)
+        text = text.str.replace("[ ',]" if has_points else _THOUSANDS, "", regex=True)
         text = text.str.replace(",", ".").str.replace(_NEGATIVE, r"-\1\2\3", regex=True)
         cells = pd.to_numeric(text, errors="coerce")
     values = np.array(cells, np.float64)

@@ -12,6 +12,7 @@ import pandas as pd
 import pytest
 from support import pmu
 from support.archive import SENSORS, eventually
+from support.namesakes import levels_hz, namesakes
 
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.export import NoSamples, stream_export
@@ -143,6 +144,30 @@ async def test_st35_twins_keep_their_places_in_consecutive_replays(rig, tmp_path
     expected_hz = sorted(set(sent_hz))
     for extreme in (np.nanmin, np.nanmax):
         np.testing.assert_allclose(list(map(extreme, read_hz)), expected_hz, atol=1e-4)
+
+
+@pytest.mark.parametrize("sending", [("a", "b"), ("ab", "b"), ("b", "ab"), ("ab", "ba")])
+@pytest.mark.parametrize("suffix, idcodes", [("csv", (7, 7)), ("cfg", (7, 7)), ("c37", (7, 8))])
+async def test_op39_namesakes_keep_their_samples_from_file_to_file(
+    tmp_path, suffix, idcodes, sending
+):
+    files = await namesakes(tmp_path, suffix, idcodes, sending)
+    assert levels_hz(open_recording(files)) == [[60.01], [60.02]]
+    (area_map := tmp_path / "areas.csv").write_text("PMU,4\nPMU (2),4\n")
+    assert len(open_recording(files, area_map).sensor_names(4)) == 2
+
+
+@pytest.mark.parametrize("kind", ["csv", "comtrade"])
+async def test_op39_a_table_from_the_api_names_the_stream_of_a_lone_twin(rig, kind):
+    rig.start()
+    await rig.store(0, 2)
+    rig.config.named("area-0").streams = [
+        Stream(host=host, port=4712, idcode=SENSORS.idcode) for host in "ab"
+    ]
+    content = await streamed(rig, kind)
+    if kind == "comtrade":
+        content = zipfile.ZipFile(io.BytesIO(content)).read("area-0.cfg")
+    assert f" at {rig.run_of(0, 1).stream}:Frequency".encode() in content
 
 
 @pytest.mark.parametrize("suffix", ["c37", "csv", "cfg"])

@@ -20,7 +20,7 @@ from swingwatch.phasor.readers.frames import FrameStore
 from swingwatch.phasor.readers.scratch import Scratch
 
 Format = Literal["c37", "csv", "comtrade"]
-Table = Callable[[FrameStore], Iterator[Piece]]
+Table = Callable[[FrameStore, Collection[int]], Iterator[Piece]]
 TABLE_OF_SUFFIX: dict[str, Table | None] = {".c37": None, ".csv": as_csv, ".cfg": as_comtrade}
 
 
@@ -69,8 +69,8 @@ async def stream_export(
     """COMTRADE comes as a zip of its two files. NoSamples is raised before the first chunk, and
     MissingSpans after the last: call `archive.check` first to know of it beforehand."""
 
-    def as_zip(store: FrameStore) -> Iterator[Piece]:
-        return _zipped(as_comtrade(store), f"area-{area}")
+    def as_zip(store: FrameStore, shared_idcodes: Collection[int]) -> Iterator[Piece]:
+        return _zipped(as_comtrade(store, shared_idcodes), f"area-{area}")
 
     table = {"c37": None, "csv": as_csv, "comtrade": as_zip}[kind]
     runs = archive.replay(area, from_s, to_s, quarantined)
@@ -103,7 +103,7 @@ async def _pieces(
         missing = error
     if is_empty:
         raise missing or NoSamples("the stores have no samples for that span")
-    pieces = table(store) if table else iter(())
+    pieces = table(store, shared_idcodes) if table else iter(())
     while piece := await asyncio.to_thread(next, pieces, None):
         yield piece
     if missing:

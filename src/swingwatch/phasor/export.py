@@ -17,7 +17,7 @@ from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import idcode_of
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.frames import FrameStore, station_names
-from swingwatch.phasor.twins import twin_header
+from swingwatch.phasor.twins import twin_header, with_stream
 
 SLICE_S = 10
 ROWS_AT_ONCE, VALUES_AT_ONCE = 600, 1 << 20
@@ -61,9 +61,9 @@ def spreadsheet_text(name: str) -> str:
     return f"'{name}" if name.lstrip(" ").startswith(FORMULA_STARTS) else name
 
 
-def as_csv(store: FrameStore) -> Iterator[Piece]:
+def as_csv(store: FrameStore, shared_idcodes: Collection[int] = ()) -> Iterator[Piece]:
     """Times are in Unix seconds. Values are as sent; a missing one is empty."""
-    table = _WideTable(store)
+    table = _WideTable(store, shared_idcodes)
     names = [
         spreadsheet_text(f"{station}:{channel}") + f" ({unit})" * bool(unit)
         for station in table.stations
@@ -78,9 +78,9 @@ def as_csv(store: FrameStore) -> Iterator[Piece]:
         yield ".csv", "".join(line % tuple(row) for row in rows).replace("nan", "").encode()
 
 
-def as_comtrade(store: FrameStore) -> Iterator[Piece]:
+def as_comtrade(store: FrameStore, shared_idcodes: Collection[int] = ()) -> Iterator[Piece]:
     """The 2013 revision with FLOAT32 data, in UTC. The .cfg comes last, as it counts the rows."""
-    table = _WideTable(store)
+    table = _WideTable(store, shared_idcodes)
     row = comtrade_row(np.dtype("<f4"), len(CHANNELS) * len(table.stations), 0)
     tick_us = max(math.ceil((table.last_s - table.first_s) * 1e6 / 4e9), 1)
     count, is_even = 0, table.rate > 0
@@ -108,7 +108,7 @@ class _WideTable:
     """Every station's channels side by side, with one row for each time. If a stream has several
     frames for one time, as when its clock steps back, that time has a row for each of them."""
 
-    def __init__(self, store: FrameStore) -> None:
+    def __init__(self, store: FrameStore, shared_idcodes: Collection[int]) -> None:
         columns: dict[tuple[str, str], int] = {}
         stored = list(store.parts.values())
         self._parts = []
@@ -116,7 +116,12 @@ class _WideTable:
             keys = [(part.stream, name) for name in station_names(part.layout.configuration)]
             self._parts.append((part, [columns.setdefault(key, len(columns)) for key in keys]))
         names = Counter(name for _, name in columns)
-        self.stations = [name if names[name] == 1 else f"{name} at {at}" for at, name in columns]
+        # A twin that is silent throughout this file may be in the next.
+        twins = {p.stream for p in stored if p.layout.configuration.idcode in shared_idcodes}
+        self.stations = [
+            with_stream(name, at) if names[name] > 1 or at in twins else name
+            for at, name in columns
+        ]
         every_s = np.concatenate([np.empty(0), *(part.times_s for part in stored)])
         self._slices = np.unique(every_s // SLICE_S).tolist()
         self.first_s, self.last_s = map(float, (every_s.min(), every_s.max()) if stored else (0, 0))

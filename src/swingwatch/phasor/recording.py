@@ -29,6 +29,7 @@ from swingwatch.phasor.readers.source import (
 )
 from swingwatch.phasor.readers.timeline import joined, moment
 from swingwatch.phasor.resample import first_index
+from swingwatch.phasor.twins import without_stream
 
 WEEK_S = 7 * 86400
 SOURCES_DESCRIBED = 4
@@ -242,7 +243,7 @@ class _Sensors:
         station, repeats = sensor.station, 1
         while row := self._by_name.get((station, sensor.channel)):
             differs = any(self._overlaps.differ(sensor, source, other) for other, _ in row.parts)
-            if not differs and not _is_of_another_stream(sensor, source, row):
+            if not differs and not _is_another_device(sensor, source, row):
                 return row
             repeats += 1
             station = f"{sensor.station} ({repeats})"
@@ -251,10 +252,13 @@ class _Sensors:
         return row
 
 
-def _is_of_another_stream(sensor: Sensor, source: SensorSource, row: _Row) -> bool:
-    """By the streams' names, unless the two have enough time in common for the values to decide."""
-    streams = {other.sensors[index].stream for other, index in row.parts} - {""}
-    if not sensor.stream or not streams or sensor.stream in streams:
+def _is_another_device(sensor: Sensor, source: SensorSource, row: _Row) -> bool:
+    """By stream or IDCODE, unless the two have enough time in common for the values to decide."""
+    known = [other.sensors[index] for other, index in row.parts]
+    streams, idcodes = {s.stream for s in known} - {""}, {s.idcode for s in known} - {None}
+    has_other_stream = sensor.stream and streams and sensor.stream not in streams
+    has_other_idcode = sensor.idcode is not None and idcodes and sensor.idcode not in idcodes
+    if not (has_other_stream or has_other_idcode):
         return False
     spans = (span for other, _ in row.parts for span in other.spans)
     return not any(_shared_s(span, own) > COMPARED_S for span in spans for own in source.spans)
@@ -297,7 +301,8 @@ def _mapped(row: _Row, mapping: dict[str, str]) -> str | None:
         return next(filter(None, (mapping.get(folded(name)) for name in names)), None)
 
     column = row.sensor.channel.rpartition(" ")[0]
-    return first_of(row.station, column) or first_of(row.path.name, plain_name(row.path).stem)
+    by_station = first_of(row.station, column, without_stream(row.station))
+    return by_station or first_of(row.path.name, plain_name(row.path).stem)
 
 
 def _area_ids(names: list[str]) -> list[int]:

@@ -1,11 +1,22 @@
-"""Tells apart, in files of frames, streams that have the same IDCODE and maybe the same layout.
+"""Tells apart, in replays, streams that have the same IDCODE and maybe the same layout.
 
 A header frame says whose frames follow. A file of streams with IDCODEs of their own has none.
+A table has the stream in each station's name.
 """
+
+import re
 
 from swingwatch.phasor.codec.framing import Kind, body_of, encode_frame, kind_of
 
 _TEXT = b"swingwatch: stream "
+
+
+def with_stream(station: str, stream: str) -> str:
+    return f"{station} at {stream}"
+
+
+def without_stream(station: str) -> str:
+    return re.sub(r" at \S+:\d+/\d+$", "", station)
 
 
 def twin_header(idcode: int, stream: str) -> bytes:

@@ -181,7 +181,10 @@ class _FrameSource(SensorSource):
             self._terminals_of[row].append(terminal)
         for row, station in enumerate(station_names(configuration)):
             terminals = tuple(layout.terminal_names[at] for at in self._terminals_of[row])
-            self.sensors.append(Sensor(station, channel, terminals=terminals, stream=stream))
+            idcode = configuration.stations[row].idcode
+            self.sensors.append(
+                Sensor(station, channel, terminals=terminals, stream=stream, idcode=idcode)
+            )
         found = stretches(f"{name}, idcode {configuration.idcode}", stored.times_s)
         self.spans = [(first_s, last_s + 1 / configuration.rate) for first_s, last_s in found]
         self.summary = f"C37.118 frames of idcode {configuration.idcode}; {channel[:-2]} a second"

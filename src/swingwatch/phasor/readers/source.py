@@ -75,6 +75,7 @@ class Sensor:
     terminals: tuple[str, ...] = ()  # the line ends and units whose power it meters
     step_hz: float = 0  # to which its values are rounded, where the reader saw that
     stream: str = ""  # where a replay names it, as another may have a station of the same name
+    idcode: int | None = None  # the station's own, where a file has it
 
 
 class SensorSource:

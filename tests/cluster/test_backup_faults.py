@@ -338,6 +338,20 @@ async def test_a_restore_gives_hidden_files_and_replaces_what_it_took_damaged(ri
     assert not (rig.root / backups.UNSOUND_FILE).exists()
 
 
+@pytest.mark.parametrize("lost", ["certificates", "cluster.json"])
+async def test_op41_a_restore_names_the_files_that_it_cannot_do_without(rig, tmp_path, lost):
+    await back_up_all(rig)
+    await lose_everything(rig)
+    (part := rig.backup / "setup" / lost).rename(tmp_path / "aside")
+    with pytest.raises(UserError, match=rf"(?s)is not restored.*{part}\S* is damaged or missing"):
+        await restore(rig.backup, rig.root)
+    (tmp_path / "aside").rename(part)
+    await restore(rig.backup, rig.root)
+    shutil.rmtree(rig.root / "certificates")
+    with pytest.raises(UserError, match=rf"needs {rig.root}/certificates/\S+, which is missing"):
+        await restore(rig.backup, rig.root)
+
+
 async def test_damaged_records_are_copied_again_only_from_a_ledger_that_has_them(rig):
     await back_up_all(rig)
     await append_refusals(rig.ledger, 3)

@@ -4,6 +4,7 @@ import logging
 import os
 from collections.abc import Iterator
 from contextlib import closing
+from dataclasses import astuple
 from pathlib import Path
 
 import msgspec
@@ -23,7 +24,7 @@ from swingwatch.files import OWNER_ONLY, make_private, write_durably
 from swingwatch.gateway.tokens import TOKENS_FILE
 from swingwatch.ledger.backup import LedgerCopy, copy_ledger, expect_restore, make_disk
 from swingwatch.ledger.binary import find_etcd
-from swingwatch.ledger.chain import Head
+from swingwatch.ledger.chain import Head, Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.sealed import Summary
@@ -113,6 +114,12 @@ async def restore(folder: Path, root: Path) -> Head:
             written += [Path(UNSOUND_FILE), *(path.relative_to(setup) for path in setup.iterdir())]
             _restore_setup(setup, root, list(saved.checklist.setup), unsound)
         losses += await _restore_nodes(root, records, saved)
+    except (OSError, Unavailable, UserError) as error:
+        if not unsound:
+            raise
+        raise UserError(
+            f"{root} is not restored ({error}), and the backup is incomplete:{_listed(losses)}"
+        ) from None
     finally:
         if os.geteuid() == 0 and root.exists() and root.stat().st_uid != 0:
             for part in written:
@@ -164,6 +171,13 @@ async def _restore_nodes(root: Path, records: LedgerCopy, saved: SavedArchive) -
     # Last, so that a restore that is cut short starts no ledger. Any other member here copies it.
     if member := next((context for context in here if context.node.role == "ledger"), None):
         log.info("restoring %s", member.name)
+        if lacking := [
+            path for path in astuple(member.credentials("ledger")) if not path.is_file()
+        ]:
+            raise UserError(
+                f"{member.name} needs {lacking[0]}, which is missing: "
+                "restore into a whole bundle, or into a new folder for `up`"
+            )
         await make_disk(member, records, find_etcd())
     return losses
 

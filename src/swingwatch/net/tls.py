@@ -2,6 +2,7 @@
 
 import ssl
 from contextlib import suppress
+from dataclasses import astuple
 from functools import cache
 from itertools import chain
 from pathlib import Path
@@ -14,6 +15,8 @@ RECORD_BYTES = 1 << 14  # the most that TLS puts in one
 
 @cache
 def tls_context(credentials: Credentials, *, server: bool) -> ssl.SSLContext:
+    for path in astuple(credentials):
+        path.open("rb").close()  # the errors of `ssl` name no file
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
     context.verify_mode = ssl.CERT_REQUIRED
     context.load_verify_locations(credentials.authority)

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Iterator
 from typing import NamedTuple, get_args
 
-from swingwatch.archive.client import Archive
+from swingwatch.archive.client import Archive, ArchiveHealth
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.messages import MAX_HOLD_MS, MAX_HOLDS
 from swingwatch.config import ClusterConfig
@@ -39,15 +39,17 @@ def is_worth_holding(event: Event, alert_below_pct: float) -> bool:
     return event.series == "window" and (event.kind in DANGEROUS or is_poorly_damped)
 
 
-def holds_of(event: Event, now_s: float) -> Iterator[WantedHold]:
-    """An event's first half hour is kept, and so is its peak if that comes later."""
+def holds_of(event: Event, now_s: float, retention_s: float) -> Iterator[WantedHold]:
+    """An event's first half hour is kept, and so is its peak if that comes later. While it lasts,
+    a peak waits for half the retention, or a swing that keeps growing would fill the budget."""
     areas = None if event.confirmed else tuple(event.areas)
     rank = (2 if event.kind in DANGEROUS else 1) if event.confirmed else 0
     from_s = event.start - BEFORE_S
     last_s = int(now_s) if event.end is None else event.end
     to_s = min(last_s + AFTER_S, from_s + MAX_HOLD_MS // 1000)
     yield WantedHold(f"event-{event.id}", from_s, to_s, areas, rank)
-    if event.end is not None and (shown := span_shown(event, now_s))[1] > to_s:
+    is_due = event.end is not None or event.peak_at < now_s - retention_s / 2
+    if is_due and (shown := span_shown(event, now_s))[1] > to_s:
         yield WantedHold(f"event-{event.id}-peak", *shown, areas, rank)
 
 
@@ -60,7 +62,7 @@ async def keep_retaining(
     while True:
         await asyncio.sleep(min(PASS_EVERY_S, retention_s / 4))
         try:
-            wanted = await _wanted(events, clock.now_s(), config)
+            wanted = await _wanted(events, await archive.health(), clock.now_s(), config)
             asked &= wanted
             due = sorted(wanted - asked, key=lambda hold: (hold.rank, hold.from_s), reverse=True)
             for hold in due[:HOLDS_A_PASS]:
@@ -72,11 +74,15 @@ async def keep_retaining(
             )
 
 
-async def _wanted(events: EventIndex, now_s: float, config: ClusterConfig) -> set[WantedHold]:
+async def _wanted(
+    events: EventIndex, health: ArchiveHealth, now_s: float, config: ClusterConfig
+) -> set[WantedHold]:
     """Asked for apart, so that routine events and liars' cannot push the dangerous ones out."""
-    from_s = now_s - config.archive.retention_s
+    retention_s = config.archive.retention_s
+    # A stop does not count towards the samples' age, so they can be far older by the calendar.
+    from_s = min([now_s - retention_s, *filter(None, (store.oldest_s for store in health.stores))])
     recent = Query(from_s, now_s, MAX_HOLDS // 2, get_args(Kind), newest_first=True)
     dangerous = recent._replace(kinds=DANGEROUS, only_confirmed=True)
     found = await events.find(dangerous) + await events.find(recent)
     worthy = (each for each in found if is_worth_holding(each, config.gateway.alert_below_pct))
-    return {hold for event in worthy for hold in holds_of(event, now_s)}
+    return {hold for event in worthy for hold in holds_of(event, now_s, retention_s)}

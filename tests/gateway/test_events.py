@@ -15,6 +15,7 @@ from support.records import mode, notice, record, withheld
 
 from swingwatch.archive.client import ArchiveHealth
 from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.archive.messages import StoreStatus
 from swingwatch.config import NamedMode
 from swingwatch.events import find_events
 from swingwatch.gateway import health, signals
@@ -304,6 +305,42 @@ async def test_the_stores_are_asked_to_keep_the_samples_of_all_but_ordinary_ring
     }
 
 
+async def test_op40_an_event_just_before_a_long_stop_is_held_while_its_samples_last(
+    rig, monkeypatch
+):
+    monkeypatch.setattr("swingwatch.gateway.history.retention.PASS_EVERY_S", 0.02)
+    rig.publish(notice(hz=0.5), count=5)  # its samples have expired
+    rig.publish(count=100)
+    start = rig.end + 2
+    rig.publish(notice(), count=5)
+    stopped, rig.end = rig.end, rig.end + 60 * 3600
+    rig.publish(gap_after=stopped)
+    rig.publish(count=20)
+    figures = dict.fromkeys(StoreStatus.__struct_fields__, 0) | {"problems": [], "clock_s": None}
+    rig.stores.state.stores = [
+        StoreStatus(**figures | {"name": name, "oldest_s": oldest_s, "alarm_copies": None})
+        for name, oldest_s in [("store-0", None), ("store-1", rig.end), ("store-2", start - 100)]
+    ]
+    await rig.start(0)
+    await until(lambda: rig.stores.holds)
+    assert rig.stores.holds == {f"event-{start}-1130": (start - 50, start + 28, None, 2)}
+
+
+async def test_op50_the_peak_of_a_swing_that_goes_on_is_held_before_it_expires(rig, monkeypatch):
+    monkeypatch.setattr("swingwatch.gateway.history.retention.PASS_EVERY_S", 0.02)
+    rig.config.archive.retention_s = 1200
+    name = f"event-{rig.end + 2}-1130"
+    rig.publish(notice(amplitude=2), count=1000)
+    rig.publish(notice(amplitude=9))
+    peak = rig.end
+    await rig.start(0)
+    await until(lambda: rig.stores.holds)
+    assert list(rig.stores.holds) == [name]  # it may grow further
+    rig.publish(notice(amplitude=2), count=310)
+    await until(lambda: len(rig.stores.holds) == 2)
+    assert rig.stores.holds[f"{name}-peak"] == (peak - 300, peak + 300, None, 2)
+
+
 async def test_a_shape_from_raw_samples_has_each_areas_amplitude_and_phase(rig):
     def opposed(area, from_s, to_s):
         config, times_s = pmu.configuration(), np.arange(30 * from_s, 30 * to_s) / 30
@@ -340,6 +377,45 @@ async def test_a_link_to_an_event_lasts_when_its_first_word_is_confirmed(rig):
     (event,) = await listed(rig)
     assert len(links) == 2
     assert [(await rig.get(f"/v1/events/{link}")).json["event"] for link in links] == [event] * 2
+
+
+@pytest.mark.parametrize("late_s", [2, 200])
+@pytest.mark.parametrize("order", [1, -1], ids=["oldest first", "newest first"])
+async def test_gw55_every_id_that_a_wandering_swing_had_opens_it(rig, late_s, order):
+    rig.publish(count=15)
+    missed = range(rig.end - 28, rig.end + 1, 2)
+    for step in range(12):
+        rig.publish(notice(hz=1.0 + 0.02 * step, amplitude=3 + step))
+    rig.publish(count=late_s // 2)
+    await rig.start(0)
+    (first,) = links = {event["id"] for event in await listed(rig)}
+    for end in missed[::order]:
+        rig.shared.append(record(end, notice(hz=1.0), version=2))
+        links |= {event["id"] for event in await listed(rig)}
+    assert len(links) > 1
+    for count in (1, 500):  # until it is settled, and beyond a checkpoint
+        rig.publish(count=count)
+        await rig.stop(0)
+        await rig.start(0)
+        events = await listed(rig)
+        opened = {link: (await rig.get(f"/v1/events/{link}")).json.get("event") for link in links}
+        assert all(event in events for event in opened.values())
+        assert opened[first]["peak_mhz"] == 14 and opened[first]["id"] != first
+
+
+async def test_gw55_the_first_id_of_a_fast_swing_opens_it(rig):
+    """At 2 Hz, one swing's frequencies lie further apart than a window resolves."""
+    await rig.start(0)
+    few = notice("sustained", 2.0, areas=[2], confirmed=False)
+    rig.publish(few, count=4)
+    rig.publish(notice("oscillating", 2.07), few, count=4)
+    links = [event["id"] for event in await listed(rig)]
+    rig.publish(notice("sustained", 2.07, 9), count=4)
+    rig.publish(notice("sustained", 2.14, 20), count=4)
+    (event,) = await listed(rig)
+    assert [(await rig.get(f"/v1/events/{link}")).json.get("event") for link in links] == [
+        event
+    ] * 2
 
 
 async def test_an_events_alarms_do_not_gain_those_of_a_later_swing(rig):

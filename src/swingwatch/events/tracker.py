@@ -6,7 +6,8 @@ a confirmed one."""
 
 from bisect import bisect_left, insort
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from copy import deepcopy
 from functools import partial
 
@@ -176,10 +177,12 @@ class Tracker(Struct):
     ] = {}  # each window's count of notices, and whether it is blind
     newest_end: dict[Series, int] = {}
     disturbed: tuple[int, int] = (0, 0)  # the first and last window of the newest disturbance
+    # By the record added last: an id, that of the swing it now belongs to, and if that is confirmed
+    renamed: list[tuple[str, str, bool]] = []
 
     def add(self, record: Record) -> list[Event]:
         """Returns the events that no later record can change."""
-        series, end = record.series, record.window.end
+        series, end, self.renamed = record.series, record.window.end, []
         if series == "window" and end > self.newest_end.get(series, 0):
             self._pass_time(record)
         newest_end = self.newest_end[series] = max(end, self.newest_end.get(series, end))
@@ -245,6 +248,13 @@ class Tracker(Struct):
         self.swings = [swing for swing in self.swings if swing not in parts]
         self.ended = [swing for swing in self.ended if swing not in parts]
 
+    @contextmanager
+    def _renaming(self, swing: Swing, *parts: Swing) -> Iterator[None]:
+        """Notes the ids that are given up as the swing gets an earlier start, or those parts."""
+        before = [each.id for each in (swing, *parts)]
+        yield
+        self.renamed += [(old, swing.id, swing.confirmed) for old in before if old != swing.id]
+
     def _add_late(self, record: Record, known_notices: int) -> None:
         """Its new notices are added to the totals. To keep 11 minutes of sightings, and count them
         all again for each revision, would let liars hold the gateways up."""
@@ -266,7 +276,8 @@ class Tracker(Struct):
             own = (swing for swing in near if swing.confirmed == each.confirmed)
             if host := min(own, key=partial(_distance, sighting=each), default=None):
                 host.settle(before=self._now("window") - REVISABLE_S)
-                host.absorb(part)
+                with self._renaming(host):
+                    host.absorb(part)
                 if host.ends_by >= self._now("window") - REVISABLE_S and host in self.ended:
                     self.ended.remove(host)
                     self.swings.append(host)
@@ -286,7 +297,8 @@ class Tracker(Struct):
             alike = (s for s in starting if s.confirmed == earlier.confirmed)
             joining = (s for s in alike if same_place(s.place_hz_at(end), earlier.place_hz))
             if later := next(joining, None):
-                later.absorb(earlier)
+                with self._renaming(later, earlier):
+                    later.absorb(earlier)
                 parts.add(earlier)
         self._drop(parts)
 
@@ -304,8 +316,9 @@ class Tracker(Struct):
                     and sure.confirms(max(map(GRAVITY.__getitem__, early.totals.kinds)))
                 ):
                     parts.add(early)
-                    if early.start <= sure.start:
-                        sure.id, sure.start = early.id, early.start
+                    with self._renaming(sure, early):
+                        if early.start <= sure.start:
+                            sure.id, sure.start = early.id, early.start
         self._drop(parts)
 
     def _now(self, series: Series) -> int:
@@ -338,7 +351,8 @@ class Tracker(Struct):
                 continue
             swing.take(end, said)
             if said and end < swing.start:  # the newest windows are revised first
-                swing.id, swing.start = _new_id(end, said[0], {s.id for s in self._kept()}), end
+                with self._renaming(swing):
+                    swing.id, swing.start = _new_id(end, said[0], {s.id for s in self._kept()}), end
         self.swings = [swing for swing in self.swings if swing.totals.windows]
 
     def _begin(self, series: Series, end: int, sighting: Sighting) -> Swing:
@@ -356,8 +370,9 @@ class Tracker(Struct):
             )
             if later is not None and end - early.start <= EARLY_WORD_S:
                 self.swings.remove(early)
-                if early.start < later.start:
-                    later.id, later.start = early.id, early.start
+                with self._renaming(later, early):
+                    if early.start < later.start:
+                        later.id, later.start = early.id, early.start
 
     def _part_at_outage(self, swing: Swing, last: int) -> None:
         """A tone takes some windows to be known as one again. What has died away by then, as a

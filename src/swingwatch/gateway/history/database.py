@@ -38,6 +38,9 @@ CREATE INDEX IF NOT EXISTS events_by_kind ON events (kind, start, id);
 CREATE INDEX IF NOT EXISTS events_by_length ON events (end - start);
 CREATE INDEX IF NOT EXISTS unconfirmed_events ON events (end) WHERE NOT confirmed;
 CREATE TABLE IF NOT EXISTS earlier_events (id TEXT PRIMARY KEY, body BLOB);
+CREATE TABLE IF NOT EXISTS former_ids (
+    id TEXT PRIMARY KEY, next_id TEXT, confirmed INTEGER, end INTEGER);
+CREATE INDEX IF NOT EXISTS unconfirmed_former_ids ON former_ids (end) WHERE NOT confirmed;
 CREATE TABLE IF NOT EXISTS alarm_events (
     id TEXT UNIQUE, alarm TEXT, raised_at REAL, ended_at REAL, body BLOB);
 CREATE INDEX IF NOT EXISTS alarm_events_by_rise ON alarm_events (raised_at);

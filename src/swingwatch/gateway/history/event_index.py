@@ -99,16 +99,18 @@ class EventIndex:
         return [span for span in self._state.lacking if span[0] < to_s and span[1] > from_s]
 
     async def get(self, event_id: str) -> Event | None:
-        """Also finds an event by another gateway's id for it. The id comes from the first sighting,
-        and a gateway that started in the middle of a long swing has a later one."""
+        """Also finds an event by an earlier id, or by another gateway's id for it. The id
+        comes from the first sighting, and a gateway that started within a swing has a later one."""
         start, millihertz = map(int, event_id.split("-"))
         if stored := await self._database.run(_stored, event_id):
             return stored
         found = await self.find(Query(start, start + EARLY_WORD_S, MOST_AT_ONCE, get_args(Kind)))
+        if known := await self._database.run(self._known_as, event_id):
+            return known
         # A swing's first frequency is only as good as one window can resolve.
         gaps_hz = {each.id: abs(each.frequency_hz - millihertz / 1000) for each in found}
-        near = [e for e in found if e.id == event_id or gaps_hz[e.id] <= 1 / WINDOW_S]
-        near.sort(key=lambda e: (e.id != event_id, e.start > start, not e.confirmed, gaps_hz[e.id]))
+        near = [e for e in found if gaps_hz[e.id] <= 1 / WINDOW_S]
+        near.sort(key=lambda e: (e.start > start, not e.confirmed, gaps_hz[e.id]))
         return near[0] if near else None
 
     def _load(self, connection: Connection, newest_sequence: int) -> None:
@@ -128,6 +130,7 @@ class EventIndex:
         self._state = IndexCheckpoint()
         connection.execute("DELETE FROM checkpoint")
         connection.execute("DELETE FROM events")
+        connection.execute("DELETE FROM former_ids")
 
     def _add(self, connection: Connection, entries: list[Entry]) -> None:
         state, self._unsettled = self._loaded(connection), None
@@ -137,7 +140,12 @@ class EventIndex:
             return
         if not is_next:
             state.lacking.append((state.tracker.newest_end.get("window", 0), entries[0].slot.end))
-        final = [each for entry in entries for each in state.tracker.add(decode_record(entry.body))]
+        final, renamed = [], []
+        for entry in entries:
+            final += state.tracker.add(decode_record(entry.body))
+            renamed += [(*each, entry.slot.end) for each in state.tracker.renamed]
+        if renamed:
+            insert(connection, "former_ids", renamed, "REPLACE")
         rows = [(e.id, e.start, e.end, e.kind, e.confirmed, msgspec.json.encode(e)) for e in final]
         insert(connection, "events", rows, "REPLACE")
         is_due = entries[-1].sequence // CHECKPOINT_EVERY > state.sequence // CHECKPOINT_EVERY
@@ -146,12 +154,27 @@ class EventIndex:
             saved = TRACKER_VERSION, msgspec.msgpack.encode(state)
             insert(connection, "checkpoint", [saved], "REPLACE")
             expired = state.tracker.newest_end.get("window", 0) - UNCONFIRMED_KEPT_S
-            connection.execute("DELETE FROM events WHERE NOT confirmed AND end < ?", (expired,))
+            for table in ("events", "former_ids"):
+                delete = f"DELETE FROM {table} WHERE NOT confirmed AND end < ?"
+                connection.execute(delete, (expired,))
 
     def _loaded(self, connection: Connection) -> IndexCheckpoint:
         if connection is not self._loaded_from:
             raise DiskTrouble("this gateway's index of events is not ready")
         return self._state
+
+    def _known_as(self, connection: Connection, event_id: str) -> Event | None:
+        """The event that has that id, or had it."""
+        tracker = self._loaded(connection).tracker
+        self._unsettled = self._unsettled or tracker.unsettled()
+        unsettled, tried = {each.id: each for each in self._unsettled}, set()
+        while event_id not in tried:
+            if event := unsettled.get(event_id) or _stored(connection, event_id):
+                return event
+            tried.add(event_id)
+            rows = connection.execute("SELECT * FROM former_ids WHERE id = ?", (event_id,))
+            event_id = next((row[1] for row in checked(rows.fetchall())), event_id)
+        return None
 
     def _find(self, connection: Connection, query: Query, wanted: int) -> list[Event]:
         tracker = self._loaded(connection).tracker

@@ -23,6 +23,7 @@ class Network:
         self.chance, self.now_s = chance, now_s
         self.weather = Weather()
         self.cuts: Counter[tuple[str, str]] = Counter()  # (from, to); faults may overlap
+        self.lags_s: dict[tuple[str, str], float] = {}  # (from, to)
         self._constraints: list[tuple[float, int, Action]] = []
         self._order = count()
 
@@ -46,7 +47,8 @@ class Network:
         if self.is_cut(source, destination.name) or self.chance.random() < self.weather.loss:
             return
         for _ in range(1 + (self.chance.random() < self.weather.duplication)):
-            destination.schedule(self.delay_s(), action)
+            lag_s = self.lags_s.get((source, destination.name), 0.0)
+            destination.schedule(lag_s + self.delay_s(), action)
 
 
 class Process:

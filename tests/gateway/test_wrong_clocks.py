@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import deque
 from contextlib import aclosing, asynccontextmanager
 from types import SimpleNamespace
 
@@ -9,12 +10,14 @@ import msgspec
 import pytest
 from support.gateway import is_listening, mode, record, until
 
+from bench.protocol.trial import CONFIG
 from swingwatch.config import NodeContext
-from swingwatch.gateway import clock
+from swingwatch.gateway import clock, coordinators
 from swingwatch.gateway.api.app import serve
 from swingwatch.gateway.follow import Late, follow, read_stream
 from swingwatch.gateway.overdue import Deadlines
 from swingwatch.gateway.service import Gateway
+from swingwatch.nodes import coordinator
 from swingwatch.protocol.status import CoordinatorStatus
 from swingwatch.protocol.timing import latest_end
 
@@ -234,3 +237,69 @@ async def test_pc33_a_window_that_a_doubt_called_overdue_stays_late(rig):
     assert gateway.feed.overdue().window == estimate.window
     hear(gateway, time_s=rig.now_s)
     assert gateway.feed.is_late(estimate) and gateway.current("window")
+
+
+class Wire:
+    """One direction of a link."""
+
+    peer, role = "coordinator-0", "gateway"
+
+    def __init__(self, machine):
+        self.lag_s, self.queue, self._machine = 0.0, deque(), machine
+
+    def send(self, payload):
+        self.queue.append((self._machine.uptime_s + self.lag_s, payload))
+
+    def arrived(self):
+        while self.queue and self.queue[0][0] <= self._machine.uptime_s:
+            yield self.queue.popleft()[1]
+
+
+def errors_behind_a_lag_s(monkeypatch, root, lags_s, from_s, error_s):
+    """Of a gateway's time, while it has one. A coordinator's process tells it."""
+    machine = SimpleNamespace(uptime_s=0.0)
+    machine.monotonic = lambda: machine.uptime_s
+    machine.time = lambda: 1e6 + machine.uptime_s + error_s
+    other = SimpleNamespace(time=time.time, monotonic=lambda: machine.uptime_s + 500)
+    for module, own in (clock, machine), (coordinators, machine), (coordinator, other):
+        monkeypatch.setattr(module, "time", own)
+    node = coordinator.CoordinatorNode(NodeContext(root, CONFIG, "coordinator-0"))
+    node._coordinator.status = lambda _: CoordinatorStatus("", True, 1, 1e6 + machine.uptime_s, 4)
+    gateway = coordinators.Coordinators(None, cluster := clock.ClusterClock())
+    inward, outward = Wire(machine), Wire(machine)
+    for step in range(80):
+        machine.uptime_s = step / 2
+        inward.lag_s, outward.lag_s = lags_s if machine.uptime_s >= from_s else (0, 0)
+        node._send_status([inward]) if step else node.link_up(inward)
+        for _ in range(2):
+            for payload in inward.arrived():
+                gateway.received(outward, payload)
+            for payload in outward.arrived():
+                node.received(inward, payload)
+        if cluster.is_known:
+            yield cluster.now_s() - 1e6 - machine.uptime_s
+
+
+@pytest.mark.parametrize("error_s", [0, -2, 40, -HOUR_S])
+@pytest.mark.parametrize("lags_s", [(1, 0), (5, 0), (0, 3), (3, 3)])
+def test_pc36_links_that_begin_to_lag_leave_its_time_right(monkeypatch, tmp_path, lags_s, error_s):
+    errors_s = list(errors_behind_a_lag_s(monkeypatch, tmp_path, lags_s, 5, error_s))
+    assert errors_s == pytest.approx([0] * 80, abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("lags_s", "error_s", "ahead_s"),
+    [((5, 0), 0, 0), ((5, 0), -2, 0), ((5, 0), 40, 0), ((0, 3), 0, 0), ((3, 1), -2, 1)],
+)
+def test_pc36_one_that_starts_behind_lagging_links_is_never_slow(
+    monkeypatch, tmp_path, lags_s, error_s, ahead_s
+):
+    errors_s = set(errors_behind_a_lag_s(monkeypatch, tmp_path, lags_s, 0, error_s))
+    assert errors_s == {ahead_s}
+
+
+def test_a_coordinator_of_0_5_0_is_sent_nothing():
+    sent, gateway = [], coordinators.Coordinators(None, clock.ClusterClock())
+    status = msgspec.msgpack.encode(CoordinatorStatus("a", True, 1, 1000.0, 4))
+    gateway.received(SimpleNamespace(peer="a", send=sent.append), status)
+    assert not sent

@@ -422,3 +422,57 @@ def test_pc35_times_that_waited_through_a_pause_leave_an_areas_clock_right(pause
     for told_s in [*range(30, woke_s, 30)] * 3:
         clock.told(1000 + told_s, woke_s, 1000 + woke_s)
     assert clock.now(woke_s, 1000 + woke_s) == 1000 + woke_s
+
+
+def lag(site, area, inward_s, outward_s=0.0):
+    for coordinator in site.coordinators:
+        site.network.lags_s[coordinator.name, area.name] = inward_s
+        site.network.lags_s[area.name, coordinator.name] = outward_s
+
+
+def errors_s(site, area, seconds):
+    for _ in range(seconds):
+        site.wait(1)
+        yield area.machine.clock.now(area.steady_s, area.wall_s) - site.network.now_s
+
+
+@pytest.mark.parametrize("error_s", [0, -1.5, 40, -HOUR_S])
+@pytest.mark.parametrize("lags_s", [(2.5, 0), (8, 0), (0, 3), (3, 3)])
+def test_pc37_links_that_begin_to_lag_leave_an_areas_clock_right(lags_s, error_s):
+    site = Site(SEVERAL)
+    area = site.areas[3]
+    site.set_clocks([area], error_s)
+    site.wait(4)
+    lag(site, area, *lags_s)
+    assert max(map(abs, errors_s(site, area, 70))) < 0.1
+
+
+@pytest.mark.parametrize(
+    ("lags_s", "error_s"), [((3, 0), 0), ((3, 0), 40), ((3, 0), -40), ((0, 3), 0), ((1, 1), 0)]
+)
+def test_pc37_an_area_that_starts_behind_lagging_links_soon_has_the_time(lags_s, error_s):
+    site = Site(SEVERAL)
+    area = site.areas[3]
+    site.set_clocks([area], error_s)
+    lag(site, area, *lags_s)
+    site.restart([area], 1)
+    site.wait(9)
+    assert max(map(abs, errors_s(site, area, 40))) < 0.1
+
+
+def test_pc37_the_swing_of_an_area_whose_inward_links_lag_is_recorded():
+    site, swinging = Site(SEVERAL), Participant(fit_of([(0.7, 200, GROWING)]))
+    lag(site, site.areas[3], 3)
+    site.wait(70)
+    usual = site.cluster.respondent
+    site.cluster.respondent = lambda area, end: swinging if area == 3 else usual(area, end)
+    records = site.records_of_the_next(8)
+    assert any(notice.areas == [3] for record in records for notice in record.notices)
+
+
+def test_an_area_that_was_suspended_behind_lagging_links_finds_the_time_again():
+    clock = AreaClock()
+    clock.told(997, 0, 1000, most_offset_s=1000)
+    clock.told(1039, 2, 1042, most_offset_s=1000)  # by a report from before its 40 s of sleep
+    clock.told(1041, 4, 1044, most_offset_s=1040)
+    assert clock.now(4, 1044) == 1044

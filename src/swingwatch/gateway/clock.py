@@ -6,6 +6,8 @@ import time
 from collections import deque
 from dataclasses import dataclass, field
 
+from swingwatch.protocol.clock import MAX_LINK_DELAY_S, RoundTrips
+
 REMEMBERED_SECONDS = 4
 SOURCE_LIFETIME_S = 10.0
 JUMP_S = 1.0
@@ -41,6 +43,7 @@ class ClusterClock:
         self.said_behind = False  # the coordinators think that they may have been suspended
         self._own_s, self._jumped_at_s = math.inf, -math.inf
         self._sources: dict[str, _Source] = {}
+        self._trips = RoundTrips(own_within_s=MAX_LINK_DELAY_S)
         self._guesses_s: dict[str, float] = {}
         self._least_offset_s = self._least_at_s = -math.inf
 
@@ -63,9 +66,12 @@ class ClusterClock:
         since_s = self._jumped_at_s + QUEUED_S
         return [source for source in self._sources.values() if source.heard_s > since_s]
 
-    def report(self, source: str, time_s: float) -> None:
+    def report(self, source: str, time_s: float, most_offset_s: float | None = None) -> None:
         heard_s = time.monotonic()
-        self._sources.setdefault(source, _Source()).add(time_s - heard_s, heard_s)
+        offset_s = time_s - heard_s
+        if most_offset_s is not None:
+            offset_s = self._trips.offset_s(offset_s, most_offset_s, time.time() - heard_s)
+        self._sources.setdefault(source, _Source()).add(offset_s, heard_s)
 
     def replace(self, source: str, time_s: float) -> None:
         """As `report`, for a source whose time has been corrected for the queue already."""

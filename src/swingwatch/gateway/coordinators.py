@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable
 
@@ -11,7 +12,7 @@ from swingwatch.archive.alarm_copies import AlarmCopies
 from swingwatch.config import NodeContext
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.net.links import Limits, Link, keep_linked
-from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
+from swingwatch.protocol.status import AreaStatus, CoordinatorStatus, GatewayAnswer
 from swingwatch.record import Notice
 
 log = logging.getLogger(__name__)
@@ -57,16 +58,19 @@ class Coordinators:
         except msgspec.DecodeError as error:
             log.warning("unreadable status from %s: %s", link.peer, error)
             return
-        note_time = self._clock.report if status.is_time_confirmed else self._clock.guess
-        note_time(link.peer, status.cluster_time_s)
+        if not status.is_time_confirmed:
+            self._clock.guess(link.peer, status.cluster_time_s)
+        elif status.most_offset_s != math.inf:  # the next one will say how old it can be
+            self._clock.report(link.peer, status.cluster_time_s, status.most_offset_s)
         self._statuses[link.peer] = (time.monotonic(), status)
         self._note_dispute()
         if status.areas is not None:
             self._areas = (time.monotonic(), status.areas)
             self._unrecorded[link.peer] = (time.monotonic(), status.unrecorded)
         if status.alarm_copies is not None:
-            answer = self.answer_copies(status.alarm_copies)
-            if answer.keep or answer.drop:
+            copies = self.answer_copies(status.alarm_copies)
+            if copies.keep or copies.drop or status.most_offset_s is not None:
+                answer = GatewayAnswer(copies.keep, copies.drop, time.monotonic())
                 link.send(msgspec.msgpack.encode(answer))
 
     def _note_dispute(self) -> None:

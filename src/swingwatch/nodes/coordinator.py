@@ -9,7 +9,7 @@ from math import inf
 
 import msgspec
 
-from swingwatch.archive.alarm_copies import COPIES_FILE, AlarmCopies, KeptCopies
+from swingwatch.archive.alarm_copies import COPIES_FILE, KeptCopies
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
 from swingwatch.files import read_at_most, write_durably
@@ -19,10 +19,11 @@ from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.stored import index_in
 from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
-from swingwatch.protocol.clock import AGREEMENT_S
+from swingwatch.protocol.clock import AGREEMENT_S, Ratchet
 from swingwatch.protocol.coordinator import Coordinator, State
 from swingwatch.protocol.messages import FromArea, FromPeer, ToArea
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
+from swingwatch.protocol.status import GatewayAnswer
 from swingwatch.protocol.timing import Pace
 from swingwatch.record import Record
 
@@ -75,7 +76,7 @@ class CoordinatorNode:
         self._area_of = {node.name: node.number for node in context.config.with_role("area")}
         self._areas: dict[int, Link] = {}
         self._peers = PeerLinks()
-        self._watchers: set[Link] = set()
+        self._watchers: dict[Link, Ratchet] = {}  # its monotonic clock, less this machine's
         self._alarm_copies = KeptCopies()
         self._alarm_copies.load(context.data_dir / COPIES_FILE, time.monotonic())
         self._doubts = False
@@ -130,7 +131,7 @@ class CoordinatorNode:
             self._coordinator.area_linked(self._area_of[link.peer], time.monotonic())
             self._poller.wake()
         elif link.role != "coordinator":
-            self._watchers.add(link)
+            self._watchers[link] = Ratchet(memory=2)
             self._send_status([link])  # a gateway that starts has no time until it gets one
 
     def link_down(self, link: Link) -> None:
@@ -139,7 +140,7 @@ class CoordinatorNode:
             self._coordinator.area_unlinked(self._area_of[link.peer], time.monotonic())
         elif link.role == "coordinator":
             self._coordinator.peer_unlinked(link.peer, time.monotonic())
-        self._watchers.discard(link)
+        self._watchers.pop(link, None)
         self._poller.wake()
 
     def received(self, link: Link, payload: bytes) -> None:
@@ -150,11 +151,18 @@ class CoordinatorNode:
                 return link.expel(f"a malformed message: {error!s:.200}")
             return self.from_area(self._area_of[link.peer], message)
         if link.role == "gateway":
-            copies = msgspec.msgpack.decode(payload, type=AlarmCopies)
-            return self._alarm_copies.take(copies, time.monotonic())
+            return self._from_gateway(link, msgspec.msgpack.decode(payload, type=GatewayAnswer))
         if link.role == "coordinator":
             self._coordinator.from_peer(link.peer, _from_peer(payload), time.monotonic())
         return self._poller.wake()
+
+    def _from_gateway(self, link: Link, answer: GatewayAnswer) -> None:
+        self._alarm_copies.take(answer, time.monotonic())
+        if answer.steady_s is not None:
+            is_first = self._watchers[link].offset_s is None
+            self._watchers[link].add(answer.steady_s - time.monotonic())
+            if is_first:  # it is waiting for the time
+                self._send_status([link])
 
     def from_area(self, area: int, message: FromArea) -> None:
         if self._coordinator.from_area(area, message, time.monotonic()):
@@ -208,10 +216,13 @@ class CoordinatorNode:
             log.warning("cannot save %s: %r", path, error)
 
     def _send_status(self, links: Iterable[Link]) -> None:
-        if status := self._coordinator.status(time.monotonic()):
+        if status := self._coordinator.status(steady_s := time.monotonic()):
             status.started_at = self._started_at_s
             status.alarm_copies = self._alarm_copies.listed(time.monotonic())
+            offset_s = status.cluster_time_s - steady_s
             for link in links:
+                lead_s = self._watchers[link].offset_s
+                status.most_offset_s = inf if lead_s is None else offset_s - lead_s
                 link.send(_encode(status))
 
 

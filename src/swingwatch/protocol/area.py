@@ -105,7 +105,7 @@ class Area:
                 self._awaited_samples_until_s = now_s
                 wait_s = min(left_s, max(LOOK_AGAIN_S, (now_s - end) / 4))
                 return AreaReady(messages, steady_s + wait_s)
-            messages += self._close(end, now_s, steady_s)
+            messages += self._close(end, now_s, steady_s, wall_s)
         due_s = end + STEP_S - FIRST_LOOK_S
         if self._timely_reports and self._glanced_at_s + 1.25 * GLANCE_S < due_s:
             due_s = self._glanced_at_s + GLANCE_S
@@ -125,7 +125,7 @@ class Area:
     def received(self, message: ToArea, steady_s: float, wall_s: float) -> FromArea | None:
         """The answer, for whichever coordinator sent it."""
         if isinstance(message, ClusterTime):
-            self.clock.told(message.time_s, steady_s, wall_s)
+            self.clock.told(message.time_s, steady_s, wall_s, message.most_offset_s)
             if message.is_confirmed:
                 self._kept_offset_s = message.time_s - steady_s
             if (since_s := message.hand_over_since_s) is None:
@@ -142,7 +142,9 @@ class Area:
             return self._report(message.subject, self.clock.now(steady_s, wall_s))
         return self._reply(message)
 
-    def _close(self, end: int, now_s: float, steady_s: float) -> list[tuple[str, FromArea]]:
+    def _close(
+        self, end: int, now_s: float, steady_s: float, began_s: float
+    ) -> list[tuple[str, FromArea]]:
         self._closed_end, subject, samples = end, Subject("window", end), self._samples
         if subject in self._windows:  # the clock stepped back, and a window has one report
             return []
@@ -162,6 +164,7 @@ class Area:
             closed = WindowClosed(end, report, wall_s, newest_s, late_span_s, health)
             closed.late_reports, closed.is_behind = late_reports, is_behind
             closed.kept_s = None if self._kept_offset_s is None else steady_s + self._kept_offset_s
+            closed.steady_s = steady_s + max(0.0, wall_s - began_s)
             messages.append((coordinator, closed))
         self._keep(end, True, report)
         for late_end, late_report in late_reports:

@@ -43,6 +43,29 @@ class Ratchet:
         self.add(offset_s)
 
 
+class RoundTrips:
+    """A told time is too early by its transit, so it gives the least that the offset can be. The
+    teller adds the most, from a message that went the other way. In between, what was known holds.
+    """
+
+    def __init__(self, own_within_s: float = inf) -> None:
+        """While nothing is known, the machine's clock counts only if it is so near the least."""
+        self._own_within_s, self._offset_s = own_within_s, -inf
+
+    def offset_s(self, least_s: float, most_s: float, own_s: float) -> float:
+        """In doubt it takes the later time, by which nothing old passes for new."""
+        low_s, high_s = least_s - MAX_LINK_DELAY_S, most_s + MAX_LINK_DELAY_S
+        if most_s < low_s:  # a suspend came between the two messages
+            self._offset_s = -inf
+            return least_s
+        if not low_s <= self._offset_s <= high_s:
+            self._offset_s = own_s if low_s <= own_s <= least_s + self._own_within_s else most_s
+        elif own_s <= high_s:
+            self._offset_s = max(self._offset_s, own_s)
+        self._offset_s = max(least_s, min(self._offset_s, most_s))
+        return self._offset_s
+
+
 @dataclass(frozen=True)
 class AreaClocks:
     """What the areas say of the time. A median is None while liars could set it."""
@@ -242,13 +265,19 @@ class AreaClock:
     def __init__(self) -> None:
         self._told = Ratchet(memory=2 * TOLD_AT_ONCE)
         self._told_at_s = deque([-inf] * TOLD_AT_ONCE, maxlen=TOLD_AT_ONCE)
+        self._trips = RoundTrips()
 
-    def told(self, time_s: float, steady_s: float, wall_s: float) -> None:
+    def told(
+        self, time_s: float, steady_s: float, wall_s: float, most_offset_s: float | None = None
+    ) -> None:
         """A time that the machine's clock bears out has not waited in a queue."""
         is_borne_out = 0 <= wall_s - time_s <= MAX_LINK_DELAY_S
         if is_borne_out and self.now(steady_s, wall_s) > wall_s + AGREEMENT_S:
             self._told.reset(time_s - steady_s)
             return
+        if most_offset_s is not None:
+            offset_s = self._trips.offset_s(time_s - steady_s, most_offset_s, wall_s - steady_s)
+            time_s = steady_s + offset_s
         # After a pause, old ones come in a burst, and must not push out all that was known.
         is_in_a_burst = steady_s - self._told_at_s[0] < AGREEMENT_S
         if not (is_in_a_burst and time_s < self.now(steady_s, wall_s) - AGREEMENT_S):

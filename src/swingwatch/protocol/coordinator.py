@@ -466,7 +466,7 @@ class Coordinator:
         if self._tells_time and (is_due or not told_time):
             owed = roster.owed_the_time(steady_s, now_s)
             self._ready.to_areas += [
-                roster.tell_time(area, now_s, clock.is_confirmed) for area in owed
+                roster.tell_time(area, steady_s, now_s, clock.is_confirmed) for area in owed
             ]
         if is_due:
             roster.heard.forget_old(self._peers.last_window_end or 0, now_s)
@@ -493,7 +493,7 @@ class Coordinator:
         self._roster.link_up(area, now_s)
         if now_s is not None and self._tells_time:
             self._ready.to_areas.append(
-                self._roster.tell_time(area, now_s, self._clock.is_confirmed)
+                self._roster.tell_time(area, steady_s, now_s, self._clock.is_confirmed)
             )
 
     def area_unlinked(self, area: int, steady_s: float) -> None:

@@ -74,6 +74,7 @@ class WindowClosed(Message):
     kept_s: Time | None = None  # the last confirmed time that it was told, run on since
     owed_since: int | None = None  # the first end of its reports of swings that have no `Receipt`
     old_swing: OldSwing | None = None  # one that got none in time
+    steady_s: Time | None = None  # its monotonic clock, for `ClusterTime.most_offset_s`
 
 
 class Receipt(Message):
@@ -123,6 +124,7 @@ class ClusterTime(Message):
     time_s: float
     hand_over_since_s: float | None = None  # on a new link, it asks for `HandedOver`
     is_confirmed: bool = False
+    most_offset_s: float | None = None  # cluster time less the area's monotonic clock, at most
 
 
 class Beat(Message):

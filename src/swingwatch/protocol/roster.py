@@ -26,6 +26,7 @@ STARTING_WINDOWS = WINDOW_S // STEP_S  # an area that reports nothing by then ha
 @dataclass
 class LinkedArea:
     told_time_at_s: float = -inf
+    is_told_the_most: bool = False  # until then, its clock may be slow by the link's delay
     has_data: bool = False  # and reports it in time, so that asking it again is worth while
     newest_sample_s: float = inf  # if it has not said
     behind_at_s: float = -inf
@@ -33,9 +34,10 @@ class LinkedArea:
     has_stalled: bool = False  # its streams are further behind than at its last report
     starting_windows: int = STARTING_WINDOWS  # left, or 0 once it has reported
     health: Health = field(default_factory=Health)
-    # These four are from the coordinator's monotonic clock.
+    # These five are from the coordinator's monotonic clock.
     spoke_at_s: float = inf
     wall: Ratchet = field(default_factory=lambda: Ratchet(memory=5))
+    steady: Ratchet = field(default_factory=lambda: Ratchet(memory=5))
     sample_offset_s: float | None = None
     kept_offset_s: float | None = None
 
@@ -128,6 +130,8 @@ class Roster:
         presence.spoke_at_s = steady_s
         self.receipts.heard(area, said)
         presence.wall.add(said.wall_s - steady_s)
+        if said.steady_s is not None:
+            presence.steady.add(said.steady_s - steady_s)
         self._note_samples(presence, None if newest_s is None else newest_s - steady_s)
         presence.kept_offset_s = None if said.kept_s is None else said.kept_s - steady_s
         if now_s is not None:
@@ -166,12 +170,17 @@ class Roster:
     def have_all_handed_over(self) -> bool:
         return len(self._handed_over) == len(self.ids)
 
-    def tell_time(self, area: int, now_s: float, is_confirmed: bool) -> tuple[int, ClusterTime]:
+    def tell_time(
+        self, area: int, steady_s: float, now_s: float, is_confirmed: bool
+    ) -> tuple[int, ClusterTime]:
         """The first time on a link, it also asks for the reports that may have been lost."""
         presence = self.linked[area]
         since_s = self.heard.wanted_since_s(now_s) if presence.told_time_at_s == -inf else None
         presence.told_time_at_s = now_s
-        return area, ClusterTime(now_s, since_s, is_confirmed)
+        told = ClusterTime(now_s, since_s, is_confirmed)
+        if (lead_s := presence.steady.offset_s) is not None:
+            told.most_offset_s, presence.is_told_the_most = now_s - steady_s - lead_s, True
+        return area, told
 
     def is_time_for_clocks(self, now_s: float) -> bool:
         """True once a window, between solves: that is how often the areas say their time."""
@@ -202,6 +211,7 @@ class Roster:
             offset_s = presence.wall.offset_s
             right = offset_s is not None and abs(steady_s + offset_s - now_s) < WRONG_CLOCK_S
             right &= not presence.is_out_of_step
+            right &= presence.is_told_the_most or presence.steady.offset_s is None
             if abs(now_s - presence.told_time_at_s) > (TELL_TIME_EVERY_S if right else 0):
                 owed.append(area)
         return owed

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from swingwatch.archive.alarm_copies import AlarmCopies
 from swingwatch.phasor.delivery import Delivery
 from swingwatch.record import Notice
 
@@ -40,3 +41,11 @@ class CoordinatorStatus(Struct):
     may_be_behind: bool = False  # its machine's clock has jumped ahead, as after a suspend
     unrecorded: list[Notice] = []  # with `areas`: the warnings that no time is confirmed for
     alarm_copies: list[bytes] | None = None  # oldest first. None from 0.5.0, which takes none
+    # Cluster time less this gateway's monotonic clock, at most. Infinite until it has answered.
+    most_offset_s: float | None = None
+
+
+class GatewayAnswer(AlarmCopies):
+    """To each status that has a `most_offset_s`, or whose alarm copies need a change."""
+
+    steady_s: float | None = None  # its monotonic clock

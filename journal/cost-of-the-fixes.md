@@ -1,4 +1,23 @@
-# What the fixes cost in cores and delay
+# What the fixes cost
+
+## The final table
+
+Release 0.5.0 is dee86e9, and 0.6.0 was measured at 7f05309a. Each ran `./run bench accuracy core --areas 40 --grids 55 --seed 9731000` once. That seed was picked for this run.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Answered under attack, of 2,088 modes | 92.8% (1,938) | 89.8% (1,875) |
+| Answered with no attack, of 722 | 92.9% (671) | 89.8% (648) |
+| Answered, or in a range under 10 points wide | 94.0% | 93.2% |
+| Misleading modes | 10 of 8,723 | 0 of 7,545 |
+| Breaches of P4, in 3,140 attacked windows | 0 | 0 |
+| Ranges that hold the truth | 97.6% | 98.8% |
+| Windows that doubt a well damped mode | 6.2% | 14.1% |
+
+That seed is kinder to the fixes than [the manual's seeds](../docs/accuracy.md#figures), where 0.5.0's figures are those of its own manual. There the loss under attack is 4.5 points at 40 areas, 10.0 at 400,
+4.9 with every family and event, and 7.8 on `damped` and `faint` grids. Misleading modes go from 1 to 6, 0 to 0, 15 to 4 and 1 to 4. One grid's windows fail together, so such counts show no clear change either way.
+
+## After the worst bugs
 
 `./run bench delay --duration 90 --seed 7311` ran 400 areas under attack on an otherwise idle 32-core AMD EPYC machine. Release 0.5.0 (dee86e9)
 and 651ec69, which has the fixes of the worst bugs, took turns three times. Each run had 36 answered windows, so its p99 is nearly its worst.

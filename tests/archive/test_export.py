@@ -14,7 +14,7 @@ from support import pmu
 from support.archive import SENSORS, eventually
 from support.namesakes import levels_hz, namesakes
 
-from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
 from swingwatch.archive.export import NoSamples, stream_export
 from swingwatch.cli.main import dispatch
 from swingwatch.config import Stream, save_config
@@ -71,6 +71,19 @@ async def test_a_short_answer_is_an_error_and_never_takes_the_name_asked_for(rig
     assert (tmp_path / "out.partial.c37").read_bytes() == rest
     with pytest.raises(MissingSpans):
         await streamed(rig, "csv")
+
+
+async def test_op42_a_replay_needs_no_store_to_take_a_write(rig, tmp_path, monkeypatch):
+    async def refused(*_):
+        raise ArchiveUnavailable("the ranges are recorded on only one machine")
+
+    rig.start()
+    await rig.store(0, 2)
+    monkeypatch.setattr("swingwatch.archive.client.Archive._write_back", refused)
+    await replay(rig, rig.origin_s, rig.origin_s + 2, out := tmp_path / "a.c37")
+    assert out.read_bytes() == encode_configuration(SENSORS) + rig.frames(0, 2)
+    with pytest.raises(UserError, match="acknowledged: not known"):
+        await replay(rig, 5, 9, out)
 
 
 async def test_each_mistake_is_named(rig, tmp_path):

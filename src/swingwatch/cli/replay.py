@@ -11,7 +11,7 @@ from pathlib import Path
 from tqdm import tqdm
 
 from swingwatch.archive.client import Archive
-from swingwatch.archive.errors import MissingSpans, UncertainRanges
+from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, UncertainRanges
 from swingwatch.archive.export import NoSamples, export, partial_name
 from swingwatch.cli.arguments import instant
 from swingwatch.cluster.preflight import operator_of
@@ -73,15 +73,18 @@ async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
                     yield raw
 
     async with Archive(context) as archive:
+        ranges, held = [], "none"  # only for the progress bar and a message
         try:
             ranges = await archive.acknowledged(area)
         except UncertainRanges as uncertain:
             ranges = uncertain.ranges
+        except ArchiveUnavailable:  # showing ranges can take a write, and a replay takes none
+            held = "not known"
         try:
             runs = counted(archive, min(to_s, ranges[-1][1] if ranges else to_s))
             await export(runs, options.out, archive.shared_idcodes(area))
         except NoSamples:
-            held = f"from {moment(ranges[0][0])} to {moment(ranges[-1][1])}" if ranges else "none"
+            held = f"from {moment(ranges[0][0])} to {moment(ranges[-1][1])}" if ranges else held
             kind = "quarantined frames" if options.quarantined else "samples"
             raise UserError(
                 f"area {area} has no {kind} in that span (acknowledged: {held})"

@@ -11,7 +11,7 @@ import pytest
 from support.archive import eventually
 from support.site import API_PORT, fetch, within
 
-from swingwatch.archive.errors import UncertainRanges
+from swingwatch.archive.errors import MissingSpans, UncertainRanges
 from swingwatch.archive.spans import ALL_TIME
 from swingwatch.archive.store.legacy import Legacy
 from swingwatch.archive.store.promises import Promises
@@ -52,6 +52,22 @@ async def test_two_stores_that_restart_while_another_is_down_vouch_again(supervi
         await rig.settled()
         assert await rig.ranges() == [(0, end_s)]
         assert await rig.replayed(-2, end_s) == rig.frames(0, end_s)
+
+
+async def test_st56_stores_that_have_not_confirmed_their_holds_name_lost_held_samples(supervised):
+    down, *restarted = (rig := supervised).homes()
+    await rig.hold("event", 0, 3)
+    await rig.lose(1.5)
+    await rig.let_expire()
+    await all_have_bequeathed(rig)
+    await rig.stop(down, *restarted, rig.spare())
+    rig.start(*restarted, rig.spare())
+    await rig.settled()
+    assert not any(store.disk.holds.is_confirmed for store in rig.stores.values())
+    with pytest.raises(MissingSpans) as missing:
+        await rig.replayed(0, 4)
+    assert list(map(rig.relative, missing.value.spans)) == [(1, 2)]
+    assert await rig.replayed(2, 3) == rig.frames(2, 3)
 
 
 async def test_older_disks_hide_no_range_that_the_last_store_missed(supervised, monkeypatch):

@@ -431,8 +431,11 @@ def _unexpired(descriptions: dict[str, Described], span: Span) -> Span:
 
 def _inventory(descriptions: dict[str, Described]) -> Inventory:
     replies, unexpired = descriptions.values(), _unexpired(descriptions, ALL_TIME)
-    held = [reply.held for reply in replies if reply.held is not None]
-    kept = merged([unexpired, *(reduce(common, held) if held else [])])  # one may know of a release
+    if confirmed := [reply.held for reply in replies if reply.held is not None]:
+        held = reduce(common, confirmed)  # one may know of a release
+    else:
+        held = [span for reply in replies for span in reply.perhaps_held]
+    kept = merged([unexpired, *held])
     promised = claims_within((claim for reply in replies for claim in reply.promised), kept)
     slots = {slot for reply in replies for slot in reply.slots}
     stops = merged(stop for reply in replies for stop in reply.stops)

@@ -72,6 +72,7 @@ class Described(_DescribedAsReleased, tag="Description", kw_only=True):
     held: list[Span] | None = None  # kept beyond the retention. None if it cannot say
     has_left: bool = False  # the area is not in its configuration
     stops: list[Span] = []  # in seconds, which expiry may not count yet
+    perhaps_held: list[Span] = []  # by its own list, until the other stores have confirmed that
 
 
 class Find(_AboutSpan, kw_only=True):

@@ -189,6 +189,7 @@ class Store:
 
     def _describe(self, request: messages.Describe) -> Reply:
         disk, area = self.disk, request.area
+        held = clipped(disk.holds.spans(area), request.span)
         reply = messages.Described(
             promised=disk.promises.within(area, request.span),
             slots=sorted(disk.samples.slots),
@@ -197,7 +198,8 @@ class Store:
             stores=list(self.peers.links.stores),
             has_left=area not in disk.areas,
             stops=disk.stops.all,
-            held=clipped(disk.holds.spans(area), request.span) if disk.holds.is_confirmed else None,
+            held=held if disk.holds.is_confirmed else None,
+            perhaps_held=[] if disk.holds.is_confirmed else held,
         )
         if request.with_areas:
             areas = disk.areas | self.peers.sampled_areas()

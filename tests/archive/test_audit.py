@@ -11,6 +11,7 @@ from support import pmu
 from support.archive import eventually, open_rig
 
 from swingwatch.archive.batch import Mark
+from swingwatch.cli.audit import _lines
 from swingwatch.estimator.area.ambient.pairs import partners
 from swingwatch.estimator.area.ambient.trace import PIECE_S
 from swingwatch.estimator.area.conditioning import condition
@@ -77,6 +78,29 @@ async def test_each_version_is_recomputed_from_the_samples_that_it_used(tmp_path
         audit = await audit_record(rig.archive, first)
         assert audit.agrees and audit.conclusive and list(audit.areas_left_out) == [3]
         assert not (await audit_record(rig.archive, first, without=[0])).conclusive
+
+
+async def test_cl60_a_record_whose_frames_were_quarantined_is_not_called_different(
+    tmp_path, monkeypatch
+):
+    async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
+        rig.origin_s -= rig.origin_s % 2
+        rig.start()
+        await rig.settled()
+        end, fits = rig.origin_s + 28, {}
+        for area in range(AREAS):
+            buffer, shipper = SampleBuffer(100), rig.shipper(area)
+            buffer.add(sure := ringdown(rig, area, 0, 18))
+            buffer.add(unconfirmed := ringdown(rig, area, 18, 28))
+            fits[area] = Participant(fit_window(buffer.samples(end - 28, end)))
+            shipper.add(sure)
+            shipper.add(unconfirmed.as_unread())
+            shipper.mark(end, 1, unconfirmed.arrival_s, ESTIMATOR)
+            await rig.deliver(area)
+            await eventually(lambda area=area: rig.ranges(area))
+        record = solve_in_process("window", range(AREAS), 1, fits).as_record(Window(end - 20, end))
+        report = "\n".join(_lines(await audit_record(rig.archive, record)))
+    assert "quarantined" in report and "cannot be judged" in report and "DIFFERS" not in report
 
 
 @pytest.mark.parametrize("age_s", [2, 2.4], ids=["of a fit", "of a draft"])

@@ -126,10 +126,11 @@ def _lines(audit: Audit) -> list[str]:
         lines.append(f"  left out, as {why}: area {', '.join(areas[:AREAS_NAMED])}{more}")
     if audit.areas_of_another_release:
         lines.append(f"  {audit.areas_of_another_release} of them ran another release's estimator")
+    mismatch = "DIFFERS" if audit.conclusive else "cannot be judged"
     for mode in audit.modes:
         source = "recomputed" if mode.certified else "the areas' median"
         against = f"{source} {_show(mode.recomputed)}" if mode.recomputed else "not found again"
-        verdict = "agrees" if mode.agrees else "DIFFERS"
+        verdict = "agrees" if mode.agrees else mismatch
         lines.append(f"  published {_show(mode.published)}, {against}: {verdict}")
     if audit.published_reason:
         again = audit.recomputed_reason or "an estimate"

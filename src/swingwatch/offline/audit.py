@@ -183,6 +183,8 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
         return Participant(LocalFit("quiet")), mark.estimator
     if fit := replay(samples_until, end, mark.whole_age_s):
         return Participant(fit), mark.estimator
+    if any(run.quarantined and run.arrival_s <= mark.arrival_cutoff_s for run in stored.runs):
+        raise Unrepeatable("some of its frames were quarantined, and the rest cannot be fitted")
     if mark.whole_age_s:
         raise Unrepeatable("it repeated the votes of a fit that is too old or misses this window")
     raise Unrepeatable("its stored samples are too few to fit")

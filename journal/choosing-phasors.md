@@ -16,7 +16,8 @@ alone, so `I2` is a negative sequence beside `I0` and `I1`, and a line beside `I
 still pass for phases under CFG-2. A negative sequence taken for a line costs little, as it carries almost no power.
 
 Choosing by the values was not tried. A layout must follow from the configuration alone, or `audit` and a restarted area
-could read other phasors than the area did.
+could read other phasors than the area did. The one exception is a dead voltage, where each frame decides alone
+([CL54](bug-cl54-open-line-hides-its-station.md)).
 
 ## Asking for CFG-3
 

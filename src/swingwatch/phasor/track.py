@@ -160,16 +160,17 @@ class Track:
         angle_rad = measured.angle_rad
         slots = np.array([*self._undecoded])
         if np.count_nonzero(found := faults(measured, layout.time_quality(frames))):
-            deviation_hz[found != 0] = measured.magnitude_v[found != 0] = np.nan
+            deviation_hz[found != 0] = np.nan
+            measured.terminal_v[found[layout.terminal_stations] != 0] = np.nan
         angle_rad[np.isinf(angle_rad)] = np.nan
         self._values[:, :, slots] = deviation_hz, angle_rad
         if np.count_nonzero(modified := measured.status & STAT_MODIFIED):
             self._modified_at_s = self.newest_s
         if self._modified_at_s > -math.inf:
             self._modified[:, slots] = modified
-        if len(own := layout.terminal_stations):
+        if len(layout.terminal_stations):
             self._power[:, :, slots] = power_of(
-                measured.magnitude_v[own], angle_rad[own], measured.current_a, measured.current_rad
+                measured.terminal_v, measured.terminal_rad, measured.current_a, measured.current_rad
             )
         self._undecoded.clear()
 

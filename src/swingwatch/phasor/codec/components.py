@@ -1,4 +1,4 @@
-"""Which of a station's phasors are read: one voltage, and one current for each line.
+"""Which of a station's phasors are read: its voltages, and one current for each line.
 
 CFG-3 gives each phasor's component. CFG-2 does not, and one name proves nothing: I2 may be the
 second line. So a name counts only among others that differ from it in the component alone.
@@ -9,6 +9,7 @@ from collections import defaultdict
 from functools import lru_cache
 
 from swingwatch.phasor.codec.configuration import Component, Phasor
+from swingwatch.phasor.codec.voltages import Choice
 
 _MARKS = {
     Component.ZERO: "0 ZERO ZER ZS",
@@ -25,14 +26,18 @@ _MARK = re.compile(rf"(?<=[VUI])(?=({_ANY})(?!(?<=\d)\d))|(?<![A-Z\d])(?=({_ANY}
 # These are also how a station tells its circuits apart.
 _TWO_LINES = re.compile(r"L?1 L?2|[2A-Z] [A-Z]")
 _CIRCUIT = re.compile(r"(?:^|(?:LINE|CKT|CIRCUIT|FDR|FEEDER|BAY|UNIT)[ _.-]*)$")
+_SECOND_VOLTAGE = re.compile(r"[VU][ _.:-]*2")
 _WHOLE_SETS = {"0", "1", "2"}, {*"ABC"}, {*"RST"}, {*"RYB"}, {"L1", "L2", "L3"}
 _IN_PHASE = Component.POSITIVE, None, Component.PHASE_A  # on a balanced line; the best first
 _PREFERRED = *_IN_PHASE, Component.PHASE_B, Component.PHASE_C
 
 
 @lru_cache(maxsize=1024)
-def components(phasors: tuple[Phasor, ...]) -> tuple[Component | None, ...]:
-    """None where neither the configuration nor the names tell."""
+def components(phasors: tuple[Phasor, ...], of_lines: bool = False) -> tuple[Component | None, ...]:
+    """None where neither the configuration nor the names tell.
+
+    With `of_lines`, voltages may be two lines' wherever currents of such names would be.
+    """
     families: dict[tuple[bool, str, str], dict[str, int]] = defaultdict(dict)
     for index, phasor in enumerate(phasors):
         name = phasor.name.upper()
@@ -42,7 +47,7 @@ def components(phasors: tuple[Phasor, ...]) -> tuple[Component | None, ...]:
     named = {
         index: _COMPONENTS[mark]
         for (is_current, head, _), marks in sorted(families.items(), key=lambda item: len(item[1]))
-        if len(marks) > 1 and not (is_current and _are_lines(head, set(marks)))
+        if len(marks) > 1 and not ((is_current or of_lines) and _are_lines(head, set(marks)))
         for mark, index in marks.items()
     }
     return tuple(
@@ -79,6 +84,40 @@ def main_voltage(phasors: tuple[Phasor, ...]) -> int | None:
         if component in _PREFERRED and not phasors[index].is_current
     ]
     return min(voltages)[1] if voltages else None
+
+
+def voltage_choice(phasors: tuple[Phasor, ...], current: int | None = None) -> Choice:
+    """For the station, or for one of its metered currents: the places of the voltages to try."""
+    if (main := main_voltage(phasors)) is None:
+        return Choice([], is_own=False)
+    known, of_lines = components(phasors), components(phasors, of_lines=True)
+    fitting = _IN_PHASE if known[main] in _IN_PHASE else (known[main], None)
+    others = [
+        index
+        for index, phasor in enumerate(phasors)
+        if index != main and not phasor.is_current and of_lines[index] in fitting
+    ]
+    own = [
+        index
+        for index in (main, *others)
+        if current is not None and _are_one_lines(phasors[index].name, phasors[current].name)
+    ]
+    # V2 beside V1 may be the negative sequence, so it only ever stands in.
+    first = [
+        index
+        for index in own
+        if known[index] != Component.NEGATIVE
+        or not _SECOND_VOLTAGE.search(phasors[index].name.upper())
+    ]
+    return Choice(list(dict.fromkeys([*first, main, *own, *others])), is_own=bool(first))
+
+
+def _are_one_lines(voltage: str, current: str) -> bool:
+    """Whether the names differ only in saying V or I, as NORTH V1 and NORTH I1 do."""
+    voltage = re.sub("VOLT(?:AGE|S)?", "V", voltage.upper())
+    current = re.sub("CURR(?:ENT)?|AMPS", "I", current.upper())
+    places = (at for at, letter in enumerate(voltage) if letter in "VU")
+    return any(f"{voltage[:at]}I{voltage[at + 1 :]}" == current for at in places)
 
 
 def metered_currents(phasors: tuple[Phasor, ...]) -> list[int]:

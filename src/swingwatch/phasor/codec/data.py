@@ -17,7 +17,7 @@ from swingwatch.phasor.codec.channels import (
     by_format,
     terminal_name,
 )
-from swingwatch.phasor.codec.components import main_voltage, metered_currents
+from swingwatch.phasor.codec.components import main_voltage, metered_currents, voltage_choice
 from swingwatch.phasor.codec.configuration import Configuration, decode_configuration
 from swingwatch.phasor.codec.framing import (
     CHECKSUM_BYTES,
@@ -28,6 +28,7 @@ from swingwatch.phasor.codec.framing import (
     FrameError,
     checksum,
 )
+from swingwatch.phasor.codec.voltages import Choice, first_live
 
 # Bits of a station's STAT word.
 STAT_INVALID = 0xC000  # device error, test mode or absent data
@@ -46,7 +47,7 @@ CLOCK_CODE = 0x0F
 class Layout:
     """Where each value lies in the data frames of one configuration.
 
-    A terminal is a current that is read with its station's main voltage.
+    A terminal is a current that is read with one of its station's voltages.
     """
 
     def __init__(self, configuration: Configuration) -> None:
@@ -66,13 +67,18 @@ class Layout:
         ]
         self.terminal_stations = np.array([n for n, _ in self._currents], np.int64)
         self.terminal_names = tuple(terminal_name(stations[n], at) for n, at in self._currents)
+        self._voltage_rows = np.r_[: len(stations), self.terminal_stations]
+        read = {phasor: row for row, phasor in enumerate([*voltages, *self._currents])}
+        self._choices: dict[int, Choice] = {}  # by row, wherever there is more than one voltage
+        for row, (n, current) in enumerate([*((n, None) for n, _ in voltages), *self._currents]):
+            places, is_own = voltage_choice(stations[n].phasors, current)
+            if len(places) > 1:
+                rows = [read.setdefault((n, index), len(read)) for index in places]
+                self._choices[row] = Choice(rows, is_own)
+        self._row_count = len(read)
         self._phasors = by_format(
             Phasors,
-            [
-                self._channel(row, n, index)
-                for row, (n, index) in enumerate([*voltages, *self._currents])
-                if index is not None
-            ],
+            [self._channel(row, n, index) for (n, index), row in read.items() if index is not None],
         )
         self._frequencies = by_format(
             Frequencies,
@@ -110,15 +116,26 @@ class Layout:
         """Missing values are NaN."""
         words = np.frombuffer(frames, np.uint16).reshape(-1, self.frame_bytes // WORD_BYTES)
         count = len(self.nominal_hz)
-        frequency_hz, size, angle = np.full((3, count + len(self._currents), len(words)), np.nan)
+        frequency_hz, size, angle = np.full((3, self._row_count, len(words)), np.nan)
         with np.errstate(invalid="ignore"):  # a signalling NaN warns when it is widened
             for frequencies in self._frequencies:
                 frequency_hz[frequencies.rows] = frequencies.read(words)
             for phasors in self._phasors:
                 size[phasors.rows], angle[phasors.rows] = phasors.read(words)
-        status = self.status(frames)
+        volts, voltage_rad = size[self._voltage_rows], angle[self._voltage_rows]
+        if rows := list(self._choices):
+            chosen = first_live(size, list(self._choices.values())), np.arange(len(words))
+            volts[rows], voltage_rad[rows] = size[chosen], angle[chosen]
+        currents = slice(count, len(volts))
         return Measurements(
-            status, frequency_hz[:count], size[:count], angle[:count], size[count:], angle[count:]
+            self.status(frames),
+            frequency_hz[:count],
+            volts[:count],
+            voltage_rad[:count],
+            size[currents],
+            angle[currents],
+            volts[currents],
+            voltage_rad[currents],
         )
 
     def encode(
@@ -189,10 +206,12 @@ class Layout:
 class Measurements:
     status: NDArray[np.uint16]
     frequency_hz: Floats  # a float is given as sent, which is absolute Hz by the standard
-    magnitude_v: Floats  # of the main voltage
+    magnitude_v: Floats  # of the main voltage, or of another while that is dead
     angle_rad: Floats
     current_a: Floats  # [terminal, frame]
     current_rad: Floats
+    terminal_v: Floats
+    terminal_rad: Floats
 
 
 @lru_cache(maxsize=64)

@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from swingwatch.phasor.codec.voltages import DEAD_SHARE
 from swingwatch.phasor.readers.labels import COMPONENT_WORDS, UNITS, parent_of
 from swingwatch.phasor.readers.source import BadFile, Hints, shown, some_of
 from swingwatch.phasor.readers.survey import Column
@@ -92,6 +93,12 @@ def set_units(
             )
         angle_unit = _angle_unit(unsaid, angles, frequencies)
     are_amperes = any(c.typical > LEAST_AMPERES for c in bare if c.label.quantity == "current")
+    stations = {column.label.station for column in frequencies or angles}
+    highest = {
+        parent_of(column.label.station, stations): column
+        for column in sorted((c for c in bare if c.largest > 0), key=lambda c: c.largest)
+        if column.label.quantity == "voltage"
+    }
     doubtful = set()
     for column in bare:
         if column.label.quantity not in ("current", "voltage"):
@@ -99,9 +106,12 @@ def set_units(
         elif column.label.quantity == "current":
             unit, is_sure = "a", are_amperes
         else:
-            unit = "v" if column.largest > 2000 else "kv" if column.largest > 2 else "pu"
-            may_be_volts = any(abs(column.typical / volts - 1) < 0.06 for volts in LOW_VOLTS)
-            is_sure = unit != "kv" or not (may_be_volts or column.typical > MOST_KV)
+            live = highest.get(parent_of(column.label.station, stations), column)
+            if column.largest >= DEAD_SHARE * live.largest:  # a dead one's values show no unit
+                live = column
+            unit = "v" if live.largest > 2000 else "kv" if live.largest > 2 else "pu"
+            may_be_volts = any(abs(live.typical / volts - 1) < 0.06 for volts in LOW_VOLTS)
+            is_sure = unit != "kv" or not (may_be_volts or live.typical > MOST_KV)
         column.label = replace(column.label, unit=unit)
         doubtful |= set() if is_sure else {column}
     words = []
@@ -170,6 +180,7 @@ def voltages_and_terminals(
     angles, unsure = {}, set()
     for station in stations:
         voltages = _paired(by_station[station], "voltage", "angle")
+        _set_spares(voltages, station, doubtful)
         voltages = sorted((v for v in voltages if v.component not in NOISE), key=lambda v: v.rank)
         angles[station] = next((voltage.angle for voltage in voltages if voltage.angle), None)
         terminals[station] = {}
@@ -199,6 +210,29 @@ def voltages_and_terminals(
             some_of(unused),
         )
     return angles, terminals
+
+
+def _set_spares(voltages: list[Phasor], station: str, doubtful: set[Column]) -> None:
+    """V2 may be a second bus. If it is the negative sequence, it is too small to stand in."""
+    usable = [
+        (voltage.magnitude, voltage.angle)
+        for voltage in sorted(voltages, key=lambda voltage: voltage.rank)
+        if voltage.magnitude and voltage.angle and not is_noise(voltage.magnitude)
+        if not (
+            doubtful & {voltage.magnitude, voltage.angle} or _is_between_phases(voltage, station)
+        )
+    ]
+    for own, _ in usable:
+        component = own.label.component
+        fitting = (*IN_PHASE, "2") if component in IN_PHASE else (component,)
+        own.spares = [
+            (v, angle) for v, angle in usable if v != own and v.label.component in fitting
+        ]
+
+
+def has_own_voltage(parts: Parts) -> bool:
+    line = parts.get("current") or parts["mw"]
+    return _are_alike(parts["voltage"].label.station, line.label.station)
 
 
 def _paired(columns: list[Column], magnitude: str, angle: str) -> list[Phasor]:

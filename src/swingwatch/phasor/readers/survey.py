@@ -29,6 +29,7 @@ class Column:
     scale: float = 1.0  # to Hz, rad, kV, A or MW
     offset: float = 0.0
     flags: list["Column"] = field(default_factory=list)
+    spares: list[tuple["Column", "Column"]] = field(default_factory=list)  # other voltages, angles
     code: str = ""  # of a status, for `ruled_out`
 
 

@@ -11,6 +11,7 @@ from itertools import groupby
 import numpy as np
 
 from swingwatch.arrays import UNIX_TIMES_S, Floats
+from swingwatch.phasor.codec.voltages import Choice, first_live
 from swingwatch.phasor.frequency import deviation_from_angle_alone, in_absolute_hz
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
 from swingwatch.phasor.readers.columns import Wiring, nominal_of, quality_code, wire
@@ -24,6 +25,7 @@ from swingwatch.phasor.readers.fillers import (
 )
 from swingwatch.phasor.readers.flags import OPC_GOOD, opc_in_doubt, ruled_out
 from swingwatch.phasor.readers.labels import as_values_show
+from swingwatch.phasor.readers.phasors import Parts, has_own_voltage
 from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span, printable, shown
 from swingwatch.phasor.readers.survey import Column
 from swingwatch.phasor.readers.timeline import (
@@ -163,6 +165,7 @@ class Table(SensorSource):
         wanted = [parts.get(quantity) for quantity in quantities for parts in terminals]
         values = self._read(wanted, start_s, end_s)
         mw, mvar, kv, angle_rad, amperes, current_rad = values.reshape(6, len(terminals), -1)
+        self._replace_dead(terminals, kv, angle_rad, start_s, end_s)
         readings = power_of(1000 * kv, angle_rad, amperes, current_rad)
         if (
             metered := np.asarray(~np.isnan(mw).all(axis=1))
@@ -170,6 +173,26 @@ class Table(SensorSource):
             readings = np.where(np.isnan(mw), readings, [mw, mvar, kv, angle_rad])
         believable = believable_terminals(readings, self._grid.rate, self._keeps_zeros, metered)
         return believable[:, :, columns_of(start_s, end_s)]
+
+    def _replace_dead(
+        self, terminals: list[Parts], kv: Floats, angle_rad: Floats, start_s: float, end_s: float
+    ) -> None:
+        """Another voltage stands in for a dead one. A few lost samples stay a gap."""
+        spares = {at: own["voltage"].spares for at, own in enumerate(terminals) if "voltage" in own}
+        if not (rows := [at for at in spares if spares[at]]):
+            return
+        pairs = dict.fromkeys(pair for at in rows for pair in spares[at])
+        row_of = {pair: row for row, pair in enumerate(pairs, len(kv))}
+        read = self._read([column for pair in pairs for column in pair], start_s, end_s)
+        every_kv, every_rad = np.r_[kv, read[::2]], np.r_[angle_rad, read[1::2]]
+        choices = [
+            Choice([at, *(row_of[pair] for pair in spares[at])], has_own_voltage(terminals[at]))
+            for at in rows
+        ]
+        chosen = first_live(1000 * every_kv, choices), np.arange(kv.shape[1])
+        is_lost = np.isnan(kv[rows]).reshape(len(rows), -1, self._grid.rate)
+        is_gap = (is_lost & ~is_lost.all(axis=2, keepdims=True)).reshape(len(rows), -1)
+        kv[rows], angle_rad[rows] = np.where(is_gap, np.nan, every_kv[chosen]), every_rad[chosen]
 
     def check_zeros(self) -> None:
         """A load that is switched off and on is written just as lost samples are."""

@@ -1,0 +1,40 @@
+"""What stands in for a dead voltage, as an open line or a blown fuse leaves it."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from swingwatch.arrays import Floats
+
+DEAD_SHARE = 0.04  # of the station's highest voltage
+NOISE_V = 1000  # no input that is cut off reads as much
+INDUCED_V = 5000  # an open line may, from its neighbours. A generator has more
+
+
+class Choice(NamedTuple):
+    rows: Sequence[int]  # of the voltages that will do, the best first
+    is_own: bool  # whether the best is named after the line. Then it is not open while that is used
+
+
+def first_live(volts: Floats, choices: Sequence[Choice]) -> np.typing.NDArray[np.intp]:
+    """[choice, sample]: the row of `volts` to read, which is the best if all are dead.
+
+    Each sample decides alone, so that every reader of it chooses the same.
+    """
+    depth = max(len(choice.rows) for choice in choices)
+    ranks = np.array([[*rows, *[rows[0]] * (depth - len(rows))] for rows, _ in choices]).T
+    volts = np.where(volts < 1e7, volts, 0)  # missing, or no measurement
+    highest = volts[ranks[0]]
+    for rows in ranks[1:]:
+        np.maximum(highest, volts[rows], out=highest)
+    chosen = np.repeat(ranks[0][:, None], volts.shape[1], axis=1)
+    least = np.minimum(
+        DEAD_SHARE * highest, [[NOISE_V if own else INDUCED_V] for _, own in choices]
+    )
+    is_dead = (volts[ranks[0]] < least) & (highest > NOISE_V)
+    for rows in ranks[1:] if is_dead.any() else ():
+        is_live = volts[rows] >= np.minimum(DEAD_SHARE * highest, INDUCED_V)
+        np.copyto(chosen, rows[:, None], where=is_dead & is_live)
+        is_dead &= ~is_live
+    return chosen

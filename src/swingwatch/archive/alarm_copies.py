@@ -1,12 +1,12 @@
 """A coordinator's or a store's copies of alarm events that the ledger cannot take yet. Without
 them, such an event would be lost with its gateway's disk."""
 
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
+from swingwatch.archive.batch import checked, with_checksum
 from swingwatch.files import read_at_most
 
 COPIES_FILE = "alarm-copies"
@@ -22,13 +22,17 @@ class AlarmCopies(Struct):
     drop: list[bytes]
 
 
+def as_file(copies: list[bytes]) -> bytes:
+    return with_checksum(msgspec.msgpack.encode(copies))
+
+
 class KeptCopies:
     def __init__(self) -> None:
         self._since_s: dict[bytes, float] = {}
 
     def load(self, path: Path, now_s: float) -> None:
-        with suppress(msgspec.DecodeError):
-            saved = msgspec.msgpack.decode(read_at_most(path, MAX_FILE_BYTES), type=list[bytes])
+        if content := checked(read_at_most(path, MAX_FILE_BYTES)):
+            saved = msgspec.msgpack.decode(content, type=list[bytes])
             self.take(AlarmCopies(saved, []), now_s)
 
     def take(self, message: AlarmCopies, now_s: float) -> None:

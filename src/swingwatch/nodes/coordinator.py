@@ -9,7 +9,7 @@ from math import inf
 
 import msgspec
 
-from swingwatch.archive.alarm_copies import COPIES_FILE, KeptCopies
+from swingwatch.archive.alarm_copies import COPIES_FILE, KeptCopies, as_file
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
 from swingwatch.files import read_at_most, write_durably
@@ -201,7 +201,7 @@ class CoordinatorNode:
         while True:
             await asyncio.sleep(STATUS_EVERY_S)
             if (copies := self._alarm_copies.listed(time.monotonic())) != saved:
-                await self._save(COPIES_FILE, _encode(saved := copies))
+                await self._save(COPIES_FILE, as_file(saved := copies))
 
     async def _save(self, name: str, content: bytes) -> None:
         path = self._context.data_dir / name

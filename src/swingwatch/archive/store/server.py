@@ -8,7 +8,7 @@ from collections import defaultdict
 import msgspec
 
 from swingwatch.archive import messages
-from swingwatch.archive.alarm_copies import COPIES_FILE, AlarmCopies, KeptCopies
+from swingwatch.archive.alarm_copies import COPIES_FILE, AlarmCopies, KeptCopies, as_file
 from swingwatch.archive.batch import MAX_BATCH_BYTES, SLOT_MS, DamagedBatch, digest_of, verify
 from swingwatch.archive.limits import Allowance, backlog_ms
 from swingwatch.archive.messages import Done, Refused, Reply, Request
@@ -184,7 +184,7 @@ class Store:
         before = self._alarm_copies.listed(now_s := time.monotonic())
         self._alarm_copies.take(copies, now_s)
         if (kept := self._alarm_copies.listed(now_s)) != before:
-            write_durably(self.disk.folder / COPIES_FILE, messages.encode(kept), OWNER_ONLY)
+            write_durably(self.disk.folder / COPIES_FILE, as_file(kept), OWNER_ONLY)
         return Done()
 
     def _describe(self, request: messages.Describe) -> Reply:

@@ -433,6 +433,11 @@ def test_cl42_a_new_phasor_is_a_change_of_its_own_station_only(ash, beech, expec
     assert doubted((OLD.stations, BIT), ((ash, beech), BIT), ((rescaled, beech), 0)) == expected
 
 
+def test_cl59_an_absent_frame_lowers_no_bit():
+    first, second = counted(1).stations, counted(2, RESCALED).stations
+    assert doubted((first, BIT), (first, 0x8000), (first, BIT), (second, 0))[-1:] == [3]
+
+
 HALVED, CEDAR = RESCALED.stations[0], replace(BEECH, name="CEDAR", idcode=99)
 
 
@@ -443,7 +448,10 @@ HALVED, CEDAR = RESCALED.stations[0], replace(BEECH, name="CEDAR", idcode=99)
         ((CEDAR, HALVED, BEECH), BIT, [1]),
         ((HALVED,), BIT, [1]),
         ((HALVED, widened(BEECH)), 0, []),
-        ((widened(HALVED), BEECH), BIT, []),
+        ((widened(HALVED), BEECH), BIT, [1]),  # CL58, as the next three
+        ((replace(HALVED, name="ASH 500"), BEECH, CEDAR), BIT, [1]),
+        ((replace(widened(HALVED), change_count=1), BEECH), BIT, []),
+        ((widened(ASH), BEECH), BIT, []),
         ((CEDAR, ASH, BEECH), BIT, []),
         ((BEECH,), BIT, []),
     ],

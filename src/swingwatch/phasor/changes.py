@@ -8,10 +8,11 @@ from msgspec.structs import replace
 from swingwatch.arrays import Flags
 from swingwatch.phasor.codec.channels import block_words
 from swingwatch.phasor.codec.configuration import FLOAT_PHASORS, Station
-from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, Layout, layout_of
+from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, STAT_INVALID, Layout, layout_of
 from swingwatch.phasor.codec.framing import kind_of
 
 ABSENT_STATION = 0xFFFF  # some concentrators set every STAT bit
+ABSENT_DATA = 0x8000  # others set only the standard's mark
 COUNTS = 1 << 16  # then a station's change count starts over
 
 
@@ -28,8 +29,10 @@ def edges(layout: Layout, frames: bytes, before: Flags) -> tuple[list[int], Flag
 
 
 def lowered(layout: Layout, frames: bytes) -> Flags:
-    """The stations whose bit is down in any of the frames. An absent station's is not."""
-    return np.asarray((layout.status(frames) & STAT_CONFIGURATION_CHANGE == 0).any(axis=1))
+    """The stations whose bit is down in any of the frames. Absent data says nothing of it."""
+    status = layout.status(frames)
+    is_absent = status & STAT_INVALID == ABSENT_DATA
+    return np.asarray(((status & STAT_CONFIGURATION_CHANGE == 0) & ~is_absent).any(axis=1))
 
 
 def as_read(station: Station) -> Station:
@@ -51,7 +54,19 @@ def outline(station: Station) -> object:
 
 
 def _block(station: Station) -> object:
-    return station.idcode, station.name, block_words(station)
+    return station.idcode, block_words(station)
+
+
+def _kept_phasors_differ(old: Station, new: Station, aspect: Callable[[Station], object]) -> bool:
+    """Of a station that may have got another size. That dates its change, if it made only one."""
+    if (old.idcode, old.format) != (new.idcode, new.format):
+        return False
+    kept = {phasor.name for phasor in old.phasors} & {phasor.name for phasor in new.phasors}
+    before, after = (
+        aspect(replace(old, phasors=tuple(p for p in each.phasors if p.name in kept)))
+        for each in (old, new)
+    )
+    return before != after and (new.change_count - old.change_count) % COUNTS != 1
 
 
 def changed_unseen(old: bytes, new: bytes, aspect: Callable[[Station], object] = as_read) -> Flags:
@@ -62,7 +77,17 @@ def changed_unseen(old: bytes, new: bytes, aspect: Callable[[Station], object] =
     aspect = aspect if kind_of(old) == kind_of(new) else outline
     if layouts[0].frame_bytes != layouts[1].frame_bytes:
         blocks, aspects = set(map(_block, after)), set(map(aspect, after))
-        return np.array([_block(each) in blocks and aspect(each) not in aspects for each in before])
+        by_name = {each.name: each for each in after}
+        return np.array(
+            [
+                aspect(each) not in aspects
+                and (
+                    _block(each) in blocks
+                    or _kept_phasors_differ(each, by_name.get(each.name, each), aspect)
+                )
+                for each in before
+            ]
+        )
     if len(before) != len(after):
         return np.ones(len(before), bool)
     return np.array([aspect(a) != aspect(b) for a, b in zip(before, after, strict=True)])

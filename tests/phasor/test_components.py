@@ -2,7 +2,12 @@
 
 import pytest
 
-from swingwatch.phasor.codec.components import has_unread_currents, metered_currents
+from swingwatch.phasor.codec.components import (
+    has_unread_currents,
+    main_voltage,
+    metered_currents,
+    voltage_choice,
+)
 from swingwatch.phasor.codec.configuration import Phasor
 
 
@@ -20,6 +25,53 @@ def test_cl36_lines_whose_names_look_like_components_are_all_read(names):
 )
 def test_one_lines_components_give_one_terminal(names):
     assert len(metered_currents(phasors(names))) == 1 and not has_unread_currents(phasors(names))
+
+
+def station(voltages, currents):
+    return (*map(Phasor, voltages.split(",")), *phasors(currents)[1:])
+
+
+def read(voltages, currents):
+    """Each line, as the names of its voltage and its current."""
+    own = station(voltages, currents)
+    pairs = ((voltage_choice(own, at).rows[0], at) for at in metered_currents(own))
+    return [(own[voltage].name, own[current].name) for voltage, current in pairs]
+
+
+@pytest.mark.parametrize(
+    ("currents", "lines"),
+    [
+        ("L1 I1,L2 I1,L3 I1", "L1 I1,L2 I1,L3 I1"),
+        ("LINE A I1,LINE B I1,LINE C I1", "LINE A I1,LINE B I1,LINE C I1"),
+        (",".join(f"L{n} I{phase}" for n in "123" for phase in "ABC"), "L1 IA,L2 IA,L3 IA"),
+        ("PHASE A I1,PHASE B I1,PHASE C I1", "PHASE A I1"),
+        ("I1 A,I1 B,I1 C", "I1 A"),
+    ],
+)
+def test_cl61_a_name_gives_one_component(currents, lines):
+    assert read("V1", currents) == [("V1", line) for line in lines.split(",")]
+
+
+@pytest.mark.parametrize("voltages", ["N BUS V1,S BUS V1", "N BUS V,S BUS V"])
+def test_cl62_north_and_south_are_no_components(voltages):
+    assert read(voltages, "IA,IB,IC") == [(voltages.split(",")[0], "IA")]
+
+
+@pytest.mark.parametrize(
+    "form", ["ZeroSeq@,PosSeq@,NegSeq@", "@zero,@plus,@minus", "@ ZSEQ,@ PSEQ,@ NSEQ"]
+)
+def test_cl63_sequences_in_other_words(form):
+    voltages, currents = form.replace("@", "V"), form.replace("@", "I")
+    assert main_voltage(station(voltages, currents)) == 1
+    assert read(voltages, currents) == [(voltages.split(",")[1], currents.split(",")[1])]
+
+
+def test_cl63_numbered_phases_or_lines_have_their_own_voltages():
+    assert read("V1,V2,V3", "I1,I2,I3") == [(f"V{n}", f"I{n}") for n in "123"]
+
+
+def test_in97_a_line_takes_the_voltage_of_its_level():
+    assert read("500KV V,230KV V", "230KV EAST I") == [("230KV V", "230KV EAST I")]
 
 
 def test_cl36_currents_that_give_no_terminal_are_known():

@@ -12,9 +12,9 @@ from swingwatch.phasor.codec.configuration import Component, Phasor
 from swingwatch.phasor.codec.voltages import Choice
 
 _MARKS = {
-    Component.ZERO: "0 ZERO ZER ZS",
-    Component.POSITIVE: "1 + POS POSITIVE PS",
-    Component.NEGATIVE: "2 - NEG NEGATIVE NS",
+    Component.ZERO: "0 ZERO ZER ZS ZSEQ",
+    Component.POSITIVE: "1 + POS POSITIVE PS PSEQ PLUS",
+    Component.NEGATIVE: "2 - NEG NEGATIVE NS NSEQ MINUS",
     Component.PHASE_A: "A R L1",
     Component.PHASE_B: "B S Y L2",
     Component.PHASE_C: "C T L3",
@@ -26,7 +26,11 @@ _MARK = re.compile(rf"(?<=[VUI])(?=({_ANY})(?!(?<=\d)\d))|(?<![A-Z\d])(?=({_ANY}
 # These are also how a station tells its circuits apart.
 _TWO_LINES = re.compile(r"L?1 L?2|[2A-Z] [A-Z]")
 _CIRCUIT = re.compile(r"(?:^|(?:LINE|CKT|CIRCUIT|FDR|FEEDER|BAY|UNIT)[ _.-]*)$")
-_SECOND_VOLTAGE = re.compile(r"[VU][ _.:-]*2")
+_NUMBERED_VOLTAGE = re.compile(r"[VU][ _.:-]*(\d)")
+_SEQUENCE = re.compile(r"(POS|NEG|ZERO)(?:ITIVE|ATIVE)?SEQ(?:UENCE)?")
+_PLAIN = re.compile(r"[12A-Z]|L\d")
+_COMPONENT_FOLLOWS = re.compile(r"(?<![A-Z\d])[VUI][012+ABC](?![A-Z\d])")
+LEVEL = re.compile(r"([\d.]+) ?KV", re.IGNORECASE)
 _WHOLE_SETS = {"0", "1", "2"}, {*"ABC"}, {*"RST"}, {*"RYB"}, {"L1", "L2", "L3"}
 _IN_PHASE = Component.POSITIVE, None, Component.PHASE_A  # on a balanced line; the best first
 _PREFERRED = *_IN_PHASE, Component.PHASE_B, Component.PHASE_C
@@ -40,14 +44,17 @@ def components(phasors: tuple[Phasor, ...], of_lines: bool = False) -> tuple[Com
     """
     families: dict[tuple[bool, str, str], dict[str, int]] = defaultdict(dict)
     for index, phasor in enumerate(phasors):
-        name = phasor.name.upper()
+        name = _SEQUENCE.sub(r" \1 ", phasor.name.upper())
         for match in _MARK.finditer(name):
             start, end = match.span(match.lastindex or 0)
             families[phasor.is_current, name[:start], name[end:]][name[start:end]] = index
     named = {
         index: _COMPONENTS[mark]
-        for (is_current, head, _), marks in sorted(families.items(), key=lambda item: len(item[1]))
-        if len(marks) > 1 and not ((is_current or of_lines) and _are_lines(head, set(marks)))
+        for (is_current, head, tail), marks in sorted(
+            families.items(), key=lambda item: len(item[1])
+        )
+        if len(marks) > 1 and not _are_places(head, tail, set(marks))
+        if not ((is_current or of_lines) and _are_lines(head, set(marks)))
         for mark, index in marks.items()
     }
     return tuple(
@@ -56,9 +63,15 @@ def components(phasors: tuple[Phasor, ...], of_lines: bool = False) -> tuple[Com
     )
 
 
+def _are_places(head: str, tail: str, marks: set[str]) -> bool:
+    """In L2 I1 or S BUS V1, the component is what follows."""
+    is_named = _COMPONENT_FOLLOWS.search(tail) and not re.search(r"PH(?:ASE)?[ _.-]*$", head)
+    return marks == {"N", "S"} or bool(is_named and all(map(_PLAIN.fullmatch, marks)))
+
+
 def _are_lines(head: str, marks: set[str]) -> bool:
     """`head` comes before each mark. After LINE, or alone, only a whole set is one line's."""
-    is_plain = all(re.fullmatch(r"[12A-Z]|L\d", mark) for mark in marks)
+    is_plain = all(map(_PLAIN.fullmatch, marks))
     if is_plain and _CIRCUIT.search(head) and not any(whole <= marks for whole in _WHOLE_SETS):
         return True
     return bool(_TWO_LINES.fullmatch(" ".join(sorted(marks))))
@@ -102,14 +115,15 @@ def voltage_choice(phasors: tuple[Phasor, ...], current: int | None = None) -> C
         for index in (main, *others)
         if current is not None and _are_one_lines(phasors[index].name, phasors[current].name)
     ]
-    # V2 beside V1 may be the negative sequence, so it only ever stands in.
-    first = [
-        index
-        for index in own
-        if known[index] != Component.NEGATIVE
-        or not _SECOND_VOLTAGE.search(phasors[index].name.upper())
-    ]
-    return Choice(list(dict.fromkeys([*first, main, *own, *others])), is_own=bool(first))
+    # V2 may be the negative sequence, unless there is a V3. Then it only ever stands in.
+    numbers = {at: _NUMBERED_VOLTAGE.findall(phasors[at].name.upper()) for at in (main, *others)}
+    has_third = any("3" in found for found in numbers.values())
+    doubtful = {at for at in others if known[at] == Component.NEGATIVE and "2" in numbers[at]}
+    sure = [at for at in (main, *others) if has_third or at not in doubtful]
+    first = [at for at in own if at in sure]
+    level = [] if current is None else LEVEL.findall(phasors[current].name)
+    alike = [at for at in sure if level and LEVEL.findall(phasors[at].name) == level]
+    return Choice(list(dict.fromkeys([*first, *alike, main, *own, *others])), is_own=bool(first))
 
 
 def _are_one_lines(voltage: str, current: str) -> bool:

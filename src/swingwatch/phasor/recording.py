@@ -4,9 +4,9 @@ import copy
 import logging
 import math
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
@@ -218,9 +218,11 @@ class _Sensors:
         self.rows: list[_Row] = []
         self._by_name: dict[tuple[str, str], _Row] = {}
         self._by_digest: dict[bytes, _Row] = {}
+        self._spellings: dict[tuple[str, str], Sensor] = {}  # the first of each heading
         self._overlaps = Overlaps()
 
     def add(self, path: Path, source: SensorSource) -> None:
+        self._spell_as_before(source)
         twins = []
         for index, sensor in enumerate(source.sensors):
             original = self._by_digest.get(sensor.digest) if sensor.digest else None
@@ -237,6 +239,20 @@ class _Sensors:
             raise UserError(f"{path}: there are more than {MAX_SENSORS} sensors")
         if twins:
             log.warning("%s: %d stations repeat another's values: %s", path, len(twins), twins[0])
+
+    def _spell_as_before(self, source: SensorSource) -> None:
+        """A heading may have another case in a later file, or lack its unit."""
+        keys = [
+            (folded(sensor.station), re.sub(r" ?[(\[]hz[)\]]", "", folded(sensor.channel)))
+            for sensor in source.sensors
+        ]
+        counts = Counter(keys)
+        for at, (key, own) in enumerate(zip(keys, source.sensors, strict=True)):
+            if counts[key] == 1 and (first := self._spellings.setdefault(key, own)) is not own:
+                lines = tuple(name.replace(own.station, first.station, 1) for name in own.terminals)
+                source.sensors[at] = replace(
+                    own, station=first.station, channel=first.channel, terminals=lines
+                )
 
     def _row_for(self, path: Path, source: SensorSource, sensor: Sensor) -> _Row:
         """The same name at another time continues a sensor. So do the same values at one time."""

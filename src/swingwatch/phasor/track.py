@@ -38,7 +38,7 @@ class Track:
     def __init__(self, layout: Layout, keep_s: float) -> None:
         self.layout = layout
         self.rate = layout.configuration.rate
-        self.keys = _sensor_keys(layout)
+        self.keys = sensor_keys(layout)
         self.terminal_keys = _numbered(layout.terminal_names)
         self.newest_s = -math.inf
         self.off_grid_at_s = self.clash_at_s = self._modified_at_s = -math.inf
@@ -196,7 +196,7 @@ def _along(ring: NDArray[Any], span: range) -> NDArray[Any]:
     return np.concatenate(parts, axis=-1)
 
 
-def _sensor_keys(layout: Layout) -> list[SensorKey]:
+def sensor_keys(layout: Layout) -> list[SensorKey]:
     """A station stays the same sensor across configurations, unless its rate changes."""
     stations, rate = layout.configuration.stations, layout.configuration.rate
     return _numbered((one.idcode, one.name, one.nominal_hz, rate) for one in stations)

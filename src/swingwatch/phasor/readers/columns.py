@@ -23,6 +23,7 @@ from swingwatch.phasor.readers.phasors import (
     Parts,
     claim_current_angles,
     is_noise,
+    one_of_each_bus,
     set_units,
     voltages_and_terminals,
 )
@@ -43,6 +44,9 @@ APART_HZ = 0.5  # an island seldom stays further from the rest
 ROUGH_HZ = 0.1  # between surveyed rows
 SYMBOLS = "PQSUVI"  # of other quantities, as in Ash_P
 _MARK = re.compile(r"\w|\d+")  # that tells stations apart, as in PMU A
+# C37.118's own "data valid" is 0 for a good sample, so that heading does not tell.
+_SAYS_GOOD = re.compile(r"(?i)(?<!data)(?<!data[ _])(?<!not[ _])(?<!not)(?:good|valid)$")
+_SAYS_BAD = re.compile(r"(?i)(?:invalid|questionable)$")
 
 log = logging.getLogger(__name__)
 
@@ -108,7 +112,7 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
     if hints.unit in ("deg", "rad"):
         by_quantity["angle"], unlabelled = by_quantity["angle"] + unlabelled, []
     frequencies, units = _frequencies(name, by_quantity, unlabelled, hints)
-    mains = frequencies or [c for c in by_quantity["angle"] if not is_noise(c)]
+    mains = frequencies or one_of_each_bus([c for c in by_quantity["angle"] if not is_noise(c)])
     if not mains:
         raise NoRecording(_no_frequency([column.label for column in columns]))
     in_words, doubtful = set_units(by_quantity, frequencies, hints)
@@ -119,6 +123,10 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
     for column in columns:
         if column.label.quantity in FLAGS:
             flags[column.label.station].append(column)
+        if column.label.quantity == "quality" and column.largest == 1:
+            heading = column.label.name
+            column.code = "zero" if _SAYS_BAD.search(heading) else ""
+            column.code = column.code or "nonzero" * bool(_SAYS_GOOD.search(heading))
     for column in columns:
         owners = {
             column.label.name,
@@ -184,12 +192,39 @@ def _frequencies(
         )
     chosen = sorted([*chosen, *fitting], key=lambda column: (column.series.rows[0], column.place))
     units = [_frequency_unit(column, hints) for column in chosen]
+    if others := _other_hz(chosen):
+        names = [column.label.name for column in others]
+        log.warning(
+            "%s: left out %d columns in Hz that are no station's frequency: %s",
+            *(name, len(names), some_of(names)),
+        )
+        units = [unit for column, unit in zip(chosen, units, strict=True) if column not in others]
+        chosen = [column for column in chosen if column not in others]
     if not any(units) and (live := [column for column in chosen if column.digest]):
         raise BadFile(
             f"{shown(live[0].label.name)} is about {live[0].typical:.3g}, which is not Hz near"
             " 50 or 60: give its --unit, which for a deviation is hz, mhz or pu"
         )
     return chosen, [f"frequency in {unit}" if unit else "no plausible frequency" for unit in units]
+
+
+def _other_hz(columns: list[Column]) -> list[Column]:
+    """Beside absolute frequencies, a small one must be the deviation of a station that has none."""
+    absolute = [c for c in columns if c.digest and c.scale == 1 and is_near(c.typical)]
+    stations = {column.label.station for column in absolute} - {""}
+
+    def follows(column: Column, other: Column) -> bool:
+        apart_hz = column.typical * column.scale - abs(math.remainder(other.typical, 10))
+        return abs(apart_hz) < SAME_GRID_HZ + other.spread
+
+    return [
+        column
+        for column in columns
+        if column.offset and absolute
+        if re.sub("(?i)[ _.:]*(?:freq(?:uency)?)?[ _.:]*error$", "", column.label.station)
+        in stations
+        or not any(follows(column, other) for other in absolute)
+    ]
 
 
 def _check_apart(columns: list[Column]) -> None:

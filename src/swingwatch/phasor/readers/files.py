@@ -18,6 +18,7 @@ from swingwatch.phasor.readers.comtrade_table import companion, read_comtrade
 from swingwatch.phasor.readers.csv_text import csv_sheets
 from swingwatch.phasor.readers.frames import read_raw_frames
 from swingwatch.phasor.readers.header import Sheet
+from swingwatch.phasor.readers.labels import MAINS, read_label
 from swingwatch.phasor.readers.npz import Npz
 from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.readers.sheet import SheetReader
@@ -119,6 +120,8 @@ def _read_sheets(
     for title, sheet in sheets.items():
         station = title if len(sheets) > 1 else plain_name(path).stem
         try:
+            if len(sheets) > 1 and _is_of_powers(title, sheet):
+                raise NoRecording("by its title it holds no frequencies")
             sources += SheetReader(path.name, sheet, hints).sources(station, scratch)
         except BadFile as error:
             errors[title] = error
@@ -127,6 +130,14 @@ def _read_sheets(
     for title, cause in errors.items():
         log.warning("%s: left out the sheet %s: %s", path.name, shown(title), cause)
     return sources
+
+
+def _is_of_powers(title: str, sheet: Sheet) -> bool:
+    """Or of voltages or currents, under headings that do not say otherwise."""
+    label = read_label(title)
+    is_other = not label.station and label.quantity in ("mw", "mvar", "voltage", "current")
+    cells = (cell for row in sheet.above for cell in row)
+    return is_other and not any(read_label(cell).quantity in MAINS for cell in cells)
 
 
 def _members(path: Path) -> list[str]:

@@ -15,7 +15,10 @@ from swingwatch.phasor.validity import STAT_MODIFIED, filled_in, status_faults
 BAD_FLAG = 0x8000  # what a word such as "Bad" becomes: invalid in a STAT word, and in any quality
 OPC_GOOD, OPC_UNCERTAIN = 192, 64
 SETTLED = 1 << 40  # added to a status whose spelling leaves no doubt about its base
-_GOOD = re.compile(r"good.*|ok|normal|valid|nan|")
+_GOOD = re.compile(
+    r"good.*|ok|normal|valid|nan|locked|online|healthy|in[ _]service|no[ _]error|trigger(?:ed)?"
+    r"|(?:in[ _])?sync(?:ed|hroni[sz]ed)?|"
+)
 _PREFIXED = re.compile(r"0x([0-9a-f]{0,8})[0-9a-f]*")
 _THOUSANDS = re.compile(r"-?\d\d?[.,\s'\N{RIGHT SINGLE QUOTATION MARK}]\d{3}")
 _BARE_HEX = re.compile(r"(?=.*\d)(?=.*[a-f])[0-9a-f]{1,8}|f{4,8}")
@@ -69,9 +72,15 @@ class StatusCells:
         plain = np.array([code for code in self._counts if code < SETTLED])
         if self._has_bare_hex or (len(self._counts) and not len(plain)):
             return "hex"
+        is_stat = re.search(r"(?i)stat(?![a-z])", name)
+        if set(self._counts) == {0, 1} and not is_stat:
+            raise BadFile(
+                f"{shown(name)} has only 0 and 1: head it 'Valid' or 'Invalid' if that is what 1"
+                " means, or give --status decimal to keep every sample"
+            )
         if OPC_GOOD in plain and all(c <= OPC_UNCERTAIN + 31 or OPC_GOOD <= c < 224 for c in plain):
             # As STAT these are all good samples, with a small error in their time.
-            if re.search(r"(?i)stat(?![a-z])", name) or plain.min() >= OPC_GOOD:
+            if is_stat or plain.min() >= OPC_GOOD:
                 return "decimal"
             if 2 * sum(self._counts[c] for c in plain if c >= OPC_GOOD) > self._counts.total():
                 return "opc"

@@ -33,7 +33,7 @@ from swingwatch.phasor.readers.source import (
     open_binary,
 )
 from swingwatch.phasor.readers.timeline import moment, stretches
-from swingwatch.phasor.track import Track
+from swingwatch.phasor.track import SensorKey, Track, renames, sensor_keys
 from swingwatch.phasor.twins import twin_named
 from swingwatch.phasor.validity import SampleFault, faults
 
@@ -148,7 +148,11 @@ def sources_of(
     if len(usable) < len(stored):
         log.warning("%s: left out %d streams whose %s", name, len(stored) - len(usable), slow)
     # A capture's sender may have another port in the next file.
-    return [_FrameSource(name, part, is_named=not heeds_change_bit) for part in usable]
+    layouts = defaultdict(list)
+    for part in usable:
+        layouts[part.stream].append(sensor_keys(part.layout))
+    renamed = {stream: renames(own) for stream, own in layouts.items()}
+    return [_FrameSource(name, part, not heeds_change_bit, renamed[part.stream]) for part in usable]
 
 
 def _with_first_frame_vouched_for(frames: list[bytes], opening: list[bytes]) -> list[bytes]:
@@ -171,7 +175,9 @@ def _with_first_frame_vouched_for(frames: list[bytes], opening: list[bytes]) -> 
 class _FrameSource(SensorSource):
     """Judges frames with the same Track as a live area."""
 
-    def __init__(self, name: str, stored: StoredFrames, is_named: bool) -> None:
+    def __init__(
+        self, name: str, stored: StoredFrames, is_named: bool, renamed: dict[SensorKey, SensorKey]
+    ) -> None:
         stream = stored.stream.rpartition("/")[0] if is_named else ""
         configuration = stored.layout.configuration
         channel = f"{configuration.rate}/s"
@@ -179,8 +185,12 @@ class _FrameSource(SensorSource):
         self._terminals_of: dict[int, list[int]] = defaultdict(list)
         for terminal, row in enumerate(layout.terminal_stations.tolist()):
             self._terminals_of[row].append(terminal)
+        keys = sensor_keys(layout)
         for row, station in enumerate(station_names(configuration)):
             terminals = tuple(layout.terminal_names[at] for at in self._terminals_of[row])
+            if keys[row] in renamed:
+                earlier, (_, station, _, _) = station, renamed[keys[row]][0]
+                terminals = tuple(own.replace(earlier, station, 1) for own in terminals)
             idcode = configuration.stations[row].idcode
             self.sensors.append(
                 Sensor(station, channel, terminals=terminals, stream=stream, idcode=idcode)

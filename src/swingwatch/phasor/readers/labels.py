@@ -18,7 +18,7 @@ _WORDS = {
         "|[vi]1?[ _.:]*[ri]|d[ _]?f(?:req)?(?:[ _/]?dt)?"
         "|rocof|digitals?|digi|analogs?|alog|oth|term[ _]?id|time[ _]?code|id|index|row|sample"
         "|time[ _]?zone|tz|remarks?|comments?|notes?|description|frac_?sec"
-        "|latitude|longitude"
+        "|latitude|longitude|(?:upper|lower|high|low)[ _]?limit"
         "|(?:nominal|rated|base|scheduled|target)[ _]?freq(?:uency)?|f_?nom"
         "|freq(?:uency)?[ _]?(?:bias|set[ _]?point|schedule)|(?:frame|data|sampl(?:e|ing))[ _]?rate"
         "|(?:rotor|load)[ _]angle|(?:real|imag|imaginary)[ _.]*(?:voltage|current)"
@@ -34,7 +34,7 @@ _WORDS = {
     "speed": "(?:rotor[ _]|s:x?)?speed(?:[ _]deviation)?|spd|omega",
     "status": "stat|status(?:[ _]?(?:flags?|word))?|flags?|(?<=:)s|sf",
     "quality": "(?:opc|data)?qual(?:ity)?(?:[ _]?(?:code|flags?))?|validity"
-    "|(?:is[ _]?)?(?:good|(?:in)?valid)|questionable",
+    "|(?:is[ _]?|data[ _]?)?(?:good|(?:in)?valid)|questionable",
 }
 _SEPARATORS = " _.:/-"
 _CAMEL = "(?-i:(?<=[a-z])(?=[A-Z][a-z]))"
@@ -60,6 +60,10 @@ _COMPONENT_MARK = re.compile(
     re.IGNORECASE,
 )
 _CURRENT_NAME = re.compile(r"(?:^|[ _.:/-])I(?:\d+|[1ABC][WXYSTUZ]?PM)[ _.:]*(?i:mag|magnitude)$")
+_NUMBERED = re.compile(
+    r"(.*)(?<![a-z\d])([iuv][0-3])[ _.:]*(?:(mag|magnitude)|(ang|angle))?", re.IGNORECASE
+)
+LINE_SHARE = 0.1  # of I1, which a negative sequence seldom reaches
 _SPELLED_OUT = re.compile(r"(?<![a-z])(?:voltage|angle|magnitude)(?![a-z])", re.IGNORECASE)
 _UNIT_IN_NAME = re.compile(r"\s*[(\[]([^()\[\]]*)[)\]]$| in (\S+)$|[ _](m?hz|deg|rad|pu|kv)$", re.I)
 _PADDING = re.compile(
@@ -150,7 +154,7 @@ def as_values_show(labels: dict[int, Label], levels: Mapping[int, float]) -> dic
 
     A station's other quantities may be near 50 or 60 too, so it must have no other column.
     """
-    labels = _with_phase_r(labels)
+    labels = _with_second_lines(_with_phase_r(labels), levels)
     owners = Counter(label.station for label in labels.values())
     stations = {label.station for label in labels.values() if label.quantity == "frequency"}
 
@@ -188,6 +192,40 @@ def as_values_show(labels: dict[int, Label], levels: Mapping[int, float]) -> dic
         return Label(label.name, stem, "") if is_place else label
 
     return {column: shown_by(label, levels[column]) for column, label in labels.items()}
+
+
+def _with_second_lines(labels: dict[int, Label], levels: Mapping[int, float]) -> dict[int, Label]:
+    """I2 is a line, unless it stands beside I0, or is small and stands beside V2."""
+    parts: dict[int, tuple[str, str, str]] = {}  # a station, a phasor and a quantity
+    for column, label in labels.items():
+        if match := _NUMBERED.fullmatch(_UNIT_IN_NAME.sub("", _stem(label.name))):
+            by_unit = UNITS.get(label.unit, ("",))[0]
+            is_size = match[3] or by_unit in ("current", "voltage")
+            half = "current_angle" if match[4] or by_unit == "angle" else "current" * bool(is_size)
+            parts[column] = match[1], match[2].upper().replace("U", "V"), half
+    sizes = {own[:2]: abs(levels[column]) for column, own in parts.items() if own[2] == "current"}
+
+    def is_line(head: str, phasor: str) -> bool:
+        if (head, "I2") not in sizes or (head, "I1") not in sizes or (head, "I0") in sizes:
+            return False
+        if (head, "V2") in sizes and sizes[head, "I2"] <= LINE_SHARE * sizes[head, "I1"]:
+            return False
+        return phasor == "I2" or (phasor in ("I1", "I3") and (head, "I3") in sizes)  # or phases
+
+    voltages = {  # which may stand in for a dead V1
+        column: replace(labels[column], quantity="voltage" if half == "current" else "angle")
+        for column, (head, phasor, half) in parts.items()
+        if half and phasor == "V2" and is_line(head, "I2")
+    }
+    return (
+        labels
+        | voltages
+        | {
+            column: replace(labels[column], station=head + phasor, quantity=half, component="")
+            for column, (head, phasor, half) in parts.items()
+            if half and is_line(head, phasor)
+        }
+    )
 
 
 def _with_phase_r(labels: dict[int, Label]) -> dict[int, Label]:

@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from swingwatch.phasor.codec.components import LEVEL
 from swingwatch.phasor.codec.voltages import DEAD_SHARE
 from swingwatch.phasor.readers.labels import COMPONENT_WORDS, UNITS, parent_of
 from swingwatch.phasor.readers.source import BadFile, Hints, shown, some_of
@@ -265,7 +266,7 @@ def _terminals(
         fitting = [voltage for voltage in voltages if voltage.component in components]
         if "current" in own:
             fitting = [v for v in fitting if not _is_between_phases(v, station)]
-        fitting.sort(key=lambda voltage: not _are_alike(voltage.first.label.station, owner))
+        fitting.sort(key=lambda v: _likeness(v.first.label.station, owner, station), reverse=True)
         own["voltage"] = next(filter(None, (voltage.magnitude for voltage in fitting)), None)
         own["angle"] = next(filter(None, (voltage.angle for voltage in fitting)), None)
         return {quantity: column for quantity, column in own.items() if column}
@@ -342,6 +343,22 @@ def _are_alike(voltage: str, current: str) -> bool:
     """Whether their names are those of one line or phase, as Ash:UL2 and Ash:IL2 are."""
     as_current = re.sub("(?<![A-Za-z])[UV](?=_?(?:L[123]|[RSTY])$)", "I", voltage)
     return _line(as_current) == _line(current)
+
+
+def _likeness(voltage: str, current: str, station: str) -> tuple[bool, bool, int]:
+    """A line's own voltage is best, then one of its level, then one whose name begins its own."""
+    level, bus = LEVEL.findall(current), _line(voltage)
+    is_its_bus = bus != _line(station) and _line(current).startswith(f"{bus} ")
+    is_level = bool(level) and LEVEL.findall(voltage) == level
+    return _are_alike(voltage, current), is_level, len(bus) * is_its_bus
+
+
+def one_of_each_bus(angles: list[Column]) -> list[Column]:
+    """Its phases are no witnesses of each other."""
+    best: dict[str, str] = {}
+    for angle in sorted(angles, key=lambda c: (not c.digest, PREFERRED.index(c.label.component))):
+        best.setdefault(_line(angle.label.station), angle.label.component)
+    return [angle for angle in angles if angle.label.component == best[_line(angle.label.station)]]
 
 
 def _without_pq(owner: str) -> str:

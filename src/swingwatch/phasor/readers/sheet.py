@@ -103,6 +103,7 @@ class SheetReader:
             c for c, mark in self._thousands.items() if mark == "." and "," not in top[c]
         ]
         for frame in self._sheet.frames(self._statuses + with_points):
+            self._check_headers(frame)
             if (beyond := len(self._sheet.first[0])) in frame and frame[beyond].notna().any():
                 self._note("rows", frame[beyond].notna().to_numpy(), frame[beyond], "no column")
                 frame = frame.where(frame[beyond].isna(), axis=0)
@@ -160,6 +161,18 @@ class SheetReader:
         if len(self._tags) > 1 or (tag and not tag.isdigit()):
             labels = {place: tagged(label, *self._tags[tag]) for place, label in labels.items()}
         return columns_in(Series.of(matrix, rows, times_s), labels, status_code)
+
+    def _check_headers(self, frame: pd.DataFrame) -> None:
+        """Exports that were joined end to end must have the same columns."""
+        for head in self._sheet.above if frame[0].dtype.kind == "O" else ():
+            if head[0] and any(head[c] == label.name for c, label in self._labels.items()):
+                for line, row in frame[frame[0].isin([head[0], f"\ufeff{head[0]}"])].iterrows():
+                    for column, cell in ((c, row[c]) for c in self._labels):
+                        if isinstance(cell, str) and folded(cell) != folded(head[column]):
+                            raise BadFile(
+                                f"line {line} is a header with {shown(cell)} in place of"
+                                f" {shown(head[column])}: give each export as a file of its own"
+                            )
 
     def _values(self, frame: pd.DataFrame) -> Floats:
         """[row, column]. A historian writes words for missing values, such as I/O Timeout."""

@@ -87,6 +87,12 @@ class TimeColumn:
                 f"the time {shown(first.iloc[0])} does not end in hours, minutes and seconds, as"
                 " after a spreadsheet has saved it: use yyyy-mm-dd hh:mm:ss.000, or give --rate"
             )
+        frames = numbers(first.str.extract(r"\d:\d\d:\d\d:(\d\d?)\s*$")[0])
+        if len(frames) and frames.max() < 60 and (np.diff(frames) < -8).any():
+            raise BadFile(
+                f"the time {shown(first.iloc[0])} seems to end in the number of its frame: use"
+                " yyyy-mm-dd hh:mm:ss.000, or remove the times and give --rate"
+            )
         self._scale_s, self._epoch_s = _numeric_form(heading, numbers(first))
         self.is_day_number, self._is_checked = self._scale_s == DAY_S, False
         clear = _IN_HEADING.findall(_LONDON.sub("", heading))

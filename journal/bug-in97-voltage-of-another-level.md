@@ -1,0 +1,13 @@
+# IN97: a 230 kV line's current was read with the 500 kV voltage
+
+**Found by** a model that tested the clients and connectors.
+
+**How it showed.** A swing of 60 MW read as 130 MW.
+
+**Cause.** A current without a voltage of exactly its name took the first.
+
+**Fix.** It takes one whose name has the same level in kV, in streams too. In a table, the next choice is one whose name begins its own.
+
+**Test.** `test_in97_*` in `tests/phasor/test_headings.py` and `test_components.py`.
+
+**Cost.** Where the names show nothing, the first voltage is still taken.

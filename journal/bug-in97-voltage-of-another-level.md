@@ -10,4 +10,4 @@
 
 **Test.** `test_in97_*` in `tests/phasor/test_headings.py` and `test_components.py`.
 
-**Cost.** Where the names show nothing, the first voltage is still taken.
+**Still open.** Where the names show nothing, the first voltage is still taken. `tests/known/test_voltages.py` shows it.

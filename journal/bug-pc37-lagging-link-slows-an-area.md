@@ -9,13 +9,13 @@ A swing that no other area sees then raises no alarm.
 and the fix of [ES9](bug-es9-stamps-ahead-give-old-estimates.md) kept them out.
 
 **Fix.** Each report carries the area's monotonic clock. From that the coordinator works out the latest that the area's time can be, and sends it with the time. `RoundTrips` in `protocol/clock.py` lowers a time
-only as far as that bound. The machine's clock can raise it within the bounds, which puts it right after a suspend. On a new link, the coordinator tells the time again after the first report.
+only as far as that bound. On a new link, the coordinator tells the time again after the first report.
 
 **Rejected.** Taking the middle of the bounds, which is wrong by half of a one-way lag. Always taking the latest, which would make an area whose outward links lag close its windows before their samples come.
 
 **Tests.** `test_pc37_*` in `tests/protocol/test_clocks.py`.
 
-**Cost.** Nine bytes more in each report and each told time, and one more message on each new link. An area whose machine is ahead, by less than the lag of its outward links, now runs ahead by that much.
+**Cost.** Nine bytes more in each report and each told time, and one more message on each new link. Its first form caused [PC51](bug-pc51-lag-lets-a-fast-machine-in.md).
 
 **What is left.** The first time on a link has no bound, so an area that starts during a lag is slow until its first report has been answered. If its machine is also slow, by less than the lag, it believes
 that machine: a right clock with a lag each way looks the same. Coordinators of 0.5.0 give no bound.

@@ -298,6 +298,12 @@ def test_pc36_one_that_starts_behind_lagging_links_is_never_slow(
     assert errors_s == {ahead_s}
 
 
+@pytest.mark.parametrize("lags_s", [(0, 4), (2, 4)])
+def test_pc50_a_lag_lets_no_fast_machine_change_a_known_time(monkeypatch, tmp_path, lags_s):
+    errors_s = list(errors_behind_a_lag_s(monkeypatch, tmp_path, lags_s, 5, 3))
+    assert errors_s == pytest.approx([0] * 80, abs=0.01)
+
+
 def test_a_coordinator_of_0_5_0_is_sent_nothing():
     sent, gateway = [], coordinators.Coordinators(None, clock.ClusterClock())
     status = msgspec.msgpack.encode(CoordinatorStatus("a", True, 1, 1000.0, 4))

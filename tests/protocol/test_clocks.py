@@ -470,6 +470,17 @@ def test_pc37_the_swing_of_an_area_whose_inward_links_lag_is_recorded():
     assert any(notice.areas == [3] for record in records for notice in record.notices)
 
 
+@pytest.mark.parametrize("links", [1, 3])
+def test_pc51_a_lag_lets_no_fast_machine_change_an_areas_known_time(links):
+    site = Site(SEVERAL)
+    area = site.areas[3]
+    site.set_clocks([area], 5)
+    site.wait(4)
+    for coordinator in site.coordinators[:links]:
+        site.network.lags_s[area.name, coordinator.name] = 6
+    assert max(map(abs, errors_s(site, area, 70))) < 0.1
+
+
 def test_an_area_that_was_suspended_behind_lagging_links_finds_the_time_again():
     clock = AreaClock()
     clock.told(997, 0, 1000, most_offset_s=1000)

@@ -60,8 +60,6 @@ class RoundTrips:
             return least_s
         if not low_s <= self._offset_s <= high_s:
             self._offset_s = own_s if low_s <= own_s <= least_s + self._own_within_s else most_s
-        elif own_s <= high_s:
-            self._offset_s = max(self._offset_s, own_s)
         self._offset_s = max(least_s, min(self._offset_s, most_s))
         return self._offset_s
 

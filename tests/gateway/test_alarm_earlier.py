@@ -17,6 +17,7 @@ __all__ = ["receiver"]  # a fixture
 
 ALERT, ADVISORY = "raised unconfirmed alert", "raised unconfirmed advisory"
 CLEARED, UPDATED = "cleared unconfirmed alert", "updated unconfirmed alert"
+ESCALATED = "escalated unconfirmed alert"
 
 
 def entry(area=7, first=9000, last=9030, kind="sustained", hz=1.13, mhz=200.0):
@@ -69,6 +70,43 @@ def test_its_alarm_follows_the_size_of_later_entries():
     said = [listing(shift, entry(mhz=mhz)) for mhz in (8, 25, 30, 8, 200)]
     assert said == [[ADVISORY], ["escalated unconfirmed alert"], [], [], [UPDATED]]
     assert shift.book.active()[0].amplitude_mhz == 200
+
+
+@pytest.mark.parametrize("sizes", [(36, 63), (63, 36), (63, 8)], ids=str)
+@pytest.mark.parametrize("firsts", [(9000, 9160), (9160, 9000)], ids=str)
+def test_al39_a_second_swing_at_one_frequency_calls_again(sizes, firsts):
+    shift = Shift()
+    one, other = (entry(7, at, at + 20, mhz=mhz) for at, mhz in zip(firsts, sizes, strict=True))
+    assert listing(shift, one) == [ALERT]
+    shift.acknowledge()
+    assert listing(shift, other) == [ESCALATED]
+    (alarm,) = shift.book.active()
+    assert (alarm.earlier_ends, alarm.amplitude_mhz) == ((9000, 9180), 63)
+    assert alarm.acknowledged_at is None and shift.windows(100) == [CLEARED]
+
+
+def test_al39_an_alarm_gives_the_largest_size_in_its_span():
+    shift = Shift()
+    assert listing(shift, entry(last=9004, mhz=32)) == []
+    assert listing(shift, entry(first=9140, last=9160, mhz=24)) == [ALERT]
+    (alarm,) = shift.book.active()
+    assert (alarm.earlier_ends, alarm.amplitude_mhz) == ((9000, 9160), 32)
+
+
+def test_al39_further_swings_are_told_every_two_minutes_and_none_is_left_out():
+    shift, said = Shift(), []
+    for first in range(0, 9000, 60):  # for five minutes
+        said += listing(shift, entry(first=first, last=first + 10))
+    assert said + shift.windows(200) == [ALERT, *[ESCALATED] * 4, CLEARED]
+    assert [alarm.earlier_ends for alarm in shift.book.alarms.values()] == [(0, 8950)]
+
+
+def test_al39_a_liar_does_not_use_up_another_areas_turn():
+    shift = Shift()
+    listing(shift, entry(), entry(area=1, mhz=300))
+    assert listing(shift, entry(area=1, first=8000, last=8030)) == [ESCALATED]
+    assert listing(shift, entry(first=9200, last=9230)) == [ESCALATED]
+    assert shift.book.active()[0].earlier_ends == (8000, 9230)
 
 
 def test_areas_share_an_alarm_which_is_never_confirmed():

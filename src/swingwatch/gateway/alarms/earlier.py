@@ -11,9 +11,10 @@ from swingwatch.config import GatewaySettings
 from swingwatch.estimator.report import SWING_LIMITS
 from swingwatch.events.sightings import STANDS_OUT
 from swingwatch.events.words import KIND_WORDS, Names, area_names, moment, size_words
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended
+from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, restated
 from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.claims import Claims
+from swingwatch.gateway.alarms.cover import largest
 from swingwatch.gateway.alarms.evidence import Evidence
 from swingwatch.gateway.alarms.minority import (
     Minority,
@@ -36,6 +37,7 @@ class Entry(NamedTuple):
     swing: EarlierSwing
     claim: Finding  # its `end` is that of the record that lists it
     has_lasted: bool
+    is_first: bool  # of its swing's entries to have lasted
 
 
 class Earlier(Minority):
@@ -61,9 +63,12 @@ class Earlier(Minority):
             own = _claim_of(swing)
             notice = Notice(kind=swing.kind, frequency_hz=0, amplitude_mhz=0, witnesses=1)
             if claim := claims.weighed(own, notice):
-                alike = [each.swing for each in self._alike(swing.area, swing.frequency_hz)]
-                has_lasted = _windows_around(swing.last_end, [swing, *alike]) >= claim.windows
-                self._entries.setdefault(swing.area, []).append(Entry(swing, claim, has_lasted))
+                alike = self._alike(swing.area, swing.frequency_hz)
+                swings = [swing, *(each.swing for each in alike)]
+                has_lasted = _windows_around(swing.last_end, swings) >= claim.windows
+                goes_on = any(e.has_lasted and _is_near(swing, _ends_of(e.swing)) for e in alike)
+                entry = Entry(swing, claim, has_lasted, has_lasted and not goes_on)
+                self._entries.setdefault(swing.area, []).append(entry)
 
     def changes(self, book: Book, shelf: Shelf, confirmed: list[Alarm]) -> Iterator[AlarmEvent]:
         """No confirmed alarm stands for one, as that tells of another time."""
@@ -84,20 +89,46 @@ class Earlier(Minority):
             areas = [area for area in alarm.areas if area not in shelf.areas]
             if not areas:
                 yield ended("shelved", alarm, now)
+                continue
             # An area's present swings come first when it has too little room.
-            elif change := self._follow(alarm, [a for a in areas if len(taken[a]) <= ALL_ROOM]):
+            areas = [area for area in areas if len(taken[area]) <= ALL_ROOM]
+            if change := self._follow(alarm, areas) or self._widened(alarm, areas, book):
                 yield change
 
     def _untold(self, area: int, own: list[Alarm], may_add: bool, book: Book) -> Finding | None:
         """The newest of the gravest, which holds its room longest, so liars cannot fill the log."""
         lasting = (each for each in reversed(self._entries[area]) if each.has_lasted)
-        for swing, claim, _ in sorted(lasting, key=lambda each: -each.claim.raises):
-            if has_room(claim, claim.raises, own) and (may_add or alarm_for(claim, own)):
-                ends = swing.first_end, swing.last_end
-                then = (Shelf(book, self._evidence, self._settings, end) for end in ends)
-                if not all(each.silences_area(_claim_of(swing), False) for each in then):
-                    return claim
+        for swing, claim, *_ in sorted(lasting, key=lambda each: -each.claim.raises):
+            fits = has_room(claim, claim.raises, own) and (may_add or alarm_for(claim, own))
+            if fits and not self._was_silenced(swing, book):
+                return claim
         return None
+
+    def _was_silenced(self, swing: EarlierSwing, book: Book) -> bool:
+        then = (Shelf(book, self._evidence, self._settings, end) for end in _ends_of(swing))
+        return all(each.silences_area(_claim_of(swing), False) for each in then)
+
+    def _widened(self, alarm: Alarm, areas: list[int], book: Book) -> AlarmEvent | None:
+        """Calls again for swings at its frequency that lie outside its span. Each area can cause
+        that once in two minutes, for which its entries wait, so liars cannot fill the log."""
+        now, told = self._evidence.now, alarm.earlier_ends
+        assert told is not None
+        further = [
+            each
+            for area in areas
+            if now - alarm.area_grew_at.get(area, 0) >= UNCONFIRMED_HOLD_S
+            for each in self._alike(area, hz_of(area, alarm) or 0.0)
+            if each.is_first and not _is_near(each.swing, told)
+            if not self._was_silenced(each.swing, book)
+        ]
+        if not further:
+            return None
+        claim = max((each.claim for each in further), key=self._gravity)
+        said = self._spanning(claim, alarm.areas, alarm.areas, further, alarm)
+        event = restated("escalated", alarm, said, alarm.rank, now)
+        grew_at = alarm.area_grew_at | {each.swing.area: now for each in further}
+        event.alarm.area_grew_at = {area: grew_at[area] for area in alarm.areas if area in grew_at}
+        return event
 
     def _alike(self, area: int, hz: float) -> list[Entry]:
         return [e for e in self._entries.get(area, ()) if same_swing(e.swing.frequency_hz, hz)]
@@ -115,25 +146,49 @@ class Earlier(Minority):
         return False
 
     def _stated(self, claim: Finding, areas: Sequence[int]) -> Statement:
-        seen = claim.sighting
-        alike = [each.swing for each in self._alike(area_of(claim), seen.frequency_hz)]
-        first, last = min(each.first_end for each in alike), max(each.last_end for each in alike)
+        alike = self._alike(area_of(claim), claim.sighting.frequency_hz)
+        return self._spanning(claim, areas, claim.sighting.areas, alike)
+
+    def _spanning(
+        self,
+        claim: Finding,
+        areas: Sequence[int],
+        seen_in: Sequence[int],
+        entries: Sequence[Entry],
+        told: Alarm | None = None,
+    ) -> Statement:
+        """Gives the whole span and the largest size of the entries, and of what has been told."""
+        ends = [end for each in entries for end in _ends_of(each.swing)]
+        sizes, hz = [each.claim.sighting.size for each in entries], claim.sighting.frequency_hz
+        if told and told.earlier_ends:
+            ends, sizes = [*ends, *told.earlier_ends], [*sizes, told.size]
+            hz = told.frequency_hz or hz
+        first, last, size = min(ends), max(ends), largest(sizes)
+        mw = size.mw or claim.sighting.size.mw
         text = (
             f"Earlier, and unconfirmed, from {area_names(areas, self._names)}."
-            f" {KIND_WORDS[seen.kind]} in {area_names(seen.areas, self._names)}"
-            f" between {moment(first)} and {moment(last)}: {seen.frequency_hz:.2f} Hz,"
-            f" up to {size_words(seen.size.mhz, seen.size.mw)}."
+            f" {KIND_WORDS[claim.sighting.kind]} in {area_names(seen_in, self._names)}"
+            f" between {moment(first)} and {moment(last)}: {hz:.2f} Hz,"
+            f" up to {size_words(size.mhz, mw)}."
         )
         return Statement(
             kind="unconfirmed",
             text=text,
             seen_at=last,
             earlier_ends=(first, last),
-            frequency_hz=seen.frequency_hz,
-            amplitude_mhz=seen.size.mhz,
-            amplitude_mw=seen.size.mw,
+            frequency_hz=hz,
+            amplitude_mhz=size.mhz,
+            amplitude_mw=mw,
             areas=list(areas),
         )
+
+
+def _ends_of(swing: EarlierSwing) -> tuple[int, int]:
+    return swing.first_end, swing.last_end
+
+
+def _is_near(swing: EarlierSwing, ends: tuple[int, int]) -> bool:
+    return swing.first_end <= ends[1] + WINDOW_S and swing.last_end >= ends[0] - WINDOW_S
 
 
 def _claim_of(swing: EarlierSwing) -> Claim:

@@ -95,6 +95,18 @@ def test_only_the_standing_version_of_a_window_counts():
     assert (event.id, event.peak_mhz) == ("100-600", 10)
 
 
+@pytest.mark.parametrize("refit", [[], [withheld(amplitude=0.3)]], ids=["gone", "withheld"])
+def test_pc40_an_event_stays_listed_when_a_refit_withdraws_its_only_certified_mode(refit):
+    faint = [withheld(amplitude=0.3)]
+    assert find_events(windows(faint, faint, refit, *calm(20))) == []
+    first = windows(faint, faint, [mode(amplitude=0.3)])
+    (listed,) = find_events(first)
+    revised = [*first, record(104, *refit, version=2)]
+    for records in revised, revised + windows(*calm(400), first_end=106):
+        (event,) = find_events(records)
+        assert (event.id, event.confirmed, event.damping_pct) == (listed.id, True, None)
+
+
 def test_a_tracker_that_is_saved_after_every_record_gives_the_same_events():
     chance = random.Random(1)
     stories = [spreading_swing(), [[mode()]] * 4, calm(15), calm(60)]

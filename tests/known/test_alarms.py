@@ -5,9 +5,10 @@ import shutil
 import pytest
 from support.alarms import book
 from support.gateway import until
-from support.known import xfail_live
-from support.records import mode
+from support.known import xfail_always, xfail_live
+from support.records import mode, record
 
+from swingwatch.events import find_events
 from swingwatch.gateway.alarms import silence
 from tests.gateway.test_alarm_restarts import receiver
 
@@ -49,3 +50,23 @@ async def test_pc9_the_log_has_every_event_that_the_webhook_had(rig, receiver, m
     await rig.start(0)
     logged = await until(lambda: rig.gateways[0].alarms.log.history)
     assert receiver.taken[0]["id"] in [event.id for event in logged]
+
+
+@xfail_live(reason="PC41: the grid's state waits for the alarm log's writes")
+async def test_pc41_the_grid_is_not_blind_while_the_alarm_log_is_slow(rig):
+    rig.publish()
+    await rig.start(0)
+    await rig.settled()
+    gateway = rig.gateways[0]
+    async with gateway.alarms.log._writing:
+        for _ in range(4):
+            rig.publish(mode())
+            await until(lambda: gateway.feed.last_window_end == rig.end)
+        assert (await rig.get("/v1/swings")).json["state"] == "well"
+
+
+@xfail_always(reason="PC40: an event goes if revisions withdraw its swing from every window")
+def test_pc40_an_event_whose_only_window_is_withdrawn_is_kept():
+    (listed,) = find_events([record(100, mode())])
+    events = find_events([record(100, mode()), record(100, version=2)])
+    assert [each.id for each in events] == [listed.id]

@@ -21,7 +21,7 @@ from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place,
 from swingwatch.record import Record, Series
 from swingwatch.swing import same_swing
 
-TRACKER_VERSION = 6  # raise it when the same records would give other events
+TRACKER_VERSION = 7  # raise it when the same records would give other events
 GAP_S: dict[Series, int] = {"window": WINDOW_S, "ambient": 180}  # unseen for longer, it has ended
 REVISABLE_S = 90  # a later revision, as of an area that was long cut off, can only add notices
 KEPT_S = HEARD_FOR_S + 30  # after which no record of a window can come
@@ -39,6 +39,7 @@ class Swing(Struct, kw_only=True, eq=False):
     last: int
     frequency_hz: float  # the newest, which follows a swing that wanders
     struck_at: int | None = None  # from here on, it is a new disturbance's swing
+    was_listed: bool = False  # as a confirmed event, before a revision
     seen_gone: bool = False  # a window that saw the grid has not named it
     blind_s: int = 0  # since its last window, in which it may have gone on unseen
     unsure_after: int | None = None  # its last window before an outage, until it is steady again
@@ -65,7 +66,7 @@ class Swing(Struct, kw_only=True, eq=False):
     def is_event(self) -> bool:
         if self.series == "ambient":  # each record already spans minutes
             return self.totals.windows > 1
-        return self.totals.is_event(self.confirmed)
+        return self.was_listed or self.totals.is_event(self.confirmed)
 
     def as_event(self, has_ended: bool) -> Event:
         event = self.totals.as_event(self.id, self.start, self.confirmed)
@@ -127,6 +128,7 @@ class Swing(Struct, kw_only=True, eq=False):
 
     def absorb(self, other: "Swing") -> None:
         """Takes in another part of itself."""
+        self.was_listed |= other.was_listed
         for totals, added in ((self.settled, other.settled), (self.totals, other.totals)):
             totals.absorb(added)
         for end, tally in other.tallies.items():
@@ -349,6 +351,8 @@ class Tracker(Struct):
                 swing.struck_at, swing.seen_gone = end, True
                 self._begin(series, end, said[0]).take(end, said)
                 continue
+            if confirmed and end in swing.recent:
+                swing.was_listed = swing.is_event()
             swing.take(end, said)
             if said and end < swing.start:  # the newest windows are revised first
                 with self._renaming(swing):

@@ -8,6 +8,9 @@
 
 **Fix.** The stations for modes and the swing read the newest record that the gateway has, judged or not.
 
+**The run again.** With the same plan and seed, no frame was on an older window, and `ALARMS` was invalid in 22 of 477 seconds. In 37 sampled frames a mode was valid while `ALARMS` was not, and each had the figure of the stream's newest record.
+The tester's checker counts those 37 as `c37-differs`, because it takes a frame's window from `AGE_S`, which is in `ALARMS`.
+
 **Still open.** `ALARMS` is invalid while the judge's newest window is not current. `/v1/swings`, the console's overview and `/metrics` wait for the judge too.
 They give alarm levels and mode identities, which the gateways agree on through those writes. Giving them the newest record was considered and not built, as they could then call the grid well before a swing was judged.
 A fix needs a judge that runs ahead of its writes, which was not tried.

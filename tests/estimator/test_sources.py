@@ -119,6 +119,20 @@ def test_a_limit_cycle_shares_the_source_of_its_notice_and_a_ringdown_does_not(p
     assert mode.source_areas == named
 
 
+@pytest.mark.parametrize(("decoy_hz", "named"), [(HZ + 0.02, [0]), (HZ + 0.0325, [])])
+def test_pc56_a_decoy_at_the_edge_of_a_swing_frames_no_bystander(decoy_hz, named):
+    """Area 0 feeds 2 through 1, and reads the swing 1 mHz lower than they do."""
+    readings = {0: (HZ, 1.0, 1), 1: (HZ + 0.001, 0.9, 2), 2: (HZ + 0.001, -0.9, 1)}
+    flows = {
+        area: encode_flows([SwingFlows(hz, (Flow("tie", flow, False),))])
+        for area, (hz, flow, _) in readings.items()
+    }
+    lines = {area: [Line(terminal="tie", to_area=far)] for area, (*_, far) in readings.items()}
+    decoy = Notice(kind="growing", frequency_hz=decoy_hz, amplitude_mhz=1, witnesses=1, areas=[9])
+    name_sources([], [], [decoy], flows, lines)
+    assert decoy.source_areas == named
+
+
 def plants(*flows, draws_power=False):
     return {area: (Flow("unit", flow, draws_power),) for area, flow in enumerate(flows)}
 

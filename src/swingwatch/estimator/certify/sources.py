@@ -104,7 +104,8 @@ def name_sources(
         hz = next((hz for hz in found if same_swing(hz, swing.frequency_hz)), swing.frequency_hz)
         if hz not in found and len(found) < MAX_SOUGHT and number < len(driven):
             flows = {area: _at(own, hz) for area, own in swings.items()}
-            found[hz] = _source_among(flows, lines, silent, sizes_at(hz))
+            is_cut = isinstance(swing, Notice) and not swing.confirmed and _is_cut(swings, hz)
+            found[hz] = None if is_cut else _source_among(flows, lines, silent, sizes_at(hz))
         if source := found.get(hz):
             swing.source, swing.source_areas = source, [source.area]
 
@@ -112,6 +113,13 @@ def name_sources(
 def _at(swings: list[SwingFlows], hz: float) -> Flows:
     near = [swing for swing in swings if same_swing(hz, swing.hz)]
     return min(near, key=lambda swing: abs(swing.hz - hz)).flows if near else ()
+
+
+def _is_cut(swings: Mapping[int, list[SwingFlows]], hz: float) -> bool:
+    """Whether only some of the areas' readings of a swing match `hz`, as a liar can arrange."""
+    inside = [each.hz for own in swings.values() for each in own if same_swing(hz, each.hz)]
+    edges = (min(inside), max(inside)) if inside else ()
+    return any(_at(own, edge) for own in swings.values() if not _at(own, hz) for edge in edges)
 
 
 def _source_among(

@@ -1,9 +1,12 @@
-"""When the leader reads the ledger before it appends (AD6)."""
+"""When the leader reads the ledger before it appends (AD6), and for old windows (PC42)."""
 
 import pytest
 
+from bench.notices.cluster import QUIET, fit_of
 from bench.protocol import faults
 from bench.protocol.trial import warmed_up
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.model import GROWING
 from swingwatch.protocol.timing import latest_end
 
 
@@ -58,3 +61,18 @@ def test_a_slow_ledger_that_loses_its_quorum_is_sent_one_append_at_most(cluster,
     run(cluster, 1.0, 20)
     assert set(requests_without_a_quorum(cluster, monkeypatch)[1:]) == {"ReadHead"}
     assert run(cluster, 1.0, 20)[-1][0].modes
+
+
+@pytest.mark.parametrize("slow_s", [0.6, 1.0, 1.4])
+def test_pc42_a_new_leader_revises_old_windows_while_the_ledger_is_slow(cluster, slow_s):
+    network, swinging = cluster.network, Participant(fit_of([(1.13, 200, GROWING)]))
+    ends = range(latest_end(network.now_s) + 4, latest_end(network.now_s) + 50, 2)
+    cluster.respondent = lambda area, end: swinging if area == 3 and end in ends else QUIET
+    faults._cut(cluster, "area-3", cluster.coordinators, 150)
+    run(cluster, slow_s, 130)
+    faults.crash(cluster, cluster.leader(), 5)
+    run(cluster, slow_s, 18)
+    written = run(cluster, slow_s, 60)
+    records = (entry.record() for _, entry in cluster.ledger.written)
+    assert set(ends) <= {record.window.end for record in records if record.notices}
+    assert all(record.reason != "missed_deadline" for record, _ in written)

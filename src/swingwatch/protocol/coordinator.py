@@ -77,6 +77,7 @@ from swingwatch.protocol.timing import (
     LAST_CALL_S,
     LAST_RESORT_S,
     LEDGER_GRACE_S,
+    OLD_READ_EVERY_S,
     READS_AN_APPEND,
     REVISABLE_S,
     ROUND_PACE,
@@ -125,6 +126,7 @@ class Term:
     background: Background
     attempt: Attempt | None = None
     idle_at_s: float = -inf  # when it last had nothing to append between windows
+    read_old_at_s: float = -inf  # when it last asked the ledger for old windows
     weights: dict[int, float] = field(default_factory=dict)  # of the last window's solve
 
     def attempts(self) -> list[Attempt]:
@@ -290,9 +292,12 @@ class Coordinator:
         is_slow = self._ledger.read_s > SLOW_LEDGER_S
         if not background.has_results(now_s):
             term.idle_at_s = now_s
-            read = None if is_slow else background.unread_old(term.head)
+            is_in_the_way = is_slow and now_s + self._ledger.read_s > term.end
+            may_read = not is_in_the_way or now_s >= term.read_old_at_s + OLD_READ_EVERY_S
+            read = background.unread_old(term.head) if may_read else None
             if read and self._ledger.confirm(-inf, now_s):
                 self._ledger.request(read)
+                term.read_old_at_s = now_s
         elif is_slow and background.is_late and background.attempt:
             pass  # the results go with the next window's record
         elif self._may_append(now_s) and (records := background.take_results(now_s)):

@@ -157,3 +157,26 @@ async def test_a_backup_has_the_oldest_acknowledgement(rig):
     rig.start()
     async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
         assert [event.value for event in await ledger.events.whole()] == values
+
+
+@pytest.mark.slow
+async def test_op43_a_repeated_backup_keeps_the_alarms_that_the_ledger_has_dropped(rig):
+    values = [b"%d" % number for number in range(50)]
+    async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 1)
+        ledger.events.bundle_bytes = 150
+        for number, value in enumerate(values):
+            await ledger.events.add(f"alarms/{number}", value)
+            if number % 10 == 9:
+                await back_up_all(rig, held_only=True)
+                await ledger.events.trim(kept=2 + number // 10)
+            if number == 19:  # so that the backup also has a bundle that is later dropped
+                await back_up_all(rig, held_only=True)
+        assert values[20] not in [event.value for event in await ledger.events.whole()]
+        await back_up_all(rig, held_only=True)
+    await lose_everything(rig)
+    await restore(rig.backup, rig.root)
+    rig.start()
+    async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
+        assert [event.value for event in await ledger.events.whole()] == values
+        assert [event.value for event in await ledger.events.after()] == values[-6:]

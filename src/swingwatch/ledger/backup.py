@@ -16,7 +16,7 @@ from swingwatch.ledger.chain import MAX_APPEND_BYTES, BrokenChain, Entry, Head, 
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.etcd import Json, put
-from swingwatch.ledger.events import LoggedEvent, event_writes
+from swingwatch.ledger.events import LoggedEvent, event_writes, with_dropped
 from swingwatch.ledger.process import joining_flags, peer_url
 from swingwatch.ledger.recovery import PATIENCE_S, run_apart
 from swingwatch.ledger.sealed import Summary, catalogue_writes, segment_name
@@ -42,7 +42,7 @@ class LedgerCopy(Struct, kw_only=True):
 async def copy_ledger(ledger: Ledger, before: LedgerCopy, sealed: SealedFiles) -> LedgerCopy:
     """Fetches only the segments that `sealed` lacks. Raises Unavailable or BrokenChain."""
     events = await ledger.events.stored()  # first, so that no alarm is ahead of its record
-    copy = LedgerCopy(head=await ledger.head(), events=events)
+    copy = LedgerCopy(head=await ledger.head(), events=with_dropped(before.events, events))
     if not await ledger.holds(before.head.newest):
         raise UserError(HOLDS_MORE)
     newer = [s for s in await ledger.sealed.lines() if s.last_sequence > before.sealed_until]

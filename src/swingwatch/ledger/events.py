@@ -109,11 +109,8 @@ class EventLog:
         if (await self._etcd.range(*NEWER_EVENTS, count_only=True)).count <= kept + kept // 20:
             return
         events = (await self.after(timeout_s=BULK_TIMEOUT_S))[:-kept][:TRIMMED_AT_ONCE]
-        while events:
-            sizes = accumulate(len(event.key) + len(event.value) for event in events)
-            count = max(1, sum(size <= MAX_EVENT_BYTES for size in sizes))
-            await self._bundle(events[:count])
-            del events[:count]
+        for group in _in_groups(events):
+            await self._bundle(group)
         pairs = (await self._etcd.agreed([read(*BUNDLES, keys_only=True)])).pairs(0)
         newest_first = sorted(pairs, key=lambda pair: -pair.create_revision)
         sizes = accumulate(int(pair.key.rpartition(b"-")[2]) for pair in newest_first)
@@ -125,14 +122,39 @@ class EventLog:
             )
 
     async def _bundle(self, events: list[LoggedEvent]) -> None:
-        packed = zlib.compress(msgspec.msgpack.encode(events))
-        key = f"{BUNDLE}{digest_of(packed).hex()}-{len(packed)}"
+        bundle = _bundled(events)
         places = [keys.EVENTS + event.key.encode() for event in events]
         steps = [step for place in places for step in summed_delete(place)]
         # If the first is gone, another keeper has done this.
         await self._etcd.transact(
-            [*summed_put(keys.EVENTS + key.encode(), packed), *steps], [exists(places[0])]
+            [*summed_put(keys.EVENTS + bundle.key.encode(), bundle.value), *steps],
+            [exists(places[0])],
         )
+
+
+def with_dropped(earlier: list[LoggedEvent], stored: list[LoggedEvent]) -> list[LoggedEvent]:
+    """Puts what only an earlier copy has before `stored`. It goes in bundles, as it is history."""
+    held = {(event.key, event.value) for event in stored}
+    gone = [event for event in earlier if (event.key, event.value) not in held]
+    bundles = [event for event in gone if event.key.startswith(BUNDLE)]
+    loose = {(event.key, event.value): event for event in gone if not event.key.startswith(BUNDLE)}
+    for event in chain.from_iterable(map(_unbundled, stored if loose else [])):
+        loose.pop((event.key, event.value), None)
+    return [*bundles, *map(_bundled, _in_groups(list(loose.values()))), *stored]
+
+
+def _in_groups(events: list[LoggedEvent]) -> Iterator[list[LoggedEvent]]:
+    while events:
+        sizes = accumulate(len(event.key) + len(event.value) for event in events)
+        count = max(1, sum(size <= MAX_EVENT_BYTES for size in sizes))
+        yield events[:count]
+        events = events[count:]
+
+
+def _bundled(events: list[LoggedEvent]) -> LoggedEvent:
+    packed = zlib.compress(msgspec.msgpack.encode(events))
+    key = f"{BUNDLE}{digest_of(packed).hex()}-{len(packed)}"
+    return LoggedEvent(events[-1].position, key, packed)
 
 
 def _unbundled(event: LoggedEvent) -> list[LoggedEvent]:

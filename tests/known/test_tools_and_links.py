@@ -1,0 +1,43 @@
+"""Open bugs of the upgrade drill and of the ledger's elections."""
+
+import asyncio
+import struct
+from contextlib import suppress
+from unittest.mock import Mock
+
+from support.known import xfail_always, xfail_mostly
+from support.records import mode, record
+
+from swingwatch.drill.judge import _grade
+from swingwatch.ledger.leadership import Leadership
+from swingwatch.net.links import Link
+from swingwatch.simulator.scenario import load_scenario
+from swingwatch.simulator.world import World
+
+
+@xfail_always(reason="LG54: keepers go by TCP's minimum round trip, which hides a sudden rise")
+async def test_lg54_a_keeper_waits_for_a_round_trip_that_has_just_grown(monkeypatch):
+    info = struct.pack("68xI76xI", 480_000, 50)  # tcpi_rtt and tcpi_min_rtt, in microseconds
+    link = Mock()
+    link._transport.get_extra_info().getsockopt = lambda level, name, size: info[:size]
+    links, context = Mock(), Mock()
+    links.round_trips_s = Mock(
+        side_effect=[{"ledger-1": Link.round_trip_s(link)}, asyncio.CancelledError]
+    )
+    monkeypatch.setattr("swingwatch.ledger.leadership.KeeperLinks", lambda *_: links)
+    monkeypatch.setattr("swingwatch.ledger.leadership.PLACE_EVERY_S", 0)
+    context.config.ledger.election_ms = 200
+    keeper = Leadership(context, Mock(etcd=Mock(members=[])), Mock(), Mock(damage=None))
+    with suppress(asyncio.CancelledError):
+        await keeper._place()
+    assert keeper._patience_s() > 0.48
+
+
+@xfail_mostly(reason="UP3: the upgrade drill judges an old release's windows by the new estimator")
+def test_up3_a_mode_that_release_0_4_0_rightly_published_is_no_breach(monkeypatch):
+    """By the estimator of 0.4.0, the honest areas' median in this window is 8.37%."""
+    simulation = Mock(world=World(load_scenario("hostile"), 10, 0), origin_s=0, areas=10)
+    monkeypatch.setattr("swingwatch.drill.judge._simulation", lambda _: simulation)
+    held = {area: [(20, 120)] for area in range(10)} | {0: [(17.332, 40.532), (47.132, 120)]}
+    published = record(64, mode(1.495, 8.1), hostile_budget=1)
+    assert not _grade(None, held, published, {}).breaches

@@ -19,6 +19,8 @@ Of 240 sources of 1 to 4 values a second, held or on lines, in files of 10, 25, 
 
 **Fix for streams.** The model that checked the changed tests found that `Track.samples` resampled without `_keep_corners`. With two values a second in streams of 10, 12 or 15 frames, 12 areas published three modes that do not exist, at 0.8 to 2.6%.
 Streams and files now share `resampled_hz`. `test_es24_*` in `tests/estimator/test_pace.py` shows it.
+A tester compared both forms on sensors of 10 and 15 frames. Calm ones in steps of 1 mHz now vote in 79 of 80 windows, where 15 did, and ones of two decimals report far fewer harmonics.
+Two things got worse, as in files. A nearly noiseless ramp at 10 frames has no vote in 17 of 40 windows. In two decimals, a tone of 8 mHz at 2.1 Hz is missed in 3 to 5 of 15.
 
 **Not mended.** Lines that are rounded to four decimals are mostly missed if the file's rate is not 30, as the rounding is then no longer known. Resampling them along straight lines at every rate was tried, and found no more.
 Lines between 4 values a second in 10 rows are found in 2 draws of 6. Lines that are rounded to 1 mHz show only during a swing.

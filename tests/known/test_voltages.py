@@ -1,9 +1,13 @@
 """Open bugs in the choice of a voltage, where the names do not show which is a line's."""
 
 import numpy as np
+import pytest
 from support.forms import SOURCE, T, metered, write_csv
 from support.known import xfail_always
 
+from swingwatch.phasor.codec.components import voltage_choice
+from swingwatch.phasor.codec.configuration import Phasor
+from swingwatch.phasor.codec.voltages import first_live
 from swingwatch.phasor.recording import open_recording
 
 ASH = metered(SOURCE)
@@ -27,3 +31,14 @@ def test_cl54_an_open_line_that_reads_a_tenth(tmp_path):
 @xfail_always(reason="IN97: a current whose name matches no voltage takes the first")
 def test_in97_two_levels_that_no_name_tells_apart(tmp_path):
     assert_power_beside(tmp_path, 500 / 230)
+
+
+@xfail_always(reason="CL54: a dead voltage of a few kV and a live one look the same")
+@pytest.mark.parametrize(
+    ("names", "volts"),
+    [(("EAST V1", "BUS V1"), (1500, 132_790)), (("BUS V1", "EAST V1"), (132_790, 2400))],
+    ids=["dead", "live"],
+)
+def test_cl54_a_lines_own_voltage_of_a_few_kv(names, volts):
+    choice = voltage_choice((*map(Phasor, names), Phasor("EAST I1", is_current=True)), 2)
+    assert first_live(np.array(volts, float)[:, None], [choice]).item() == 1

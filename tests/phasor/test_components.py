@@ -70,6 +70,13 @@ def test_cl63_numbered_phases_or_lines_have_their_own_voltages():
     assert read("V1,V2,V3", "I1,I2,I3") == [(f"V{n}", f"I{n}") for n in "123"]
 
 
+@pytest.mark.parametrize("form", ["@#_U1,@#_U2", "@_#_U1,@_#_U2", "U1 @#,U2 @#"])
+def test_cl73_a_unit_is_no_component(form):
+    every = ",".join(unit.replace("#", phase) for unit in form.split(",") for phase in "ABC")
+    lines = [(a.replace("@", "V"), a.replace("@", "I")) for a in form.replace("#", "A").split(",")]
+    assert read(every.replace("@", "V"), every.replace("@", "I")) == lines
+
+
 def test_in97_a_line_takes_the_voltage_of_its_level():
     assert read("500KV V,230KV V", "230KV EAST I") == [("230KV V", "230KV EAST I")]
 

@@ -65,11 +65,16 @@ def as_table(folder, names, phasors, volts=" (V)"):
     return write_csv(folder / "a.csv", {"time": T, **columns("Ash", ASH, names, phasors, volts)})
 
 
-def assert_last_line_is_read(path):
+def last_mw_and_hz(path):
     recording = Study([path], Options()).recording
     span = recording.start_s, recording.start_s + 60
-    np.testing.assert_allclose(recording.terminals(0, *span).mw[-1], ASH["mw"], atol=0.5)
-    np.testing.assert_allclose(recording.samples(0, *span)[0], ASH["f"], atol=1e-4)
+    return recording.terminals(0, *span).mw[-1], recording.samples(0, *span)[0]
+
+
+def assert_last_line_is_read(path, hz=ASH["f"]):
+    found_mw, found_hz = last_mw_and_hz(path)
+    np.testing.assert_allclose(found_mw, ASH["mw"], atol=0.5)
+    np.testing.assert_allclose(found_hz, hz, atol=1e-4)
 
 
 @pytest.mark.parametrize("from_s", [0, 20])
@@ -86,7 +91,8 @@ def assert_last_line_is_read(path):
 )
 def test_cl54_frames_with_an_open_first_line(tmp_path, names, dead, from_s):
     phasors = first_line_open(ASH, dead, from_s)
-    assert_last_line_is_read(as_frames(tmp_path, names.split(","), phasors))
+    hz = np.where(phasors[0] == 0, np.nan, ASH["f"])  # CL72: it was measured on that voltage
+    assert_last_line_is_read(as_frames(tmp_path, names.split(","), phasors), hz)
 
 
 def test_cl54_frames_whose_components_are_stated(tmp_path):
@@ -126,6 +132,25 @@ def test_a_live_first_voltage_gives_way_to_no_other(tmp_path, names, share):
     volts, amperes = volts / 17, amperes * 17  # a generator's 13.5 kV
     phasors = volts, share * volts, NO_CURRENT, amperes
     assert_last_line_is_read(as_frames(tmp_path, names.split(","), phasors))
+
+
+@pytest.mark.parametrize("form", ["frames", "table"])
+@pytest.mark.parametrize("lost", [np.nan, 0, 4990])
+@pytest.mark.parametrize("lost_s", [0.5, 1])
+def test_cl70_voltages_that_take_turns_make_no_steps(tmp_path, form, lost, lost_s):
+    volts, amperes = live(ASH)
+    is_lost = lost_s > T % 4
+    phasors = np.where(is_lost, lost * volts / abs(volts), volts), 2.2 * volts, NO_CURRENT, amperes
+    write = as_frames if form == "frames" else as_table
+    mw, _ = last_mw_and_hz(write(tmp_path, ["BUS", "HIGH", "WEST", "EAST"], phasors))
+    np.testing.assert_allclose(mw, np.where(is_lost, np.nan, ASH["mw"]), atol=0.5)
+
+
+@pytest.mark.parametrize("line", ["EAST", "LOWELL", "230KV EAST"])
+def test_cl71_what_is_left_of_a_lines_own_voltage_is_dead(tmp_path, line):
+    volts, amperes = live(ASH)
+    names = ["BUS V1", f"{line} V1", "WEST I1", f"{line} I1"]
+    assert_last_line_is_read(as_frames(tmp_path, names, (volts, volts / 88, NO_CURRENT, amperes)))
 
 
 @pytest.mark.slow

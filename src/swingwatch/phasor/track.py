@@ -12,10 +12,11 @@ from numpy.typing import NDArray
 
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.phasor.codec.data import LEAP_OCCURRED, LEAP_PENDING, TIME_QUALITY_AT, Layout
+from swingwatch.phasor.codec.voltages import out_of_turn
 from swingwatch.phasor.frequency import SNAP_TOLERANCE, believable, resampled_hz
 from swingwatch.phasor.power import believable_terminals, power_of
 from swingwatch.phasor.resample import columns_of, first_index
-from swingwatch.phasor.validity import STAT_MODIFIED, faults, filled_in
+from swingwatch.phasor.validity import STAT_MODIFIED, SampleFault, faults, filled_in
 
 DAY_S = 86400
 LEAP_MARGIN_S = 2  # devices disagree about which second repeats
@@ -53,6 +54,7 @@ class Track:
         self._modified = np.zeros((len(self.keys), self._slots), np.bool_)
         self._values = np.zeros((2, len(self.keys), self._slots), np.float32)  # Hz, and rad
         self._power = np.zeros((4, len(layout.terminal_names), self._slots), np.float32)
+        self._voltage_rows = np.zeros(self._power.shape[1:], np.uint16)
 
     def add(self, frames: bytes) -> None:
         size, times_s = self.layout.frame_bytes, self.layout.stamps_s(frames)
@@ -105,6 +107,8 @@ class Track:
     def terminals(self, start_s: float, end_s: float) -> Floats:
         """[4, terminal, sample] at RATE_HZ, as `power_of` orders them."""
         power = self._held(self._power, start_s, end_s, self.layout.terminal_stations)
+        chosen = _along(self._voltage_rows, self._span(start_s, end_s))
+        power[:, out_of_turn(chosen, np.isfinite(power[0]))] = np.nan
         readings = believable_terminals(power, self.rate)
         return readings[..., columns_of(start_s, end_s)]
 
@@ -117,7 +121,7 @@ class Track:
     ) -> NDArray[np.float32]:
         """The whole seconds that cover the span, NaN outside it and where no frame can be used."""
         self._decode()
-        span = range(math.floor(start_s) * self.rate, math.ceil(end_s) * self.rate)
+        span = self._span(start_s, end_s)
         if self._last_read is None or self._last_read[0] != (start_s, end_s):
             self._last_read = (start_s, end_s), self._usable(span, start_s, end_s)
         usable, values = self._last_read[1], _along(ring, span)
@@ -127,6 +131,9 @@ class Track:
             present = usable & np.isfinite(_along(self._values[0], span))
             values[..., filled_in(_along(self._modified, span), present)[stations]] = np.nan
         return values
+
+    def _span(self, start_s: float, end_s: float) -> range:
+        return range(math.floor(start_s) * self.rate, math.ceil(end_s) * self.rate)
 
     def _usable(self, span: range, start_s: float, end_s: float) -> Flags:
         indexes = _along(np.frombuffer(self._index, np.int64), span)
@@ -161,7 +168,7 @@ class Track:
         slots = np.array([*self._undecoded])
         if np.count_nonzero(found := faults(measured, layout.time_quality(frames))):
             deviation_hz[found != 0] = np.nan
-            measured.terminal_v[found[layout.terminal_stations] != 0] = np.nan
+            measured.terminal_v[found[layout.terminal_stations] > SampleFault.NO_VOLTAGE] = np.nan
         angle_rad[np.isinf(angle_rad)] = np.nan
         self._values[:, :, slots] = deviation_hz, angle_rad
         if np.count_nonzero(modified := measured.status & STAT_MODIFIED):
@@ -172,6 +179,7 @@ class Track:
             self._power[:, :, slots] = power_of(
                 measured.terminal_v, measured.terminal_rad, measured.current_a, measured.current_rad
             )
+            self._voltage_rows[:, slots] = measured.voltage_rows
         self._undecoded.clear()
 
     def _continuous_from(self, span: range, usable: Flags, clashed: Flags) -> int:

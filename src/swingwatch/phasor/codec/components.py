@@ -31,6 +31,8 @@ _SEQUENCE = re.compile(r"(POS|NEG|ZERO)(?:ITIVE|ATIVE)?SEQ(?:UENCE)?")
 _PLAIN = re.compile(r"[12A-Z]|L\d")
 _COMPONENT_FOLLOWS = re.compile(r"(?<![A-Z\d])[VUI][012+ABC](?![A-Z\d])")
 LEVEL = re.compile(r"([\d.]+) ?KV", re.IGNORECASE)
+_LOW_SIDE = re.compile(r"(?<![A-Z])(?:[LM]V|LOW|AUX|GEN)(?![A-Z])|(?<![\d.])[0-8](?:\.\d+)? ?KV")
+_QUANTITY_LAST = re.compile(r"(?<![A-Z\d])[VUI][ _.-]*$")
 _WHOLE_SETS = {"0", "1", "2"}, {*"ABC"}, {*"RST"}, {*"RYB"}, {"L1", "L2", "L3"}
 _IN_PHASE = Component.POSITIVE, None, Component.PHASE_A  # on a balanced line; the best first
 _PREFERRED = *_IN_PHASE, Component.PHASE_B, Component.PHASE_C
@@ -64,7 +66,9 @@ def components(phasors: tuple[Phasor, ...], of_lines: bool = False) -> tuple[Com
 
 
 def _are_places(head: str, tail: str, marks: set[str]) -> bool:
-    """In L2 I1 or S BUS V1, the component is what follows."""
+    """In L2 I1 or S BUS V1, the component is what follows. In IA_U1, a unit follows."""
+    if _QUANTITY_LAST.search(head):
+        tail = tail.replace("U", "G")
     is_named = _COMPONENT_FOLLOWS.search(tail) and not re.search(r"PH(?:ASE)?[ _.-]*$", head)
     return marks == {"N", "S"} or bool(is_named and all(map(_PLAIN.fullmatch, marks)))
 
@@ -99,10 +103,10 @@ def main_voltage(phasors: tuple[Phasor, ...]) -> int | None:
     return min(voltages)[1] if voltages else None
 
 
-def voltage_choice(phasors: tuple[Phasor, ...], current: int | None = None) -> Choice:
-    """For the station, or for one of its metered currents: the places of the voltages to try."""
+def voltage_choice(phasors: tuple[Phasor, ...], current: int) -> Choice:
+    """For one of the station's metered currents: the places of the voltages to try."""
     if (main := main_voltage(phasors)) is None:
-        return Choice([], is_own=False)
+        return Choice([], may_be_low=False)
     known, of_lines = components(phasors), components(phasors, of_lines=True)
     fitting = _IN_PHASE if known[main] in _IN_PHASE else (known[main], None)
     others = [
@@ -113,7 +117,7 @@ def voltage_choice(phasors: tuple[Phasor, ...], current: int | None = None) -> C
     own = [
         index
         for index in (main, *others)
-        if current is not None and _are_one_lines(phasors[index].name, phasors[current].name)
+        if _are_one_lines(phasors[index].name, phasors[current].name)
     ]
     # V2 may be the negative sequence, unless there is a V3. Then it only ever stands in.
     numbers = {at: _NUMBERED_VOLTAGE.findall(phasors[at].name.upper()) for at in (main, *others)}
@@ -121,9 +125,11 @@ def voltage_choice(phasors: tuple[Phasor, ...], current: int | None = None) -> C
     doubtful = {at for at in others if known[at] == Component.NEGATIVE and "2" in numbers[at]}
     sure = [at for at in (main, *others) if has_third or at not in doubtful]
     first = [at for at in own if at in sure]
-    level = [] if current is None else LEVEL.findall(phasors[current].name)
+    level = LEVEL.findall(phasors[current].name)
     alike = [at for at in sure if level and LEVEL.findall(phasors[at].name) == level]
-    return Choice(list(dict.fromkeys([*first, *alike, main, *own, *others])), is_own=bool(first))
+    # Unless its name or its place says otherwise, a few kV are what is left of a dead voltage.
+    is_low = any(at == main or _LOW_SIDE.search(phasors[at].name.upper()) for at in first[:1])
+    return Choice(list(dict.fromkeys([*first, *alike, main, *own, *others])), may_be_low=is_low)
 
 
 def _are_one_lines(voltage: str, current: str) -> bool:

@@ -67,14 +67,15 @@ class Layout:
         ]
         self.terminal_stations = np.array([n for n, _ in self._currents], np.int64)
         self.terminal_names = tuple(terminal_name(stations[n], at) for n, at in self._currents)
-        self._voltage_rows = np.r_[: len(stations), self.terminal_stations]
         read = {phasor: row for row, phasor in enumerate([*voltages, *self._currents])}
-        self._choices: dict[int, Choice] = {}  # by row, wherever there is more than one voltage
-        for row, (n, current) in enumerate([*((n, None) for n, _ in voltages), *self._currents]):
-            places, is_own = voltage_choice(stations[n].phasors, current)
+        self._choices: dict[
+            int, Choice
+        ] = {}  # by terminal, wherever there is more than one voltage
+        for terminal, (n, current) in enumerate(self._currents):
+            places, may_be_low = voltage_choice(stations[n].phasors, current)
             if len(places) > 1:
                 rows = [read.setdefault((n, index), len(read)) for index in places]
-                self._choices[row] = Choice(rows, is_own)
+                self._choices[terminal] = Choice(rows, may_be_low)
         self._row_count = len(read)
         self._phasors = by_format(
             Phasors,
@@ -122,20 +123,23 @@ class Layout:
                 frequency_hz[frequencies.rows] = frequencies.read(words)
             for phasors in self._phasors:
                 size[phasors.rows], angle[phasors.rows] = phasors.read(words)
-        volts, voltage_rad = size[self._voltage_rows], angle[self._voltage_rows]
+        volts, voltage_rad = size[self.terminal_stations], angle[self.terminal_stations]
+        voltage_rows = np.zeros(volts.shape, np.uint16)
         if rows := list(self._choices):
             chosen = first_live(size, list(self._choices.values())), np.arange(len(words))
             volts[rows], voltage_rad[rows] = size[chosen], angle[chosen]
-        currents = slice(count, len(volts))
+            voltage_rows[rows] = chosen[0]
+        currents = slice(count, count + len(volts))
         return Measurements(
             self.status(frames),
             frequency_hz[:count],
-            volts[:count],
-            voltage_rad[:count],
+            size[:count],
+            angle[:count],
             size[currents],
             angle[currents],
-            volts[currents],
-            voltage_rad[currents],
+            volts,
+            voltage_rad,
+            voltage_rows,
         )
 
     def encode(
@@ -206,12 +210,13 @@ class Layout:
 class Measurements:
     status: NDArray[np.uint16]
     frequency_hz: Floats  # a float is given as sent, which is absolute Hz by the standard
-    magnitude_v: Floats  # of the main voltage, or of another while that is dead
+    magnitude_v: Floats  # of the main voltage
     angle_rad: Floats
     current_a: Floats  # [terminal, frame]
     current_rad: Floats
     terminal_v: Floats
     terminal_rad: Floats
+    voltage_rows: NDArray[np.uint16]  # changes when a terminal is read with another voltage
 
 
 @lru_cache(maxsize=64)

@@ -11,7 +11,7 @@ from itertools import groupby
 import numpy as np
 
 from swingwatch.arrays import UNIX_TIMES_S, Floats
-from swingwatch.phasor.codec.voltages import Choice, first_live
+from swingwatch.phasor.codec.voltages import Choice, first_live, out_of_turn
 from swingwatch.phasor.frequency import deviation_from_angle_alone, in_absolute_hz
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
 from swingwatch.phasor.readers.columns import Wiring, nominal_of, quality_code, wire
@@ -192,6 +192,7 @@ class Table(SensorSource):
         chosen = first_live(1000 * every_kv, choices), np.arange(kv.shape[1])
         is_lost = np.isnan(kv[rows]).reshape(len(rows), -1, self._grid.rate)
         is_gap = (is_lost & ~is_lost.all(axis=2, keepdims=True)).reshape(len(rows), -1)
+        is_gap |= out_of_turn(chosen[0], ~is_gap & (every_kv[chosen] > 0))
         kv[rows], angle_rad[rows] = np.where(is_gap, np.nan, every_kv[chosen]), every_rad[chosen]
 
     def check_zeros(self) -> None:

@@ -452,6 +452,8 @@ HALVED, CEDAR = RESCALED.stations[0], replace(BEECH, name="CEDAR", idcode=99)
         ((replace(HALVED, name="ASH 500"), BEECH, CEDAR), BIT, [1]),
         ((replace(widened(HALVED), change_count=1), BEECH), BIT, []),
         ((widened(ASH), BEECH), BIT, []),
+        ((replace(widened(HALVED), name="ASH 500"), BEECH), BIT, [1]),  # CL74
+        ((replace(widened(ASH), name="ASH 500"), BEECH), BIT, []),
         ((CEDAR, ASH, BEECH), BIT, []),
         ((BEECH,), BIT, []),
     ],

@@ -77,13 +77,15 @@ def changed_unseen(old: bytes, new: bytes, aspect: Callable[[Station], object] =
     aspect = aspect if kind_of(old) == kind_of(new) else outline
     if layouts[0].frame_bytes != layouts[1].frame_bytes:
         blocks, aspects = set(map(_block, after)), set(map(aspect, after))
-        by_name = {each.name: each for each in after}
+        names = {each.name for each in before}
+        renamed = {each.idcode: each for each in after if each.name not in names}
+        by_name = {each.name: renamed.get(each.idcode, each) for each in before}
+        by_name |= {each.name: each for each in after}
         return np.array(
             [
                 aspect(each) not in aspects
                 and (
-                    _block(each) in blocks
-                    or _kept_phasors_differ(each, by_name.get(each.name, each), aspect)
+                    _block(each) in blocks or _kept_phasors_differ(each, by_name[each.name], aspect)
                 )
                 for each in before
             ]

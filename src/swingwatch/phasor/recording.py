@@ -241,17 +241,22 @@ class _Sensors:
             log.warning("%s: %d stations repeat another's values: %s", path, len(twins), twins[0])
 
     def _spell_as_before(self, source: SensorSource) -> None:
-        """A heading may have another case in a later file, or lack its unit."""
+        """A heading may have another case in a later file, or lack its unit. A station that
+        is renamed within a file keeps the name under which an earlier file had it."""
         keys = [
             (folded(sensor.station), re.sub(r" ?[(\[]hz[)\]]", "", folded(sensor.channel)))
             for sensor in source.sensors
         ]
         counts = Counter(keys)
         for at, (key, own) in enumerate(zip(keys, source.sensors, strict=True)):
+            known = self._spellings.get((folded(own.alias), key[1])) if own.alias else None
+            if known and (known.idcode, known.stream) == (own.idcode, own.stream):
+                self._spellings.setdefault(key, known)
             if counts[key] == 1 and (first := self._spellings.setdefault(key, own)) is not own:
                 lines = tuple(name.replace(own.station, first.station, 1) for name in own.terminals)
+                alias = own.alias or own.station
                 source.sensors[at] = replace(
-                    own, station=first.station, channel=first.channel, terminals=lines
+                    own, station=first.station, channel=first.channel, terminals=lines, alias=alias
                 )
 
     def _row_for(self, path: Path, source: SensorSource, sensor: Sensor) -> _Row:
@@ -317,7 +322,10 @@ def _mapped(row: _Row, mapping: dict[str, str]) -> str | None:
         return next(filter(None, (mapping.get(folded(name)) for name in names)), None)
 
     column = row.sensor.channel.rpartition(" ")[0]
-    by_station = first_of(row.station, column, without_stream(row.station))
+    aliases = {source.sensors[index].alias: 0 for source, index in row.parts}
+    # Another station's namesake, such as PMU (2), needs a row of its own.
+    others = [name for name in aliases if name and row.station == row.sensor.station]
+    by_station = first_of(row.station, column, without_stream(row.station), *others)
     return by_station or first_of(row.path.name, plain_name(row.path).stem)
 
 

@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
-from swingwatch.phasor.readers.flags import OPC_GOOD
+from swingwatch.phasor.readers.flags import OPC_GOOD, STAT_NAME
 from swingwatch.phasor.readers.labels import (
     FLAGS,
     MAINS,
@@ -46,6 +46,7 @@ SYMBOLS = "PQSUVI"  # of other quantities, as in Ash_P
 _MARK = re.compile(r"\w|\d+")  # that tells stations apart, as in PMU A
 # C37.118's own "data valid" is 0 for a good sample, so that heading does not tell.
 _SAYS_GOOD = re.compile(r"(?i)(?<!data)(?<!data[ _])(?<!not[ _])(?<!not)(?:good|valid)$")
+_DATA_VALID = re.compile(r"(?i)data[ _]?(?:good|valid)$")
 _SAYS_BAD = re.compile(r"(?i)(?:invalid|questionable)$")
 
 log = logging.getLogger(__name__)
@@ -61,9 +62,14 @@ class Wiring:
     terminals: list[Parts]
 
 
-def quality_code(columns: list[Column]) -> str:
+def quality_code(columns: list[Column], of_data_valid: bool = False) -> str:
     """Of a quality: OPC's 192 if it occurs. Otherwise most values are good, be that zero or not."""
-    qualities = [column for column in columns if column.label.quantity == "quality"]
+    qualities = [
+        column
+        for column in columns
+        if column.label.quantity == "quality"
+        and bool(_DATA_VALID.search(column.label.name)) == of_data_valid
+    ]
     if any(OPC_GOOD <= size < 256 for c in qualities for size in (c.typical, c.largest)):
         return "opc"
     nonzero = sum(1 - column.zero_share for column in qualities if column.largest > 0)
@@ -120,13 +126,18 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
     stations = {column.label.station for column in mains}
     angles, terminals = voltages_and_terminals(name, columns, stations, doubtful)
     flags: dict[str, list[Column]] = defaultdict(list)
+    data_valid_code = quality_code(columns, of_data_valid=True)
     for column in columns:
         if column.label.quantity in FLAGS:
             flags[column.label.station].append(column)
-        if column.label.quantity == "quality" and column.largest == 1:
+        if column.label.quantity == "quality":
             heading = column.label.name
-            column.code = "zero" if _SAYS_BAD.search(heading) else ""
-            column.code = column.code or "nonzero" * bool(_SAYS_GOOD.search(heading))
+            if _DATA_VALID.search(heading):
+                column.code = data_valid_code
+            elif column.largest <= 1 and _SAYS_BAD.search(heading):
+                column.code = "zero"
+            elif column.largest == 1 and _SAYS_GOOD.search(heading):
+                column.code = "nonzero"
     for column in columns:
         owners = {
             column.label.name,
@@ -147,6 +158,8 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
         sensor = Sensor(station, channel, main.digest, tuple(own), step_hz if frequencies else 0)
         angle = angles[label.station] if frequencies else main
         wirings.append(Wiring(sensor, main, angle, list(own.values())))
+    if not hints.status:
+        _check_statuses(wirings)
     units += [f"{quantity} flags" for quantity in FLAGS for _ in by_quantity[quantity]]
     units += [
         "speeds, not used beside frequencies"
@@ -155,6 +168,25 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
     ]
     units += ["MW" for _ in by_quantity["mw"]]
     return wirings, [f"{words} ({count})" for words, count in Counter(units).items()]
+
+
+def _check_statuses(wirings: list[Wiring]) -> None:
+    """As STAT words, 0 and 1 are both good. A status that marks no column in use does not count."""
+    kinds: dict[str, set[float]] = defaultdict(set)
+    names: dict[str, str] = {}
+    for wiring in wirings:
+        used = wiring.main, wiring.angle, *(c for parts in wiring.terminals for c in parts.values())
+        for flag in (flag for column in used if column for flag in column.flags):
+            heading = flag.label.name.replace(flag.label.station, "", 1).strip(" _.:/-").lower()
+            kinds[heading] |= flag.statuses
+            if 1 in flag.statuses and not STAT_NAME.search(flag.label.name):
+                names.setdefault(heading, flag.label.name)
+    for heading, name in names.items():
+        if kinds[heading] == {0, 1}:
+            raise BadFile(
+                f"{shown(name)} has only 0 and 1: head it 'Valid' or 'Invalid' if that is what 1"
+                " means, or give --status decimal to keep every sample"
+            )
 
 
 def _frequencies(

@@ -2,7 +2,8 @@
 
 import re
 import unicodedata
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Hashable
 
 import numpy as np
 import pandas as pd
@@ -19,14 +20,18 @@ _GOOD = re.compile(
     r"good.*|ok|normal|valid|nan|locked|online|healthy|in[ _]service|no[ _]error|trigger(?:ed)?"
     r"|(?:in[ _])?sync(?:ed|hroni[sz]ed)?|"
 )
+STAT_NAME = re.compile(r"(?i)stat(?![a-z])")
+_ASKS_IF_GOOD = re.compile(r"(?i)(?<!not[ _])(?<!not)(?:good|(?<!in)valid)$")
 _PREFIXED = re.compile(r"0x([0-9a-f]{0,8})[0-9a-f]*")
 _THOUSANDS = re.compile(r"-?\d\d?[.,\s'\N{RIGHT SINGLE QUOTATION MARK}]\d{3}")
 _BARE_HEX = re.compile(r"(?=.*\d)(?=.*[a-f])[0-9a-f]{1,8}|f{4,8}")
 
 
-def word_code(cell: str) -> float:
+def word_code(cell: str, heading: str = "") -> float:
     """Of a flag that is no plain number. NaN is good in every code."""
     word = unicodedata.normalize("NFKC", cell).strip().lower()
+    if word in ("yes", "y") and _ASKS_IF_GOOD.search(heading):
+        return np.nan
     if match := _PREFIXED.fullmatch(word):
         return int(match[1] or "0", 16)
     return np.nan if _GOOD.fullmatch(word) else {"true": 1, "false": 0}.get(word, BAD_FLAG)
@@ -38,6 +43,7 @@ class StatusCells:
     def __init__(self) -> None:
         self._counts = Counter[float]()
         self._has_bare_hex = False
+        self.kinds: dict[Hashable, set[float]] = defaultdict(set)  # by column: 0, 1 or else 2
 
     def read(self, cells: pd.DataFrame) -> Floats:
         places, distinct = pd.factorize(cells.to_numpy(object).ravel())
@@ -57,7 +63,11 @@ class StatusCells:
         for code, count in zip(codes.tolist(), counts.tolist(), strict=True):
             if np.isfinite(code) and (code in self._counts or len(self._counts) < 1 << 16):
                 self._counts[code] += count
-        return np.asarray(np.append(codes, np.nan)[places].reshape(cells.shape))
+        values = np.asarray(np.append(codes, np.nan)[places].reshape(cells.shape))
+        for kind, found in enumerate([values == 0, values == 1, (values < 0) | (values > 1)]):
+            for column in cells.columns[found.any(axis=0)]:
+                self.kinds[column].add(kind)
+        return values
 
     def judge(self, name: str, told: str | None) -> tuple[str, list[str]]:
         """Their code, and a note of it for the source's summary."""
@@ -72,15 +82,9 @@ class StatusCells:
         plain = np.array([code for code in self._counts if code < SETTLED])
         if self._has_bare_hex or (len(self._counts) and not len(plain)):
             return "hex"
-        is_stat = re.search(r"(?i)stat(?![a-z])", name)
-        if set(self._counts) == {0, 1} and not is_stat:
-            raise BadFile(
-                f"{shown(name)} has only 0 and 1: head it 'Valid' or 'Invalid' if that is what 1"
-                " means, or give --status decimal to keep every sample"
-            )
         if OPC_GOOD in plain and all(c <= OPC_UNCERTAIN + 31 or OPC_GOOD <= c < 224 for c in plain):
             # As STAT these are all good samples, with a small error in their time.
-            if is_stat or plain.min() >= OPC_GOOD:
+            if STAT_NAME.search(name) or plain.min() >= OPC_GOOD:
                 return "decimal"
             if 2 * sum(self._counts[c] for c in plain if c >= OPC_GOOD) > self._counts.total():
                 return "opc"

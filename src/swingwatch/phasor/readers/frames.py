@@ -188,12 +188,20 @@ class _FrameSource(SensorSource):
         keys = sensor_keys(layout)
         for row, station in enumerate(station_names(configuration)):
             terminals = tuple(layout.terminal_names[at] for at in self._terminals_of[row])
+            earlier = ""
             if keys[row] in renamed:
                 earlier, (_, station, _, _) = station, renamed[keys[row]][0]
                 terminals = tuple(own.replace(earlier, station, 1) for own in terminals)
             idcode = configuration.stations[row].idcode
             self.sensors.append(
-                Sensor(station, channel, terminals=terminals, stream=stream, idcode=idcode)
+                Sensor(
+                    station,
+                    channel,
+                    terminals=terminals,
+                    stream=stream,
+                    idcode=idcode,
+                    alias=earlier,
+                )
             )
         found = stretches(f"{name}, idcode {configuration.idcode}", stored.times_s)
         self.spans = [(first_s, last_s + 1 / configuration.rate) for first_s, last_s in found]

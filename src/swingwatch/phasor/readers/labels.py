@@ -210,9 +210,11 @@ def _with_second_lines(labels: dict[int, Label], levels: Mapping[int, float]) ->
             return False
         if (head, "V2") in sizes and sizes[head, "I2"] <= LINE_SHARE * sizes[head, "I1"]:
             return False
+        if phasor == "V2":
+            return (head, "V1") in sizes
         return phasor == "I2" or (phasor in ("I1", "I3") and (head, "I3") in sizes)  # or phases
 
-    voltages = {  # which may stand in for a dead V1
+    voltages = {  # the second line's, which may also stand in for a dead V1
         column: replace(labels[column], quantity="voltage" if half == "current" else "angle")
         for column, (head, phasor, half) in parts.items()
         if half and phasor == "V2" and is_line(head, "I2")
@@ -221,7 +223,11 @@ def _with_second_lines(labels: dict[int, Label], levels: Mapping[int, float]) ->
         labels
         | voltages
         | {
-            column: replace(labels[column], station=head + phasor, quantity=half, component="")
+            column: replace(
+                voltages.get(column) or replace(labels[column], quantity=half),
+                station=head + phasor.replace("V", "I"),
+                component="",
+            )
             for column, (head, phasor, half) in parts.items()
             if half and is_line(head, phasor)
         }

@@ -20,6 +20,8 @@ IN_PHASE, NOISE = PREFERRED[:3], PREFERRED[-2:]  # on a balanced line
 LEAST_AMPERES = 30  # if all currents are smaller, they may be kA or per unit
 LOW_VOLTS = 100, 110, 120, 230, 240, 277, 347, 400, 480  # 277 may be a 500 kV line's kV too
 MOST_KV = 550
+GENERATOR_KV = 30  # none has more
+STEADY_SHARE = 0.02  # of a live voltage, from one surveyed row to the next
 UNBALANCE = 1.3  # the largest of three phases' currents, over the least
 SLOPE_ROWS, SLOPE_COLUMNS, SLOPE_SPAN = 20_000, 5, 4
 
@@ -107,12 +109,8 @@ def set_units(
         elif column.label.quantity == "current":
             unit, is_sure = "a", are_amperes
         else:
-            live = highest.get(parent_of(column.label.station, stations), column)
-            if column.largest >= DEAD_SHARE * live.largest:  # a dead one's values show no unit
-                live = column
-            unit = "v" if live.largest > 2000 else "kv" if live.largest > 2 else "pu"
-            may_be_volts = any(abs(live.typical / volts - 1) < 0.06 for volts in LOW_VOLTS)
-            is_sure = unit != "kv" or not (may_be_volts or live.typical > MOST_KV)
+            station = parent_of(column.label.station, stations)
+            unit, is_sure = _voltage_unit(column, highest.get(station, column))
         column.label = replace(column.label, unit=unit)
         doubtful |= set() if is_sure else {column}
     words = []
@@ -122,6 +120,23 @@ def set_units(
             doubtful |= {column} if unit == "pu" else set()
             words.append(f"{quantity.replace('_', ' ')} in {SPELLINGS.get(unit, unit)}")
     return words, doubtful
+
+
+def _voltage_unit(column: Column, highest: Column) -> tuple[str, bool]:
+    """And whether it is sure. Noise shows no unit, so it has that of its station's highest."""
+    unit, is_sure = _unit_by_size(column)
+    if column.largest >= DEAD_SHARE * highest.largest or unit == _unit_by_size(highest)[0]:
+        return unit, is_sure
+    if column.typical < 0.5 or column.move > STEADY_SHARE * column.typical:
+        return _unit_by_size(highest)
+    # A steady 300 beside volts may be another level's kV, or what is induced on an open line.
+    return unit, is_sure and column.typical < GENERATOR_KV
+
+
+def _unit_by_size(voltage: Column) -> tuple[str, bool]:
+    unit = "v" if voltage.largest > 2000 else "kv" if voltage.largest > 2 else "pu"
+    may_be_volts = any(abs(voltage.typical / volts - 1) < 0.06 for volts in LOW_VOLTS)
+    return unit, unit != "kv" or not (may_be_volts or voltage.typical > MOST_KV)
 
 
 def _angle_unit(unsaid: list[Column], angles: list[Column], frequencies: list[Column]) -> str:
@@ -355,10 +370,15 @@ def _likeness(voltage: str, current: str, station: str) -> tuple[bool, bool, int
 
 def one_of_each_bus(angles: list[Column]) -> list[Column]:
     """Its phases are no witnesses of each other."""
+
+    def bus(angle: Column) -> str:
+        """A second line's V2 has the name of its I2."""
+        return re.sub("(?:^| )(?:V[ABC]|I2)$", "", _line(angle.label.station))
+
     best: dict[str, str] = {}
     for angle in sorted(angles, key=lambda c: (not c.digest, PREFERRED.index(c.label.component))):
-        best.setdefault(_line(angle.label.station), angle.label.component)
-    return [angle for angle in angles if angle.label.component == best[_line(angle.label.station)]]
+        best.setdefault(bus(angle), angle.label.component)
+    return [angle for angle in angles if angle.label.component == best[bus(angle)]]
 
 
 def _without_pq(owner: str) -> str:

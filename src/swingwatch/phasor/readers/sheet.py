@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Hashable
+from collections.abc import Hashable, Sequence
 
 import numpy as np
 import pandas as pd
@@ -43,7 +43,9 @@ from swingwatch.phasor.readers.table import tables
 from swingwatch.phasor.readers.thousands import (
     MOST,
     decimal_mark,
+    only_mark,
     thousands_mark,
+    thousands_note,
     without_thousands,
 )
 from swingwatch.phasor.readers.timeline import (
@@ -83,12 +85,20 @@ class SheetReader:
         }
         self._statuses = [c for c, label in self._labels.items() if label.quantity == "status"]
         self._status_cells = StatusCells()
-        decimal = decimal_mark(sheet.first)
+        frequencies = [c for c, label in self._labels.items() if label.quantity == "frequency"]
+        decimal = decimal_mark(sheet.first) or only_mark(
+            row[column] for row in sheet.first for column in frequencies
+        )
         self._thousands = {
             column: thousands_mark(label, [row[column] for row in sheet.first], decimal)
             for column, label in self._labels.items()
             if label.quantity in MOST or (layout.tag_columns and not label.quantity)
         }
+        self._notes += [
+            note
+            for column, mark in self._thousands.items()
+            for note in thousands_note(self._labels[column], (r[column] for r in sheet.first), mark)
+        ][:1]
         self._tags: dict[str, tuple[str, str]] = {}  # its first spelling, and its unit
         self._flaws = Counter[str]()
         self._examples: dict[str, str] = {}
@@ -160,19 +170,24 @@ class SheetReader:
         # One terminal's own file names it better than a column with its number does.
         if len(self._tags) > 1 or (tag and not tag.isdigit()):
             labels = {place: tagged(label, *self._tags[tag]) for place, label in labels.items()}
-        return columns_in(Series.of(matrix, rows, times_s), labels, status_code)
+        columns = columns_in(Series.of(matrix, rows, times_s), labels, status_code)
+        kinds = {self._places[c]: self._status_cells.kinds[c] for c in self._statuses}
+        for column in columns:
+            column.statuses = frozenset(kinds.get(column.place, ()))
+        return columns
 
     def _check_headers(self, frame: pd.DataFrame) -> None:
         """Exports that were joined end to end must have the same columns."""
         for head in self._sheet.above if frame[0].dtype.kind == "O" else ():
             if head[0] and any(head[c] == label.name for c, label in self._labels.items()):
                 for line, row in frame[frame[0].isin([head[0], f"\ufeff{head[0]}"])].iterrows():
-                    for column, cell in ((c, row[c]) for c in self._labels):
-                        if isinstance(cell, str) and folded(cell) != folded(head[column]):
-                            raise BadFile(
-                                f"line {line} is a header with {shown(cell)} in place of"
-                                f" {shown(head[column])}: give each export as a file of its own"
-                            )
+                    cells = {c: row[c] for c in self._labels if isinstance(row[c], str)}
+                    if all(_differing(cells, other) for other in self._sheet.above):
+                        column = _differing(cells, head)[0]
+                        raise BadFile(
+                            f"line {line} is a header with {shown(cells[column])} in place of"
+                            f" {shown(head[column])}: give each export as a file of its own"
+                        )
 
     def _values(self, frame: pd.DataFrame) -> Floats:
         """[row, column]. A historian writes words for missing values, such as I/O Timeout."""
@@ -191,7 +206,9 @@ class SheetReader:
             unread = np.isnan(own) & cells.notna().to_numpy()
             if label.quantity in FLAGS:
                 words = cells[unread].astype(str)
-                own[unread] = words.map({word: word_code(word) for word in words.unique()})
+                own[unread] = words.map(
+                    {word: word_code(word, label.name) for word in words.unique()}
+                )
             elif label.quantity or not np.isnan(own).all():
                 self._note("values", unread, cells, shown(label.name))
         for place in np.flatnonzero((is_filler := np.isin(values, NINES)).any(axis=0)):
@@ -246,6 +263,15 @@ class SheetReader:
             if count > most.get(what, count):
                 raise BadFile(f"{self._examples[what]} ({count} {what} are like it)")
             log.warning("%s: left out %d %s; %s", self._name, count, what, self._examples[what])
+
+
+def _differing(cells: dict[int, str], head: Sequence[str]) -> list[int]:
+    """The columns of a repeated header that have changed. Its cells still have single quotes."""
+    return [
+        column
+        for column, cell in cells.items()
+        if folded(cell.strip(" '")) != folded(head[column].strip(" '"))
+    ]
 
 
 def _lists_names(rows: Rows) -> bool:

@@ -88,7 +88,8 @@ class TimeColumn:
                 " after a spreadsheet has saved it: use yyyy-mm-dd hh:mm:ss.000, or give --rate"
             )
         frames = numbers(first.str.extract(r"\d:\d\d:\d\d:(\d\d?)\s*$")[0])
-        if len(frames) and frames.max() < 60 and (np.diff(frames) < -8).any():
+        may_be_tenths = not first.str.contains(r"\d:\d\d:\d\d:\d\d").any()
+        if not may_be_tenths and frames.max() < 60 and (np.diff(frames) < -8).any():
             raise BadFile(
                 f"the time {shown(first.iloc[0])} seems to end in the number of its frame: use"
                 " yyyy-mm-dd hh:mm:ss.000, or remove the times and give --rate"

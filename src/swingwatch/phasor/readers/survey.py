@@ -31,6 +31,7 @@ class Column:
     flags: list["Column"] = field(default_factory=list)
     spares: list[tuple["Column", "Column"]] = field(default_factory=list)  # other voltages, angles
     code: str = ""  # of a status, for `ruled_out`
+    statuses: frozenset[float] = frozenset()  # in all rows: 0, 1, and 2 for any other value
 
 
 def columns_in(

@@ -10,4 +10,4 @@
 
 **Test.** `tests/phasor/test_thousands.py`.
 
-**Cost.** A table that mixes both decimal marks is misread if a power has exactly three decimals and stays between 1 and 100 MW in the first rows.
+**Cost.** A table that mixes both decimal marks is misread if a power has exactly three decimals and stays between 1 and 10 MW in the first rows ([IN122](bug-in122-mixed-decimal-marks.md)).

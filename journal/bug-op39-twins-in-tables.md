@@ -13,6 +13,6 @@
 
 **Test.** `test_op39_*` in `tests/archive/test_export.py`.
 
-**Cost.** In an area whose streams share an IDCODE, their columns are now `STATION at HOST:PORT/IDCODE:Frequency` and so on, even if the stations' names differ. `analyze` does not join those with the same stations in a `.c37` file or an older table. A station that gets a new IDCODE counts as another sensor, and `analyze` says so.
+**Cost.** In an area whose streams share an IDCODE, their columns are now `STATION at HOST:PORT/IDCODE:Frequency` and so on, even if the stations' names differ. `analyze` puts those in one area with the same stations of a `.c37` file or an older table, but as further sensors. A station that gets a new IDCODE in another stream counts as another sensor, and `analyze` says so.
 
 **Limit.** [OP51](bug-op51-namesakes-in-tables.md).

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from support import pmu
 from support.forms import SOURCE, T, metered, stamps, write_csv
+from support.namesakes import namesakes
 
 from swingwatch.errors import UserError
 from swingwatch.phasor.codec.configuration import (
@@ -138,3 +139,23 @@ def test_in126_tenths_after_a_colon(tmp_path):
     times = [f"{stamp[:19]}:{stamp[20]}" for stamp in stamps(T[::3])]
     recording = read(tmp_path, {"time": times, "Ash Freq": ASH["f"][::3]})
     assert recording.end_s - recording.start_s == pytest.approx(60, abs=1)
+
+
+def test_in127_a_replays_status_is_a_stat_word(tmp_path):
+    columns = {"time": T, "Ash:Frequency (Hz)": ASH["f"], "Ash:VoltageMag (V)": ASH["vm"]}
+    columns |= {"Ash:VoltageAng (deg)": ASH["va"], "Ash:Status": 1 * (T > 50)}
+    assert np.isfinite(read(tmp_path, columns).samples(0, 0, 60)).all()
+
+
+@pytest.mark.parametrize("files", ["00", "01"])
+def test_in128_a_concentrator_may_renumber_its_stations(tmp_path, files):
+    for at, names in enumerate([["ASH", "BEECH", "CEDAR"], ["BEECH", "CEDAR"]]):
+        config = Configuration(1, tuple(Station(name, n) for n, name in enumerate(names, 1)))
+        with (tmp_path / f"{files[at]}.c37").open("ab") as file:
+            file.write(encode_configuration(config) + pmu.frames(config, 5 * at, 5 * at + 5))
+    assert len(open_recording(sorted(tmp_path.glob("*.c37"))).area_ids) == 3
+
+
+async def test_in128_two_forms_of_one_replay_are_one_area(tmp_path):
+    files = [(await namesakes(tmp_path, suffix, (7, 7), ["a"]))[0] for suffix in ("csv", "c37")]
+    assert len(open_recording(files).area_ids) == 1

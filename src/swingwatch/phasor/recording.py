@@ -279,7 +279,9 @@ def _is_another_device(sensor: Sensor, source: SensorSource, row: _Row) -> bool:
     streams, idcodes = {s.stream for s in known} - {""}, {s.idcode for s in known} - {None}
     has_other_stream = sensor.stream and streams and sensor.stream not in streams
     has_other_idcode = sensor.idcode is not None and idcodes and sensor.idcode not in idcodes
-    if not (has_other_stream or has_other_idcode):
+    # A concentrator may number its stations anew.
+    is_renumbered = sensor.sender is not None and any(s.sender == sensor.sender for s in known)
+    if not (has_other_stream or (has_other_idcode and not is_renumbered)):
         return False
     spans = (span for other, _ in row.parts for span in other.spans)
     return not any(_shared_s(span, own) > COMPARED_S for span in spans for own in source.spans)
@@ -303,8 +305,11 @@ def _group(rows: list[_Row], mapping: dict[str, str] | None) -> dict[str, list[_
     areas: dict[str, list[_Row]] = defaultdict(list)
     unmapped = []
     noted = {} if mapping else noted_areas({row.path for row in rows})
+    stations = {row.station for row in rows}
     for row in rows:
-        if area := _mapped(row, mapping) if mapping else noted.get(row.path, row.station):
+        # One replay may name a station's stream, and another not.
+        own = plain if (plain := without_stream(row.station)) in stations else row.station
+        if area := _mapped(row, mapping) if mapping else noted.get(row.path, own):
             areas[area].append(row)
         else:
             unmapped.append(row.station)

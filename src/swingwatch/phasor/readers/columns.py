@@ -179,7 +179,10 @@ def _check_statuses(wirings: list[Wiring]) -> None:
         for flag in (flag for column in used if column for flag in column.flags):
             heading = flag.label.name.replace(flag.label.station, "", 1).strip(" _.:/-").lower()
             kinds[heading] |= flag.statuses
-            if 1 in flag.statuses and not STAT_NAME.search(flag.label.name):
+            # `replay` heads a STAT word Ash:Status, after Ash:VoltageAng (deg).
+            as_replayed = flag.label.name.removesuffix(":Status") + ":VoltageAng (deg)"
+            is_replay = wiring.angle and wiring.angle.label.name == as_replayed
+            if 1 in flag.statuses and not (is_replay or STAT_NAME.search(flag.label.name)):
                 names.setdefault(heading, flag.label.name)
     for heading, name in names.items():
         if kinds[heading] == {0, 1}:

@@ -192,14 +192,15 @@ class _FrameSource(SensorSource):
             if keys[row] in renamed:
                 earlier, (_, station, _, _) = station, renamed[keys[row]][0]
                 terminals = tuple(own.replace(earlier, station, 1) for own in terminals)
-            idcode = configuration.stations[row].idcode
+            stated = configuration.stations[row]
             self.sensors.append(
                 Sensor(
                     station,
                     channel,
                     terminals=terminals,
                     stream=stream,
-                    idcode=idcode,
+                    idcode=stated.idcode,
+                    sender=configuration.idcode if stated.name == (earlier or station) else None,
                     alias=earlier,
                 )
             )

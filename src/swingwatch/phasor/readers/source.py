@@ -76,6 +76,7 @@ class Sensor:
     step_hz: float = 0  # to which its values are rounded, where the reader saw that
     stream: str = ""  # where a replay names it, as another may have a station of the same name
     idcode: int | None = None  # the station's own, where a file has it
+    sender: int | None = None  # the IDCODE of a stream in which it has a name of its own
     alias: str = ""  # its name in these frames, if the station was renamed
 
 

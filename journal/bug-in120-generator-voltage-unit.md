@@ -1,0 +1,13 @@
+# IN120: a generator's voltage without a unit took its bus's unit
+
+**Found by** a model that tested the fixes of the file readers.
+
+**How it showed.** A swing of 60 MW read as 1,000 MW, or as `quiet` with its power left out.
+
+**Cause.** The fix of CL54 took any voltage under 4% of its station's highest for dead, and gave it that one's unit and doubt.
+
+**Fix.** Only noise borrows a unit. A steady voltage keeps its own. One over 30 beside a far higher one in volts is unclear, and gives no power, with a warning.
+
+**Test.** `test_in120_*` in `tests/phasor/test_plain_tables.py`.
+
+**Still open.** An open line that reads a steady 2 to 30 V under a heading without a unit has the same values as a generator in kV, and is read as one, as it was before the fix of CL54. `tests/known/test_unclear_tables.py` shows it.

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of IN98 made it a quality, and all qualities shared one vote on which value is good. `Yes` was an unknown word, and so bad.
 
-**Fix.** Columns headed `Data Valid` have a vote of their own. `Yes` is good under a heading that ends in `Valid` or `Good`.
+**Fix.** Columns headed `Data Valid` have a vote of their own, also with a point or a hyphen between the words. `Yes` is good under a heading that ends in `Valid` or `Good`.
 
 **Test.** `test_in121_*` in `tests/phasor/test_plain_tables.py`.
 

@@ -11,3 +11,5 @@
 **Test.** `test_in99_*` in `tests/phasor/test_headings.py`.
 
 **Cost.** `Data Valid` and a column of only zeros still go by the majority, as C37.118's own bit of that name is 0 for a good sample.
+
+**Still open.** Under `Data Valid`, C37.118 marks a good sample with 0 and other programs with 1, so the more common value still counts as good. `tests/known/test_unclear_tables.py` shows it.

@@ -25,3 +25,10 @@ def test_in122_a_small_power_with_points_beside_decimal_commas(tmp_path):
     lines = (f"{t:.4f};{hz:.5f};".replace(".", ",") + f"{power:.3f}" for t, hz, power in rows)
     (path := tmp_path / "a.csv").write_text("\n".join(["time;Ash F;Ash MW", *lines]))
     assert np.allclose(open_recording([path]).terminals(0, 0, 60).mw, mw, atol=0.01)
+
+
+@xfail_always(reason="IN99: Data Valid is 0 or 1 for a good sample, and the more common one wins")
+def test_in99_data_valid_that_is_mostly_bad(tmp_path):
+    columns = {"time": T, "Ash:F": ASH["f"], "DataValid": 1 * (T < 20)}
+    recording = open_recording([write_csv(tmp_path / "a.csv", columns)])
+    assert (np.isnan(recording.samples(0, 0, 60)[0]) == (T >= 20)).all()

@@ -58,8 +58,9 @@ def test_in120_a_steady_voltage_of_unclear_unit_gives_no_power(tmp_path, caplog,
         {"DataValid": 1 * (T < 50), "TimeQuality": 0 * T},
         {"Ash Data Valid": 1 * (T >= 50), "Ash Quality": 192 + 0 * T},
         {"Data Valid": np.where(T < 50, "Yes", "No")},
+        {"Ash:Data.Valid": 1 * (T >= 50)},
     ],
-    ids=["beside zeros", "beside OPC", "words"],
+    ids=["beside zeros", "beside OPC", "words", "a point"],
 )
 def test_in121_data_valid_has_a_code_of_its_own(tmp_path, flags):
     assert (np.isnan(read(tmp_path, PLAIN | flags).samples(0, 0, 60)[0]) == (T >= 50)).all()

@@ -46,7 +46,7 @@ SYMBOLS = "PQSUVI"  # of other quantities, as in Ash_P
 _MARK = re.compile(r"\w|\d+")  # that tells stations apart, as in PMU A
 # C37.118's own "data valid" is 0 for a good sample, so that heading does not tell.
 _SAYS_GOOD = re.compile(r"(?i)(?<!data)(?<!data[ _])(?<!not[ _])(?<!not)(?:good|valid)$")
-_DATA_VALID = re.compile(r"(?i)data[ _]?(?:good|valid)$")
+_DATA_VALID = re.compile(r"(?i)data[ _.-]?(?:good|valid)$")
 _SAYS_BAD = re.compile(r"(?i)(?:invalid|questionable)$")
 
 log = logging.getLogger(__name__)

@@ -34,7 +34,7 @@ _WORDS = {
     "speed": "(?:rotor[ _]|s:x?)?speed(?:[ _]deviation)?|spd|omega",
     "status": "stat|status(?:[ _]?(?:flags?|word))?|flags?|(?<=:)s|sf",
     "quality": "(?:opc|data)?qual(?:ity)?(?:[ _]?(?:code|flags?))?|validity"
-    "|(?:is[ _]?|data[ _]?)?(?:good|(?:in)?valid)|questionable",
+    "|(?:is[ _]?|data[ _.-]?)?(?:good|(?:in)?valid)|questionable",
 }
 _SEPARATORS = " _.:/-"
 _CAMEL = "(?-i:(?<=[a-z])(?=[A-Z][a-z]))"

@@ -1,13 +1,15 @@
 """Open bugs of the alarms."""
 
 import shutil
+from types import SimpleNamespace
 
 import pytest
 from support.alarms import book
 from support.gateway import until
-from support.known import xfail_always, xfail_live
+from support.known import xfail_always, xfail_live, xfail_mostly
 from support.records import mode, record
 
+from bench.commands.alarms import _run_grid
 from swingwatch.events import find_events
 from swingwatch.gateway.alarms import silence
 from tests.gateway.test_alarm_restarts import receiver
@@ -70,3 +72,9 @@ def test_pc40_an_event_whose_only_window_is_withdrawn_is_kept():
     (listed,) = find_events([record(100, mode())])
     events = find_events([record(100, mode()), record(100, version=2)])
     assert [each.id for each in events] == [listed.id]
+
+
+@pytest.mark.slow
+@xfail_mostly(reason="AL44: one area takes two beating modes for a growing swing")
+def test_al44_a_ringdown_beside_a_forced_swing_raises_no_second_alert():
+    assert not _run_grid(SimpleNamespace(scenario="forced", areas=40, minutes=4), 302).nuisances

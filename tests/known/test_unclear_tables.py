@@ -1,9 +1,11 @@
 """Open bugs in tables that can be read in two ways."""
 
 import numpy as np
+import pytest
 from support.forms import SOURCE, T, metered, write_csv
 from support.known import xfail_always
 
+from swingwatch.errors import UserError
 from swingwatch.phasor.recording import open_recording
 
 ASH = metered(SOURCE)
@@ -32,3 +34,10 @@ def test_in99_data_valid_that_is_mostly_bad(tmp_path):
     columns = {"time": T, "Ash:F": ASH["f"], "DataValid": 1 * (T < 20)}
     recording = open_recording([write_csv(tmp_path / "a.csv", columns)])
     assert (np.isnan(recording.samples(0, 0, 60)[0]) == (T >= 20)).all()
+
+
+@pytest.mark.xfail(reason="IN143: an unused load such as 38,976 is refused", raises=UserError)
+def test_in143_a_systems_load_with_a_thousands_separator(tmp_path):
+    rows = (f'{t:.4f},{hz:.5f},"{39000 + t:,.0f}"' for t, hz in zip(T, ASH["f"], strict=True))
+    (path := tmp_path / "a.csv").write_text("\n".join(["time,Ash F,System Load MW", *rows]))
+    assert np.allclose(open_recording([path]).samples(0, 0, 60), ASH["f"], atol=1e-4)

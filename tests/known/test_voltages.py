@@ -9,6 +9,7 @@ from swingwatch.phasor.codec.components import voltage_choice
 from swingwatch.phasor.codec.configuration import Phasor
 from swingwatch.phasor.codec.voltages import first_live
 from swingwatch.phasor.recording import open_recording
+from tests.phasor.test_open_lines import NO_CURRENT, as_frames, last_mw_and_hz, live
 
 ASH = metered(SOURCE)
 
@@ -42,3 +43,20 @@ def test_in97_two_levels_that_no_name_tells_apart(tmp_path):
 def test_cl54_a_lines_own_voltage_of_a_few_kv(names, volts):
     choice = voltage_choice((*map(Phasor, names), Phasor("EAST I1", is_current=True)), 2)
     assert first_live(np.array(volts, float)[:, None], [choice]).item() == 1
+
+
+@xfail_always(reason="CL80: a sound stand-in is not used while a line's own voltage comes and goes")
+def test_cl80_a_lines_own_voltage_that_is_lost_for_a_quarter_of_the_time(tmp_path):
+    volts, amperes = live(ASH)
+    phasors = volts, np.where(T % 2 < 0.5, np.nan, volts), NO_CURRENT, amperes
+    mw, _ = last_mw_and_hz(
+        as_frames(tmp_path, ["BUS V1", "EAST V1", "WEST I1", "EAST I1"], phasors)
+    )
+    np.testing.assert_allclose(mw, ASH["mw"], atol=0.5)
+
+
+@xfail_always(reason="CL81: two live voltages of a few kV are both taken for dead")
+def test_cl81_a_low_bus_and_its_line_beside_a_high_voltage():
+    voltages = map(Phasor, ("BUS V1", "MOTOR V1", "HV V1"))
+    choice = voltage_choice((*voltages, Phasor("MOTOR I1", is_current=True)), 3)
+    assert first_live(np.array([[2400.0], [2400.0], [132_790.0]]), [choice]).item() != 2

@@ -93,6 +93,22 @@ def test_in123_a_breakers_status_marks_no_sample(tmp_path, statuses):
     assert np.isfinite(read(tmp_path, PLAIN | statuses).samples(0, 0, 60)).all()
 
 
+def test_in140_a_bus_in_kv_beside_a_generator_in_volts(tmp_path):
+    mw = beside_a_bus(tmp_path, 7967, 132.79, 132.79).terminals(0, 0, 60).mw
+    np.testing.assert_allclose(mw, [ASH["mw"]], atol=0.5)
+
+
+def test_in141_t_and_f_are_true_and_false(tmp_path):
+    recording = read(tmp_path, PLAIN | {"data_valid": np.where(T < 50, "t", "f")})
+    assert (np.isnan(recording.samples(0, 0, 60)[0]) == (T >= 50)).all()
+
+
+def test_in142_the_status_of_a_line_that_trips_is_no_flag(tmp_path):
+    line = {"Ash Line1 MW": ASH["mw"], "Ash Line1 Status": 1 * (T < 25)}
+    recording = read(tmp_path, PLAIN | line)
+    np.testing.assert_allclose(recording.terminals(0, 0, 60).mw, [ASH["mw"]], atol=0.5)
+
+
 def test_in123_a_flag_of_0_and_1_beside_stat_is_refused(tmp_path):
     with pytest.raises(UserError, match="'Flag' has only 0 and 1"):
         read(tmp_path, PLAIN | {"STAT": 0 * T, "Flag": 1 * (T > 50)})

@@ -171,11 +171,11 @@ def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], 
 
 
 def _check_statuses(wirings: list[Wiring]) -> None:
-    """As STAT words, 0 and 1 are both good. A status that marks no column in use does not count."""
+    """As STAT words, 0 and 1 are both good. That of a line or a breaker does not count."""
     kinds: dict[str, set[float]] = defaultdict(set)
     names: dict[str, str] = {}
     for wiring in wirings:
-        used = wiring.main, wiring.angle, *(c for parts in wiring.terminals for c in parts.values())
+        used = wiring.main, wiring.angle
         for flag in (flag for column in used if column for flag in column.flags):
             heading = flag.label.name.replace(flag.label.station, "", 1).strip(" _.:/-").lower()
             kinds[heading] |= flag.statuses

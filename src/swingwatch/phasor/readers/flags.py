@@ -20,6 +20,7 @@ _GOOD = re.compile(
     r"good.*|ok|normal|valid|nan|locked|online|healthy|in[ _]service|no[ _]error|trigger(?:ed)?"
     r"|(?:in[ _])?sync(?:ed|hroni[sz]ed)?|"
 )
+_TRUTHS = {"true": 1, "t": 1, "false": 0, "f": 0}
 STAT_NAME = re.compile(r"(?i)stat(?![a-z])")
 _ASKS_IF_GOOD = re.compile(r"(?i)(?<!not[ _])(?<!not)(?:good|(?<!in)valid)$")
 _PREFIXED = re.compile(r"0x([0-9a-f]{0,8})[0-9a-f]*")
@@ -34,7 +35,7 @@ def word_code(cell: str, heading: str = "") -> float:
         return np.nan
     if match := _PREFIXED.fullmatch(word):
         return int(match[1] or "0", 16)
-    return np.nan if _GOOD.fullmatch(word) else {"true": 1, "false": 0}.get(word, BAD_FLAG)
+    return np.nan if _GOOD.fullmatch(word) else _TRUTHS.get(word, BAD_FLAG)
 
 
 class StatusCells:

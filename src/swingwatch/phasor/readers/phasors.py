@@ -130,7 +130,7 @@ def _voltage_unit(column: Column, highest: Column) -> tuple[str, bool]:
     if column.typical < 0.5 or column.move > STEADY_SHARE * column.typical:
         return _unit_by_size(highest)
     # A steady 300 beside volts may be another level's kV, or what is induced on an open line.
-    return unit, is_sure and column.typical < GENERATOR_KV
+    return unit, is_sure and min(column.typical, highest.largest / 1000) < GENERATOR_KV
 
 
 def _unit_by_size(voltage: Column) -> tuple[str, bool]:

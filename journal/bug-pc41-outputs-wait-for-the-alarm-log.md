@@ -6,15 +6,11 @@
 
 **Cause.** The output read the newest record that the alarm judge had taken. The judge waits for each of its writes to the ledger.
 
-**Fix.** The stations for modes and the swing read the newest record that the gateway has, judged or not.
+**Tried, and undone.** The stations for modes and the swing were made to read the newest record that the gateway has, judged or not. With the same plan and seed, no frame was then on an older window, and `ALARMS` was invalid in 22 of 477 seconds.
+But it caused [PC57](bug-pc57-old-level-with-a-fresh-age.md), an old alarm level under a fresh age. It also left modes without an age while `ALARMS` was invalid, which failed the promise rig's `c37-differs`.
+Its tester advised keeping it. It was undone all the same, since a blank that says so misleads nobody.
 
-**The run again.** With the same plan and seed, no frame was on an older window, and `ALARMS` was invalid in 22 of 477 seconds. In 37 sampled frames a mode was valid while `ALARMS` was not, and each had the figure of the stream's newest record.
-The tester's checker counts those 37 as `c37-differs`, because it takes a frame's window from `AGE_S`, which is in `ALARMS`.
-
-**Still open.** `ALARMS` is invalid while the judge's newest window is not current. `/v1/swings`, the console's overview and `/metrics` wait for the judge too.
-They give alarm levels and mode identities, which the gateways agree on through those writes. Giving them the newest record was considered and not built, as they could then call the grid well before a swing was judged.
+`/v1/swings`, the console's overview and `/metrics` wait for the judge too. They give alarm levels and mode identities, which the gateways agree on through those writes.
 A fix needs a judge that runs ahead of its writes, which was not tried.
 
-**Tests.** `test_pc41_*` in `tests/gateway/test_c37_output.py`, and in `tests/known/test_alarms.py` for the open part.
-
-**Cost.** `ALARM_LEVEL` can be up to two windows behind the other stations and `AGE_S`.
+**Test.** `test_pc41_*` in `tests/known/test_alarms.py`, which is expected to fail.

@@ -30,3 +30,8 @@ Those that the table does not name keep their assertions, or have stricter ones.
 | A CFG-3 that was lost | It fails. | Its one change raised the count by two, which is CL37. That input has tests of its own. |
 | No liars push the estimate out of the range | It checks 172 ranges, where it asks for over 200. | It now has 100 further trials after the same 250. |
 | ST45, AL31, IN48, and ES43's rounded line | They pass. | Their replacements cover more. |
+
+## A live test that failed on a busy machine
+
+`test_the_true_modes_reach_the_terminal` scores the last two records up to the cluster's third estimate, and the score ignores revisions. In one CI run two areas were late, so the third estimate was a revision of the second, and only one window was scored.
+All that the cluster had published was right. The test now counts first versions alone, so it always scores two windows. Its limits are the same.

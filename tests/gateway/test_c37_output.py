@@ -200,28 +200,16 @@ async def test_pc26_frames_say_when_their_time_is_not_reliable(tmp_path):
             assert frame[10] == quality
 
 
-async def test_pc41_estimates_and_swings_do_not_wait_for_the_alarm_log(tmp_path):
+async def test_pc57_an_alarm_level_is_never_dated_by_a_window_that_is_not_judged(tmp_path):
     async with serving(tmp_path) as (rig, connect):
         await (historian := await connect()).start()
         rig.publish()
         await rig.settled()
         gateway = rig.gateways[0]
-
-        async def once_read(entry):
-            await until(lambda: gateway.feed.sequence == entry.sequence)
-            rig.now_s += 0.05
-            return await historian.reading(rig)
-
         async with gateway.alarms.log._writing:  # as during a slow write
-            for damping in 9, 8, 7, 6:
-                said = await once_read(rig.publish(mode(0.7, damping)))
-                assert said["W North"] and said["W North"]["DAMPING_PCT"] == damping
-            assert said["ALARMS"] is None and said["bits"] == {"OVERDUE"}  # nothing is judged
-
-            rig.shared.append(record(rig.end, notice(amplitude=30.0), version=2))
-            rig.shared.append(record(rig.end - 2, mode(0.7, 1), version=2))
-            await until(lambda: gateway.feed.remembered("window", rig.end - 2, 2))
-            said = await historian.reading(rig)
-            assert said["SWING"]["AMPLITUDE_MHZ"] == 30 and said["W North"] is None
-        await rig.settled()
-        assert (await historian.reading(rig))["ALARMS"]
+            for _ in range(2):
+                rig.publish(notice(amplitude=50))
+                await until(lambda: gateway.feed.last_window_end == rig.end)
+            rig.now_s += 0.05
+            alarms = (await historian.reading(rig))["ALARMS"]
+        assert alarms is None or alarms["ALARM_LEVEL"] > 0 or alarms["AGE_S"] > 2

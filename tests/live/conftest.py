@@ -18,13 +18,13 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture(scope="package")
 def published(cluster):
-    """The ledger from its first record to its third estimate."""
+    """The ledger from its first record to its third estimate. Revisions do not count."""
 
     async def collect():
         items = []
         async for item in follow(cluster.urls, after_sequence=0):
             items += [item] * isinstance(item, Published)
-            if sum(bool(each.record.modes) for each in items) == 3:
+            if sum(bool(each.record.modes) for each in items if each.record.version == 1) == 3:
                 break
         return items
 

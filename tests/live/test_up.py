@@ -14,7 +14,7 @@ from swingwatch.simulator.setup import load_simulation
 
 
 def test_the_true_modes_reach_the_terminal(cluster, published):
-    records = [item.record for item in published]
+    records = [item.record for item in published if item.record.version == 1]
     score = judge_records(load_simulation(cluster.root), records[-2:])
     assert score.counts["right"] >= 2, score.failures
     assert score.counts["misleading"] == 0, score.failures

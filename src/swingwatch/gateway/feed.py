@@ -64,7 +64,6 @@ class Feed:
         self.sequence = 0
         self.last_window_end: int | None = None
         self.last_delay_s: float | None = None
-        self.latest: dict[Series, Record] = {}  # of those that came since this gateway's start
         self.overdue_count = 0
         self.late_arrivals = LateArrivals(clock, database)
         self.found = Head()  # at this gateway's start
@@ -323,8 +322,6 @@ class Feed:
         self._deadlines.see(record)
         self.sequence = entry.sequence
         self._recent.append((slot, entry))
-        if slot.end >= self.latest.get(slot.series, record).window.end:
-            self.latest[slot.series] = record
         if has_deadline(record):
             self.last_window_end = slot.end
             self.last_delay_s = self.clock.now_s() - slot.end

@@ -92,9 +92,8 @@ class Gateway:
 
     async def _run_c37(self, output: C37Output) -> None:
         def snapshot() -> Snapshot:
-            records = self._current_as_read("window"), self._current_as_read("ambient")
-            is_in_doubt, is_judged = bool(self.feed.doubt()), bool(self.current("window"))
-            return Snapshot(*records, self.alarms.listed(), is_in_doubt, is_judged)
+            records = self.current("window"), self.current("ambient")
+            return Snapshot(*records, self.alarms.listed(), self.feed.doubt() is not None)
 
         server = ResultServer(output, self.settings.modes, self.clock.now_s, snapshot)
         await server.run(self.context.node.host)
@@ -125,12 +124,6 @@ class Gateway:
     def current(self, series: Series) -> Record | None:
         """The newest record that has been judged, if it is current."""
         record = self.recent.newest.get(series)
-        return record if record and self.feed.is_current(record) else None
-
-    def _current_as_read(self, series: Series) -> Record | None:
-        """Judged or not, since the judge waits for its writes to the ledger."""
-        known = filter(None, (self.feed.latest.get(series), self.recent.newest.get(series)))
-        record = max(known, key=lambda each: (each.window.end, each.version), default=None)
         return record if record and self.feed.is_current(record) else None
 
     def is_serving(self) -> bool:

@@ -36,7 +36,6 @@ class Snapshot:
     ambient: Record | None
     alarms: Sequence[Alarm]
     is_time_in_doubt: bool = False
-    are_alarms_current: bool = True  # a window that is still current has been judged
 
 
 class ResultFrames:
@@ -73,7 +72,7 @@ def _block(station: Station, values: Values) -> bytes:
 
 
 def _alarms(now: Snapshot, time_s: float) -> Values:
-    if now.window is None or not now.are_alarms_current:
+    if now.window is None:
         return None
     level = max((alarm.rank for alarm in now.alarms if alarm.ended_at is None), default=0)
     return level, time_s - now.window.window.end
@@ -83,7 +82,7 @@ def _alarm_bits(now: Snapshot) -> int:
     raised = {alarm.level.upper() for alarm in now.alarms if alarm.ended_at is None}
     if any(alarm.acknowledged_at is None for alarm in now.alarms):
         raised.add("UNACKNOWLEDGED")
-    if now.window is None or not now.are_alarms_current:
+    if now.window is None:
         raised.add("OVERDUE")
     elif now.window.modes:
         raised.add("ESTIMATE")

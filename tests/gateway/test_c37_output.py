@@ -207,7 +207,7 @@ async def test_pc57_an_alarm_level_is_never_dated_by_a_window_that_is_not_judged
         await rig.settled()
         gateway = rig.gateways[0]
         async with gateway.alarms.log._writing:  # as during a slow write
-            for _ in range(2):
+            for _ in range(3):  # the judge stops at the second, which raises the alarm
                 rig.publish(notice(amplitude=50))
                 await until(lambda: gateway.feed.last_window_end == rig.end)
             rig.now_s += 0.05

@@ -13,8 +13,13 @@ Release 0.5.0 is dee86e9, and 0.6.0 was measured at 7f05309a. Each ran `./run be
 | Breaches of P4, in 3,140 attacked windows | 0 | 0 |
 | Ranges that hold the truth | 97.6% | 98.8% |
 | Windows that doubt a well damped mode | 6.2% | 14.1% |
+| Cores at 400 areas, live | 4.01, 3.83, 3.90 | 6.82, 7.17, 6.80 |
+| p99 delay there, s | 0.241, 0.229, 0.244 | 0.292, 0.349, 0.290 |
+| Answered there; misleading | 158 of 158; 0 of 269 | 142 of 154; 0 of 247 |
 
-That seed is kinder to the fixes than [the manual's seeds](../docs/accuracy.md#figures), where 0.5.0's figures are those of its own manual. There the loss under attack is 4.5 points at 40 areas, 10.0 at 400,
+The last three rows are from `./run bench delay --duration 90 --seed 7414`, which ran dee86e9 and feed262e three times each, in turn, on an otherwise idle 32-core machine.
+
+Seed 9731000 is kinder to the fixes than [the manual's seeds](../docs/accuracy.md#figures), where 0.5.0's figures are those of its own manual. There the loss under attack is 4.5 points at 40 areas, 10.0 at 400,
 4.9 with every family and event, and 7.8 on `damped` and `faint` grids. Misleading modes go from 1 to 6, 0 to 0, 15 to 4 and 1 to 4. One grid's windows fail together, so such counts show no clear change either way.
 
 ## After the worst bugs

@@ -40,3 +40,5 @@ against 2.2 s before. A device that takes 6 s to answer waits for up to two answ
 A restart under a raised bit quarantines sound frames too: 1.8 s of a TCP device in the live trial, and up to a minute before and after it for `udp-listen`. The new process cannot reload the earlier ones for its window.
 A device that answers only while it is stopped has its frames acknowledged only when its bit falls, and has that minute quarantined if the change comes with the fall.
 This wait caused [ST46](bug-st46-large-release-is-dropped.md), [ST47](bug-st47-acknowledged-frames-in-memory.md) and [ST60](bug-st60-spool-acknowledged-over-held-frames.md), which are fixed.
+
+**The original case** gives no verdict, as its mock stations now count as frozen. A copy that waits for acknowledged samples passed in the [final check](final-check.md).

@@ -20,3 +20,5 @@
 **Test.** `tests/ledger/test_lost_segments.py` and `tests/gateway/test_lost_records.py`.
 
 **Cost.** The backup and the index of events each have one more field. A gateway that worked out its events during the loss lacks them until its `data` folder is removed. The case that found it still counts the first backup's exit status and the refusal of the old folder as failures. `status` reads the catalogue and each store's list, for up to 2 s.
+
+**The original case** gives no verdict, as it waits four minutes for sealing, which now comes later. It was not adapted in the [final check](final-check.md).

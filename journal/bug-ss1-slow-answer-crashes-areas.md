@@ -11,3 +11,5 @@
 **Test.** The first test of `tests/phasor/test_layout_changes.py`.
 
 **Cost.** None.
+
+**The original case** gives no verdict, as one of its two tests calls a method that is gone. The other passed, and so did a copy that calls `keyed_samples` in the [final check](final-check.md).

@@ -11,3 +11,5 @@
 **Test.** `test_a_crowd_of_lookups_makes_few_reads_of_the_ledger_at_once` in `tests/gateway/test_bounds.py`.
 
 **Cost.** A request that has waited 10 s for its turn gets 503.
+
+**The original case** shows, and so does its control, as it takes revisions of earlier windows for their first word. A copy that counts only first versions passed in the [final check](final-check.md).

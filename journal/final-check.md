@@ -29,7 +29,7 @@ At 1,000 areas the reference fit was too slow, so it was stopped, which made the
 Each was seen once, and there was no time to repeat its run.
 
 - **The drill can report a false breach of P3 (UP4).** A client resumed on a gateway that had just started, and got an estimate as `late` when it was 3.82 s old. By the code, the gateway had called that window overdue at 3.5 s, before the client came, so the label is as documented. `_nothing_stale` in `drill/judge.py` accepts `late` only after 4 s, or after an `overdue` that its own client saw.
-- **An election at the ledger's start can keep it down for 11 s more.** In `two-clocks`, all three members restarted after a power cut. They elected a leader, and 9 ms later a keeper called another election. That dropped the entries by which the members announce themselves, and each etcd waited 11 s before it tried again and served clients. Eleven windows were refused in all, and nothing was lost.
+- **An election at the ledger's start can keep it down for 11 s more (LG55).** In `two-clocks`, all three members restarted after a power cut. They elected a leader, and 9 ms later a keeper called another election. That dropped the entries by which the members announce themselves, and each etcd waited 11 s before it tried again and served clients. Eleven windows were refused in all, and nothing was lost.
 
 ## The rules that failed
 
@@ -76,7 +76,7 @@ The six that use the rig had 3 or 4 cores each, and the others shared 9. CO2 and
 | OP12 | It shows. | It follows the manual's old steps, as its journal file says. Its control follows the new ones, and passed. |
 | OP16 | It shows. | It names one lost member at a time. A copy that names both, as its journal file describes, got the quorum back. |
 
-Four more outcomes have no reason in their journal files, and are not what a known issue describes.
+Four more cases no longer fit the code.
 
 | Case | Outcome | Why |
 |---|---|---|

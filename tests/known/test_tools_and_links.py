@@ -50,3 +50,13 @@ def test_up4_a_late_estimate_for_a_client_that_connected_after_the_overdue():
     """Window 108 was called overdue at 111.5 s, before the client came."""
     by_s = 111.8 - CLEAN[9].at_s
     assert not check_records(delayed(CLEAN, 9, by_s=by_s, connected_s=111.75), ROSTER)
+
+
+@xfail_always(reason="LG55: a keeper may call an election just as its etcd has started")
+def test_lg55_a_keeper_lets_an_etcd_that_has_just_started_announce_itself(monkeypatch):
+    monkeypatch.setattr("swingwatch.ledger.leadership.KeeperLinks", Mock())
+    context = Mock()
+    context.config.ledger.election_ms = 200
+    keeper = Leadership(context, Mock(etcd=Mock(members=[])), Mock(), Mock(damage=None))
+    keeper._status, keeper._is_running = Mock(is_learner=False, is_leader=False), True
+    assert not keeper._is_own_turn()

@@ -17,7 +17,7 @@ still pass for phases under CFG-2. A negative sequence taken for a line costs li
 
 Choosing by the values was not tried. A layout must follow from the configuration alone, or `audit` and a restarted area
 could read other phasors than the area did. The one exception is a dead voltage, where each frame decides alone
-([CL54](bug-cl54-open-line-hides-its-station.md)).
+([CL54](bugs/cl54-open-line-hides-its-station.md)).
 
 ## Asking for CFG-3
 

@@ -82,8 +82,8 @@ and 7 for other reasons. Another 21 miss the tolerance, and 15 are not listed. I
 | Change | Answered, of 1,509 under attack | What comes back |
 |---|---|---|
 | None | 1,411 (93.5%) | |
-| No weak signs of a fall | 1,447 (95.9%) | [ES44](bug-es44-old-damping-behind-a-wide-interval.md) |
-| No rule for sidebands | 1,439 (95.4%) | [CO14](bug-co14-second-disturbance-gives-wrong-modes.md) and [ES83](bug-es83-neighbour-keeps-its-old-damping.md) |
+| No weak signs of a fall | 1,447 (95.9%) | [ES44](bugs/es44-old-damping-behind-a-wide-interval.md) |
+| No rule for sidebands | 1,439 (95.4%) | [CO14](bugs/co14-second-disturbance-gives-wrong-modes.md) and [ES83](bugs/es83-neighbour-keeps-its-old-damping.md) |
 | Neither of those | 1,475 (97.7%) | All three. |
 | No clear signs of a fall | 1,413 | Not measured, as it gains so little. |
 | No rule for a blur, a stir or a quickening decay | 1,411 | The same. |

@@ -24,7 +24,7 @@ Each cell is the estimator now, then after the first fixes (73a162e), then 0.5.0
 ## What it shows
 
 **Some answers are back, but not all.** Beside 0.5.0, the core grids lose 2.2 points under attack and 3.2 without, and the controls 5.1. About 3 points of the last are the price of telling a fall, which no method has for nothing:
-see [ES1](bug-es1-old-damping-after-a-fall.md). Fewer modes are published on the core grids, as rough ones beside a louder swing are now withheld. That removed none of this seed's wrong modes.
+see [ES1](bugs/es1-old-damping-after-a-fall.md). Fewer modes are published on the core grids, as rough ones beside a louder swing are now withheld. That removed none of this seed's wrong modes.
 
 **More windows doubt a healthy mode,** since a mode that is withheld for a fall is now marked (ES4). That made it 8.8%. The rest came with the changes that were merged later, and so did the eight further warnings.
 Those are all splits, on one grid with bad links and drifting clocks, and were not traced.

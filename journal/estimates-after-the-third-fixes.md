@@ -8,8 +8,8 @@ The votes of 55 core grids (`--seed 7100000`) were replayed under attack, with o
 
 | Without | Points gained | What the rule is for |
 |---|---|---|
-| Weak signs of a fall | 2.1 | They halve the stale figures from 4 s after a fall on. [No cheaper rule was found](bug-es1-old-damping-after-a-fall.md), so this cost stays. |
-| The rule for sidebands | 1.5 | False modes after a second disturbance. A narrower one gave back 1.3 points, but [published stale figures](bug-es83-neighbour-keeps-its-old-damping.md), and was undone. |
+| Weak signs of a fall | 2.1 | They halve the stale figures from 4 s after a fall on. [No cheaper rule was found](bugs/es1-old-damping-after-a-fall.md), so this cost stays. |
+| The rule for sidebands | 1.5 | False modes after a second disturbance. A narrower one gave back 1.3 points, but [published stale figures](bugs/es83-neighbour-keeps-its-old-damping.md), and was undone. |
 | Clear signs of a fall, a failed check, a quickening decay, a blur, or a swing that few areas read | 0 each | Wrong modes in other events. |
 
 ## On new seeds
@@ -34,7 +34,7 @@ Of 5,797 modes 1 is wrong, 99.1% of the ranges hold the truth, 11.9% of the wind
 That is 4.6 points less than 0.5.0. In the first run, 2.3 points were withheld for a possible fall.
 
 **The traps' controls lose far more, and did so before these fixes.** Their ringdowns sink into the load noise sooner. In a replay of two such recordings, 76 of 155 answerable modes were right to a point.
-Without the weak signs of a fall it was 103, and without the clear ones too, 109. That is the price of [ES44](bug-es44-old-damping-behind-a-wide-interval.md), which had been measured only on the simulator's grids.
+Without the weak signs of a fall it was 103, and without the clear ones too, 109. That is the price of [ES44](bugs/es44-old-damping-behind-a-wide-interval.md), which had been measured only on the simulator's grids.
 It stays, as a stale figure is worse than none.
 
 **Not measured:** 400 areas, the hard families, the other traps, the real recordings and a live cluster.

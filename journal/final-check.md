@@ -37,14 +37,14 @@ Each was seen once, and there was no time to repeat its run.
 |---|---|---|
 | 11, `no-word` | 18 in `full` | Words came up to 0.8 s late from a gateway that was catching up hundreds of clients after a cut, on full cores. This is probably starvation (AD5). |
 | 12, `stale-record` | 1 in `full` | One client got a `record` of 8.45 s as its gateway woke from a pause of 6.5 s. That fits a pause between the gateway's look at the time and its write, which [the API's page](../docs/api.md) admits. |
-| 15, `wrong-time`; 20, `c37-time` | 10 and 814 in `full` | A gateway had started with a wrong clock, and had heard no coordinator yet. This is the documented limit [PC26](bug-pc26-unproven-time-is-sent-as-true.md). |
+| 15, `wrong-time`; 20, `c37-time` | 10 and 814 in `full` | A gateway had started with a wrong clock, and had heard no coordinator yet. This is the documented limit [PC26](bugs/pc26-unproven-time-is-sent-as-true.md). |
 | 21, `failover-missed` | 8 in `storm`, 2 in `full` | One ledger member had not yet rejoined when a second was struck, so there was no quorum, or it had only just returned. The rule counts a machine as healed 15 s after its fault. |
 | 21, `failover-missed` | 1 in `long` | The leader stayed. A machine and every gateway were starting, every area's samples were held back, and the cores were full. This is probably starvation. |
 | 27, `stale-damping` | 28 in `full`, 6 in `storm`, 2 in `long` | This is ES1. The old figure stood for up to 3 s after a fall. The rule also counts figures that stay too low after a rise, which lasted up to 13 s. |
 | 28, `answered` | 155 of 1,010, in every run | The README reports this goal as missed. |
 | 57, `alarm-lost` | 1 in `long` | This is PC9. |
 | 66, `slow-healing` | 5 at 1,000 areas | Windows missed their deadline with no service harmed, on cores that were 95% busy. This is probably starvation. |
-| 140, `beyond-ledger` | 48, in four runs | During faults that kept a gateway from the ledger, a stream that resumed beyond it stayed open. This is the documented limit [PC27](bug-pc27-stream-beyond-an-unreachable-ledger.md). |
+| 140, `beyond-ledger` | 48, in four runs | During faults that kept a gateway from the ledger, a stream that resumed beyond it stayed open. This is the documented limit [PC27](bugs/pc27-stream-beyond-an-unreachable-ledger.md). |
 
 ## The promises
 

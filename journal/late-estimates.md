@@ -26,7 +26,7 @@ hour ahead, or during an outage, found an old record at the head and listed it, 
 Waiting for a coordinator's clock before judging would have mended only the first case. Now nothing is stored. The newest
 estimate is current unless its window has been called overdue, and `Deadlines` takes that back when the clock is corrected.
 The ages that history shows are arrivals on the monotonic clock. They are stored again, but only for history
-([AD4](bug-ad4-late-estimate-current-again.md)).
+([AD4](bugs/ad4-late-estimate-current-again.md)).
 
 ## Four ways round the label
 

@@ -23,7 +23,7 @@ With `election_ms = 400`, as that deployment had it (8 faults: median 1.38 s, wo
 So there were two timeouts in a row, each between one and two times `election_ms`. A leader cut both ways costs
 only the second (median 0.76 s). The append that sat out its 1 s timeout was not a separate fault: there was no
 leader for that long. The 2.39 s was another thing. The cut before it had healed 4.6 s earlier, but TCP's
-back-off still held up a stream between the two survivors. [The cure](bug-pc11-ledger-down-after-a-cut.md) came later, and the benchmark
+back-off still held up a stream between the two survivors. [The cure](bugs/pc11-ledger-down-after-a-cut.md) came later, and the benchmark
 leaves at least 6 s between cuts.
 
 ## What was tried

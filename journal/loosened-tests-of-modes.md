@@ -12,15 +12,15 @@ A model that read the history found tests which had been loosened or deleted so 
 
 **LT4** asked each area to mark a tone that swells, fades or builds up as failing its model. That check took 306 right readings to stop 27 wrong ones ([the gates](swing-history.md)), and the coordinator's history took over its job.
 What a user needs is that no such tone is published. `test_unsteady_tones.py` asks that of the record, and allows none, where the old test allowed 3 areas of 12. It had three of the old test's nine phases, and now has all nine.
-Eight pass, and so does the tone that builds up. The ninth is a recording that opens as the tone fades. That is [ES25](bug-es25-swelling-tone-as-a-mode.md), and is marked as expected to fail.
+Eight pass, and so does the tone that builds up. The ninth is a recording that opens as the tone fades. That is [ES25](bugs/es25-swelling-tone-as-a-mode.md), and is marked as expected to fail.
 
-**LT2** asked that a ringdown over a tone that was too faint to fit be withheld. It is, unless it reads under 3% ([ES65](bug-es65-ringdown-over-an-unread-tone.md)). That case is in `test_tone_history.py`, and is expected to fail.
-A first rule remembered as a tone any swing that a quorum called sustained. A replay showed no cost, but it lost emergencies, and was undone ([ES81](bug-es81-planted-tone-takes-an-emergency.md)).
+**LT2** asked that a ringdown over a tone that was too faint to fit be withheld. It is, unless it reads under 3% ([ES65](bugs/es65-ringdown-over-an-unread-tone.md)). That case is in `test_tone_history.py`, and is expected to fail.
+A first rule remembered as a tone any swing that a quorum called sustained. A replay showed no cost, but it lost emergencies, and was undone ([ES81](bugs/es81-planted-tone-takes-an-emergency.md)).
 
 ## Restored, and expected to fail
 
 **LT1**, `test_or_by_its_harmonics` in `test_kind.py`, asks that a steady swing at a multiple of a larger, steady one be forced. A rule for that passed it, and showed no cost in a replay.
-But it took poorly damped modes for harmonics and lost their emergencies, so it was undone ([ES80](bug-es80-mode-taken-for-a-harmonic.md)). The test is marked as part of ES3.
+But it took poorly damped modes for harmonics and lost their emergencies, so it was undone ([ES80](bugs/es80-mode-taken-for-a-harmonic.md)). The test is marked as part of ES3.
 
 ## The old test was wrong
 
@@ -40,7 +40,7 @@ A second model checked these. The arguments for LT11 and LT19 hold. That for LT2
 | LT8, second test | An entry for ten rough votes of 3 to 30%, in a window where no area sees anything swing | Load noise gives such votes. Listing all that are over 8 mHz added 285 entries in the replay. They named a poorly damped mode in 10 more windows, and doubted a healthy grid in 104. With a swing, the entry is there. The second model found this to be a trade-off, and no proof. |
 | LT21 | An alarm for a range of 1 to 9%, at a third of the loudest mode's size | Those mains still raised 17 alarms with the earlier rule (ba16d0e). A mode that was healthy now alarms at any size, once its damping is certified or its range is all under 5%. That commit changed two things at once, so the second model found that it proves nothing of this one. |
 
-The test of a mode that barely enough areas see, in `test_ranges.py`, became narrower with the second fix of [ES7](bug-es7-withheld-ranges-miss-the-truth.md). Its areas now see the mode swing, and its old input lists nothing.
-All three are back with their old inputs, as the open bugs [LT8](bug-lt8-rough-reading-is-not-listed.md) and [LT21](bug-lt21-warning-of-a-faint-fall.md).
+The test of a mode that barely enough areas see, in `test_ranges.py`, became narrower with the second fix of [ES7](bugs/es7-withheld-ranges-miss-the-truth.md). Its areas now see the mode swing, and its old input lists nothing.
+All three are back with their old inputs, as the open bugs [LT8](bugs/lt8-rough-reading-is-not-listed.md) and [LT21](bugs/lt21-warning-of-a-faint-fall.md).
 
-The counts of alarms are those of the two commits, and were not measured again. LT23 was restored with [AD4](bug-ad4-late-estimate-current-again.md).
+The counts of alarms are those of the two commits, and were not measured again. LT23 was restored with [AD4](bugs/ad4-late-estimate-current-again.md).

@@ -4,8 +4,8 @@ A review of 0.5.0 listed tests that had been deleted or weakened. This is what b
 
 | Id | The old test | Now |
 |---|---|---|
-| LT1 | A swing with a subharmonic is forced. | It still fails, as the rule that passed it caused [ES80](bug-es80-mode-taken-for-a-harmonic.md). A tone that is published as a mode is ES3. |
-| LT2 | A ringdown over a tone that was too faint to fit is withheld. | It was first taken to be out of date, which a second model disproved. It showed a real fault, [ES65](bug-es65-ringdown-over-an-unread-tone.md). It is restored in `tests/estimator/test_tone_history.py`, with the tone in each area's `tones_hz`. A reading under 3% still fails it. |
+| LT1 | A swing with a subharmonic is forced. | It still fails, as the rule that passed it caused [ES80](bugs/es80-mode-taken-for-a-harmonic.md). A tone that is published as a mode is ES3. |
+| LT2 | A ringdown over a tone that was too faint to fit is withheld. | It was first taken to be out of date, which a second model disproved. It showed a real fault, [ES65](bugs/es65-ringdown-over-an-unread-tone.md). It is restored in `tests/estimator/test_tone_history.py`, with the tone in each area's `tones_hz`. A reading under 3% still fails it. |
 | LT4 | One area's check refuses a tone that swells, or builds up. | It still fails, in 2 of 10 cases. That judgement moved to the coordinator's history of the swing. What it misses is ES25. |
 | LT8 | Rough low votes are listed although nothing swings. | It still fails, in 2 cases. Listing those gives ranges where no mode is, which is ES7. |
 | LT11 | A camp of f + 1 areas is refused. | The old test was wrong. That camp is also f liars and one odd honest area, so it let liars refuse any window. A second model checked that, and found that it holds as a trade-off: a true camp of f + 1 is not refused. |
@@ -20,7 +20,7 @@ Those that the table does not name keep their assertions, or have stricter ones.
 
 | Test | In its old form | Judgement |
 |---|---|---|
-| ES24, two values a second in ten rows | It fails. | Its replacement covers files alone, and [streams still had the bug](bug-es24-interpolated-source-gives-false-modes.md). It is restored. |
+| ES24, two values a second in ten rows | It fails. | Its replacement covers files alone, and [streams still had the bug](bugs/es24-interpolated-source-gives-false-modes.md). It is restored. |
 | LT8's second test, LT21, and a mode that barely enough areas see | They fail. | [None was shown to be wrong](loosened-tests-of-modes.md#the-old-test-was-not-shown-to-be-wrong). They are restored, and expected to fail. |
 | LG49 and LG33 | They fail, as the read is refused. | They let no member rejoin, and then read from a lone voter, which was LG33's own fault. The new tests no longer accept a mark of a loss in place of the record. |
 | CO17 | It fails. | It asked for a start without an entry that may have been acknowledged, which is LG45. The new test asks for the start and for every record. |

@@ -181,7 +181,7 @@ Suppose that too few logs are left for the first rule, that every member but one
 2. Otherwise `e` was stored on a quorum of the other members. That is at least two disks, of which at most one is bad. The intact one has a log, and M ranks at or above it.
 
 Nothing is lost, so the head gets no mark of a loss. M refuses writes until a second member votes, so that no acknowledged entry is on one disk alone.
-Starting alone does commit the rest of M's log, which nobody was told had failed. That would be lost with M's disk, so only keepers read the head or a record until then ([LG33](bug-lg33-lone-voter-is-the-only-copy.md)).
+Starting alone does commit the rest of M's log, which nobody was told had failed. That would be lost with M's disk, so only keepers read the head or a record until then ([LG33](bugs/lg33-lone-voter-is-the-only-copy.md)).
 
 ### Disks that etcd cannot start on
 

@@ -9,7 +9,7 @@ from markdown_it import MarkdownIt
 
 ROOT = Path(__file__).parents[1]
 MANUAL = sorted([ROOT / "README.md", *ROOT.glob("docs/*.md")])
-PAGES = sorted([ROOT / "CHANGELOG.md", *MANUAL, *ROOT.glob("journal/*.md")])
+PAGES = sorted([ROOT / "CHANGELOG.md", *MANUAL, *ROOT.glob("journal/**/*.md")])
 CODE = [path.as_posix() for top in ("src", "bench", "tests") for path in (ROOT / top).rglob("*.py")]
 
 

@@ -1,7 +1,7 @@
 """Compares how soon a fall in damping is told with how soon a fit that knows the truth tells it.
 
 That fit is told the mode's state without noise, its old and new damping, the load noise's density
-and the moment of the fall. It is no bound: journal/bug-es1-old-damping-after-a-fall.md says why.
+and the moment of the fall. It is no bound: journal/bugs/es1-old-damping-after-a-fall.md says why.
 """
 
 import argparse

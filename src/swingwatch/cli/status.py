@@ -44,7 +44,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     # Without it, no wait can pass in the middle of a move. It has no gain to measure, and is off as
     # it excuses a store that is behind. Use it while a store or a coordinator moves:
-    # journal/bug-op21-loop-cannot-replace-a-dead-machine.md.
+    # journal/bugs/op21-loop-cannot-replace-a-dead-machine.md.
     parser.add_argument(
         "--not-yet",
         nargs="*",

@@ -1,7 +1,7 @@
 """Withholds a ringdown over a tone that the areas marked, whatever rang there before.
 
 The liars and one honest area can make such marks. So they change no track, and withhold nothing
-that could be published under 3%: journal/bug-es90-earlier-fault-undoes-es65.md.
+that could be published under 3%: journal/bugs/es90-earlier-fault-undoes-es65.md.
 """
 
 from collections.abc import Iterable

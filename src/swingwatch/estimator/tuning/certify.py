@@ -46,7 +46,7 @@ FADING_PCT = 2.0  # a tone that fades over 20 s or more first reads under this
 HASTENED = 1.3  # times its first rate: a slow decay that has quickened so much may be a fading tone
 UNREAD_S, MOST_UNREAD_S = 12, 30  # of a swing that no fit reads: to be a tone, and the most counted
 BRIEF_PCT = 20.0  # a swing that is damped more is over in a cycle or two, as a tone's onset is
-# A sideband: journal/bug-co14-second-disturbance-gives-wrong-modes.md.
+# A sideband: journal/bugs/co14-second-disturbance-gives-wrong-modes.md.
 SIDEBAND_ERROR_PCT, SIDEBAND_PCT = 0.8, 10.0  # its least error, and its most damping
 SIDEBAND_HZ, SIDEBAND_LOUDER = 0.125, 1.5  # how near its swing is, and how much louder
 

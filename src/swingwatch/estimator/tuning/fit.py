@@ -70,7 +70,7 @@ SOONEST_RESTART_S = 1.5  # sooner, it is the first disturbance that was timed ba
 LEAST_FLAW = 1e-5  # of a mode's energy: no smaller misfit is significant. Set on ANDES ringdowns
 QUIETER = 2.5  # the fit after it is taken if its noise is this much lower
 KICK_RIDGE = 1e-4  # the share of a kick that the fit is never taken to cover
-# A fall in damping: journal/bug-es1-old-damping-after-a-fall.md. When it is sought, before the
+# A fall in damping: journal/bugs/es1-old-damping-after-a-fall.md. When it is sought, before the
 # span's end, to what, and the least that matters.
 FALLS_AGO_S, FALLEN_PCT, FALL_PCT = (3.0, 4.0, 6.0, 8.0, 10.0), (-1, -0.1, 0.8, 1.7, 2.6, 3.5), 1.5
 FALL_ODDS, DOUBT_ODDS = 2.5, 1.2  # that mark a vote. They are low, as a fall inflates the noise

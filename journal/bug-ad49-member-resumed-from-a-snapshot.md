@@ -1,22 +1,0 @@
-# AD49: a member that is resumed from a snapshot votes with an old log
-
-**Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it.
-
-**How it shows.** One member lags, the leader's machine fails, and the third goes back to an earlier state. The ledger then answers with 50 records, although it had confirmed 150.
-
-**Cause.** The start gate is what notices an old disk, and a keeper that is resumed from a snapshot of its memory is already past it.
-
-**Fixed in part.** A coordinator that knows of a later window than the ledger's last now treats that as [a loss](bug-ad52-version-used-again-after-restore.md): it skips those windows, so no version is used twice (P2).
-That needs a coordinator which has kept running, and a loss of at least one first version. The keeper of the member that had the records keeps its disk when it restarts, and says that the running ledger lacks them.
-
-**Open: the members go on without the records, and no rule of theirs can prevent that.** Take these two runs, in which A leads.
-
-1. At one instant, the machines of B and C are frozen, and A dies. Later B and C are thawed.
-2. At that instant, C is frozen, and a snapshot of B's machine is taken. A and B commit a record, and A dies. Later C is thawed, and B is resumed from the snapshot.
-
-B and C have the same memory, disks and clocks in both. If they go on in run 1, they lose the record in run 2. To wait for A in run 1, they would have to notice the freeze. Nothing inside a frozen machine shows it, and a freeze
-need last only as long as one append. So they would have to wait after every loss of a member, which is no replication at all. A step of the wall clock is a hint, but it comes only once the clock is corrected, and an election takes 0.2 s.
-
-**Test.** The cases without a mark in `tests/protocol/test_after_a_loss.py`. `test_ad49_*` in `tests/known/test_admitted_storage.py` shows the loss, and is expected to fail. It takes no real snapshot: it starts the keeper past its gate on the old disk.
-
-**Cost.** None.

@@ -1,33 +1,0 @@
-# AD59: frames that come while an area restarts are never stored
-
-**Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it. The model that tested the second set of fixes to the samples showed that part of the gap could be saved.
-
-**How it shows.** An area that is killed leaves a gap of about 3.5 s in its samples. Up to 2.8 s of it had already been read.
-
-**Cause.** PMUs do not send a frame again, and nothing else receives the area's streams. What an area had read stayed in its memory until the window's rounds were over. If one of two streams was late, the other's frames stayed there for 2 s more.
-
-**Fix, in part.** Frames are no longer held back for a stream that is over 0.8 s behind. Those that are not shipped within 50 ms are written to the area's `unshipped` file, from a thread and without a sync (`nodes/area_unshipped.py`). The next process stores them. It does not acknowledge their time, as more may have been read. [ST37](bug-st37-unshipped-file-lacks-frames.md) added the frames that wait for a slower stream or for a link.
-
-**Open, and no whole fix is possible.** These are still lost, and their time is not acknowledged ([ST40](bug-st40-late-stream-acknowledges-lost-frames.md)):
-
-- What is sent while nothing listens. C37.118 has no command that asks for past frames. A process that listened on the area's behalf would cover a restart of the area, but not its own or the machine's. That is a choice: it would add a process and a hop to every stream. Only a second receiver on another machine would cover all of them, and the PMU would have to be set up to send to it. In six kills of a live area, this part was 2.2 to 2.5 s.
-- What waits in the sockets, or in memory after the look at the stamps that an area takes every 0.4 s. It takes those frames in about once a window. In the same kills, this part was 0.6 to 2.0 s. Reading every 0.1 s was tried, with 30 PMUs on a busy machine. It cut this part to 0.2 s, but took the area from 15.5 to 47 ms of CPU time in each window, and left the gap. So it was not kept.
-- What was read in the last 50 ms, or was handed to a link that never delivered it.
-
-**Tried, and not kept: sockets that outlast the area.** The supervisor held a pair of Unix sockets for each area. The area left a copy of each TCP connection's descriptor in it, and the next process took those up in place of dialling. Each version had 12 kills, at seeded times, in a cluster of four areas with one stream each.
-
-| Version | Frames lost in a kill | Gap in the acknowledged ranges |
-|---|---|---|
-| Without the change | 2.4 to 4.2 s, median 3.2 s | 2.5 to 4.4 s |
-| The sockets stay open | 0.1 to 1.6 s, median 0.4 s | 0.1 to 1.8 s |
-| The look at the stamps also takes the frames in, so that they reach `unshipped` | None in ten kills, and 0.4 s in two | 0.6 to 2.3 s |
-
-No lost frame's time was acknowledged in any of them. So most frames can be saved, but every kill still left a gap in the ranges, since the new process cannot know what the old one had read last.
-It was not kept, because it could not be shown to be safe for acknowledged samples. The rules for an area with several streams (ST40) were made for a new process that gets only new frames, and this gives it old ones, cut off at another point in each stream.
-That was not tested, nor was a request for a configuration that the old process had sent and whose answer the new one reads. The trial also left out UDP and streams that come through a splitter. A whole version would change how every stream is opened, to save frames that were never promised.
-
-**Test.** `tests/archive/test_unshipped.py`, and the last in `tests/archive/test_late_streams.py`. `test_ad59_*` in `tests/known/test_admitted_up.py` shows what is open.
-
-**Cost.** A write of 40 kB took 0.26 ms of CPU time. An area makes one in each window that has rounds. That was not measured on a large cluster. One file, which release 0.5.0 ignores. After a start, up to 2 s of frames may be stored twice, and a replay gives them once.
-
-**Checked** by a model that did not write this. The argument holds for the loss of a machine. The trial of sockets that outlast the area came from that check.

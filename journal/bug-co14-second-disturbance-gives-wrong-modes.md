@@ -1,30 +1,0 @@
-# CO14: a second disturbance gives wrong modes
-
-**Found by** the model that tested the core.
-
-**How it shows.** A second disturbance during a ringdown can give modes that the grid does not have, such as −9.6% for a true 8.7%. On 25 seeds, 6 of 1,143 modes misled after a second fault, 2 of 740 after a second trip, and 22 of 1,085 after a plant's burst.
-
-**Cause.** It was not confirmed. The areas' test of the model seems to miss the second onset, and all make the same fit across it. `_follow` in `certify/survey.py` distrusts only a stray reading with a large error.
-
-**Fixed in part.** Most of the false modes were sidebands: a loud mode that is struck again is split by some areas into two or three poles. `tracks.is_a_sideband` withholds a peak under 10% that was never read to 0.8 point, within 0.125 Hz
-of a swing that is 1.5 times as large and has more witnesses. It withholds true neighbours too, at a cost of 1.5 points of the core grids' answers. An exemption for those published stale figures, and was undone ([ES83](bug-es83-neighbour-keeps-its-old-damping.md)).
-`survey._is_a_stir` also withholds an inter-area peak that most areas lack and that was never read to 1.5 points. On 64 new seeds of second faults, bursts and forcings, it took the wrong modes from 29 to 25 of 3,290, and lost no answerable one.
-A faint, rough reading that grows is no longer published either. On the tester's 75 seeds, which were used in the work, the wrong modes fell from 20 to 13 of about 2,900.
-
-**Still open: for a burst no fix is possible in general, and for the rest a real attempt failed.** A burst at a mode's own frequency feeds the mode smoothly, and reads as less damping, such as 2.5% for 6.4%. While the burst is inside the span, that is also what a passing fall in damping would give. A forcing of Δσ times the mode's state gives exactly the samples of a fall by Δσ, and a fall must be published. Local modes can read too low as well.
-
-**Tried.** Asking that a sideband have at most 0.8 of its swing's witnesses saved one answer of 472, and let PC13's case through.
-Of 26,590 published modes in a replay, 69 were wrong, and 33 of those followed a second disturbance. No other sign picked them out:
-
-| Withhold a reading that | Withheld | Wrong among them | Answerable among them |
-|---|---|---|---|
-| Is 1.5 points under the last one | 256 | 2 | 3 |
-| Most areas fitted across a second onset | 524 | 2 | 22 |
-| Fails the check in 15% of the areas | 1,433 | 11 | 174 |
-| Is rough, and appears over 12 s after the onset | 279 | 9 | 9 |
-
-The last would also withhold every rough mode whose onset was missed.
-
-**Test.** `tests/estimator/test_stories.py`, and the tests of sidebands and of very rough modes in `test_kind.py` and `test_findings.py`. `test_co14_*` in `tests/known/test_estimates.py` is still expected to fail.
-
-**Cost.** On the core grids about 4 in 100 published modes are lost, nearly all of them too rough to count as answerable.

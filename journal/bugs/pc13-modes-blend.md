@@ -1,0 +1,16 @@
+# PC13: a mode is published between two true ones
+
+**Found by** the model that checked clients' requests against every promise.
+
+**How it shows.** At 400 areas, 5 of 2,245 natural modes misled, such as 2.1% at 0.647 Hz between modes of 5.8% at 0.569 and 0.682 Hz. With 12 areas, `forced` certifies 4.4% and 5.1% at 0.50 Hz, between true modes at 0.446 and 0.617 Hz. On outside grids, about 5 readings in 100 are wrong (AD13, AD20).
+
+**Cause.** It has not been traced. It is likely that a short span cannot separate close modes, and all areas share that error, so no vote shows it.
+
+**Fixed in part.** The case of 12 areas was a sideband of the louder mode, which the forcing's end had rung again. The rule of [CO14](co14-second-disturbance-gives-wrong-modes.md) withholds it. Its rule for very rough modes that most areas lack removes some blends too.
+
+**Still open: a real attempt failed.** The case of 400 areas was not run again. The outside grids still have wrong readings, as [the table](../estimates-after-the-second-fixes.md) shows. There all areas agree on a blend, so nothing in the votes shows it.
+
+**Tried.** In a replay of 26,590 published modes with 69 wrong ones, the signs of a blend were weak. A rival peak within 0.04 Hz marked 760 modes, of which 8 were wrong and 126 answerable.
+With an error over 1.5 points as well, it marked 92, with 3 wrong. Votes that lie 0.015 Hz from their peak in the median marked 16 inter-area modes, of which 2 were wrong and 2 answerable. None was kept.
+
+**Test.** `tests/estimator/test_stories.py`. `test_pc13_*` in `tests/known/test_estimates.py` has a case that remains.

@@ -10,11 +10,11 @@ from functools import partial
 from types import SimpleNamespace
 from typing import cast
 
+from swingwatch.alarms.alarm import Alarm
+from swingwatch.alarms.judge import alarm_events
 from swingwatch.arrays import WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.errors import UserError
-from swingwatch.gateway.alarms.alarm import Alarm
-from swingwatch.gateway.alarms.judge import alarm_events
 from swingwatch.offline.analysis import analyze, plan_jobs
 from swingwatch.phasor.recording import Recording
 from swingwatch.record import Record

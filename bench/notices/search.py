@@ -10,6 +10,8 @@ from bench.notices import edges
 from bench.notices.cluster import START, Outcome, play
 from bench.notices.stories import Story, draw_story
 from bench.notices.tactics import SHAPE, script_of
+from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.alarms.judge import Judge, UnattendedAlarms
 from swingwatch.arrays import STEP_S, Floats
 from swingwatch.drill.history import Violation
 from swingwatch.drill.swing_checks import (
@@ -19,8 +21,6 @@ from swingwatch.drill.swing_checks import (
     check_notices,
     is_covered,
 )
-from swingwatch.gateway.alarms.alarm import AlarmEvent
-from swingwatch.gateway.alarms.judge import Judge, UnattendedAlarms
 from swingwatch.record import Record
 
 WINDOWS = 30

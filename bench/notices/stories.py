@@ -6,10 +6,10 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from bench.notices.cluster import LAST_WORD_WINDOWS, PROMPT_S, QUIET, Conduct, fit_of
+from swingwatch.alarms.book import ShelvedBand
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, OSCILLATING, POORLY_DAMPED, SUSTAINED
-from swingwatch.gateway.alarms.book import ShelvedBand
 from swingwatch.protocol.messages import WindowClosed
 
 DAMPING_PCT = {

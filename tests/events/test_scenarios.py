@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from support.records import mode, notice, record, withheld
 
 import swingwatch
+from swingwatch.alarms.judge import UnattendedAlarms, alarm_events
 from swingwatch.arrays import RATE_HZ
 from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import sightings_in
 from swingwatch.events.tracker import find_events
-from swingwatch.gateway.alarms.judge import UnattendedAlarms, alarm_events
 from swingwatch.record import Record
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World

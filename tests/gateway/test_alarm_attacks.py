@@ -6,13 +6,13 @@ import msgspec
 import numpy as np
 from support.estimates import verdict_of
 
+from swingwatch.alarms.alarm import Statement, ended, raised
+from swingwatch.alarms.judge import UnattendedAlarms
+from swingwatch.alarms.rules import ROOM_OF_AN_AREA, Level
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.area.ambient.votes import MeasuredPoles
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED, SWING, LocalFit
 from swingwatch.gateway.alarms import log
-from swingwatch.gateway.alarms.alarm import Statement, ended, raised
-from swingwatch.gateway.alarms.judge import UnattendedAlarms
-from swingwatch.gateway.alarms.rules import ROOM_OF_AN_AREA, Level
 from swingwatch.gateway.alarms.snapshot import unpacked
 from swingwatch.ledger.events import MAX_EVENT_BYTES, LoggedEvent
 from swingwatch.record import Window

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 from support.gateway import until
 
+from swingwatch.alarms.alarm import alarm_event
 from swingwatch.archive import alarm_copies
 from swingwatch.archive.alarm_copies import AlarmCopies, KeptCopies
 from swingwatch.archive.client import ArchiveHealth
@@ -16,7 +17,6 @@ from swingwatch.archive.messages import StoreStatus
 from swingwatch.config import NodeContext
 from swingwatch.gateway import health
 from swingwatch.gateway.alarms import silence
-from swingwatch.gateway.alarms.alarm import alarm_event
 from swingwatch.nodes import coordinator
 from swingwatch.protocol.status import CoordinatorStatus
 from tests.gateway.test_alarm_restarts import impatient, receiver

@@ -8,8 +8,8 @@ from support.alarms import Shift, happenings
 from support.gateway import until
 from support.records import notice, record
 
-from swingwatch.gateway.alarms.alarm import ended
-from swingwatch.gateway.alarms.book import ShelvedBand, Shelving
+from swingwatch.alarms.alarm import ended
+from swingwatch.alarms.book import ShelvedBand, Shelving
 from swingwatch.record import EarlierSwing
 from tests.gateway.test_alarm_restarts import one_by_one, receiver
 

@@ -1,7 +1,7 @@
 import msgspec
 
-from swingwatch.gateway.alarms.alarm import AlarmEvent, Statement, ended, raised
-from swingwatch.gateway.alarms.rules import Level
+from swingwatch.alarms.alarm import AlarmEvent, Statement, ended, raised
+from swingwatch.alarms.rules import Level
 
 
 def test_an_event_that_is_sent_again_from_the_disk_has_the_same_bytes():

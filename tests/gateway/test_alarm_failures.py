@@ -5,7 +5,8 @@ from support.alarms import Shift, book, happenings
 from support.gateway import until
 from support.records import mode, notice, record
 
-from swingwatch.gateway.alarms import conditions, evidence, silence
+from swingwatch.alarms import conditions, evidence
+from swingwatch.gateway.alarms import silence
 
 LATE_WORD = notice("oscillating", 1.5, areas=[3], confirmed=False)
 

@@ -9,14 +9,14 @@ from support.records import mode, notice, record
 from support.scenes import alarms_of, records_of, swinging, told
 
 from bench.notices.cluster import START, Conduct, fit_of, play
+from swingwatch.alarms import judge
+from swingwatch.alarms.alarm import Statement, alarm_event, ended, raised
+from swingwatch.alarms.book import MOST_ENDED, Book, ShelvedBand
+from swingwatch.alarms.rules import Level
 from swingwatch.config import NamedMode
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, POORLY_DAMPED, SUSTAINED
-from swingwatch.gateway.alarms import judge
-from swingwatch.gateway.alarms.alarm import Statement, alarm_event, ended, raised
-from swingwatch.gateway.alarms.book import MOST_ENDED, Book, ShelvedBand
 from swingwatch.gateway.alarms.log import AlarmLog
-from swingwatch.gateway.alarms.rules import Level
 from swingwatch.gateway.tokens import add_token
 from swingwatch.record import Claim
 

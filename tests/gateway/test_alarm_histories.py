@@ -6,8 +6,8 @@ import pytest
 from support.alarms import Shift
 from support.records import mode, notice, record, withheld
 
+from swingwatch.alarms.book import ShelvedBand, Shelving
 from swingwatch.config import NamedMode
-from swingwatch.gateway.alarms.book import ShelvedBand, Shelving
 from swingwatch.record import Claim
 
 PLANT = NamedMode(name="Plant", from_hz=0.52, to_hz=0.6, alert_below_pct=2, large_swing_mhz=60)

@@ -13,10 +13,10 @@ from support.alarms import acknowledge, book, happenings
 from support.gateway import until
 from support.records import mode, notice
 
+from swingwatch.alarms.book import Book
 from swingwatch.arrays import STEP_S
 from swingwatch.config import NamedMode
 from swingwatch.gateway.alarms import log, peers, service, silence, webhook
-from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.log import Page
 from swingwatch.gateway.recent import KEPT_RECORDS
 from swingwatch.gateway.tokens import add_token

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from support.alarms import Shift
 from support.records import mode, notice, record, withheld
 
+from swingwatch.alarms.alarm import most_pressing_first
+from swingwatch.alarms.book import ShelvedBand, Shelving
+from swingwatch.alarms.rules import RULES
 from swingwatch.config import NamedMode
-from swingwatch.gateway.alarms.alarm import most_pressing_first
-from swingwatch.gateway.alarms.book import ShelvedBand, Shelving
-from swingwatch.gateway.alarms.rules import RULES
 from swingwatch.record import Exclusion, Source
 
 

@@ -4,7 +4,7 @@ import pytest
 from support.alarms import Shift, happenings, post
 from support.records import mode, notice, record
 
-from swingwatch.gateway.alarms.book import Book, ShelvedBand, Shelving
+from swingwatch.alarms.book import Book, ShelvedBand, Shelving
 from swingwatch.gateway.tokens import add_token
 from swingwatch.record import Claim
 

@@ -10,9 +10,9 @@ from support.alarms import acknowledge, book
 from support.gateway import LedgerLink, Shared, until
 from support.records import mode, notice
 
+from swingwatch.alarms.alarm import Statement, raised
+from swingwatch.alarms.rules import Level
 from swingwatch.gateway.alarms import log, silence, webhook
-from swingwatch.gateway.alarms.alarm import Statement, raised
-from swingwatch.gateway.alarms.rules import Level
 from swingwatch.gateway.tokens import add_token
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.events import MAX_EVENT_BYTES

@@ -10,9 +10,9 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from swingwatch.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.config import Table
 from swingwatch.errors import UserError
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.gateway.follow import Late, Published, open_session
 from swingwatch.gateway.lines import COLUMNS, describe, earlier_warning, gist, moment, outline
 from swingwatch.gateway.overdue import Overdue, has_samples

@@ -4,13 +4,13 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import TypeVar
 
+from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.alarms.judge import UnattendedAlarms
 from swingwatch.arrays import WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
 from swingwatch.events.tracker import in_order
 from swingwatch.events.words import area_names, describe_event, moment
-from swingwatch.gateway.alarms.alarm import AlarmEvent
-from swingwatch.gateway.alarms.judge import UnattendedAlarms
 from swingwatch.gateway.lines import damping_of
 from swingwatch.offline.pooled import PooledMode, PooledRecord
 from swingwatch.offline.trend import Trend

@@ -1,1 +1,1 @@
-"""Alarms: judged from records, agreed through a replicated log, and sent by webhook."""
+"""Runs the alarm rules on a gateway: their log, the webhook, and the alarm for no records."""

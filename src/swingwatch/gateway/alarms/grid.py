@@ -6,14 +6,14 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import asdict
 
+from swingwatch.alarms.alarm import Alarm
+from swingwatch.alarms.evidence import Evidence
+from swingwatch.alarms.rules import MONITOR_KINDS, RULES, LevelName
 from swingwatch.config import NamedMode
 from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, uncertainty
+from swingwatch.events.identity import Tracks, name_of
 from swingwatch.events.tracker import Swing
 from swingwatch.events.words import KIND_WORDS, Names, area_names, size_words, source_reason
-from swingwatch.gateway.alarms.alarm import Alarm
-from swingwatch.gateway.alarms.evidence import Evidence
-from swingwatch.gateway.alarms.rules import MONITOR_KINDS, RULES, LevelName
-from swingwatch.gateway.identity import Tracks, name_of
 from swingwatch.gateway.overdue import STALE_S
 from swingwatch.record import Series, Source
 

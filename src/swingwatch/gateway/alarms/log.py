@@ -12,8 +12,8 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from swingwatch.gateway.alarms.alarm import AlarmEvent, upgraded
-from swingwatch.gateway.alarms.book import Book, Change, Delivered
+from swingwatch.alarms.alarm import AlarmEvent, upgraded
+from swingwatch.alarms.book import Book, Change, Delivered
 from swingwatch.gateway.alarms.snapshot import packed, unpacked
 from swingwatch.gateway.shared_read import SharedRead
 from swingwatch.ledger.events import KEPT_EVENTS, MAX_EVENT_BYTES, EventLog, LoggedEvent

@@ -5,9 +5,9 @@ import time
 from contextlib import suppress
 from functools import partial
 
+from swingwatch.alarms.alarm import AlarmEvent, ended
+from swingwatch.alarms.book import Book
 from swingwatch.config import NodeContext
-from swingwatch.gateway.alarms.alarm import AlarmEvent, ended
-from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.gateway.alarms.silence import no_records
 from swingwatch.gateway.feed import Feed

@@ -7,11 +7,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from swingwatch.arrays import DEADLINE_S, STEP_S
-from swingwatch.config import NodeContext
-from swingwatch.errors import UserError
-from swingwatch.events.words import moment
-from swingwatch.gateway.alarms.alarm import (
+from swingwatch.alarms.alarm import (
     Alarm,
     AlarmEvent,
     Statement,
@@ -19,13 +15,18 @@ from swingwatch.gateway.alarms.alarm import (
     most_pressing_first,
     raised,
 )
-from swingwatch.gateway.alarms.book import Book, Change, ShelvedBand, Shelving
-from swingwatch.gateway.alarms.evidence import REMEMBERED_RECORDS
+from swingwatch.alarms.book import Book, Change, ShelvedBand, Shelving
+from swingwatch.alarms.evidence import REMEMBERED_RECORDS
+from swingwatch.alarms.judge import Judge
+from swingwatch.alarms.rules import Level
+from swingwatch.arrays import DEADLINE_S, STEP_S
+from swingwatch.config import NodeContext
+from swingwatch.errors import UserError
+from swingwatch.events.identity import name_of
+from swingwatch.events.words import moment
 from swingwatch.gateway.alarms.grid import Grid, grid_of
-from swingwatch.gateway.alarms.judge import Judge
 from swingwatch.gateway.alarms.log import AlarmLog, Notes, Proposal
 from swingwatch.gateway.alarms.peers import Peers
-from swingwatch.gateway.alarms.rules import Level
 from swingwatch.gateway.alarms.silence import SilenceAlarm
 from swingwatch.gateway.alarms.thresholds import settings_of, thresholds_of
 from swingwatch.gateway.alarms.webhook import Webhook
@@ -33,7 +34,6 @@ from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.health import ClusterHealth
-from swingwatch.gateway.identity import name_of
 from swingwatch.gateway.recent import KEPT_RECORDS, Recent
 from swingwatch.ledger.client import Entry
 from swingwatch.ledger.etcd import insist

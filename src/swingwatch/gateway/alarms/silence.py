@@ -17,14 +17,14 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from swingwatch.alarms.alarm import Alarm, AlarmEvent, alarm_event, ended, restated
+from swingwatch.alarms.book import Book
+from swingwatch.alarms.rules import is_danger
 from swingwatch.archive.alarm_copies import KEPT_S, AlarmCopies
 from swingwatch.config import NodeContext
 from swingwatch.events.words import area_names, size_words
 from swingwatch.files import OWNER_ONLY, write_durably
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, alarm_event, ended, restated
-from swingwatch.gateway.alarms.book import Book
 from swingwatch.gateway.alarms.log import AlarmLog, Notes
-from swingwatch.gateway.alarms.rules import is_danger
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.health import ClusterHealth

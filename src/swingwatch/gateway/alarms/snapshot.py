@@ -11,9 +11,9 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from swingwatch.gateway.alarms.alarm import Alarm
-from swingwatch.gateway.alarms.book import Book
-from swingwatch.gateway.alarms.rules import LevelName
+from swingwatch.alarms.alarm import Alarm
+from swingwatch.alarms.book import Book
+from swingwatch.alarms.rules import LevelName
 
 Value = TypeVar("Value")
 Figures = list[tuple[list[LevelName | None], list[float | None], list[int | None]]]

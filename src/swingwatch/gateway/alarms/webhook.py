@@ -19,8 +19,8 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from swingwatch.gateway.alarms.alarm import AlarmEvent
-from swingwatch.gateway.alarms.book import Book, Delivered
+from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.alarms.book import Book, Delivered
 from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.ledger.client import Unavailable
 

@@ -5,8 +5,8 @@ from typing import Annotated
 from aiohttp import web
 from msgspec import Meta
 
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent
-from swingwatch.gateway.alarms.book import Shelved, ShelvedBand, Shelving
+from swingwatch.alarms.alarm import Alarm, AlarmEvent
+from swingwatch.alarms.book import Shelved, ShelvedBand, Shelving
 from swingwatch.gateway.alarms.grid import Grid
 from swingwatch.gateway.alarms.service import HasEscalated
 from swingwatch.gateway.api.access import ACCESS

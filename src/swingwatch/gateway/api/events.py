@@ -5,9 +5,9 @@ from typing import Annotated, Literal, get_args
 from aiohttp import web
 from msgspec import Meta
 
+from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.events import Event
 from swingwatch.events.sightings import Kind
-from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.api.routes import (
     LARGEST_NUMBER,
     Instant,

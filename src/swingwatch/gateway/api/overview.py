@@ -8,14 +8,14 @@ from aiohttp import web
 from msgspec import Meta
 from msgspec.structs import asdict, replace
 
+from swingwatch.alarms.alarm import Alarm
+from swingwatch.alarms.rules import LevelName, is_partly_unseen, settings_at
 from swingwatch.config import GatewaySettings
+from swingwatch.events.identity import name_of
 from swingwatch.events.sightings import is_blind
-from swingwatch.gateway.alarms.alarm import Alarm
-from swingwatch.gateway.alarms.rules import LevelName, is_partly_unseen, settings_at
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.routes import Problem, Routes
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, NodeChange, newest_changes
-from swingwatch.gateway.identity import name_of
 from swingwatch.gateway.lines import GRID_WORDS
 from swingwatch.gateway.recent import KEPT_S, PublishedMode, Row
 from swingwatch.gateway.service import Gateway

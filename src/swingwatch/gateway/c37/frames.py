@@ -11,8 +11,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
 
+from swingwatch.alarms.alarm import Alarm
 from swingwatch.config import C37Output, NamedMode
-from swingwatch.gateway.alarms.alarm import Alarm
 from swingwatch.phasor.codec.configuration import Configuration, Station
 from swingwatch.phasor.codec.framing import Kind, encode_frame
 from swingwatch.record import Record, gravest_first

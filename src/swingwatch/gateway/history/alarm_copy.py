@@ -8,8 +8,8 @@ from sqlite3 import Connection
 
 import msgspec
 
+from swingwatch.alarms.alarm import AlarmEvent, upgraded
 from swingwatch.events import Event
-from swingwatch.gateway.alarms.alarm import AlarmEvent, upgraded
 from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.gateway.history.database import Database, DiskTrouble, keep_newest
 from swingwatch.gateway.history.rows import Row, bodies, insert

@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
-from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, Waveforms, spread_over
 from swingwatch.record import Mode
 

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from xml.etree.ElementTree import Element, tostring
 
+from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.events import Event
 from swingwatch.events.words import (
     CUT_SHORT,
@@ -20,7 +21,6 @@ from swingwatch.events.words import (
     source_words,
     title_of,
 )
-from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.report import charts, figures
 from swingwatch.gateway.report.material import Material
 

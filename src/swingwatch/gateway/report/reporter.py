@@ -6,11 +6,11 @@ import pickle
 import sys
 from contextlib import suppress
 
+from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.alarms.rules import settings_at
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.config import NodeContext
 from swingwatch.events import Event
-from swingwatch.gateway.alarms.alarm import AlarmEvent
-from swingwatch.gateway.alarms.rules import settings_at
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.report.material import Material, areas_of_interest, fitted_shape, span_shown
 from swingwatch.gateway.waveforms import WaveformReader

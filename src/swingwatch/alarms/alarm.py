@@ -6,8 +6,8 @@ from typing import Literal
 from msgspec import Struct, json
 from msgspec.structs import asdict, replace
 
+from swingwatch.alarms.rules import EARLIER, RULES, Kind, Level, LevelName, Rule
 from swingwatch.events.sightings import Size
-from swingwatch.gateway.alarms.rules import EARLIER, RULES, Kind, Level, LevelName, Rule
 from swingwatch.record import Series, Source
 
 Happening = Literal[

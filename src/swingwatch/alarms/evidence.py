@@ -9,13 +9,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from swingwatch.alarms import rules
+from swingwatch.alarms.claims import Claims
+from swingwatch.alarms.rules import LAPSE_WINDOWS, UNCONFIRMED_HOLD_S, Finding, Kind, Level
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event, Tracker
+from swingwatch.events.identity import band_at
 from swingwatch.events.sightings import Sighting, Size, is_blind, sightings_in, witness_reach_hz
-from swingwatch.gateway.alarms import rules
-from swingwatch.gateway.alarms.claims import Claims
-from swingwatch.gateway.alarms.rules import LAPSE_WINDOWS, UNCONFIRMED_HOLD_S, Finding, Kind, Level
-from swingwatch.gateway.identity import band_at
 from swingwatch.record import Mode, Record, Series, Window
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 

@@ -7,10 +7,10 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from swingwatch.alarms.alarm import Alarm, AlarmEvent
+from swingwatch.alarms.rules import SWING_KINDS, UNCONFIRMED_HOLD_S
 from swingwatch.arrays import DEADLINE_S
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent
-from swingwatch.gateway.alarms.rules import SWING_KINDS, UNCONFIRMED_HOLD_S
-from swingwatch.gateway.identity import Fix, Tracks
+from swingwatch.events.identity import Fix, Tracks
 
 MOST_ENDED = 100
 MOST_SHELVED_BANDS = 50

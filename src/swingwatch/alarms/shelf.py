@@ -1,16 +1,16 @@
 """What an operator's shelving silences. Each area's claim goes by its own frequency and size."""
 
-from swingwatch.config import GatewaySettings
-from swingwatch.events.sightings import Size
-from swingwatch.gateway.alarms.book import Book
-from swingwatch.gateway.alarms.evidence import Evidence, Look
-from swingwatch.gateway.alarms.rules import (
+from swingwatch.alarms.book import Book
+from swingwatch.alarms.evidence import Evidence, Look
+from swingwatch.alarms.rules import (
     HOLD_S,
     Finding,
     finding_of_witnesses,
     is_large,
     settings_at,
 )
+from swingwatch.config import GatewaySettings
+from swingwatch.events.sightings import Size
 from swingwatch.record import Claim
 from swingwatch.swing import same_swing
 

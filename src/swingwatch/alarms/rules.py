@@ -20,9 +20,9 @@ from msgspec.structs import asdict, replace
 
 from swingwatch.arrays import STEP_S
 from swingwatch.config import GatewaySettings
+from swingwatch.events.identity import band_at
 from swingwatch.events.sightings import STANDS_OUT, Sighting, Size, witness_reach_hz
 from swingwatch.events.tracker import Swing
-from swingwatch.gateway.identity import band_at
 from swingwatch.record import Claim, Notice, Record
 
 # A swing has one alarm, whose kind follows what is known of it. From the mildest to the gravest.

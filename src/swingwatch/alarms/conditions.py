@@ -7,15 +7,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.config import GatewaySettings
-from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, uncertainty
-from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, Size, gravest, same_place
-from swingwatch.events.tracker import Swing
-from swingwatch.events.words import Names, area_names, size_words, source_words
-from swingwatch.gateway.alarms.alarm import Statement
-from swingwatch.gateway.alarms.evidence import Evidence, Look
-from swingwatch.gateway.alarms.rules import (
+from swingwatch.alarms.alarm import Statement
+from swingwatch.alarms.evidence import Evidence, Look
+from swingwatch.alarms.rules import (
     AMBIENT_LASTS_S,
     BLIND_WITHIN_S,
     HOLD_S,
@@ -27,7 +21,13 @@ from swingwatch.gateway.alarms.rules import (
     Level,
     exceeds,
 )
-from swingwatch.gateway.alarms.shelf import Shelf
+from swingwatch.alarms.shelf import Shelf
+from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.config import GatewaySettings
+from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, uncertainty
+from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, Size, gravest, same_place
+from swingwatch.events.tracker import Swing
+from swingwatch.events.words import Names, area_names, size_words, source_words
 from swingwatch.record import REFUSALS, Series
 from swingwatch.swing import same_swing
 

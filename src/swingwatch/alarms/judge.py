@@ -8,15 +8,9 @@ from statistics import fmean
 
 from msgspec.structs import asdict, replace
 
-from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.config import GatewaySettings
-from swingwatch.events import Event
-from swingwatch.events.event import present_size
-from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, Size, same_place
-from swingwatch.events.words import Names, area_names
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
-from swingwatch.gateway.alarms.book import Book, ShelvedBand
-from swingwatch.gateway.alarms.conditions import (
+from swingwatch.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
+from swingwatch.alarms.book import Book, ShelvedBand
+from swingwatch.alarms.conditions import (
     UNRESOLVED,
     Condition,
     Conditions,
@@ -24,11 +18,11 @@ from swingwatch.gateway.alarms.conditions import (
     is_silenced,
     outlasts_its_swing,
 )
-from swingwatch.gateway.alarms.cover import Cover, largest
-from swingwatch.gateway.alarms.earlier import Earlier
-from swingwatch.gateway.alarms.evidence import UNJUDGED, Evidence, Look
-from swingwatch.gateway.alarms.minority import STEADY_S, Minority
-from swingwatch.gateway.alarms.rules import (
+from swingwatch.alarms.cover import Cover, largest
+from swingwatch.alarms.earlier import Earlier
+from swingwatch.alarms.evidence import UNJUDGED, Evidence, Look
+from swingwatch.alarms.minority import STEADY_S, Minority
+from swingwatch.alarms.rules import (
     HOLD_S,
     LAPSE_WINDOWS,
     NEWS_FACTOR,
@@ -40,7 +34,13 @@ from swingwatch.gateway.alarms.rules import (
     Level,
     exceeds,
 )
-from swingwatch.gateway.alarms.shelf import Shelf
+from swingwatch.alarms.shelf import Shelf
+from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.config import GatewaySettings
+from swingwatch.events import Event
+from swingwatch.events.event import present_size
+from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, Size, same_place
+from swingwatch.events.words import Names, area_names
 from swingwatch.record import Record
 from swingwatch.swing import SAME_SWING_HZ, same_swing
 

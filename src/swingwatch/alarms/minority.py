@@ -9,16 +9,12 @@ from itertools import islice, pairwise
 
 from msgspec.structs import asdict, replace
 
-from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.config import GatewaySettings
-from swingwatch.events.sightings import Size, same_place
-from swingwatch.events.words import Names, area_names
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
-from swingwatch.gateway.alarms.book import Book
-from swingwatch.gateway.alarms.conditions import is_beside, statement_of
-from swingwatch.gateway.alarms.cover import Cover
-from swingwatch.gateway.alarms.evidence import Evidence, Look
-from swingwatch.gateway.alarms.rules import (
+from swingwatch.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
+from swingwatch.alarms.book import Book
+from swingwatch.alarms.conditions import is_beside, statement_of
+from swingwatch.alarms.cover import Cover
+from swingwatch.alarms.evidence import Evidence, Look
+from swingwatch.alarms.rules import (
     HOLD_S,
     LAPSE_WINDOWS,
     NEWS_FACTOR,
@@ -29,7 +25,11 @@ from swingwatch.gateway.alarms.rules import (
     Level,
     exceeds,
 )
-from swingwatch.gateway.alarms.shelf import Shelf
+from swingwatch.alarms.shelf import Shelf
+from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.config import GatewaySettings
+from swingwatch.events.sightings import Size, same_place
+from swingwatch.events.words import Names, area_names
 from swingwatch.swing import same_swing
 
 STEADY_S = 10  # an area that has not said `growing` for this long can start to grow again

@@ -2,12 +2,12 @@
 
 from collections.abc import Iterable
 
+from swingwatch.alarms.alarm import Alarm, Statement
+from swingwatch.alarms.conditions import is_beside
+from swingwatch.alarms.evidence import Evidence, Look
+from swingwatch.alarms.rules import HOLD_S, RULES, SWING_KINDS, Level, exceeds
 from swingwatch.arrays import WINDOW_S
 from swingwatch.events.sightings import DISPUTED_FACTOR, Size
-from swingwatch.gateway.alarms.alarm import Alarm, Statement
-from swingwatch.gateway.alarms.conditions import is_beside
-from swingwatch.gateway.alarms.evidence import Evidence, Look
-from swingwatch.gateway.alarms.rules import HOLD_S, RULES, SWING_KINDS, Level, exceeds
 from swingwatch.swing import same_swing
 
 

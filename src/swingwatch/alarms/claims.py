@@ -6,9 +6,7 @@ from collections.abc import Iterator
 from functools import cached_property
 from typing import cast
 
-from swingwatch.config import GatewaySettings
-from swingwatch.events.sightings import Listed, Sighting, claims_in, of_claim, witnesses_among
-from swingwatch.gateway.alarms.rules import (
+from swingwatch.alarms.rules import (
     RULES,
     Finding,
     Kind,
@@ -17,6 +15,8 @@ from swingwatch.gateway.alarms.rules import (
     level_by_size,
     settings_at,
 )
+from swingwatch.config import GatewaySettings
+from swingwatch.events.sightings import Listed, Sighting, claims_in, of_claim, witnesses_among
 from swingwatch.record import Claim, Notice, Record
 
 

@@ -6,17 +6,12 @@ lists it. But they are kept apart from the present ones, and neither stands for 
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.config import GatewaySettings
-from swingwatch.estimator.report import SWING_LIMITS
-from swingwatch.events.sightings import STANDS_OUT
-from swingwatch.events.words import KIND_WORDS, Names, area_names, moment, size_words
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent, Statement, ended, restated
-from swingwatch.gateway.alarms.book import Book
-from swingwatch.gateway.alarms.claims import Claims
-from swingwatch.gateway.alarms.cover import largest
-from swingwatch.gateway.alarms.evidence import Evidence
-from swingwatch.gateway.alarms.minority import (
+from swingwatch.alarms.alarm import Alarm, AlarmEvent, Statement, ended, restated
+from swingwatch.alarms.book import Book
+from swingwatch.alarms.claims import Claims
+from swingwatch.alarms.cover import largest
+from swingwatch.alarms.evidence import Evidence
+from swingwatch.alarms.minority import (
     Minority,
     alarm_for,
     area_of,
@@ -24,8 +19,13 @@ from swingwatch.gateway.alarms.minority import (
     has_room,
     hz_of,
 )
-from swingwatch.gateway.alarms.rules import ROOM_OF_AN_AREA, UNCONFIRMED_HOLD_S, Finding
-from swingwatch.gateway.alarms.shelf import Shelf
+from swingwatch.alarms.rules import ROOM_OF_AN_AREA, UNCONFIRMED_HOLD_S, Finding
+from swingwatch.alarms.shelf import Shelf
+from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.config import GatewaySettings
+from swingwatch.estimator.report import SWING_LIMITS
+from swingwatch.events.sightings import STANDS_OUT
+from swingwatch.events.words import KIND_WORDS, Names, area_names, moment, size_words
 from swingwatch.record import Claim, EarlierSwing, Notice, Record
 from swingwatch.swing import same_swing
 

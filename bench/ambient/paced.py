@@ -8,6 +8,7 @@ from functools import partial
 import msgspec
 
 from bench.ambient.cases import GRIDS
+from swingwatch.alarms.judge import alarm_events
 from swingwatch.arrays import STEP_S, Floats
 from swingwatch.config import GatewaySettings
 from swingwatch.drill.liars import make_liar
@@ -16,7 +17,6 @@ from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import LocalFit
-from swingwatch.gateway.alarms.judge import alarm_events
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.protocol.background import AMBIENT_EVERY_S
 from swingwatch.record import Record, Window

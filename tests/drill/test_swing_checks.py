@@ -4,11 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from bench.notices.cluster import START, Conduct, fit_of, play
+from swingwatch.alarms.judge import alarm_events
 from swingwatch.config import GatewaySettings
 from swingwatch.drill.swing_checks import Reports, check_alarms, check_notices
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, SUSTAINED
-from swingwatch.gateway.alarms.judge import alarm_events
 
 AREAS, HOSTILE, WINDOWS = 20, 2, 20
 SWINGING = dict.fromkeys(range(5, 9), Participant(fit_of([(0.5, 80, SUSTAINED)])))

@@ -4,8 +4,8 @@ import pytest
 
 from bench.notices import edges
 from bench.notices.search import Search
+from swingwatch.alarms.conditions import Conditions
 from swingwatch.estimator.certify import backing, notices
-from swingwatch.gateway.alarms.conditions import Conditions
 from swingwatch.protocol.heard import Heard
 
 

@@ -12,8 +12,8 @@ from support.gateway import PATIENCE_S, gateway_rig, is_listening, until
 from support.recordings import capture, save, udp_segments
 from support.records import mode, notice, record
 
+from swingwatch.alarms.alarm import Alarm
 from swingwatch.config import C37Output, NamedMode
-from swingwatch.gateway.alarms.alarm import Alarm
 from swingwatch.gateway.c37.frames import ALARM_BITS, ResultFrames, Snapshot
 from swingwatch.gateway.c37.server import MAX_CLIENTS, ResultServer
 from swingwatch.net.addresses import free_port

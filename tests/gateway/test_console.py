@@ -15,11 +15,11 @@ from support import pmu
 from support.gateway import PATIENCE_S, tone, until
 from support.records import mode, notice, record, withheld
 
+from swingwatch.alarms.rules import RULES
 from swingwatch.archive.client import ArchiveHealth
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.messages import StoreStatus
 from swingwatch.config import NamedMode
-from swingwatch.gateway.alarms.rules import RULES
 from swingwatch.gateway.tokens import add_token
 from swingwatch.phasor.delivery import Delivery
 from swingwatch.protocol.status import AreaStatus

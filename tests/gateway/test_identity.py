@@ -3,7 +3,7 @@ from hypothesis import strategies as st
 from support.gateway import mode
 
 from swingwatch.config import NamedMode
-from swingwatch.gateway.identity import Tracks, name_of
+from swingwatch.events.identity import Tracks, name_of
 
 
 def learn(tracks, end, *modes):

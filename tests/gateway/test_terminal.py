@@ -8,10 +8,10 @@ from support.alarms import book
 from support.gateway import PATIENCE_S, until
 from support.records import mode, notice, record, withheld
 
+from swingwatch.alarms.alarm import Alarm, Statement, raised, restated
+from swingwatch.alarms.rules import Level
 from swingwatch.cli import terminal
 from swingwatch.cli.terminal import Terminal
-from swingwatch.gateway.alarms.alarm import Alarm, Statement, raised, restated
-from swingwatch.gateway.alarms.rules import Level
 from swingwatch.gateway.follow import Published
 from swingwatch.gateway.lines import COLUMNS, outline
 from swingwatch.record import EarlierSwing

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from bench.notices.cluster import QUIET, fit_of
 from bench.protocol import faults
 from bench.protocol.trial import warmed_up
+from swingwatch.alarms.judge import alarm_events
 from swingwatch.arrays import HEARD_FOR_S
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
 from swingwatch.estimator.report import SWING_LIMITS
-from swingwatch.gateway.alarms.judge import alarm_events
 from swingwatch.protocol.attempt import refusal
 from swingwatch.protocol.messages import (
     Beat,

@@ -3,10 +3,10 @@
 from msgspec.structs import replace
 from support.records import record
 
+from swingwatch.alarms.alarm import alarm_event
+from swingwatch.alarms.book import Book
+from swingwatch.alarms.judge import Judge
 from swingwatch.config import GatewaySettings
-from swingwatch.gateway.alarms.alarm import alarm_event
-from swingwatch.gateway.alarms.book import Book
-from swingwatch.gateway.alarms.judge import Judge
 
 
 class Shift:

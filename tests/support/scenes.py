@@ -5,12 +5,12 @@ from dataclasses import replace
 import numpy as np
 
 from bench.notices.cluster import START, fit_of
+from swingwatch.alarms.judge import UnattendedAlarms
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.area.ambient.votes import MeasuredPoles
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import COLUMNS, LocalFit
-from swingwatch.gateway.alarms.judge import UnattendedAlarms
 from swingwatch.record import Window
 
 QUIET = LocalFit("quiet")

@@ -7,12 +7,12 @@ from typing import Any
 
 from msgspec import structs
 
+from swingwatch.alarms.judge import Judge
 from swingwatch.archive.shipper import Shipper
 from swingwatch.cluster.supervisor import role_runner
 from swingwatch.config import NodeContext, Role
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.solve import Solve
-from swingwatch.gateway.alarms.judge import Judge
 from swingwatch.gateway.overdue import Deadlines
 from swingwatch.ledger.chain import Entry
 from swingwatch.ledger.client import Ledger

@@ -7,6 +7,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from swingwatch.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.arrays import Flags, Floats
 from swingwatch.drill.history import Violation, key_of
 from swingwatch.estimator.certify.notices import GROUP_HZ, group_up_to_hz, tolerance_hz
@@ -22,7 +23,6 @@ from swingwatch.estimator.model import (
     SWING_KINDS,
 )
 from swingwatch.estimator.report import LocalEstimates
-from swingwatch.gateway.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.record import Notice, Record
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing_up_to_hz
 

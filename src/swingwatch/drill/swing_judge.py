@@ -7,6 +7,8 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct, structs
 
+from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.alarms.judge import alarm_events
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import load_config
 from swingwatch.drill.history import Seen, Violation, of_kind
@@ -14,8 +16,6 @@ from swingwatch.drill.observations import AlarmsReadBack
 from swingwatch.drill.swing_checks import Reports, check_alarms, check_notices
 from swingwatch.drill.tapped_area import Sent, load_sent
 from swingwatch.estimator.solve import notices_beside
-from swingwatch.gateway.alarms.alarm import AlarmEvent
-from swingwatch.gateway.alarms.judge import alarm_events
 from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Record
 

@@ -7,9 +7,9 @@ from typing import NamedTuple
 from msgspec import Struct, convert
 from msgspec.structs import replace
 
+from swingwatch.alarms.rules import is_danger, is_partly_unseen
 from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import is_blind, is_confirmed
-from swingwatch.gateway.alarms.rules import is_danger, is_partly_unseen
 from swingwatch.gateway.area_states import AreaStates
 from swingwatch.gateway.overdue import has_samples
 from swingwatch.record import Mode, Record, Series, Window

@@ -6,10 +6,10 @@ from collections.abc import Awaitable, Callable
 from contextlib import closing
 from functools import partial
 
+from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.archive.client import Archive
 from swingwatch.config import C37Output, NodeContext
 from swingwatch.events import Event
-from swingwatch.gateway.alarms.alarm import AlarmEvent
 from swingwatch.gateway.alarms.service import AlarmService
 from swingwatch.gateway.c37.frames import Snapshot
 from swingwatch.gateway.c37.server import ResultServer

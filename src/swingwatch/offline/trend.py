@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from swingwatch.gateway.identity import Tracks
+from swingwatch.events.identity import Tracks
 from swingwatch.record import Mode, Record, Series
 
 

@@ -9,8 +9,8 @@ from aiohttp import web
 from prometheus_client import ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from swingwatch.alarms.rules import Kind, LevelName
 from swingwatch.events.sightings import is_blind
-from swingwatch.gateway.alarms.rules import Kind, LevelName
 from swingwatch.gateway.api.routes import Routes
 from swingwatch.gateway.health import NOT_ANSWERING
 from swingwatch.gateway.service import Gateway

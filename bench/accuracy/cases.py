@@ -7,8 +7,10 @@ from typing import get_args
 import numpy as np
 from msgspec.structs import replace
 
+from swingwatch.arrays import Floats
 from swingwatch.drill.liars import ATTACKS as LYING_ATTACKS
 from swingwatch.simulator.chance import generator
+from swingwatch.simulator.grid import build_grid, frequency_hz
 from swingwatch.simulator.scenario import (
     DampingChange,
     FamilyName,
@@ -47,6 +49,7 @@ class Draw:
     rng: np.random.Generator
     onset_s: float
     scale: float
+    modes_hz: Callable[[], Floats]  # the grid's inter-area modes
 
     def between(self, low: float, high: float) -> float:
         return float(self.rng.uniform(low, high))
@@ -131,6 +134,21 @@ def _local_mode(draw: Draw) -> Scenario:
     return Scenario(events=[draw.short_circuit(), change])
 
 
+def _close_pair(draw: Draw) -> Scenario:
+    """One of the closest two modes is poorly damped. Run it on the family `close`."""
+    mode = int(np.diff(draw.modes_hz()).argmin() + draw.rng.integers(2))
+    change = DampingChange(at_s=0, damping_pct=draw.between(0.7, 3), mode=mode)
+    return Scenario(events=[draw.short_circuit(), change])
+
+
+def _beside_tone(draw: Draw) -> Scenario:
+    """A steady tone lies just far enough from a mode to leave it answerable."""
+    apart_hz = draw.between(0.1, 0.16) * draw.rng.choice([-1, 1])
+    return _with_tone(
+        draw, frequency_hz=max(float(draw.rng.choice(draw.modes_hz()) + apart_hz), 0.1)
+    )
+
+
 STORIES: dict[str, Callable[[Draw], Scenario]] = {
     "ringdown": lambda d: Scenario(events=[d.short_circuit()]),
     "overlap": lambda d: Scenario(events=[d.short_circuit(), d.short_circuit(d.between(2, 16), 5)]),
@@ -155,6 +173,8 @@ STORIES |= {
     "small_trip": _small_trip,
     "limit_cycle": _limit_cycle,
     "local_mode": _local_mode,
+    "close_pair": _close_pair,
+    "beside_tone": _beside_tone,
 }
 QUIET = "quiet"
 
@@ -196,10 +216,14 @@ class Case:
     def onset_s(self) -> float:
         return generator(self.seed, "onset").uniform(FIRST_END_S - 4, FIRST_END_S - 2)
 
+    def _modes_hz(self) -> Floats:
+        grid = build_grid(GRIDS[self.family][0], self.areas, self.seed)
+        return frequency_hz(grid.poles[: grid.modes])
+
     def scenario(self, attack: str = NO_ATTACK) -> Scenario:
         """Every attack within the budget falls on the same areas: a third of the time at random."""
         grid, scale = GRIDS[self.family]
-        draw = Draw(generator(self.seed, self.story), self.onset_s, scale)
+        draw = Draw(generator(self.seed, self.story), self.onset_s, scale, self._modes_hz)
         scenario = Scenario() if self.story == QUIET else STORIES[self.story](draw)
         choose = "random" if generator(self.seed, "choice").random() < 1 / 3 else "leverage"
         names = [attack]

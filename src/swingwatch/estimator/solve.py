@@ -205,6 +205,7 @@ class Solve:
             if modes
             else findings.refusal_reason(estimates, survey, notices, are_behind),
             modes=modes,
+            fitted_s=survey.fitted_s,
             withheld=withheld,
             notices=notices,
             own_estimates=[

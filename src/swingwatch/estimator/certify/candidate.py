@@ -50,6 +50,7 @@ class Survey:
     silent: int  # the honest votes that may be missing
     judges_areas: bool = True  # each vote is its area's own, so the area answers for it
     is_settled: bool = True  # false just after a disturbance, when honest fits still stray far
+    fitted_s: int | None = None  # the window's last seconds, to which one ringdown was fitted
     history: SwingHistory = field(default_factory=SwingHistory)  # for the next window
 
     def damping_range_pct(self, candidate: Candidate) -> tuple[float, float]:

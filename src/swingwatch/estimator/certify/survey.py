@@ -80,7 +80,7 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
         struck = interrupted(history)
         history = structs.replace(struck, explained_hz=explained_hz(history, struck))
     history = with_marks(history, measured, estimates, hostile)
-    is_settled = history.span_s >= SETTLED_S
+    fitted_s = history.span_s
     followed = [_follow(each, measured, history, estimates, hostile) for each in examined]
     judged = [_with_doubt(_widened(each, widening), hostile) for each, _ in followed]
     judged = [over_marks(each, history) for each in judged]
@@ -101,7 +101,8 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
         ],
         hostile=hostile,
         silent=estimates.unknown(hostile),
-        is_settled=is_settled,
+        is_settled=fitted_s >= SETTLED_S,
+        fitted_s=fitted_s,
         history=history,
     )
 

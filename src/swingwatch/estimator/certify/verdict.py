@@ -1,8 +1,13 @@
 """The outcome of a solve."""
 
+import math
 from dataclasses import dataclass
 
+from msgspec import structs
+
 from swingwatch.record import Exclusion, Mode, Notice, Record, Series, Window, Withheld
+
+DESCRIBED_SHARE = 0.8  # of the fitted energy: journal/describes-until.md
 
 
 @dataclass(frozen=True)
@@ -32,6 +37,7 @@ class Verdict:
     reputation: bytes
     rounds: int  # those that the coordinator worked out by itself included
     rounds_sent: int
+    fitted_s: int | None = None  # the window's last seconds, to which one ringdown was fitted
 
     def as_record(self, window: Window) -> Record:
         return Record(
@@ -40,7 +46,7 @@ class Verdict:
             status="estimate" if self.modes else "no_trustworthy_estimate",
             reason=self.reason,
             hostile_budget=self.hostile_budget,
-            modes=self.modes,
+            modes=[_dated(mode, window.end, self.fitted_s) for mode in self.modes],
             withheld=self.withheld,
             notices=self.notices,
             contributing=self.contributing,
@@ -50,3 +56,13 @@ class Verdict:
             unwatched_areas=sorted(self.unwatched),
             unfitted_areas=self.unfitted,
         )
+
+
+def _dated(mode: Mode, end: int, fitted_s: int | None) -> Mode:
+    """A fit weighs each moment by the mode's energy, so it says little of a ringdown's tail."""
+    if fitted_s is None:
+        return mode
+    # Its energy falls as exp(-rate t). The formula has a limit, but no value, at a rate of 0.
+    rate = 4 * math.pi * mode.frequency_hz * mode.damping_pct / 100 or 1e-9
+    described_s = -math.log1p(DESCRIBED_SHARE * math.expm1(-rate * fitted_s)) / rate
+    return structs.replace(mode, describes_until=round(end - fitted_s + described_s, 1))

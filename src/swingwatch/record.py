@@ -48,6 +48,7 @@ class Mode(Struct, kw_only=True):
     kind: Literal["natural", "forced"]
     witnesses: int
     span_s: int | None = None  # ambient: the latest seconds that this reading covers
+    describes_until: float | None = None  # the figure says nothing of any later time
     source_areas: list[int] = []  # likeliest first
     source: Source | None = None
     # Two bytes for each area in ascending order: amplitude (0 unseen, 255 the largest), and

@@ -10,7 +10,7 @@ from swingwatch.arrays import STEP_S, Complexes, Flags, Floats
 from swingwatch.estimator.flows import SwingFlows
 from swingwatch.record import NoticeKind
 
-ESTIMATOR = 6  # it rises with each release that fits the same samples to other figures
+ESTIMATOR = 7  # it rises with each release that fits the same samples to other figures
 BAND_HZ = (0.1, 2.0)
 MAX_LOCAL_MODES = 8
 

@@ -34,6 +34,21 @@ class Terminals:
     angle_rad: Floats  # of the voltage, wrapped
 
 
+@dataclass(frozen=True)
+class Readings:
+    """What one stream or file gives over whole seconds, at its own rate. Arrays are [station or
+    terminal, sample], NaN where missing or flagged, and None if the source has no such channel."""
+
+    rate: int
+    stations: tuple[str, ...]
+    terminals: tuple[str, ...]
+    hz: Floats | None  # absolute, or from nominal
+    angle_rad: Floats | None
+    voltage_kv: Floats | None  # or per unit
+    mw: Floats
+    mvar: Floats
+
+
 def bridged(values: Floats, known: Flags) -> Floats:
     """Signals [..., sample] with a straight line across each gap.
 

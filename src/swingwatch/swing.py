@@ -6,6 +6,9 @@ from swingwatch.arrays import Floats
 
 POORLY_DAMPED_PCT = 3.0  # a swing with less damping is poorly damped: the default emergency level
 WELL_DAMPED_PCT = 5.0  # one with less than this is not well damped: the default alert level
+# A faster swing comes from converters or shafts. It is no mode of the grid, has no damping figure,
+# and is larger than it reads, because a PMU's filter weakens it.
+FAST_ABOVE_HZ = 5.0
 
 # A frequency read from 20 s without a model is this uncertain, and real swings wander.
 SAME_SWING_HZ, SAME_SWING_SHARE = 0.03, 0.04

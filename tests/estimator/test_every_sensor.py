@@ -1,6 +1,5 @@
 """No swing is lost between the sensor and the report, and none is invented."""
 
-from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -13,9 +12,8 @@ from swingwatch.arrays import RATE_HZ, Terminals
 from swingwatch.estimator.area.detection.signals import MAX_SENSORS
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.estimator.flows import Flow, SwingFlows, decode_flows
-from swingwatch.estimator.model import AMPLITUDE_MHZ, HZ, LocalFit
-from swingwatch.estimator.report import REPORT, LocalEstimates, encode_report, flows_of
+from swingwatch.estimator.model import AMPLITUDE_MHZ, HZ
+from swingwatch.estimator.report import LocalEstimates
 from swingwatch.nodes.area_late import LateWatch
 from swingwatch.phasor.frequency import in_absolute_hz
 from swingwatch.phasor.recording import open_recording
@@ -135,14 +133,6 @@ def test_quiet_counts_the_sensors_that_it_did_not_see():
     mhz[4, time_s % 15 < 0.6] = np.nan
     fit = observed(mhz)
     assert (fit.state, len(fit.swings), fit.unwatched) == ("quiet", 0, 3 + 5)
-
-
-def test_the_count_travels_behind_the_part_of_a_report_that_the_last_release_reads():
-    fit = LocalFit("quiet", flows=[SwingFlows(1.0, (Flow("A", 2.0, False),))])
-    whole, partial = encode_report(fit), encode_report(replace(fit, unwatched=700))
-    assert whole[: REPORT.itemsize] == partial[: REPORT.itemsize]
-    assert LocalEstimates.read([0, 1, 2], {0: whole, 1: partial}).unwatched.tolist() == [0, 700, 0]
-    assert decode_flows(flows_of(partial)) == decode_flows(whole[REPORT.itemsize :]) == fit.flows
 
 
 def test_a_swing_that_came_and_went_while_its_stream_was_held_up_is_reported_afterwards():

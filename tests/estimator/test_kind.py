@@ -169,7 +169,7 @@ def test_so_is_one_over_a_faint_tone_that_outlasted_the_last_ringdown():
 
 @pytest.mark.parametrize(("honest", "quiet_windows"), [(0, 0), (HOSTILE, 0), (HOSTILE + 1, 10)])
 def test_a_hum_that_liars_joined_withholds_no_ringdown_after_it_has_stopped(honest, quiet_windows):
-    heard = np.array([(HZ, 0.05, 10, np.nan, np.nan, 5, 0, 0, SUSTAINED)], SWING)
+    heard = np.array([(HZ, 0.05, 10, np.nan, np.nan, 5, 0, 0, SUSTAINED, np.nan, np.nan)], SWING)
     hum = QUIET | {area: replace(QUIET[area], swings=heard) for area in range(HOSTILE + honest)}
     before = [*[hum] * 12, *[QUIET] * quiet_windows]
     assert told(*before, *FAULT, *[rung(2, mhz=20)] * 4) == "natural"

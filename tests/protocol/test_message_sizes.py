@@ -1,7 +1,6 @@
 import msgspec
 
-from swingwatch.estimator.flows import MAX_FLOW_BYTES
-from swingwatch.estimator.report import REPORT, UNWATCHED
+from swingwatch.estimator.report import MAX_REPORT_BYTES, REPORT
 from swingwatch.nodes.coordinator import LIMITS_BY_ROLE
 from swingwatch.phasor import delivery
 from swingwatch.protocol import messages
@@ -10,7 +9,7 @@ from swingwatch.protocol.messages import FromArea, Health, WindowClosed
 
 def test_an_honest_areas_largest_message_does_not_get_it_dropped():
     """A stream catches up after 10 s while several tones swing, and names are not in ASCII."""
-    report, name = bytes(REPORT.itemsize + UNWATCHED.size + MAX_FLOW_BYTES), "電"
+    report, name = bytes(MAX_REPORT_BYTES), "電"
     health = Health(
         problems=[name * messages.MAX_PROBLEM_CHARS] * messages.MAX_PROBLEMS,
         ailing=[(name * messages.MAX_NAME_CHARS, "spiking")] * messages.MAX_AILING,

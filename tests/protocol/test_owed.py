@@ -235,7 +235,7 @@ def test_an_area_keeps_all_the_swings_of_a_long_cut_in_bounded_room():
         area.offer(end)
     area.add(40_000, False, Participant(fit_of([(9, 1e9, GROWING)])).report)
     gravest, *swings = all_offered(area, 50_000)
-    assert (gravest.frequency_hz, gravest.amplitude_mhz) == (5.5, SWING_LIMITS["mhz"][1])
+    assert (gravest.frequency_hz, gravest.amplitude_mhz) == (9, SWING_LIMITS["mhz"][1])
     assert len(swings) == MAX_APART
     assert sum(one.kind != other.kind for one, other in pairwise(swings)) == 1
     for end, hz, mhz, kind in said:

@@ -61,7 +61,8 @@ def swinging(fits):
 
     def swings(fit):
         rows = [
-            (hz, 0.05, 10, np.nan, np.nan, 20, 0, np.nan, OSCILLATING) for hz in fit.modes[:, 0]
+            (hz, 0.05, 10, np.nan, np.nan, 20, 0, np.nan, OSCILLATING, np.nan, np.nan)
+            for hz in fit.modes[:, 0]
         ]
         return np.array(rows, SWING)
 

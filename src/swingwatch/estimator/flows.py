@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 MAX_FLOWS = 8  # for each swing
 MAX_NAME_CHARS = 64
 MAX_SIZE = 1e9
-MAX_FLOW_BYTES = 3000
+MAX_FLOW_BYTES = 2900
 
 
 class Flow(Struct, array_like=True, frozen=True):

@@ -34,9 +34,11 @@ GROUP_HZ = SAME_SWING_HZ / 2  # warnings that are this close together are confir
 # A group that begins below this may be wider than half the tolerance, or have a centre that is.
 SLOW_HZ = SAME_SWING_HZ / SLOW_SWING_SHARE + GROUP_HZ
 DECIMALS = 5  # of a frequency
-SIZES = ("mhz", "mw", "mvar", "over_ambient")
-MHZ, MW, MVAR, OVER_AMBIENT = range(len(SIZES))
-ALARM_SIZES = [MHZ, MW, OVER_AMBIENT]
+SIZES = ("mhz", "mw", "over_ambient", "mvar", "voltage_pct")  # as a claim has them
+MHZ, MW, OVER_AMBIENT, MVAR, VOLTAGE_PCT = range(len(SIZES))
+AMPLITUDES = [MHZ, MW, MVAR, VOLTAGE_PCT]
+# Areas are ranked by mHz, unless a swing is far larger in another quantity than a mode would be.
+AS_MHZ = np.array([1, 0.05, 0, 0.05, 10])
 
 
 class _Reported:
@@ -53,6 +55,8 @@ class _Reported:
         with np.errstate(invalid="ignore"):  # a signalling NaN warns
             self.sizes = np.column_stack([swings[size] for size in SIZES]).astype(np.float64)
             self.damping_pct = swings["damping_pct"].astype(np.float64)
+            self.image_hz = swings["image_hz"].astype(np.float64)
+        self.loudness = np.fmax.reduce(self.sizes * AS_MHZ, axis=1)
         self.untold = np.ones(len(swings), np.bool_)
 
     def same_as(self, hz: float) -> Flags:
@@ -64,17 +68,17 @@ class _Reported:
 
     def votes(self, members: Ints) -> tuple[Ints, Floats, Ints]:
         """Each area among them, its largest figures, and its loudest swing. Loudest first."""
-        members = members[np.lexsort((-self.sizes[members, MHZ], self.areas[members]))]
+        members = members[np.lexsort((-self.loudness[members], self.areas[members]))]
         firsts = np.flatnonzero(np.diff(self.areas[members], prepend=-1))
         sizes, loudest = np.fmax.reduceat(self.sizes[members], firsts), members[firsts]
-        order = np.argsort(-sizes[:, MHZ], kind="stable")
+        order = np.argsort(-self.loudness[loudest], kind="stable")
         return self.areas[loudest[order]], sizes[order], loudest[order]
 
     def strike_out(self, notice: Notice) -> None:
         """Marks the swings that the notice tells: at no less than their kind and size."""
         is_as_grave = self.kinds <= SWING_KINDS.index(notice.kind)
         near = np.flatnonzero(self.untold_at(notice.frequency_hz) & is_as_grave)
-        told = _reach(_amplitudes(notice), self.sizes[near, : MVAR + 1])
+        told = _reach(_amplitudes(notice), self.sizes[near][:, AMPLITUDES])
         if not notice.confirmed:
             told &= np.isin(self.areas[near], notice.areas)
         # Liars can move a notice's frequency, so only the area's own claim tells a warning.
@@ -87,7 +91,7 @@ class _Reported:
             said = np.array([astuple(claim) for claim in claims], float)
             own, rows = np.nonzero(self.areas[swings, None] == said[:, 0].astype(np.int64))
             is_there = abs(self.hz[swings[own]] - said[rows, 1]) <= 10**-DECIMALS
-            is_as_large = _reach(said[rows, 2:], self.sizes[swings[own]][:, ALARM_SIZES])
+            is_as_large = _reach(said[rows, 2:], self.sizes[swings[own]])
             claimed[own[is_there & is_as_large]] = True
         return claimed
 
@@ -133,7 +137,8 @@ def awaits_confirmation(
     beyond = reported.kinds >= np.arange(len(SWING_KINDS))[:, None]  # [kind, swing]
     for notice in told:
         if notice.confirmed and notice.kind in SWING_KINDS:
-            is_as_large = _reach(2 * _confirmed_sizes(notice)[:MVAR], reported.sizes[:, :MVAR])
+            doubled = 2 * _confirmed_sizes(notice)[AMPLITUDES]
+            is_as_large = _reach(doubled, reported.sizes[:, AMPLITUDES])
             is_confirmed = reported.same_as(notice.frequency_hz) & is_as_large
             beyond[: SWING_KINDS.index(notice.kind) + 1] &= ~is_confirmed
     for left in map(np.flatnonzero, beyond):
@@ -279,11 +284,15 @@ def _notice(
     return Notice(
         kind=SWING_KINDS[kind],
         frequency_hz=hz,
+        image_hz=_image_hz(hz, reported, loudest),
         amplitude_mhz=_rounded_up(largest[MHZ]) or 0.0,
         amplitude_mw=_rounded_up(largest[MW]),
         amplitude_mvar=_rounded_up(largest[MVAR]),
+        amplitude_voltage_pct=_rounded_up(largest[VOLTAGE_PCT]),
         confirmed_mhz=_rounded_up(sure[MHZ]),
         confirmed_mw=_rounded_up(sure[MW]),
+        confirmed_mvar=_rounded_up(sure[MVAR]),
+        confirmed_voltage_pct=_rounded_up(sure[VOLTAGE_PCT]),
         over_ambient=_rounded_up((sure if is_confirmed else largest)[OVER_AMBIENT]),
         reported_damping_pct=None if math.isnan(damping_pct) else round(damping_pct, 2),
         damping_range_pct=(
@@ -298,7 +307,7 @@ def _notice(
 
 def _confirms_more(kind: int, hz: float, sure: Floats, confirmed: Sequence[Notice]) -> bool:
     """No alarm goes by the size of a healthy swing, so that needs no second notice until double."""
-    sizes = sure[ALARM_SIZES] / (2 if kind == OSCILLATING else 1)
+    sizes = sure / (2 if kind == OSCILLATING else 1)
     return not any(
         same_swing(notice.frequency_hz, hz)
         and SWING_KINDS.index(notice.kind) >= kind
@@ -309,8 +318,8 @@ def _confirms_more(kind: int, hz: float, sure: Floats, confirmed: Sequence[Notic
 
 def _claims(reported: _Reported, members: Ints) -> list[Claim]:
     """One for each of these swings, the loudest first."""
-    members = members[np.argsort(-reported.sizes[members, MHZ], kind="stable")]
-    columns = reported.areas[members], reported.hz[members], reported.sizes[members][:, ALARM_SIZES]
+    members = members[np.argsort(-reported.loudness[members], kind="stable")]
+    columns = reported.areas[members], reported.hz[members], reported.sizes[members]
     return [
         Claim(area, round(hz, DECIMALS), _rounded_up(mhz) or 0.0, *map(_rounded_up, others))
         for area, hz, (mhz, *others) in zip(*(each.tolist() for each in columns), strict=True)
@@ -323,11 +332,19 @@ def _reach(stated: Floats, sizes: Floats) -> Flags:
 
 
 def _amplitudes(notice: Notice) -> Floats:
-    return np.array([notice.amplitude_mhz, notice.amplitude_mw, notice.amplitude_mvar], float)
+    sizes = notice.amplitude_mw, notice.amplitude_mvar, notice.amplitude_voltage_pct
+    return np.array([notice.amplitude_mhz, *sizes], float)
 
 
 def _confirmed_sizes(notice: Notice) -> Floats:
-    return np.array([notice.confirmed_mhz, notice.confirmed_mw, notice.over_ambient], float)
+    sizes = notice.confirmed_mhz, notice.confirmed_mw, notice.over_ambient, notice.confirmed_mvar
+    return np.array([*sizes, notice.confirmed_voltage_pct], float)
+
+
+def _image_hz(hz: float, reported: _Reported, swings: Ints) -> float | None:
+    """The median witness's. One whose samples leave no doubt counts as the highest."""
+    image_hz = np.sort(reported.image_hz[swings])[(len(swings) - 1) // 2]
+    return round(float(image_hz), 2) if image_hz > 0 and not same_swing(hz, image_hz) else None
 
 
 def _rounded_up(size: float) -> float | None:

@@ -80,7 +80,18 @@ class Classifier:
                 kind, damping_pct = warning.judgement
             growth_per_s = swing.trend.growth_per_s
             sizes = swing.mhz, swing.mw, swing.mvar, swing.over_ambient
-            rows.append((swing.hz, swing.width_hz, *sizes, growth_per_s, damping_pct, kind))
+            rows.append(
+                (
+                    swing.hz,
+                    swing.width_hz,
+                    *sizes,
+                    growth_per_s,
+                    damping_pct,
+                    kind,
+                    math.nan,
+                    math.nan,
+                )
+            )
         if all(end >= warning.end for warning in self._warnings):  # and so is no revision
             self._warnings = standing
         swings = np.array(rows, SWING)

@@ -78,6 +78,8 @@ class Claim(Struct, frozen=True, array_like=True):
     amplitude_mhz: float
     amplitude_mw: float | None = None
     over_ambient: float | None = None
+    amplitude_mvar: float | None = None
+    amplitude_voltage_pct: float | None = None
 
 
 class Notice(Struct, kw_only=True):
@@ -85,12 +87,16 @@ class Notice(Struct, kw_only=True):
 
     kind: NoticeKind
     frequency_hz: float
+    image_hz: float | None = None  # a swing at this frequency would give the same samples
     amplitude_mhz: float  # zero to peak, and the largest that any area reports
     amplitude_mw: float | None = None
     amplitude_mvar: float | None = None
+    amplitude_voltage_pct: float | None = None  # of the voltage's own magnitude
     # What more areas report than may lie, so that an honest one reaches it.
     confirmed_mhz: float | None = None
     confirmed_mw: float | None = None
+    confirmed_mvar: float | None = None
+    confirmed_voltage_pct: float | None = None
     reported_damping_pct: float | None = None  # the median of what these areas say; not certified
     damping_range_pct: tuple[float, float] | None = None  # if unconfirmed, by their own fits
     offset_mhz: float | None = None  # of a split: its frequency, less that of the main grid
@@ -122,6 +128,19 @@ class EarlierSwing(Struct, kw_only=True):
     amplitude_mhz: float  # the largest in those windows
     amplitude_mw: float | None = None
     amplitude_mvar: float | None = None
+    amplitude_voltage_pct: float | None = None
+
+
+class Watched(Struct, kw_only=True):
+    """The swings that the areas would have reported. `quiet` says nothing of any others."""
+
+    from_hz: float
+    up_to_hz: float
+    # The least amplitude, from 0.2 Hz up. It is None for a quantity that is not watched.
+    least_mhz: float | None = None
+    least_mw: float | None = None
+    least_voltage_pct: float | None = None
+    except_areas: list[int] = []  # those that are not silent, but watch for less than this
 
 
 class Exclusion(Struct, frozen=True):
@@ -155,6 +174,7 @@ class Record(Struct, kw_only=True):
     contributing: list[int] = []
     excluded: list[Exclusion] = []
     silent: list[int] = []
+    watched: Watched | None = None
     unwatched_sensors: int | None = None  # in the areas that are not silent, by their own count
     unwatched_areas: list[int] = []  # those that have such sensors
     unfitted_areas: list[int] = []  # those not silent that had no time to fit, and gave no votes

@@ -23,7 +23,10 @@ LIARS = range(HOSTILE)
 
 def reporting(*swings, vote=None):
     """A swing is Hz, mHz and a kind. A vote is Hz, damping, its error and mHz."""
-    rows = [(hz, 0.05, mhz, np.nan, np.nan, 2 * mhz, 0, np.nan, kind) for hz, mhz, kind in swings]
+    rows = [
+        (hz, 0.05, mhz, np.nan, np.nan, 2 * mhz, 0, np.nan, kind, np.nan, np.nan)
+        for hz, mhz, kind in swings
+    ]
     if vote is None:
         return LocalFit("quiet", swings=np.array(rows, SWING))
     modes = np.array([(*vote, 0.0, 1.0)])

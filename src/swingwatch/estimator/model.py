@@ -1,7 +1,7 @@
 """What an area holds after fitting one window on its own."""
 
 from dataclasses import dataclass, field
-from typing import Literal, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from swingwatch.arrays import STEP_S, Complexes, Flags, Floats
 from swingwatch.estimator.flows import SwingFlows
 from swingwatch.record import NoticeKind
+from swingwatch.swing import FAST_ABOVE_HZ
 
 ESTIMATOR = 7  # it rises with each release that fits the same samples to other figures
 BAND_HZ = (0.1, 2.0)
@@ -24,7 +25,8 @@ FALLING = (0.125, 0.625)
 MAY_BE_FALLING = (0.1875, 0.6875)  # the same, on weaker evidence
 SPAN_H = MODEL_HOLDS  # in the ambient series it says for how long the model has held, in hours
 
-SWING_BAND_HZ = (0.02, 5.0)
+SWING_BAND_HZ = (0.02, FAST_ABOVE_HZ)  # of slow swings
+FASTEST_SWING_HZ = 120.0
 MAX_SWINGS = 4
 SWING_KINDS: tuple[NoticeKind, ...] = ("oscillating", "poorly_damped", "sustained", "growing")
 OSCILLATING, POORLY_DAMPED, SUSTAINED, GROWING = range(4)  # each is graver than the last
@@ -41,11 +43,23 @@ SWING = np.dtype(
         ("growth_per_s", "<f4"),  # of the log of its amplitude
         ("damping_pct", "<f4"),  # what its kind rests on
         ("kind", "u1"),
+        ("voltage_pct", "<f4"),
+        ("image_hz", "<f4"),  # a swing there would give the same samples
     ]
 )
 Swings = NDArray[np.void]
 
 State = Literal["ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded"]
+
+
+class Watch(NamedTuple):
+    """The swings that an area would have reported, as in `record.Watched`. NaN: not watched."""
+
+    from_hz: float = np.nan
+    up_to_hz: float = np.nan
+    mhz: float = np.nan
+    mw: float = np.nan
+    voltage_pct: float = np.nan
 
 
 class PredictionProblem(Protocol):
@@ -75,6 +89,8 @@ class LocalFit:
     age_s: float = 0.0  # its votes are from a fit that ended so much earlier, and was borne out
     unwatched: int = 0  # sensors that gave too few usable samples to show a swing
     free_s: float = np.inf  # since the onset, if that is too recent for any estimate
+    watch: Watch = field(default_factory=Watch)
+    clock_hz: float = np.nan  # what its sensors' clocks add to `means_hz`, by the frames' arrivals
 
     @property
     def repeated(self) -> bool:

@@ -1,7 +1,6 @@
 """An area's report on the wire, and every area's report as one validated table."""
 
 import math
-import struct
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Self
@@ -16,6 +15,7 @@ from swingwatch.estimator.model import (
     COLUMNS,
     DAMPING_PCT,
     ERROR_PCT,
+    FASTEST_SWING_HZ,
     HZ,
     MAX_LOCAL_MODES,
     MAX_SWINGS,
@@ -26,6 +26,7 @@ from swingwatch.estimator.model import (
     SWING_KINDS,
     LocalFit,
     Swings,
+    Watch,
 )
 from swingwatch.swing import same_swing_up_to_hz
 
@@ -48,7 +49,7 @@ VOTE_LIMITS = {
 _LEAST_VOTE, _MOST_VOTE = np.array([VOTE_LIMITS[column] for column in range(COLUMNS)]).T
 # What a swing's fields may hold. An honest area's are clipped to these, so none is ever dropped.
 SWING_LIMITS = {
-    "hz": (SWING_BAND_HZ[0] / 2, SWING_BAND_HZ[1] + 0.5),
+    "hz": (SWING_BAND_HZ[0] / 2, FASTEST_SWING_HZ),
     "width_hz": (0, SWING_BAND_HZ[1]),
     "mhz": (0, MAX_AMPLITUDE_MHZ),
     "over_ambient": (0, 1e6),
@@ -59,11 +60,17 @@ OPTIONAL_SWING_LIMITS = {
     "mvar": (0, 1e6),
     "growth_per_s": (-10, 10),
     "damping_pct": (-100, 100),
+    "voltage_pct": (0, 100),
+    "image_hz": (0, 2 * FASTEST_SWING_HZ),
 }
 _ALL_SWING_LIMITS = SWING_LIMITS | OPTIONAL_SWING_LIMITS
 MAX_MEAN_HZ = 100
 
 # Every report starts with this, so that a thousand are read as one array. Unused rows are zero.
+# The flows follow it. Release 0.6.0 reads as far as `unwatched`, and takes no swing over 5.5 Hz.
+_OLD_SWING, _OLD_TOP_HZ = np.dtype(SWING.descr[:-2]), 5.5
+_ADDED = ["hz", "voltage_pct", "image_hz"]
+_MARK = 0xC1  # a byte that never starts the flows
 REPORT = np.dtype(
     [
         ("format", "u1"),
@@ -71,13 +78,20 @@ REPORT = np.dtype(
         ("flags", "u1"),
         ("means_hz", "<f4", (2,)),
         ("modes", "<f4", (MAX_LOCAL_MODES, COLUMNS)),
-        ("swings", SWING, (MAX_SWINGS,)),
+        ("swings", _OLD_SWING, (MAX_SWINGS,)),
+        ("unwatched_mark", "u1"),
+        ("unwatched", "<u2"),
+        ("added_mark", "u1"),
+        ("added", [(name, "<f4") for name in _ADDED], (MAX_SWINGS,)),
+        ("watch", "<f2", (len(Watch._fields),)),
+        ("clock_hz", "<f2"),
     ]
 )
-# This may come next, and then the flows. Its mark is a byte that never starts those. It is left
-# out if all sensors were watched, as release 0.3.0 reads no flows that follow it.
-UNWATCHED, UNWATCHED_MARK = struct.Struct("<cH"), b"\xc1"
+_OLD_SIZE, _ADDED_AT = (REPORT.fields[name][1] for name in ("unwatched_mark", "added_mark"))  # type: ignore[index]
+MAX_WATCHED = 6e4
 MAX_UNWATCHED = 0xFFFF
+MAX_REPORT_BYTES = _ADDED_AT + 3000  # as in release 0.6.0
+assert REPORT.itemsize + MAX_FLOW_BYTES <= MAX_REPORT_BYTES
 
 
 def in_range(rows: Floats) -> Flags:
@@ -117,31 +131,44 @@ def encode_report(fit: LocalFit) -> bytes:
         apart_hz = np.where(swings["hz"] > 0, abs(swings["hz"] - hz), np.inf)
         is_placed = apart_hz.min() < TONE_REACH_HZ / 2
         flags |= int(TONE_BITS[apart_hz.argmin()]) if is_placed else UNPLACED_TONE
-    fixed = REPORT_FORMAT, STATES.index(fit.state), flags, fit.means_hz, modes, swings
-    report = np.array(fixed, REPORT)
-    unwatched = UNWATCHED.pack(UNWATCHED_MARK, min(fit.unwatched, MAX_UNWATCHED))
-    return report.tobytes() + (unwatched if fit.unwatched else b"") + encode_flows(fit.flows)
+    old = swings[list(_OLD_SWING.names or ())].astype(_OLD_SWING)
+    old["hz"] = old["hz"].clip(max=_OLD_TOP_HZ)
+    fixed = REPORT_FORMAT, STATES.index(fit.state), flags, fit.means_hz, modes, old
+    added = swings[_ADDED].tolist(), np.minimum(fit.watch, MAX_WATCHED), fit.clock_hz
+    report = np.array((*fixed, _MARK, min(fit.unwatched, MAX_UNWATCHED), _MARK, *added), REPORT)
+    return report.tobytes() + encode_flows(fit.flows)
 
 
 def flows_of(report: bytes) -> bytes:
-    return _split_tail(report)[1]
+    return _current(report)[REPORT.itemsize :]
 
 
-def _split_tail(report: bytes) -> tuple[int, bytes]:
-    """What follows the fixed part: the count of unwatched sensors, and the flows."""
-    tail = report[REPORT.itemsize :]
-    if tail.startswith(UNWATCHED_MARK) and len(tail) >= UNWATCHED.size:
-        return UNWATCHED.unpack_from(tail)[1], tail[UNWATCHED.size :]
-    return 0, tail
+def has_swing(report: bytes) -> bool:
+    is_whole = len(report) >= _OLD_SIZE
+    return is_whole and bool(np.frombuffer(_current(report), REPORT, 1)["swings"]["hz"].any())
+
+
+def _current(report: bytes) -> bytes:
+    """One from release 0.6.0 gets the fields that it lacks. One that is too short is blank."""
+    if len(report) < _OLD_SIZE:
+        return bytes(REPORT.itemsize)
+    if len(report) < _ADDED_AT or report[_OLD_SIZE] != _MARK:
+        report = report[:_OLD_SIZE] + bytes([_MARK, 0, 0]) + report[_OLD_SIZE:]
+    elif len(report) >= REPORT.itemsize and report[_ADDED_AT] == _MARK:
+        return report
+    unknown = b"\xff" * (REPORT.itemsize - _ADDED_AT)  # NaN in every field
+    return report[:_ADDED_AT] + unknown + report[_ADDED_AT:]
 
 
 def is_foreign(report: bytes) -> bool:
     """From another release. Its area counts as silent, which a liar could choose to be anyway."""
-    return len(report) not in (0, REPORT.itemsize) and abs(report[0] - REPORT_FORMAT) == 1
+    return (
+        len(report) not in (0, _OLD_SIZE, REPORT.itemsize) and abs(report[0] - REPORT_FORMAT) == 1
+    )
 
 
 def has_report_size(report: bytes) -> bool:
-    return REPORT.itemsize <= len(report) <= REPORT.itemsize + UNWATCHED.size + MAX_FLOW_BYTES
+    return _OLD_SIZE <= len(report) <= MAX_REPORT_BYTES
 
 
 @dataclass(frozen=True)
@@ -159,30 +186,39 @@ class LocalEstimates:
     unwatched: Ints  # sensors
     after_onset: Flags
     tone_bits: Ints
+    watches: Floats  # [area, field of Watch]
+    clocks_hz: Floats  # NaN if unknown
 
     @classmethod
     def read(cls, roster: list[int], reports: Mapping[int, bytes]) -> Self:
-        blank = bytes(REPORT.itemsize)
-        sent = [reports.get(area, blank)[: len(blank)] for area in roster]
-        table = np.frombuffer(b"".join(o if len(o) == len(blank) else blank for o in sent), REPORT)
-        swings = table["swings"].copy()
+        sent = (_current(reports.get(area, b""))[: REPORT.itemsize] for area in roster)
+        table = np.frombuffer(b"".join(sent), REPORT)
+        old, added, swings = table["swings"], table["added"], np.zeros(table["added"].shape, SWING)
         with np.errstate(invalid="ignore"):  # a signalling NaN warns
-            modes, means_hz = (table[name].astype(np.float64) for name in ("modes", "means_hz"))
+            swings[list(_OLD_SWING.names or ())], swings[_ADDED] = old, added
+            is_fast = (old["hz"] == _OLD_TOP_HZ) & (added["hz"] > _OLD_TOP_HZ)
+            swings["hz"] = np.where(is_fast, added["hz"], old["hz"])
+            modes, means_hz, watches, clocks_hz = (
+                table[name].astype(np.float64)
+                for name in ("modes", "means_hz", "watch", "clock_hz")
+            )
             no_mode, no_swing = modes[..., HZ] == 0, swings["hz"] == 0
             valid = (table["format"] == REPORT_FORMAT) & (table["state"] < len(STATES))
             valid &= (no_mode | in_range(modes)).all(1)
             valid &= (no_swing | _swings_in_range(swings)).all(1)
         modes[no_mode | ~valid[:, None]], swings[no_swing | ~valid[:, None]] = 0, 0
         means_hz[~(valid[:, None] & (abs(means_hz) < MAX_MEAN_HZ))] = np.nan
+        watches[~(valid[:, None] & (watches > 0) & (watches <= MAX_WATCHED))] = np.nan
+        clocks_hz[~(valid & (abs(clocks_hz) < MAX_MEAN_HZ))] = np.nan
         heard = np.array([area in reports for area in roster], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
         tone_bits = valid * (table["flags"] & (TONE_BITS.sum() | UNPLACED_TONE))
         stirred, repeated, after_onset = (
             valid & (table["flags"] & bit > 0) for bit in (STIRRED, REPEATED, AFTER_ONSET)
         )
-        unwatched = valid * np.array([_split_tail(reports.get(a, b""))[0] for a in roster], int)
+        unwatched = valid * table["unwatched"].astype(np.int64)
         own = states, modes, swings, stirred, means_hz, repeated, unwatched, after_onset, tone_bits
-        return cls(valid, heard & ~valid, *own)
+        return cls(valid, heard & ~valid, *own, watches, clocks_hz)
 
     def unknown(self, hostile: int) -> int:
         """Honest votes that may be missing. No honest area sends a malformed report."""

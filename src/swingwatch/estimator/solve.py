@@ -22,6 +22,7 @@ from swingwatch.estimator.certify.split import count_strays, split_notices
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.certify.tracks import unwatched
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
+from swingwatch.estimator.certify.watched import describe_watch
 from swingwatch.estimator.consensus import reputation as standing
 from swingwatch.estimator.consensus.admm import Consensus
 from swingwatch.estimator.consensus.checkpoint import (
@@ -216,6 +217,7 @@ class Solve:
             excluded=[Exclusion(area, reasons[area]) for area in sorted(reasons)],
             silent=self._areas(~heard),
             unfitted=self._areas(estimates.states == STATES.index("overloaded")),
+            watched=describe_watch(estimates, roster),
             unwatched={
                 a: n for a, n in zip(roster, estimates.unwatched.tolist(), strict=True) if n
             },

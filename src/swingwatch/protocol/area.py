@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import RATE_HZ, STEP_S
 from swingwatch.estimator.consensus.participant import Respondent, answer
-from swingwatch.estimator.report import REPORT
+from swingwatch.estimator.report import REPORT, has_swing
 from swingwatch.phasor.clock import EARLY_S
 from swingwatch.protocol.clock import AreaClock
 from swingwatch.protocol.messages import (
@@ -26,7 +26,6 @@ from swingwatch.protocol.messages import (
     Target,
     ToArea,
     WindowClosed,
-    has_swing,
 )
 from swingwatch.protocol.owed import Owed
 from swingwatch.protocol.timing import BEHIND_S, latest_end

@@ -10,9 +10,8 @@ from swingwatch.arrays import HEARD_FOR_S, STEP_S
 from swingwatch.estimator.certify.notices import awaits_confirmation
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.model import HZ
-from swingwatch.estimator.report import STATES, LocalEstimates, has_report_size
+from swingwatch.estimator.report import STATES, LocalEstimates, has_report_size, has_swing
 from swingwatch.estimator.solve import notices_beside
-from swingwatch.protocol.messages import has_swing
 from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Notice, Record
 

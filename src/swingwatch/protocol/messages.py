@@ -5,10 +5,8 @@ Tags and the order of fields are the wire format. A new field goes last, and has
 
 from typing import Annotated
 
-import numpy as np
 from msgspec import Meta, Struct
 
-from swingwatch.estimator.report import REPORT
 from swingwatch.phasor.delivery import Delivery
 from swingwatch.record import NoticeKind, Series
 
@@ -18,7 +16,7 @@ End = Annotated[int, Meta(ge=0, le=10**11)]
 Figure = Annotated[float, Meta(ge=0, le=1e6)]
 MAX_PROBLEMS, MAX_PROBLEM_CHARS = 8, 200
 MAX_LATE_REPORTS = 6
-MAX_KEPT_REPORTS = 180  # without their flows, these fit in one message
+MAX_KEPT_REPORTS = 150  # without their flows, these fit in one message. Release 0.6.0 sends 180
 MAX_AILING, MAX_NAME_CHARS = 32, 32
 MAX_STREAMS = 32
 Name = Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
@@ -57,6 +55,7 @@ class OldSwing(Struct, array_like=True, frozen=True):
     amplitude_mhz: Figure
     amplitude_mw: Figure | None = None
     amplitude_mvar: Figure | None = None
+    amplitude_voltage_pct: Figure | None = None
 
 
 class WindowClosed(Message):
@@ -88,7 +87,7 @@ class HandedOver(Message):
     """An area's earlier reports that had a swing, for a coordinator that may have missed them."""
 
     # The window's end, whether it is the report that closed the window, and the report.
-    reports: Annotated[list[tuple[int, bool, bytes]], Meta(max_length=MAX_KEPT_REPORTS)]
+    reports: Annotated[list[tuple[int, bool, bytes]], Meta(max_length=180)]
 
 
 class Ask(Message):
@@ -162,11 +161,6 @@ class PassedOn(Message):
     """A standby's reports with swings, from areas that the leader does not hear."""
 
     reports: list[tuple[int, int, bool, bytes]]  # the area, and then as in `HandedOver`
-
-
-def has_swing(report: bytes) -> bool:
-    is_whole = len(report) >= REPORT.itemsize
-    return is_whole and bool(np.frombuffer(report, REPORT, 1)["swings"]["hz"].any())
 
 
 FromArea = WindowClosed | HandedOver | Reported | Reply

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from msgspec import structs
 
-from swingwatch.record import Exclusion, Mode, Notice, Record, Series, Window, Withheld
+from swingwatch.record import Exclusion, Mode, Notice, Record, Series, Watched, Window, Withheld
 
 DESCRIBED_SHARE = 0.8  # of the fitted energy: journal/describes-until.md
 
@@ -33,6 +33,7 @@ class Verdict:
     silent: list[int]
     unwatched: dict[int, int]  # sensors, by area; absent means none
     unfitted: list[int]
+    watched: Watched | None = None
     weights: dict[int, float]  # of every area that opened, from 0 to 1
     reputation: bytes
     rounds: int  # those that the coordinator worked out by itself included
@@ -52,6 +53,7 @@ class Verdict:
             contributing=self.contributing,
             excluded=self.excluded,
             silent=self.silent,
+            watched=self.watched,
             unwatched_sensors=sum(self.unwatched.values()),
             unwatched_areas=sorted(self.unwatched),
             unfitted_areas=self.unfitted,

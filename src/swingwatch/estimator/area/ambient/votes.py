@@ -97,7 +97,7 @@ def as_swings(readings: list[Reading], tones: list[Tone]) -> Swings:
     del swings[MAX_SWINGS:]
     table = np.zeros(len(swings), SWING)
     table[["hz", "mhz", "damping_pct", "kind"]] = swings
-    table[["mw", "mvar", "growth_per_s"]] = np.nan
+    table[["mw", "mvar", "growth_per_s", "voltage_pct", "image_hz"]] = np.nan
     return table
 
 

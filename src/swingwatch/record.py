@@ -54,6 +54,10 @@ class Mode(Struct, kw_only=True):
     # Two bytes for each area in ascending order: amplitude (0 unseen, 255 the largest), and
     # phase in 256ths of a turn. Base64 in JSON.
     shape: bytes = b""
+    side_confidence: bytes = (
+        b""  # ambient: for each area, the percent chance that its side is right
+    )
+    fell_from_pct: float | None = None  # ambient: it was this well damped, and now is not
 
 
 class Withheld(Struct, kw_only=True):
@@ -68,6 +72,11 @@ class Withheld(Struct, kw_only=True):
     span_s: int | None = None
     source_areas: list[int] = []
     source: Source | None = None
+    # These are for the ambient series, and mean what they do in a Mode.
+    describes_until: float | None = None
+    shape: bytes = b""
+    side_confidence: bytes = b""
+    fell_from_pct: float | None = None
 
 
 class Claim(Struct, frozen=True, array_like=True):

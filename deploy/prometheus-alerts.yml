@@ -64,6 +64,14 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Over a tenth of the frames of {{ $labels.stream }} are missing or bad."}
+      - alert: SwingwatchSamplesWaiting
+        expr: max by (area) (swingwatch_samples_waiting_seconds) > 60
+        labels: {severity: warning}
+        annotations: {summary: "The samples of area {{ $labels.area }} are not reaching the stores."}
+      - alert: SwingwatchSamplesDropped
+        expr: max by (area) (delta(swingwatch_samples_dropped_seconds[10m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Area {{ $labels.area }} has dropped samples for good."}
       - alert: SwingwatchStreamLate
         expr: min by (area, stream) (swingwatch_stream_latency_seconds) > 0.5
         for: 5m

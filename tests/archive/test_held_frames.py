@@ -57,6 +57,7 @@ async def test_st46_a_large_release_loses_no_frame(rig, monkeypatch, how):
 
 async def test_an_area_whose_spool_fails_bounds_its_memory(rig, monkeypatch):
     monkeypatch.setattr("swingwatch.archive.spool.room_bytes", lambda *_: 0)
+    monkeypatch.setattr(shipper, "IN_MEMORY_BYTES", 4_000_000)
     area = rig.shipper()
     for run in noisy(rig, 50):
         area.add(run)

@@ -70,7 +70,7 @@ async def test_an_area_cannot_take_more_than_its_share(rig, liar, monkeypatch):
     samples = rig.stores[store].disk.samples
     room = lambda *_: 400_000 - samples.usage.total()  # noqa: E731
     monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", room)
-    await eventually(lambda: rig.stores[store].disk.share_bytes == 200_000)
+    await eventually(lambda: rig.stores[store].disk.share_bytes(1) == 200_000)
     replies = [await liar.ask(store, messages.Put(junk(rig, 1, 50_000).blob), 10) for _ in range(6)]
     assert [getattr(reply, "reason", None) for reply in replies] == [None] * 4 + ["over_share"] * 2
     await rig.store(0, 3)

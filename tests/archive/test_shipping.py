@@ -175,7 +175,8 @@ async def test_samples_from_the_far_future_are_refused_and_do_not_block_the_rest
     rig.shipper().add(rig.run_of(300_000_000, 300_000_001))
     await rig.store(0, 2)
     assert await rig.ranges() == [(0, 2)]
-    assert "1 s of unacknowledged samples have been dropped" in rig.shipper().problems()[0]
+    assert "dropped, unacknowledged" in rig.shipper().problems()[0]
+    assert rig.shipper().backlog().dropped_s == 1
 
 
 async def test_marks_are_found_by_their_window(rig):

@@ -58,6 +58,7 @@ class Rig:
 
     def __init__(self, root, areas=2):
         self.root, self.config = root, create_local(root, areas, 1)
+        self.config.archive.backlog_s = 3600  # on which the times in the tests of expiry rest
         self.origin_s = int(time.time()) - 300
         self.stores, self.shippers = {}, {}
         self.clock_errors_s = {}

@@ -2,10 +2,15 @@
 
 import shutil
 import time
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS
 from swingwatch.config import ArchiveSettings
+
+PMU_BYTES_PER_S = 4000  # stored for 12 phasors at 60 frames a second. Measured: 3,560
+ITEMS_PER_MESSAGE = 4  # claims or names that cost a store as much as a message does
+SLACK_S = 3600  # beyond the retention, since samples expire ten minutes at a time
 
 
 class Allowance:
@@ -15,20 +20,48 @@ class Allowance:
         self._per_s, self._burst = per_s, burst
         self._left, self._at_s = burst, time.monotonic()
 
-    def spend(self, amount: float) -> bool:
+    def spend(self, amount: float, *, is_owed: bool = False) -> bool:
         now_s = time.monotonic()
         self._left = min(self._burst, self._left + (now_s - self._at_s) * self._per_s)
         self._at_s = now_s
-        if self._left <= 0:
+        if self._left <= 0 and not is_owed:
             return False
         self._left -= amount
         return True
 
 
-def room_bytes(folder: Path, settings: ArchiveSettings) -> int:
+def room_bytes(folder: Path, settings: ArchiveSettings, reserves: int = 1) -> int:
     """Free space above the reserve, which is left for the ledger and the rest of the machine."""
     disk = shutil.disk_usage(folder)
-    return disk.free - min(settings.reserve_bytes, disk.total // 20)
+    return disk.free - reserves * min(settings.reserve_bytes, disk.total // 20)
+
+
+def needed_bytes(settings: ArchiveSettings, bytes_per_s: float) -> float:
+    """The disk that one copy of samples at that rate takes."""
+    return bytes_per_s * (settings.retention_s + SLACK_S)
+
+
+def shares_bytes(
+    settings: ArchiveSettings, pmus: Mapping[int, int], capacity: float, used: Callable[[int], int]
+) -> dict[int, float]:
+    """What each area may take of a store's `capacity`. No area's own word counts, as it may lie.
+
+    Areas whose size the description gives have room of their own, in proportion to it. The others
+    share the rest, and each may take `largest_share` equal parts of that.
+    """
+    unsized = [area for area, count in pmus.items() if not count]
+    if not (total := sum(pmus.values())):
+        return dict.fromkeys(unsized, capacity * settings.largest_share / max(1, len(unsized)))
+    least = capacity * len(unsized) / len(pmus) / settings.largest_share
+    rest = least and max(least, capacity - needed_bytes(settings, total * PMU_BYTES_PER_S))
+    part, left = (
+        rest * settings.largest_share / max(1, len(unsized)),
+        rest - sum(map(used, unsized)),
+    )
+    return {
+        area: (capacity - rest) * count / total if count else min(part, used(area) + left)
+        for area, count in pmus.items()
+    }
 
 
 def backlog_ms(settings: ArchiveSettings) -> int:

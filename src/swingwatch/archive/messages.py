@@ -211,6 +211,7 @@ class StoreStatus(_StatusAsReleased, kw_only=True):
     held_bytes: int | None = None  # beyond the retention
     clock_s: float | None = None  # its machine's wall clock
     alarm_copies: list[bytes] | None = None  # oldest first. None from 0.5.0, which takes none
+    needed_bytes: int = 0  # for a whole retention at the samples' present rate, once it knows that
 
 
 Request = (

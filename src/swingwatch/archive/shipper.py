@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import itertools
+import logging
 import math
 import time
-from collections import Counter, deque
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
+from swingwatch.archive.backlog import SPANS_TOLD, Backlog, spans_text
 from swingwatch.archive.batch import (
     AMBIENT,
     Batch,
@@ -17,18 +20,20 @@ from swingwatch.archive.batch import (
     Traces,
     contents_of,
 )
-from swingwatch.archive.limits import Allowance, backlog_ms
+from swingwatch.archive.limits import ITEMS_PER_MESSAGE, Allowance, backlog_ms
 from swingwatch.archive.links import AreaLinks
 from swingwatch.archive.messages import Done, Promise, Put, Refusal, Refused, Reply, encode
 from swingwatch.archive.packer import Packer
 from swingwatch.archive.placement import COPIES_TO_ACKNOWLEDGE, homes, writable_stores
 from swingwatch.archive.ranges import Ranges
 from swingwatch.archive.reader import PageReader, in_time_order
-from swingwatch.archive.spans import AREA_LANE, Claim, joined
+from swingwatch.archive.spans import AREA_LANE, Claim, Span, in_seconds, joined, merged, without
 from swingwatch.archive.spool import BatchSpool
 from swingwatch.arrays import GOLDEN_RATIO, STEP_S
-from swingwatch.config import ArchiveSettings, NodeContext
+from swingwatch.config import NodeContext
 from swingwatch.phasor.raw import RawRun
+
+log = logging.getLogger(__name__)
 
 PHASES_S = (0.5, 0.8)  # when in each window areas ship: after the solve, and long before the next
 SPARE_AFTER_S = 1.5  # a store that has had a batch for this long, and says nothing, is passed over
@@ -39,16 +44,19 @@ BUSY_PAUSE_S = 0.02
 SPOOL_AFTER_S = 1.5
 KEEP_AFTER_S = 0.05  # most windows' frames have been shipped by then
 UNSPOOLED_S = 4.0  # a batch is on the spool by then, unless the disk is stuck or full
-IN_FLIGHT = 20  # batches at once, and so a second while catching up
-IN_MEMORY_S = 8  # of samples at the highest rate. More may stay as long, to be spooled
+IN_FLIGHT = 32  # batches of the backlog at once
+IN_FLIGHT_BYTES = 8 << 20
+MESSAGES_PER_S = 80  # a store drops the link of an area that sends 100
+IN_MEMORY_BYTES = 32 << 20
+IN_MEMORY_S = 8  # for which more may stay, to be spooled
 SPOOL_ROUNDS = 4  # and for as many rounds, since a pause of the process is no fault of the disk
-BACKLOG_S = 1  # as much is taken off the spool at once
 INBOX_BYTES = 32 << 20
 RELOAD_PAUSE_S = 0.7  # keeps within what a store lets an area ask of it
 HAND_OVER_S = 1.0
-PROMISES_REPEATED = 2 * IN_FLIGHT
+PROMISES_REPEATED = 40
 CLAIMS_PROMISED = 128  # in one message, which keeps within what a store lets an area ask of it
-DROPS_SHOWN_S = 600.0
+BEHIND_S = 10.0  # of samples that wait. With slow disks they are acknowledged after 8 s
+DROPPING_S, DROPS_SHOWN_S = 30.0, 3600.0
 
 REFUSALS: dict[Refusal, str] = {
     "full": "its disk is full",
@@ -92,7 +100,7 @@ class Shipper:
         )
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it
         self._allowances = {node.name: Allowance(rate, 2 * rate) for node in self._stores}
-        self._bytes_per_s = max(settings.area_bytes_per_s, ArchiveSettings().area_bytes_per_s)
+        self._work = {name: Allowance(MESSAGES_PER_S, MESSAGES_PER_S) for name in self._allowances}
         self._runs: list[RawRun] = []
         self._marks: list[Mark] = []
         self._withheld: list[RawRun] = []
@@ -102,8 +110,6 @@ class Shipper:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._inbox_bytes = 0
         self._shipments: dict[int, _Shipment] = {}  # by request id, oldest first
-        self._due_before = 0  # shipments with later ids wait for the next round
-        self._sent_this_round: Counter[str] = Counter()
         self._answered_s: dict[str, float] = {}
         self._sending_on: asyncio.TimerHandle | None = None
         self._finished: list[BatchName] = []  # to be taken off the spool
@@ -113,7 +119,8 @@ class Shipper:
         self._owed_promise: set[str] = set()
         self._untold = 0  # the newest of `_recent`, which no promise has had
         self._refusals: dict[str, Refusal] = {}
-        self._dropped, self._dropped_at_s = 0, -math.inf
+        self._dropped: list[Span] = []  # the newest
+        self._dropped_ms, self._dropped_at_s = 0, -math.inf
         self._struggling = self._stopping = False
         self._spool_work, self._due = asyncio.Event(), asyncio.Event()
 
@@ -240,8 +247,6 @@ class Shipper:
             if has_unread:
                 self._ranges.expect_unread(batch)
         self._follow_streams(runs)
-        self._due_before = next(self._links.ids)
-        self._sent_this_round.clear()
         self._send()
         if self._withheld or self._packer.held or self._unsent():
             self._keep_soon()
@@ -255,19 +260,34 @@ class Shipper:
         names = {shipment.batch.name for shipment in self._shipments.values()}
         return len((names | self._spool.sizes.keys()).difference(self._finished))
 
+    def backlog(self) -> Backlog:
+        spooled, waiting_s = self._spool.sizes, 0.0
+        names = [*itertools.islice(spooled, 1), *itertools.islice(reversed(spooled), 1)]
+        names += [each.batch.name for each in self._shipments.values() if each.rounds > 1]
+        if names:
+            waiting_s = (max(n.end_ms for n in names) - min(n.start_ms for n in names)) / 1000
+        since_drop_s = time.monotonic() - self._dropped_at_s
+        return Backlog(
+            waiting_s,
+            waiting_s > BEHIND_S or since_drop_s < DROPPING_S,
+            self._dropped_ms / 1000,
+            tuple(in_seconds(self._dropped)) if since_drop_s < DROPS_SHOWN_S else (),
+        )
+
     def problems(self) -> list[str]:
+        backlog = self.backlog()
         problems = [self._spool.problem] if self._spool.problem else []
+        if backlog.dropped:
+            problems.append(f"samples were dropped, unacknowledged: {spans_text(backlog.dropped)}")
         if len(self._homes) < COPIES_TO_ACKNOWLEDGE:
             problems.append("no samples can be acknowledged: that needs stores on two machines")
-        elif (waiting := self.waiting) > 2:
-            problems.append(f"about {waiting} s of samples are waiting to be acknowledged")
+        elif backlog.waiting_s > STEP_S:
+            problems.append(f"{backlog.waiting_s:.0f} s of samples are waiting to be acknowledged")
             problems += [
                 f"{store} refuses samples: {REFUSALS[reason]}"
                 for store, reason in self._refusals.items()
                 if reason in REFUSALS
             ]
-        if time.monotonic() - self._dropped_at_s < DROPS_SHOWN_S:
-            problems.append(f"about {self._dropped} s of unacknowledged samples have been dropped")
         return problems
 
     async def reload(self, start_s: float, end_s: float) -> AsyncIterator[list[RawRun]]:
@@ -318,19 +338,22 @@ class Shipper:
     def _send(self) -> None:
         """New samples first, and on each link only as fast as it carries them."""
         now_s, busy, spooled = time.monotonic(), set[str](), self._spool.sizes
-        due = [entry for entry in self._shipments.items() if entry[0] < self._due_before]
+        due = self._shipments.items()
         for number, shipment in sorted(due, key=lambda entry: entry[1].batch.name in spooled):
             payload = b""
             for store in self._targets(shipment, now_s):
                 if store in busy or not self._is_owed(store, shipment, now_s):
                     continue
-                if self._links.up[store].unsent_bytes() > BUSY_BYTES:
+                if self._links.up[store].unsent_bytes() > BUSY_BYTES or not (
+                    self._work[store].spend(0)
+                    and self._allowances[store].spend(len(shipment.batch.blob))
+                ):
                     busy.add(store)
                     continue
                 payload = payload or encode(Put(shipment.batch.blob, id=number))
-                if self._allowances[store].spend(len(payload)) and self._links.tell(store, payload):
+                if self._links.tell(store, payload):
                     shipment.sent_s[store] = now_s
-                    self._sent_this_round[store] += 1
+                    self._work[store].spend(1, is_owed=True)
         if self._sending_on:
             self._sending_on.cancel()
         if busy:
@@ -338,7 +361,7 @@ class Shipper:
 
     def _is_owed(self, store: str, shipment: _Shipment, now_s: float) -> bool:
         """TCP delivers a batch or breaks the link, so waiting alone is no reason to send again."""
-        if store not in self._links.up or self._sent_this_round[store] >= IN_FLIGHT:
+        if store not in self._links.up:
             return False
         if store not in shipment.sent_s:
             return True
@@ -373,6 +396,7 @@ class Shipper:
                 waiting.sent_s.pop(store, None)
                 waiting.synced.discard(store)
             self._promise([store])
+            self._send()
             return
         if isinstance(reply, Done):
             self._refusals.pop(store, None)
@@ -393,7 +417,7 @@ class Shipper:
             self._promise(shipment.synced)
         elif self._links.are_independent(shipment.out_of_time):
             self._finish(reply.id)
-            self._note_dropped(1)
+            self._note_dropped([shipment.batch.name])
 
     def _finish(self, number: int) -> None:
         name = self._shipments.pop(number).batch.name
@@ -415,9 +439,11 @@ class Shipper:
         stores, self._owed_promise, self._untold = self._owed_promise, set(), 0
         if claims := joined(claim for claims in self._recent for claim in claims):
             claims.sort(key=lambda claim: (claim[0] == AREA_LANE, claim[2]))
-            payload = encode(Promise(self._area, claims[-CLAIMS_PROMISED:]))
+            claims = claims[-CLAIMS_PROMISED:]
+            payload = encode(Promise(self._area, claims))
             for store in stores:
                 self._links.tell(store, payload)
+                self._work[store].spend(1 + len(claims) / ITEMS_PER_MESSAGE, is_owed=True)
 
     def _shed_memory(self) -> None:
         """Keeps the newest, and those whose answers are about to come. The rest are left to the
@@ -429,13 +455,13 @@ class Shipper:
             is_under_way = shipment.sent_s and self._links.are_independent(
                 self._links.up.keys() - shipment.refusals.keys()
             )
-            is_surplus = spooled and rank >= IN_FLIGHT and not is_under_way
+            is_surplus = spooled and rank >= 2 * IN_FLIGHT and not is_under_way
             shipment.rounds += 1
             may_go = spooled or (shipment.rounds > SPOOL_ROUNDS and shipment.since_s < overdue_s)
-            is_too_much = rank > 2 and kept_bytes > IN_MEMORY_S * self._bytes_per_s
+            is_too_much = rank > 2 and kept_bytes > IN_MEMORY_BYTES
             if is_surplus or (may_go and is_too_much):
                 del self._shipments[number]
-                self._note_dropped(0 if spooled else 1)
+                self._note_dropped([] if spooled else [shipment.batch.name])
 
     async def _tend_spool(self) -> None:
         spool, stopping = self._spool, False
@@ -450,7 +476,7 @@ class Shipper:
                 saved = spool.sizes.keys() | {batch.name for batch in unsaved}
                 gaps = self._ranges.unsaved(saved) if self._streams > 1 else []
                 dropped = await spool.save(unsaved, gaps)
-                self._note_dropped(len(dropped))
+                self._note_dropped(dropped)
                 self._shipments = {
                     number: shipment
                     for number, shipment in self._shipments.items()
@@ -459,19 +485,19 @@ class Shipper:
             await self._take_up_backlog()
 
     async def _take_up_backlog(self) -> None:
-        """They go with the next shipment."""
+        """Each answer makes room for more, so it goes as fast as the links and the stores."""
         taken = {shipment.batch.name for shipment in self._shipments.values()}
         taken.update(self._finished)
         names: list[BatchName] = []
         # One that a store calls too old may wait for a second opinion, and holds up no other.
         sizes = [len(each.batch.blob) for each in self._shipments.values() if not each.out_of_time]
-        room = BACKLOG_S * self._bytes_per_s - sum(sizes)
+        room = IN_FLIGHT_BYTES - sum(sizes)
         self._too_old = {
             name for name in self._too_old if name in taken or name in self._spool.sizes
         }
         for name in self._backlog():
             in_flight = len(self._shipments) if name in self._too_old else len(sizes)
-            if room <= 0 or len(names) + in_flight >= IN_FLIGHT - 2:
+            if room <= 0 or len(names) + in_flight >= IN_FLIGHT:
                 break
             if name not in taken:
                 names.append(name)
@@ -479,7 +505,8 @@ class Shipper:
         for batch in await self._spool.load(names):
             self._take_on(batch, time.monotonic() + 1)
         unreadable = [name for name in names if self._spool.is_lost(name)]
-        self._note_dropped(len(unreadable))
+        self._send()
+        self._note_dropped(unreadable)
         await self._spool.remove(unreadable)
 
     def _backlog(self) -> Iterator[BatchName]:
@@ -490,6 +517,9 @@ class Shipper:
         yield from (n for n in names if n.end_ms < since_ms and n not in self._too_old)
         yield from (n for n in names if n in self._too_old)
 
-    def _note_dropped(self, batches: int) -> None:
-        if batches:
-            self._dropped, self._dropped_at_s = self._dropped + batches, time.monotonic()
+    def _note_dropped(self, names: Iterable[BatchName]) -> None:
+        if spans := merged((name.start_ms, name.end_ms) for name in names):
+            log.error("samples were dropped, unacknowledged: %s", spans_text(in_seconds(spans)))
+            self._dropped_ms += sum(end - start for start, end in without(spans, self._dropped))
+            self._dropped = merged(self._dropped + spans)[-SPANS_TOLD:]
+            self._dropped_at_s = time.monotonic()

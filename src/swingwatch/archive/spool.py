@@ -1,6 +1,7 @@
 """Batches that wait on the area's disk for the stores to come back."""
 
 import asyncio
+import itertools
 import logging
 import math
 import time
@@ -32,6 +33,7 @@ class BatchSpool:
         self._folder, self._settings = folder, settings
         self._gaps_path = folder.with_suffix(".gaps")
         self.sizes: dict[BatchName, int] = {}  # oldest first
+        self._bytes = 0
         self._give_up_s: dict[BatchName, float] = {}
         with suppress(OSError):  # an area can do without a disk
             make_private(folder.parent)
@@ -40,6 +42,7 @@ class BatchSpool:
                 start, end, area, digest = path.stem.split("-")
                 name = BatchName(int(area), int(start), int(end), bytes.fromhex(digest))
                 self.sizes[name] = path.stat().st_size
+                self._bytes += self.sizes[name]
             except (ValueError, OSError):
                 log.warning("%s is not a batch, and is ignored", path)
 
@@ -59,22 +62,26 @@ class BatchSpool:
 
         `gaps` are the times of the frames that the next process will not find here.
         """
-        sizes = self.sizes | {batch.name: len(batch.blob) for batch in batches}
-        excess, dropped = sum(sizes.values()) - self._settings.spool_bytes, set()
-        for name, size in sizes.items():
-            if excess <= 0:
-                break
-            dropped.add(name)
-            excess -= size
-        await self.remove(dropped)
-        batches = [batch for batch in batches if batch.name not in dropped]
+        sizes, dropped = {batch.name: len(batch.blob) for batch in batches}, set[BatchName]()
         try:
-            await asyncio.to_thread(self._write, batches, gaps)
+            excess = sum(sizes.values()) - await asyncio.to_thread(self._room_bytes)
+            if excess > self._bytes:
+                raise OSError("the disk is down to its reserve")
+            excess = max(excess, self._bytes + sum(sizes.values()) - self._settings.spool_bytes)
+            for name, size in itertools.chain(self.sizes.items(), sizes.items()):
+                if excess <= 0:
+                    break
+                dropped.add(name)
+                excess -= size
+            sizes = {name: size for name, size in sizes.items() if name not in dropped}
+            await self.remove(dropped)
+            await asyncio.to_thread(self._write, [b for b in batches if b.name in sizes], gaps)
         except OSError as error:
             self.problem = f"unacknowledged samples cannot be spooled: {error.strerror or error}"
         else:
             self.problem = ""
-            self.sizes.update((batch.name, len(batch.blob)) for batch in batches)
+            self.sizes |= sizes
+            self._bytes += sum(sizes.values())
         return dropped
 
     async def load(self, names: list[BatchName]) -> list[Batch]:
@@ -87,17 +94,20 @@ class BatchSpool:
     async def remove(self, names: Collection[BatchName]) -> None:
         for name in names:
             self._give_up_s.pop(name, None)
-        if paths := [self._path(name) for name in names if self.sizes.pop(name, None) is not None]:
-            await asyncio.to_thread(_unlink, paths)
+        if sizes := {name: self.sizes.pop(name) for name in names if name in self.sizes}:
+            self._bytes -= sum(sizes.values())
+            await asyncio.to_thread(_unlink, list(map(self._path, sizes)))
 
     def _path(self, name: BatchName) -> Path:
         stem = f"{name.start_ms:015}-{name.end_ms}-{name.area}-{name.digest.hex()}"
         return self._folder / f"{stem}.batch"
 
-    def _write(self, batches: list[Batch], gaps: list[Span]) -> None:
+    def _room_bytes(self) -> int:
+        """It leaves the reserve twice, so that a store on this disk can still take its backlog."""
         self._folder.mkdir(0o700, parents=True, exist_ok=True)
-        if room_bytes(self._folder, self._settings) <= 0:
-            raise OSError("the disk is down to its reserve")
+        return max(0, room_bytes(self._folder, self._settings, 2))
+
+    def _write(self, batches: list[Batch], gaps: list[Span]) -> None:
         if gaps:
             with open(
                 draft := self._gaps_path.with_suffix(".new"), "wb", opener=open_private

@@ -8,11 +8,13 @@ from pathlib import Path
 import msgspec
 
 from swingwatch.archive.client import Archive
+from swingwatch.archive.messages import StoreStatus
 from swingwatch.cli.arguments import between
 from swingwatch.cluster.cores import shortage
 from swingwatch.cluster.layout import own_machine
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.cluster.readiness import (
+    falling_behind,
     require_operator,
     wait_until_healthy,
     wait_until_restartable,
@@ -98,6 +100,7 @@ async def _health(context: NodeContext) -> list[str]:
         faults.append(f"{len(hung)} of the areas have stopped reporting, such as area {hung[0]}")
     if behind := sum(area.is_behind for area in areas):
         faults.append(f"{behind} areas have fallen behind in the last minute, for lack of cores")
+    faults += filter(None, [falling_behind(areas)])
     problems = [f"  {line}" for line in troubles(areas)]
     if faults:
         verdict = f"The cluster is not healthy: {'; '.join(map(str, faults))}."
@@ -105,7 +108,16 @@ async def _health(context: NodeContext) -> list[str]:
         verdict = "Every node works, but areas report problems:"
     else:
         verdict = "The cluster is healthy."
-    return [*_streams(areas), "", f"{counts} {verdict}", *problems]
+    return [*_streams(areas), *_disks(stored.stores), "", f"{counts} {verdict}", *problems]
+
+
+def _disks(stores: list[StoreStatus]) -> list[str]:
+    rows = [
+        (store.name, *(f"{size / 1e9:.1f} GB" for size in sizes))
+        for store in stores
+        if (sizes := (store.stored_bytes, max(0, store.room_bytes), store.needed_bytes))[-1]
+    ]
+    return ["", _aligned([("STORE", "USED", "FREE", "NEEDED AT THIS RATE"), *rows])] * bool(rows)
 
 
 def _streams(areas: list[AreaStatus]) -> list[str]:

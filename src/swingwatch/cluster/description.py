@@ -67,6 +67,9 @@ class LocalArea(Settings, kw_only=True):
     # by itself. It is empty since only you know the wiring. Fill it in for tie lines, and for
     # currents that are measured inward: journal/source-location.md.
     lines: list[Line] = msgspec.field(default_factory=list)
+    # Keeps the area room on the stores that no liar can take, and bounds what it takes itself. It
+    # is off since only you know the size. Set it for large areas: journal/limits-of-an-area.md.
+    pmus: Annotated[int, Meta(ge=0, le=100_000)] = 0
     latitude_deg: Annotated[float, Meta(ge=-90, le=90)] | None = None
     longitude_deg: Annotated[float, Meta(ge=-180, le=180)] | None = None
 

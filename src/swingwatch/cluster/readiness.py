@@ -72,20 +72,27 @@ async def wait_until_healthy(
 async def wait_until_restartable(
     context: NodeContext, patience_s: float, not_yet: Collection[str]
 ) -> str | None:
-    """As `wait_until_healthy`, and until the areas that have just started can vote."""
+    """As `wait_until_healthy`, and until every area can vote and its samples are being kept."""
     give_up_s = time.monotonic() + patience_s
     while True:
         left_s = give_up_s - time.monotonic()
         problems = await wait_until_healthy(context, left_s, not_yet=not_yet)
-        problems = problems or _starting(await area_statuses(context))
+        problems = problems or _unready(await area_statuses(context))
         if not problems or time.monotonic() > give_up_s:
             return problems
         await asyncio.sleep(POLL_S)
 
 
-def _starting(areas: list[AreaStatus]) -> str | None:
+def falling_behind(areas: list[AreaStatus]) -> str:
+    behind = [area.area for area in areas if area.backlog.is_behind]
+    return f"the stores lack samples of {len(behind)} areas, such as {behind[0]}" if behind else ""
+
+
+def _unready(areas: list[AreaStatus]) -> str | None:
     if not areas:
         return "no coordinator lists the areas"
+    if behind := falling_behind(areas):
+        return behind
     count = sum(area.is_starting or not area.connected for area in areas)
     return f"{count} areas have only just started, and cannot vote yet" if count else None
 

@@ -127,6 +127,14 @@ class Link(asyncio.Protocol):
             await self._writable.wait()
         return self.send(payload)
 
+    async def hold_off(self, for_s: float) -> None:
+        """Reads nothing for so long, and TCP then makes the peer wait."""
+        if self.is_open and not self._transport.is_closing():
+            self._transport.pause_reading()
+            await asyncio.sleep(for_s)
+        if self.is_open and not self._transport.is_closing():
+            self._transport.resume_reading()
+
     def undelivered_bytes(self) -> int:
         """What was sent and is not known to have reached the peer's machine."""
         return self._queued_bytes(termios.TIOCOUTQ)

@@ -240,6 +240,7 @@ class AreaSamples:
         return span_s
 
     def health(self) -> Health:
+        self._health.backlog = self.shipper.backlog()
         return self._health
 
     def _assess(self) -> Health:

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from swingwatch.archive.alarm_copies import AlarmCopies
+from swingwatch.archive.backlog import Backlog
 from swingwatch.phasor.delivery import Delivery
 from swingwatch.record import Notice
 
@@ -20,6 +21,7 @@ class AreaStatus(Struct, array_like=True):
     is_behind: bool = False  # it says that it has been short of processor time in the last minute
     is_starting: bool = False  # it has just linked up, and has too few samples to report yet
     hung_s: float | None = None  # since it last spoke, if that is too long for its word to hold
+    backlog: Backlog = Backlog()  # its own word too
 
     @property
     def is_reporting(self) -> bool:

@@ -1,6 +1,7 @@
 """Everything that one store keeps, and the rules for what it lets in and lets go."""
 
 import fcntl
+import math
 import os
 from collections import Counter
 from collections.abc import Iterator
@@ -9,7 +10,7 @@ from functools import cache
 from pathlib import Path
 
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName
-from swingwatch.archive.limits import backlog_ms, first_kept_slot, room_bytes
+from swingwatch.archive.limits import backlog_ms, first_kept_slot, room_bytes, shares_bytes
 from swingwatch.archive.messages import Refusal
 from swingwatch.archive.spans import ALL_TIME, Span, common, length_of, merged
 from swingwatch.archive.store.clock import StoreClock
@@ -47,7 +48,8 @@ class StoreFolder:
 class StoreDisk(StoreFolder):
     def __init__(self, context: NodeContext, clock: StoreClock) -> None:
         self.folder, self.clock, self.settings = context.data_dir, clock, context.config.archive
-        self.areas = set(context.config.area_ids())
+        self.pmus = {node.number: node.pmus for node in context.config.with_role("area")}
+        self.areas = set(self.pmus)
         self._hostile_budget = context.config.hostile_budget
         make_private(self.folder)
         self._lock = open(self.folder / "lock", "a", opener=open_private)  # noqa: SIM115
@@ -62,7 +64,7 @@ class StoreDisk(StoreFolder):
             sync_folder(folder)
         marked = (int(each.suffix[1:]) for each in self.folder.glob(f"{EXPIRED_PREFIX}*"))
         self.first_slot = min(marked, default=0)  # earlier ones have expired
-        self.room_bytes, self.share_bytes = 0, 0.0
+        self.room_bytes, self._shares = 0, dict[int, float]()
         self.accepted_ms: Span = (0, 0)
         self._is_resumed = False
         self.measure()
@@ -74,7 +76,7 @@ class StoreDisk(StoreFolder):
     def measure(self) -> None:
         self.room_bytes = room_bytes(self.folder, self.settings)
         capacity = self.samples.usage.total() - self.held_usage.total() + max(0, self.room_bytes)
-        self.share_bytes = capacity * self.settings.largest_share / max(1, len(self.areas))
+        self._shares = shares_bytes(self.settings, self.pmus, capacity, self.used_bytes)
         with suppress(OSError):  # the ranges are copied again, and nothing expires early meanwhile
             if ends_ms := sorted(self.promises.newest_ms(self.areas), reverse=True):
                 newest_s = ends_ms[: self._hostile_budget + 1][-1] / 1000
@@ -133,14 +135,18 @@ class StoreDisk(StoreFolder):
             return "out_of_time"
         if self.room_bytes <= 0:
             return "full"
-        return "over_share" if self.used_bytes(name.area) >= self.share_bytes else None
+        return "over_share" if self.used_bytes(name.area) >= self.share_bytes(name.area) else None
+
+    def share_bytes(self, area: int) -> float:
+        """An area that has left the cluster adds no samples, and keeps its copies."""
+        return self._shares.get(area, math.inf)
 
     def used_bytes(self, area: int) -> int:
         """Of its share. What is held has a budget of its own."""
         return self.samples.usage[area] - self.held_usage[area]
 
     def greedy_areas(self) -> list[int]:
-        return sorted(a for a in self.samples.usage if self.used_bytes(a) >= self.share_bytes)
+        return sorted(a for a in self.samples.usage if self.used_bytes(a) >= self.share_bytes(a))
 
     def keeps(self, slot: int) -> bool:
         return slot >= self.first_slot or slot in self.holds.by_slot or not self.holds.is_confirmed
@@ -168,7 +174,7 @@ class StoreDisk(StoreFolder):
 
     def has_room_for(self, area: int) -> bool:
         """To repair its samples."""
-        return self.used_bytes(area) < REPAIR_SHARE * self.share_bytes
+        return self.used_bytes(area) < REPAIR_SHARE * self.share_bytes(area)
 
     async def expire(self) -> None:
         if (now_s := self.clock.surely_past_s()) is None:

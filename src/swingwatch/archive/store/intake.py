@@ -4,11 +4,12 @@ import asyncio
 import logging
 import math
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from swingwatch.archive.batch import Batch
+from swingwatch.archive.limits import PMU_BYTES_PER_S
 from swingwatch.archive.messages import Done, Refused, encode
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.promises import Row
@@ -21,6 +22,8 @@ RATE_MEMORY_S = 60.0
 GATHER_BYTES = 4 << 20
 SLOW_S = 1.0
 FAILURE_SHOWN_S = 30.0
+SHARED_BYTES_PER_S = 64e6  # for all the areas that send as fast as they can. A core takes more
+TURN_S = (0.005, 1.0)  # a shorter wait is not worth a timer, and a longer one breaks the link
 
 Asker = tuple[Link, int]
 
@@ -32,6 +35,8 @@ class Intake:
         self._promises: list[tuple[list[Row], Asker]] = []
         self._waiting, self._gathered_bytes = asyncio.Event(), 0
         self._recent_bytes, self._recent_at_s = 0.0, time.monotonic()
+        self._turns: dict[Link, asyncio.Task[None]] = {}  # the links that wait for theirs
+        self._taken: Counter[int] = Counter()  # bytes from each area, since it last waited
         self._failure, self._failed_at_s = "", -math.inf
 
     def add_batch(self, batch: Batch, asker: Asker) -> None:
@@ -42,6 +47,17 @@ class Intake:
             self._commit()
         else:
             self._waiting.set()
+
+    def take_turns(self, link: Link, area: int, size_bytes: int) -> None:
+        """Shares the store's time, so that backlogs and floods slow only one another. An area whose
+        size is known gets twice its rate besides."""
+        self._taken[area] += size_bytes
+        rate = SHARED_BYTES_PER_S / (len(self._turns) + 1)
+        wait_s = self._taken[area] / (rate + 2 * PMU_BYTES_PER_S * self._disk.pmus[area])
+        if wait_s > TURN_S[0] and link not in self._turns:
+            del self._taken[area]
+            self._turns[link] = asyncio.create_task(link.hold_off(min(wait_s, TURN_S[1])))
+            self._turns[link].add_done_callback(lambda _: self._turns.pop(link))
 
     def add_promises(self, rows: list[Row], asker: Asker) -> None:
         self._promises.append((rows, asker))

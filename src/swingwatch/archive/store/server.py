@@ -3,14 +3,14 @@
 import asyncio
 import logging
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import msgspec
 
 from swingwatch.archive import messages
 from swingwatch.archive.alarm_copies import COPIES_FILE, AlarmCopies, KeptCopies, as_file
 from swingwatch.archive.batch import MAX_BATCH_BYTES, SLOT_MS, DamagedBatch, digest_of, verify
-from swingwatch.archive.limits import Allowance, backlog_ms
+from swingwatch.archive.limits import ITEMS_PER_MESSAGE, Allowance, needed_bytes
 from swingwatch.archive.messages import Done, Refused, Reply, Request
 from swingwatch.archive.spans import clipped, ranges_of
 from swingwatch.archive.store.clock import StoreClock
@@ -32,10 +32,11 @@ FETCH_BYTES = 1 << 20  # a reply stops growing here, which keeps each one brief
 REPAIR_BYTES = 4 << 20  # larger, as the store that asks syncs twice for each reply
 PROMISES_PER_POLL = 5000
 AREA_WORK_PER_S = 100  # messages, and fractions of one for each claim or name in them
-ITEMS_PER_MESSAGE = 4
+AREA_READING = (500_000, 256 << 20)  # bytes: in each second, and to reload the largest window
 AREA_NAMES = 256  # in one listing, which is plenty for a window
 AREA_LISTING_S = (0.001, 0.005)  # of the processor's time: in each second, and at once
 CLOCK_ERROR_S = 60.0
+LEAST_MEASURED_S = 30.0
 READERS = (messages.Describe, messages.Find, messages.Fetch, messages.Promise, messages.GetStatus)
 SEALED_READERS = (messages.GetSealed, messages.ListSealed)
 HOLDERS = (messages.PutHold, messages.ListHolds)
@@ -71,11 +72,10 @@ class Store:
         self._links: set[Link] = set()
         self._alarm_copies = KeptCopies()
         self._alarm_copies.load(context.data_dir / COPIES_FILE, time.monotonic())
-        rate = settings.area_bytes_per_s
         self._work: defaultdict[int, Allowance] = defaultdict(
             lambda: Allowance(AREA_WORK_PER_S, 5 * AREA_WORK_PER_S)
         )
-        self._reading: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(rate, 60 * rate))
+        self._reading: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(*AREA_READING))
         self._listing: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(*AREA_LISTING_S))
 
     async def run(self) -> None:
@@ -210,6 +210,7 @@ class Store:
         batch = verify(request.blob)
         if batch.name.area != self._area_of[link.peer]:
             raise DamagedBatch("the batch is another area's")
+        self.intake.take_turns(link, batch.name.area, len(batch.blob))
         if reason := self.disk.refusal(batch.name):
             return Refused(reason)
         self.intake.add_batch(batch, (link, request.id))
@@ -300,29 +301,47 @@ class Store:
             started_at=self._started_at_s,
             held_bytes=self.disk.held_usage.total(),
             clock_s=self.disk.clock.wall(),
+            needed_bytes=round(needed_bytes(self.disk.settings, sum(self._rates().values()))),
             alarm_copies=self._alarm_copies.listed(time.monotonic()),
         )
 
+    def _rates(self) -> dict[int, float]:
+        """Each area's bytes for a second of samples, in the newest slots."""
+        now_ms, states = 1000 * self.disk.clock.wall(), self.disk.samples.states
+        slots = [slot for slot in states if now_ms - 2 * SLOT_MS < slot * SLOT_MS <= now_ms]
+        since_ms = min(slots, default=0) * SLOT_MS
+        if not any(slot * SLOT_MS < since_ms and state.tip for slot, state in states.items()):
+            since_ms = max(since_ms, round(1000 * self._started_at_s))
+        usage = sum((states[slot].usage for slot in slots), Counter[int]())
+        span_s = (now_ms - since_ms) / 1000
+        return {area: size / span_s for area, size in usage.items() if span_s > LEAST_MEASURED_S}
+
     def _problems(self) -> list[str]:
-        disk, rate = self.disk, self.intake.bytes_per_s()
+        disk = self.disk
         problems = [self.intake.problem()]
-        keep_s = disk.settings.retention_s + backlog_ms(disk.settings) / 1000
+        needs = {area: needed_bytes(disk.settings, rate) for area, rate in self._rates().items()}
+        capacity = disk.samples.usage.total() - disk.held_usage.total() + disk.room_bytes
         if disk.room_bytes <= 0:
             problems.append(
                 "its disk is full, so it takes no samples; nothing acknowledged is deleted early. "
                 "Free some space, add stores, or lower archive.retention_s"
             )
-        elif rate * keep_s > disk.samples.usage.total() - disk.held_usage.total() + disk.room_bytes:
-            hours = disk.room_bytes / rate / 3600
+        elif (needed := sum(needs.values())) > capacity:
             problems.append(
-                f"at this rate its disk is full in {hours:.1f} h, before samples expire"
+                f"at this rate its disk is full before samples expire: they need "
+                f"{needed / 1e9:.1f} GB, and it has {capacity / 1e9:.1f} GB"
+            )
+        elif large := sorted(area for area in needs if needs[area] > disk.share_bytes(area)):
+            problems.append(
+                f"at this rate areas {large} use up their share of its disk before samples expire. "
+                "Give their `pmus` in the description, or raise it"
             )
         if greedy := disk.greedy_areas():
             problems.append(f"areas {greedy} have used up their share of its disk")
         if short := sorted(set().union(*self.repairer.short_of_room.values())):
             problems.append(
                 f"it cannot copy all the samples of areas {short}, which so lack a copy. "
-                "Give it more space, or raise archive.largest_share"
+                "Give it more space, or give those areas' `pmus`"
             )
         if abs(disk.clock.wall() - disk.clock.consensus_s()) > CLOCK_ERROR_S:
             problems.append("its clock is more than a minute from the other stores'")

@@ -105,6 +105,11 @@ def _cluster(gateway: Gateway) -> Iterator[Metric]:
     problems = len(health.archive.problems) if health.archive else None
     yield _gauge("archive_problems", "Problems with the raw-sample stores.", problems)
     areas, labels = gateway.coordinators.areas(), ("area", "stream")
+    backlogs = {(str(area),): status.backlog for area, status in areas.items()}
+    waiting_s = {key: each.waiting_s for key, each in backlogs.items()}
+    yield _gauges("samples_waiting_seconds", "Samples overdue at the stores.", waiting_s, "area")
+    dropped_s = {key: each.dropped_s for key, each in backlogs.items()}
+    yield _gauges("samples_dropped_seconds", "Lost since the area started.", dropped_s, "area")
     streams = {(str(area), each.name): each for area in areas for each in areas[area].streams}
     ratios = {key: each.good_pct / 100 for key, each in streams.items()}
     yield _gauges("stream_good_ratio", "Good frames of those due, over 60 s.", ratios, *labels)

@@ -66,6 +66,7 @@ class Node(Settings, kw_only=True):
     label: str = ""  # the operator's name for it
     streams: list[Stream] = []
     lines: list[Line] = []
+    pmus: int = 0  # area: the size for which the stores keep room, if the description says
     latitude_deg: Annotated[float, msgspec.Meta(ge=-90, le=90)] | None = None
     longitude_deg: Annotated[float, msgspec.Meta(ge=-180, le=180)] | None = None
 
@@ -80,10 +81,10 @@ class ArchiveSettings(Settings, kw_only=True):
     """docs/archive.md explains each."""
 
     retention_s: Annotated[int, msgspec.Meta(ge=10)] = 24 * 3600
-    backlog_s: Annotated[int, msgspec.Meta(ge=10)] = 3600
-    spool_bytes: Annotated[int, msgspec.Meta(ge=0)] = 256 << 20
+    backlog_s: Annotated[int, msgspec.Meta(ge=10)] = 24 * 3600
+    spool_bytes: Annotated[int, msgspec.Meta(ge=0)] = 1 << 40
     reserve_bytes: Annotated[int, msgspec.Meta(ge=0)] = 4 << 30
-    area_bytes_per_s: Annotated[int, msgspec.Meta(ge=10_000)] = 500_000
+    area_bytes_per_s: Annotated[int, msgspec.Meta(ge=10_000)] = 32_000_000
     largest_share: Annotated[float, msgspec.Meta(ge=1)] = 4.0
     absent_s: Annotated[float, msgspec.Meta(ge=5)] = 60.0
     scrub_bytes_per_s: Annotated[int, msgspec.Meta(ge=100_000)] = 30_000_000

@@ -7,6 +7,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from swingwatch.archive.backlog import Backlog
 from swingwatch.phasor.delivery import Delivery
 from swingwatch.record import NoticeKind, Series
 
@@ -43,6 +44,7 @@ class Health(Struct, array_like=True):
     ] = []
     ailing: Annotated[list[tuple[Name, Name]], Meta(max_length=MAX_AILING)] = []  # sensor, state
     streams: Annotated[list[Delivery], Meta(max_length=MAX_STREAMS)] = []  # the worst first
+    backlog: Backlog = Backlog()
 
 
 class OldSwing(Struct, array_like=True, frozen=True):

@@ -3,6 +3,7 @@ a shelved or named band, or that one area reads roughly, and liars who agree wit
 
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 
@@ -60,7 +61,7 @@ def draw_story(seed: int, areas: int, windows: int) -> Story:
     story = Story(areas, hostile, windows, swings, conducts, sent)
     low_hz = swing.hz + (-0.05 if plot == "in_shelved" else rng.uniform(0.008, 0.022))
     if plot == "by_named":
-        sizes = {"least_uncertified_mhz": 400.0, "large_swing_mhz": 800.0}
+        sizes: dict[str, Any] = {"least_uncertified_mhz": 400.0, "large_swing_mhz": 800.0}
         loose = NamedMode(name="Plant", from_hz=low_hz, to_hz=low_hz + 0.1, **sizes)
         return replace(story, settings=GatewaySettings(modes=[loose]))
     band = ShelvedBand(from_hz=low_hz, to_hz=low_hz + 0.1, at=START - 9, until=2e9, by="operator")

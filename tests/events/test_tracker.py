@@ -91,8 +91,19 @@ def test_a_notice_of_the_first_release_is_confirmed_by_its_witnesses():
 def test_only_the_standing_version_of_a_window_counts():
     first = windows(*[[mode(amplitude=99)]] * 3, *calm(10))
     revised = [record(end, mode(0.6), version=2) for end in (100, 104, 102)]
-    (event,) = find_events([*first, *revised, record(126, mode(0.9), series="ambient")])
-    assert (event.id, event.peak_mhz) == ("100-600", 10)
+    gone, event = find_events([*first, *revised, record(126, mode(0.9), series="ambient")])
+    assert (event.id, event.peak_mhz, event.withdrawn) == ("100-600", 10, False)
+    assert (gone.id, gone.withdrawn) == ("100-250", True)
+
+
+def test_pc40_an_event_whose_only_window_is_withdrawn_is_kept_and_can_come_back():
+    records = [record(100, mode()), record(100, version=2)]
+    for after in [], windows(*calm(400), first_end=102):
+        (event,) = find_events(records + after)
+        assert (event.id, event.end, event.withdrawn) == ("100-250", 100, True)
+    assert "withdrawn" in describe_event(event, {})
+    (event,) = find_events([*records, record(100, mode(amplitude=3), version=3)])
+    assert (event.id, event.peak_mhz, event.withdrawn) == ("100-250", 3, False)
 
 
 @pytest.mark.parametrize("refit", [[], [withheld(amplitude=0.3)]], ids=["gone", "withheld"])

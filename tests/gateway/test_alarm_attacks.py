@@ -147,7 +147,7 @@ def test_a_liar_cannot_use_up_an_honest_areas_room():
 def test_silence_does_not_clear_a_confirmed_alarm_though_a_liar_claimed_to_be_loudest():
     watch, swinging = Watch(), all_of(range(20, 35), (0.5, 80, GROWING))
     watch.windows(5, swinging | all_of([0], (0.5, 81, GROWING)))
-    assert watch.windows(100, dict.fromkeys(swinging)) == []
+    assert [each.alarm.kind for each in watch.windows(100, dict.fromkeys(swinging))] == ["unseen"]
     assert [each.event for each in watch.windows(3, {})] == ["cleared"]
 
 

@@ -3,12 +3,10 @@
 import random
 
 import pytest
-from msgspec.structs import replace
 from support.alarms import Shift, happenings
 from support.gateway import until
 from support.records import notice, record
 
-from swingwatch.alarms.alarm import ended
 from swingwatch.alarms.book import ShelvedBand, Shelving
 from swingwatch.record import EarlierSwing
 from tests.gateway.test_alarm_restarts import one_by_one, receiver
@@ -43,8 +41,8 @@ def test_it_raises_one_alarm_that_gives_its_own_time_and_waits_to_be_acknowledge
         " Hydro North between 9000 s and 9030 s: 1.13 Hz,"
         " up to 200.0 mHz."
     )
-    assert shift.windows(59, silent=[7]) == []
-    assert shift.windows(1, silent=[7]) == [CLEARED]
+    assert shift.windows(59, silent=[7], hostile_budget=1) == []
+    assert shift.windows(1, silent=[7], hostile_budget=1) == [CLEARED]
     assert shift.see(record(10_002, earlier_swings=[entry()], version=2)) == []
     assert shift.windows(100) == [] and list(shift.book.alarms) == [alarm.id]
 
@@ -177,15 +175,6 @@ def test_a_liar_cannot_escape_its_shelving_by_an_earlier_date():
     listing(shift, entry())
     shift.book.apply(Shelving(areas=[7], at=shift.end, until=20_000, by="day"))
     assert listing(shift, entry(hz=0.5)) + shift.windows(100) == ["shelved unconfirmed alert"]
-
-
-@pytest.mark.parametrize("how", ["cleared", "shelved"])
-def test_one_that_an_older_gateway_ends_does_not_rise_with_every_record(how):
-    shift = Shift()
-    listing(shift, entry())
-    shift.acknowledge()
-    shift.book.apply(ended(how, replace(shift.book.active()[0], earlier_ends=None), shift.end))
-    assert shift.windows(100) == []
 
 
 async def test_two_gateways_tell_it_once_across_restarts_and_not_as_a_present_swing(rig, receiver):

@@ -2,7 +2,6 @@
 of 40, nor to lateness or to other areas that agree."""
 
 import pytest
-from msgspec.structs import replace
 from support.alarms import Shift, acknowledge, book
 from support.gateway import until
 from support.records import mode, notice, record
@@ -10,13 +9,12 @@ from support.scenes import alarms_of, records_of, swinging, told
 
 from bench.notices.cluster import START, Conduct, fit_of, play
 from swingwatch.alarms import judge
-from swingwatch.alarms.alarm import Statement, alarm_event, ended, raised
+from swingwatch.alarms.alarm import Statement, ended, raised
 from swingwatch.alarms.book import MOST_ENDED, Book, ShelvedBand
 from swingwatch.alarms.rules import Level
 from swingwatch.config import NamedMode
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, POORLY_DAMPED, SUSTAINED
-from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.gateway.tokens import add_token
 from swingwatch.record import Claim
 
@@ -298,27 +296,6 @@ def test_al32_an_acknowledged_swing_escalates_once_at_four_times_its_size_by_any
     said = [shift.windows(10, steady(mhz)) for mhz in (40, 60, 90, 130, 300, 900)]
     escalations = [sum(each.startswith("escalated") for each in own) for own in said]
     assert escalations == [0, 0, 0, 1, 0, 0]
-
-
-@pytest.mark.parametrize("is_snapshot", [False, True])
-def test_al38_a_gateway_of_0_5_0_does_not_erase_the_size_that_was_acknowledged(is_snapshot):
-    def steady(mhz):
-        return notice("sustained", 0.7, mhz, confirmed_mhz=mhz)
-
-    shift, log = Shift(), AlarmLog(None, "gateway-0", False)
-    shift.windows(10, steady(25))
-    shift.acknowledge()
-    assert shift.windows(5, steady(60)) == ["updated sustained emergency"]
-    (alarm,) = shift.book.active()
-    bare = replace(alarm, acknowledged_mhz=None, acknowledged_mw=None)
-    log.book, page = shift.book, log._page(0)
-    if is_snapshot:
-        page.book_before = Book({bare.id: bare})
-    else:
-        page.change = alarm_event("updated", shift.end, bare)
-    log._apply(page)
-    shift.book = log.book
-    assert shift.windows(6, steady(130)).count("escalated sustained emergency") == 1
 
 
 def test_al33_a_swing_that_shrank_after_it_was_acknowledged_hides_no_larger_one():

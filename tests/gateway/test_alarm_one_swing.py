@@ -143,7 +143,7 @@ def test_a_tone_does_not_take_over_the_alarm_of_areas_that_fell_silent(silent, e
     shift, grid = Shift(), {"hostile_budget": 1, "contributing": list(range(8, 40))}
     shift.windows(6, reported(0.61, 10, [5, 6, 7]), **grid)
     shift.windows(30, FORCED, reported(0.566, 10, [0, 1]), silent=silent, **grid)
-    assert sorted(alarm.frequency_hz for alarm in shift.book.active()) == expected
+    assert sorted(a.frequency_hz for a in shift.book.active() if a.kind != "unseen") == expected
 
 
 def test_es62_a_growing_alarm_has_all_the_size_that_is_confirmed_of_its_swing():

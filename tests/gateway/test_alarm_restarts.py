@@ -148,7 +148,7 @@ async def test_an_alarm_that_was_posted_outlives_its_gateways_disk(rig, impatien
 
 @pytest.mark.slow
 async def test_gateways_do_not_fight_while_a_threshold_is_changed(rig):
-    unseen = {"contributing": [0, 1, 2], "silent": [3]}
+    unseen = {"contributing": [0, 1, 2], "silent": [3], "hostile_budget": 2}
     await rig.start(0)
     rig.publish(count=30, **unseen)
     await until(lambda: [alarm for alarm in book(rig).active() if alarm.kind == "unseen"])
@@ -162,7 +162,7 @@ async def test_gateways_do_not_fight_while_a_threshold_is_changed(rig):
     await rig.stop(1)
     await one_by_one(rig, 15, **unseen)
     assert not book(rig).active()
-    await one_by_one(rig, 15, contributing=[0, 1], silent=[2, 3])
+    await one_by_one(rig, 15, contributing=[0, 1], silent=[2, 3], hostile_budget=2)
     await until(lambda: book(rig).active())
 
 

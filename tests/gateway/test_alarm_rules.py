@@ -156,7 +156,7 @@ def test_a_forced_oscillation_names_its_likeliest_source(shift):
     shift.windows(5, mode(hz=0.77, kind="forced", source_areas=[7, 2]))
     (alarm,) = shift.book.active()
     assert "Hydro North, area 2" in alarm.text
-    assert shift.windows(20) == ["updated forced alert", "cleared forced alert"]
+    assert shift.windows(20) == ["cleared forced alert"]
 
 
 def test_exclusions_stay_up_through_windows_that_test_nobody(shift):
@@ -239,7 +239,7 @@ def test_a_swing_keeps_one_alarm_from_a_minoritys_first_word_to_its_end(shift):
         alarm.text == "Growing oscillation: 1.13 Hz, 5.0 mHz. Likeliest source: Hydro North (Ln:2)."
     )
     assert shift.windows(5, notice(amplitude=15)) == ["updated growing emergency"]
-    assert shift.book.active()[0].source_areas == []  # the records no longer name it
+    assert shift.book.active()[0].source_named_at == shift.end - 10  # it stays, with its age
     assert shift.windows(4, notice("poorly_damped", amplitude=6)) == [
         "updated poorly_damped emergency"
     ]
@@ -317,7 +317,8 @@ def test_a_swing_below_the_modes_is_an_emergency_from_twice_the_large_size(shift
 
 
 def test_a_quiet_grid_alarms_when_a_third_of_it_is_unseen(shift):
-    assert shift.windows(30, contributing=list(range(36)), silent=list(range(36, 40))) == []
+    a_tenth = {"contributing": list(range(36)), "silent": list(range(36, 40))}
+    assert shift.windows(30, hostile_budget=4, **a_tenth) == []
     a_third = {"contributing": list(range(26)), "silent": list(range(26, 40))}
     assert shift.windows(30, **a_third) == ["raised unseen alert"]
     assert shift.book.active()[0].text.startswith("35% of the grid is unseen: 14 of 40 areas")
@@ -326,7 +327,7 @@ def test_a_quiet_grid_alarms_when_a_third_of_it_is_unseen(shift):
 
 def test_losing_sight_of_a_swing_does_not_clear_it(shift):
     shift.windows(3, notice(areas=[9, 1]))
-    assert shift.windows(100, contributing=list(range(9)), silent=[9]) == []
+    assert shift.windows(100, contributing=list(range(9)), silent=[9]) == ["raised unseen alert"]
     assert shift.windows(3) == ["cleared growing alert"]
 
 
@@ -462,14 +463,14 @@ def test_a_faint_range_does_not_replace_it_either(shift):
         (1, 1.2, 6, False),
         (1, 1.0, 6, True),
         (7, 0.8, 6, True),
-        (1, 0.8, 25, True),
+        (1, 0.8, 31, True),
     ],
 )
 def test_an_areas_harmonic_of_an_emergency_is_no_advisory(shift, area, hz, amplitude, is_heard):
     own = notice("sustained", hz, amplitude, areas=[area], confirmed=False)
     said = shift.windows(10, notice("sustained", 0.4, 60, areas=[0, 1]), own)
     assert (said[0], len(said)) == ("raised sustained emergency", 1 + is_heard)
-    assert len(shift.windows(5, own)) == (not is_heard)
+    assert len(shift.windows(9, own)) == (not is_heard)
 
 
 def test_one_areas_word_is_no_quicker_than_a_confirmed_notice(shift):
@@ -502,7 +503,7 @@ def test_a_reading_of_no_damping_ends_with_its_swing(shift, sustained_windows):
 def test_a_new_source_does_not_inherit_an_acknowledgement(shift):
     shift.windows(10, notice("sustained", 0.7, 30, source_areas=[2]))
     acknowledge(shift)
-    assert shift.windows(10, notice("sustained", 0.7, 30)) == ["updated sustained emergency"]
+    assert shift.windows(10, notice("sustained", 0.7, 30)) == []
     said = shift.windows(10, notice("sustained", 0.7, 30, source_areas=[3]))
     assert said == ["escalated sustained emergency"]
     assert shift.book.active()[0].acknowledged_at is None

@@ -124,12 +124,22 @@ async def test_a_refusal_an_overdue_and_a_late_window_are_invalid_and_never_the_
 async def test_an_alarm_and_its_swing_arrive_while_the_window_is_refused(tmp_path):
     async with serving(tmp_path) as (rig, connect):
         await (historian := await connect()).start()
-        rig.publish(notice(amplitude=30.0, amplitude_mw=60.0, source_areas=[1]), count=4)
+        rig.publish(
+            notice(
+                amplitude=30.0,
+                amplitude_mw=60.0,
+                source_areas=[1],
+                amplitude_mvar=45,
+                amplitude_voltage_pct=0.5,
+            ),
+            count=4,
+        )
         await rig.settled()
         await until(rig.gateways[0].alarms.listed)
         rig.now_s += 0.05
         said = await historian.reading(rig)
     assert list(said["SWING"].values()) == pytest.approx([1.13, 30, 60, 1, 1])
+    assert list(said["SWING VOLTAGE"].values()) == [45, 0.5]
     assert said["ALARMS"]["ALARM_LEVEL"] >= 2 and "UNACKNOWLEDGED" in said["bits"]
     assert said["W LEAST DAMPED"] is None
 
@@ -183,7 +193,7 @@ def test_tshark_reads_values_alarm_bits_and_invalid_data(tmp_path, kind):
     assert re.search(r'"MODE_HZ *", 0\.25', estimate)
     assert re.search(r'"DAMPING_PCT *", 6\.5', estimate)
     good = [part.count("Good measurement data") for part in (estimate, overdue)]
-    assert good == [2, 0] and overdue.count("do not use") == 4
+    assert good == [2, 0] and overdue.count("do not use") == 5
 
 
 async def test_pc26_frames_say_when_their_time_is_not_reliable(tmp_path):

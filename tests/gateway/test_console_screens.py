@@ -237,3 +237,49 @@ async def test_cn16_the_named_line_does_not_change_for_a_window_or_two(rig):
     assert [await named(*each) for each in (("A", 10), ("B", 2), ("A", 1), ("B", 6))] == list(
         "AAAB"
     )
+
+
+async def test_every_screen_and_the_report_give_one_size_and_source(rig, page):
+    """A voltage swing, whose source was last named 20 s ago."""
+    sizes = {"amplitude_voltage_pct": 4.0, "amplitude_mvar": 300.0, "over_ambient": 50}
+    await rig.start(0)
+    rig.publish(notice("sustained", 0.7, 0.01, source_areas=[2], **sizes), count=5)
+    rig.publish(notice("sustained", 0.7, 0.01, **sizes), count=10)
+    await rig.settled()
+    await page.goto(rig.urls[0])
+    size = "4.00% of voltage, 300 Mvar"
+    assert f"{size}, from area 2 (named 20 s ago)" in await text_of(page, "#headline")
+    for place in "#active-alarms", "#cards":
+        assert size in await page.locator(place).inner_text()
+    assert "Last named 20 s ago" in await page.locator(".source-block").inner_text()
+    (event,) = (await rig.get("/v1/events")).json["events"]
+    await page.goto(f"{rig.urls[0]}/#events/{event['id']}")
+    report = (await rig.get(f"/v1/events/{event['id']}/report")).body.decode()
+    for text in await text_of(page, "#events-detail dl"), report.partition("</dl>")[0]:
+        assert size in text and "area 2" in text.lower()
+
+
+async def test_sn9_an_unknown_event_and_a_revised_notice_are_each_told_once(rig, page):
+    await rig.start(0)
+    rig.publish(first := notice("sustained", 0.7, 8))
+    fuller = notice("sustained", 0.702, 9, areas=[0, 1, 2])
+    rig.shared.append(record(rig.end, first, fuller, version=2))
+    await rig.settled()
+    await page.goto(f"{rig.urls[0]}/#events/100-250")
+    assert await text_of(page, "#events-detail .empty") == "There is no such event."
+    await page.goto(f"{rig.urls[0]}/#history/{rig.end}")
+    assert (await text_of(page, "#history-detail dl")).count("0.70 Hz sustained") == 1
+
+
+async def test_sn9_sn10_the_export_follows_the_span_and_its_error_covers_no_field(rig, page):
+    await rig.start(0)
+    rig.publish(notice(amplitude=50), count=3)
+    await rig.settled()
+    await page.goto(f"{rig.urls[0]}/#waveforms/0?until={rig.end - 900}&from=2000&to=1000")
+    await page.click("#wave-export")
+    await page.locator("#failure").wait_for()
+    failure, field = [await page.locator(each).bounding_box() for each in ("#failure", "#wave-to")]
+    assert failure["y"] + failure["height"] < field["y"]
+    await page.click("#wave-later")
+    await page.wait_for_timeout(REDRAWN_MS)
+    assert "1970" not in await page.input_value("#wave-from")

@@ -158,7 +158,7 @@ async def test_a_report_stands_alone_and_names_the_source_and_who_acknowledged(r
     token = add_token(rig.root, "day desk", "operator")
     source = Source(area=1, terminal="Unit <2>", margin=3.2, corroborated=False)
     await rig.start(0)
-    rig.publish(notice(hz=0.7, amplitude=20, source_areas=[1], source=source), count=5)
+    rig.publish(notice(hz=0.7, amplitude=20, source_areas=[1], source=source), count=7)
     rig.publish(mode(0.7, 4), count=2)
     rig.publish(withheld(0.7, backed=(2, 9)), mode(0.25, 2), count=3)
     await rig.settled()
@@ -244,6 +244,9 @@ async def test_an_area_is_excluded_since_its_first_exclusion_until_it_passes(rig
     assert (area["since"], area["or_earlier"]) == (first_end, False)
     assert "far from the other areas" in area["why"]
     rig.publish(mode())
+    rig.publish(mode(), **out)
+    assert (await area_3())["since"] == first_end  # SN9: a liar passes some windows
+    rig.publish(mode(), count=160)
     rig.publish(mode(), **out)
     assert (await area_3())["since"] == rig.end
 

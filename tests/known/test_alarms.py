@@ -6,11 +6,10 @@ from types import SimpleNamespace
 import pytest
 from support.alarms import book
 from support.gateway import until
-from support.known import xfail_always, xfail_live, xfail_mostly
-from support.records import mode, record
+from support.known import xfail_live, xfail_mostly
+from support.records import mode
 
 from bench.commands.alarms import _run_grid
-from swingwatch.events import find_events
 from swingwatch.gateway.alarms import silence
 from tests.gateway.test_alarm_restarts import receiver
 
@@ -65,13 +64,6 @@ async def test_pc41_the_grid_is_not_blind_while_the_alarm_log_is_slow(rig):
             rig.publish(mode())
             await until(lambda: gateway.feed.last_window_end == rig.end)
         assert (await rig.get("/v1/swings")).json["state"] == "well"
-
-
-@xfail_always(reason="PC40: an event goes if revisions withdraw its swing from every window")
-def test_pc40_an_event_whose_only_window_is_withdrawn_is_kept():
-    (listed,) = find_events([record(100, mode())])
-    events = find_events([record(100, mode()), record(100, version=2)])
-    assert [each.id for each in events] == [listed.id]
 
 
 @pytest.mark.slow

@@ -6,9 +6,19 @@ from typing import Literal
 from msgspec import Struct, json
 from msgspec.structs import asdict, replace
 
-from swingwatch.alarms.rules import EARLIER, RULES, Kind, Level, LevelName, Rule
-from swingwatch.events.sightings import Size
+from swingwatch.alarms.rules import (
+    EARLIER,
+    FAST_ADVICE,
+    RULES,
+    SWING_KINDS,
+    Kind,
+    Level,
+    LevelName,
+    Rule,
+)
+from swingwatch.events.size import Size
 from swingwatch.record import Series, Source
+from swingwatch.swing import FAST_ABOVE_HZ
 
 Happening = Literal[
     "raised", "escalated", "updated", "eased", "cleared", "lapsed", "shelved", "acknowledged"
@@ -27,13 +37,18 @@ class Statement(Struct, kw_only=True):
     seen_at: int | None = None  # the end of the window that its figures are from
     earlier_ends: tuple[int, int] | None = None  # of an earlier swing's first and last windows
     frequency_hz: float | None = None
+    image_hz: float | None = None
     amplitude_mhz: float | None = None
     amplitude_mw: float | None = None
+    amplitude_mvar: float | None = None
+    amplitude_voltage_pct: float | None = None
     damping_pct: float | None = None
     damping_range_pct: tuple[float, float] | None = None
+    describes_until: float | None = None
     areas: list[int] = []
     source_areas: list[int] = []
     source: Source | None = None
+    source_named_at: int | None = None
 
     def __post_init__(self) -> None:
         self.title, self.runbook = self.rule.title, self.rule.runbook
@@ -44,7 +59,13 @@ class Statement(Struct, kw_only=True):
 
     @property
     def size(self) -> Size:
-        return Size(self.amplitude_mhz or 0.0, self.amplitude_mw)
+        return Size.of(self)
+
+    @property
+    def advice(self) -> str:
+        """A fast swing is no mode of the grid, so a cut in a transfer would not help."""
+        is_fast = self.kind in SWING_KINDS and (self.frequency_hz or 0) > FAST_ABOVE_HZ
+        return FAST_ADVICE if is_fast and not self.earlier_ends else self.rule.advice
 
 
 class Alarm(Statement, kw_only=True):
@@ -64,6 +85,8 @@ class Alarm(Statement, kw_only=True):
     acknowledged_by: str | None = None
     acknowledged_mhz: float | None = None  # its size then
     acknowledged_mw: float | None = None
+    acknowledged_mvar: float | None = None
+    acknowledged_voltage_pct: float | None = None
 
     @property
     def rank(self) -> Level:
@@ -79,8 +102,7 @@ class Alarm(Statement, kw_only=True):
 
     @property
     def acknowledged_size(self) -> Size:
-        mhz = self.acknowledged_mhz
-        return self.size if mhz is None else Size(mhz, self.acknowledged_mw)
+        return self.size if self.acknowledged_mhz is None else Size.of(self, "acknowledged")
 
     def saying(self, statement: Statement) -> "Alarm":
         return replace(self, **asdict(statement))
@@ -114,16 +136,15 @@ def restated(
 ) -> AlarmEvent:
     """An alarm that escalates must be acknowledged again."""
     if alarm.confirmed and alarm.acknowledged_at is not None:
-        seen = alarm.acknowledged_size
-        alarm = replace(alarm, acknowledged_mhz=seen.mhz, acknowledged_mw=seen.mw)
+        alarm = replace(alarm, **alarm.acknowledged_size.fields("acknowledged"))
     alarm = replace(alarm.saying(statement), level=level.word, changed_at=at, age_s=None)
     if alarm.confirmed:
         alarm.area_levels, alarm.area_hz, alarm.area_grew_at = {}, {}, {}
         alarm.sources_named = list(dict.fromkeys(alarm.sources_named + alarm.source_areas[:1]))
     if event == "escalated":
         alarm.escalations += 1
-        alarm.acknowledged_at = alarm.acknowledged_by = None
-        alarm.acknowledged_mhz = alarm.acknowledged_mw = None
+        seen = (name for name in alarm.__struct_fields__ if name.startswith("acknowledged_"))
+        alarm = replace(alarm, **dict.fromkeys(seen))
     return alarm_event(event, at, alarm)
 
 

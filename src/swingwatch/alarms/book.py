@@ -8,7 +8,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from swingwatch.alarms.alarm import Alarm, AlarmEvent
-from swingwatch.alarms.rules import SWING_KINDS, UNCONFIRMED_HOLD_S
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.events.identity import Fix, Tracks
 
@@ -67,8 +66,6 @@ class Book(Struct):
     judged_sequence: int = 0  # the newest record that led to a change, or to a note of progress
     lately_cleared: list[Alarm] = []  # confirmed, which stand for late claims of their time
     seen_by_shelving: list[str] = []  # alarms that an operator has shelved since they last rose
-    # Alarms for earlier swings, as this release last left them. No snapshot has these.
-    earlier: dict[str, Alarm] = {}
 
     def copy(self) -> "Book":
         """Changes can be tried on it. They replace alarms and lists, and never alter them."""
@@ -78,13 +75,6 @@ class Book(Struct):
 
     def active(self) -> list[Alarm]:
         return [alarm for alarm in self.alarms.values() if alarm.ended_at is None]
-
-    def taken_over_since(self, time_s: float) -> list[Alarm]:
-        """A gateway of 0.5.0 takes an earlier swing's alarm for a present one's, and may end it at
-        once. It must not be raised again with every record."""
-        recent = (each for each in self.earlier.values() if each.changed_at > time_s)
-        own = {each.id for each in self.alarms.values() if each.earlier_ends}
-        return [each for each in recent if each.id not in own]
 
     def shelved_at(self, time_s: float) -> dict[int, Shelved]:
         return {area: each for area, each in self.shelved.items() if time_s < each.until}
@@ -108,16 +98,6 @@ class Book(Struct):
             self._shelve_band(change)
         else:
             self._keep(change)
-
-    def with_size_seen(self, alarm: Alarm) -> Alarm:
-        """A gateway of 0.5.0 drops the size that was acknowledged from what it writes."""
-        known, at = self.alarms.get(alarm.id), alarm.acknowledged_at
-        is_bare = alarm.kind in SWING_KINDS and at is not None and alarm.acknowledged_mhz is None
-        if not (is_bare and known and known.acknowledged_at == at):
-            return alarm
-        if (seen := known.acknowledged_size) == alarm.size:
-            return alarm
-        return replace(alarm, acknowledged_mhz=seen.mhz, acknowledged_mw=seen.mw)
 
     def owe(self, event: AlarmEvent, gateway: str) -> None:
         self.owed[event.id] = Owed(event, gateway)
@@ -153,20 +133,13 @@ class Book(Struct):
         self.seen_by_shelving = sorted({*self.seen_by_shelving, *(each.id for each in alarms)})
 
     def _keep(self, change: AlarmEvent) -> None:
-        alarm = self.alarms[change.alarm.id] = self.with_size_seen(change.alarm)
+        alarm = self.alarms[change.alarm.id] = change.alarm
         is_put_away = change.event == "shelved" and alarm.id in self.seen_by_shelving
         is_seen = alarm.acknowledged_at is not None or is_put_away
         if change.event == "escalated" or alarm.ended_at is not None:
             self.seen_by_shelving = [each for each in self.seen_by_shelving if each != alarm.id]
         if alarm.ended_at is not None and is_seen:
             del self.alarms[alarm.id]
-        if alarm.earlier_ends:
-            since = change.at - UNCONFIRMED_HOLD_S
-            self.earlier = {
-                key: each
-                for key, each in (self.earlier | {alarm.id: alarm}).items()
-                if each.ended_at is None and each.changed_at > since
-            }
         if change.event == "cleared" and alarm.confirmed and alarm.frequency_hz is not None:
             self.lately_cleared = [*self.lately_cleared, alarm][-MOST_LATELY_CLEARED:]
         ended = [alarm for alarm in self.alarms.values() if alarm.ended_at is not None]

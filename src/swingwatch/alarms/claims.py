@@ -7,16 +7,19 @@ from functools import cached_property
 from typing import cast
 
 from swingwatch.alarms.rules import (
+    PROMPT_WINDOWS,
     RULES,
     Finding,
     Kind,
     Level,
+    is_prompt,
     least_for_an_alarm,
     level_by_size,
     settings_at,
 )
 from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import Listed, Sighting, claims_in, of_claim, witnesses_among
+from swingwatch.events.size import Size
 from swingwatch.record import Claim, Notice, Record
 
 
@@ -45,19 +48,18 @@ class Claims:
     def weighed(self, claim: Claim, notice: Notice) -> Finding | None:
         """An area's own claim is one level below what it would be if confirmed, and no quicker."""
         assert self._record is not None, "the claim is of this record"
-        least_mhz, least_mw = self._least
-        is_faint = claim.amplitude_mhz < least_mhz and (claim.amplitude_mw or 0) < least_mw
-        if is_faint and notice.kind != "split":
+        if notice.kind != "split" and not Size.of(claim).reaches(self._least):
             return None
         own, kind = of_claim(claim, notice, self._record), cast(Kind, notice.kind)
         settings = settings_at(own.frequency_hz, self._settings)
         if not (level := level_by_size(kind, own.frequency_hz, own.size, settings)):
             return None
         windows = max(RULES[kind].windows, RULES["unconfirmed"].windows)
+        windows = PROMPT_WINDOWS if is_prompt(own, settings) else windows
         return Finding(own, kind, Level(level - 1), Level(level - 1), windows)
 
     @cached_property
-    def _least(self) -> tuple[float, float]:
+    def _least(self) -> Size:
         return least_for_an_alarm(self._settings)
 
     @cached_property

@@ -24,15 +24,27 @@ from swingwatch.alarms.rules import (
 from swingwatch.alarms.shelf import Shelf
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
-from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, uncertainty
-from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, Size, gravest, same_place
+from swingwatch.events.event import (
+    MOST_CONFIRMED_AREAS,
+    Naming,
+    present_size,
+    source_fields,
+    uncertainty,
+)
+from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, gravest, same_place
 from swingwatch.events.tracker import Swing
-from swingwatch.events.words import Names, area_names, size_words, source_words
-from swingwatch.record import REFUSALS, Series
-from swingwatch.swing import same_swing
+from swingwatch.events.words import (
+    UNDERSTATED,
+    Names,
+    area_names,
+    frequency_words,
+    size_words,
+    source_words,
+)
+from swingwatch.record import Series
+from swingwatch.swing import FAST_ABOVE_HZ, same_swing
 
 WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # that give an alarm's text, and that must agree
-TONE_S = 10  # a tone's size is the middle one of this time
 UNRESOLVED = "withheld", "poorly_damped", "sustained"
 TESTS_OF_AREAS = HOLD_S // STEP_S
 RINGDOWN_S = 3 * WINDOW_S  # over which the readings of one ringdown are compared
@@ -53,14 +65,17 @@ class Conditions:
 
     def current(self, shelf: Shelf) -> list[Condition]:
         by_swing: dict[Swing, dict[int, list[Finding]]] = {}
-        for look in self._evidence.windows(HOLD_S):
+        for look in self._evidence.windows(2 * HOLD_S):
             for each in shelf.findings(look):
                 if each.holds and each.swing is not None:
                     # Liars can make a swing seem to die and start again. Its windows still add up.
                     alike = (s for s in by_swing if same_place(s.place_hz, each.swing.place_hz))
                     swing = next(alike, each.swing)
                     by_swing.setdefault(swing, {}).setdefault(look.window.end, []).append(each)
-        swings = (self._of_swing(list(said.values())) for said in by_swing.values())
+        since = self._evidence.now - HOLD_S
+        swings = (
+            self._of_swing(list(s.values()), since) for s in by_swing.values() if max(s) > since
+        )
         dampings = (c for c in self._of_new_dampings() if not is_silenced(c.statement, shelf))
         monitor = [*self._of_monitor(), *self._of_exclusions()]
         return [*swings, *self._of_late_swings(shelf.for_last_record()), *dampings, *monitor]
@@ -118,37 +133,37 @@ class Conditions:
                 if is_near and not (each.swing and each.swing.totals.is_driven(look.window.end)):
                     yield look, each
 
-    def _of_swing(self, windows: list[list[Finding]]) -> Condition:
-        """`windows` has the newest first. Only findings that support its level give its text."""
-        raises = persistent_level(windows)
-        holds = max(each.holds for said in windows for each in said)
-        level = min(raises or holds, max(each.holds for each in windows[0]))
+    def _of_swing(self, windows: list[list[Finding]], since: int = 0) -> Condition:
+        """`windows` has the newest first, and those after `since` count for its level. Its text is
+        as its newest window left it, from the findings that supported its level then."""
+        end = windows[0][0].sighting.end
+        counting = [said for said in windows if said[0].sighting.end > since]
+        windows = [said for said in windows if said[0].sighting.end > end - HOLD_S]
+        newest = max(each.holds for each in windows[0])
+        level = min(persistent_level(windows) or newest, newest)
         bearing = [own for said in windows if (own := [f for f in said if f.holds >= level])]
-        recent = [_without_echoes(said) for said in bearing[: TONE_S // STEP_S]]
-        bearing = recent[:WINDOWS_TO_WORD]
+        bearing = [_without_echoes(said) for said in bearing[:WINDOWS_TO_WORD]]
         counts = Counter(kind for said in bearing for kind in {each.kind for each in said})
         kind = gravest(counts, WINDOWS_TO_RENAME, [*SWING_KINDS, "split"])
         said = next(said for said in bearing if kind in {each.kind for each in said})
-        swings = list(dict.fromkeys(f.swing for own in windows for f in own if f.swing))
-        end = windows[0][0].sighting.end
-        is_driven = any(swing.totals.is_driven(end) for swing in swings)
+        swings = dict.fromkeys(f.swing for own in windows for f in own if f.swing)
+        tone = next((swing.totals for swing in swings if swing.totals.is_tone(end)), None)
+        # Few areas may know its kind, while many confirm a far larger size.
         largest = max((each.sighting for each in said), key=present_size)
-        if kind != "growing" and ("forced" in counts or is_driven):
-            kind, said = "forced", _usual_of_tone(recent) or said
+        if tone and kind != "growing":
+            kind, said, seen = "forced", bearing[0], tone.as_tone()
+            seen = replace(seen, end=end, frequency_hz=tone.tone_hz(end) or largest.frequency_hz)
         else:
             said = [each for each in said if each.kind == kind]
-        is_certified = any(
-            f.sighting.listed_as == "mode" for f in (bearing[0] if kind == "forced" else said)
-        )
+            seen = max((each.sighting for each in said), key=present_size)
+            sizes = {"size": largest.size, "loudest": largest.loudest} if kind == "growing" else {}
+            seen = replace(seen, areas=largest.areas, **sizes)
+        is_certified = any(each.sighting.listed_as == "mode" for each in said)
         is_rough = kind in UNRESOLVED or (kind == "forced" and not is_certified)
-        witnesses = [area for own in windows for each in own for area in each.sighting.areas]
-        tones_hz = (swing.totals.tone_hz(end) for swing in swings if kind == "forced")
-        # Few areas may see it grow, while many confirm a far larger size.
-        size = largest.size if kind == "growing" else None
-        statement = self._stated(kind, said, tone_hz=next(filter(None, tones_hz), None), size=size)
-        if kind == "forced":
-            statement.seen_at = bearing[0][0].sighting.end
-        return Condition(raises, holds, statement, is_rough, witnesses)
+        witnesses = [area for own in counting for each in own for area in each.sighting.areas]
+        holds = max(each.holds for own in counting for each in own)
+        statement = self._stated(kind, said, seen=seen)
+        return Condition(persistent_level(counting), holds, statement, is_rough, witnesses)
 
     def _of_late_swings(self, shelf: Shelf) -> Iterator[Condition]:
         """What a revision adds is judged with the windows around its own, however late it comes.
@@ -197,18 +212,12 @@ class Conditions:
 
     def _of_monitor(self) -> Iterator[Condition]:
         looks = reversed(self._evidence.windows(HOLD_S))
-        troubled = {kind: look for look in looks for kind in look.troubles}
-        for kind, look in troubled.items():
-            has_lasted = self._has_lasted(kind)
-            silent = sorted(look.silent) if kind == "unseen" else []
-            text = f"{RULES[kind].title}. {REFUSALS.get(look.reason or '', look.reason)}"
-            if silent:
-                text = (
-                    f"{len(silent) / look.areas:.0%} of the grid is unseen: {len(silent)} of"
-                    f" {look.areas} areas are silent ({area_names(silent, self._names)})."
-                )
-            statement = Statement(kind=kind, text=text, areas=silent)
-            yield Condition(Level.ALERT if has_lasted else Level.NONE, Level.ALERT, statement)
+        troubles = {kind: each for look in looks for kind, each in look.troubles.items()}
+        for kind, (headline, detail, areas) in troubles.items():
+            named = f"{headline}: {detail} ({area_names(areas, self._names)})."
+            text = named if areas else f"{headline}. {detail}"
+            raises = Level.ALERT if self._has_lasted(kind) else Level.NONE
+            yield Condition(raises, Level.ALERT, Statement(kind=kind, text=text, areas=[*areas]))
 
     def _has_lasted(self, trouble: Kind) -> bool:
         """Overloaded windows count towards `blind`, unless they raise their own alarm."""
@@ -234,19 +243,22 @@ class Conditions:
         kind: Kind,
         said: Sequence[Finding],
         look: Look | None = None,
-        tone_hz: float | None = None,
-        size: Size | None = None,
+        seen: Sighting | None = None,
     ) -> Statement:
-        """`said` is of one window. A source is named only while the newest records name it."""
+        """`said` is of one window. Its size and its source are those of the swing's own account."""
         lead = max(said, key=lambda each: present_size(each.sighting))
         fitted = min(said, key=lambda each: uncertainty(each.sighting))
-        is_swinging = kind != "low_damping" and lead.swing is not None
-        naming = lead.swing.source_at(self._evidence.now) if lead.swing and is_swinging else None
-        settings = self._evidence.settings
-        seen = replace(lead.sighting, frequency_hz=tone_hz or lead.sighting.frequency_hz)
-        seen.size = size or seen.size
-        statement = statement_of(kind, seen, naming, self._names, settings, fitted)
-        statement.event = lead.swing.id if lead.swing else None
+        seen, swing = seen or lead.sighting, lead.swing
+        if swing and seen.listed_as != "notice":  # a fit reckons back to the start of its span
+            now = max(swing.recent.get(seen.end) or [seen], key=present_size)
+            size = seen.size.at_most(now.loudest)
+            seen = replace(seen, size=size, loudest=size)
+        naming = swing.totals.source if swing and kind != "low_damping" else None
+        statement = statement_of(kind, seen, naming, self._names, self._evidence.settings, fitted)
+        statement.event = swing.id if swing else None
+        if swing and swing.totals.harmonics:
+            listed = " and ".join(f"{n * seen.frequency_hz:.2f}" for n in swing.totals.harmonics)
+            statement.text += f" It has harmonics, at {listed} Hz."
         if look is not None and look.series == "ambient":
             statement.series = "ambient"
             statement.text += " Read from ambient swings."
@@ -283,21 +295,9 @@ def is_silenced(said: Statement, shelf: Shelf) -> bool:
 def _without_echoes(said: list[Finding]) -> list[Finding]:
     """Liars can help to confirm a graver kind at a fraction of the swing's size."""
     notices = [each for each in said if each.sighting.listed_as == "notice"]
-    least_mhz = max((each.sighting.size.mhz for each in notices), default=0) / DISPUTED_FACTOR
-    echoes = [f for f in notices if f.sighting.size.mhz < least_mhz and f.kind != "growing"]
+    least = max((each.sighting.size.scale for each in notices), default=0) / DISPUTED_FACTOR
+    echoes = [f for f in notices if f.sighting.size.scale < least and f.kind != "growing"]
     return [each for each in said if each not in echoes]
-
-
-def _usual_of_tone(windows: list[list[Finding]]) -> list[Finding]:
-    """The window of the middle size. For a moment after a fault, a notice at a tone's frequency
-    takes in the modes beside it."""
-    steady = [own for said in windows if (own := [f for f in said if f.kind != "growing"])]
-    since = steady[0][0].sighting.end - TONE_S if steady else 0
-    recent = [said for said in steady if said[0].sighting.end > since]
-    if len(recent) < WINDOWS_TO_WORD:
-        return next(iter(recent), [])
-    recent.sort(key=lambda said: max(present_size(each.sighting) for each in said))
-    return recent[len(recent) // 2]
 
 
 def outlasts_its_swing(series: Series, damping_range_pct: tuple[float, float] | None) -> bool:
@@ -328,17 +328,15 @@ def persistent_level(windows: Iterable[Sequence[Finding]]) -> Level:
 def statement_of(
     kind: Kind,
     seen: Sighting,
-    naming: Sighting | None,
+    naming: Naming | None,
     names: Names,
     settings: GatewaySettings,
     fitted: Finding | None = None,
 ) -> Statement:
     size, areas = seen.size, seen.areas[: None if kind == "split" else MOST_CONFIRMED_AREAS]
     damping = fitted.sighting if fitted and kind != "forced" else None
-    figures = [f"{seen.frequency_hz:.2f} Hz"] * bool(seen.frequency_hz)
-    figures += [
-        "at least " * exceeds(seen.loudest, size, 1, settings) + size_words(size.mhz, size.mw)
-    ]
+    figures = [frequency_words(seen.frequency_hz, seen.image_hz)] * bool(seen.frequency_hz)
+    figures += ["at least " * exceeds(seen.loudest, size, 1, settings) + size_words(size)]
     figures += [f"{seen.offset_mhz:+.0f} mHz from the rest"] if seen.offset_mhz else []
     if damping and damping.damping_range_pct:
         span = "{:.1f} to {:.1f}%".format(*damping.damping_range_pct)
@@ -347,24 +345,24 @@ def statement_of(
     name = f" of {fitted.mode_name}" if fitted and fitted.mode_name and damping else ""
     text = f"{RULES[kind].title}{name}: {', '.join(figures)}."
     if exceeds(seen.loudest, size, DISPUTED_FACTOR, settings) and areas:
-        text += f" Unconfirmed, up to {size_words(seen.loudest.mhz, seen.loudest.mw)}"
+        text += f" Unconfirmed, up to {size_words(seen.loudest)}"
         is_loudest = seen.loudest.mhz > DISPUTED_FACTOR * size.mhz  # the areas are in order of mHz
         text += f" in {area_names(areas[:1], names)}." if is_loudest else "."
     if naming is not None:
-        text += f" Likeliest source: {source_words(naming.source_areas, naming.source, names)}."
+        text += f" Likeliest source: {source_words(naming.areas, naming.source, names)}."
     elif areas and seen.confirmed:
         where = "Moving apart" if kind == "split" else "Largest in"
         text += f" {where}: {area_names(areas, names)}."
     return Statement(
         kind=kind,
-        text=text,
+        text=text + f" {UNDERSTATED}" * (seen.frequency_hz > FAST_ABOVE_HZ),
         seen_at=seen.end,
         frequency_hz=seen.frequency_hz,
-        amplitude_mhz=size.mhz,
-        amplitude_mw=size.mw,
+        image_hz=seen.image_hz,
+        **size.fields(),
         damping_pct=damping.damping_pct if damping else None,
         damping_range_pct=damping.damping_range_pct if damping else None,
+        describes_until=damping.describes_until if damping else None,
         areas=areas,
-        source_areas=naming.source_areas if naming else [],
-        source=naming.source if naming else None,
+        **source_fields(naming),
     )

@@ -1,13 +1,12 @@
 """When a confirmed alarm stands for an area's own claim, which then raises no alarm itself."""
 
-from collections.abc import Iterable
-
 from swingwatch.alarms.alarm import Alarm, Statement
 from swingwatch.alarms.conditions import is_beside
 from swingwatch.alarms.evidence import Evidence, Look
 from swingwatch.alarms.rules import HOLD_S, RULES, SWING_KINDS, Level, exceeds
 from swingwatch.arrays import WINDOW_S
-from swingwatch.events.sightings import DISPUTED_FACTOR, Size
+from swingwatch.events.sightings import DISPUTED_FACTOR
+from swingwatch.events.size import Size, largest
 from swingwatch.swing import same_swing
 
 
@@ -60,9 +59,9 @@ class Cover:
             own = largest(s for look in looks for hz, s in look.sizes if same_swing(self._hz, hz))
             # A tone's notices stray, but what is confirmed beside it may be another swing.
             near = self._largest_beside(looks) if self._said.kind == "forced" else own
-            stated = self._said.size  # a mode's figures have no MW
-            mw = own.mw if stated.mw is None else min(near.mw or 0, stated.mw)
-            size = Size(min(near.mhz, stated.mhz), mw)
+            # A mode's figures have only mHz. What nothing confirms counts as none.
+            parts = zip(self._said.size.parts, own.parts, near.parts, strict=True)
+            size = Size(*((o or 0) if said is None else min(said, n or 0) for said, o, n in parts))
             self._sizes[own_end] = largest([size, own]) if self._is_calling else size
         return self._sizes[own_end]
 
@@ -96,8 +95,3 @@ class Cover:
             for look in self._evidence.windows(HOLD_S)
             for each in look.claims.of(area)
         )
-
-
-def largest(sizes: Iterable[Size]) -> Size:
-    listed = [Size(0), *sizes]
-    return Size(max(each.mhz for each in listed), max(each.mw or 0 for each in listed))

@@ -9,7 +9,6 @@ from typing import NamedTuple
 from swingwatch.alarms.alarm import Alarm, AlarmEvent, Statement, ended, restated
 from swingwatch.alarms.book import Book
 from swingwatch.alarms.claims import Claims
-from swingwatch.alarms.cover import largest
 from swingwatch.alarms.evidence import Evidence
 from swingwatch.alarms.minority import (
     Minority,
@@ -25,6 +24,7 @@ from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.report import SWING_LIMITS
 from swingwatch.events.sightings import STANDS_OUT
+from swingwatch.events.size import Size, largest
 from swingwatch.events.words import KIND_WORDS, Names, area_names, moment, size_words
 from swingwatch.record import Claim, EarlierSwing, Notice, Record
 from swingwatch.swing import same_swing
@@ -77,7 +77,7 @@ class Earlier(Minority):
         if not (up or self._entries):
             return
         taken = by_area([alarm for alarm in book.active() if not alarm.confirmed])
-        told = by_area([*up, *book.taken_over_since(now - UNCONFIRMED_HOLD_S)])
+        told = by_area(up)
         unheard = (
             self._untold(area, told[area], len(taken[area]) < ALL_ROOM, book)
             for area in self._entries
@@ -164,12 +164,11 @@ class Earlier(Minority):
             ends, sizes = [*ends, *told.earlier_ends], [*sizes, told.size]
             hz = told.frequency_hz or hz
         first, last, size = min(ends), max(ends), largest(sizes)
-        mw = size.mw or claim.sighting.size.mw
         text = (
             f"Earlier, and unconfirmed, from {area_names(areas, self._names)}."
             f" {KIND_WORDS[claim.sighting.kind]} in {area_names(seen_in, self._names)}"
             f" between {moment(first)} and {moment(last)}: {hz:.2f} Hz,"
-            f" up to {size_words(size.mhz, mw)}."
+            f" up to {size_words(size)}."
         )
         return Statement(
             kind="unconfirmed",
@@ -177,8 +176,7 @@ class Earlier(Minority):
             seen_at=last,
             earlier_ends=(first, last),
             frequency_hz=hz,
-            amplitude_mhz=size.mhz,
-            amplitude_mw=mw,
+            **size.fields(),
             areas=list(areas),
         )
 
@@ -193,8 +191,7 @@ def _is_near(swing: EarlierSwing, ends: tuple[int, int]) -> bool:
 
 def _claim_of(swing: EarlierSwing) -> Claim:
     """An entry has no ambient level, so a small one gets the benefit of the doubt."""
-    figures = swing.frequency_hz, swing.amplitude_mhz, swing.amplitude_mw
-    return Claim(swing.area, *figures, over_ambient=STANDS_OUT)
+    return Claim(swing.area, swing.frequency_hz, over_ambient=STANDS_OUT, **Size.of(swing).fields())
 
 
 def _windows_around(end: int, swings: Sequence[EarlierSwing]) -> int:

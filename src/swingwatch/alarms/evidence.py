@@ -1,7 +1,7 @@
 """The findings of recent records: each window's standing version, in the order of the windows."""
 
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import islice, takewhile
 from math import inf
 from statistics import median
@@ -11,16 +11,28 @@ from msgspec.structs import replace
 
 from swingwatch.alarms import rules
 from swingwatch.alarms.claims import Claims
-from swingwatch.alarms.rules import LAPSE_WINDOWS, UNCONFIRMED_HOLD_S, Finding, Kind, Level
+from swingwatch.alarms.health import Trouble, troubles_in
+from swingwatch.alarms.rules import LAPSE_WINDOWS, UNCONFIRMED_HOLD_S, Finding, Level, MonitorKind
+from swingwatch.arrays import WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event, Tracker
 from swingwatch.events.identity import band_at
-from swingwatch.events.sightings import Sighting, Size, is_blind, sightings_in, witness_reach_hz
-from swingwatch.record import Mode, Record, Series, Window
+from swingwatch.events.sightings import (
+    HARMONICS,
+    Sighting,
+    harmonic_order,
+    is_blind,
+    same_place,
+    sightings_in,
+    witness_reach_hz,
+)
+from swingwatch.events.size import Size
+from swingwatch.record import Claim, Mode, Record, Series, Window
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 REMEMBERED_RECORDS = 1200
 MOST_REMEMBERED = 4 * REMEMBERED_RECORDS  # while so many are missed that no alarm could lapse
+RINGS_ON_S = 10  # for which a harmonic may still be reported after its swing
 UNJUDGED = "The alarm rules failed on a record. The gateway has logged why."
 # Of the loudest ambient mode's usual amplitude: for any mode, and for one that was well damped.
 MAIN_MODE_SHARE, FALLEN_MODE_SHARE = 0.75, 0.5
@@ -38,10 +50,8 @@ class Look(NamedTuple):
     large_hz: list[float]  # where a confirmed size is large
     claims: Claims
     unshelved: dict[object, list[Finding | None]]  # what each set of bands leaves of the findings
-    troubles: list[Kind]  # of the monitor, the gravest first
-    reason: str | None
+    troubles: dict[MonitorKind, Trouble]  # the gravest first
     sees_grid: bool  # so any swing would be in the record
-    areas: int
     loudest_mhz: float  # of its ambient modes, and no more than the honest areas give
     silent: frozenset[int]
     excluded: list[int] | None  # None if it tested nobody
@@ -136,57 +146,71 @@ class Evidence:
 
     def _look(self, record: Record) -> Look:
         is_window = record.series == "window"
-        troubles: list[Kind] = []
-        if is_window and is_blind(record):
-            troubles.append("overloaded" if record.reason == "overloaded" else "blind")
-        if is_window and rules.is_partly_unseen(record, self.settings):
-            troubles.append("unseen")
         excluded = [exclusion.area for exclusion in record.excluded]
         confirmed = [each for each in sightings_in(record) if each.confirmed]
         claims = Claims(record if is_window else None, self.settings)
-        return Look(
+        look = Look(
             series=record.series,
             window=record.window,
             version=record.version,
             hostile_budget=record.hostile_budget,
-            findings=list(self._findings(record, confirmed, claims)),
+            findings=[],
             sizes=[(each.frequency_hz, each.size) for each in confirmed if each.kind != "split"],
             large_hz=[each.frequency_hz for each in confirmed if self._is_large(each)],
             claims=claims,
             unshelved={},
-            troubles=troubles,
-            reason=record.reason,
+            troubles=troubles_in(record, self.settings),
             sees_grid=is_window and not is_blind(record),
-            areas=len(record.contributing) + len(excluded) + len(record.silent),
             loudest_mhz=0 if is_window else _loudest_mhz(record),
             silent=frozenset(record.silent),
             excluded=excluded if excluded or record.status == "estimate" else None,
         )
+        return look._replace(findings=list(self._findings(record, confirmed, look)))
+
+    def without_harmonics(self, claim: Finding, looks: list[Look]) -> list[Look]:
+        """The windows in which that claim is not a harmonic of its own area's large swing. That
+        must have lasted long enough for the highest alarm that the area can raise. No other area
+        has a say, so liars can hide nothing in this way."""
+        area, hz = claim.sighting.areas[0], claim.sighting.place_hz
+        own = (each for look in looks for each in look.claims.of(area))
+        large = (f for f in own if hz and harmonic_order(hz, Size(0), f.sighting))
+        swings = [f for f in large if self._is_large(f.sighting)]
+        if not any(lasting_level(each, looks) == Level.ALERT for each in swings):
+            return looks
+
+        def is_harmonic(seen: Sighting) -> bool:
+            lately = (f.sighting for f in swings if 0 <= seen.end - f.sighting.end < RINGS_ON_S)
+            return any(harmonic_order(seen.frequency_hz, seen.size, each) for each in lately)
+
+        said = ((look, each.sighting) for look in looks for each in look.claims.of(area))
+        ends = {k.window.end for k, s in said if same_place(s.place_hz, hz) and not is_harmonic(s)}
+        return [look for look in looks if look.window.end in ends]
 
     def _is_large(self, seen: Sighting) -> bool:
         settings = rules.settings_at(seen.frequency_hz, self.settings)
         return seen.kind != "split" and rules.is_large(seen.size, settings)
 
-    def _findings(
-        self, record: Record, sightings: list[Sighting], claims: Claims
-    ) -> Iterator[Finding]:
+    def _findings(self, record: Record, sightings: list[Sighting], look: Look) -> Iterator[Finding]:
         for each in sightings:
             settings = rules.settings_at(each.frequency_hz, self.settings)
             band = band_at(each.frequency_hz, settings.modes)
             is_window = record.series == "window"
             judge = rules.finding_in_window if is_window else rules.finding_in_ambient
             if (found := judge(each, settings)) and each.listed_as == "notice" and is_window:
-                found = self._as_witnessed(found, claims, record.hostile_budget)
+                found = self._as_witnessed(found, look)
             if found:
                 if found.raises and not (is_window or band or self._is_main_mode(each, record)):
                     found = found._replace(raises=Level.NONE)
                 name = band.name if band else ""
                 yield found._replace(swing=self.tracker.swing_of(each), mode_name=name)
 
-    def _as_witnessed(self, found: Finding, claims: Claims, hostile: int) -> Finding | None:
+    def _as_witnessed(self, found: Finding, look: Look) -> Finding | None:
         """Each figure of a notice has more than `hostile` witnesses. So their own claims say no
         less, unless they have other thresholds, or the finding takes two figures together."""
         seen, settings = found.sighting, self.settings
+        claims, hostile = look.claims, look.hostile_budget
+        if found.holds and (others := self._unless_harmonic(seen, look)) is not None:
+            return rules.finding_of_witnesses(seen, others, hostile, settings)
         hz, reach_hz = seen.frequency_hz, witness_reach_hz(seen.frequency_hz)
         by_size = replace(seen, size=replace(seen.size, over_ambient=None))
         plain = rules.finding_in_window(by_size, rules.settings_at(hz, settings))
@@ -199,6 +223,28 @@ class Evidence:
         if next(claims.witnesses_of(seen), None) is None:
             return found
         return rules.finding_of_witnesses(seen, claims.witnesses_of(seen), hostile, settings)
+
+    def _unless_harmonic(self, seen: Sighting, look: Look) -> list[Claim] | None:
+        """Its witnesses for which it is no harmonic, if it lies where a large swing's would."""
+        looks = [
+            look,
+            *(k for k in self.windows_around(seen.end, WINDOW_S) if k.window != look.window),
+        ]
+        large_hz = (order * hz for each in looks for hz in each.large_hz for order in HARMONICS)
+        if seen.kind == "split" or not any(same_swing(hz, seen.frequency_hz) for hz in large_hz):
+            return None
+
+        def is_own_swing(witness: Claim) -> bool:
+            own = (
+                f
+                for f in look.claims.of(witness.area)
+                if f.sighting.frequency_hz == witness.frequency_hz
+            )
+            return all(look is next(iter(self.without_harmonics(f, looks)), None) for f in own)
+
+        witnesses = list(look.claims.witnesses_of(seen))
+        others = list(filter(is_own_swing, witnesses))
+        return others if len(others) < len(witnesses) else None
 
     def _is_main_mode(self, mode: Sighting, record: Record) -> bool:
         """An ordinary day holds faint, narrow peaks that come and go. A main mode is about as
@@ -221,6 +267,22 @@ class Evidence:
             return is_sure or mhz >= FALLEN_MODE_SHARE * loudest_mhz
         is_comparable = len(record.modes) + len(record.withheld) > 1 or mode.damping_pct is not None
         return is_comparable and mhz >= MAIN_MODE_SHARE * loudest_mhz
+
+
+def lasting_level(claim: Finding, looks: Sequence[Look], kind: str | None = None) -> Level:
+    """The most that enough of its area's windows reach, in any `WINDOW_S` that holds its own."""
+    area, hz, best = claim.sighting.areas[0], claim.sighting.place_hz, Level.NONE
+    levels = [
+        (look.window.end, each.raises)
+        for look in looks
+        for each in look.claims.of(area)
+        if same_place(each.sighting.place_hz, hz) and kind in (None, each.kind)
+    ]
+    for last in {claim.sighting.end, *(end for end, _ in levels if end > claim.sighting.end)}:
+        for level in Level.ADVISORY, Level.ALERT:
+            ends = {end for end, own in levels if own >= level and last - WINDOW_S < end <= last}
+            best = max(best, level) if len(ends) >= claim.windows else best
+    return min(best, claim.raises)
 
 
 def _loudest_mhz(record: Record) -> float:

@@ -18,7 +18,7 @@ from swingwatch.alarms.conditions import (
     is_silenced,
     outlasts_its_swing,
 )
-from swingwatch.alarms.cover import Cover, largest
+from swingwatch.alarms.cover import Cover
 from swingwatch.alarms.earlier import Earlier
 from swingwatch.alarms.evidence import UNJUDGED, Evidence, Look
 from swingwatch.alarms.minority import STEADY_S, Minority
@@ -39,7 +39,8 @@ from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
 from swingwatch.events.event import present_size
-from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, Size, same_place
+from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, same_place
+from swingwatch.events.size import Size, largest
 from swingwatch.events.words import Names, area_names
 from swingwatch.record import Record
 from swingwatch.swing import SAME_SWING_HZ, same_swing
@@ -234,7 +235,7 @@ class Judge:
         is_new = is_new or self._dwarfs_what_was_seen(alarm, said)
         if raises > alarm.rank or (is_new and is_fresh and holds >= alarm.rank):
             return restated("escalated", alarm, said, max(raises, alarm.rank), now)
-        if now - alarm.changed_at < RESTATE_EVERY_S or not (is_fresh or alarm.source_areas):
+        if now - alarm.changed_at < RESTATE_EVERY_S or not is_fresh:
             return None
         if holds < alarm.rank:
             return restated("eased", alarm, said, holds, now)
@@ -256,8 +257,7 @@ class Judge:
             if _supports(each, alarm)
         ]
         is_steady = alarm.kind in ("sustained", "forced") and len(earlier) >= RECORDS_TO_CLEAR
-        usual = largest(earlier)  # whose MW are 0 if it had none, as a mode has none
-        return is_steady and self._has_outgrown(alarm, said, Size(usual.mhz, usual.mw or None))
+        return is_steady and self._has_outgrown(alarm, said, largest(earlier))
 
     def _has_outgrown(self, alarm: Alarm, said: Statement, size: Size) -> bool:
         dwarfs = partial(exceeds, other=size, factor=DISPUTED_FACTOR, settings=self._settings)
@@ -373,7 +373,7 @@ def _has_levelled_off(own: list[Finding], before: list[Finding], growth: Sightin
     now, then = (max((f.sighting for f in said), key=present_size) for said in (own, before))
     growth_pct = growth.reported_damping_pct or fmean(growth.damping_range_pct or [0])
     pct = now.reported_damping_pct
-    is_still = then.size.mhz / LEVEL_FACTOR < now.size.mhz < then.size.mhz * LEVEL_FACTOR
+    is_still = then.size.scale / LEVEL_FACTOR < now.size.scale < then.size.scale * LEVEL_FACTOR
     return is_still and pct is not None and pct > LEVEL_SHARE * growth_pct
 
 

@@ -11,9 +11,9 @@ from msgspec.structs import asdict, replace
 
 from swingwatch.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
 from swingwatch.alarms.book import Book
-from swingwatch.alarms.conditions import is_beside, statement_of
+from swingwatch.alarms.conditions import statement_of
 from swingwatch.alarms.cover import Cover
-from swingwatch.alarms.evidence import Evidence, Look
+from swingwatch.alarms.evidence import Evidence, lasting_level
 from swingwatch.alarms.rules import (
     HOLD_S,
     LAPSE_WINDOWS,
@@ -24,13 +24,14 @@ from swingwatch.alarms.rules import (
     Finding,
     Level,
     exceeds,
+    share_of_large,
 )
 from swingwatch.alarms.shelf import Shelf
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
-from swingwatch.events.sightings import Size, same_place
+from swingwatch.events.sightings import same_place
+from swingwatch.events.size import Size, largest
 from swingwatch.events.words import Names, area_names
-from swingwatch.swing import same_swing
 
 STEADY_S = 10  # an area that has not said `growing` for this long can start to grow again
 
@@ -63,7 +64,6 @@ class Minority:
             for claim, level in self._lasting
             if self._is_news(claim, level, own[area_of(claim)])
             and not self._has_been_told(claim, covers, book.lately_cleared)
-            and not _is_harmonic(claim, self._evidence.last_added, confirmed)
         ]
         if self._unheard:
             heard = [claim._replace(raises=level) for claim, level in self._unheard]
@@ -87,8 +87,7 @@ class Minority:
             hz = hz_of(area, alarm)
             if not (near := [each for each in covers if each.is_at(area, hz)]):
                 return False
-            sizes = [size for _, size in self._figures(area, alarm)]
-            size = Size(max(each.mhz for each in sizes), max(each.mw or 0.0 for each in sizes))
+            size = largest(size for _, size in self._figures(area, alarm))
             is_growing = any(each.kind == "growing" for each in self._last_of(area, alarm))
             return any(each.tells(area, hz, size, is_growing) for each in near)
 
@@ -117,7 +116,7 @@ class Minority:
                     if not cover.tells(
                         each.area,
                         None if is_split else each.frequency_hz,
-                        Size(each.amplitude_mhz, each.amplitude_mw),
+                        Size.of(each),
                         is_growing,
                         seen.window.end,
                     )
@@ -128,10 +127,13 @@ class Minority:
                 claim = seen.claims.weighed(each, notice)
                 if claim is None or (replaced and claim in replaced.claims.of(each.area)):
                     continue
+                own = self._evidence.without_harmonics(claim, looks)
+                if not any(look is seen for look in own):
+                    continue
                 # What had lasted before the shelving was told then, and may be why it was shelved.
                 is_shelved = shelf.silences_area(each, is_split)
-                known = _persistent_level(claim, before) if is_shelved else Level.NONE
-                if (level := _persistent_level(claim, looks)) > known:
+                known = lasting_level(claim, before) if is_shelved else Level.NONE
+                if (level := lasting_level(claim, own)) > known:
                     yield claim, level
 
     def _is_news(self, claim: Finding, level: Level, own: Sequence[Alarm]) -> bool:
@@ -169,7 +171,7 @@ class Minority:
         if claim.kind != "growing":
             return False
         looks = self._evidence.windows_around(claim.sighting.end, WINDOW_S)
-        return bool(_persistent_level(claim, looks, "growing"))
+        return bool(lasting_level(claim, looks, "growing"))
 
     def _has_been_told(self, claim: Finding, covers: list[Cover], cleared: list[Alarm]) -> bool:
         """By a confirmed alarm that is up. For a late claim, also by one that was up at the time,
@@ -215,17 +217,14 @@ class Minority:
         return [claim for area in areas for claim in islice(self._claims(area, alarm), 1)]
 
     def _gravity(self, claim: Finding) -> tuple[Level, float]:
-        return claim.raises, self._share_of_large(claim.sighting.size)
-
-    def _share_of_large(self, size: Size) -> float:
-        settings = self._settings
-        return max(size.mhz / settings.large_swing_mhz, (size.mw or 0) / settings.large_swing_mw)
+        return claim.raises, share_of_large(claim.sighting.size, self._settings)
 
     def _has_doubled(self, size: Size, stated: Size) -> bool:
         """A liar must not fill the log by trading its mHz for MW and back."""
-        if self._share_of_large(size) > NEWS_FACTOR * self._share_of_large(stated):
+        now, then = (share_of_large(each, self._settings) for each in (size, stated))
+        if now > NEWS_FACTOR * then:
             return True
-        has_fallen = size.mhz < stated.mhz or (size.mw or 0) < (stated.mw or 0)
+        has_fallen = any((a or 0) < (b or 0) for a, b in zip(size.parts, stated.parts, strict=True))
         return not has_fallen and exceeds(size, stated, NEWS_FACTOR, self._settings)
 
     def _rise(self, heard: list[Finding], up: list[Alarm], book: Book) -> AlarmEvent:
@@ -282,9 +281,8 @@ class Minority:
         if now == alarm.changed_at:
             return None
         loudest = max(self._last_claims(alarm, still), key=self._gravity, default=None)
-        has_grown = (
-            loudest and alarm.amplitude_mhz and self._has_doubled(loudest.sighting.size, alarm.size)
-        )
+        is_sized = alarm.amplitude_mhz is not None
+        has_grown = loudest and is_sized and self._has_doubled(loudest.sighting.size, alarm.size)
         has_left = still != alarm.areas and now - alarm.raised_at >= UNCONFIRMED_HOLD_S
         if not (has_grown or has_left):
             return None
@@ -306,7 +304,7 @@ class Minority:
 
     def _stated(self, claim: Finding, areas: Sequence[int]) -> Statement:
         swing = self._evidence.tracker.swing_near(claim.sighting)
-        naming = swing.source_at(self._evidence.now) if swing else None
+        naming = swing.totals.source if swing else None
         said = statement_of(claim.kind, claim.sighting, naming, self._names, self._settings)
         said.kind, said.areas = "unconfirmed", list(areas)
         said.text = f"Unconfirmed, from {area_names(areas, self._names)} alone. {said.text}"
@@ -335,37 +333,6 @@ def _with_figures(
     alarm.area_hz = {area: hz for area in alarm.areas if (hz := places.get(area)) is not None}
     alarm.area_grew_at = {area: grew_at[area] for area in alarm.areas if area in grew_at}
     return event
-
-
-def _is_harmonic(claim: Finding, look: Look | None, up: Sequence[Alarm]) -> bool:
-    """Whether it is only an advisory, at twice or three times the frequency of a larger swing that
-    this area helps to confirm, and whose emergency is up."""
-    hz, mhz = claim.sighting.frequency_hz, claim.sighting.size.mhz
-    if look is None or claim.raises != Level.ADVISORY:
-        return False
-    return any(
-        any(same_swing(order * each.frequency_hz, hz) for order in (2, 3))
-        and each.size.mhz > mhz
-        and area_of(claim) in each.areas
-        and any(a.rank == Level.EMERGENCY and is_beside(a, each.frequency_hz) for a in up)
-        for each in (found.sighting for found in look.findings if found.raises == Level.EMERGENCY)
-    )
-
-
-def _persistent_level(claim: Finding, looks: Sequence[Look], kind: str | None = None) -> Level:
-    """The most that enough of its area's windows reach, in any `WINDOW_S` that holds its own."""
-    area, hz, best = area_of(claim), claim.sighting.place_hz, Level.NONE
-    levels = [
-        (look.window.end, each.raises)
-        for look in looks
-        for each in look.claims.of(area)
-        if same_place(each.sighting.place_hz, hz) and kind in (None, each.kind)
-    ]
-    for last in {claim.sighting.end, *(end for end, _ in levels if end > claim.sighting.end)}:
-        for level in Level.ADVISORY, Level.ALERT:
-            ends = {end for end, own in levels if own >= level and last - WINDOW_S < end <= last}
-            best = max(best, level) if len(ends) >= claim.windows else best
-    return min(best, claim.raises)
 
 
 def has_room(claim: Finding, level: Level, own: Sequence[Alarm]) -> bool:

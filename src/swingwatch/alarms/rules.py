@@ -14,6 +14,7 @@
 
 from collections.abc import Iterable
 from enum import IntEnum
+from math import inf
 from typing import Literal, NamedTuple, cast, get_args
 
 from msgspec.structs import asdict, replace
@@ -21,9 +22,11 @@ from msgspec.structs import asdict, replace
 from swingwatch.arrays import STEP_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events.identity import band_at
-from swingwatch.events.sightings import STANDS_OUT, Sighting, Size, witness_reach_hz
+from swingwatch.events.sightings import STANDS_OUT, Sighting, witness_reach_hz
+from swingwatch.events.size import Size, each_of
 from swingwatch.events.tracker import Swing
-from swingwatch.record import Claim, Notice, Record
+from swingwatch.record import Claim, Notice
+from swingwatch.swing import FAST_ABOVE_HZ
 
 # A swing has one alarm, whose kind follows what is known of it. From the mildest to the gravest.
 SwingKind = Literal["withheld", "poorly_damped", "low_damping", "sustained", "forced", "growing"]
@@ -45,6 +48,8 @@ LARGE_DOUBT_PCT = 1.0  # how far above a threshold a large swing's interval may 
 SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks stay under it
 # The grid's modes lie well inside this band, so that liars cannot pull one out of it.
 SLOWEST_HZ, FASTEST_HZ = 0.075, 2.5
+PROMPT_WINDOWS = 2  # an area warns of a fast swing, or one in voltage, only once it has lasted
+LARGE, NOTICEABLE = "large_swing", "least_uncertified"  # begin the names of the settings for sizes
 AMBIENT_LASTS_S = 180  # areas renew an unchanged reading this often
 
 
@@ -80,6 +85,10 @@ CUT_TRANSFER = (
     " Put off outages on that path."
 )
 PHONE_SOURCE = "Phone the named source, and have its output or controls changed."
+FAST_ADVICE = (
+    "Phone the areas where it is largest. Have converter plants there cut back or taken off, or a"
+    " series capacitor beside them bypassed."
+)
 
 # Where a damping is measured, its level is the lower of this table's and that of the thresholds.
 # Liars can have a marginal mode withheld, so `withheld` alarms at any size, as that would.
@@ -187,41 +196,58 @@ def settings_at(frequency_hz: float, settings: GatewaySettings) -> GatewaySettin
 
 
 def is_large(size: Size, settings: GatewaySettings, factor: float = 1) -> bool:
-    mhz, mw = factor * size.mhz, factor * (size.mw or 0)
-    return mhz >= settings.large_swing_mhz or mw >= settings.large_swing_mw
+    return size.reaches(Size.of(settings, LARGE), factor)
 
 
 def is_noticeable(size: Size, settings: GatewaySettings, factor: float = 1) -> bool:
-    mhz, mw = factor * size.mhz, factor * (size.mw or 0)
-    return mhz >= settings.least_uncertified_mhz or mw >= settings.least_uncertified_mw
+    return size.reaches(Size.of(settings, NOTICEABLE), factor)
+
+
+def share_of_large(size: Size, settings: GatewaySettings) -> float:
+    pairs = zip(size.parts, Size.of(settings, LARGE).parts, strict=True)
+    return max((own or 0) / large if large else inf for own, large in pairs)
 
 
 def exceeds(size: Size, other: Size, factor: float, settings: GatewaySettings) -> bool:
-    """Whether it is over so many times the other, in mHz or in MW that are noticeable."""
-    if size.mhz > factor * other.mhz:
+    """Whether it is over so many times the other, in a quantity that both measure. Only the one
+    that orders its readings counts while it is not noticeable."""
+    if size.scale > factor * other.scale:
         return True
-    if size.mw is None or other.mw is None:
-        return False
-    return size.mw > factor * other.mw and size.mw >= settings.least_uncertified_mw
+    parts = zip(size.parts, other.parts, Size.of(settings, NOTICEABLE).parts, strict=True)
+    return any(
+        own is not None and than is not None and own > factor * than and own >= (least or 0)
+        for own, than, least in parts
+    )
 
 
 def is_worth_an_alarm(
     frequency_hz: float, size: Size, settings: GatewaySettings, factor: float = 1
 ) -> bool:
-    """Only a mode needs a warning while it is small. Below the modes, a grid's frequency wanders
-    all day. Above them, a recorder or one load makes small tones."""
+    """Only a mode needs a warning while it is small, and it shows in mHz and MW. Below the modes, a
+    grid's frequency wanders all day. Above them, a recorder or one load makes small tones."""
     if frequency_hz < SLOWEST_HZ:
         return is_large(size, settings, factor)
-    return is_noticeable(size, settings, factor / (1 if frequency_hz > FASTEST_HZ else SMALL_SHARE))
-
-
-def least_for_an_alarm(settings: GatewaySettings) -> tuple[float, float]:
-    """A swing under both this mHz and this MW raises no alarm, in whichever band it lies."""
-    bands = [settings, *(settings_at(hz, settings) for hz in _edges_hz(settings))]
-    return (
-        min(min(SMALL_SHARE * each.least_uncertified_mhz, each.large_swing_mhz) for each in bands),
-        min(min(SMALL_SHARE * each.least_uncertified_mw, each.large_swing_mw) for each in bands),
+    small = Size(size.mhz, size.mw)
+    may_be_mode = frequency_hz <= FASTEST_HZ and is_noticeable(
+        small, settings, factor / SMALL_SHARE
     )
+    return may_be_mode or is_noticeable(size, settings, factor)
+
+
+def least_for_an_alarm(settings: GatewaySettings) -> Size:
+    """A swing that reaches none of these raises no alarm, in whichever band it lies."""
+    bands = [settings, *(settings_at(hz, settings) for hz in _edges_hz(settings))]
+    least = each_of(min, (Size.of(band, limit) for band in bands for limit in (LARGE, NOTICEABLE)))
+    return replace(least, mhz=SMALL_SHARE * least.mhz, mw=SMALL_SHARE * (least.mw or 0))
+
+
+def is_prompt(seen: Sighting, settings: GatewaySettings) -> bool:
+    """Whether it needs only `PROMPT_WINDOWS`, confirmed or not."""
+    if seen.listed_as != "notice" or seen.kind not in ("sustained", "growing"):
+        return False
+    if seen.frequency_hz > FAST_ABOVE_HZ:
+        return is_noticeable(seen.size, settings)
+    return (seen.size.voltage_pct or -1) >= settings.least_uncertified_voltage_pct
 
 
 def level_by_size(
@@ -268,6 +294,7 @@ def finding_in_window(seen: Sighting, settings: GatewaySettings) -> Finding | No
     if if_small and not raises and is_worth_an_alarm(hz, size, settings):
         raises, holds, windows = ALERT, max(holds, ALERT), if_small
     if judged_pct is None:
+        windows = PROMPT_WINDOWS if is_prompt(seen, settings) else windows
         return Finding(seen, kind, raises, holds, windows)
     if seen.damping_pct is not None:
         holds = EMERGENCY  # a faint reading raises nothing, but is no sign of a better damping
@@ -300,10 +327,7 @@ def finding_of_witnesses(
     possible = [found for hz in places if (found := calls_for(hz, sure))]
     fullest: set[int] = set()
     for each in witnesses:
-        mw = min(each.amplitude_mw or 0, sure.mw or 0)
-        over_ambient = min(each.over_ambient or 0, sure.over_ambient or 0)
-        size = Size(min(each.amplitude_mhz, sure.mhz), mw, over_ambient)
-        if found := calls_for(each.frequency_hz, size):
+        if found := calls_for(each.frequency_hz, Size.of(each).at_most(sure)):
             own.setdefault(each.area, []).append(found)
             if all(_urgency(found) >= _urgency(f) and found.holds >= f.holds for f in possible):
                 fullest.add(each.area)
@@ -328,7 +352,7 @@ def has_edge_within(low_hz: float, high_hz: float, settings: GatewaySettings) ->
 
 def _edges_hz(settings: GatewaySettings) -> list[float]:
     named = (hz for band in settings.modes for hz in (band.from_hz, band.to_hz))
-    return [SLOWEST_HZ, FASTEST_HZ, *named]
+    return [SLOWEST_HZ, FASTEST_HZ, FAST_ABOVE_HZ, *named]
 
 
 def finding_in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | None:
@@ -347,15 +371,7 @@ def finding_in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | N
     return Finding(seen, "low_damping", raises, holds, RULES["low_damping"].windows)
 
 
-def is_partly_unseen(record: Record, settings: GatewaySettings) -> bool:
-    if record.reason in ("missed_deadline", "solver_failed"):
-        return False  # such a record calls every area silent, whatever the areas sent
-    areas = len(record.contributing) + len(record.excluded) + len(record.silent)
-    return 100 * len(record.silent) > settings.unseen_above_pct * areas
-
-
 def is_danger(notice: Notice, settings: GatewaySettings) -> bool:
     """Whether it is worth an operator's first glance."""
-    size = Size(notice.amplitude_mhz, notice.amplitude_mw, notice.over_ambient)
-    kind, hz = notice.kind, notice.frequency_hz
+    kind, hz, size = notice.kind, notice.frequency_hz, Size.of(notice)
     return kind != "oscillating" and level_by_size(kind, hz, size, settings) > NONE

@@ -10,7 +10,7 @@ from swingwatch.alarms.rules import (
     settings_at,
 )
 from swingwatch.config import GatewaySettings
-from swingwatch.events.sightings import Size
+from swingwatch.events.size import Size
 from swingwatch.record import Claim
 from swingwatch.swing import same_swing
 
@@ -70,8 +70,7 @@ class Shelf:
         return left and left._replace(swing=found.swing, mode_name=found.mode_name)
 
     def _silences(self, claim: Claim) -> bool:
-        size = Size(claim.amplitude_mhz, claim.amplitude_mw)
-        return bool(self._edges) and self.silences_claim(claim.frequency_hz, size)
+        return bool(self._edges) and self.silences_claim(claim.frequency_hz, Size.of(claim))
 
     def _is_inside(self, hz: float) -> bool:
         return any(low <= hz < high for low, high in self._edges)

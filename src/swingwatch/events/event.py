@@ -1,22 +1,27 @@
 """An event, and the running totals from which it is told."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from operator import itemgetter
-from typing import Self
+from statistics import median_low
+from typing import Any, Self
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from swingwatch.events.sightings import DISPUTED_FACTOR, GRAVITY, Kind, Sighting, Size, gravest
+from swingwatch.arrays import WINDOW_S
+from swingwatch.events.sightings import DISPUTED_FACTOR, GRAVITY, Kind, Sighting, gravest
+from swingwatch.events.size import Size, each_of, largest
 from swingwatch.record import Series, Source
 
 WINDOWS_TO_COUNT = 3  # a kind that no model certifies must last this long to describe an event
 FAINT_WINDOWS = 12  # longer than a window, so that one burst of noise cannot fill them
 TONE_KEPT_S = 20  # a fault stays in the windows for this long
-DRIVEN_S = (
-    1200  # since a tone was certified. Every gateway has read that far back, however new it is
-)
-MOST_SOURCES, MOST_CONFIRMED_AREAS = 3, 5
+DRIVEN_S = 1200  # since a tone was certified. Every gateway has read that far back
+TONE_WINDOWS = 5  # a tone's size is their median, as a fault is counted into it for a moment
+KEPT_NAMINGS = 9  # so another source can take over once five windows have named it
+NAMINGS_ALONE = 7  # for a source that no other area backs. A fault can mislead six windows in a row
+MOST_CONFIRMED_AREAS = 5
 
 
 class Event(Struct, kw_only=True):
@@ -26,17 +31,24 @@ class Event(Struct, kw_only=True):
     start: int
     end: int | None
     cut_short: bool = False  # the monitor lost sight of the grid, so the swing may have gone on
+    withdrawn: bool = False  # revisions have taken the swing out of every one of its windows
     series: Series = "window"
     kind: Kind
     frequency_hz: float
+    image_hz: float | None = None
+    harmonics_hz: list[float] = []
     peak_mhz: float
     peak_mw: float | None
+    peak_mvar: float | None = None
+    peak_voltage_pct: float | None = None
     peak_at: int
     confirmed_mhz: float | None
     damping_pct: float | None
     damping_range_pct: tuple[float, float] | None = None
+    describes_until: float | None = None
     source_areas: list[int]
     source: Source | None
+    source_named_at: int | None = None
     areas: list[int]
     confirmed: bool
 
@@ -46,8 +58,16 @@ class Peak(Struct):
 
     sighting: Sighting
     loudest: Size
-    at: int  # the window with the loudest mHz, unless too few areas bear that out
-    at_mhz: float
+    at: int  # the loudest window, unless too few areas bear that out
+    at_scale: float
+
+
+class Naming(Struct, array_like=True):
+    """The source that one window names."""
+
+    end: int
+    areas: list[int]  # likeliest first
+    source: Source | None
 
 
 class Tally(Struct, array_like=True):
@@ -56,74 +76,112 @@ class Tally(Struct, array_like=True):
     frequency_hz: float
     kinds: list[Kind]
     stands_out: bool
-    source_areas: list[int]
 
     @classmethod
     def of(cls, sightings: Sequence[Sighting]) -> Self:
+        """A harmonic belongs to its swing, so it does not help to make an event of its own."""
+        own = [each for each in sightings if not each.is_harmonic]
         return cls(
             sightings[0].frequency_hz,
-            list(dict.fromkeys(each.kind for each in sightings)),
-            any(each.stands_out for each in sightings),
-            list(dict.fromkeys(each.source_areas[0] for each in sightings if each.source_areas)),
+            list(dict.fromkeys(each.kind for each in own)) or ["oscillating"],
+            any(each.stands_out for each in own),
         )
 
     def joined(self, other: "Tally") -> "Tally":
-        return Tally(
-            self.frequency_hz,
-            list(dict.fromkeys(self.kinds + other.kinds)),
-            self.stands_out or other.stands_out,
-            list(dict.fromkeys(self.source_areas + other.source_areas)),
-        )
+        kinds = list(dict.fromkeys(self.kinds + other.kinds))
+        return Tally(self.frequency_hz, kinds, self.stands_out or other.stands_out)
 
 
 class Totals(Struct):
     windows: int = 0
     kinds: dict[Kind, int] = {}  # in how many windows each applied
     windows_standing_out: int = 0
-    forced_in_a_row: int = 0
+    steady_at: int = 0  # the last window in which it was not dying away
     tones: list[Sighting] = []  # the last two that were certified as forced
+    lately: list[Sighting] = []  # the largest of each of the last windows that knew more of it
     peak: Peak | None = None
-    forced_peak: Peak | None = None  # while it was a steady tone, and no fault rang beside it
+    forced_peak: Peak | None = None  # of `as_tone`, so without the faults that rang beside it
     sharpest: Sighting | None = None
-    source_votes: dict[int, int] = {}
-    sources: dict[int, Source] = {}  # for each area that was named, its clearest evidence
+    harmonics: list[int] = []
+    namings: list[Naming] = []  # the newest
+    source: Naming | None = None  # the newest that enough others bore out
 
     def add(self, sightings: Sequence[Sighting]) -> None:
         """Adds one window's sightings of the swing."""
-        self.count(tally := Tally.of(sightings))
-        self.forced_in_a_row = self.forced_in_a_row + 1 if "forced" in tally.kinds else 0
+        self.count(Tally.of(sightings))
+        end, kinds = sightings[0].end, {each.kind for each in sightings}
+        if max(map(GRAVITY.__getitem__, kinds)) >= GRAVITY["sustained"]:
+            self.steady_at = end
         self.tones = (self.tones + [s for s in sightings if s.kind == "forced"][:1])[-2:]
-        self.peak = _higher(self.peak, sightings)
-        if self.forced_in_a_row >= WINDOWS_TO_COUNT:
-            self.forced_peak = _higher(self.forced_peak, sightings)
-        fitted = [each for each in (self.sharpest, *sightings) if each and each.damping_range_pct]
-        self.sharpest = min(fitted, key=uncertainty, default=None)
-        self._note_sources(each.source for each in sightings if each.source)
+        now = max(sightings, key=present_size)
+        now = replace(now, loudest=largest(s.loudest for s in sightings if s.is_sized_as(now)))
+        self.peak = _joined(self.peak, _peak_of(now))
+        if known := [s for s in sightings if (s.listed_as, s.kind) != ("notice", "oscillating")]:
+            if warned := [each for each in known if each.is_sized_as(now)]:
+                loudest = largest(each.loudest for each in warned)
+                now = replace(max(warned, key=present_size), loudest=loudest)
+            self.lately = [*self.lately, now][-TONE_WINDOWS:]
+            is_tone = self.is_tone(end) and "growing" not in kinds
+            self.forced_peak = _joined(
+                self.forced_peak, _peak_of(self.as_tone() if is_tone else now)
+            )
+        fitted = (each for each in (self.sharpest, *sightings) if each and not each.is_harmonic)
+        self.sharpest = min(
+            (s for s in fitted if s.damping_range_pct), key=uncertainty, default=None
+        )
+        self.harmonics = sorted({*self.harmonics, *(n for s in sightings for n in s.harmonics)})
+        if named := next((each for each in sightings if each.source_areas), None):
+            self._weigh([Naming(end, named.source_areas, named.source)])
 
     def count(self, tally: Tally, times: int = 1) -> None:
         self.windows += times
         self.windows_standing_out += times * tally.stands_out
         self.kinds |= {kind: self.kinds.get(kind, 0) + times for kind in tally.kinds}
-        for area in tally.source_areas:
-            self.source_votes[area] = self.source_votes.get(area, 0) + times
 
     def absorb(self, other: "Totals") -> None:
         """Adds the totals of another part of the same swing, earlier or later."""
         self.windows += other.windows
         self.windows_standing_out += other.windows_standing_out
         self.kinds = dict(Counter(self.kinds) + Counter(other.kinds))
-        self.source_votes = dict(Counter(self.source_votes) + Counter(other.source_votes))
+        self.steady_at = max(self.steady_at, other.steady_at)
         self.tones = sorted(self.tones + other.tones, key=lambda each: each.end)[-2:]
+        self.lately = sorted(self.lately + other.lately, key=lambda each: each.end)[-TONE_WINDOWS:]
         self.peak = _joined(self.peak, other.peak)
         self.forced_peak = _joined(self.forced_peak, other.forced_peak)
         fitted = filter(None, (self.sharpest, other.sharpest))
         self.sharpest = min(fitted, key=uncertainty, default=None)
-        self._note_sources(other.sources.values())
+        self.harmonics = sorted({*self.harmonics, *other.harmonics})
+        self.source = self.source or other.source
+        self._weigh(other.namings)
 
-    def _note_sources(self, sources: Iterable[Source]) -> None:
-        for source in sources:
-            known = self.sources.get(source.area, source)
-            self.sources[source.area] = max(known, source, key=lambda each: each.margin)
+    def _weigh(self, namings: Sequence[Naming]) -> None:
+        """A source needs sustained evidence: most of the last namings, and enough within a window's
+        length. It then stays, through windows that name nobody, until another has as much."""
+        by_end = {each.end: each for each in (*namings, *self.namings)}
+        self.namings = [by_end[end] for end in sorted(by_end)[-KEPT_NAMINGS:]]
+        if not namings:
+            return
+        ((area, _),) = Counter(each.areas[0] for each in self.namings).most_common(1)
+        own = [each for each in self.namings if each.areas[0] == area]
+        is_alone = all(each.source and not each.source.corroborated for each in own)
+        spans = zip(own, own[(NAMINGS_ALONE if is_alone else WINDOWS_TO_COUNT) - 1 :], strict=False)
+        is_known = self.source is not None and self.source.areas[0] == area
+        if is_known or any(last.end - first.end < WINDOW_S for first, last in spans):
+            # Lines that carry much the same energy take turns, so the commonest is named.
+            lines = Counter(each.source and each.source.terminal for each in own)
+            usual = max(reversed(own), key=lambda each: lines[each.source and each.source.terminal])
+            self.source = replace(usual, end=own[-1].end)
+
+    def is_tone(self, end: int) -> bool:
+        return self.is_driven(end) or self.tone_hz(end) is not None
+
+    def as_tone(self) -> Sighting:
+        """Its size as a steady tone. For a moment after a fault, a notice at its frequency takes in
+        the modes beside it."""
+        own = [each for each in self.lately if each.is_sized_as(self.lately[-1])]
+        usual = sorted(own, key=present_size)[(len(own) - 1) // 2]
+        size = each_of(median_low, (each.size for each in own))
+        return replace(usual, size=size, loudest=each_of(median_low, (s.loudest for s in own)))
 
     def kind(self) -> Kind:
         """It is the most serious kind that lasted. A forced swing grows too while it builds up."""
@@ -159,32 +217,35 @@ class Totals(Struct):
         sharpest = None if kind == "forced" else self.sharpest
         certified = sharpest if self.is_certified() else None
         placed = self.tones[-1] if kind == "forced" else certified or peak.sighting
-        votes = self.source_votes
-        # An area that a few stray windows named is no source.
-        named = [area for area in votes if 2 * votes[area] >= max(votes.values())]
-        named.sort(key=lambda area: (-votes[area], area))
         return Event(
             id=event_id,
             start=start,
             end=None,
             kind=kind,
             frequency_hz=placed.frequency_hz,
-            peak_mhz=peak.loudest.mhz,
-            peak_mw=peak.loudest.mw,
+            image_hz=placed.image_hz,
+            harmonics_hz=[round(order * placed.frequency_hz, 5) for order in self.harmonics],
+            **peak.loudest.fields("peak"),
             peak_at=peak.at,
             confirmed_mhz=peak.sighting.size.mhz if confirmed else None,
             damping_pct=certified.damping_pct if certified else None,
             damping_range_pct=sharpest.damping_range_pct if sharpest and not certified else None,
-            source_areas=named[:MOST_SOURCES],
-            source=self.sources.get(named[0]) if named else None,
+            describes_until=certified.describes_until if certified else None,
+            **source_fields(self.source),
             areas=peak.sighting.areas[: MOST_CONFIRMED_AREAS if confirmed else None],
             confirmed=confirmed,
         )
 
 
+def source_fields(naming: Naming | None) -> dict[str, Any]:
+    """As events, alarms and live swings give them."""
+    end, areas, source = (naming.end, naming.areas, naming.source) if naming else (None, [], None)
+    return {"source_areas": areas, "source": source, "source_named_at": end}
+
+
 def present_size(sighting: Sighting) -> tuple[bool, float]:
-    """A sort key. A notice has the size of the last seconds, and a fit that of its span's start."""
-    return sighting.listed_as == "notice", sighting.size.mhz
+    """A sort key, by which a notice gives the size wherever there is one."""
+    return sighting.listed_as == "notice", sighting.size.scale
 
 
 def uncertainty(sighting: Sighting) -> tuple[bool, float]:
@@ -193,26 +254,15 @@ def uncertainty(sighting: Sighting) -> tuple[bool, float]:
     return sighting.damping_pct is None, high - low
 
 
-def _higher(peak: Peak | None, sightings: Sequence[Sighting]) -> Peak | None:
-    largest = max(sightings, key=present_size)
-    loudest = _loudest([each.loudest for each in sightings])
-    return _joined(peak, Peak(largest, loudest, largest.end, _borne_out_mhz(sightings)))
+def _peak_of(seen: Sighting) -> Peak:
+    """Liars must not lead a report away from the swing."""
+    borne_out = min(seen.loudest.scale, DISPUTED_FACTOR * seen.size.scale)
+    return Peak(seen, seen.loudest, seen.end, borne_out)
 
 
 def _joined(one: Peak | None, other: Peak | None) -> Peak | None:
     if one is None or other is None:
         return one or other
-    mhz, at = max((one.at_mhz, one.at), (other.at_mhz, other.at), key=itemgetter(0))
+    scale, at = max((one.at_scale, one.at), (other.at_scale, other.at), key=itemgetter(0))
     sighting = max(one.sighting, other.sighting, key=present_size)
-    return Peak(sighting, _loudest([one.loudest, other.loudest]), at, mhz)
-
-
-def _loudest(sizes: Sequence[Size]) -> Size:
-    megawatts = [each.mw for each in sizes if each.mw is not None]
-    return Size(max(each.mhz for each in sizes), max(megawatts, default=None))
-
-
-def _borne_out_mhz(sightings: Sequence[Sighting]) -> float:
-    """Liars must not lead a report away from the swing."""
-    sure_mhz = max(each.size.mhz for each in sightings)
-    return min(max(each.loudest.mhz for each in sightings), DISPUTED_FACTOR * sure_mhz)
+    return Peak(sighting, largest([one.loudest, other.loudest]), at, scale)

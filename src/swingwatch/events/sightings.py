@@ -6,6 +6,7 @@ from typing import Literal, TypeVar, get_args
 
 from msgspec import Struct
 
+from swingwatch.events.size import Size
 from swingwatch.record import Claim, Mode, Notice, Record, Source, Withheld
 from swingwatch.swing import (
     POORLY_DAMPED_PCT,
@@ -22,20 +23,14 @@ Kind = Literal[
 GRAVITY: dict[Kind, int] = {kind: rank for rank, kind in enumerate(get_args(Kind))}
 STANDS_OUT = 10.0  # times the ambient level, which noise does not reach
 DISPUTED_FACTOR = 4.0  # a swing's loudest area is seldom this far above its confirmed size
+HARMONICS, HARMONIC_FACTOR = (2, 3), 2.0  # their orders, and how much smaller they are at least
+HARMONIC_WITHIN_HZ = 0.015  # of the swing's frequency, once divided by the order
 ROUNDING_HZ = 2e-5  # between two frequencies of a record
 # These refusals describe the grid. Every other one means that the monitor could not see.
 GRID_REASONS = frozenset({"quiet", "disturbance_in_progress", "too_uncertain", "unmeasured_swing"})
 
 AnyKind = TypeVar("AnyKind", bound=str)
 Listed = list[tuple[Notice, list[Claim]]]
-
-
-class Size(Struct, frozen=True, array_like=True):
-    """Zero to peak."""
-
-    mhz: float
-    mw: float | None = None
-    over_ambient: float | None = None
 
 
 class Sighting(Struct, kw_only=True, omit_defaults=True):
@@ -49,11 +44,15 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     confirmed: bool = True  # more areas report it than may lie
     damping_pct: float | None = None  # only if certified
     damping_range_pct: tuple[float, float] | None = None  # if certified, its interval
+    describes_until: float | None = None  # that figure says nothing of any later time
     reported_damping_pct: float | None = None  # a notice's, which nothing certifies
     falling_from_pct: float | None = None  # it would be certified at this, but for a fall
     may_be_poorly_damped: bool = False
     has_changed: bool = False  # an ambient mode that has lately become louder or quieter
     offset_mhz: float | None = None
+    image_hz: float | None = None  # another frequency, which the samples cannot tell from its own
+    is_harmonic: bool = False  # of a far larger swing in the same record
+    harmonics: list[int] = []  # the orders of its own
     areas: list[int] = []  # those that report it, largest first
     source_areas: list[int] = []
     source: Source | None = None
@@ -61,6 +60,10 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     @property
     def place_hz(self) -> float | None:
         return None if self.kind == "split" else self.frequency_hz
+
+    def is_sized_as(self, other: "Sighting") -> bool:
+        """A notice has the size of the last seconds, and a fit reckons back to its span's start."""
+        return (self.listed_as == "notice") == (other.listed_as == "notice")
 
 
 def same_place(one_hz: float | None, other_hz: float | None) -> bool:
@@ -86,11 +89,34 @@ def sightings_in(record: Record) -> list[Sighting]:
     modes = [_of_mode(each, end) for each in record.modes]
     modes += [_of_withheld(each, record) for each in record.withheld if _is_shown(each, record)]
     if record.series == "window":
-        return modes + [_of_notice(each, record) for each in record.notices]
+        return _with_harmonics(modes + [_of_notice(each, record) for each in record.notices])
     for each in modes:
         is_low = each.damping_range_pct is not None and each.damping_range_pct[1] < WELL_DAMPED_PCT
         each.kind = "poorly_damped" if is_low or each.may_be_poorly_damped else "oscillating"
     return modes
+
+
+def harmonic_order(hz: float, size: Size, of: Sighting) -> int | None:
+    """The multiple of a steady or growing swing's frequency at which it lies, if it is far smaller
+    than that swing. A swing that is large enough to saturate something has such harmonics."""
+    if of.kind not in ("sustained", "forced", "growing") or of.frequency_hz <= 0:
+        return None
+    order = round(hz / of.frequency_hz)
+    is_multiple = order in HARMONICS and abs(hz / order - of.frequency_hz) <= HARMONIC_WITHIN_HZ
+    if not is_multiple or HARMONIC_FACTOR * size.scale > of.size.scale:
+        return None
+    pairs = zip(size.parts, of.size.parts, strict=True)
+    return order if all((own or 0) <= (other or 0) for own, other in pairs) else None
+
+
+def _with_harmonics(sightings: list[Sighting]) -> list[Sighting]:
+    for swing in (each for each in sightings if each.confirmed and each.listed_as == "notice"):
+        for each in (each for each in sightings if each.kind != "split"):
+            if order := harmonic_order(each.frequency_hz, each.size, swing):
+                each.is_harmonic = True
+                if each.confirmed and order not in swing.harmonics:
+                    swing.harmonics = [*swing.harmonics, order]
+    return sightings
 
 
 def claims_in(record: Record) -> Listed:
@@ -148,6 +174,7 @@ def _of_mode(mode: Mode, end: int) -> Sighting:
         loudest=Size(mode.amplitude_mhz),
         damping_pct=mode.damping_pct if natural else None,
         damping_range_pct=mode.damping_interval_pct if natural else None,
+        describes_until=(mode.describes_until or end) if natural else None,
         source_areas=mode.source_areas,
         source=mode.source,
     )
@@ -183,9 +210,8 @@ def _of_withheld(mode: Withheld, record: Record) -> Sighting:
 
 
 def _of_notice(notice: Notice, record: Record) -> Sighting:
-    size = loudest = Size(notice.amplitude_mhz, notice.amplitude_mw, notice.over_ambient)
-    if notice.confirmed_mhz is not None:
-        size = Size(notice.confirmed_mhz, notice.confirmed_mw, notice.over_ambient)
+    loudest = Size.of(notice)
+    size = loudest if notice.confirmed_mhz is None else Size.of(notice, "confirmed")
     is_loud = (notice.over_ambient or STANDS_OUT) >= STANDS_OUT
     return Sighting(
         listed_as="notice",
@@ -199,6 +225,7 @@ def _of_notice(notice: Notice, record: Record) -> Sighting:
         damping_range_pct=notice.damping_range_pct,
         reported_damping_pct=notice.reported_damping_pct,
         offset_mhz=notice.offset_mhz,
+        image_hz=notice.image_hz,
         areas=notice.areas,
         source_areas=notice.source_areas,
         source=notice.source,
@@ -206,7 +233,7 @@ def _of_notice(notice: Notice, record: Record) -> Sighting:
 
 
 def of_claim(claim: Claim, notice: Notice, record: Record) -> Sighting:
-    size = Size(claim.amplitude_mhz, claim.amplitude_mw, claim.over_ambient)
+    size = Size.of(claim)
     return Sighting(
         listed_as="notice",
         end=record.window.end,
@@ -217,6 +244,7 @@ def of_claim(claim: Claim, notice: Notice, record: Record) -> Sighting:
         stands_out=True,
         confirmed=False,
         offset_mhz=notice.offset_mhz,
+        image_hz=notice.image_hz,
         areas=[claim.area],
     )
 
@@ -224,7 +252,7 @@ def of_claim(claim: Claim, notice: Notice, record: Record) -> Sighting:
 def _implied(area: int, notice: Sighting) -> Claim:
     """A split lists no claims, and releases up to 0.5.0 listed few. The notice stands for them."""
     size = notice.loudest if area == notice.areas[0] or not notice.confirmed else notice.size
-    return Claim(area, notice.frequency_hz, size.mhz, size.mw, size.over_ambient)
+    return Claim(area, notice.frequency_hz, over_ambient=size.over_ambient, **size.fields())
 
 
 def _kind_below(highest_pct: float, otherwise: Kind) -> Kind:

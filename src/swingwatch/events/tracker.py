@@ -5,23 +5,23 @@ Confirmed and unconfirmed sightings never share a swing, so liars cannot rename,
 a confirmed one."""
 
 from bisect import bisect_left, insort
-from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from copy import deepcopy
 from functools import partial
+from itertools import pairwise
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from swingwatch.arrays import HEARD_FOR_S, STEP_S, WINDOW_S
-from swingwatch.events.event import WINDOWS_TO_COUNT, Event, Tally, Totals
+from swingwatch.events.event import Event, Tally, Totals
 from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place, sightings_in
 from swingwatch.record import Record, Series
 from swingwatch.swing import same_swing
 
-TRACKER_VERSION = 7  # raise it when the same records would give other events
+TRACKER_VERSION = 8  # raise it when the same records would give other events
 GAP_S: dict[Series, int] = {"window": WINDOW_S, "ambient": 180}  # unseen for longer, it has ended
 REVISABLE_S = 90  # a later revision, as of an area that was long cut off, can only add notices
 KEPT_S = HEARD_FOR_S + 30  # after which no record of a window can come
@@ -40,6 +40,7 @@ class Swing(Struct, kw_only=True, eq=False):
     frequency_hz: float  # the newest, which follows a swing that wanders
     struck_at: int | None = None  # from here on, it is a new disturbance's swing
     was_listed: bool = False  # as a confirmed event, before a revision
+    is_withdrawn: bool = False  # from its last window too, whose sightings it keeps to be told by
     seen_gone: bool = False  # a window that saw the grid has not named it
     blind_s: int = 0  # since its last window, in which it may have gone on unseen
     unsure_after: int | None = None  # its last window before an outage, until it is steady again
@@ -57,7 +58,9 @@ class Swing(Struct, kw_only=True, eq=False):
         return self.last + GAP_S[self.series] + self.blind_s
 
     def is_dying(self) -> bool:
-        return GRAVITY[self.totals.kind()] <= GRAVITY["poorly_damped"]
+        """Whatever it was before, it is a ringdown once a window's length has shown no more."""
+        has_calmed = self.last - self.totals.steady_at >= WINDOW_S
+        return has_calmed or GRAVITY[self.totals.kind()] <= GRAVITY["poorly_damped"]
 
     @property
     def place_hz(self) -> float | None:
@@ -71,29 +74,18 @@ class Swing(Struct, kw_only=True, eq=False):
     def as_event(self, has_ended: bool) -> Event:
         event = self.totals.as_event(self.id, self.start, self.confirmed)
         event.series, event.end = self.series, self.last if has_ended else None
-        event.cut_short = has_ended and not self.seen_gone
+        event.cut_short = has_ended and not (self.seen_gone or self.is_withdrawn)
+        event.withdrawn = self.is_withdrawn
         return event
-
-    def source_at(self, end: int) -> Sighting | None:
-        """The sighting that names its source, if most of the last few windows name the same."""
-        ends = range(end - STEP_S * (WINDOWS_TO_COUNT - 1), end + 1, STEP_S)
-        said = [
-            {each.source_areas[0]: each for each in self.recent.get(at, ()) if each.source_areas}
-            for at in ends
-        ]
-        votes = Counter(area for named in said for area in named)
-        agreed = (s for named in reversed(said) for area, s in named.items() if votes[area] > 1)
-        naming = next(agreed, None)
-        if naming is None or naming.source is None:
-            return naming
-        # Lines that carry much the same energy take turns, so the commonest of late is named.
-        lately = (s for at in range(end, end - WINDOW_S, -STEP_S) for s in self.recent.get(at, ()))
-        sources = (each.source for each in lately if each.source)
-        lines = Counter(each.terminal for each in sources if each.area == naming.source.area)
-        return replace(naming, source=replace(naming.source, terminal=lines.most_common(1)[0][0]))
 
     def take(self, end: int, sightings: list[Sighting]) -> None:
         """Takes what the highest version of one window says of it, which may be nothing."""
+        is_last_word = not self.settled.windows and self.recent.keys() == {end}
+        if self.was_listed and is_last_word and not sightings:
+            self.is_withdrawn = True
+            return
+        if self.is_withdrawn:
+            self.is_withdrawn, self.recent, self.totals = False, {}, Totals()
         is_newest = all(end > known for known in self.recent)
         self.recent[end] = sightings
         if not is_newest:
@@ -109,7 +101,7 @@ class Swing(Struct, kw_only=True, eq=False):
         if sightings and end >= self.last:
             self.last, self.seen_gone, self.blind_s = end, False, 0
             # It moves only with all its sightings, so that liars cannot lead it from an honest one.
-            hz = max(sightings, key=lambda s: (s.listed_as == "mode", s.size.mhz)).frequency_hz
+            hz = max(sightings, key=lambda s: (s.listed_as == "mode", s.size.scale)).frequency_hz
             hz = self.totals.tone_hz(end) or hz
             if all(same_swing(hz, each.frequency_hz) for each in sightings):
                 self.frequency_hz = hz
@@ -129,6 +121,7 @@ class Swing(Struct, kw_only=True, eq=False):
     def absorb(self, other: "Swing") -> None:
         """Takes in another part of itself."""
         self.was_listed |= other.was_listed
+        self.is_withdrawn &= other.is_withdrawn
         for totals, added in ((self.settled, other.settled), (self.totals, other.totals)):
             totals.absorb(added)
         for end, tally in other.tallies.items():
@@ -155,18 +148,19 @@ class Swing(Struct, kw_only=True, eq=False):
             return False
         if self.confirmed and self.start < disturbed_at < end:
             return True
-        before_mhz, now_mhz = (max(each.size.mhz for each in said) for said in (before, sightings))
+        then, now = (max(each.size.scale for each in said) for said in (before, sightings))
         if end - self.last > STEP_S and not self.totals.windows_standing_out:
             # A faint reading, perhaps of the ringdown before, is not the start of a loud swing.
-            return FRESH_DISTURBANCE * peak.sighting.size.mhz < now_mhz
-        return FRESH_DISTURBANCE * before_mhz < min(peak.sighting.size.mhz, now_mhz)
+            return FRESH_DISTURBANCE * peak.sighting.size.scale < now
+        return FRESH_DISTURBANCE * then < min(peak.sighting.size.scale, now)
 
     def covers(self, frequency_hz: float, gravity: int) -> bool:
         """Whether it stands for an unconfirmed swing of that frequency and gravity."""
         return self.confirms(gravity) and same_swing(self.frequency_hz, frequency_hz)
 
     def confirms(self, gravity: int) -> bool:
-        return self.confirmed and any(GRAVITY[kind] >= gravity for kind in self.totals.kinds)
+        stands = self.confirmed and not self.is_withdrawn
+        return stands and any(GRAVITY[kind] >= gravity for kind in self.totals.kinds)
 
 
 class Tracker(Struct):
@@ -207,6 +201,7 @@ class Tracker(Struct):
         ]
         self._follow(series, end, doubted, confirmed=False)
         self._join_early_reports(confirmed, end)
+        self._join_converged(confirmed, end)
         for swing in own if not is_blind(record) else ():
             swing.seen_gone |= end > swing.last
         if series == "window" and end < newest_end:
@@ -216,7 +211,7 @@ class Tracker(Struct):
         return self._settle()
 
     def live(self) -> list[Swing]:
-        lasting = (swing for swing in self.swings if swing.lasts_at(self._now(swing.series)))
+        lasting = (s for s in self.swings if s.lasts_at(self._now(s.series)) and not s.is_withdrawn)
         return [
             each for each in lasting if self._now(each.series) <= each.last + GAP_S[each.series]
         ]
@@ -303,6 +298,17 @@ class Tracker(Struct):
                     later.absorb(earlier)
                 parts.add(earlier)
         self._drop(parts)
+
+    def _join_converged(self, confirmed: list[Swing], end: int) -> None:
+        """Rough readings after a fault can begin one swing twice, to either side of it."""
+        steady = (
+            s for s in confirmed if s.series == "window" and s.last == end and not s.is_dying()
+        )
+        for one, other in pairwise(sorted(steady, key=_order)):
+            if same_place(one.place_hz, other.place_hz):
+                with self._renaming(other, one):
+                    other.absorb(one)
+                self._drop({one})
 
     def _join_late_confirmations(self, end: int) -> None:
         """A revision can confirm a swing that a few areas had reported."""

@@ -2,13 +2,16 @@
 
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
+from itertools import compress
 
 from swingwatch.arrays import UNIX_TIMES_S
 from swingwatch.events.event import Event
 from swingwatch.events.sightings import Kind
+from swingwatch.events.size import QUANTITIES, Size
 from swingwatch.record import Source
 
 AREAS_NAMED = 3
+FAINTEST = 0.5, 0.5, 0.5, 0.0  # of each quantity, to be worth a word beside a swing in voltage
 KIND_WORDS: dict[Kind, str] = {
     "oscillating": "Oscillation",
     "ringdown": "Ringdown",
@@ -20,6 +23,7 @@ KIND_WORDS: dict[Kind, str] = {
 }
 CUT_SHORT = "or more, as the monitor then lost sight of the grid"
 ONLY_ITS_OWN = "Only this area's own measurements show it."
+UNDERSTATED = "A PMU's filter understates so fast a swing."
 UNCORROBORATED = "by its own measurements alone"
 
 Names = Mapping[int, str]
@@ -30,8 +34,19 @@ def area_names(areas: Sequence[int], names: Names, most: int = AREAS_NAMED) -> s
     return named + (f" and {len(areas) - most} more" if len(areas) > most else "")
 
 
-def size_words(amplitude_mhz: float, amplitude_mw: float | None) -> str:
-    return f"{amplitude_mhz:.1f} mHz" + ("" if amplitude_mw is None else f", {amplitude_mw:.0f} MW")
+def size_words(size: Size) -> str:
+    """A swing that is mainly in voltage leads with that. Others give their Mvar only if that is
+    their largest size against the default limits."""
+    words = [q.words.format(part or 0) for q, part in zip(QUANTITIES, size.parts, strict=True)]
+    if size.scale > size.mhz:
+        return ", ".join(words[at] for at in (3, 2, 0, 1) if (size.parts[at] or 0) >= FAINTEST[at])
+    is_shown = True, size.mw is not None, (size.mvar or 0) > max(size.mw or 0, 2 * size.mhz)
+    return ", ".join(compress(words, is_shown))
+
+
+def frequency_words(hz: float, image_hz: float | None = None) -> str:
+    doubt = "" if image_hz is None else f" (or {image_hz:.2f} Hz: the samples cannot tell)"
+    return f"{hz:.2f} Hz{doubt}"
 
 
 def source_words(source_areas: Sequence[int], source: Source | None, names: Names) -> str:
@@ -61,10 +76,12 @@ def moment(time_s: float) -> str:
 
 
 def title_of(event: Event) -> str:
-    doubt = "" if event.confirmed else ", unconfirmed"
+    doubt = ", unconfirmed" * (not event.confirmed) + ", withdrawn" * event.withdrawn
     if event.series == "ambient":
         return f"Lightly damped ambient peak at {event.frequency_hz:.2f} Hz"
-    return f"{KIND_WORDS[event.kind]} at {event.frequency_hz:.2f} Hz{doubt}"
+    return (
+        f"{KIND_WORDS[event.kind]} at {frequency_words(event.frequency_hz, event.image_hz)}{doubt}"
+    )
 
 
 def damping_words(event: Event) -> str:
@@ -79,7 +96,7 @@ def damping_words(event: Event) -> str:
 def describe_event(event: Event, names: Names) -> str:
     lasted = "still going" if event.end is None else f"for {event.end - event.start} s"
     lasted += f" {CUT_SHORT}" if event.cut_short else ""
-    parts = [f"{title_of(event)}, {lasted}", f"peak {size_words(event.peak_mhz, event.peak_mw)}"]
+    parts = [f"{title_of(event)}, {lasted}", f"peak {size_words(Size.of(event, 'peak'))}"]
     if event.damping_pct is not None or event.damping_range_pct:
         parts.append(f"damping {damping_words(event)}")
     if event.source_areas:

@@ -10,6 +10,7 @@ EXCLUSIONS = {
     "poor_reputation": "Window after window, its estimates lie far from the other areas'.",
 }
 RECENT_S = 3600
+SPELL_GAP_S = 300  # a liar is excluded in some windows only, and they are one spell
 
 
 class AreaStates:
@@ -26,7 +27,8 @@ class AreaStates:
         self._silent_since = {area: self._silent_since.get(area, end) for area in record.silent}
         if record.status == "estimate":  # a window with nothing to fit acquits nobody
             for area in self._excluded_since.keys() & record.contributing:
-                del self._excluded_since[area]
+                if end - self._last_excluded[area] > SPELL_GAP_S:
+                    del self._excluded_since[area]
         for each in record.excluded:
             self._excluded_since.setdefault(each.area, end)
             self._last_excluded[each.area] = end

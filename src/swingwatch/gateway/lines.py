@@ -4,6 +4,8 @@ from datetime import UTC, datetime
 
 from swingwatch.arrays import UNIX_TIMES_S
 from swingwatch.events.sightings import GRAVITY
+from swingwatch.events.size import Size
+from swingwatch.events.words import size_words
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.record import REFUSALS, Mode, Notice, Record, Withheld, gravest_first
 from swingwatch.swing import same_swing
@@ -60,11 +62,11 @@ def earlier_warning(record: Record) -> str | None:
     warnings = [each for each in record.earlier_swings if each.kind != "oscillating"]
     if record.version > 1 or not warnings:
         return None
-    swing = max(warnings, key=lambda each: (GRAVITY[each.kind], each.amplitude_mhz))
+    swing = max(warnings, key=lambda each: (GRAVITY[each.kind], Size.of(each).scale))
     figures = f"{swing.frequency_hz:.2f} Hz {swing.kind.replace('_', ' ')}"
     more = f" (+{len(warnings) - 1})" * (len(warnings) > 1)
     return (
-        f"earlier, by area {swing.area} alone: {figures}, {swing.amplitude_mhz:.1f} mHz,"
+        f"earlier, by area {swing.area} alone: {figures}, {_leading(Size.of(swing))},"
         f" from {_dated(swing.first_end)}{more}"
     )
 
@@ -109,8 +111,12 @@ def _warnings(record: Record) -> list[Notice]:
 
 
 def _warning(notice: Notice) -> str:
-    size_mhz = notice.confirmed_mhz or notice.amplitude_mhz
-    return f"{notice.frequency_hz:.2f} Hz {notice.kind.replace('_', ' ')}, {size_mhz:.1f} mHz"
+    size = Size.of(notice, "amplitude" if notice.confirmed_mhz is None else "confirmed")
+    return f"{notice.frequency_hz:.2f} Hz {notice.kind.replace('_', ' ')}, {_leading(size)}"
+
+
+def _leading(size: Size) -> str:
+    return size_words(size).partition(", ")[0]
 
 
 def _figure(mode: Mode) -> str:

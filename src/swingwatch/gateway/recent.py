@@ -7,7 +7,8 @@ from typing import NamedTuple
 from msgspec import Struct, convert
 from msgspec.structs import replace
 
-from swingwatch.alarms.rules import is_danger, is_partly_unseen
+from swingwatch.alarms.health import unseen
+from swingwatch.alarms.rules import is_danger
 from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import is_blind, is_confirmed
 from swingwatch.gateway.area_states import AreaStates
@@ -156,7 +157,7 @@ def _row(record: Record, mode_ids: Sequence[int | None], settings: GatewaySettin
         len(record.excluded),
         len(record.silent),
         is_blind(record),
-        is_partly_unseen(record, settings),
+        bool(unseen(record, settings)),
         [
             convert(each, NoticePoint, from_attributes=True)
             for each in record.notices

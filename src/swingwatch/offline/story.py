@@ -9,6 +9,7 @@ from swingwatch.alarms.judge import UnattendedAlarms
 from swingwatch.arrays import WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
+from swingwatch.events.size import Size
 from swingwatch.events.tracker import in_order
 from swingwatch.events.words import area_names, describe_event, moment
 from swingwatch.gateway.lines import damping_of
@@ -53,7 +54,7 @@ class Story:
         certified = [line for (_, series), line in self.trend.lines.items() if series == "window"]
         certified.sort(key=lambda line: line[max(line)].frequency_hz)
         commonest = _most(certified, MOST_MODES, len)
-        events = _most(self.events(), MOST_EVENTS, lambda event: event.peak_mhz)
+        events = _most(self.events(), MOST_EVENTS, lambda event: Size.of(event, "peak").scale)
         smaller = len(self.events()) - len(events)
         # Each alarm, as it stood when it last rose.
         rises = {e.alarm.id: e for e in self.alarms if e.event in ("raised", "escalated")}

@@ -77,6 +77,9 @@ class Owed:
             amplitude_mhz=max(known.amplitude_mhz, notice.amplitude_mhz),
             amplitude_mw=_larger(known.amplitude_mw, notice.amplitude_mw),
             amplitude_mvar=_larger(known.amplitude_mvar, notice.amplitude_mvar),
+            amplitude_voltage_pct=_larger(
+                known.amplitude_voltage_pct, notice.amplitude_voltage_pct
+            ),
         )
 
 

@@ -10,12 +10,16 @@ from swingwatch.alarms.alarm import Alarm
 from swingwatch.alarms.evidence import Evidence
 from swingwatch.alarms.rules import MONITOR_KINDS, RULES, LevelName
 from swingwatch.config import NamedMode
-from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, uncertainty
+from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, source_fields, uncertainty
 from swingwatch.events.identity import Tracks, name_of
+from swingwatch.events.size import Size
 from swingwatch.events.tracker import Swing
 from swingwatch.events.words import KIND_WORDS, Names, area_names, size_words, source_reason
 from swingwatch.gateway.overdue import STALE_S
 from swingwatch.record import Series, Source
+
+BLIND = RULES["blind"].title
+SOURCE_FRESH_S = 10  # a fault interrupts its naming for a few windows
 
 
 class LiveSwing(Struct, kw_only=True):
@@ -31,10 +35,15 @@ class LiveSwing(Struct, kw_only=True):
     advice: str | None = None
     confirmed: bool = True
     frequency_hz: float | None
+    image_hz: float | None
     amplitude_mhz: float | None
     amplitude_mw: float | None
+    amplitude_mvar: float | None
+    amplitude_voltage_pct: float | None
+    size: str = ""
     damping_pct: float | None
     damping_range_pct: tuple[float, float] | None
+    describes_until: float | None
     series: Series = "window"
     start: float
     end: float
@@ -44,6 +53,8 @@ class LiveSwing(Struct, kw_only=True):
     areas: list[int]
     source_areas: list[int] = []
     source: Source | None = None
+    source_named_at: int | None = None
+    source_age_s: float | None = None
     source_reason: str = ""
 
 
@@ -64,28 +75,27 @@ def grid_of(
     """`alarms` are those that are up, the most pressing first. Stale `evidence` is None."""
     swings = evidence.tracker.live() if evidence else []
     newest = next(evidence.newest_first("window"), None) if evidence else None
-    trouble = next(iter(newest.troubles), None) if newest else "blind"
+    troubles = [each.headline for each in newest.troubles.values()] if newest else [BLIND]
     entries = [_of_alarm(a) for a in alarms if a.kind not in MONITOR_KINDS and not a.earlier_ends]
     alarmed = {each.event for each in entries}
     others = (s for s in swings if s.confirmed and s.series == "window" and s.id not in alarmed)
     calm = [_of_swing(each) for each in others if each.is_event() and each.last in each.recent]
-    entries += sorted(calm, key=lambda each: -(each.amplitude_mhz or 0))
+    entries += sorted(calm, key=lambda each: -Size.of(each).scale)
     for each in entries:
         if (age_s := now_s - each.end) >= STALE_S[each.series]:
             each.figures_age_s = round(age_s, 1)
+        if each.source_named_at and now_s - each.source_named_at >= SOURCE_FRESH_S:
+            each.source_age_s = round(now_s - each.source_named_at, 1)
+        each.size = "" if each.amplitude_mhz is None else size_words(Size.of(each))
         each.source_reason = source_reason(each.source_areas, each.source)
         kind: Literal["natural", "forced"] = "forced" if each.kind == "forced" else "natural"
         if each.confirmed and (mode_id := tracks.nearest(kind, hz := each.frequency_hz or 0)):
             each.mode_id, each.name = mode_id, name_of(mode_id, kind, hz, modes)
     first = entries[0] if entries else None
-    if first and first.level and (first.confirmed or trouble is None):
-        return Grid(first.level, _headline(first, names) + _age_words(first), entries)
-    if newest and trouble == "unseen":
-        return Grid(
-            "blind", f"{len(newest.silent) / newest.areas:.0%} of the grid is unseen", entries
-        )
-    if trouble:
-        return Grid("blind", RULES[trouble].title, entries)
+    if first and first.level and (first.confirmed or not troubles):
+        return Grid(first.level, _headline(first, names), entries)
+    if troubles:
+        return Grid("blind", troubles[0], entries)
     return Grid("well", "The grid is well", entries)
 
 
@@ -95,19 +105,21 @@ def _headline(swing: LiveSwing, names: Names) -> str:
         words += f", {swing.damping_pct:.1f}%"
     elif swing.kind == "low_damping" and swing.damping_range_pct:
         words += ", {:.1f} to {:.1f}%".format(*swing.damping_range_pct)
-    elif swing.amplitude_mhz:
-        size = size_words(swing.amplitude_mhz, swing.amplitude_mw)
-        words += f", at least {size}" if swing.confirmed else f", {size}"
+    elif swing.size:
+        words += f", at least {swing.size}" if swing.confirmed else f", {swing.size}"
+    age = _age_words(swing.figures_age_s)
     if swing.confirmed and swing.source_areas:
-        return f"{words}, from {area_names(swing.source_areas[:1], names)}"
-    is_local = not swing.confirmed or swing.kind == "split"
-    return f"{words}, in {area_names(swing.areas, names)}" if is_local else words
+        words += f", from {area_names(swing.source_areas[:1], names)}"
+        age = age or _age_words(swing.source_age_s, "named ")
+    elif not swing.confirmed or swing.kind == "split":
+        words += f", in {area_names(swing.areas, names)}"
+    return words + age
 
 
-def _age_words(swing: LiveSwing) -> str:
-    if (age_s := swing.figures_age_s) is None:
+def _age_words(age_s: float | None, what: str = "") -> str:
+    if age_s is None:
         return ""
-    return f" ({age_s:.0f} s ago)" if age_s < 100 else f" ({age_s / 60:.0f} min ago)"
+    return f" ({what}{age_s:.0f} s ago)" if age_s < 100 else f" ({what}{age_s / 60:.0f} min ago)"
 
 
 def _of_alarm(alarm: Alarm) -> LiveSwing:
@@ -115,7 +127,7 @@ def _of_alarm(alarm: Alarm) -> LiveSwing:
     return LiveSwing(
         **shared,
         alarm=alarm.id,
-        advice=RULES[alarm.kind].advice,
+        advice=alarm.advice,
         confirmed=alarm.confirmed,
         start=alarm.raised_at,
         end=alarm.seen_at or alarm.changed_at,
@@ -125,20 +137,20 @@ def _of_alarm(alarm: Alarm) -> LiveSwing:
 def _of_swing(swing: Swing) -> LiveSwing:
     said, kind = swing.recent[swing.last], swing.totals.kind()
     largest, sharpest = max(said, key=present_size), min(said, key=uncertainty)
-    naming = swing.source_at(swing.last)
+    largest = swing.totals.as_tone() if kind == "forced" else largest
     return LiveSwing(
         id=swing.id,
         event=swing.id,
         kind=kind,
         title=KIND_WORDS[kind],
         frequency_hz=swing.frequency_hz,
-        amplitude_mhz=largest.size.mhz,
-        amplitude_mw=largest.size.mw,
+        image_hz=largest.image_hz,
+        **largest.size.fields(),
         damping_pct=None if kind == "forced" else sharpest.damping_pct,
         damping_range_pct=None if kind == "forced" else sharpest.damping_range_pct,
+        describes_until=sharpest.describes_until,
         start=swing.start,
         end=swing.last,
         areas=largest.areas[:MOST_CONFIRMED_AREAS],
-        source_areas=naming.source_areas if naming else [],
-        source=naming.source if naming else None,
+        **source_fields(swing.totals.source),
     )

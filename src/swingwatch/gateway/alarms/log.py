@@ -179,9 +179,7 @@ class AlarmLog:
     def _apply(self, page: Page) -> None:
         if page.book_before is not None:
             older = {k: v for k, v in page.book_before.owed.items() if k not in self.book.owed}
-            owed, earlier = older | self.book.owed, self.book.earlier
-            alarms = {k: self.book.with_size_seen(v) for k, v in page.book_before.alarms.items()}
-            self.book = replace(page.book_before, alarms=alarms, owed=owed, earlier=earlier)
+            self.book = replace(page.book_before, owed=older | self.book.owed)
         self.book.judged_sequence = page.judged_sequence
         self.notes, self.is_progress_noted = _joined(self.notes, page.notes), page.is_progress_noted
         for change in page.change, *page.further_changes:

@@ -125,10 +125,8 @@ class AlarmService:
             seen = replace(alarm, acknowledged_at=now_s, acknowledged_by=operator)
             if alarm.confirmed:  # the log has a swing's peak, and the operator saw its size now
                 shown = next((each for each in self.listed() if each.id == alarm_id), alarm)
-                seen.acknowledged_mhz, seen.acknowledged_mw = (
-                    shown.amplitude_mhz,
-                    shown.amplitude_mw,
-                )
+                is_sized = shown.amplitude_mhz is not None
+                seen = replace(seen, **shown.size.fields("acknowledged")) if is_sized else seen
             return alarm_event("acknowledged", now_s, seen)
 
         await self.log.refresh()

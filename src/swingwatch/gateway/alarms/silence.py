@@ -22,6 +22,7 @@ from swingwatch.alarms.book import Book
 from swingwatch.alarms.rules import is_danger
 from swingwatch.archive.alarm_copies import KEPT_S, AlarmCopies
 from swingwatch.config import NodeContext
+from swingwatch.events.size import Size
 from swingwatch.events.words import area_names, size_words
 from swingwatch.files import OWNER_ONLY, write_durably
 from swingwatch.gateway.alarms.log import AlarmLog, Notes
@@ -111,7 +112,7 @@ class SilenceAlarm:
                     f"{self._gateway} has no records, as the time is not confirmed. A swing is"
                     f" reported by {area_names(areas, names)}: {notice.kind.replace('_', ' ')}, at"
                     f" {notice.frequency_hz:.2f} Hz, up to"
-                    f" {size_words(notice.amplitude_mhz, notice.amplitude_mw)}."
+                    f" {size_words(Size.of(notice))}."
                 )
                 said = replace(alarm, text=text, areas=alarm.areas + areas)
                 return restated("escalated", alarm, said, alarm.rank, now_s)

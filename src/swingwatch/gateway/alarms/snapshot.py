@@ -32,7 +32,6 @@ def packed(book: Book) -> tuple[bytes, bytes]:
         book,
         alarms={key: _bare(each, each.ended_at is None) for key, each in book.alarms.items()},
         owed=owed,
-        earlier={},
     )
     return zlib.compress(msgspec.json.encode(bare)), bz2.compress(msgspec.json.encode(figures))
 

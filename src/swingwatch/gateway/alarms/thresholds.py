@@ -5,15 +5,14 @@ from typing import Any
 
 import msgspec
 
+from swingwatch.alarms.rules import LARGE, NOTICEABLE
 from swingwatch.config import GatewaySettings
+from swingwatch.events.size import QUANTITIES
 
 NAMES = (
     "alert_below_pct",
     "emergency_below_pct",
-    "large_swing_mhz",
-    "large_swing_mw",
-    "least_uncertified_mhz",
-    "least_uncertified_mw",
+    *(f"{limit}_{each.name}" for limit in (LARGE, NOTICEABLE) for each in QUANTITIES),
     "unseen_above_pct",
     "modes",
 )

@@ -9,7 +9,8 @@ from msgspec import Meta
 from msgspec.structs import asdict, replace
 
 from swingwatch.alarms.alarm import Alarm
-from swingwatch.alarms.rules import LevelName, is_partly_unseen, settings_at
+from swingwatch.alarms.health import unseen
+from swingwatch.alarms.rules import LevelName, settings_at
 from swingwatch.config import GatewaySettings
 from swingwatch.events.identity import name_of
 from swingwatch.events.sightings import is_blind
@@ -127,8 +128,7 @@ def _summary(gateway: Gateway, record: Record | None) -> dict[str, object] | Non
     if record is None:
         return None
     counts = {name: len(getattr(record, name)) for name in ("contributing", "excluded", "silent")}
-    unseen = is_partly_unseen(record, gateway.settings)
-    sight = {"blind": is_blind(record), "partly_unseen": unseen}
+    sight = {"blind": is_blind(record), "partly_unseen": bool(unseen(record, gateway.settings))}
     return asdict(record) | counts | sight | {"modes": len(record.modes)}
 
 
@@ -142,14 +142,14 @@ def _alarms(gateway: Gateway) -> list[dict[str, object]]:
     gravest = {alarm_id: max(own, key=_gravity) for alarm_id, own in stages.items() if own}
     return [
         asdict(each)
-        | {"advice": gravest.get(each.id, each).rule.advice, "gravest": gravest.get(each.id)}
+        | {"advice": gravest.get(each.id, each).advice, "gravest": gravest.get(each.id)}
         for each in alarms
     ]
 
 
 def _gravity(alarm: Alarm) -> tuple[bool, int, bool, float]:
     if alarm.kind != "low_damping":
-        return alarm.confirmed, alarm.rank, True, alarm.amplitude_mhz or len(alarm.areas)
+        return alarm.confirmed, alarm.rank, True, alarm.size.scale or len(alarm.areas)
     _, most_pct = alarm.damping_range_pct or (0.0, 0.0)
     return True, alarm.rank, False, -(most_pct if alarm.damping_pct is None else alarm.damping_pct)
 

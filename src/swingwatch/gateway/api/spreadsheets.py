@@ -23,6 +23,7 @@ RECORD_COLUMNS = (
     *("contributing", "excluded", "silent", "mode_id", "mode_name", "kind", "frequency_hz"),
     *("damping_pct", "damping_low_pct", "damping_high_pct", "amplitude_mhz", "witnesses"),
     *("amplitude_mw", "confirmed", "source", "late_age_s"),
+    *("amplitude_mvar", "amplitude_voltage_pct"),
 )
 ALARM_FIELDS = ("id", "kind", "level", "text", "acknowledged_by")
 ALARM_COLUMNS = ("time_utc", "event", "alarm", *ALARM_FIELDS[1:])

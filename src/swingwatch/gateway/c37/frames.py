@@ -13,6 +13,7 @@ from functools import partial
 
 from swingwatch.alarms.alarm import Alarm
 from swingwatch.config import C37Output, NamedMode
+from swingwatch.events.size import Size
 from swingwatch.phasor.codec.configuration import Configuration, Station
 from swingwatch.phasor.codec.framing import Kind, encode_frame
 from swingwatch.record import Record, gravest_first
@@ -22,6 +23,7 @@ CLOCK_FAILURE = 0xF << 24  # the time quality, above the fraction: "time not rel
 ALARM_ANALOGS = ("ALARM_LEVEL", "AGE_S")
 ALARM_BITS = ("ADVISORY", "ALERT", "EMERGENCY", "UNACKNOWLEDGED", "ESTIMATE", "QUIET", "OVERDUE")
 SWING_ANALOGS = ("SWING_HZ", "AMPLITUDE_MHZ", "AMPLITUDE_MW", "CONFIRMED", "SOURCE_AREA")
+VOLTAGE_ANALOGS = ("AMPLITUDE_MVAR", "AMPLITUDE_PCT")
 MODE_ANALOGS = ("MODE_HZ", "DAMPING_PCT", "DAMPING_LOW", "DAMPING_HIGH", "AMPLITUDE_MHZ")
 WHOLE_BAND = NamedMode(name="LEAST DAMPED", from_hz=0, to_hz=math.inf)
 
@@ -47,6 +49,7 @@ class ResultFrames:
             station("ALARMS", 1, analogs=ALARM_ANALOGS, digital_words=1, bit_names=ALARM_BITS),
             station("SWING", 2, analogs=SWING_ANALOGS),
             *(station(name, n, analogs=MODE_ANALOGS) for n, name in enumerate(names, 3)),
+            station("SWING VOLTAGE", len(names) + 3, analogs=VOLTAGE_ANALOGS),
         ]
         self.configuration = Configuration(output.idcode, tuple(stations), output.rate)
 
@@ -56,7 +59,8 @@ class ResultFrames:
         modes = (
             _mode(record, band) for band in self._bands for record in (now.window, now.ambient)
         )
-        values = [_alarms(now, tick / configuration.rate), _swing(now.window), *modes]
+        swing, voltage = _swing(now.window)
+        values = [_alarms(now, tick / configuration.rate), swing, *modes, voltage]
         blocks = list(map(_block, configuration.stations, values))
         blocks[0] += _alarm_bits(now).to_bytes(2)
         second, step = divmod(tick, configuration.rate)
@@ -91,16 +95,16 @@ def _alarm_bits(now: Snapshot) -> int:
     return sum(1 << bit for bit, name in enumerate(ALARM_BITS) if name in raised)
 
 
-def _swing(record: Record | None) -> Values:
+def _swing(record: Record | None) -> tuple[Values, Values]:
     notices = [notice for notice in record.notices if notice.kind != "split"] if record else []
     if not notices:
-        return None
+        return None, None
     first = gravest_first(notices)[0]
     source = first.source_areas[0] if first.source_areas else None
-    size = first.amplitude_mhz, first.amplitude_mw
-    if first.confirmed_mhz is not None:  # one liar can inflate the largest reported size
-        size = first.confirmed_mhz, first.confirmed_mw
-    return first.frequency_hz, *size, first.confirmed, source
+    # One liar can inflate the largest reported size.
+    size = Size.of(first, "amplitude" if first.confirmed_mhz is None else "confirmed")
+    swing = first.frequency_hz, size.mhz, size.mw, first.confirmed, source
+    return swing, (size.mvar, size.voltage_pct)
 
 
 def _mode(record: Record | None, band: NamedMode) -> Values:

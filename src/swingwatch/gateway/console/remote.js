@@ -1,6 +1,7 @@
 // Data that a view asks for while it draws. The page is drawn again when an answer comes.
 import { get } from "./api.js";
 import { empty } from "./dom.js";
+import { capital } from "./words.js";
 
 const RETRY_MS = 2000;
 export const arrivals = new EventTarget();
@@ -9,6 +10,7 @@ export const arrivals = new EventTarget();
 export class Remote {
   value = null;
   error = null;
+  #isUnknown = false;
   #path = null;
   #version = null;
   #request = null;
@@ -29,14 +31,15 @@ export class Remote {
 
   async #fetch(version) {
     const request = (this.#request = this.load(this.#path, this.value));
-    const [value, error] = await request.then((answer) => [answer, null], (failure) => [null, failure.message]);
+    const [value, error, status] = await request.then((answer) => [answer, null], (failure) => [null, failure.message, failure.status]);
     if (request !== this.#request) return;
     [this.value, this.error, this.#request, this.#version, this.#answeredMs] = [value, error, null, version, Date.now()];
+    this.#isUnknown = status === 404;
     arrivals.dispatchEvent(new Event("arrival"));
   }
 
   shown(build) {
-    if (this.error) return empty(`This cannot be read just now: ${this.error}.`);
+    if (this.error) return empty(this.#isUnknown ? `${capital(this.error)}.` : `This cannot be read just now: ${this.error}.`);
     return this.value ? build(this.value) : empty("Loading…");
   }
 }

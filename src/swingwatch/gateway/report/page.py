@@ -10,11 +10,14 @@ from xml.etree.ElementTree import Element, tostring
 
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.events import Event
+from swingwatch.events.size import Size
 from swingwatch.events.words import (
     CUT_SHORT,
+    UNDERSTATED,
     Names,
     area_names,
     damping_words,
+    frequency_words,
     moment,
     size_words,
     source_reason,
@@ -23,6 +26,7 @@ from swingwatch.events.words import (
 )
 from swingwatch.gateway.report import charts, figures
 from swingwatch.gateway.report.material import Material
+from swingwatch.swing import FAST_ABOVE_HZ
 
 AREAS_NAMED = 8
 NO_SAMPLES = "The stores gave no raw samples for this. They have expired, or the stores are down."
@@ -68,7 +72,13 @@ def _facts(material: Material) -> Iterable[tuple[str, str]]:
     else:
         lasted = f"{event.end - event.start} s" + f" {CUT_SHORT}" * event.cut_short
         yield "When", f"{moment(event.start)} to {moment(event.end)}, {lasted}"
-    yield "Peak", f"{size_words(event.peak_mhz, event.peak_mw)}, at {moment(event.peak_at)}"
+    yield "Peak", f"{size_words(Size.of(event, 'peak'))}, at {moment(event.peak_at)}"
+    if event.frequency_hz > FAST_ABOVE_HZ:
+        yield "Fast swing", UNDERSTATED
+    if event.harmonics_hz:
+        yield "Harmonics", ", ".join(map(frequency_words, event.harmonics_hz))
+    if event.withdrawn:
+        yield "Withdrawn", "Later versions of its windows, from fuller samples, no longer show it."
     if event.confirmed_mhz is not None and event.confirmed_mhz < event.peak_mhz:
         yield "Confirmed size", f"{event.confirmed_mhz:.1f} mHz, in more areas than may lie"
     yield "Damping", damping_words(event) + ("" if event.damping_pct is None else ", certified")

@@ -11,9 +11,10 @@ export function showUntil(view, untilS, overview) {
 // `nowS` is where Now leads: a time, or null to follow the clock.
 export function showPaging(view, untilS, stepS, overview, nowS) {
   showUntil(view, untilS, overview);
-  byId(`${view}-earlier`).href = hrefWith({ until: Math.max(0, untilS - stepS) });
-  byId(`${view}-later`).href = hrefWith({ until: untilS + stepS < overview.time ? untilS + stepS : nowS });
-  byId(`${view}-now`).href = hrefWith({ until: nowS });
+  const movedTo = (until) => hrefWith({ until, from: null, to: null }); // the export follows the span that is drawn
+  byId(`${view}-earlier`).href = movedTo(Math.max(0, untilS - stepS));
+  byId(`${view}-later`).href = movedTo(untilS + stepS < overview.time ? untilS + stepS : nowS);
+  byId(`${view}-now`).href = movedTo(nowS);
 }
 
 let presentS = Infinity;

@@ -26,7 +26,16 @@ function sightOf(overview) {
   ].filter(Boolean);
   const seen = record.reason ? capital(overview.grid_reasons[record.reason]) : `${counted(record.modes, "mode")} measured`;
   const used = lacks.length ? el("a", { href: href("areas") }, `${record.contributing} of ${areas} areas, ${lacks.join(", ")}`) : `All ${areas} areas report`;
-  return [record.partly_unseen, [`${seen}. `, used, "."]];
+  return [record.partly_unseen, [`${seen}. `, used, ".", record.reason === "quiet" && watchedWords(record.watched)]];
+}
+
+// A quiet grid is a claim about what was watched, and about nothing else.
+function watchedWords(watched) {
+  if (!watched) return "";
+  const least = [[watched.least_mhz, " mHz"], [watched.least_mw, " MW"], [watched.least_voltage_pct, "% of voltage"]];
+  const sizes = least.filter(([value]) => value != null).map(([value, unit]) => Number(value.toPrecision(2)) + unit);
+  const less = watched.except_areas.length ? `, and less in ${counted(watched.except_areas.length, "area")}` : "";
+  return ` Watched: ${watched.from_hz} to ${Number(watched.up_to_hz.toPrecision(3))} Hz, down to ${sizes.join(", ")}${less}.`;
 }
 
 function shelvedLink({ shelved, shelved_bands: bands }) {

@@ -1,6 +1,6 @@
 // Whom to phone: what to do about the chosen swing, its source, and where it is largest.
 import { byId, el, empty, patchWhenChanged, setText } from "../dom.js";
-import { clockTime } from "../words.js";
+import { age, clockTime } from "../words.js";
 import { hasMap, map } from "./map.js";
 import { bars, compass, groups } from "./shape.js";
 
@@ -10,6 +10,7 @@ function sourceBlock(swing, roster) {
     "div",
     { key: "source", class: `source-block ${swing.level}` },
     first != null && el("strong", {}, roster.link(first), roster.terminalOf(swing)),
+    swing.source_age_s != null && ` Last named ${age(swing.source_age_s)} ago.`,
     el("p", { class: "dim" }, swing.source_reason, others.length > 0 && [" Next: ", roster.links(others)]),
     el("p", {}, swing.advice),
   );
@@ -28,5 +29,5 @@ export function showWhere(subject, { roster, version }) {
   const { key, name, end, swing, swings, isSampled } = subject;
   setText("shape-title", swing ? "Source and what to do" : "Who swings against whom");
   setText("shape-subject", end ? `${name}, ${isSampled ? "from raw samples" : `at ${clockTime(end)}`}` : "");
-  patchWhenChanged(byId("shape"), [key, swings.length, swing?.level, roster, version], () => [swing && sourceBlock(swing, roster), picture(subject, roster)]);
+  patchWhenChanged(byId("shape"), [key, swings.length, swing?.level, swing?.source_named_at, roster, version], () => [swing && sourceBlock(swing, roster), picture(subject, roster)]);
 }

@@ -27,7 +27,7 @@ function areaTable(roster, filter, chosen) {
       class: classes(stateOfArea(area) !== "contributing" && "notable", area === chosen && "chosen"),
       cells: [
         el("a", { href: hrefWith({}, area.area) }, roster.name(area.area)),
-        area.state,
+        stateOfArea(area) === "suspect" ? "recently excluded" : area.state,
         area.since && clockTime(area.since),
         usableOf(area),
         [whyOf(area), area.problems?.[0]].filter(Boolean).join(" "),

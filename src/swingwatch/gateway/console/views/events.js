@@ -4,7 +4,7 @@ import { byId, classes, el, empty, factList, patch, table } from "../dom.js";
 import { showUntil } from "../panels/spans.js";
 import { Remote } from "../remote.js";
 import { chosenIn, href, hrefWith, wholeNumber } from "../route.js";
-import { age, capital, clockTime, dateTime, evidenceOf, hertz, interval, percent, plain, size } from "../words.js";
+import { age, capital, clockTime, dateTime, evidenceOf, frequency, hertz, interval, percent, plain, size } from "../words.js";
 import { alarmLogTable } from "./alarms.js";
 
 const PAGE = 50;
@@ -17,10 +17,10 @@ const FILTERS = {
 const SPANS_S = [60, 120, 300, 600];
 const [list, detail] = [new Remote(), new Remote()];
 
-const titleOf = (event) => capital(plain(event.kind)) + (event.confirmed ? "" : ", unconfirmed");
+const titleOf = (event) => capital(plain(event.kind)) + (event.confirmed ? "" : ", unconfirmed") + (event.withdrawn ? ", withdrawn" : "");
 const lasted = ({ start, end, cut_short: isCutShort }) => (end == null ? "still going" : isCutShort ? `over ${age(end - start)}` : age(end - start));
 const dampingOf = ({ damping_pct: pct, damping_range_pct: range }) => (range ? `${interval(range)}%` : pct != null && percent(pct));
-const isRoutine = (event) => !event.confirmed || ["ringdown", "oscillating"].includes(event.kind);
+const isRoutine = (event) => !event.confirmed || event.withdrawn || ["ringdown", "oscillating"].includes(event.kind);
 
 function eventTable({ events, next_after: next }, { roster, subject }) {
   const rows = events.map((event) => ({
@@ -31,7 +31,7 @@ function eventTable({ events, next_after: next }, { roster, subject }) {
       lasted(event),
       titleOf(event),
       hertz(event.frequency_hz, 2),
-      size(event.peak_mhz, event.peak_mw),
+      size(event, "peak"),
       dampingOf(event),
       roster.sourceName(event),
     ],
@@ -61,13 +61,15 @@ function eventDetail({ event, alarms }, { roster }) {
   const facts = {
     When: `${dateTime(event.start)}${event.end == null ? "" : ` to ${clockTime(event.end)}`} UTC, ${lasted(event)}`,
     End: event.cut_short && "Not known. The records stopped while it was still swinging.",
-    Peak: `${size(event.peak_mhz, event.peak_mw)}, at ${clockTime(event.peak_at)}`,
+    Peak: `${size(event, "peak")}, at ${clockTime(event.peak_at)}`,
+    Harmonics: event.harmonics_hz.map((hz) => hertz(hz, 2)).join(", "),
+    Withdrawn: event.withdrawn && "Later versions of its windows, from fuller samples, no longer show it.",
     Damping: (dampingOf(event) || "Not measured") + (event.damping_range_pct ? ", not certified" : ""),
     Source: event.source_areas.length ? `${roster.sourceName(event)}. ${event.source ? evidenceOf(event.source) : ""}` : "Nobody is named",
     "Largest in": roster.links(event.areas, 8),
   };
   return [
-    el("h3", {}, `${titleOf(event)} at ${hertz(event.frequency_hz, 2)}`),
+    el("h3", {}, `${titleOf(event)} at ${frequency(event)}`),
     factList(facts),
     actions(event),
     alarms.length ? alarmLogTable(alarms, clockTime) : empty("No alarm is on record for it."),

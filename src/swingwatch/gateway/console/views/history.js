@@ -4,7 +4,7 @@ import { byId, classes, el, empty, factList, patch, patchWhenChanged, stacked, t
 import { bindExport, showExport, showPaging } from "../panels/spans.js";
 import { Remote } from "../remote.js";
 import { chosenIn, href, hrefWith, wholeNumber } from "../route.js";
-import { clockTime, dateTime, hertz, interval, millihertz, percent, plain, size } from "../words.js";
+import { clockTime, dateTime, frequency, hertz, interval, millihertz, percent, plain, size } from "../words.js";
 
 const PAGE_S = { window: 60, ambient: 300 };
 const EXPORT_S = 3600;
@@ -12,13 +12,18 @@ const REVISED_WITHIN_S = 120;
 const [list, detail] = [new Remote(), new Remote()];
 
 const highestFirst = (versions) => versions.toSorted((a, b) => b.version - a.version);
+const SAME_SWING_HZ = 0.03;
 const KINDS = ["growing", "sustained", "poorly_damped", "oscillating", "split"];
+// A revision keeps a notice, and adds a fuller one for the same swing.
+const repeats = (later, earlier) =>
+  later.kind === earlier.kind && Math.abs(later.frequency_hz - earlier.frequency_hz) <= SAME_SWING_HZ && later.confirmed >= earlier.confirmed && later.amplitude_mhz >= earlier.amplitude_mhz && later.witnesses >= earlier.witnesses;
+const standing = (notices) => notices.filter((each, at) => !notices.slice(at + 1).some((later) => repeats(later, each)));
 const gravest = (notices) => notices.toSorted((a, b) => b.confirmed - a.confirmed || KINDS.indexOf(a.kind) - KINDS.indexOf(b.kind))[0];
 const lateOf = (record, late) => record.status === "estimate" && late?.[record.window.end];
 
 function summary(record) {
   const modes = record.modes.map((mode) => `${hertz(mode.frequency_hz)} ${mode.kind === "forced" ? "forced" : percent(mode.damping_pct)}`);
-  const dangers = record.notices.filter((each) => each.confirmed && each.kind !== "oscillating").map((each) => `${hertz(each.frequency_hz, 2)} ${plain(each.kind)}`);
+  const dangers = standing(record.notices).filter((each) => each.confirmed && each.kind !== "oscillating").map((each) => `${hertz(each.frequency_hz, 2)} ${plain(each.kind)}`);
   const withheld = record.withheld.length ? [`${record.withheld.length} withheld`] : [];
   return [...(record.reason ? [`no estimate: ${plain(record.reason)}`] : modes), ...dangers, ...withheld].join("  ·  ");
 }
@@ -44,14 +49,14 @@ function modeTable(modes, roster) {
 function noticeWords(notice, roster) {
   const source = roster.sourceName(notice);
   const range = notice.damping_range_pct ? `, damping ${interval(notice.damping_range_pct)}%` : "";
-  const what = `${hertz(notice.frequency_hz, 2)} ${plain(notice.kind)}, up to ${size(notice.amplitude_mhz, notice.amplitude_mw)}${range}, in `;
+  const what = `${frequency(notice)} ${plain(notice.kind)}, up to ${size(notice)}${range}, in `;
   return [what, roster.links(notice.areas, 3, notice.witnesses), source && `; source ${source}`];
 }
 
 function versionDetail(record, stands, late, { overview, roster }) {
   const { solver } = record;
   const resumed = solver?.resumed_from_round == null ? "" : `, resumed from round ${solver.resumed_from_round}`;
-  const notices = (isConfirmed) => stacked(record.notices.filter((each) => Boolean(each.confirmed) === isConfirmed).map((each) => noticeWords(each, roster)));
+  const notices = (isConfirmed) => stacked(standing(record.notices).filter((each) => Boolean(each.confirmed) === isConfirmed).map((each) => noticeWords(each, roster)));
   const byReason = [...Map.groupBy(record.excluded, (each) => each.reason)];
   const facts = {
     Late: lateOf(record, late) && `It reached this gateway ${lateOf(record, late).toFixed(1)} s after the window's end, and was never current.`,

@@ -38,7 +38,7 @@ function showTraces(trace, spanS, { stations, lines }) {
     byId("wave-power").hidden = byId("wave-lines").hidden = !trace.lineNames.length;
   }
   showLines(byId("wave-frequency"), "Hz", spanS, drawn, 0.005);
-  showLines(byId("wave-power"), "MW, about each line's mean", spanS, flows, 4);
+  showLines(byId("wave-power"), "MW, about mean", spanS, flows, 4);
 }
 
 export function showWaveformsView({ overview, roster, subject, options }) {

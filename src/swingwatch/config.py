@@ -92,18 +92,23 @@ class ArchiveSettings(Settings, kw_only=True):
     retiring: list[str] = []  # stores that take no new samples and hand over their old ones
 
 
-class NamedMode(Settings, kw_only=True):
+class NamedMode(Settings, kw_only=True, omit_defaults=True):
     """The operator's name for the mode in a band, and any thresholds of its own."""
 
     name: str
     from_hz: float
     to_hz: float
+    areas: list[int] = []  # that it cannot be watched without. One that is silent raises an alarm
     alert_below_pct: float | None = None
     emergency_below_pct: float | None = None
     large_swing_mhz: float | None = None
     large_swing_mw: float | None = None
+    large_swing_mvar: float | None = None
+    large_swing_voltage_pct: float | None = None
     least_uncertified_mhz: float | None = None
     least_uncertified_mw: float | None = None
+    least_uncertified_mvar: float | None = None
+    least_uncertified_voltage_pct: float | None = None
 
     def __post_init__(self) -> None:
         if not 0 <= self.from_hz < self.to_hz:
@@ -135,10 +140,15 @@ class GatewaySettings(Settings, kw_only=True):
     alert_below_pct: float = 5.0
     emergency_below_pct: float = 3.0
     large_swing_mhz: float = 20.0  # from here up, alarms go by the estimate and not its interval
-    large_swing_mw: float = 50.0  # either figure makes a swing large
-    least_uncertified_mhz: float = 5.0  # under both of these, a doubt about damping is no alarm
+    large_swing_mw: float = 50.0  # any one of the four makes a swing large
+    large_swing_mvar: float = 50.0
+    large_swing_voltage_pct: float = 2.0
+    least_uncertified_mhz: float = 5.0  # under all four, a doubt about damping is no alarm
     least_uncertified_mw: float = 10.0
-    unseen_above_pct: Annotated[float, msgspec.Meta(ge=0, le=100)] = 20.0  # of the areas, silent
+    least_uncertified_mvar: float = 10.0
+    least_uncertified_voltage_pct: float = 0.25  # a usual planning limit is 0.5% peak to peak
+    # Of the areas, silent. More than the hostile budget raise the alarm in any case.
+    unseen_above_pct: Annotated[float, msgspec.Meta(ge=0, le=100)] = 20.0
     # A named mode has thresholds of its own, and its ambient damping alarms however faint it is.
     # Its gain was not measured. It is empty since the bands differ from grid to grid. Name the
     # modes that your studies know: journal/switches.md.

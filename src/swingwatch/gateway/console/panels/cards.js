@@ -88,7 +88,8 @@ function alarmedCard(card, { overview, roster, baselines }) {
   const [{ swing }, band] = [card, bandAt(card.hz, overview)];
   const { amplitude_mhz: mhz, amplitude_mw: mw, damping_pct: pct, damping_range_pct: range } = swing;
   const bound = swing.confirmed ? "at least" : "as reported"; // the loudest area may swing much more than can be confirmed
-  const sizes = [mw != null && [`Power, ${bound}`, megawatts(mw)], mhz != null && [`Size, ${bound}`, millihertz(mhz)]];
+  const isReactive = /Mvar|voltage/.test(swing.size);
+  const sizes = isReactive ? [[`Size, ${bound}`, size(swing)]] : [mw != null && [`Power, ${bound}`, megawatts(mw)], mhz != null && [`Size, ${bound}`, millihertz(mhz)]];
   const damping = [pct != null && ["Damping", percent(pct)], range && [pct == null ? "Damping, not certified" : "Range", `${interval(range)}%`]];
   const source = roster.sourceName(swing);
   const place = source ? `From ${source}` : swing.areas.length > 0 && `Largest in ${roster.name(swing.areas[0])}`;
@@ -103,7 +104,7 @@ function alarmedCard(card, { overview, roster, baselines }) {
 
 function foldedLine({ foldedModes, foldedSwings }, { overview }) {
   const words = [
-    ...foldedSwings.map((swing) => `${swing.title} at ${hertz(swing.frequency_hz, 2)}, ${size(swing.amplitude_mhz, swing.amplitude_mw)}`),
+    ...foldedSwings.map((swing) => `${swing.title} at ${hertz(swing.frequency_hz, 2)}, ${size(swing)}`),
     ...foldedModes.map(({ name, readings: [reading] }) => `${name}, ${percent(reading.damping_pct)}, ${when(reading, overview)}`),
   ];
   const more = words.length > MOST_FOLDED && `and ${words.length - MOST_FOLDED} more`;

@@ -5,7 +5,6 @@ import copy
 import shutil
 from types import SimpleNamespace
 
-import msgspec
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
@@ -13,11 +12,9 @@ from support.alarms import acknowledge, book, happenings
 from support.gateway import until
 from support.records import mode, notice
 
-from swingwatch.alarms.book import Book
 from swingwatch.arrays import STEP_S
 from swingwatch.config import NamedMode
 from swingwatch.gateway.alarms import log, peers, service, silence, webhook
-from swingwatch.gateway.alarms.log import Page
 from swingwatch.gateway.recent import KEPT_RECORDS
 from swingwatch.gateway.tokens import add_token
 from swingwatch.ledger.chain import Unavailable
@@ -144,6 +141,25 @@ async def test_an_alarm_that_was_posted_outlives_its_gateways_disk(rig, impatien
         return [each["event"] for each in posted if each["alarm"]["id"] == alarm_id]
 
     await until(lambda: "cleared" in story() and alarm_id in book(rig).alarms)
+    logged = [each.id for each in rig.gateways[0].alarms.log.history if each.alarm.id == alarm_id]
+    assert logged == list({e["id"]: 0 for e in posted if e["alarm"]["id"] == alarm_id})  # PC9
+
+
+@pytest.mark.slow
+async def test_pc9_with_no_webhook_the_log_gets_the_alarm_of_a_lost_disk(rig, impatient):
+    rig.publish()
+    await rig.start(0)
+    await until(lambda: rig.gateways[0].alarms.log.notes.reserved)
+    rig.links[0].cut = True
+    rig.publish(count=10)
+    (shown,) = await until(rig.gateways[0].alarms.listed)
+    await rig.stop(0)
+    shutil.rmtree(rig.root / "data" / "gateway-0")
+    rig.links[0].cut = False
+    await rig.start(0)
+    await until(lambda: (own := book(rig).alarms.get(shown.id)) and own.ended_at)
+    history = rig.gateways[0].alarms.log.history
+    assert [each.event for each in history if each.alarm.id == shown.id] == ["raised", "cleared"]
 
 
 @pytest.mark.slow
@@ -175,17 +191,6 @@ async def test_a_swing_of_an_hour_before_the_gateways_start_raises_its_alarm(rig
     await rig.start(0)
     await until(lambda: [alarm for alarm in book(rig).active() if alarm.kind == "low_damping"])
     assert ("raised", "growing") in await happenings(rig)
-
-
-async def test_a_gateway_of_0_4_0_reads_every_alarm_that_a_new_one_logs(rig):
-    """That release takes one change from each entry. The second gateway has yet to be upgraded."""
-    await rig.start(0)
-    rig.publish(notice("growing", 0.4, 80), notice("growing", 0.9, 80), count=10)
-    await until(lambda: len(book(rig).active()) == 2)
-    older = Book()
-    for event in rig.shared.events:
-        older.apply(msgspec.json.decode(event.value, type=Page).change)
-    assert list(older.alarms) == list(book(rig).alarms)
 
 
 async def test_a_named_modes_thresholds_reach_a_gateway_that_has_not_restarted(rig):
@@ -340,5 +345,5 @@ async def test_a_peer_ends_the_unlogged_alarm_of_a_gateway_that_never_returns(
     await until(story)
     await rig.stop(0)
     rig.publish(count=peers.LOST_AFTER_S // STEP_S + 10)
-    await until(lambda: story() == ["raised", "lapsed"])
+    await until(lambda: list(dict.fromkeys(story())) == ["raised", "lapsed"])
     assert "gateway-0" not in rig.gateways[1].alarms.log.notes.reserved

@@ -112,12 +112,11 @@ async def test_a_ringdown_while_no_gateway_ran_still_raises_its_alarm(rig):
 
 async def test_the_changes_of_one_record_share_an_entry_of_the_log(rig):
     await rig.start(0, 1)
-    await until(lambda: all(each.alarms.log.may_share_entries for each in rig.gateways.values()))
     claims = [notice(hz=0.3 * n, amplitude=30, areas=[n], confirmed=False) for n in range(1, 13)]
     rig.publish(*claims, count=4)
     await until(lambda: len(book(rig, 0).active()) == len(book(rig, 1).active()) == 12)
     assert await happenings(rig, 0) == await happenings(rig, 1) == [("raised", "unconfirmed")] * 12
-    assert len(rig.shared.events) == 2
+    assert sum(b'"raised"' in each.value for each in rig.shared.events) == 2
 
 
 async def test_the_book_survives_the_loss_of_the_logs_oldest_entries(rig, monkeypatch):
@@ -255,6 +254,7 @@ async def test_an_event_that_the_receiver_refuses_blocks_no_later_one(rig, hook)
     await until(lambda: len(hook.taken) == 2 and not book(rig).owed)
     taken = {(event["event"], event["alarm"]["kind"]) for event in hook.taken}
     assert taken == {("raised", "low_damping"), ("cleared", "growing")}
+    assert [e["event"] for post in hook.taken for e in post["earlier"]] == ["raised"]
 
 
 async def test_having_no_records_is_logged_and_cleared_though_the_gateway_was_killed(

@@ -61,7 +61,7 @@ async def test_a_receiver_that_comes_back_just_after_a_failed_try_gets_every_eve
         if is_back:
             return 204
         tries.append(event["event"])
-        is_back = tries[-1] == "raised" and len(tries) >= 3 and len(book(rig).owed) == 2
+        is_back = len(tries) >= 3 and len(book(rig).owed) == 2
         return status
 
     async with receiver(rig, status_of) as taken:
@@ -70,13 +70,13 @@ async def test_a_receiver_that_comes_back_just_after_a_failed_try_gets_every_eve
         (alarm_id,) = await until(lambda: list(book(rig).alarms))
         await acknowledge(rig, alarm_id, add_token(rig.root, "day", "operator"))
         await until(lambda: not book(rig).owed)
-    events = [each["event"] for each in taken]
-    assert events == ["raised", "acknowledged"]
+    assert story(taken) == ["raised", "acknowledged"]
 
 
 def story(taken):
     """As a receiver that drops repeats has it."""
-    return list({each["id"]: each["event"] for each in taken}.values())
+    changes = (each for post in taken for each in (*post["earlier"], post))
+    return list({each["id"]: each["event"] for each in changes}.values())
 
 
 async def acknowledged_and_escalated(rig):
@@ -94,59 +94,44 @@ async def test_an_emergency_is_posted_although_an_earlier_event_always_fails(rig
         await rig.start(0)
         await acknowledged_and_escalated(rig)
         await until(lambda: not book(rig).owed)
-    assert story(taken) == [e for e in ("raised", "acknowledged", "escalated") if e != failing]
-
-
-@pytest.mark.parametrize("status", [500, 502, None])
-async def test_nothing_overtakes_while_the_receiver_fails_on_everything(rig, status):
-    tries = []
-
-    def status_of(event):
-        tries.append(event["event"])
-        return 204 if len(tries) == 1 or "escalated" in tries or is_back else status
-
-    is_back = False
-    async with receiver(rig, status_of) as taken:
-        await rig.start(0)
-        await acknowledged_and_escalated(rig)
-        tried = len(tries)
-        await until(lambda: len(tries) > tried + 10 or "escalated" in tries)
-        is_back = True
-        await until(lambda: not book(rig).owed)
     assert story(taken) == ["raised", "acknowledged", "escalated"]
 
 
-async def test_a_receiver_that_recovers_from_500_gets_raised_before_cleared(rig):
-    """It would recover between two requests: after `raised` fails, and before any later event."""
-    tries = []
-
-    def status_of(event):
-        tries.append((event["event"], len(book(rig).owed)))
-        is_back = sum(owed > 1 for _, owed in tries) > 10 or any(e != "raised" for e, _ in tries)
-        return 204 if is_back else 500
-
-    async with receiver(rig, status_of) as taken:
-        await rig.start(0)
-        rig.publish(notice("growing", amplitude=50), count=3)
-        rig.publish(count=60)
-        await until(lambda: len(taken) >= 2 and not book(rig).owed)
-    assert [each["event"] for each in taken] == ["raised", "cleared"]
-
-
-async def test_a_change_that_overtook_an_event_in_vain_is_sent_again_after_it(rig):
-    """Nothing was ever taken, so nothing can tell whether the receiver is up."""
+@pytest.mark.parametrize("status", [500, 502, None])
+@pytest.mark.parametrize("taken_first", [0, 1])
+async def test_al6_a_receiver_that_recovers_just_as_an_escalation_is_tried(
+    rig, status, taken_first
+):
     tries = []
 
     def status_of(event):
         tries.append(event["event"])
-        return 204 if "escalated" in tries else 500
+        return 204 if len(tries) <= taken_first or "escalated" in tries else status
 
     async with receiver(rig, status_of) as taken:
         await rig.start(0)
         await acknowledged_and_escalated(rig)
         await until(lambda: not book(rig).owed)
-    assert [each["event"] for each in taken][-3:] == ["raised", "acknowledged", "escalated"]
-    assert story(taken)[-3:] == ["raised", "acknowledged", "escalated"]
+    changes = [each["event"] for post in taken for each in (*post["earlier"], post)]
+    assert changes == ["raised", "acknowledged", "escalated"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_a_flaky_receiver_gets_every_change_once_and_in_order(rig, monkeypatch, seed):
+    monkeypatch.setattr(webhook, "MOST_IN_A_POST", 3)
+    chance = random.Random(seed)
+    async with receiver(rig, lambda event: chance.choice([204, 400, 500, 500, None])) as taken:
+        await rig.start(0)
+        for mhz in 3, 7, 15, 40, 90, 0:
+            rig.publish(*[notice("sustained", hz, mhz) for hz in (0.5, 0.7) if mhz], count=20)
+        await rig.settled()
+        await until(
+            lambda: len(book(rig).alarms) == 2 and not (book(rig).active() or book(rig).owed)
+        )
+    for alarm_id in book(rig).alarms:
+        logged = [e.event for e in rig.gateways[0].alarms.log.history if e.alarm.id == alarm_id]
+        own = [post for post in taken if post["alarm"]["id"] == alarm_id]
+        assert [each["event"] for post in own for each in (*post["earlier"], post)] == logged
 
 
 @pytest.mark.parametrize("status", [400, 500, None])
@@ -170,18 +155,19 @@ async def test_an_emergency_waits_out_no_interval_of_the_events_that_fail(rig, m
         await until(lambda: "updated" in tries)
         rig.publish(notice("sustained", 0.6, 25), count=5)
         await until(lambda: "escalated" in story(taken) and not book(rig).owed)
-    assert story(taken) == ["raised", "escalated"]
+    assert story(taken) == ["raised", "acknowledged", "updated", "escalated"]
 
 
 async def test_the_last_word_on_an_ended_alarm_is_that_it_has_ended(rig, monkeypatch):
-    """It is acknowledged after `cleared` was posted, and before that is in the log."""
+    """It is acknowledged while `cleared` waits for the log."""
     for name in ("RAISE_AFTER_S", "CLEAR_AFTER_S", "TICK_S"):
         monkeypatch.setattr(silence, name, 0.02)
     token, events = add_token(rig.root, "day", "operator"), rig.links[0].events
-    add, is_acknowledged = events.add, False
+    add, is_acknowledged, tried = events.add, False, []
 
     async def add_slowly(key, value, timeout_s=None):
         if b'"cleared"' in value and not is_acknowledged:
+            tried.append(key)
             raise Unavailable("slow")
         return await add(key, value, timeout_s)
 
@@ -192,11 +178,11 @@ async def test_the_last_word_on_an_ended_alarm_is_that_it_has_ended(rig, monkeyp
         rig.now_s += 20  # no coordinator writes
         (alarm,) = await until(lambda: book(rig).active())
         rig.publish(count=12)
-        await until(lambda: "cleared" in story(taken))
+        await until(lambda: tried)
         await acknowledge(rig, alarm.id, token)
         is_acknowledged = True
         await until(lambda: not book(rig).active() and not book(rig).owed)
-    assert story(taken) == ["raised", "cleared", "acknowledged", "cleared"]
+    assert story(taken) == ["raised", "acknowledged", "cleared"]
     assert taken[-1]["alarm"]["ended_at"] and taken[-1]["alarm"]["acknowledged_by"] == "day"
 
 

@@ -69,8 +69,8 @@ class Conditions:
             for each in shelf.findings(look):
                 if each.holds and each.swing is not None:
                     # Liars can make a swing seem to die and start again. Its windows still add up.
-                    alike = (s for s in by_swing if same_place(s.place_hz, each.swing.place_hz))
-                    swing = next(alike, each.swing)
+                    own = self._evidence.account(each.swing)
+                    swing = next((s for s in by_swing if same_place(s.place_hz, own.place_hz)), own)
                     by_swing.setdefault(swing, {}).setdefault(look.window.end, []).append(each)
         since = self._evidence.now - HOLD_S
         swings = (
@@ -130,7 +130,8 @@ class Conditions:
             for each in look.findings:
                 is_measured = look.series == "ambient" or each.sighting.damping_pct is not None
                 is_near = is_measured and same_swing(each.sighting.frequency_hz, frequency_hz)
-                if is_near and not (each.swing and each.swing.totals.is_driven(look.window.end)):
+                swing = self._evidence.account(each.swing) if is_near and each.swing else None
+                if is_near and not (swing and swing.totals.is_driven(look.window.end)):
                     yield look, each
 
     def _of_swing(self, windows: list[list[Finding]], since: int = 0) -> Condition:
@@ -146,7 +147,7 @@ class Conditions:
         counts = Counter(kind for said in bearing for kind in {each.kind for each in said})
         kind = gravest(counts, WINDOWS_TO_RENAME, [*SWING_KINDS, "split"])
         said = next(said for said in bearing if kind in {each.kind for each in said})
-        swings = dict.fromkeys(f.swing for own in windows for f in own if f.swing)
+        swings = (self._evidence.account(f.swing) for own in windows for f in own if f.swing)
         tone = next((swing.totals for swing in swings if swing.totals.is_tone(end)), None)
         # Few areas may know its kind, while many confirm a far larger size.
         largest = max((each.sighting for each in said), key=present_size)
@@ -248,7 +249,7 @@ class Conditions:
         """`said` is of one window. Its size and its source are those of the swing's own account."""
         lead = max(said, key=lambda each: present_size(each.sighting))
         fitted = min(said, key=lambda each: uncertainty(each.sighting))
-        seen, swing = seen or lead.sighting, lead.swing
+        seen, swing = seen or lead.sighting, lead.swing and self._evidence.account(lead.swing)
         if swing and seen.listed_as != "notice":  # a fit reckons back to the start of its span
             now = max(swing.recent.get(seen.end) or [seen], key=present_size)
             size = seen.size.at_most(now.loudest)

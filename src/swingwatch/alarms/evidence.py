@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
+from copy import copy
 from itertools import islice, takewhile
 from math import inf
 from statistics import median
@@ -27,6 +28,7 @@ from swingwatch.events.sightings import (
     witness_reach_hz,
 )
 from swingwatch.events.size import Size
+from swingwatch.events.tracker import Swing
 from swingwatch.record import Claim, Mode, Record, Series, Window
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
@@ -65,6 +67,7 @@ class Evidence:
         self.tracker = Tracker()
         self.settings = settings
         self._looks: list[Look] = []  # oldest first
+        self._accounts: dict[Swing, Swing] = {}  # in a copy: each swing, as it was then
         self.first_end = 0  # of the records that it has read
         self.last_added: Look | None = None
         self.replaced: Look | None = None  # the version before the one that was added last
@@ -80,6 +83,21 @@ class Evidence:
         self.last_added = self._look(record)
         self._put(record, self.last_added)
         return final
+
+    def copy(self) -> "Evidence":
+        """Later records leave it as it is."""
+        own = copy(self)
+        own._looks = list(self._looks)
+        if not self._accounts:
+            own._accounts = {
+                each: replace(each, recent=dict(each.recent), totals=replace(each.totals))
+                for each in self.tracker.swings
+            }
+            own.tracker = Tracker([*own._accounts.values()], newest_end={**self.tracker.newest_end})
+        return own
+
+    def account(self, swing: Swing) -> Swing:
+        return self._accounts.get(swing, swing)
 
     def discard(self, record: Record) -> None:
         """Takes back a record on which the rules failed. Its earlier version stands again. If it

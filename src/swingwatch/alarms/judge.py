@@ -2,6 +2,7 @@
 active alarms, so every gateway reaches the same one, whenever it started."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from copy import copy
 from functools import partial
 from itertools import chain, islice
 from statistics import fmean
@@ -96,6 +97,15 @@ class Judge:
             text = f"Known {age_s:.0f} s late. {event.alarm.text}"
             event.alarm = replace(event.alarm, text=text, age_s=round(age_s, 1))
         return event
+
+    def copy(self) -> "Judge":
+        """One that can decide on the last record later, and again, while this one goes on."""
+        own = copy(self)
+        own.evidence, own._current, own._proposals = self.evidence.copy(), None, 0
+        own._conditions = Conditions(own.evidence, self._names)
+        own._minority = self._minority.reading(own.evidence)
+        own._earlier = self._earlier.reading(own.evidence)
+        return own
 
     def give_up(self, record: Record) -> None:
         """The rules have failed on this record, and must not fail on the next for its sake."""

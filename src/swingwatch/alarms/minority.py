@@ -5,7 +5,9 @@ area's alarm, nor keep more than a few alarms each up."""
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from copy import copy
 from itertools import islice, pairwise
+from typing import Self
 
 from msgspec.structs import asdict, replace
 
@@ -50,6 +52,11 @@ class Minority:
         waiting = self._unheard if keep_unheard else ()
         self._carried = [each for each in waiting if each[0].sighting.end > since]
         self._lasting, self._unheard = None, []
+
+    def reading(self, evidence: Evidence) -> Self:
+        own = copy(self)
+        own._evidence, own._lasting, own._unheard = evidence, None, []
+        return own
 
     def changes(self, book: Book, shelf: Shelf, confirmed: list[Alarm]) -> Iterator[AlarmEvent]:
         """For the last record, which may be a revision. `confirmed` are the alarms that are up."""

@@ -136,7 +136,7 @@ class Totals(Struct):
     def count(self, tally: Tally, times: int = 1) -> None:
         self.windows += times
         self.windows_standing_out += times * tally.stands_out
-        self.kinds |= {kind: self.kinds.get(kind, 0) + times for kind in tally.kinds}
+        self.kinds = self.kinds | {kind: self.kinds.get(kind, 0) + times for kind in tally.kinds}
 
     def absorb(self, other: "Totals") -> None:
         """Adds the totals of another part of the same swing, earlier or later."""

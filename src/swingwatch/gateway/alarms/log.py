@@ -30,13 +30,13 @@ SNAPSHOT_EVERY = 256  # so that the log's oldest entries can be dropped
 # few of them besides, for a gateway that starts after their own entries have been dropped.
 MOST_OWED, OWED_IN_SNAPSHOT = KEPT_EVENTS * MOST_CHANGES, 200
 
-NO_CHANGE = Delivered("")  # for an entry that has only notes. Release 0.5.0 can read it
+NO_CHANGE = Delivered("")  # for an entry that has only notes
 
 Proposal = Callable[[Book], Change | None]
 
 
 class Notes(Struct, kw_only=True, omit_defaults=True):
-    """What gateways agree on besides the book. A snapshot of 0.5.0 must not erase it."""
+    """What gateways agree on besides the book."""
 
     thresholds: dict[str, Any] | None = None  # the settings by which every gateway judges
     reserved: dict[str, str] = {}  # by gateway, the id of its next `no_records`
@@ -61,10 +61,10 @@ class AlarmLog:
     def __init__(self, events: EventLog, gateway: str, has_webhook: bool) -> None:
         self.book, self.notes = Book(), Notes()
         self.is_progress_noted = True  # so `book.judged_sequence` is not far behind what was judged
-        self.may_share_entries = True  # a gateway of 0.4.0 reads only the first change of each
+        self.on_change: Callable[[Change], None] = lambda _: None
         self.history: deque[AlarmEvent] = deque(maxlen=KEPT_EVENTS)
         self.refresh = SharedRead(self._refresh)
-        self._events, self._gateway, self.has_webhook = events, gateway, has_webhook
+        self._events, self._gateway, self._has_webhook = events, gateway, has_webhook
         self._position = 0
         self._next_number = 0
         self._trusted_until_s = 0.0
@@ -107,7 +107,7 @@ class AlarmLog:
             change=NO_CHANGE,
             gateway=self._gateway,
             judged_sequence=max(sequence, self.book.judged_sequence),
-            for_webhook=self.has_webhook,
+            for_webhook=self._has_webhook,
             is_progress_noted=self.is_progress_noted or sequence > 0,
         )
 
@@ -141,7 +141,7 @@ class AlarmLog:
         has_room = self._next_number % SNAPSHOT_EVERY != 0 or not (
             self.book.alarms or self.book.owed
         )
-        most = MOST_CHANGES if has_room and self.may_share_entries else 1
+        most = MOST_CHANGES if has_room else 1
         while len(changes) < most and (change := propose(book)):
             known_ids = (each.id for each in changes if isinstance(each, AlarmEvent))
             if isinstance(change, AlarmEvent) and change.id in known_ids:
@@ -184,6 +184,7 @@ class AlarmLog:
         self.notes, self.is_progress_noted = _joined(self.notes, page.notes), page.is_progress_noted
         for change in page.change, *page.further_changes:
             self.book.apply(change)
+            self.on_change(change)
             if isinstance(change, AlarmEvent):
                 self.history.append(change)
                 if (

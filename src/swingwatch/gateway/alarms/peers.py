@@ -1,4 +1,4 @@
-"""What the other gateways' heartbeats mean for the alarm log."""
+"""Ends the `no_records` of a gateway that is gone."""
 
 import asyncio
 import time
@@ -17,14 +17,13 @@ from swingwatch.ledger.presence import Heartbeat, read_heartbeats
 LOOK_EVERY_S = 2.0
 LISTEN_S = 10.0  # after an outage of the ledger, every heartbeat is old
 LOST_AFTER_S, REMOVED_AFTER_S = 1800, 60  # unheard, if it is still configured and if it is not
-GONE = "is gone. If it sent an alarm for having no records, that has ended."
+GONE = "is gone, and so has no records."
 
 
 class Peers:
     def __init__(self, context: NodeContext, feed: Feed, alarm_log: AlarmLog) -> None:
         self._feed, self._log, self._name = feed, alarm_log, context.name
         self._others = {node.name for node in context.config.with_role("gateway")} - {context.name}
-        self._log.may_share_entries = not self._others
         self._beats: dict[str, Heartbeat] = {}
 
     async def run(self) -> None:
@@ -37,9 +36,6 @@ class Peers:
         since_s, listening_since = time.monotonic(), self._feed.clock.now_s()
         while True:
             self._beats = await read_heartbeats(self._feed.ledger.etcd)
-            # A heartbeat is all that tells a gateway's release, and only from 0.6.0 on.
-            upgraded = {name for name, beat in self._beats.items() if beat.is_serving is not None}
-            self._log.may_share_entries = self._others <= upgraded
             has_listened = time.monotonic() - since_s >= LISTEN_S
             lapse = partial(self._next_lapse, has_listened, listening_since)
             if lapse(self._log.book):
@@ -50,16 +46,16 @@ class Peers:
         """A gateway that is gone cannot end its own `no_records`, nor one that it may have posted
         under its reserved id and never logged."""
         now_s = round(self._feed.clock.now_s())
-        reserved = (
-            no_records(alarm_id, name, round(since), f"{name} {GONE}")
+        reserved = {
+            alarm_id: no_records(alarm_id, name, round(since), f"{name} {GONE}")
             for name, alarm_id in self._log.notes.reserved.items()
             if alarm_id not in book.alarms
-        )
-        for alarm in *book.active(), *reserved:
+        }
+        for alarm in *book.active(), *(each.alarm for each in reserved.values()):
             if alarm.gateway is not None and alarm.gateway != self._name:
                 beat = self._beats.get(alarm.gateway)
                 unheard_s = now_s - max(alarm.raised_at, beat.at if beat else 0)
                 is_removed = alarm.gateway not in self._others and unheard_s > REMOVED_AFTER_S
                 if is_removed or (has_listened and unheard_s > LOST_AFTER_S):
-                    return ended("lapsed", alarm, now_s)
+                    return reserved.get(alarm.id) or ended("lapsed", alarm, now_s)
         return None

@@ -24,6 +24,7 @@ from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.events.identity import name_of
 from swingwatch.events.words import moment
+from swingwatch.gateway.alarms.ahead import Ahead, Decision
 from swingwatch.gateway.alarms.grid import Grid, grid_of
 from swingwatch.gateway.alarms.log import AlarmLog, Notes, Proposal
 from swingwatch.gateway.alarms.peers import Peers
@@ -33,7 +34,6 @@ from swingwatch.gateway.alarms.webhook import Webhook
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import Feed
-from swingwatch.gateway.health import ClusterHealth
 from swingwatch.gateway.recent import KEPT_RECORDS, Recent
 from swingwatch.ledger.client import Entry
 from swingwatch.ledger.etcd import insist
@@ -51,18 +51,18 @@ class HasEscalated(Exception):
 
 
 class AlarmService:
-    def __init__(
-        self, context: NodeContext, feed: Feed, coordinators: Coordinators, health: ClusterHealth
-    ) -> None:
+    def __init__(self, context: NodeContext, feed: Feed, coordinators: Coordinators) -> None:
         self._feed, self._settings = feed, context.config.gateway
         self.log = AlarmLog(feed.ledger.events, context.name, bool(self._settings.webhook_url))
         self.recent = Recent(self._settings)
-        self.silence = SilenceAlarm(context, feed, self.log, coordinators, health)
+        self.silence = SilenceAlarm(context, feed, self.log, coordinators)
+        self.ahead = Ahead(self.log, self._has_agreed_thresholds)
         self.webhook = None
         if url := self._settings.webhook_url:
             token = _webhook_token(context)
             self.webhook = Webhook(url, token, self.log, self.silence.unlogged, context.name)
         self._judged_sequence = self._read_sequence = 0
+        self._has_judged = asyncio.Event()
         self._peers = Peers(context, feed, self.log)
         self._thresholds = thresholds_of(self._settings)
         self.is_failing = False  # the rules failed on the newest record
@@ -73,18 +73,25 @@ class AlarmService:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.log.run())
+            tasks.create_task(self.ahead.run())
+            tasks.create_task(self._keep_noting_progress())
             tasks.create_task(self.silence.run())
             tasks.create_task(self._peers.run())
             tasks.create_task(self._read_records())
             if self.webhook:
                 tasks.create_task(self.webhook.run())
 
+    async def refresh(self) -> None:
+        """Reads what other gateways have logged. Raises Unavailable."""
+        await self.log.refresh()
+        await self.ahead.catch_up()
+
     def listed(self) -> list[Alarm]:
         """The active or unacknowledged alarms with their newest figures, most pressing first."""
-        known = self.log.book.alarms | {e.alarm.id: e.alarm for e in self.silence.unlogged}
+        known = self.ahead.book.alarms | {e.alarm.id: e.alarm for e in self.silence.unlogged}
         if self._statements is None:
             try:
-                self._statements = self._judge.statements(self.log.book)
+                self._statements = self._judge.statements(self.ahead.book)
             except Exception:  # the logged figures are older, but the alarms must be shown
                 log.exception("cannot bring the alarms' figures up to date")
                 self._statements = {}
@@ -95,7 +102,7 @@ class AlarmService:
         return sorted(known.values(), key=most_pressing_first)
 
     def grid(self) -> Grid:
-        evidence, tracks = self._judge.evidence, self.log.book.tracks
+        evidence, tracks = self._judge.evidence, self.ahead.book.tracks
         # A gateway that has just started is still judging the past.
         is_behind = self._feed.clock.now_s() - evidence.now > DEADLINE_S + STEP_S
         is_current = not is_behind and self._feed.lapse() is None and not self.is_failing
@@ -105,7 +112,7 @@ class AlarmService:
 
     def identify(self, record: Record) -> list[tuple[int | None, str]]:
         """The identity and name of each of its modes."""
-        identities = self.log.book.tracks.identify(record.modes, record.window.end)
+        identities = self.ahead.book.tracks.identify(record.modes, record.window.end)
         return [
             (mode_id, name_of(mode_id, mode.kind, mode.frequency_hz, self._settings.modes))
             for mode_id, mode in zip(identities, record.modes, strict=True)
@@ -129,9 +136,7 @@ class AlarmService:
                 seen = replace(seen, **shown.size.fields("acknowledged")) if is_sized else seen
             return alarm_event("acknowledged", now_s, seen)
 
-        await self.log.refresh()
-        # A gateway that starts later must not judge earlier records again, as acknowledged.
-        await self.log.commit(propose, self._judged_sequence)
+        await self._commit_for_operator(propose)
         logged = (event.alarm for event in reversed(self.log.history))
         return self.log.book.alarms.get(alarm_id) or next(
             (alarm for alarm in logged if alarm.id == alarm_id), None
@@ -150,9 +155,19 @@ class AlarmService:
             after.apply(change)
             return None if after == book else change
 
+        await self._commit_for_operator(propose)
+
+    async def _commit_for_operator(self, propose: Proposal) -> None:
+        """What the operator has seen is logged first, and no gateway may judge that again."""
         await self.log.refresh()
-        # A gateway that starts later must not judge earlier records again, by the new shelving.
-        await self.log.commit(propose, self._judged_sequence)
+        await self.ahead.write()
+        await self.log.commit(propose, self._logged_sequence())
+        await self.ahead.catch_up()
+
+    def _logged_sequence(self) -> int:
+        """The newest record that has been judged, and that has no change waiting before it."""
+        waiting = self.ahead.waiting
+        return waiting[0].sequence - 1 if waiting else self._judged_sequence
 
     async def _read_records(self) -> None:
         """The gateway that started last has the newest settings, and the others take them."""
@@ -169,6 +184,8 @@ class AlarmService:
         await insist(partial(self.log.note, own_thresholds))
         while True:
             await self._judge_records()
+            self._judged_sequence = self._logged_sequence()
+            await self.ahead.forget()
             await insist(partial(self.log.note, own_progress, self._judged_sequence))
             self._thresholds = self.log.notes.thresholds or {}
             log.info("judging by another gateway's newer settings: %s", self._thresholds)
@@ -202,55 +219,45 @@ class AlarmService:
                 if may_decide and is_behind and entry.sequence == informed_from:
                     await self._own_up(entry.sequence)
                 await self._take(entry, may_decide)
-                self._statements = None
-                if may_decide:
-                    await self._note_progress(entry.sequence)
                 await asyncio.sleep(0)  # a backlog must not hold up the stream
 
     async def _own_up(self, sequence: int) -> None:
         """Says so, if records before this one will never be judged."""
-        first, evidence = self.log.book.judged_sequence + 1, self._judge.evidence
+        first, now = self.log.book.judged_sequence + 1, self._judge.evidence.now
         text = (
             f"No gateway judged records {first} to {sequence - 1}, which end at"
-            f" {moment(evidence.now)}. Look for that time's swings in Events."
+            f" {moment(now)}. Look for that time's swings in Events."
         )
 
         def propose(book: Book) -> AlarmEvent | None:
             is_told = any(alarm.text == text for alarm in book.alarms.values())
             if is_told or book.judged_sequence >= sequence - 1:
                 return None
-            return raised(
-                Statement(kind="blind", text=text), Level.ALERT, evidence.now, book.alarms
-            )
+            return raised(Statement(kind="blind", text=text), Level.ALERT, now, book.alarms)
 
-        await self._decide(propose, sequence)
+        await self.ahead.decide(Decision(sequence, lambda: propose))
 
-    async def _note_progress(self, sequence: int) -> None:
+    async def _keep_noting_progress(self) -> None:
         """So that a gateway that starts after an outage knows where to begin."""
 
-        def progress() -> Notes | None:
+        def progress(sequence: int) -> Notes | None:
             is_due = sequence - self.log.book.judged_sequence >= NOTE_PROGRESS_EVERY
             return Notes() if is_due and self._has_agreed_thresholds() else None
 
-        if progress() is not None:
-            await insist(partial(self.log.note, progress, sequence))
+        while True:
+            await self._has_judged.wait()
+            self._has_judged.clear()
+            if progress(sequence := self._logged_sequence()) is not None:
+                await insist(partial(self.log.note, partial(progress, sequence), sequence))
 
     async def _take(self, entry: Entry, may_decide: bool) -> None:
         """A failure costs this record alone: a restart would only meet the same record again."""
         record, sequence = None, entry.sequence
         try:
             record = decode_record(entry.body)
-            if may_decide:
-                await self._decide(partial(_next_fix, record), sequence)
-            if sequence > self._read_sequence:
-                identities = self.log.book.tracks.identify(record.modes, record.window.end)
-                self.recent.add(record, identities)
-                self._read_sequence = sequence
             self._judge.see(record, self._age_s(record))
-            self._statements = None
             if may_decide:
-                await self._decide(self._judge.next_event, sequence)
-                self._judged_sequence = sequence
+                await self.ahead.decide(_decision(sequence, record, self._judge))
             self.is_failing = False
         except Exception:
             log.exception("the alarm rules failed on record %d", sequence)
@@ -258,7 +265,18 @@ class AlarmService:
             if record is not None:
                 self._judge.give_up(record)
             if may_decide:
-                await self._decide(self._judge.failure_event, sequence)
+                failed = self._judge.copy().failure_event
+                await self.ahead.decide(Decision(sequence, lambda: failed))
+        if may_decide and self._has_agreed_thresholds():
+            self._judged_sequence = sequence
+            self._has_judged.set()
+        self._statements = None
+        # Only now, or the outputs would give an old level with this record's age.
+        if record is not None and sequence > self._read_sequence:
+            self.recent.add(
+                record, self.ahead.book.tracks.identify(record.modes, record.window.end)
+            )
+            self._read_sequence = sequence
 
     def _age_s(self, record: Record) -> float | None:
         """The age of a window that came late, was revised, or was recorded while no gateway ran."""
@@ -266,17 +284,16 @@ class AlarmService:
         is_late = age_s > DEADLINE_S or self._feed.late_age_s(record) is not None
         return age_s if is_late and record.series == "window" else None
 
-    async def _decide(self, propose: Proposal, sequence: int) -> None:
-        def unless_overtaken(book: Book) -> Change | None:
-            is_in_time = sequence >= book.judged_sequence and self._has_agreed_thresholds()
-            return propose(book) if is_in_time else None
 
-        if unless_overtaken(self.log.book) is not None:  # or else it need not wait for its turn
-            await insist(partial(self.log.commit, unless_overtaken, sequence))
+def _decision(sequence: int, record: Record, judge: Judge) -> Decision:
+    """It is first made by the judge itself, which must know what it leaves for the next record."""
+    as_it_was, unused = judge.copy(), [judge]
 
+    def proposal() -> Proposal:
+        own, end = unused.pop() if unused else as_it_was.copy(), record.window.end
+        return lambda book: book.tracks.next_fix(record.modes, end) or own.next_event(book)
 
-def _next_fix(record: Record, book: Book) -> Change | None:
-    return book.tracks.next_fix(record.modes, record.window.end)
+    return Decision(sequence, proposal)
 
 
 def _webhook_token(context: NodeContext) -> str | None:

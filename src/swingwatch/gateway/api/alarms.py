@@ -23,7 +23,7 @@ Hertz = Annotated[float, Meta(ge=0, lt=100)]
 @routes.add("/v1/alarms", {"alarms": [Alarm]} | SHELVED, at_once=SHARING)
 async def alarms(gateway: Gateway) -> object:
     """The alarms that are active, or that have ended and are not acknowledged."""
-    await gateway.alarms.log.refresh()
+    await gateway.alarms.refresh()
     return {"alarms": gateway.alarms.listed()} | gateway.alarms.shelved()
 
 
@@ -38,6 +38,7 @@ async def alarm_log(
     gateway: Gateway, limit: Annotated[int, Meta(ge=1, le=KEPT_EVENTS)] = 200
 ) -> object:
     """The newest alarm events, oldest first."""
+    await gateway.alarms.ahead.write()
     await gateway.alarms.log.refresh()
     return {"events": list(gateway.alarms.log.history)[-limit:]}
 

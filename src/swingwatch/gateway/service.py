@@ -47,7 +47,7 @@ class Gateway:
         self.database = Database(context.data_dir / "history.sqlite")
         self.feed = Feed(ledger, self.clock, self.database)
         self.health = ClusterHealth(context, self.feed, archive, self.coordinators)
-        self.alarms = AlarmService(context, self.feed, self.coordinators, self.health)
+        self.alarms = AlarmService(context, self.feed, self.coordinators)
         self.events = EventIndex(self.feed, self.database)
         self.digest = Digest(self.feed, self.database)
         read = partial(read_baselines, self.digest, self.clock, self.settings.modes)
@@ -102,7 +102,7 @@ class Gateway:
         try:
             await self.alarms.run()
         except Exception:
-            self.alarms = AlarmService(self.context, self.feed, self.coordinators, self.health)
+            self.alarms = AlarmService(self.context, self.feed, self.coordinators)
             raise
 
     async def _run_events(self) -> None:

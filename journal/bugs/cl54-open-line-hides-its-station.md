@@ -13,4 +13,4 @@
 **Cost.** A stand-in of another level scales the power by the ratio of the levels. That also happens to a live voltage that passes for dead: one under 5 kV, or 1 kV in the cases that CL71 lists, beside one 25 times as high.
 An open line that reads 4% or more, or 5 kV, still serves the currents that have no voltage of their name. A station with several voltages takes longer to decode.
 
-**Still open.** One frame cannot tell that open line from a bus of a lower level. `tests/known/test_voltages.py` shows it.
+**Ended by** [the signal map](../signal-map.md). A current is read only with the voltage that its name or the map gives it, or while all that it may have agree. `tests/phasor/test_open_lines.py` shows it.

@@ -8,4 +8,4 @@
 
 **No fix has been tried.** A stand-in of the same level could be scaled to the line's own. The two fixes are kept, since CL54 hid all of a station's swings whenever its first line was open, and CL70 raised a false emergency.
 
-**Test.** `test_cl80_*` in `tests/known/test_voltages.py`, which is expected to fail.
+**Ended by** [the signal map](../signal-map.md). The line is named as unwatched. If the map gives it a second voltage, each window uses the one with more samples. `tests/phasor/test_open_lines.py` shows it.

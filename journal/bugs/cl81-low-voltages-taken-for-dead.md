@@ -8,4 +8,4 @@
 
 **No fix has been tried.** Two such voltages that agree could count as live. The limit is kept, since a dead voltage of 1.5 kV hid a swing of 60 MW without it (CL71).
 
-**Test.** `test_cl81_*` in `tests/known/test_voltages.py`, which is expected to fail.
+**Ended by** [the signal map](../signal-map.md). No other voltage stands in unasked. A low voltage is named as dead until the map gives its `rated_kv`. `tests/phasor/test_open_lines.py` shows it.

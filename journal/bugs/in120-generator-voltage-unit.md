@@ -10,4 +10,4 @@
 
 **Test.** `test_in120_*` in `tests/phasor/test_plain_tables.py`.
 
-**Still open.** An open line that reads a steady 2 to 30 V under a heading without a unit has the same values as a generator in kV, and is read as one, as it was before the fix of CL54. `tests/known/test_unclear_tables.py` shows it.
+**Ended by** [the signal map](../signal-map.md). A steady small voltage beside volts is refused until the map gives its unit. `tests/phasor/test_plain_tables.py` shows it.

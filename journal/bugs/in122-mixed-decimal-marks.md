@@ -12,4 +12,4 @@
 
 **Cost.** A system's load that is written as `39,993` must be saved without the separator.
 
-**Still open.** In such a mixed table, a power of 1 to 10 MW with three decimals is the same text as one with thousands, and is read 1,000 times too high. So is a current under 100 A. Undoing the rule would misread the more common table that has one convention. `tests/known/test_unclear_tables.py` shows it.
+**Ended by** [the signal map](../signal-map.md). A mark that may be for thousands is refused unless its own column shows what it is, or `--decimal` says. `tests/phasor/test_plain_tables.py` shows it.

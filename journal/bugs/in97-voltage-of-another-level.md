@@ -10,4 +10,4 @@
 
 **Test.** `test_in97_*` in `tests/phasor/test_headings.py` and `test_components.py`.
 
-**Still open.** Where the names show nothing, the first voltage is still taken. `tests/known/test_voltages.py` shows it.
+**Ended by** [the signal map](../signal-map.md). A current whose name fits none of its station's differing voltages is unwatched, or its table is refused, until the map gives the voltage. `tests/phasor/test_open_lines.py` shows it.

@@ -12,4 +12,4 @@
 
 **Cost.** `Data Valid` and a column of only zeros still go by the majority, as C37.118's own bit of that name is 0 for a good sample.
 
-**Still open.** Under `Data Valid`, C37.118 marks a good sample with 0 and other programs with 1, so the more common value still counts as good. `tests/known/test_unclear_tables.py` shows it.
+**Ended by** [the signal map](../signal-map.md). Where the heading does not say, the table is refused until the map gives the good value. `tests/phasor/test_headings.py` shows it.

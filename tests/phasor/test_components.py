@@ -2,12 +2,7 @@
 
 import pytest
 
-from swingwatch.phasor.codec.components import (
-    has_unread_currents,
-    main_voltage,
-    metered_currents,
-    voltage_choice,
-)
+from swingwatch.phasor.codec.components import wire
 from swingwatch.phasor.codec.configuration import Phasor
 
 
@@ -17,14 +12,14 @@ def phasors(currents):
 
 @pytest.mark.parametrize("names", ["L2,L3", "L1,L3", "LINE 2,LINE N", "LINE 1,LINE 2,LINE A"])
 def test_cl36_lines_whose_names_look_like_components_are_all_read(names):
-    assert len(metered_currents(phasors(names))) == len(names.split(","))
+    assert len(wire(phasors(names)).lines) == len(names.split(","))
 
 
 @pytest.mark.parametrize(
     "names", ["L1,L2,L3", "IL1,IL3", "IA,IB,IC,I1", "LINE A,LINE B,LINE C", "LINE POS,LINE NEG"]
 )
 def test_one_lines_components_give_one_terminal(names):
-    assert len(metered_currents(phasors(names))) == 1 and not has_unread_currents(phasors(names))
+    assert len(wire(phasors(names)).lines) == 1 and not wire(phasors(names)).unread
 
 
 def station(voltages, currents):
@@ -34,8 +29,8 @@ def station(voltages, currents):
 def read(voltages, currents):
     """Each line, as the names of its voltage and its current."""
     own = station(voltages, currents)
-    pairs = ((voltage_choice(own, at).rows[0], at) for at in metered_currents(own))
-    return [(own[voltage].name, own[current].name) for voltage, current in pairs]
+    lines = wire(own).lines
+    return [(",".join(own[at].name for at in li.voltages), own[li.current].name) for li in lines]
 
 
 @pytest.mark.parametrize(
@@ -54,7 +49,7 @@ def test_cl61_a_name_gives_one_component(currents, lines):
 
 @pytest.mark.parametrize("voltages", ["N BUS V1,S BUS V1", "N BUS V,S BUS V"])
 def test_cl62_north_and_south_are_no_components(voltages):
-    assert read(voltages, "IA,IB,IC") == [(voltages.split(",")[0], "IA")]
+    assert read(voltages, "IA,IB,IC") == [(voltages, "IA")]
 
 
 @pytest.mark.parametrize(
@@ -62,7 +57,7 @@ def test_cl62_north_and_south_are_no_components(voltages):
 )
 def test_cl63_sequences_in_other_words(form):
     voltages, currents = form.replace("@", "V"), form.replace("@", "I")
-    assert main_voltage(station(voltages, currents)) == 1
+    assert wire(station(voltages, currents)).main == 1
     assert read(voltages, currents) == [(voltages.split(",")[1], currents.split(",")[1])]
 
 
@@ -82,4 +77,4 @@ def test_in97_a_line_takes_the_voltage_of_its_level():
 
 
 def test_cl36_currents_that_give_no_terminal_are_known():
-    assert has_unread_currents(phasors("IL2,IL3"))
+    assert list(wire(phasors("IL2,IL3")).unread) == [1]

@@ -18,6 +18,7 @@ from support.recordings import (
 
 from swingwatch.errors import UserError
 from swingwatch.phasor.readers import csv_text, files
+from swingwatch.phasor.readers.source import Hints
 from swingwatch.phasor.recording import open_recording
 
 HEAD = "time,North,Süd,West 2"
@@ -221,9 +222,18 @@ def test_a_station_may_be_named_like_a_quantity(tmp_path):
     assert_reads_as([path], names=names)
 
 
-def test_a_dead_station_keeps_its_area(tmp_path):
-    path = save(tmp_path / "a.csv", table([HEAD], TIMES_S, 0 * TIMES_S, *FREQUENCY_HZ[1:]))
+def test_a_dead_station_keeps_its_area_if_its_heading_says_what_it_is(tmp_path):
+    head = [each_station("{} (Hz)")]
+    path = save(tmp_path / "a.csv", table(head, TIMES_S, 0 * TIMES_S, *FREQUENCY_HZ[1:]))
     assert_reads_as([path], FREQUENCY_HZ * [[np.nan], [1], [1]])
+
+
+@pytest.mark.parametrize("heading", ["Unlocked time", "Spare", "Satellites"])
+@pytest.mark.parametrize("values", [0 * TIMES_S, TIMES_S // 1 % 4, [""] * 180], ids="zmb")
+@pytest.mark.parametrize("unit", [None, "hz"])
+def test_a_column_that_is_not_understood_is_no_sensor(tmp_path, heading, values, unit):
+    content = table([f"{HEAD},{heading}"], TIMES_S, *FREQUENCY_HZ, values)
+    assert_reads_as([save(tmp_path / "a.csv", content)], hints=Hints(unit=unit))
 
 
 def test_stray_stamps_are_left_out_with_a_warning(tmp_path, caplog):
@@ -275,7 +285,7 @@ REFUSED = {
     "no column holds times": table(["North,Süd,West 2"], *FREQUENCY_HZ),
     "not UTF-8 text": CLEAN.encode("utf-16"),
     "decimal commas need semicolons": CLEAN.replace(".", ","),
-    "no phasor data": table(["time,P (MW),Q"], TIMES_S, TIMES_S, TIMES_S + 1),
+    "no phasor data": table(["time,P (%),Q"], TIMES_S, TIMES_S, TIMES_S + 1),
     "1 samples a second": table([HEAD], TIMES_S * 30, *FREQUENCY_HZ),
     "repeat a time with other values": table([HEAD], TIMES_S[::3].repeat(3) / 3, *FREQUENCY_HZ),
     "as after a spreadsheet": table([HEAD], [f"25:{s:04.1f}" for s in TIMES_S], *FREQUENCY_HZ),

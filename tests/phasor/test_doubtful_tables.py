@@ -139,11 +139,11 @@ def test_in70_a_voltage_between_phases_gives_no_power(names, caplog):
 
 
 @pytest.mark.parametrize("size", [120, 230, 277, 690])
-def test_in71_a_low_voltage_needs_its_unit(size, caplog):
+def test_in71_a_low_voltage_needs_its_unit(size):
     rest = {"Ash VA (deg)": OWN["va"], "Ash IM": OWN["im"], "Ash IA (deg)": OWN["ia"]}
     voltage = size * OWN["vm"] / 132_800
-    assert not with_power({"Ash VM": voltage} | rest).terminal_names(0)
-    assert "'Ash VM'" in caplog.text
+    with pytest.raises(UserError, match=r"'Ash VM'.*V or kV"):
+        with_power({"Ash VM": voltage} | rest)
     assert with_power({"Ash VM (V)": voltage} | rest).terminal_names(0)
     assert with_power({"Ash VM": OWN["vm"] / 1000} | rest).terminal_names(0)
 

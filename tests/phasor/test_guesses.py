@@ -206,9 +206,10 @@ def test_lines_with_letters_are_no_phases():
     assert len(power(phasor("Voltage", "v") | lines[0] | lines[1] | lines[2]).names) == 3
 
 
-def test_small_angles_that_show_no_unit_give_no_power_until_told(caplog):
+def test_small_angles_that_show_no_unit_are_refused_until_told():
     columns = ONE_LINE["radians"] | {"Ash VA": 0.3 + 1e-4 * np.sin(T), "Ash IA": 0.1 + T / 1e3}
-    assert power(columns) is None and "'Ash VA'" in caplog.text
+    with pytest.raises(UserError, match=r"'Ash VA'.*--unit rad"):
+        power(columns)
     assert power(columns, unit="rad").names == ("Ash",)
 
 

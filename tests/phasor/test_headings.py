@@ -60,7 +60,7 @@ def test_in105_i2_may_be_a_second_line(tmp_path, second):
 )
 def test_in105_i2_may_be_part_of_the_first_line(tmp_path, others):
     mw = mw_of(tmp_path, {"V1": volts(), "I1": amperes(), **others})
-    np.testing.assert_allclose(mw, [ASH["mw"]], atol=0.5)
+    np.testing.assert_allclose(mw[np.isfinite(mw).any(axis=1)], [ASH["mw"]], atol=0.5)
 
 
 @pytest.mark.parametrize(
@@ -98,10 +98,14 @@ def test_in98_a_status_of_0_and_1_is_refused_until_it_is_explained(tmp_path, hea
     assert np.isfinite(recording.samples(0, 0, 60)).all()
 
 
-@pytest.mark.parametrize("heading", ["DataValid", "Data Valid"])
-def test_in98_data_valid_is_every_stations_quality(tmp_path, heading):
-    recording = read(tmp_path, TWO | {heading: 1 * (T < 50)})
-    assert (np.isnan(recording.samples(0, 0, 60)[0]) == (T >= 50)).all()
+@pytest.mark.parametrize("heading", ["DataValid", "Data Valid", "Quality"])
+@pytest.mark.parametrize("good", [0, 1])
+def test_in99_the_map_says_which_of_0_and_1_is_good(tmp_path, heading, good):
+    with pytest.raises(UserError, match=f"either may mean good.*`channel,good` and `{heading},"):
+        read(tmp_path, TWO | {heading: np.where(IS_BAD, 1 - good, good)})
+    (signal_map := tmp_path / "map.csv").write_text(f"channel,good\n{heading},{good}")
+    recording = open_recording([tmp_path / "a.csv"], hints=Hints(map=signal_map))
+    assert (np.isnan(recording.samples(1, 0, 60)[0]) == IS_BAD).all()
 
 
 @pytest.mark.parametrize(

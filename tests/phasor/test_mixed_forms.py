@@ -244,14 +244,14 @@ def test_a_count_of_frames_within_the_second_names_no_station(tmp_path):
 
 @pytest.mark.parametrize(
     ("statuses", "code", "present"),
-    [(2240 * IS_SWINGING, "decimal", True), (192 * IS_BAD, "opc", IS_BAD)],
+    [(2240 * IS_SWINGING, "decimal", True), (64 + 128 * IS_BAD, "opc", IS_BAD)],
 )
 def test_statuses_in_doubt_are_refused_until_told(tmp_path, statuses, code, present):
     path = csv(tmp_path, {"time": TIMES_S, "Status": statuses} | WIDE)
     with pytest.raises(UserError, match=f"--status {code}"):
         read(path)
     assert_holds(recording := read(path, status=code), 60 + SWING_HZ, present)
-    assert f"of which {np.count_nonzero(~np.array(present))} are bad" in recording.describe()[0]
+    assert f"good by {code.replace('decimal', 'STAT').upper()}" in recording.describe()[0]
 
 
 @pytest.mark.parametrize("names", ["ABCF", "FGPQ", ["2", "3", "4", "F"]])

@@ -1,9 +1,10 @@
-"""A station's lines are read, although the voltage of one of them is dead."""
+"""A current is read only with the voltage that its name or the map gives it."""
 
 import numpy as np
 import pytest
 from support.forms import EPOCH, SOURCE, T, analyze, assert_forced, by_station, metered, write_csv
 
+from swingwatch.errors import UserError
 from swingwatch.offline.study import Options, Study
 from swingwatch.phasor.codec.configuration import (
     Component,
@@ -65,16 +66,27 @@ def as_table(folder, names, phasors, volts=" (V)"):
     return write_csv(folder / "a.csv", {"time": T, **columns("Ash", ASH, names, phasors, volts)})
 
 
-def last_mw_and_hz(path):
-    recording = Study([path], Options()).recording
+def last_mw_and_hz(path, *map_lines):
+    (signal_map := path.with_name("map.csv")).write_text("\n".join(map_lines))
+    recording = Study([path], Options(map=signal_map if map_lines else None)).recording
     span = recording.start_s, recording.start_s + 60
     return recording.terminals(0, *span).mw[-1], recording.samples(0, *span)[0]
 
 
-def assert_last_line_is_read(path, hz=ASH["f"]):
-    found_mw, found_hz = last_mw_and_hz(path)
+def assert_last_line_is_read(path, *map_lines, hz=ASH["f"]):
+    found_mw, found_hz = last_mw_and_hz(path, *map_lines)
     np.testing.assert_allclose(found_mw, ASH["mw"], atol=0.5)
     np.testing.assert_allclose(found_hz, hz, atol=1e-4)
+
+
+def written(folder, form, places, phasors):
+    """Two voltages and two currents, whose phasors are named as in `East V` and `East I`."""
+    if form == "table":
+        return as_table(folder, places, phasors)
+    return as_frames(folder, [f"{p} {q}" for p, q in zip(places, "VVII", strict=True)], phasors)
+
+
+FORMS = pytest.mark.parametrize("form", ["frames", "table"])
 
 
 @pytest.mark.parametrize("from_s", [0, 20])
@@ -86,13 +98,12 @@ def assert_last_line_is_read(path, hz=ASH["f"]):
         "LINE 1 V,LINE 2 V,LINE 1 I,LINE 2 I",
         "L1 V1,L2 V1,L1 I1,L2 I1",
         "V1,V2,I1,I2",
-        "V1YPM,V1ZPM,I1WPM,I1XPM",
     ],
 )
 def test_cl54_frames_with_an_open_first_line(tmp_path, names, dead, from_s):
     phasors = first_line_open(ASH, dead, from_s)
     hz = np.where(phasors[0] == 0, np.nan, ASH["f"])  # CL72: it was measured on that voltage
-    assert_last_line_is_read(as_frames(tmp_path, names.split(","), phasors), hz)
+    assert_last_line_is_read(as_frames(tmp_path, names.split(","), phasors), hz=hz)
 
 
 def test_cl54_frames_whose_components_are_stated(tmp_path):
@@ -104,59 +115,88 @@ def test_cl54_frames_whose_components_are_stated(tmp_path):
 @pytest.mark.parametrize("from_s", [0, 20])
 @pytest.mark.parametrize("dead", DEAD)
 def test_cl54_a_table_with_an_open_first_line(tmp_path, dead, from_s, volts):
-    names, phasors = ["East", "West", "North", "South"], first_line_open(ASH, dead, from_s)
+    names, phasors = ["East", "West", "East", "West"], first_line_open(ASH, dead, from_s)
     assert_last_line_is_read(as_table(tmp_path, names, phasors, volts))
 
 
-@pytest.mark.parametrize("form", ["frames", "table"])
-@pytest.mark.parametrize("own", ["live", "unwired", "low"])
-def test_cl54_a_line_has_the_voltage_of_its_name_unless_that_is_dead(tmp_path, form, own):
+@FORMS
+@pytest.mark.parametrize("share", [0.001, 0.1, 1.05, 500 / 230], ids=str)
+def test_cl54_in97_a_current_that_may_have_either_voltage_needs_the_map(
+    tmp_path, caplog, form, share
+):
     volts, amperes = live(ASH)
-    phasors = {
-        "live": (2.2 * volts, volts, NO_CURRENT, amperes),
-        "unwired": (volts, DEAD["noise"], NO_CURRENT, amperes),
-        "low": (volts, volts / 55, NO_CURRENT, amperes * 55),
-    }[own]
-    if form == "frames":
-        path = as_frames(
-            tmp_path, ["HV VOLTAGE", "LV VOLTAGE", "HV CURRENT", "LV CURRENT"], phasors
-        )
+    phasors = share * volts, volts, NO_CURRENT, amperes
+    path = written(tmp_path, form, ["East", "West", "North", "South"], phasors)
+    if form == "table":
+        with pytest.raises(UserError, match=r"North IM.*East V, West V.*`channel,voltage`"):
+            last_mw_and_hz(path)
     else:
-        path = as_table(tmp_path, ["High", "Low", "High", "Low"], phasors)
-    assert_last_line_is_read(path)
+        assert np.isnan(last_mw_and_hz(path)[0]).all()
+        assert "no map says which is theirs: 'Ash/North I', 'Ash/South I'" in caplog.text
+    assert_last_line_is_read(path, "channel,voltage", "*th I*,West V")
 
 
-@pytest.mark.parametrize(("names", "share"), [("V1,V2,I1,I2", 0.03), ("GEN,GRID,NORTH,SOUTH", 55)])
-def test_a_live_first_voltage_gives_way_to_no_other(tmp_path, names, share):
+@FORMS
+def test_voltages_that_agree_leave_nothing_to_choose(tmp_path, form):
     volts, amperes = live(ASH)
-    volts, amperes = volts / 17, amperes * 17  # a generator's 13.5 kV
-    phasors = volts, share * volts, NO_CURRENT, amperes
-    assert_last_line_is_read(as_frames(tmp_path, names.split(","), phasors))
+    phasors = volts, volts * np.where(T < 45, 1.005, 1.1), NO_CURRENT, amperes
+    mw, _ = last_mw_and_hz(written(tmp_path, form, ["East", "West", "North", "South"], phasors))
+    np.testing.assert_allclose(mw, np.where(T < 45, ASH["mw"], np.nan), atol=0.5)
 
 
-@pytest.mark.parametrize("form", ["frames", "table"])
-@pytest.mark.parametrize("lost", [np.nan, 0, 4990])
-@pytest.mark.parametrize("lost_s", [0.5, 1])
-def test_cl70_voltages_that_take_turns_make_no_steps(tmp_path, form, lost, lost_s):
+@FORMS
+def test_a_line_has_the_voltage_of_its_name(tmp_path, form):
     volts, amperes = live(ASH)
-    is_lost = lost_s > T % 4
-    phasors = np.where(is_lost, lost * volts / abs(volts), volts), 2.2 * volts, NO_CURRENT, amperes
-    write = as_frames if form == "frames" else as_table
-    mw, _ = last_mw_and_hz(write(tmp_path, ["BUS", "HIGH", "WEST", "EAST"], phasors))
-    np.testing.assert_allclose(mw, np.where(is_lost, np.nan, ASH["mw"]), atol=0.5)
+    phasors = 2.2 * volts, volts, NO_CURRENT, amperes
+    assert_last_line_is_read(written(tmp_path, form, ["High", "Low"] * 2, phasors))
 
 
-@pytest.mark.parametrize("line", ["EAST", "LOWELL", "230KV EAST"])
-def test_cl71_what_is_left_of_a_lines_own_voltage_is_dead(tmp_path, line):
+@FORMS
+@pytest.mark.parametrize("dead", DEAD)
+def test_cl71_a_line_whose_voltage_is_dead_is_named_or_has_its_second(tmp_path, caplog, form, dead):
     volts, amperes = live(ASH)
-    names = ["BUS V1", f"{line} V1", "WEST I1", f"{line} I1"]
-    assert_last_line_is_read(as_frames(tmp_path, names, (volts, volts / 88, NO_CURRENT, amperes)))
+    path = written(
+        tmp_path, form, ["Bus", "East", "Bus", "East"], (volts, DEAD[dead], amperes, amperes)
+    )
+    assert np.isnan(last_mw_and_hz(path)[0]).all()
+    assert "dead" in caplog.text and "East I" in caplog.text
+    caplog.clear()
+    assert_last_line_is_read(path, "channel,second_voltage", "*East I*,Bus V")
+    assert "unwatched" not in caplog.text
+
+
+@FORMS
+@pytest.mark.parametrize("lost", [np.nan, 0, 0.03])
+def test_cl80_one_voltage_serves_the_whole_span_while_the_other_comes_and_goes(
+    tmp_path, caplog, form, lost
+):
+    volts, amperes = live(ASH)
+    own = np.where(is_lost := T % 2 < 0.5, lost, 1.03) * volts
+    path = written(tmp_path, form, ["Bus", "East"] * 2, (volts, own, NO_CURRENT, amperes))
+    assert (np.isnan(last_mw_and_hz(path)[0]) == is_lost).all() and "East I" in caplog.text
+    assert_last_line_is_read(path, "channel,second_voltage", "*East I*,Bus V")
+
+
+@FORMS
+def test_cl81_a_low_voltage_is_live_once_the_map_rates_it(tmp_path, caplog, form):
+    volts, amperes = live(ASH)
+    phasors = volts, volts / 55, NO_CURRENT, amperes * 55
+    path = written(tmp_path, form, ["Bus", "Motor"] * 2, phasors)
+    assert np.isnan(last_mw_and_hz(path)[0]).all() and "Motor I" in caplog.text
+    assert_last_line_is_read(path, "channel,rated_kv", "*Motor V*,4.16")
+    assert np.isnan(last_mw_and_hz(path, "channel,rated_kv", "*Motor V*,230")[0]).all()
+
+
+def test_a_generators_voltage_is_live_beside_a_high_one(tmp_path):
+    volts, amperes = live(ASH)
+    phasors = 3 * volts, volts / 17, NO_CURRENT, amperes * 17  # 13.5 kV
+    assert_last_line_is_read(written(tmp_path, "frames", ["GRID", "GEN"] * 2, phasors))
 
 
 @pytest.mark.slow
 def test_cl54_the_swing_and_its_source_are_named(tmp_path):
     def columns_of(number, name):
-        values, names = metered(number), ["East", "West", "North", "South"]
+        values, names = metered(number), ["East", "West", "East", "West"]
         return columns(name, values, names, first_line_open(values, "noise"))
 
     assert_forced(analyze(write_csv(tmp_path / "a.csv", {"time": T, **by_station(columns_of)})))

@@ -13,6 +13,7 @@ from swingwatch.phasor.codec.configuration import (
     Station,
     encode_configuration,
 )
+from swingwatch.phasor.readers.source import Hints
 from swingwatch.phasor.recording import open_recording
 
 ASH = metered(SOURCE)
@@ -40,29 +41,31 @@ def beside_a_bus(folder, bus, written, kv):
     return read(folder, PLAIN | voltages | phasor("Gen Current", amperes, "ia"))
 
 
-@pytest.mark.parametrize("bus", [288.7, 132_790])
-def test_in120_a_generators_voltage_keeps_its_own_unit(tmp_path, bus):
-    mw = beside_a_bus(tmp_path, bus, 7.97, 7.97).terminals(0, 0, 60).mw
+def test_a_generators_voltage_beside_a_bus_in_kv(tmp_path):
+    mw = beside_a_bus(tmp_path, 288.7, 7.97, 7.97).terminals(0, 0, 60).mw
     np.testing.assert_allclose(mw, [ASH["mw"]], atol=0.5)
 
 
-@pytest.mark.parametrize(("written", "kv"), [(1.02, 7.97), (66.4, 66.4)])
-def test_in120_a_steady_voltage_of_unclear_unit_gives_no_power(tmp_path, caplog, written, kv):
-    assert not beside_a_bus(tmp_path, 132_790, written, kv).terminal_names(0)
-    assert "whose unit is unclear" in caplog.text
+@pytest.mark.parametrize(("bus", "kv"), [(132_790, 7.97), (132_790, 66.4), (7967, 132.79)])
+def test_in120_a_steady_small_voltage_beside_volts_needs_its_unit(tmp_path, bus, kv):
+    with pytest.raises(UserError, match=r"Gen Voltage Mag.*V or kV.*`channel,unit`"):
+        beside_a_bus(tmp_path, bus, kv, kv)
+    (signal_map := tmp_path / "map.csv").write_text("channel,unit\nAsh Gen Voltage Mag,kV")
+    recording = open_recording([tmp_path / "a.csv"], hints=Hints(map=signal_map))
+    np.testing.assert_allclose(recording.terminals(0, 0, 60).mw, [ASH["mw"]], atol=0.5)
 
 
 @pytest.mark.parametrize(
     "flags",
     [
-        {"DataValid": 1 * (T < 50), "TimeQuality": 0 * T},
-        {"Ash Data Valid": 1 * (T >= 50), "Ash Quality": 192 + 0 * T},
+        {"Valid": 1 * (T < 50), "TimeQuality": 4 * (T < 20)},
+        {"Ash Invalid": 1 * (T >= 50), "Ash Quality": 192 + 0 * T},
         {"Data Valid": np.where(T < 50, "Yes", "No")},
-        {"Ash:Data.Valid": 1 * (T >= 50)},
+        {"Ash:Data.Valid": 0 * T, "Time Quality": 15 * (T >= 50)},
     ],
-    ids=["beside zeros", "beside OPC", "words", "a point"],
+    ids=["beside a time quality", "beside OPC", "words", "a point"],
 )
-def test_in121_data_valid_has_a_code_of_its_own(tmp_path, flags):
+def test_in121_each_flag_has_a_code_of_its_own(tmp_path, flags):
     assert (np.isnan(read(tmp_path, PLAIN | flags).samples(0, 0, 60)[0]) == (T >= 50)).all()
 
 
@@ -72,9 +75,20 @@ def with_commas(folder, heading, frequency, mw):
     return read_text(folder, [f"time (ms);{heading};Ash MW", *lines])
 
 
-def test_in122_a_power_that_no_line_carries_is_not_guessed(tmp_path):
-    with pytest.raises(UserError, match="point may mark thousands or decimals"):
-        with_commas(tmp_path, "Ash Freq", ASH["f"], [f"{40 + np.sin(t):.3f}" for t in T])
+@pytest.mark.parametrize("level_mw", [5, 40])
+def test_in122_a_mark_that_may_be_for_thousands_is_not_guessed(tmp_path, level_mw):
+    mw = level_mw + np.sin(T)
+    with pytest.raises(UserError, match="may be for thousands or decimals"):
+        with_commas(tmp_path, "Ash Freq", ASH["f"], [f"{value:.3f}" for value in mw])
+    (signal_map := tmp_path / "map.csv").write_text("decimal;comma\nchannel;scale\nAsh MW;0,001")
+    recording = open_recording([tmp_path / "a.csv"], hints=Hints(map=signal_map))
+    np.testing.assert_allclose(recording.terminals(0, 0, 60).mw, [mw], atol=0.01)
+
+
+def test_in143_a_load_that_no_station_uses_may_have_any_mark(tmp_path):
+    rows = (f'{t:.4f},{hz:.5f},"{39000 + t:,.0f}"' for t, hz in zip(T, ASH["f"], strict=True))
+    recording = read_text(tmp_path, ["time,Ash F,System Load MW", *rows])
+    np.testing.assert_allclose(recording.samples(0, 0, 60), [ASH["f"]], atol=1e-4)
 
 
 def test_in122_deviations_show_the_decimal_mark(tmp_path):
@@ -91,11 +105,6 @@ def test_in122_deviations_show_the_decimal_mark(tmp_path):
 )
 def test_in123_a_breakers_status_marks_no_sample(tmp_path, statuses):
     assert np.isfinite(read(tmp_path, PLAIN | statuses).samples(0, 0, 60)).all()
-
-
-def test_in140_a_bus_in_kv_beside_a_generator_in_volts(tmp_path):
-    mw = beside_a_bus(tmp_path, 7967, 132.79, 132.79).terminals(0, 0, 60).mw
-    np.testing.assert_allclose(mw, [ASH["mw"]], atol=0.5)
 
 
 def test_in141_t_and_f_are_true_and_false(tmp_path):

@@ -5,7 +5,7 @@ import pytest
 from support.pmu import ORIGIN_S, configuration, frames, run_of, swing
 
 from swingwatch.phasor.buffer import SampleBuffer
-from swingwatch.phasor.codec.components import main_voltage, metered_currents
+from swingwatch.phasor.codec.components import wire
 from swingwatch.phasor.codec.configuration import (
     Configuration,
     Phasor,
@@ -92,7 +92,7 @@ def test_each_line_is_read_once(names, read):
     ("names", "read"), [("U0 U1 U2", 1), ("VB VC VA", 2), ("V2 V1", 1), ("VA VB VC V+", 3)]
 )
 def test_the_voltage_is_the_positive_sequence_or_else_phase_a(names, read):
-    assert main_voltage(tuple(map(Phasor, names.split()))) == read
+    assert wire(tuple(map(Phasor, names.split()))).main == read
 
 
 @pytest.mark.parametrize(
@@ -110,8 +110,8 @@ def test_cfg3s_component_counts_whatever_the_name(voltages, currents, read):
     sent = [Phasor(f"V{n}", False, component=code) for n, code in enumerate(voltages)]
     sent += [Phasor(f"I{n}", True, component=code) for n, code in enumerate(currents, 1)]
     frame = encode_configuration(configuration(1, phasors=tuple(sent)), Kind.CFG3)
-    phasors = decode_configuration(frame).stations[0].phasors
-    assert (main_voltage(phasors), metered_currents(phasors)) == read
+    wiring = wire(decode_configuration(frame).stations[0].phasors)
+    assert (wiring.main, [line.current for line in wiring.lines]) == read
 
 
 @pytest.mark.parametrize(("rate", "hz"), [(60, 29.3), (120, 59.3), (50, 24.0)])

@@ -18,10 +18,10 @@ def written(values, form, marks):
     return [format(value, form).translate(dict(zip(b",.", marks, strict=True))) for value in values]
 
 
-def read_mw(folder, head, columns, delimiter=";"):
+def read_mw(folder, head, columns, delimiter=";", **options):
     with (folder / "a.csv").open("w", newline="") as file:
         csv.writer(file, delimiter=delimiter).writerows([head, *zip(*columns, strict=True)])
-    return Study([folder / "a.csv"], Options()).recording.terminals(0, 0, 60).mw[0]
+    return Study([folder / "a.csv"], Options(**options)).recording.terminals(0, 0, 60).mw[0]
 
 
 @pytest.mark.parametrize(
@@ -32,9 +32,12 @@ def read_mw(folder, head, columns, delimiter=";"):
 def test_in88_whole_powers_with_thousands(tmp_path, marks, delimiter, level):
     mw = (level + SWING_MW).round()
     columns = written(T, ".4f", marks), written(HZ, ".3f", marks), written(mw, ",.0f", marks)
-    np.testing.assert_allclose(
-        read_mw(tmp_path, ["time", "Ash F", "Ash MW"], columns, delimiter), mw
-    )
+    table, told = (tmp_path, ["time", "Ash F", "Ash MW"], columns, delimiter), None
+    if marks[0] in ",." and abs(mw[:100]).min() >= 1000:  # no value shows what the mark is for
+        with pytest.raises(UserError, match="--decimal"):
+            read_mw(*table)
+        told = {".": "point", ",": "comma"}[marks[1]]
+    np.testing.assert_allclose(read_mw(*table, decimal=told), mw)
 
 
 def test_in88_thousands_in_rows_of_tags(tmp_path):

@@ -20,6 +20,7 @@ from swingwatch.cluster.local import (
     load_local,
     resume_local,
 )
+from swingwatch.cluster.maps import attach_maps
 from swingwatch.cluster.placement import shared_source_warning
 from swingwatch.cluster.preflight import check_machine, claim_folder, reserve_c37_port
 from swingwatch.cluster.supervisor import Supervisor
@@ -87,11 +88,12 @@ def run(options: argparse.Namespace) -> int:
 
 
 def _run_on_streams(options: argparse.Namespace) -> int:
-    for name in ("areas", "scenario", "seed", "play", "area_map"):
+    for name in ("areas", "scenario", "seed", "play", "area_map", "map"):
         if getattr(options, name) is not None:
             raise UserError(f"--{name.replace('_', '-')} does not go with --streams")
     root = options.dir or Path("swingwatch-data", options.streams.stem)
     config = lay_out_server(load_toml(options.streams, OneServer), load_local(root), options.port)
+    attach_maps(config, options.streams.parent)
     claim_folder(root)
     with check_machine(root, install_local(root, config), config.nodes) as reserved:
         reserve_c37_port(config, reserved)
@@ -113,8 +115,8 @@ def _announce(root: Path, config: ClusterConfig) -> None:
 
 def _open_recording(options: argparse.Namespace) -> Recording | None:
     if not options.play:
-        if options.area_map:
-            raise UserError("--area-map describes a recording, so it needs --play")
+        if options.area_map or options.map:
+            raise UserError("--area-map and --map describe a recording, so they need --play")
         return None
     recording = open_recording(options.play, options.area_map, hints_of(options))
     log.info("%s", "; ".join(recording.describe()))

@@ -25,6 +25,7 @@ from swingwatch.phasor.readers.files import read_files, read_map, read_samples
 from swingwatch.phasor.readers.source import MAX_SPAN_S, Hints, folded, zone_named
 from swingwatch.phasor.readers.timeline import moment
 from swingwatch.phasor.recording import Recording
+from swingwatch.phasor.signal_map import SignalMap
 from swingwatch.record import Record
 
 Time = float | str | datetime
@@ -55,8 +56,9 @@ class Options(Hints):
 
 _KINDS: dict[str, Any] = {
     **dict.fromkeys(["rate", "nominal"], Real | None),
-    **dict.fromkeys(["unit", "status", "timezone"], str | None),
+    **dict.fromkeys(["unit", "status", "timezone", "zeros", "decimal", "time"], str | None),
     **dict.fromkeys(["lines", "settings", "plot"], str | os.PathLike | None),
+    "map": str | os.PathLike | SignalMap | None,
     "area_map": str | os.PathLike | Mapping | None,
     "without": Iterable,
     "max_hostile": Integral | None,

@@ -15,6 +15,7 @@ from swingwatch.arrays import Floats, Ints
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import idcode_of
+from swingwatch.phasor.names import spreadsheet_text
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.frames import FrameStore, station_names
 from swingwatch.phasor.twins import twin_header, with_stream
@@ -28,7 +29,6 @@ CHANNELS = (
     ("VoltageAng", "deg", "%.6f"),
     ("Status", "", "%.0f"),
 )
-FORMULA_STARTS = ("=", "+", "-", "@", "\t", "\r", "\n")
 
 Piece = tuple[str, bytes]  # a file's suffix, and the next of its bytes
 
@@ -54,11 +54,6 @@ class FrameCopy:
             return run.frames
         header = b"" if before[0] == twin else twin_header(idcode, twin)
         return header + run.configuration + run.frames
-
-
-def spreadsheet_text(name: str) -> str:
-    """A spreadsheet would run a name that begins like a formula."""
-    return f"'{name}" if name.lstrip(" ").startswith(FORMULA_STARTS) else name
 
 
 def as_csv(store: FrameStore, shared_idcodes: Collection[int] = ()) -> Iterator[Piece]:

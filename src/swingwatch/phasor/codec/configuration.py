@@ -2,8 +2,10 @@
 
 import math
 import struct
+import zlib
 from collections.abc import Sequence
 from enum import IntEnum
+from itertools import filterfalse
 from typing import Any
 
 from msgspec import Struct
@@ -11,6 +13,7 @@ from msgspec.structs import astuple, replace
 
 from swingwatch.phasor.codec.framing import (
     HEADER,
+    MAX_FRAGMENTS,
     FrameError,
     FrameSplitter,
     Kind,
@@ -32,6 +35,9 @@ BITS_IN_DIGITAL_WORD = 16
 CFG2_SCALE_UNIT = 1e-5
 CFG3_CURRENT_FLAG = 0x08
 CFG3_COMPONENT_BITS = 0x07
+MAP_MARK = b"swingwatch: map "  # begins the header frames that carry a signal map, compressed
+MAP_PART_BYTES = 60_000
+MAX_MAP_BYTES = 16 << 20
 
 
 class Component(IntEnum):
@@ -41,6 +47,7 @@ class Component(IntEnum):
     PHASE_A = 4
     PHASE_B = 5
     PHASE_C = 6
+    BETWEEN_PHASES = 8  # which CFG-3 has no code for
 
 
 _COMPONENTS = {component.value: component for component in Component}  # the rest are reserved
@@ -79,6 +86,7 @@ class Configuration(Struct, frozen=True, order=True, cache_hash=True):
     stations: tuple[Station, ...]
     rate: int = 30  # frames a second or, if negative, seconds a frame
     time_base: int = 1_000_000
+    signal_map: str = ""  # its text, if map frames follow the configuration's
 
 
 def encode_configuration(
@@ -89,7 +97,32 @@ def encode_configuration(
     body = struct.pack(">IH", configuration.time_base, len(configuration.stations))
     body += b"".join(map(encode_station, configuration.stations))
     body += struct.pack(">h", configuration.rate)
-    return _framed(kind, configuration.idcode, body, second)
+    own = _framed(kind, configuration.idcode, body, second)
+    return own + map_frames(configuration.idcode, configuration.signal_map)
+
+
+def map_frames(idcode: int, text: str) -> bytes:
+    """A stream's signal map, to follow its configuration wherever that is stored."""
+    packed = zlib.compress(plain := text.encode()) if text else b""
+    if len(packed) > MAX_FRAGMENTS * MAP_PART_BYTES or (text and len(plain) > MAX_MAP_BYTES):
+        raise FrameError("the signal map is too long for one stream")
+    parts = (packed[at : at + MAP_PART_BYTES] for at in range(0, len(packed), MAP_PART_BYTES))
+    return b"".join(encode_frame(Kind.HEADER, idcode, MAP_MARK + part) for part in parts)
+
+
+def is_map(frame: bytes) -> bool:
+    return kind_of(frame) == Kind.HEADER and frame.startswith(MAP_MARK, HEADER.size)
+
+
+def _map_in(frames: Sequence[bytes]) -> str:
+    packed = b"".join(body_of(frame)[len(MAP_MARK) :] for frame in frames)
+    try:
+        text = (unpacker := zlib.decompressobj()).decompress(packed, MAX_MAP_BYTES)
+    except zlib.error:
+        raise FrameError("its signal map is damaged") from None
+    if frames and not unpacker.eof:
+        raise FrameError("its signal map is cut short")
+    return text.decode(errors="replace")
 
 
 def decode_configuration(content: bytes) -> Configuration:
@@ -113,7 +146,8 @@ def _framed(kind: Kind, idcode: int, body: bytes, second: int) -> bytes:
 
 def _parsed(content: bytes) -> tuple[Configuration, list[bytes]]:
     """With the body in parts: what comes before the stations, each station, and the rate."""
-    frames = FrameSplitter().feed(content)
+    every = FrameSplitter().feed(content)
+    frames, signal_map = list(filterfalse(is_map, every)), _map_in(list(filter(is_map, every)))
     if not frames or kind_of(frames[0]) not in (Kind.CFG1, Kind.CFG2, Kind.CFG3):
         raise FrameError("not a configuration frame")
     is_cfg3 = kind_of(frames[0]) == Kind.CFG3
@@ -127,7 +161,9 @@ def _parsed(content: bytes) -> tuple[Configuration, list[bytes]]:
     (rate,) = cursor.unpack(">h")
     if not (time_base and rate and stations):
         raise FrameError("the configuration has no time base, no rate or no station")
-    configuration = Configuration(idcode_of(frames[0]), tuple(stations), rate, time_base)
+    configuration = Configuration(
+        idcode_of(frames[0]), tuple(stations), rate, time_base, signal_map
+    )
     return configuration, [*parts, cursor.cut()]
 
 

@@ -1,13 +1,16 @@
 """Data frames, many at a time. Arrays of values are [station, frame]."""
 
 import struct
+from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from swingwatch.arrays import Floats, Ints
+from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.phasor.codec.channels import (
     WORD_BYTES,
     Channel,
@@ -17,7 +20,6 @@ from swingwatch.phasor.codec.channels import (
     by_format,
     terminal_name,
 )
-from swingwatch.phasor.codec.components import main_voltage, metered_currents, voltage_choice
 from swingwatch.phasor.codec.configuration import Configuration, decode_configuration
 from swingwatch.phasor.codec.framing import (
     CHECKSUM_BYTES,
@@ -28,7 +30,10 @@ from swingwatch.phasor.codec.framing import (
     FrameError,
     checksum,
 )
-from swingwatch.phasor.codec.voltages import Choice, first_live
+from swingwatch.phasor.codec.mapped import mapped_stations, misfits
+from swingwatch.phasor.codec.voltages import Choice, LineVoltages
+from swingwatch.phasor.names import folded, some_of
+from swingwatch.phasor.signal_map import SignalMap, parse_map
 
 # Bits of a station's STAT word.
 STAT_INVALID = 0xC000  # device error, test mode or absent data
@@ -43,14 +48,19 @@ LEAP_OCCURRED = 0x20
 LEAP_PENDING = 0x10
 CLOCK_CODE = 0x0F
 
+UNCLEAR_VOLTAGE = "their station's voltages differ, and no map says which is theirs"
+DEAD_VOLTAGE = "their voltage is dead"
+
 
 class Layout:
     """Where each value lies in the data frames of one configuration.
 
-    A terminal is a current that is read with one of its station's voltages.
+    A terminal is a current that is read with one of its station's voltages. One that has a second
+    voltage is read twice, so the rows of power are the terminals, and then the `spared` ones again.
     """
 
-    def __init__(self, configuration: Configuration) -> None:
+    def __init__(self, configuration: Configuration, signal_map: SignalMap | None = None) -> None:
+        """That map overrides the configuration's own."""
         self.configuration = configuration
         stations = configuration.stations
         sizes = WORD_BYTES * np.array([block_words(station) for station in stations])
@@ -59,31 +69,37 @@ class Layout:
         self.frame_bytes = int(ends[-1]) + CHECKSUM_BYTES
         if self.frame_bytes > MAX_FRAME_BYTES:
             raise FrameError("the configuration describes data frames too long to exist")
-        voltages = [(n, main_voltage(station.phasors)) for n, station in enumerate(stations)]
-        self._currents = [
-            (n, index)
-            for n, station in enumerate(stations)
-            for index in metered_currents(station.phasors)
-        ]
-        self.terminal_stations = np.array([n for n, _ in self._currents], np.int64)
-        self.terminal_names = tuple(terminal_name(stations[n], at) for n, at in self._currents)
-        read = {phasor: row for row, phasor in enumerate([*voltages, *self._currents])}
-        self._choices: dict[
-            int, Choice
-        ] = {}  # by terminal, wherever there is more than one voltage
-        for terminal, (n, current) in enumerate(self._currents):
-            places, may_be_low = voltage_choice(stations[n].phasors, current)
-            if len(places) > 1:
-                rows = [read.setdefault((n, index), len(read)) for index in places]
-                self._choices[terminal] = Choice(rows, may_be_low)
+        self._map = _own_map(configuration)
+        self.mapped = mapped_stations(configuration, [self._map, *filter(None, [signal_map])])
+        self._lines = [(n, line) for n, own in enumerate(self.mapped) for line in own.wiring.lines]
+        self.terminal_stations = np.array([n for n, _ in self._lines], np.int64)
+        self.terminal_names = tuple(terminal_name(stations[n], li.current) for n, li in self._lines)
+        self.spared = [at for at, (_, line) in enumerate(self._lines) if line.second is not None]
+        self._powered = np.array([*range(len(self._lines)), *self.spared], np.int64)
+        self.power_stations = self.terminal_stations[self._powered]
+        self._currents = [(n, line.current) for n, line in self._lines]
+        mains = [(n, own.wiring.main) for n, own in enumerate(self.mapped)]
+        read = {phasor: row for row, phasor in enumerate([*mains, *self._currents])}
+
+        def choice(n: int, places: Sequence[Any]) -> Choice:
+            rows = (
+                [read.setdefault((n, at), len(read)) for at in own]
+                for own in (places, self.mapped[n].wiring.buses)
+            )
+            return Choice(next(rows), next(rows), self.mapped[n].said[places[0]].rated_kv)
+
+        self._voltages = LineVoltages(
+            [choice(n, line.voltages) for n, line in self._lines]
+            + [choice(n, [line.second]) for n, line in self._lines if line.second is not None]
+        )
         self._row_count = len(read)
         self._phasors = by_format(
             Phasors,
-            [self._channel(row, n, index) for (n, index), row in read.items() if index is not None],
+            [self.channel(row, n, index) for (n, index), row in read.items() if index is not None],
         )
+        used = [n for n, own in enumerate(self.mapped) if own.frequency.quantity != "unused"]
         self._frequencies = by_format(
-            Frequencies,
-            [self._channel(n, n, len(station.phasors)) for n, station in enumerate(stations)],
+            Frequencies, [self.channel(n, n, len(stations[n].phasors)) for n in used]
         )
         self.nominal_hz = np.array([float(station.nominal_hz) for station in stations])
         self._stamp_fields = struct.Struct(f">6xII{self.frame_bytes - HEADER.size}x")
@@ -123,24 +139,47 @@ class Layout:
                 frequency_hz[frequencies.rows] = frequencies.read(words)
             for phasors in self._phasors:
                 size[phasors.rows], angle[phasors.rows] = phasors.read(words)
-        volts, voltage_rad = size[self.terminal_stations], angle[self.terminal_stations]
-        voltage_rows = np.zeros(volts.shape, np.uint16)
-        if rows := list(self._choices):
-            chosen = first_live(size, list(self._choices.values())), np.arange(len(words))
-            volts[rows], voltage_rad[rows] = size[chosen], angle[chosen]
-            voltage_rows[rows] = chosen[0]
-        currents = slice(count, count + len(volts))
         return Measurements(
             self.status(frames),
             frequency_hz[:count],
             size[:count],
             angle[:count],
-            size[currents],
-            angle[currents],
-            volts,
-            voltage_rad,
-            voltage_rows,
+            size[count + self._powered],
+            angle[count + self._powered],
+            *self._voltages.read(size, angle),
         )
+
+    def unread(self, measured: "Measurements") -> Flags:
+        """The terminals whose current came, in some frame, without a voltage to read it with."""
+        lacks = (
+            np.count_nonzero(np.isnan(measured.terminal_v) & np.isfinite(measured.current_a), 1) > 0
+        )
+        lacks[self.spared] &= lacks[len(self._lines) :]
+        return np.asarray(lacks[: len(self._lines)])
+
+    def problems(self, unread: Flags) -> list[str]:
+        """Which lines are not watched, and which of the map's rows do not fit."""
+        found: dict[str, list[str]] = defaultdict(list)
+        for n, line in (self._lines[at] for at in np.flatnonzero(unread)):
+            cause = UNCLEAR_VOLTAGE if len(line.voltages) > 1 else DEAD_VOLTAGE
+            found[f"lines are unwatched, as {cause}"] += [self.mapped[n].said[line.current].channel]
+        for own in self.mapped:
+            for at, cause in own.wiring.unread.items():
+                found[f"lines are unwatched, as {cause}"] += [own.said[at].channel]
+        found["rows of the map have a quantity, unit or scale that does not fit"] = self._misfits
+        found["rows of the map name no channel of their station"] = self._strays
+        return [
+            f"{len(names)} {words}: {some_of(names)}" for words, names in found.items() if names
+        ]
+
+    @cached_property
+    def _misfits(self) -> list[str]:
+        return misfits(self.mapped)
+
+    @cached_property
+    def _strays(self) -> list[str]:
+        stations = {folded(station.name) for station in self.configuration.stations}
+        return [row for row in self._map.unmatched() if folded(row.split("/")[0]) in stations]
 
     def encode(
         self,
@@ -185,15 +224,15 @@ class Layout:
         stations = self.configuration.stations
         rows = {current: row for row, current in enumerate(self._currents, len(stations))}
         channels = [
-            self._channel(rows.get((n, index), n), n, index)
+            self.channel(rows.get((n, index), n), n, index)
             for n, station in enumerate(stations)
             for index in range(len(station.phasors))
         ]
         return by_format(Phasors, channels)
 
-    def _channel(self, row: int, station: int, index: int) -> Channel:
+    def channel(self, row: int, station: int, index: int) -> Channel:
         status_word = int(self._status_words[station])
-        return Channel(row, self.configuration.stations[station], index, status_word)
+        return Channel(row, self.mapped[station].station, index, status_word)
 
     def _stamp(self, headers: NDArray[np.void], times_s: Floats, time_quality: Ints) -> None:
         time_base = self.configuration.time_base
@@ -212,11 +251,17 @@ class Measurements:
     frequency_hz: Floats  # a float is given as sent, which is absolute Hz by the standard
     magnitude_v: Floats  # of the main voltage
     angle_rad: Floats
-    current_a: Floats  # [terminal, frame]
+    current_a: Floats  # [row of power, frame]
     current_rad: Floats
     terminal_v: Floats
     terminal_rad: Floats
-    voltage_rows: NDArray[np.uint16]  # changes when a terminal is read with another voltage
+
+
+def _own_map(configuration: Configuration) -> SignalMap:
+    try:
+        return parse_map(configuration.signal_map) if configuration.signal_map else SignalMap()
+    except ValueError as error:
+        raise FrameError(f"its signal map cannot be read: {error}") from None
 
 
 @lru_cache(maxsize=64)

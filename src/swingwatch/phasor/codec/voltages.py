@@ -1,52 +1,71 @@
-"""What stands in for a dead voltage, as an open line or a blown fuse leaves it."""
+"""When a line's voltage may be used: while it is live, and while its identity does not matter."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from swingwatch.arrays import Flags, Floats
+from swingwatch.arrays import Floats, Ints
 
-DEAD_SHARE = 0.04  # of the station's highest voltage
-NOISE_V = 1000  # no input that is cut off reads as much
-INDUCED_V = 5000  # an open line may, from its neighbours. A generator has more
+# Below both of these, a voltage may be what is left on an open line, or behind a blown fuse.
+DEAD_SHARE, INDUCED_V = 0.04, 5000  # the share is of the station's highest
+RATED_SHARE = 1 / 3  # the limit in their place, where the map gives the rated voltage
+AGREEMENT = 0.02  # two transformers on one bus differ by less, and the power is then within 2%
 
 
 class Choice(NamedTuple):
-    rows: Sequence[int]  # of the voltages that will do, the best first
-    may_be_low: bool  # whether the best is the line's own, and live from NOISE_V
+    """Rows in the arrays of phasors."""
+
+    rows: Sequence[int]  # of the voltages that may be the line's
+    station: Sequence[int]  # of all its station's
+    rated_kv: str = ""  # of the first, between phases
 
 
-def first_live(volts: Floats, choices: Sequence[Choice]) -> np.typing.NDArray[np.intp]:
-    """[choice, sample]: the row of `volts` to read, which is the best if all are dead.
+class LineVoltages:
+    """Each sample decides alone, so that every reader of it finds the same."""
 
-    Each sample decides alone, so that every reader of it chooses the same.
+    def __init__(self, choices: Sequence[Choice]) -> None:
+        self._own = np.array([choice.rows[0] for choice in choices], np.int64)
+        self._unclear = np.flatnonzero([len(choice.rows) > 1 for choice in choices])
+        self._others = _padded([choices[at].rows[1:] for at in self._unclear.tolist()])
+        self._stations = _padded([[choice.rows[0], *choice.station] for choice in choices])
+        rated_v = np.array([float(c.rated_kv or "nan") * 1000 / 3**0.5 for c in choices])[:, None]
+        self._is_rated = np.isfinite(rated_v)
+        self._least_v = np.where(self._is_rated, RATED_SHARE * rated_v, INDUCED_V)
+
+    def read(self, volts: Floats, angle_rad: Floats) -> tuple[Floats, Floats]:
+        """[line, sample] from [row, sample]. The size is NaN where the line cannot be read."""
+        own_v, own_rad = volts[self._own], angle_rad[self._own]
+        with np.errstate(all="ignore"):
+            if len(low := np.flatnonzero((is_dead := own_v < self._least_v).any(axis=1))):
+                highest_v = np.fmax.reduce(np.where(volts < 1e7, volts, 0)[self._stations[:, low]])
+                is_dead[low] &= self._is_rated[low] | (own_v[low] <= DEAD_SHARE * highest_v)
+                own_v[is_dead] = np.nan
+            for rows in self._others:
+                apart_rad = angle_rad[rows] - own_rad[self._unclear]
+                apart_rad -= 2 * np.pi * np.rint(apart_rad / (2 * np.pi))
+                apart = (volts[rows] / own_v[self._unclear] - 1) ** 2 + apart_rad**2
+                own_v[self._unclear] = np.where(apart <= AGREEMENT**2, own_v[self._unclear], np.nan)
+        return own_v, own_rad
+
+
+def with_spares(power: NDArray[Any], spared: Sequence[int]) -> NDArray[Any]:
+    """[4, line, sample]. The last rows repeat the `spared` lines, with their second voltages.
+
+    The one that gives more samples serves the whole span, as a change would pass for a step.
     """
-    depth = max(len(choice.rows) for choice in choices)
-    ranks = np.array([[*rows, *[rows[0]] * (depth - len(rows))] for rows, _ in choices]).T
-    volts = np.where(volts < 1e7, volts, 0)  # missing, or no measurement
-    highest = volts[ranks[0]]
-    for rows in ranks[1:]:
-        np.maximum(highest, volts[rows], out=highest)
-    chosen = np.repeat(ranks[0][:, None], volts.shape[1], axis=1)
-    least = np.minimum(
-        DEAD_SHARE * highest, [[NOISE_V if low else INDUCED_V] for _, low in choices]
-    )
-    is_dead = (volts[ranks[0]] < least) & (highest > NOISE_V)
-    for rows in ranks[1:] if is_dead.any() else ():
-        is_live = volts[rows] >= np.minimum(DEAD_SHARE * highest, INDUCED_V)
-        np.copyto(chosen, rows[:, None], where=is_dead & is_live)
-        is_dead &= ~is_live
-    return chosen
+    count = power.shape[1] - len(spared)
+    if len(spared):
+        given = np.isfinite(power[0]).sum(axis=1)
+        for row, line in enumerate(spared, count):
+            if given[row] > given[line]:
+                power[:, line] = power[:, row]
+    return power[:, :count]
 
 
-def out_of_turn(chosen: np.typing.NDArray[np.integer], present: Flags) -> Flags:
-    """[line, sample]: where voltages take turns, the samples of all but the commonest.
-
-    Their steps would pass for a swing. One change for good does not.
-    """
-    found = np.zeros(chosen.shape, np.bool_)
-    for line in np.flatnonzero((chosen != chosen[:, :1]).any(axis=1)):
-        if np.count_nonzero(np.diff(rows := chosen[line, present[line]])) > 1:
-            found[line] = chosen[line] != np.bincount(rows).argmax()
-    return found
+def _padded(lists: Sequence[Sequence[int]]) -> Ints:
+    """[depth, list], where a short list repeats its first."""
+    depth = max(map(len, lists), default=0)
+    rows = [[*own, *[own[0]] * (depth - len(own))] for own in lists]
+    return np.array(rows, np.int64).reshape(len(lists), depth).T

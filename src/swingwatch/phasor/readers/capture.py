@@ -14,6 +14,7 @@ from swingwatch.phasor.readers.frames import sources_of
 from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.readers.senders import by_stream
 from swingwatch.phasor.readers.source import BadFile, SensorSource, open_binary
+from swingwatch.phasor.signal_map import SignalMap
 
 CAPTURE_MAGICS = {
     bytes.fromhex(magic)[::order]
@@ -44,8 +45,9 @@ _IP_IN_LINK: dict[int, Callable[[bytes], Any]] = {
 }
 
 
-def read_capture(path: Path, scratch: Scratch) -> list[SensorSource]:
-    return sources_of(path.name, by_stream(frames_in_capture(path)), scratch, heeds_change_bit=True)
+def read_capture(path: Path, scratch: Scratch, signal_map: SignalMap) -> list[SensorSource]:
+    arrivals = by_stream(frames_in_capture(path))
+    return sources_of(path.name, arrivals, scratch, signal_map, heeds_change_bit=True)
 
 
 def frames_in_capture(path: Path) -> Iterator[tuple[str, list[bytes]]]:

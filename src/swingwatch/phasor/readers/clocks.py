@@ -22,6 +22,47 @@ _TIME_WORD = re.compile(
     r"|^t_",
     re.IGNORECASE,
 )
+_PARTS = {
+    "date": "date",
+    "year": "year|yr|yyyy",
+    "month": "month|mon",
+    "day": "day|dd",
+    "hour": "hours?|hr|hh|h",
+    "minute": "minutes?|min",
+    "second": "seconds?|secs?|ss|s",
+    "ms": "milliseconds?|msecs?|ms",
+    "us": "microseconds?|usecs?|us",
+}
+
+
+def time_parts(headings: Cells) -> dict[str, int]:
+    """The columns of a time that is split into hours, minutes and seconds. Empty if none is."""
+    found = {
+        part: column
+        for part, words in _PARTS.items()
+        for column, heading in enumerate(headings)
+        if re.fullmatch(rf"(?:{words})(?: ?[(\[].*)?", heading, re.IGNORECASE)
+    }
+    return found if {"hour", "minute", "second"} <= found.keys() else {}
+
+
+def joined_stamps(parts: dict[str, int], frame: pd.DataFrame) -> pd.Series:
+    """As one column would have them. A row that lacks a part has no time."""
+
+    def whole(part: str, digits: int = 2) -> pd.Series:
+        return pd.Series([f"{n:0{digits}.0f}" for n in numbers(frame[parts[part]])], frame.index)
+
+    sizes_s = {"second": 1, "ms": 1e-3, "us": 1e-6}
+    seconds = sum(size_s * numbers(frame[parts[p]]) for p, size_s in sizes_s.items() if p in parts)
+    clock = whole("hour") + ":" + whole("minute") + [f":{s:09.6f}" for s in np.ravel(seconds)]
+    if {"year", "month", "day"} <= parts.keys():
+        year = whole("year").str.replace(r"^(?=\d\d$)", "20", regex=True)
+        return year + "-" + whole("month") + "-" + whole("day") + " " + clock
+    return (
+        frame[parts["date"]].astype(str).str.split().str[0] + " " + clock
+        if "date" in parts
+        else clock
+    )
 
 
 def is_arrival(heading: str) -> bool:

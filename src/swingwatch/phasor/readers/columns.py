@@ -1,367 +1,358 @@
-"""Which of a table's columns make sensors and terminals, judged by their labels and values."""
+"""What each column of a table is: by the map, or else by its heading, or else by values that rule
+out every other reading. The rest is marked with a ?, and is refused if it is needed."""
 
 import logging
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
-from swingwatch.phasor.readers.flags import OPC_GOOD, STAT_NAME
+import numpy as np
+
+from swingwatch.phasor.names import numbered, printable, shown, some_of
+from swingwatch.phasor.readers.flags import CODES, good_values, is_status, ruled_out
 from swingwatch.phasor.readers.labels import (
-    FLAGS,
     MAINS,
     MIXED_BAND_HZ,
     NOMINAL_BAND_HZ,
-    UNITS,
     Label,
+    as_place,
     is_near,
     parent_of,
 )
-from swingwatch.phasor.readers.phasors import (
-    SPELLINGS,
-    Parts,
-    claim_current_angles,
-    is_noise,
-    one_of_each_bus,
-    set_units,
-    voltages_and_terminals,
-)
-from swingwatch.phasor.readers.source import (
-    MAX_SENSORS,
-    BadFile,
-    Hints,
-    NoRecording,
-    Sensor,
-    shown,
-    some_of,
-)
+from swingwatch.phasor.readers.phasors import Bus, Terminal, set_units, wire_station
+from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Hints, NoRecording, Sensor
 from swingwatch.phasor.readers.survey import Column
+from swingwatch.phasor.signal_map import UNCLEAR, UNIT_SIZES, Signal, units_of
 
-DEAD_HZ = 0, 65.536  # what PMUs without a signal report
 SAME_GRID_HZ = 0.02  # between the medians of two frequencies
 APART_HZ = 0.5  # an island seldom stays further from the rest
 ROUGH_HZ = 0.1  # between surveyed rows
-SYMBOLS = "PQSUVI"  # of other quantities, as in Ash_P
-_MARK = re.compile(r"\w|\d+")  # that tells stations apart, as in PMU A
-# C37.118's own "data valid" is 0 for a good sample, so that heading does not tell.
-_SAYS_GOOD = re.compile(r"(?i)(?<!data)(?<!data[ _])(?<!not[ _])(?<!not)(?:good|valid)$")
-_DATA_VALID = re.compile(r"(?i)data[ _.-]?(?:good|valid)$")
-_SAYS_BAD = re.compile(r"(?i)(?:invalid|questionable)$")
+FLAG_ROWS, MAX_FLAG_VALUES = 1 << 16, 4096
+_LETTERED = re.compile(r"(.+)[ _.:/-]([A-Za-z]|\d+)")
+_SYMBOLS = "PQSUVI"  # of other quantities, as in Ash_P
 
 log = logging.getLogger(__name__)
 
 
 @dataclass
 class Wiring:
-    """Which columns make one sensor. Each terminal's are by quantity."""
+    """Which columns make one sensor."""
 
     sensor: Sensor
-    main: Column  # its frequency or, failing that, its angle
-    angle: Column | None
-    terminals: list[Parts]
+    main: Column  # its frequency or, failing that, its angle, its voltage or its power
+    bus: Bus
+    terminals: list[Terminal]
 
 
-def quality_code(columns: list[Column], of_data_valid: bool = False) -> str:
-    """Of a quality: OPC's 192 if it occurs. Otherwise most values are good, be that zero or not."""
-    qualities = [
-        column
-        for column in columns
-        if column.label.quantity == "quality"
-        and bool(_DATA_VALID.search(column.label.name)) == of_data_valid
-    ]
-    if any(OPC_GOOD <= size < 256 for c in qualities for size in (c.typical, c.largest)):
-        return "opc"
-    nonzero = sum(1 - column.zero_share for column in qualities if column.largest > 0)
-    return "nonzero" if 2 * nonzero > len(qualities) else "zero"
-
-
-def nominal_of(columns: list[Column]) -> int | None:
-    """That of the columns which are labelled as frequencies, if they show one."""
-    sizes = [column.typical for column in columns if column.label.quantity == "frequency"]
-    found = {hz for hz in (50, 60) for size in sizes if abs(size - hz) < NOMINAL_BAND_HZ}
-    return found.pop() if len(found) == 1 else None
-
-
-def useful_columns(labels: dict[int, Label]) -> tuple[dict[int, Label], list[str]]:
-    """With a note of the others, for a source's summary."""
-    quantities = {label.quantity for label in labels.values()}
-    if "" in quantities and not quantities & {"frequency", "speed"}:  # they are stations' names
-        columns_of = Counter(label.station for label in labels.values())
-        labels = {
-            column: Label(label.name, label.name, "")
-            if label.by_name_only and columns_of[label.station] == 1 and label.station
-            and label.quantity not in FLAGS
-            else label
-            for column, label in labels.items()
-        }  # fmt: skip
-    if not {label.quantity for label in labels.values()} & {"", *MAINS}:
-        raise NoRecording(_no_frequency(list(labels.values())))
-    if len(labels) > 6 * MAX_SENSORS:
-        raise BadFile(f"it has more than {MAX_SENSORS} sensors")
-    useful = {column: label for column, label in labels.items() if label.quantity != "other"}
-    return useful, unused(labels.values())
-
-
-def unused(labels: Iterable[Label]) -> list[str]:
-    names = [label.name for label in labels if label.quantity == "other" and label.name]
-    return [f"other quantities, not used ({len(names)}): {some_of(names, 2)}"] * bool(names)
-
-
-def wire(name: str, columns: list[Column], hints: Hints) -> tuple[list[Wiring], list[str]]:
-    """The sensors, and in words which columns were used, in which units."""
-    claim_current_angles(columns)
-    by_quantity: dict[str, list[Column]] = defaultdict(list)
-    for column in columns:
-        by_quantity[column.label.quantity].append(column)
-    unlabelled = [column for column in by_quantity[""] if column.label.name]
-    if hints.unit in ("deg", "rad"):
-        by_quantity["angle"], unlabelled = by_quantity["angle"] + unlabelled, []
-    frequencies, units = _frequencies(name, by_quantity, unlabelled, hints)
-    mains = frequencies or one_of_each_bus([c for c in by_quantity["angle"] if not is_noise(c)])
-    if not mains:
-        raise NoRecording(_no_frequency([column.label for column in columns]))
-    in_words, doubtful = set_units(by_quantity, frequencies, hints)
-    units += in_words
-    stations = {column.label.station for column in mains}
-    angles, terminals = voltages_and_terminals(name, columns, stations, doubtful)
-    flags: dict[str, list[Column]] = defaultdict(list)
-    data_valid_code = quality_code(columns, of_data_valid=True)
-    for column in columns:
-        if column.label.quantity in FLAGS:
-            flags[column.label.station].append(column)
-        if column.label.quantity == "quality":
-            heading = column.label.name
-            if _DATA_VALID.search(heading):
-                column.code = data_valid_code
-            elif column.largest <= 1 and _SAYS_BAD.search(heading):
-                column.code = "zero"
-            elif column.largest == 1 and _SAYS_GOOD.search(heading):
-                column.code = "nonzero"
-    for column in columns:
-        owners = {
-            column.label.name,
-            column.label.station,
-            parent_of(column.label.station, stations),
-        }
-        column.flags = [flag for owner in owners | {""} for flag in flags.get(owner, [])]
-    wirings, seen = [], Counter[str]()
-    names = Counter(column.label.name for column in mains)
-    for main in mains:
-        label = main.label
-        seen[label.name] += 1
-        station = label.station
-        if names[label.name] > max(0.9 * len(mains), 1):  # a name that all share is no station's
-            station = f"{station or 'station'} {seen[label.name]}"
-        own = terminals.pop(label.station, {})  # a station's first sensor has them all
-        channel, step_hz = f"{label.name} {seen[label.name]}", main.step * main.scale
-        sensor = Sensor(station, channel, main.digest, tuple(own), step_hz if frequencies else 0)
-        angle = angles[label.station] if frequencies else main
-        wirings.append(Wiring(sensor, main, angle, list(own.values())))
-    if not hints.status:
-        _check_statuses(wirings)
-    units += [f"{quantity} flags" for quantity in FLAGS for _ in by_quantity[quantity]]
-    units += [
-        "speeds, not used beside frequencies"
-        for _ in by_quantity["speed"]
-        if by_quantity["frequency"]
-    ]
-    units += ["MW" for _ in by_quantity["mw"]]
-    return wirings, [f"{words} ({count})" for words, count in Counter(units).items()]
-
-
-def _check_statuses(wirings: list[Wiring]) -> None:
-    """As STAT words, 0 and 1 are both good. That of a line or a breaker does not count."""
-    kinds: dict[str, set[float]] = defaultdict(set)
-    names: dict[str, str] = {}
-    for wiring in wirings:
-        used = wiring.main, wiring.angle
-        for flag in (flag for column in used if column for flag in column.flags):
-            heading = flag.label.name.replace(flag.label.station, "", 1).strip(" _.:/-").lower()
-            kinds[heading] |= flag.statuses
-            # `replay` heads a STAT word Ash:Status, after Ash:VoltageAng (deg).
-            as_replayed = flag.label.name.removesuffix(":Status") + ":VoltageAng (deg)"
-            is_replay = wiring.angle and wiring.angle.label.name == as_replayed
-            if 1 in flag.statuses and not (is_replay or STAT_NAME.search(flag.label.name)):
-                names.setdefault(heading, flag.label.name)
-    for heading, name in names.items():
-        if kinds[heading] == {0, 1}:
-            raise BadFile(
-                f"{shown(name)} has only 0 and 1: head it 'Valid' or 'Invalid' if that is what 1"
-                " means, or give --status decimal to keep every sample"
-            )
-
-
-def _frequencies(
-    name: str, by_quantity: dict[str, list[Column]], unlabelled: list[Column], hints: Hints
-) -> tuple[list[Column], list[str]]:
-    """An unlabelled column counts if it is near 50 or 60, or is dead among others that all are.
-
-    Among other quantities, an angle or a voltage may be near too. There two must agree closely.
-    """
-    chosen = by_quantity["frequency"] or by_quantity["speed"]
-    strays = _strays(chosen, unlabelled)
-    unlabelled = [column for column in unlabelled if column not in strays]
-    is_mixed = any(column.digest and not is_near(column.typical) for column in unlabelled)
-    band_hz = MIXED_BAND_HZ if is_mixed else NOMINAL_BAND_HZ
-    at_60, at_50 = (
-        {c for c in chosen + unlabelled if abs(c.typical - hz) < band_hz} for hz in (60, 50)
+def refusal(row: Signal) -> BadFile:
+    """For a row that has a ?. It gives the whole map that would settle it."""
+    heading = row._fields[row.index(UNCLEAR)]
+    return BadFile(
+        f"{shown(row.channel)} {row.note}. Fill in its {heading} in a --map, whose two lines may be"
+        f" `channel,{heading}` and `{row.channel[:80]},...`; `swingwatch map` writes a whole one"
     )
-    near = at_50 if len(at_50) > len(at_60) else at_60
-    fitting = near - set(chosen) if len(near) > 1 or not is_mixed or hints.unit == "hz" else set()
-    if hints.unit and not chosen and not fitting:
-        fitting = {column for column in unlabelled if column.digest}
-    if not chosen and not hints.unit:
-        _check_apart([column for column in unlabelled if column in fitting and column.digest])
-    others = [column for column in unlabelled if column not in fitting]
-    if fitting and not any(column.digest for column in others):
-        fitting |= {column for column in others if column.largest in DEAD_HZ}
-    if (left := [c.label.name for c in others if c not in fitting]) and (fitting or chosen):
-        log.warning(
-            "%s: left out %d columns not near 50 or 60 Hz: %s", name, len(left), some_of(left)
-        )
-    if names := [column.label.name for column in strays]:
-        log.warning(
-            "%s: left out %d columns that are near 50 or 60 but do not follow the frequencies: %s",
-            *(name, len(names), some_of(names)),
-        )
-    chosen = sorted([*chosen, *fitting], key=lambda column: (column.series.rows[0], column.place))
-    units = [_frequency_unit(column, hints) for column in chosen]
-    if others := _other_hz(chosen):
-        names = [column.label.name for column in others]
-        log.warning(
-            "%s: left out %d columns in Hz that are no station's frequency: %s",
-            *(name, len(names), some_of(names)),
-        )
-        units = [unit for column, unit in zip(chosen, units, strict=True) if column not in others]
-        chosen = [column for column in chosen if column not in others]
-    if not any(units) and (live := [column for column in chosen if column.digest]):
-        raise BadFile(
-            f"{shown(live[0].label.name)} is about {live[0].typical:.3g}, which is not Hz near"
-            " 50 or 60: give its --unit, which for a deviation is hz, mhz or pu"
-        )
-    return chosen, [f"frequency in {unit}" if unit else "no plausible frequency" for unit in units]
 
 
-def _other_hz(columns: list[Column]) -> list[Column]:
-    """Beside absolute frequencies, a small one must be the deviation of a station that has none."""
-    absolute = [c for c in columns if c.digest and c.scale == 1 and is_near(c.typical)]
-    stations = {column.label.station for column in absolute} - {""}
-
-    def follows(column: Column, other: Column) -> bool:
-        apart_hz = column.typical * column.scale - abs(math.remainder(other.typical, 10))
-        return abs(apart_hz) < SAME_GRID_HZ + other.spread
-
-    return [
-        column
-        for column in columns
-        if column.offset and absolute
-        if re.sub("(?i)[ _.:]*(?:freq(?:uency)?)?[ _.:]*error$", "", column.label.station)
-        in stations
-        or not any(follows(column, other) for other in absolute)
+def wire(name: str, station: str, columns: list[Column], hints: Hints) -> list[Wiring]:
+    """Settles each column's `signal`. `station` stands in where a heading names none."""
+    if len(columns) > 30 * MAX_SENSORS:
+        raise BadFile(f"it has more than {MAX_SENSORS} sensors")
+    _begin(station, columns, hints)
+    _find_frequencies(name, columns, hints)
+    frequencies = [column for column in columns if column.quantity == "frequency"]
+    set_units(columns, frequencies, hints)
+    stations = _stations(station, columns, frequencies)
+    wirings, seen = [], Counter[str]()
+    wired = {own: wire_station(own, members) for own, members in stations.items()}
+    mains = frequencies or [main for bus, _ in wired.values() if (main := bus.angle)]
+    mains = mains or [
+        main
+        for bus, terminals in wired.values()
+        if (main := bus.magnitude or next((terminal.mw for terminal in terminals), None))
     ]
+    for main in mains:
+        bus, terminals = wired[own := main.signal.station]
+        wired[own] = bus, []  # a station's first sensor has them all
+        seen[main.label.name] += 1
+        areas = (column.said.area for column in (main, *stations[own]))
+        main.settle(
+            area=hints.signal_map.says("", station=own).area or next(filter(None, areas), "")
+        )
+        sensor = Sensor(
+            printable(own),
+            f"{main.label.name} {seen[main.label.name]}",
+            main.digest,
+            tuple(terminal.name for terminal in terminals),
+            main.step * abs(main.scale) if frequencies else 0,
+            area=main.signal.area,
+        )
+        wirings.append(Wiring(sensor, main, bus, terminals))
+    _set_flags(columns, hints)
+    if hints.signal_map.draft is None:
+        _check(name, columns, wirings)
+    return wirings
 
 
-def _check_apart(columns: list[Column]) -> None:
-    """Without labels, a column that never comes near the rest may be an island, or 49 MW."""
-    if not columns:
-        return
-    usual = min(columns, key=lambda column: abs(math.remainder(column.typical, 10)))
+def summary(columns: list[Column]) -> str:
+    """Which columns were used, in which units."""
+    used = Counter(
+        f"flags, good by {c.signal.good}"
+        if c.quantity == "flag"
+        else f"{c.quantity} in {c.signal.unit}{' from nominal' * bool(c.offset)}"
+        for c in columns
+        if c.quantity != "unused"
+    )
+    names = [c.label.name for c in columns if c.quantity == "unused" and c.label.name]
+    unused = f"; other quantities, not used ({len(names)}): {some_of(names, 2)}" * bool(names)
+    return ", ".join(f"{words} ({count})" for words, count in used.items()) + unused
+
+
+def no_phasor_data(labels: list[Label]) -> NoRecording:
+    names = some_of([label.name for label in labels if label.name], 6) or "none"
+    advice = "; if they are, give their --unit, or a --map" * any(not c.quantity for c in labels)
+    return NoRecording(
+        "it holds no phasor data: no channel is a frequency in Hz, a voltage, its angle or a power"
+        f" (its channels: {names}){advice}"
+    )
+
+
+def _begin(station: str, columns: list[Column], hints: Hints) -> None:
+    """With what the map and the headings say. A word in a place's name is no quantity."""
+    owners = Counter(column.label.station for column in columns)
+    stations = {c.label.station for c in columns if c.label.quantity == "frequency"}
+    has_names = not stations and "" in {column.label.quantity for column in columns}
+    headings = numbered([f"{c.label.name}:{c.label.type}".removesuffix(":") for c in columns])
+    for column, heading in zip(columns, headings, strict=True):
+        label = column.label
+        is_alone = owners[label.station] == 1 and parent_of(label.station, stations) not in stations
+        is_like = is_near(column.typical, MIXED_BAND_HZ) and column.digest
+        if label.by_name_only and label.quantity not in ("frequency", "speed") and is_alone:
+            is_place = is_like or (has_names and label.quantity not in ("flag", "unused"))
+            column.label = label = as_place(label) if is_place else label
+        channel = heading if any(owners) else f"{station}/{heading}"
+        column.said = said = hints.signal_map.says(channel, heading, f"{station}/{heading}")
+        is_own = said.quantity in ("", label.quantity.replace("speed", "frequency"))
+        quantity = label.quantity if is_own else said.quantity
+        if hints.unit in ("deg", "rad") and not quantity and label.name:
+            quantity = "angle"
+        column.scale = float(said.scale or 1)
+        column.signal = said._replace(
+            quantity=quantity, unit=said.unit or label.unit, station=said.station or label.station
+        )
+
+
+def _find_frequencies(name: str, columns: list[Column], hints: Hints) -> None:
+    """A column whose heading names no quantity is a frequency if it has the grid's level."""
+    _read_letters(columns)
+    told = [c for c in columns if c.quantity == "frequency"]
+    for column in (column for column in columns if column.quantity == "speed"):
+        column.settle(quantity="unused" if told and not column.said.quantity else "frequency")
+    told = [c for c in columns if c.quantity == "frequency"]
+    bare = [column for column in columns if not column.quantity and column.label.name]
+    live = [column for column in told if column.digest]
+    found = _beside(live, bare) if live else _among_themselves(bare, hints)
+    for column in (column for column in columns if not column.quantity):
+        column.settle(quantity="frequency" if column in found else "unused")
+    if (left := [c.label.name for c in bare if c.quantity == "unused"]) and (told or found):
+        log.warning(
+            "%s: left out %d columns that neither heading nor values show to be frequencies: %s",
+            *(name, len(left), some_of(left)),
+        )
+    frequencies = [column for column in columns if column.quantity == "frequency"]
+    levels = {hz for hz in (50, 60) for c in frequencies if abs(c.level - hz) < NOMINAL_BAND_HZ}
+    nominal_hz = hints.nominal or (levels.pop() if len(levels) == 1 else None)
+    absolute = [column for column in frequencies if column.digest and is_near(column.level)]
+    for column in frequencies:
+        _set_frequency_unit(column, hints, nominal_hz)
+        if column.offset and absolute and not column.said.quantity:
+            off_hz = ((abs(math.remainder(c.level, 10)), c.spread) for c in absolute)
+            is_twice = column.signal.station in {c.signal.station for c in absolute} - {""}
+            if is_twice or all(abs(column.level - hz) > SAME_GRID_HZ + by for hz, by in off_hz):
+                column.settle(quantity="unused", note="is in Hz, but no station's frequency")
+
+
+def _read_letters(columns: list[Column]) -> None:
+    """PMU F is one of PMU A to PMU F. In Ash_P beside Ash, the letter is a quantity's symbol."""
+    lettered: dict[str, dict[str, Column]] = defaultdict(dict)
     for column in columns:
+        match = _LETTERED.fullmatch(column.label.stem)
+        if match and not (column.said.quantity or column.signal.unit) and is_near(column.level):
+            lettered[match[1]][match[2].upper()] = column
+    stations = {c.signal.station for c in columns if c.quantity in ("", "frequency")}
+    spelled = {c.signal.station for c in columns if c.quantity == "frequency" and is_near(c.level)}
+    spelled -= {own["F"].signal.station for own in lettered.values() if "F" in own}
+    for stem, own in lettered.items():
+        others = [column for letter, column in own.items() if letter not in f"F{_SYMBOLS}"]
+        if (
+            "F" in own
+            and len(lettered) == 1
+            and any(abs(c.level - own["F"].level) < 1 for c in others)
+        ):
+            own["F"].settle(quantity="", station=own["F"].label.stem)
+        elif "F" in own and stem and parent_of(stem, spelled - {""}) in spelled:
+            own["F"].settle(quantity="", station=own["F"].label.stem)  # as in Ash Temp F
+        elif stem in stations:
+            for column in (own[letter] for letter in own if letter in _SYMBOLS):
+                column.settle(quantity=column.quantity or "unused")
+
+
+def _beside(frequencies: list[Column], bare: list[Column]) -> list[Column]:
+    def follows(column: Column, other: Column) -> bool:
+        is_level = abs(column.level - other.level) < SAME_GRID_HZ + other.spread
+        return is_level and bool(column.digest) and column.spread <= 1 + other.spread
+
+    stations = {column.signal.station: column for column in frequencies}
+    found = [c for c in bare if is_near(c.level) and any(follows(c, f) for f in frequencies)]
+    for column in found:
+        own = stations.get(parent_of(column.signal.station, stations))
+        if own and column.spread > 2 * own.spread:
+            note = "may be a frequency or another quantity (or add its unit to its heading)"
+            column.settle(quantity=UNCLEAR, note=note)
+    return found
+
+
+def _among_themselves(bare: list[Column], hints: Hints) -> list[Column]:
+    """Among other quantities, an angle or a voltage may be near 50 or 60. Then two must agree."""
+    moving = [column for column in bare if column.digest]
+    is_mixed = any(not is_near(column.level) for column in moving)
+    band_hz = MIXED_BAND_HZ if is_mixed else NOMINAL_BAND_HZ
+    near = max(([c for c in bare if abs(c.level - hz) < band_hz] for hz in (60, 50)), key=len)
+    near = near if len(near) > 1 or not is_mixed or hints.unit == "hz" else []
+    if not near:
+        return moving if hints.unit else []
+    usual = min(near, key=lambda c: (not c.digest, abs(math.remainder(c.level, 10))))
+    for column in (column for column in near if column.digest and not hints.unit):
         nearest_hz = max(column.smallest - usual.largest, usual.smallest - column.largest)
         is_rough = column.move > ROUGH_HZ + usual.move  # its extremes then say nothing
         if (abs(column.typical - usual.typical) if is_rough else nearest_hz) > APART_HZ:
-            raise BadFile(
-                f"{shown(column.label.name)} stays near {column.typical:.1f}, far from"
-                f" {shown(usual.label.name)}: give --unit hz if it is an island's frequency, or add"
-                " its unit to its heading, as in '(MW)'"
-            )
+            note = f"stays near {column.level:.1f}, so it may be an island (--unit hz) or a power"
+            column.settle(quantity=UNCLEAR, note=note)
+    return near
 
 
-def _strays(labelled: list[Column], unlabelled: list[Column]) -> dict[Column, None]:
-    """Those that are near 50 or 60 by chance, such as 49 MW or 57.7 V.
-
-    Islands differ in frequency, so without labels only a column that adds a symbol to another's
-    name is in doubt, as Ash_P does beside Ash.
-    """
-    near = [column for column in unlabelled if is_near(column.typical)]
-    live = [column for column in labelled if column.digest]
-    stations = {column.label.station: column for column in live or near}
-    names = set(stations)
-
-    def follows(column: Column, other: Column, widest_hz: float) -> bool:
-        is_level = abs(column.typical - other.typical) < SAME_GRID_HZ + other.spread
-        return is_level and bool(column.digest) and column.spread <= widest_hz
-
-    def ending(column: Column) -> tuple[str, str]:
-        station = parent_of(name := column.label.station, names)
-        return station, name.removeprefix(station)[bool(station) :].upper()
-
-    def names_a_station(column: Column) -> bool:
-        station, end = ending(column)
-        is_mark = _MARK.fullmatch(end) and end not in SYMBOLS
-        if not (is_mark and column.digest and (own := stations.get(station))):
-            return False
-        if abs(column.typical - own.typical) > NOMINAL_BAND_HZ:
-            return False
-        peers = (c for c in near if c is not column and ending(c)[0] == station)
-        is_close = len(stations) == 1 and is_near(column.typical, MIXED_BAND_HZ)
-        return is_close or any(follows(column, other, 1) for other in (own, *peers))
-
-    # Beside a frequency PMU A, PMU F is no frequency of a station that has a power PMU P.
-    lettered = {ending(column)[0] for column in near if live and names_a_station(column)}
-    family = {c for c in near if (mark := ending(c))[0] in lettered and _MARK.fullmatch(mark[1])}
-
-    def is_stray(column: Column) -> bool:
-        if not live:
-            parent = stations.get(re.sub("[ _.:/-][A-Za-z]$", "", column.label.station), column)
-            return parent is not column and not follows(column, parent, 1 + parent.spread)
-        station, end = ending(column)
-        if column in family and (len(stations) == 1 or end not in SYMBOLS):
-            return False
-        if not (own := stations.get(station)):
-            return not any(follows(column, other, 1 + other.spread) for other in (*live, *family))
-        if follows(column, own, 2 * own.spread):
-            return False
-        if (len(end) == 1 and end in SYMBOLS) or not follows(column, own, 1 + own.spread):
-            return True
-        raise BadFile(
-            f"{shown(column.label.name)} may be a frequency or another quantity:"
-            " add its unit to its heading, as in '(Hz)' or '(MW)'"
-        )
-
-    return dict.fromkeys(filter(is_stray, near))
-
-
-def _frequency_unit(column: Column, hints: Hints) -> str:
-    """Sets its scale. A deviation is added to the nominal frequency. Empty if it is neither."""
-    label, nominal_hz = column.label, hints.nominal or 60
-    unit = hints.unit if hints.unit in ("hz", "mhz", "pu", "rad/s") else label.unit
-    if unit != "mhz" and is_near(column.typical):
-        return "Hz"
-    if unit not in UNITS and is_near(column.typical / (2 * math.pi)):
+def _set_frequency_unit(column: Column, hints: Hints, nominal_hz: int | None) -> None:
+    """A deviation is added to the nominal frequency."""
+    units = units_of("frequency")
+    told = [unit for unit in units if unit.lower() == hints.unit]
+    unit = next(filter(units.__contains__, [column.said.unit, *told, column.label.unit]), "")
+    if unit != "mHz" and (is_near(column.level) or not (unit or column.digest)):
+        unit = "Hz"
+    elif not unit and is_near(column.level / math.tau):
         unit = "rad/s"
-    elif unit not in UNITS and label.quantity == "speed":
+    elif not unit and column.label.quantity == "speed":
         unit = "pu"
-    elif unit not in UNITS:
-        return ""
-    column.scale = nominal_hz if unit == "pu" else UNITS[unit][1]
-    words = (
-        f"per unit of {nominal_hz} Hz (--nominal)" if unit == "pu" else SPELLINGS.get(unit, unit)
-    )
-    is_deviation = column.typical * column.scale < NOMINAL_BAND_HZ
-    if unit == "pu" and not hints.nominal and (is_deviation or is_near(column.typical * 60)):
-        raise BadFile(f"{shown(label.name)} is per unit: give --nominal 50 or --nominal 60")
-    if is_deviation:
-        column.offset = nominal_hz * bool(column.digest)
-        return f"{words} from nominal"
-    return words * is_near(column.typical * column.scale)
+    column.scale *= (nominal_hz or 60) if unit == "pu" else UNIT_SIZES.get(unit, 1)
+    is_deviation = column.level < NOMINAL_BAND_HZ
+    column.offset = (nominal_hz or 60) * bool(is_deviation and column.digest and unit)
+    column.settle(unit=unit)
+    if not (unit and (is_deviation or is_near(column.level) or not column.digest)):
+        note = f"is about {column.typical:.3g}, which is not Hz near 50 or 60 (its --unit"
+        column.settle(unit=UNCLEAR, note=f"{note} for a deviation is hz, mhz or pu)")
+    elif unit == "pu" and not nominal_hz:
+        column.settle(unit=UNCLEAR, note="is per unit (give --nominal 50 or --nominal 60)")
 
 
-def _no_frequency(labels: Sequence[Label]) -> str:
-    names = some_of([label.name for label in labels if label.name], 6) or "none"
-    advice = "; if they are, give their --unit" * any(not label.quantity for label in labels)
-    return (
-        "it holds no phasor data: no channel is a frequency in Hz or a voltage angle"
-        f" (its channels: {names}){advice}"
-    )
+def _stations(
+    stand_in: str, columns: list[Column], frequencies: list[Column]
+) -> dict[str, list[Column]]:
+    """Each station's columns. A phasor belongs to the station whose name begins its own."""
+    names, seen = Counter(column.label.name for column in frequencies), Counter[str]()
+    for column in frequencies:  # a name that all share is no station's
+        if names[name := column.label.name] > max(0.9 * len(frequencies), 1):
+            seen[name] += 1
+            own = f"{column.signal.station or 'station'} {seen[name]}"
+            column.settle(station=column.said.station or own)
+    phasors = [c for c in columns if c.quantity not in ("frequency", "flag", "unused", UNCLEAR)]
+    known = {c.label.station: c.signal.station for c in frequencies}
+    known |= {c.signal.station: c.signal.station for c in frequencies}
+    lines = {c.signal.station for c in phasors if c.quantity == "current"}
+    lines -= {c.signal.station for c in phasors if c.quantity in ("voltage", "mw")}
+    for kinds in [("angle",), ("voltage", "mw")]:
+        owners = (c.signal.station for c in phasors if c.quantity in kinds)
+        owners = (owner for owner in owners if owner not in lines)
+        known = known or {(bus := _without_phase(owner)): bus for owner in owners}
+    stations: dict[str, list[Column]] = {own or stand_in: [] for own in known.values()}
+    for column in [*frequencies, *phasors]:
+        parent = column.said.station or known.get(parent_of(column.signal.station, known))
+        if parent is not None and (parent or stand_in) in stations:
+            column.settle(station=parent or stand_in)
+            stations[parent or stand_in].append(column)
+        else:
+            column.settle(quantity="unused", note="belongs to no station")
+    return stations
+
+
+def _without_phase(owner: str) -> str:
+    words = r"(?i)[ _.:-]*(?:\bL[123]|phase[ _.-]*[abc]|(?:pos|neg|zero)\w*[ _.-]*seq\w*)$"
+    return re.sub(words, "", owner)
+
+
+def _set_flags(columns: list[Column], hints: Hints) -> None:
+    """A flag covers the columns of its station or line, or all if it names none."""
+    owned, alike = defaultdict[str, list[Column]](list), defaultdict[str, list[Column]](list)
+    for flag in (column for column in columns if column.quantity == "flag"):
+        owned[flag.signal.station].append(flag)
+    used = dict[Column, None]()
+    for column in (column for column in columns if column.quantity not in ("flag", "unused")):
+        owners = {"", column.label.name, column.label.station, column.signal.station}
+        column.flags = [flag for owner in owners for flag in owned.get(owner, [])]
+        used |= dict.fromkeys(column.flags)
+    for flag in (flag for own in owned.values() for flag in own):
+        heading = (flag.label.type or flag.label.stem).replace(flag.label.station, "", 1)
+        alike[heading.strip(" _.:/-").lower()] += [flag] * (flag in used)
+        flag.settle(quantity="flag" if flag in used else "unused")
+    values = _values_of(list(used))
+    of_mains = {flag for c in columns if c.quantity in MAINS for flag in c.flags}
+    replayed = {c.label.name.removesuffix("VoltageAng (deg)") + "Status" for c in columns}
+    for heading, flags in alike.items():
+        kind = "stat" if all(flag.label.name in replayed for flag in flags) else heading
+        good, note = good_values(kind, [values[flag] for flag in flags if not flag.said.good])
+        good = CODES[hints.status] if hints.status and is_status(heading) else good
+        for flag in flags:
+            flag.settle(good=flag.said.good or good, note=note * (good == UNCLEAR))
+            if flag.signal.good == UNCLEAR and is_status(heading) and flag not in of_mains:
+                flag.settle(quantity="unused", good="", note="is a line's or a breaker's")
+    for flag in (flag for flag in used if flag.said.good and any(v > -1 for v in values[flag])):
+        if all(ruled_out(flag.said.good, np.array([*values[own]])).all() for own in used):
+            flag.settle(good=UNCLEAR, note=f"never has the map's {shown(flag.said.good)}")
+    for column in columns:
+        column.flags = [flag for flag in column.flags if flag.quantity == "flag"]
+
+
+def _values_of(flags: list[Column]) -> dict[Column, set[float]]:
+    """From every row, since one value may show the code. Words that mean good are left out."""
+    found: dict[Column, set[float]] = {flag: set() for flag in flags}
+    for series in {flag.series for flag in flags}:
+        own = [flag for flag in flags if flag.series is series]
+        for first in range(0, len(series.rows), FLAG_ROWS):
+            rows = series.rows[first : first + FLAG_ROWS]
+            block = series.matrix.mapped(first)[rows, np.array([[flag.place] for flag in own])]
+            for flag, values in zip(own, block, strict=True):
+                if len(found[flag]) < MAX_FLAG_VALUES:
+                    found[flag].update(np.unique(values[np.isfinite(values)]).tolist())
+    return found
+
+
+def _check(name: str, columns: list[Column], wirings: list[Wiring]) -> None:
+    """Refuses what is unclear and needed, and names the power that goes unwatched."""
+    terminals = [terminal for wiring in wirings for terminal in wiring.terminals]
+    used = {c for own in terminals for c in ((own.mw, own.mvar) if own.mw else own.columns()) if c}
+    mains = {wiring.main for wiring in wirings if wiring.main.quantity in MAINS}
+    # One station among others may be out of order.
+    is_read = any(main.digest and main.signal.unit != UNCLEAR for main in mains)
+    used |= {main for main in mains if not is_read or "--nominal" in main.signal.note}
+    for column in columns:
+        row = column.signal
+        if UNCLEAR in (row.quantity, row.good) or (row.unit == UNCLEAR and column in used):
+            raise refusal(row)
+        if column.marks and column in used:
+            raise BadFile(f"{shown(row.channel)} {column.marks}")
+    if not wirings:
+        raise no_phasor_data([column.label for column in columns])
+    left: dict[str, list[str]] = defaultdict(list)
+    for row in (column.signal for column in columns if column.signal.note):
+        if row.voltage != UNCLEAR and (row.unit != UNCLEAR or row.quantity == "frequency"):
+            left[row.note].append(row.channel)
+    for note, channels in left.items():
+        log.warning("%s: left out (%d) %s, which %s", name, len(channels), some_of(channels), note)

@@ -16,8 +16,8 @@ import pandas as pd
 
 from swingwatch.arrays import Flags, Floats
 from swingwatch.phasor.export import comtrade_row
-from swingwatch.phasor.readers.columns import useful_columns
-from swingwatch.phasor.readers.labels import Label, read_label
+from swingwatch.phasor.readers.columns import no_phasor_data
+from swingwatch.phasor.readers.labels import MAINS, Label, read_label
 from swingwatch.phasor.readers.scratch import Matrix, Scratch
 from swingwatch.phasor.readers.source import (
     BadFile,
@@ -63,7 +63,11 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSour
         text = _cfg_text(file).decode("utf-8-sig", "backslashreplace")
         text = _mended(re.sub(r"\r\n?", "\n", text).strip(PADDING.decode()))
         cfg = _parse_cfg(text)
-        labels, notes = useful_columns(dict(enumerate(map(_label, cfg.analog_channels))))
+        labels = dict(enumerate(map(_label, cfg.analog_channels)))
+        if not (
+            hints.signal_map.rows or {own.quantity for own in labels.values()} & {*MAINS, "mw"}
+        ):
+            raise no_phasor_data(list(labels.values()))  # its voltages may be waveforms
         stations, bits = _status_words(cfg)
         data_path = path if is_single else companion(path, ".dat")
         if data_path is None:
@@ -86,11 +90,15 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSour
         log.warning("%s: left out %d rows that have no usable timestamp", path.name, untimed)
     if cfg.frequency in (50, 60):
         hints = replace(hints, nominal=hints.nominal or int(cfg.frequency))
-    every = dict(enumerate([*labels.values(), *(Label(s, s, "status") for s in stations)]))
+    every = dict(
+        enumerate(
+            [*labels.values(), *(Label(f"{s}:STAT", s, "flag", stem="STAT") for s in stations)]
+        )
+    )
     matrix = Matrix(scratch, offset, (len(times_s), len(every)))
     columns = columns_in(Series.of(matrix, rows, times_s[rows]), every)
     return tables(
-        path.name, cfg.station_name or plain_name(path).stem, columns, hints, notes + doubts, zones
+        path.name, cfg.station_name or plain_name(path).stem, columns, hints, doubts, zones
     )
 
 
@@ -158,13 +166,12 @@ def _label(channel: Any) -> Label:
     if channel.ccbm and _BARE_PHASOR.fullmatch(name):
         name = f"{channel.ccbm}:{name}"
     label = read_label(name, unit_cell=channel.uu)
-    if channel.ph.lower() in ("-m", "-a", "0m", "0a"):  # a negative or zero sequence
-        return Label(name, "", "other")
-    if label.quantity == "frequency" and channel.ph.lower() == "df":
-        return Label(channel.name, "", "other")
+    is_noise = channel.ph.lower() in ("-m", "-a", "0m", "0a")  # a negative or zero sequence
+    if is_noise or (label.quantity == "frequency" and channel.ph.lower() == "df"):
+        return replace(label, quantity="unused", by_name_only=False)
     if label.quantity and not label.station:  # as in the standard's schema for phasor data
         return replace(label, station=channel.ccbm, by_name_only=False)
-    return replace(label, quantity=label.quantity or "other", by_name_only=False)
+    return replace(label, quantity=label.quantity or "unused", by_name_only=False)
 
 
 def _status_words(cfg: Any) -> tuple[list[str], list[tuple[int, int, int]]]:

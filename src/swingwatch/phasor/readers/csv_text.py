@@ -56,7 +56,11 @@ def csv_sheets(path: Path) -> dict[str, Sheet]:
         raise BadFile(f"line {start + 1} has {filled} values under a header of {named}; {advice}")
     width = max(filled, len(above[-1]) if above else 0)
     has_comma = re.search(r"\d,\d", first[-1][-1] + first[0][-1])
-    decimal = "." if delimiter == "," else decimal_mark(first) or ("," if has_comma else ".")
+    decimal = (
+        "."
+        if delimiter == ","
+        else decimal_mark(c for row in first for c in row[:256]) or ("," if has_comma else ".")
+    )
     above, first = ([(row + [""] * width)[:width] for row in part] for part in (above, first))
     return {"": Sheet(above, first, partial(_frames, path, start, width, delimiter, decimal))}
 

@@ -12,7 +12,6 @@ from zipfile import BadZipFile, ZipFile
 
 from swingwatch.errors import UserError
 from swingwatch.phasor.readers import binary_tables
-from swingwatch.phasor.readers.area_map import read_area_map
 from swingwatch.phasor.readers.capture import CAPTURE_MAGICS, read_capture
 from swingwatch.phasor.readers.comtrade_table import companion, read_comtrade
 from swingwatch.phasor.readers.csv_text import csv_sheets
@@ -32,7 +31,9 @@ from swingwatch.phasor.readers.source import (
     open_binary,
     plain_name,
     shown,
+    some_of,
 )
+from swingwatch.phasor.signal_map import load_map
 
 TOO_LARGE = f"it holds more than {MAX_FILE_BYTES >> 30} GiB; split it by time"
 NOTE_BYTES = 1000  # too few for a window's samples
@@ -44,8 +45,7 @@ log = logging.getLogger(__name__)
 
 
 def read_map(path: Path) -> dict[str, str]:
-    with reading(path):
-        return read_area_map(path)
+    return load_map(path, only_areas=True).areas()
 
 
 def read_samples(samples: Any, hints: Hints) -> list[tuple[Path, SensorSource]]:
@@ -61,6 +61,8 @@ def read_files(paths: Iterable[Path], hints: Hints) -> Iterator[tuple[Path, Sens
     for path in dict.fromkeys(_main_file(Path(path)) for path in paths):
         with reading(path):
             yield from _read(path, hints, scratch, may_unzip=True)
+    if unmatched := hints.signal_map.unmatched():
+        log.warning("%d rows of the map match no channel: %s", len(unmatched), some_of(unmatched))
 
 
 @contextmanager
@@ -96,13 +98,13 @@ def _read(
     if magic == b"\xd0\xcf\x11\xe0":
         raise BadFile("it is an old Excel workbook; save it as .xlsx or CSV")
     if magic in CAPTURE_MAGICS:
-        sources = read_capture(path, scratch)
+        sources = read_capture(path, scratch, hints.signal_map)
     elif name.suffix.lower() == ".npz" or any(member.endswith(".npy") for member in members):
         sources = [Npz(path, scratch)]
     elif may_unzip and members and "xl/workbook.xml" not in members:
         return _unzipped(path, members, hints, scratch)
     elif magic[:1] == b"\xaa" or name.suffix.lower() == ".c37":
-        sources = read_raw_frames(path, scratch)
+        sources = read_raw_frames(path, scratch, hints.signal_map)
     elif name.suffix.lower() in (".cfg", ".cff"):
         sources = read_comtrade(path, scratch, hints)
     else:
@@ -125,7 +127,7 @@ def _read_sheets(
             sources += SheetReader(path.name, sheet, hints).sources(station, scratch)
         except BadFile as error:
             errors[title] = error
-    if not sources:
+    if not (sources or hints.signal_map.draft):
         raise next(iter(errors.values()), NoRecording("no sheet has rows with a time and a value"))
     for title, cause in errors.items():
         log.warning("%s: left out the sheet %s: %s", path.name, shown(title), cause)

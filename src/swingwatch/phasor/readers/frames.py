@@ -1,6 +1,7 @@
 """C37.118 frames on disk: raw files, and what captures and exports share with them."""
 
 import logging
+import math
 from array import array
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from swingwatch.arrays import Floats, Ints
+from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.framing import (
@@ -23,6 +24,7 @@ from swingwatch.phasor.codec.framing import (
     idcode_of,
     kind_of,
 )
+from swingwatch.phasor.codec.proposal import DRAFTED_FRAMES, stream_signals
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE
 from swingwatch.phasor.readers.scratch import Scratch
@@ -33,6 +35,7 @@ from swingwatch.phasor.readers.source import (
     open_binary,
 )
 from swingwatch.phasor.readers.timeline import moment, stretches
+from swingwatch.phasor.signal_map import SignalMap
 from swingwatch.phasor.track import SensorKey, Track, renames, sensor_keys
 from swingwatch.phasor.twins import twin_named
 from swingwatch.phasor.validity import SampleFault, faults
@@ -103,12 +106,16 @@ def station_names(configuration: Configuration) -> list[str]:
     ]
 
 
-def read_raw_frames(path: Path, scratch: Scratch) -> list[SensorSource]:
-    return sources_of(path.name, _frames_in(path), scratch, heeds_change_bit=False)
+def read_raw_frames(path: Path, scratch: Scratch, signal_map: SignalMap) -> list[SensorSource]:
+    return sources_of(path.name, _frames_in(path), scratch, signal_map, heeds_change_bit=False)
 
 
 def sources_of(
-    name: str, arrivals: Iterable[tuple[str, list[bytes]]], scratch: Scratch, heeds_change_bit: bool
+    name: str,
+    arrivals: Iterable[tuple[str, list[bytes]]],
+    scratch: Scratch,
+    signal_map: SignalMap,
+    heeds_change_bit: bool,
 ) -> list[SensorSource]:
     """`arrivals` are (sender, frames) in the order of sending."""
     decoders: dict[str, StreamDecoder] = defaultdict(lambda: StreamDecoder(heeds_change_bit))
@@ -150,6 +157,10 @@ def sources_of(
     # A capture's sender may have another port in the next file.
     layouts = defaultdict(list)
     for part in usable:
+        if signal_map.rows:
+            part.layout = Layout(part.layout.configuration, signal_map)
+        if signal_map.draft is not None:
+            signal_map.draft += stream_signals(part.layout, part.in_time_order(0, DRAFTED_FRAMES))
         layouts[part.stream].append(sensor_keys(part.layout))
     renamed = {stream: renames(own) for stream, own in layouts.items()}
     return [_FrameSource(name, part, not heeds_change_bit, renamed[part.stream]) for part in usable]
@@ -192,25 +203,28 @@ class _FrameSource(SensorSource):
             if keys[row] in renamed:
                 earlier, (_, station, _, _) = station, renamed[keys[row]][0]
                 terminals = tuple(own.replace(earlier, station, 1) for own in terminals)
-            stated = configuration.stations[row]
+            stated, said = configuration.stations[row], layout.mapped[row].frequency
             self.sensors.append(
                 Sensor(
-                    station,
+                    said.station or station,
                     channel,
                     terminals=terminals,
                     stream=stream,
                     idcode=stated.idcode,
                     sender=configuration.idcode if stated.name == (earlier or station) else None,
                     alias=earlier,
+                    area=said.area,
                 )
             )
         found = stretches(f"{name}, idcode {configuration.idcode}", stored.times_s)
         self.spans = [(first_s, last_s + 1 / configuration.rate) for first_s, last_s in found]
         self.summary = f"C37.118 frames of idcode {configuration.idcode}; {channel[:-2]} a second"
-        self._stored = stored
+        self._name, self._stored, self._problems = name, stored, set[str]()
+        self._named = np.zeros(len(layout.terminal_names), np.bool_)  # as unwatched
         midway_s = (found[0][0] + found[0][1]) / 2
         if frames := stored.between(midway_s, midway_s + 1):
-            worst = faults(layout.decode(frames), layout.time_quality(frames)).min(axis=1)
+            self._name_problems(layout.unread(measured := layout.decode(frames)))
+            worst = faults(measured, layout.time_quality(frames)).min(axis=1)
             for fault, count in Counter(worst[worst > 0].tolist()).items():
                 self.summary += (
                     f"; flagged: {SampleFault(fault).name.lower().replace('_', ' ')} ({count})"
@@ -230,7 +244,17 @@ class _FrameSource(SensorSource):
         track = Track(self._stored.layout, keep_s=end_s - start_s + 1)
         if frames := self._stored.between(start_s - 0.1, end_s + 0.1):
             track.add(frames)
-        return read(track, start_s, end_s)
+        found = read(track, start_s, end_s)
+        if read is Track.terminals and (new := track.unread_since(-math.inf) & ~self._named).any():
+            self._name_problems(new)
+        return found
+
+    def _name_problems(self, unread: Flags) -> None:
+        self._named |= unread
+        for problem in self._stored.layout.problems(unread):
+            if problem not in self._problems:
+                self._problems.add(problem)
+                log.warning("%s: %s", self._name, problem)
 
 
 def _frames_in(path: Path) -> Iterator[tuple[str, list[bytes]]]:

@@ -2,16 +2,22 @@
 
 import re
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from statistics import median
 
 import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import Floats
-from swingwatch.phasor.readers.clocks import is_arrival, keeps_pace, likeliest, most_even
-from swingwatch.phasor.readers.labels import FLAGS, Label, is_near, is_type, is_unit, read_label
-from swingwatch.phasor.readers.source import BadFile, NoRecording, shown
+from swingwatch.phasor.readers.clocks import (
+    is_arrival,
+    keeps_pace,
+    likeliest,
+    most_even,
+    time_parts,
+)
+from swingwatch.phasor.readers.labels import Label, is_near, is_type, is_unit, read_label
+from swingwatch.phasor.readers.source import BadFile, NoRecording, folded, shown
 from swingwatch.phasor.readers.stamps import numbers
 from swingwatch.phasor.readers.timeline import TOLERATED_ROWS, TOLERATED_SHARE
 
@@ -60,6 +66,7 @@ class Block:
     columns: list[int]
     counts_rows: bool = False  # its time column is a sample number
     has_minutes: bool = False  # its stamps have minutes and seconds, but no hours
+    parts: dict[str, int] = field(default_factory=dict)  # if the hour has a column of its own
 
 
 @dataclass(frozen=True)
@@ -97,7 +104,7 @@ def is_time_name(heading: str) -> bool:
     return bool(_TIME_NAME.match(heading))
 
 
-def read_layout(sheet: Sheet, rate: float | None) -> SheetLayout:
+def read_layout(sheet: Sheet, rate: float | None, told_time: str | None) -> SheetLayout:
     """All rows have one width."""
     above, data = sheet.above, sheet.first
     zones = [" ".join(row) for row in above if re.match(r"(?i)\W*time[ _]?zone", row[0])]
@@ -107,7 +114,8 @@ def read_layout(sheet: Sheet, rate: float | None) -> SheetLayout:
     firsts = [
         next(filter(is_value, column[:8]), "") or max(column) for column in zip(*data, strict=True)
     ]
-    times = _time_columns(above, data, firsts)
+    parts = time_parts(above[-1]) if above and not told_time else {}
+    times = [[*parts.values()]] if parts else _time_columns(above, data, firsts, told_time)
     leading = numbers(pd.Series([row[0] for row in data]))
     step, counts_rows = 0 if times else _steady_step(leading), False
     if step and not np.nansum(leading % 1) and leading[0] < 1e8:
@@ -131,7 +139,7 @@ def read_layout(sheet: Sheet, rate: float | None) -> SheetLayout:
     labels = _labels(heads, sorted(set(range(len(firsts))) - timed - set(units)))
     tags = _tag_columns(labels, data) if len(times) < 2 else []
     if len(times) == 1:
-        others = [c for c in labels if labels[c].quantity in ("", "other") and c not in tags]
+        others = [c for c in labels if labels[c].quantity in ("", "unused") and c not in tags]
         tags = (
             _tag_by_values(sheet, times[0], tags, {c: headings[c] for c in others + units}, rate)
             + tags
@@ -141,14 +149,14 @@ def read_layout(sheet: Sheet, rate: float | None) -> SheetLayout:
     if tags and any(map(_is_plain, labels.values())):  # beside a value, only its quality matters
         labels = {
             column: label
-            if _is_plain(label)
-            else replace(label, quantity="quality" if label.quantity in FLAGS else "other")
+            if _is_plain(label) or label.quantity == "flag"
+            else replace(label, quantity="unused")
             for column, label in labels.items()
         }
     labels = {column: label for column, label in labels.items() if label.name or firsts[column]}
     blocks = [Block(own, " ".join([*(row[own[-1]] for row in heads), *zones]), []) for own in times]
     blocks = blocks or [Block([], "", [])]
-    blocks[0].counts_rows = counts_rows
+    blocks[0].counts_rows, blocks[0].parts = counts_rows, parts
     follows = bool(times) and times[-1][-1] == len(firsts) - 1 and 0 not in timed
     for column in labels:
         blocks[max(sum(own[0] < column for own in times) - 1 + follows, 0)].columns.append(column)
@@ -158,7 +166,8 @@ def read_layout(sheet: Sheet, rate: float | None) -> SheetLayout:
 def tagged(label: Label, tag: str, unit: str) -> Label:
     """What a column holds in the rows of one tag."""
     if label.quantity:
-        return replace(label, name=f"{tag} {label.name}", station=tag, by_name_only=False)
+        name, phasor = f"{tag} {label.name}", f"{tag} {label.phasor}"
+        return replace(label, name=name, station=tag, phasor=phasor, by_name_only=False)
     name = tag if _is_plain(label) else f"{tag} {label.name}"
     return read_label(name, unit_cell=unit or label.unit)
 
@@ -262,7 +271,9 @@ def _mostly(test: Callable[[str], object], cells: Sequence[str]) -> bool:
     return bool(filled) and 2 * sum(map(bool, map(test, filled))) >= len(filled)
 
 
-def _time_columns(above: Rows, data: Rows, firsts: Sequence[str]) -> list[list[int]]:
+def _time_columns(
+    above: Rows, data: Rows, firsts: Sequence[str], told: str | None
+) -> list[list[int]]:
     """One stands for all the clocks of the same values, such as a local and a UTC time."""
     headings = above[-1] if above else firsts  # a query's bounds may stand in every row
     firsts = ["" if h in ("_start", "_stop") else x for h, x in zip(headings, firsts, strict=True)]
@@ -282,6 +293,10 @@ def _time_columns(above: Rows, data: Rows, firsts: Sequence[str]) -> list[list[i
         ]
         clocks = [] if named else clocks
     found = clocks or [c for c in dates if ":" in firsts[c]] or named
+    if told:
+        found = [c for c in range(len(firsts)) if any(folded(r[c]) == folded(told) for r in above)]
+        if not found:
+            raise BadFile(f"no column is headed {shown(told)}, which --time names")
     groups: list[list[int]] = []
     for column in found:
         between = range(groups[-1][-1] + 1, column) if groups else ()
@@ -350,7 +365,7 @@ def _labels(heads: list[Sequence[str]], columns: list[int]) -> dict[int, Label]:
         > 1
     ):
         heads = heads[-1:]  # it says all: each row has a tag and a value
-    names = list(min(heads, key=_is_generic))
+    names = list(min(heads, key=lambda row: (_is_generic(row), _mostly(str.isdigit, row))))
     types = units = [""] * len(names)
     for row in reversed(heads):
         if list(row) != names and _mostly(is_unit, [row[column] for column in columns]):
@@ -362,7 +377,7 @@ def _labels(heads: list[Sequence[str]], columns: list[int]) -> dict[int, Label]:
         names[column] = names[column] or names[column - 1]
     for column in columns:
         label = read_label(names[column], types[column], units[column])
-        if label.quantity in FLAGS and not label.station and names.count(label.name) > 1:
+        if label.quantity == "flag" and not label.station and names.count(label.name) > 1:
             label = replace(label, station=labels.get(column - 1, label).name)
         labels[column] = label
     return labels

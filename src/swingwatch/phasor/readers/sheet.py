@@ -3,14 +3,15 @@
 import logging
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Sequence
+from itertools import chain
 
 import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import UNIX_TIMES_S, Flags, Floats, Ints
-from swingwatch.phasor.readers.columns import useful_columns
+from swingwatch.phasor.readers.clocks import joined_stamps
 from swingwatch.phasor.readers.fillers import NINES
-from swingwatch.phasor.readers.flags import StatusCells, word_code
+from swingwatch.phasor.readers.flags import flag_values
 from swingwatch.phasor.readers.header import (
     HEAD_ROWS,
     Block,
@@ -20,9 +21,10 @@ from swingwatch.phasor.readers.header import (
     read_layout,
     tagged,
 )
-from swingwatch.phasor.readers.labels import FLAGS, MAINS, as_values_show, is_near
+from swingwatch.phasor.readers.labels import MAINS, MIXED_BAND_HZ, is_near
 from swingwatch.phasor.readers.scratch import Matrix, Scratch
 from swingwatch.phasor.readers.source import (
+    DECIMALS,
     MAX_SENSORS,
     BadFile,
     Hints,
@@ -43,9 +45,7 @@ from swingwatch.phasor.readers.table import tables
 from swingwatch.phasor.readers.thousands import (
     MOST,
     decimal_mark,
-    only_mark,
     thousands_mark,
-    thousands_note,
     without_thousands,
 )
 from swingwatch.phasor.readers.timeline import (
@@ -64,15 +64,22 @@ log = logging.getLogger(__name__)
 class SheetReader:
     def __init__(self, name: str, sheet: Sheet, hints: Hints) -> None:
         self._name, self._sheet, self._hints = name, sheet, hints
-        self._layout = layout = read_layout(sheet, hints.rate)
-        levels = [level_of(cells) for cells in zip(*sheet.first, strict=True)]
-        labels = as_values_show(layout.labels, dict(enumerate(levels)))
-        self._labels, self._notes = useful_columns(labels)
-        is_labelled = any(label.quantity in MAINS for label in labels.values())
-        near_hz = sum(is_near(levels[column]) for column in self._labels)
+        self._layout = layout = read_layout(sheet, hints.rate, hints.time)
+        self._labels, self._notes = layout.labels, list[str]()
+        cells = list(zip(*sheet.first, strict=True))
+        levels = {column: level_of(cells[column]) for column in self._labels}
+        said = {c: hints.signal_map.says(label.name) for c, label in self._labels.items()}
+        self._quantities = {c: said[c].quantity or own.quantity for c, own in self._labels.items()}
+        self._flags = {
+            column: said[column].good
+            for column, quantity in self._quantities.items()
+            if quantity == "flag" and not is_near(levels[column], MIXED_BAND_HZ)
+        }
+        is_labelled = any(quantity in MAINS for quantity in self._quantities.values())
+        near_hz = sum(is_near(levels[c]) for c, own in self._quantities.items() if own != "unused")
         is_list = not is_labelled and _lists_names(sheet.first)
         # A list of stations has one such column, its latitudes, whatever rate is given.
-        if not layout.blocks[0].time_columns and (not hints.rate or (is_list and near_hz == 1)):
+        if not layout.blocks[0].time_columns and (not hints.rate or (is_list and near_hz <= 1)):
             may_be_one = is_labelled or (near_hz and not is_list)
             refusal = BadFile if may_be_one and len(sheet.first) > HEAD_ROWS / 2 else NoRecording
             raise refusal("no column holds times: name one 'time', or give --rate")
@@ -83,22 +90,18 @@ class SheetReader:
             for block in layout.blocks
             if self._labels.keys() & set(block.columns)
         }
-        self._statuses = [c for c, label in self._labels.items() if label.quantity == "status"]
-        self._status_cells = StatusCells()
-        frequencies = [c for c, label in self._labels.items() if label.quantity == "frequency"]
-        decimal = decimal_mark(sheet.first) or only_mark(
-            row[column] for row in sheet.first for column in frequencies
+        frequencies = (c for c, quantity in self._quantities.items() if quantity == "frequency")
+        decimal = DECIMALS.get(hints.decimal or "") or (
+            decimal_mark(chain(*cells[:256]))
+            or decimal_mark(chain(*(cells[column] for column in frequencies)), are_fractions=True)
         )
         self._thousands = {
-            column: thousands_mark(label, [row[column] for row in sheet.first], decimal)
-            for column, label in self._labels.items()
-            if label.quantity in MOST or (layout.tag_columns and not label.quantity)
+            column: thousands_mark(
+                self._labels[column], cells[column], decimal, bool(hints.decimal)
+            )
+            for column, quantity in self._quantities.items()
+            if quantity in MOST or (layout.tag_columns and not quantity)
         }
-        self._notes += [
-            note
-            for column, mark in self._thousands.items()
-            for note in thousands_note(self._labels[column], (r[column] for r in sheet.first), mark)
-        ][:1]
         self._tags: dict[str, tuple[str, str]] = {}  # its first spelling, and its unit
         self._flaws = Counter[str]()
         self._examples: dict[str, str] = {}
@@ -110,9 +113,9 @@ class SheetReader:
         # A parser would take 1.200 for a fraction.
         top = self._sheet.first[0]
         with_points = [
-            c for c, mark in self._thousands.items() if mark == "." and "," not in top[c]
+            c for c, (mark, _) in self._thousands.items() if mark == "." and "," not in top[c]
         ]
-        for frame in self._sheet.frames(self._statuses + with_points):
+        for frame in self._sheet.frames([*self._flags, *with_points]):
             self._check_headers(frame)
             if (beyond := len(self._sheet.first[0])) in frame and frame[beyond].notna().any():
                 self._note("rows", frame[beyond].notna().to_numpy(), frame[beyond], "no column")
@@ -129,13 +132,8 @@ class SheetReader:
                         found[block, tag].append(readings[:, own])
         self._check_flaws(count)
         matrix, columns = Matrix(scratch, offset, (count, len(self._labels))), []
-        code = "decimal"
-        if self._statuses:
-            name = self._labels[self._statuses[0]].name
-            code, notes = self._status_cells.judge(name, self._hints.status)
-            self._notes += notes
         for block, tag in sorted(found, key=lambda key: key[0].columns[0]):
-            columns += self._columns(block, tag, matrix, np.hstack(found.pop((block, tag))), code)
+            columns += self._columns(block, tag, matrix, np.hstack(found.pop((block, tag))))
         doubts = {doubt: 0 for times in self._blocks.values() if times for doubt in times.doubts}
         zones = {zone for times in self._blocks.values() if times for zone in times.zones}
         notes = list(dict.fromkeys([*self._notes, *doubts]))
@@ -144,9 +142,7 @@ class SheetReader:
             source.other_order = max(t.other_order if t else ("", 0) for t in self._blocks.values())
         return sources
 
-    def _columns(
-        self, block: Block, tag: str, matrix: Matrix, readings: Floats, status_code: str
-    ) -> list[Column]:
+    def _columns(self, block: Block, tag: str, matrix: Matrix, readings: Floats) -> list[Column]:
         readings = readings[:, readings[0].argsort()]  # a tag may have had two spellings
         rows, rate = readings[0].astype(np.int64), self._hints.rate or 1
         if times := self._blocks[block]:
@@ -170,10 +166,10 @@ class SheetReader:
         # One terminal's own file names it better than a column with its number does.
         if len(self._tags) > 1 or (tag and not tag.isdigit()):
             labels = {place: tagged(label, *self._tags[tag]) for place, label in labels.items()}
-        columns = columns_in(Series.of(matrix, rows, times_s), labels, status_code)
-        kinds = {self._places[c]: self._status_cells.kinds[c] for c in self._statuses}
-        for column in columns:
-            column.statuses = frozenset(kinds.get(column.place, ()))
+        columns = columns_in(Series.of(matrix, rows, times_s), labels)
+        doubts = {self._places[c]: doubt for c, (_, doubt) in self._thousands.items()}
+        for column in (column for column in columns if column.label.quantity != "frequency"):
+            column.marks = doubts.get(column.place, "")
         return columns
 
     def _check_headers(self, frame: pd.DataFrame) -> None:
@@ -197,29 +193,30 @@ class SheetReader:
         for column in texts:
             numeric[column] = np.nan
         values: Floats = numeric.to_numpy(np.float64)[:, list(self._labels)]
-        if self._statuses:
-            places = [self._places[column] for column in self._statuses]
-            values[:, places] = self._status_cells.read(frame[self._statuses])
-        for column in (self._labels.keys() & texts).difference(self._statuses):
+        for column, good in self._flags.items():
+            label = self._labels[column]
+            values[:, self._places[column]] = flag_values(
+                frame[column], label.type or label.stem, good
+            )
+        for column in (self._labels.keys() & texts).difference(self._flags):
             label, cells, own = self._labels[column], frame[column], values[:, self._places[column]]
-            own[:] = numbers(without_thousands(cells, self._thousands.get(column, "")))
-            unread = np.isnan(own) & cells.notna().to_numpy()
-            if label.quantity in FLAGS:
-                words = cells[unread].astype(str)
-                own[unread] = words.map(
-                    {word: word_code(word, label.name) for word in words.unique()}
+            if self._quantities[column] != "unused" or label.by_name_only:
+                own[:] = numbers(without_thousands(cells, self._thousands.get(column, [""])[0]))
+            if self._quantities[column] not in ("", "unused") or not np.isnan(own).all():
+                self._note(
+                    "values", np.isnan(own) & cells.notna().to_numpy(), cells, shown(label.name)
                 )
-            elif label.quantity or not np.isnan(own).all():
-                self._note("values", unread, cells, shown(label.name))
         for place in np.flatnonzero((is_filler := np.isin(values, NINES)).any(axis=0)):
             column = list(self._labels)[place]
-            if (label := self._labels[column]).quantity not in FLAGS:
-                self._note("fillers", is_filler[:, place], frame[column], shown(label.name))
+            if self._quantities[column] not in ("flag", "unused"):
+                name = shown(self._labels[column].name)
+                self._note("fillers", is_filler[:, place], frame[column], name)
                 values[is_filler[:, place], place] = np.nan
         return np.where(np.abs(values) > 1e30, np.nan, values)
 
     def _readings(self, block: Block, frame: pd.DataFrame, values: Floats) -> Floats:
-        places = [self._places[column] for column in block.columns if column in self._places]
+        used = (c for c in block.columns if c in self._places and self._quantities[c] != "unused")
+        places = [self._places[column] for column in used] or slice(None)
         has_values = np.isfinite(values[:, places]).any(axis=1)
         if not (times := self._blocks[block]) and not block.has_minutes:
             minutes = _minutes(frame[block.time_columns[-1]]) if block.time_columns else 0
@@ -258,7 +255,10 @@ class SheetReader:
 
     def _check_flaws(self, rows: int) -> None:
         most_rows = max(TOLERATED_SHARE * rows * len(self._blocks), TOLERATED_ROWS)
-        most = {"rows": most_rows, "values": rows * len(self._labels) / 2}
+        most = {
+            "rows": most_rows,
+            "values": rows * sum(q != "unused" for q in self._quantities.values()) / 2,
+        }
         for what, count in self._flaws.items():
             if count > most.get(what, count):
                 raise BadFile(f"{self._examples[what]} ({count} {what} are like it)")
@@ -291,6 +291,8 @@ def _into_the_hour_s(cells: pd.Series) -> Floats:
 
 
 def _time_cells(block: Block, frame: pd.DataFrame) -> pd.Series:
+    if block.parts:
+        return joined_stamps(block.parts, frame)
     *date, time = (frame[column] for column in block.time_columns)
     return date[0].astype(str).str.split().str[0] + " " + time.astype(str) if date else time
 

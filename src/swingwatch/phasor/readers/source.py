@@ -1,8 +1,8 @@
 """What every reader gives, and the limits that all of them keep."""
 
 import gzip
+import os
 import re
-import unicodedata
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -11,9 +11,14 @@ from pathlib import Path
 from typing import IO, cast
 from zoneinfo import ZoneInfo
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Floats, Readings
 from swingwatch.errors import UserError
 from swingwatch.phasor.frequency import MIN_RATE
+from swingwatch.phasor.names import folded as folded
+from swingwatch.phasor.names import printable as printable
+from swingwatch.phasor.names import shown as shown
+from swingwatch.phasor.names import some_of as some_of
+from swingwatch.phasor.signal_map import SignalMap, load_map
 
 MAX_FILE_BYTES = 16 << 30  # also once unpacked
 MAX_SENSORS = 100_000
@@ -22,6 +27,7 @@ MAX_FILE_RATE = 12_000
 BLOCK_CELLS = 1 << 19
 UNITS = ("hz", "mhz", "pu", "rad/s", "deg", "rad")
 ZEROS = "lost", "measured"
+DECIMALS = {"point": ".", "comma": ","}
 STATUS_CODES = ("hex", "decimal", "opc")
 _OFFSET = re.compile(r"(?:UTC|GMT)? ?([-+])(\d\d?)(?:[:h]?(\d\d))?", re.IGNORECASE)
 ZONE_HOURS = {"Z": 0, "UTC": 0, "GMT": 0, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "EDT": -4}
@@ -49,8 +55,23 @@ class Hints:
     timezone: str | None = None
     day_first: bool | None = None
     zeros: str | None = None  # one of ZEROS, for a power or a current
+    decimal: str | None = None  # one of DECIMALS
+    time: str | None = None  # the heading of the column that has the times
+    map: str | os.PathLike[str] | SignalMap | None = None  # it may give the others too
+
+    @property
+    def signal_map(self) -> SignalMap:
+        assert isinstance(self.map, SignalMap)
+        return self.map
 
     def __post_init__(self) -> None:
+        if not isinstance(self.map, SignalMap):
+            object.__setattr__(self, "map", load_map(Path(self.map)) if self.map else SignalMap())
+        for name, value in self.signal_map.settings.items():
+            if getattr(self, option := name.replace("dates", "day_first")) is None:
+                object.__setattr__(self, option, _setting(name, value))
+        if self.decimal not in (None, *DECIMALS):
+            raise UserError(f"--decimal must be one of {', '.join(DECIMALS)}")
         if self.rate is not None and not MIN_RATE <= self.rate <= MAX_FILE_RATE:
             raise UserError(f"--rate must be from {MIN_RATE} to {MAX_FILE_RATE} rows a second")
         if self.unit not in (None, *UNITS):
@@ -67,6 +88,19 @@ class Hints:
             )
 
 
+def _setting(name: str, value: str) -> object:
+    try:
+        if name == "dates":
+            return {"day first": True, "month first": False}[value.lower().replace("-", " ")]
+        if name in ("rate", "nominal"):
+            number = float(value.replace(",", "."))
+            return int(number) if number.is_integer() else number
+    except (KeyError, ValueError):
+        wanted = "day first or month first" if name == "dates" else "a number"
+        raise UserError(f"the map's {name} must be {wanted}, not {shown(value)}") from None
+    return value.lower() if name in ("decimal", "zeros") else value
+
+
 @dataclass(frozen=True)
 class Sensor:
     station: str
@@ -78,6 +112,7 @@ class Sensor:
     idcode: int | None = None  # the station's own, where a file has it
     sender: int | None = None  # the IDCODE of a stream in which it has a name of its own
     alias: str = ""  # its name in these frames, if the station was renamed
+    area: str = ""  # by the signal map
 
 
 class SensorSource:
@@ -100,6 +135,10 @@ class SensorSource:
     def terminals(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         """[MW, Mvar, kV or rad; each terminal of these rows; sample]. Only if they have any."""
         raise NotImplementedError
+
+    def readings(self, rows: Sequence[int], start_s: float, end_s: float) -> Readings | None:
+        """The same stations and terminals at the source's own rate, if it has them so."""
+        return None
 
 
 def zone_named(text: str) -> tzinfo | None:
@@ -140,22 +179,3 @@ def open_binary(path: Path) -> IO[bytes]:
 
 def plain_name(path: Path) -> Path:
     return Path(path.stem if path.suffix.lower() == ".gz" else path.name)
-
-
-def folded(name: str) -> str:
-    """The same for the spellings of one name that typing and saving produce."""
-    return " ".join(unicodedata.normalize("NFKC", name).casefold().split()).removesuffix(".")
-
-
-def printable(text: str) -> str:
-    """Text from outside must not steer a terminal."""
-    return "".join(filter(str.isprintable, " ".join(text.split())))
-
-
-def shown(text: str) -> str:
-    """A piece of a user's file, fit for a one-line message."""
-    return repr(text if len(text) <= 40 else text[:40] + "...")
-
-
-def some_of(names: Sequence[str], most: int = 3) -> str:
-    return ", ".join([*map(shown, names[:most]), *["..."] * (len(names) > most)])

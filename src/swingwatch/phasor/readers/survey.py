@@ -1,4 +1,4 @@
-"""A table's columns, and what their values are like."""
+"""A table's columns: what their values are like, and what has been settled about them."""
 
 import hashlib
 import math
@@ -6,9 +6,13 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from swingwatch.arrays import Floats
 from swingwatch.phasor.readers.fillers import filler_among, least_step
-from swingwatch.phasor.readers.labels import FLAGS, Label
+from swingwatch.phasor.readers.labels import Label
 from swingwatch.phasor.readers.timeline import Series, surveyed
+from swingwatch.phasor.signal_map import Signal
+
+COMPARED_ROWS = 20_000
 
 
 @dataclass(eq=False)
@@ -26,22 +30,38 @@ class Column:
     zero_share: float
     digest: bytes  # empty if its values are all the same
     filler: float  # stands for a lost sample; or NaN
+    said: Signal = field(default_factory=Signal)  # by the map
+    signal: Signal = field(default_factory=Signal)  # as it is read, with a ? for what is unclear
     scale: float = 1.0  # to Hz, rad, kV, A or MW
     offset: float = 0.0
     flags: list["Column"] = field(default_factory=list)
-    spares: list[tuple["Column", "Column"]] = field(default_factory=list)  # other voltages, angles
-    code: str = ""  # of a status, for `ruled_out`
-    statuses: frozenset[float] = frozenset()  # in all rows: 0, 1, and 2 for any other value
+    marks: str = ""  # why its numbers can be read in two ways, if they can
+
+    @property
+    def quantity(self) -> str:
+        return self.signal.quantity
+
+    @property
+    def level(self) -> float:
+        return self.typical * abs(self.scale)
+
+    def settle(self, **cells: str) -> None:
+        self.signal = self.signal._replace(**cells)
+
+    def early(self, like: "Column") -> Floats:
+        """Its scaled values at the times of the first rows of the other."""
+        times_s = like.series.times_s[:COMPARED_ROWS]
+        span = math.floor(times_s[0]), math.floor(times_s[-1]) + 1
+        own_s, (values,) = self.series.between([self.place], *span)
+        return np.asarray(np.r_[values, np.nan][np.searchsorted(own_s, times_s)] * self.scale)
 
 
-def columns_in(
-    series: Series, labels: dict[int, Label], status_code: str = "decimal"
-) -> list[Column]:
+def columns_in(series: Series, labels: dict[int, Label]) -> list[Column]:
     values = series.matrix.scattered(surveyed(series.rows))
     columns = []
     for place, label in labels.items():
         own = values[np.isfinite(values[:, place]), place]
-        filler = math.nan if label.quantity in FLAGS else filler_among(own, label.quantity)
+        filler = math.nan if label.quantity == "flag" else filler_among(own, label.quantity)
         own = own[own != filler]
         sizes = np.sort(np.abs(own[own != 0])).tolist() or [0]
         zero_share = np.count_nonzero(own == 0) / max(len(own), 1)
@@ -51,5 +71,4 @@ def columns_in(
         move = float(np.median(np.abs(np.diff(own)))) if digest else 0
         survey = typical, sizes[0], largest, spread, least_step(own), move, zero_share, digest
         columns.append(Column(label, series, place, *survey, filler))
-        columns[-1].code = status_code * (label.quantity == "status")
     return columns

@@ -4,17 +4,17 @@ import logging
 import math
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import replace
 from datetime import tzinfo
 from itertools import groupby
 
 import numpy as np
 
-from swingwatch.arrays import UNIX_TIMES_S, Floats
-from swingwatch.phasor.codec.voltages import Choice, first_live, out_of_turn
+from swingwatch.arrays import UNIX_TIMES_S, Floats, Readings
+from swingwatch.phasor.codec.voltages import Choice, LineVoltages, with_spares
 from swingwatch.phasor.frequency import deviation_from_angle_alone, in_absolute_hz
+from swingwatch.phasor.names import shown, some_of
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
-from swingwatch.phasor.readers.columns import Wiring, nominal_of, quality_code, wire
+from swingwatch.phasor.readers.columns import Wiring, refusal, summary, wire
 from swingwatch.phasor.readers.fillers import (
     LOADS,
     PULSES,
@@ -23,10 +23,9 @@ from swingwatch.phasor.readers.fillers import (
     first_pulse_s,
     may_fill,
 )
-from swingwatch.phasor.readers.flags import OPC_GOOD, opc_in_doubt, ruled_out
-from swingwatch.phasor.readers.labels import as_values_show
-from swingwatch.phasor.readers.phasors import Parts, has_own_voltage
-from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span, printable, shown
+from swingwatch.phasor.readers.flags import ruled_out
+from swingwatch.phasor.readers.phasors import Bus, Terminal
+from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span
 from swingwatch.phasor.readers.survey import Column
 from swingwatch.phasor.readers.timeline import (
     TOLERATED_SHARE,
@@ -40,9 +39,11 @@ from swingwatch.phasor.readers.timeline import (
     usual_step,
 )
 from swingwatch.phasor.resample import columns_of
+from swingwatch.phasor.signal_map import UNCLEAR
 
 MARGIN_S = 2  # read on each side of a span, for the filter and for rounded stamps
 OUTAGE_S = 600  # how far a run of fillers is followed beyond a span, to see both its ends
+LOST_SHARE = 0.05  # of a span. A line that lacks its voltage for longer is named
 
 log = logging.getLogger(__name__)
 
@@ -58,16 +59,12 @@ def tables(
     """One for each run of sensors on one grid. `station` stands in where a label names none."""
     if not columns:
         raise BadFile("it has no samples")
-    labels = {at: column.label for at, column in enumerate(columns)}
-    for at, label in as_values_show(labels, {at: columns[at].typical for at in labels}).items():
-        columns[at].label = label
-    hints = replace(hints, nominal=hints.nominal or nominal_of(columns))
-    wirings, channels = wire(name, columns, hints)
+    wirings = wire(name, station, columns, hints)
+    if (draft := hints.signal_map.draft) is not None:
+        draft += (column.signal._replace(reads=f"{column.typical:.6g}") for column in columns)
+        return []
     if all(math.isnan(wiring.main.largest) for wiring in wirings):
         raise BadFile(f"{shown(wirings[0].main.label.name)} holds no plain numbers")
-    for wiring in wirings:
-        _check_statuses(wiring.main, hints.status)
-        wiring.sensor = replace(wiring.sensor, station=printable(wiring.sensor.station or station))
     every = {wiring.main.series: wiring.main for wiring in wirings}
     longest = max(every, key=lambda series: len(series.rows))
     timings: dict[Series, tuple[TimeGrid, list[Span]]] = {}
@@ -81,21 +78,15 @@ def tables(
     rates = ", ".join(dict.fromkeys(str(grid) for grid, _ in timings.values()))
     found: list[SensorSource] = []
     for grid, alike in groupby(wirings, lambda wiring: timings[wiring.main.series][0]):
-        table = Table(name, own := list(alike), grid, hints, quality_code(columns))
+        table = Table(name, own := list(alike), grid, hints)
         table.spans = joined({span for wiring in own for span in timings[wiring.main.series][1]})
-        table.summary = "; ".join([", ".join(channels), rates, *notes])
+        table.summary = "; ".join([summary(columns), rates, *notes])
         table.zones = frozenset(zones)
         if hints.zeros is None:
             table.check_zeros()
+        table.check_voltages()
         found.append(table)
     return found
-
-
-def _check_statuses(main: Column, told: str | None) -> None:
-    """A guess of OPC must not cost a live station, as PMUs with good clocks send 0, 64 or 192."""
-    for flag in main.flags if main.digest and not told else []:
-        if flag.code == "opc" and (0 < flag.typical < OPC_GOOD or flag.zero_share > 0.9):
-            raise opc_in_doubt(flag.label.name)
 
 
 def _check_rate(name: str, grid: TimeGrid, times_s: Floats, told_rate: float) -> None:
@@ -134,72 +125,114 @@ def _check_grid(name: str, grid: TimeGrid, column: Column, told_rate: float | No
 
 
 class Table(SensorSource):
-    def __init__(
-        self, name: str, wirings: list[Wiring], grid: TimeGrid, hints: Hints, quality: str
-    ) -> None:
+    def __init__(self, name: str, wirings: list[Wiring], grid: TimeGrid, hints: Hints) -> None:
         self._name, self._wirings, self._grid, self._has_fillers = name, wirings, grid, False
-        self._nominal_hz, self._quality_code = hints.nominal or 60, quality
-        self._keeps_zeros = hints.zeros == "measured"
+        self._nominal_hz, self._keeps_zeros = hints.nominal or 60, hints.zeros == "measured"
+        self._quantity = wirings[0].main.quantity  # which all its sensors are read from
+        self._unwatched: set[Column] = set()  # the currents that have been named as such
         self.sensors = [wiring.sensor for wiring in wirings]
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
-        wirings, rate = [self._wirings[row] for row in rows], self._grid.rate
-        frequency_hz, angle_rad = self._read([w.main for w in wirings], start_s, end_s), None
-        if wirings[0].main is wirings[0].angle:
-            angle_rad = frequency_hz
-            frequency_hz = self._nominal_hz + deviation_from_angle_alone(angle_rad, rate)
-        elif any(wiring.angle for wiring in wirings):
-            angle_rad = self._read([w.angle for w in wirings], start_s, end_s)
-        return in_absolute_hz(frequency_hz, angle_rad, rate)[:, columns_of(start_s, end_s)]
+        hz, angle_rad = self._frequencies(rows, start_s, end_s)
+        if hz is None:
+            hz = self._read([None] * len(rows), start_s, end_s)
+        return in_absolute_hz(hz, angle_rad, self._grid.rate)[:, columns_of(start_s, end_s)]
 
     def as_written(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats | None:
-        wirings = [self._wirings[row] for row in rows]
-        if wirings[0].main is wirings[0].angle:
-            return None
-        return self._read([w.main for w in wirings], start_s, end_s)
+        mains = [self._wirings[row].main for row in rows]
+        return self._read(mains, start_s, end_s) if self._quantity == "frequency" else None
 
     def terminals(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
-        """Voltages are phase to neutral, as C37.118 has them."""
-        terminals = [parts for row in rows for parts in self._wirings[row].terminals]
-        quantities = "mw", "mvar", "voltage", "angle", "current", "current_angle"
-        wanted = [parts.get(quantity) for quantity in quantities for parts in terminals]
-        values = self._read(wanted, start_s, end_s)
-        mw, mvar, kv, angle_rad, amperes, current_rad = values.reshape(6, len(terminals), -1)
-        self._replace_dead(terminals, kv, angle_rad, start_s, end_s)
-        readings = power_of(1000 * kv, angle_rad, amperes, current_rad)
-        if (
-            metered := np.asarray(~np.isnan(mw).all(axis=1))
-        ).any():  # the file gives the power itself
-            readings = np.where(np.isnan(mw), readings, [mw, mvar, kv, angle_rad])
-        believable = believable_terminals(readings, self._grid.rate, self._keeps_zeros, metered)
+        terminals = [terminal for row in rows for terminal in self._wirings[row].terminals]
+        metered = np.array([terminal.mw is not None for terminal in terminals])
+        power = self._power(terminals, start_s, end_s)
+        believable = believable_terminals(power, self._grid.rate, self._keeps_zeros, metered)
         return believable[:, :, columns_of(start_s, end_s)]
 
-    def _replace_dead(
-        self, terminals: list[Parts], kv: Floats, angle_rad: Floats, start_s: float, end_s: float
-    ) -> None:
-        """Another voltage stands in for a dead one. A few lost samples stay a gap."""
-        spares = {at: own["voltage"].spares for at, own in enumerate(terminals) if "voltage" in own}
-        if not (rows := [at for at in spares if spares[at]]):
-            return
-        pairs = dict.fromkeys(pair for at in rows for pair in spares[at])
-        row_of = {pair: row for row, pair in enumerate(pairs, len(kv))}
-        read = self._read([column for pair in pairs for column in pair], start_s, end_s)
-        every_kv, every_rad = np.r_[kv, read[::2]], np.r_[angle_rad, read[1::2]]
+    def readings(self, rows: Sequence[int], start_s: float, end_s: float) -> Readings:
+        wirings = [self._wirings[row] for row in rows]
+        terminals = [terminal for wiring in wirings for terminal in wiring.terminals]
+        voltages = [wiring.bus.magnitude for wiring in wirings]
+        return Readings(
+            self._grid.rate,
+            tuple(wiring.sensor.station for wiring in wirings),
+            tuple(terminal.name for terminal in terminals),
+            *self._frequencies(rows, start_s, end_s),
+            self._read(voltages, start_s, end_s) if any(voltages) else None,
+            *self._power(terminals, start_s, end_s)[:2],
+        )
+
+    def _frequencies(
+        self, rows: Sequence[int], start_s: float, end_s: float
+    ) -> tuple[Floats | None, Floats | None]:
+        """In Hz, and the angles in rad. None if the table has no such channel."""
+        angles = [self._wirings[row].bus.angle for row in rows]
+        angles = [angle if angle and angle.signal.unit != UNCLEAR else None for angle in angles]
+        angle_rad = self._read(angles, start_s, end_s) if any(angles) else None
+        if self._quantity == "angle" and angle_rad is not None:
+            deviation_hz = deviation_from_angle_alone(angle_rad, self._grid.rate)
+            return self._nominal_hz + deviation_hz, angle_rad
+        return self.as_written(rows, start_s, end_s), angle_rad
+
+    def _power(self, terminals: list[Terminal], start_s: float, end_s: float) -> Floats:
+        """As `power_of` gives it. Voltages are phase to neutral, as C37.118 has them."""
+        spared = [at for at, terminal in enumerate(terminals) if terminal.second]
+        lines = [(terminal, terminal.voltages or [Bus()]) for terminal in terminals]
+        lines += [(terminal, [terminal.second]) for terminal in terminals if terminal.second]
+        buses = dict.fromkeys(bus for terminal, own in lines for bus in (*own, *terminal.station))
+        row_of = {bus: row for row, bus in enumerate(buses)}
+        halves = [[bus.magnitude for bus in buses], [bus.angle for bus in buses]]
+        kv, angle_rad = (self._read(own, start_s, end_s) for own in halves)
+        for values, own in zip((kv, angle_rad), halves, strict=True):
+            values[[bool(column and column.signal.unit in (UNCLEAR, "pu")) for column in own]] = (
+                np.nan
+            )
         choices = [
-            Choice([at, *(row_of[pair] for pair in spares[at])], has_own_voltage(terminals[at]))
-            for at in rows
+            Choice(
+                [row_of[bus] for bus in own],
+                [row_of[bus] for bus in terminal.station],
+                own[0].magnitude.said.rated_kv if own[0].magnitude else "",
+            )
+            for terminal, own in lines
         ]
-        chosen = first_live(1000 * every_kv, choices), np.arange(kv.shape[1])
-        is_lost = np.isnan(kv[rows]).reshape(len(rows), -1, self._grid.rate)
-        is_gap = (is_lost & ~is_lost.all(axis=2, keepdims=True)).reshape(len(rows), -1)
-        is_gap |= out_of_turn(chosen[0], ~is_gap & (every_kv[chosen] > 0))
-        kv[rows], angle_rad[rows] = np.where(is_gap, np.nan, every_kv[chosen]), every_rad[chosen]
+        volts, angle_rad = LineVoltages(choices).read(1000 * kv, angle_rad)
+        parts = [(*terminal.current, terminal.mw, terminal.mvar) for terminal, _ in lines]
+        amperes, current_rad, mw, mvar = (
+            self._read([own[at] for own in parts], start_s, end_s) for at in range(4)
+        )
+        power = power_of(volts, angle_rad, amperes, current_rad)
+        power = np.where(np.isnan(mw), power, [mw, mvar, volts / 1000, angle_rad])
+        power = with_spares(power, spared)
+        lacks = np.isnan(power[2]) & np.isfinite(amperes[: len(terminals)])
+        self._name_unwatched(
+            [terminals[at] for at in np.flatnonzero(lacks.mean(axis=1) > LOST_SHARE)]
+        )
+        return power
+
+    def _name_unwatched(self, terminals: list[Terminal]) -> None:
+        if new := [own for own in terminals if own.current.first not in self._unwatched]:
+            self._unwatched.update(terminal.current.first for terminal in new)
+            for terminal in (terminal for terminal in new if len(terminal.voltages) > 1):
+                if self._is_checking:
+                    raise refusal(terminal.current.first.signal)
+            log.warning(
+                "%s: lines are unwatched while their voltage is dead, or unclear: %s",
+                *(self._name, some_of([terminal.current.first.signal.channel for terminal in new])),
+            )
+
+    def check_voltages(self) -> None:
+        """Midway through the table, each current that may have several must have no choice."""
+        first_s, last_s = max(self.spans, key=lambda span: span[1] - span[0])
+        terminals = [terminal for wiring in self._wirings for terminal in wiring.terminals]
+        self._is_checking = True
+        self._power(terminals, (first_s + last_s) / 2 - 1, (first_s + last_s) / 2 + 1)
+        self._is_checking = False
 
     def check_zeros(self) -> None:
         """A load that is switched off and on is written just as lost samples are."""
         for wiring in self._wirings:
-            for parts in wiring.terminals:
-                column = parts.get("mw") or parts.get("current")
+            for terminal in wiring.terminals:
+                column = terminal.mw or terminal.current.magnitude
                 has_zeros = column and column.digest and (column.filler == 0 or column.zero_share)
                 if (
                     column
@@ -219,8 +252,8 @@ class Table(SensorSource):
                 times_s, (values,) = column.series.between([column.place], start_s, end_s)
                 is_off = values == 0
                 if is_off.any() and column.filler != 0:
-                    is_off &= filled_runs(values, column.label.quantity)
-                is_loaded = np.abs(values * column.scale) >= LOADS[column.label.quantity]
+                    is_off &= filled_runs(values, column.quantity)
+                is_loaded = np.abs(values * column.scale) >= LOADS[column.quantity]
                 if first_pulse_s(times_s, is_off, is_loaded) is None:
                     continue
                 (own,) = self._read([main], start_s, end_s)
@@ -230,7 +263,7 @@ class Table(SensorSource):
                     return at_s
         return None
 
-    def _read(self, columns: list[Column | None], start_s: float, end_s: float) -> Floats:
+    def _read(self, columns: Sequence[Column | None], start_s: float, end_s: float) -> Floats:
         """[column, sample] over whole seconds, in Hz, rad, kV, A or MW, without flagged values."""
         grid, start_s, end_s = self._grid, math.floor(start_s), math.ceil(end_s)
         flags = dict.fromkeys(flag for column in columns if column for flag in column.flags)
@@ -249,8 +282,8 @@ class Table(SensorSource):
             values += [[column.offset] for _, column in own]
             for at, (row, column) in enumerate(own):
                 if row >= len(columns):
-                    values[at] = ruled_out(column.code or self._quality_code, values[at])
-                elif grid.kind == "uneven" and column.label.unit[:3] in ("deg", "rad"):
+                    values[at] = ruled_out(column.signal.good, values[at])
+                elif grid.kind == "uneven" and column.quantity == "angle":
                     values[at] = unwrapped(values[at : at + 1])
             found[[row for row, _ in own]] = grid.place(times_s, values, start_s, end_s)
         raised = dict(zip(flags, found[len(columns) :] > 0.1, strict=True))
@@ -260,7 +293,7 @@ class Table(SensorSource):
         return found[: len(columns)]
 
     def _clear_fillers(self, column: Column, times_s: Floats, values: Floats) -> None:
-        is_filler = filled_runs(values, quantity := column.label.quantity)
+        is_filler = filled_runs(values, quantity := column.quantity)
         ends = values[: self._grid.rate], values[-self._grid.rate :]
         resting = np.array([end[0] for end in ends if len(end) and (end == end[0]).all()])
         resting = resting[

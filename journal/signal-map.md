@@ -1,0 +1,70 @@
+# One signal map, in place of guesses
+
+It ends OS3 to OS7, CL54, IN97, CL80, CL81, IN99, IN120, IN122 and IN143.
+
+## Problem
+
+About 80 of this journal's bugs were wrong guesses at what a channel means. Each fix made a guess finer, and the next public layout
+failed again. With the units `Arms` and `Vrms`, a micro-PMU's currents became frequency sensors and raised a false emergency. A 115 kV
+current was read with its station's 345 kV bus, so a swing of 20 MW became an emergency of 60 MW. Nothing showed the choice, and no
+setting could correct it. Streams and tables each had a guesser of their own for the voltage.
+
+## The format
+
+| Option | Outcome |
+|---|---|
+| TOML, one table for each channel | Not built. 1,000 PMUs of 12 phasors are 13,000 rows, which people sort and fill down in a spreadsheet. |
+| CSV with the station and the phasor as two keys | Not built. In a table the station is an answer and not a key, so one column would have had two jobs. |
+| **CSV with one key, `STATION/PHASOR` or the heading, and `*` patterns** | Chosen. A fleet has few habits of naming, so three rows correct 96 PMUs. The old area map is the same format without a `channel`, and its reader is gone. |
+
+A map corrects the proposal and does not replace it. So a map of two lines is whole, and a PMU that is added later is read by its names.
+
+## Storing it with the samples
+
+The map travels as C37.118 header frames that follow the configuration frame, and is part of the decoded `Configuration`. Everything that
+already carried a configuration then carries the map: the buffer, the stores, `audit`, the waveforms and `.c37` replays. A record type of
+its own would have needed a change in each. Other programs skip header frames, so a replay stays a standard file.
+
+Only the user's rows are stored. What the names settle is worked out again on reading, so a change to `codec/components.py` that reads
+other phasors must raise `ESTIMATOR`.
+
+## A current whose name fits no voltage
+
+The mock concentrator has 96 PMUs in four habits of naming, and 192 lines. Three of the habits have two voltages that no current is named after.
+
+| Rule | Lines read rightly | Read wrongly | Unwatched |
+|---|---|---|---|
+| The first live voltage (0.6.0) | 168 | 24 | 0 |
+| Unwatched until a map says | 48 | 0 | 144 |
+| **Read while all the voltages that it may have agree within 2%** | 144 | 0 | 48 |
+| The same, with a map of two rows | 192 | 0 | 0 |
+
+The second row is counted from the names, and was not built. The third is no guess, as every reading gives the same power. Each sample
+decides alone, so `audit` finds the same. It stops as soon as the buses are split, and `status` then names the line.
+
+A dead voltage does not rule itself out. A current that flows has a live bus, but a blown fuse hides that bus, and the other one may be of another level.
+
+## Dead or low
+
+2.4 kV beside 133 kV is a motor's bus, or what is induced on an open line. 0.6.0 looked for words such as `LV` and `AUX`. Now such a line is
+unwatched and named, unless the map gives `rated_kv`. The proposal fills that in from the live values of every voltage that is clearly live.
+
+A second voltage used to stand in sample by sample, and the steps between two transformers passed for a swing, so a second rule dropped
+samples again (CL80). Now the line is read with both, and each window takes the one that has more samples.
+
+## Tables
+
+What is left of the judging by values is of one kind: a value that only one reading allows.
+
+| Was | Is |
+|---|---|
+| The commoner of 0 and 1 is good (IN99). | A `?`, unless the heading says. |
+| STAT's base is the one with fewer bits set. | A base is ruled out if it gives a trigger's reason without the trigger, or an unlocked time without a fault. |
+| A `Status` that is mostly 192 is OPC. | It is OPC if one column has both 0 and 192, which no PMU sends. |
+| `1.200` beside decimal commas is 1,200 (IN122). | Its own column must show that. It is refused only if a terminal uses it (IN143). |
+| A steady 10 beside volts is a generator's kV (IN120). | A `?`. |
+| An unnamed column of zeros is a dead station. | It is no sensor. |
+
+The first plan left an unclear unit as a warning, as 0.6.0 did. But the record then says `quiet` during a swing of 12 MW (OS4), so it is a refusal.
+
+A table's phasors are now paired by the streams' rules, in `codec/components.py`. The table adds one fact that a configuration lacks: whether three numbered phasors are 120° apart.

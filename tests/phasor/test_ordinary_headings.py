@@ -1,0 +1,97 @@
+"""Headings as micro-PMUs, historians and simulators write them, which need no map."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from support.forms import EPOCH, SOURCE, SWING_HZ, T, comtrade, metered, write_csv
+from support.recordings import all_samples, save, table
+
+from swingwatch.errors import UserError
+from swingwatch.offline.study import Options, Study
+
+ASH, HZ = metered(SOURCE), 60 + SWING_HZ[:4]
+
+
+def read(given, **options):
+    return Study([given], Options(**options)).recording
+
+
+@pytest.mark.parametrize(("amperes", "volts"), [("A", "V"), ("Arms", "Vrms")])
+def test_os3_the_angle_of_a_current_is_no_frequency(amperes, volts):
+    columns = {"time": T}
+    for letter, own, unit in ("C", "i", amperes), ("L", "v", volts):
+        for n in range(3):
+            columns[f"{letter}{n + 1}-Ang [Deg]"] = (ASH[f"{own}a"] - 120 * n) % 360
+            columns[f"{letter}{n + 1}-Mag [{unit}]"] = ASH[f"{own}m"]
+    recording = read(columns)
+    only_voltage = read({"time": T, "Angle (deg)": ASH["va"]})
+    np.testing.assert_allclose(all_samples(recording, 0, 60), all_samples(only_voltage, 0, 60))
+    np.testing.assert_allclose(recording.terminals(0, 0, 60).mw, [ASH["mw"]], atol=0.5)
+
+
+@pytest.mark.parametrize(
+    "headings",
+    [
+        "VA Mag (Vrms),VA Ang (deg),IA Mag (Arms),IA Ang (deg)",
+        "VP_M,VP_A,IP_M,IP_A",
+        "U1 MAG RMS,U1 Phi,I1 MAG RMS,I1 Phi",
+    ],
+)
+def test_os4_phasors_give_their_power(headings):
+    phasors = dict(zip(headings.split(","), map(ASH.get, ["vm", "va", "im", "ia"]), strict=True))
+    mw = read({"time": T, "Freq": ASH["f"]} | phasors).terminals(0, 0, 60).mw
+    np.testing.assert_allclose(mw, [ASH["mw"]], atol=0.5)
+
+
+def test_os4_phasors_in_comtrade_give_their_power(tmp_path):
+    names = {"FREQ": "f", "Va MAG RMS": "vm", "Va Phi": "va", "Ia MAG RMS": "im", "Ia Phi": "ia"}
+    units = ["Hz", "V", "DEG", "A", "DEG"]
+    channels = [(name, "", unit, ASH[names[name]]) for name, unit in zip(names, units, strict=True)]
+    mw = read(comtrade(tmp_path / "a.cfg", channels)).terminals(0, EPOCH, EPOCH + 60).mw
+    np.testing.assert_allclose(mw, [ASH["mw"]], atol=0.5)
+
+
+def test_os4_a_unit_that_is_not_known_is_not_taken_for_another():
+    phasors = {"V Mag (Vpeak)": "vm", "V Ang (deg)": "va", "I Mag (A)": "im", "I Ang (deg)": "ia"}
+    with pytest.raises(UserError, match=r"Vpeak.*`channel,unit`"):
+        read({"time": T, "Freq": ASH["f"]} | {name: ASH[own] for name, own in phasors.items()})
+
+
+def test_os5_channel_numbers_above_the_names(tmp_path):
+    names = ",".join(f"{q} {101 + n}[BUS {n} 20.000]1" for n in range(4) for q in ("POWR", "SPD"))
+    columns = [values for hz in HZ for values in (hz - 56, hz / 60 - 1)]
+    path = save(
+        tmp_path / "a.csv", table(["time,1,2,3,4,5,6,7,8", f"Time(s),{names}"], T, *columns)
+    )
+    np.testing.assert_allclose(all_samples(read(path, nominal=60), 0, 60), HZ, atol=1e-5)
+
+
+@pytest.mark.parametrize("unit", [None, "pu"])
+def test_os6_voltages_beside_speeds_are_no_frequencies(unit):
+    columns = {"time": T}
+    for n, hz in enumerate(HZ):
+        columns |= {f"GEN{n}_generator_omegaPu": hz / 60, f"GEN{n}_generator_UStatorPu": hz / 59}
+    np.testing.assert_allclose(all_samples(read(columns, nominal=60, unit=unit), 0, 60), HZ)
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        {"Year": "%Y", "Month": "%m", "Day": "%d", "Hour": "%H", "Minute": "%M", "Second": "%S.%f"},
+        {"Date": "%Y-%m-%d", "hh": "%H", "min": "%M", "sec": "%S", "microsecond": "%f"},
+    ],
+    ids=["six", "with a date"],
+)
+def test_os7_a_time_in_several_columns(tmp_path, parts):
+    times = pd.to_datetime(EPOCH + 30 + T, unit="s")
+    columns = {name: list(times.strftime(form)) for name, form in parts.items()}
+    recording = read(write_csv(tmp_path / "a.csv", columns | {"Frequency": HZ[0]}))
+    np.testing.assert_allclose(all_samples(recording, EPOCH + 30, 60), HZ[:1], atol=1e-5)
+
+
+@pytest.mark.parametrize("heading", ["Ash MW", "Ash Voltage (kV)"])
+def test_a_station_may_have_only_a_power_or_a_voltage(heading):
+    ((source, rows),) = read({"time": T, heading: ASH["mw"]})._rows[0][0].parts
+    found = source.readings([rows], 0, 60)
+    assert found.hz is None and np.isnan(source.samples([rows], 0, 60)).all()
+    np.testing.assert_allclose(found.mw if "MW" in heading else found.voltage_kv, [ASH["mw"]])

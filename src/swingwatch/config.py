@@ -39,6 +39,8 @@ class Stream(Settings, kw_only=True, omit_defaults=True):
     # gain was not measured. It is off since only you know which station is whose. Set it when a
     # stream has stations of several areas: journal/shared-concentrator.md.
     stations: list[str | SixteenBits] = []  # names or IDCODEs. Default: all, on its own connection
+    map: str = ""  # a signal map's file, from the description's folder: docs/signal-map.md
+    signal_map: str = ""  # what `init` took from that file for this area
 
     @property
     def name(self) -> str:

@@ -11,6 +11,7 @@ from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.cores import cores_needed
 from swingwatch.cluster.description import Description, Simulated, configure
 from swingwatch.cluster.layout import BUNDLES
+from swingwatch.cluster.maps import attach_maps
 from swingwatch.cluster.placement import (
     check_change,
     check_placement,
@@ -40,6 +41,7 @@ def run(options: argparse.Namespace) -> None:
     root, description = options.dir, load_toml(options.description, Description)
     before = _previous(root)
     config = configure(description, before)
+    attach_maps(config, options.description.parent)
     check_placement(config)
     if before:
         check_change(before, config)

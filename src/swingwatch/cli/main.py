@@ -15,6 +15,7 @@ COMMANDS = {
     "status": "list a cluster's nodes",
     "watch": "follow records as they are published",
     "analyze": "run the estimator over a recording",
+    "map": "show what each channel of a stream or recording is taken for",
     "replay": "export an area's raw samples",
     "audit": "verify the ledger's chain, and recompute a window",
     "drill": "run a cluster under faults and check each promise",

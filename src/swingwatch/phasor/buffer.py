@@ -11,7 +11,6 @@ import numpy as np
 
 from swingwatch.arrays import LATE_S, RATE_HZ, Floats, Terminals
 from swingwatch.phasor.clock import AGREEMENT_S, EARLY_S
-from swingwatch.phasor.codec.components import has_unread_currents
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.excerpt import count_missing
@@ -268,9 +267,7 @@ def _assess(feed: _Feed, states: dict[int, SensorState]) -> Quality:
         for state, words in STATE_WORDS.items()
         if (alike := [name for name, own in ailing if own == state])
     ]
-    stations = feed.layout.configuration.stations
-    if unread := [each.name for each in stations if has_unread_currents(each.phasors)]:
-        problems.append(f"no current goes with its voltage, so no power is read: {_some(unread)}")
+    problems += feed.layout.problems(track.unread_since(end_s - RECENT_S))
     if track.off_grid_at_s >= end_s - RECENT_S:
         problems.append(f"clock fault: timestamps are not evenly spaced at {track.rate} a second")
     if track.clash_at_s >= end_s - RECENT_S:

@@ -11,7 +11,7 @@ import numpy as np
 from swingwatch.arrays import Flags
 from swingwatch.phasor.changes import changed_twice, edges, may_have_differed, outline
 from swingwatch.phasor.codec.components import leaves_a_choice
-from swingwatch.phasor.codec.configuration import Configuration
+from swingwatch.phasor.codec.configuration import Configuration, is_map
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.framing import (
     FIRST_FRAGMENT,
@@ -68,7 +68,7 @@ class StreamDecoder:
         self.stale_answers = 0
         self.needs_cfg3 = False  # to settle which phasors to read, or whose a station is
         self._passed_over = 0
-        self._configuration = b""
+        self._configuration = self._map = b""
         self._forms: dict[Kind, Configuration] = {}  # of the layout in use, as far as they came
         self._superseded: list[Configuration] = []  # the forms that another has contradicted
         self._layout: Layout | None = None
@@ -113,7 +113,7 @@ class StreamDecoder:
         return layout.stamps_s(frame)[0] if layout and frame else -math.inf
 
     def _give_out(self, layout: Layout, content: bytes) -> None:
-        self._batches.append((self._configuration, content))
+        self._batches.append((self._configuration + self._map, content))
         self._last_given = content[-layout.frame_bytes :]
 
     def feed(self, frames: list[bytes]) -> list[tuple[bytes, bytes]]:
@@ -124,6 +124,9 @@ class StreamDecoder:
             elif kind in (Kind.CFG2, Kind.CFG3):
                 for frame in alike:
                     self._on_fragment(frame)
+                self._map = b""
+            elif not self._heeds_gaps:  # a file's own map follows its configuration
+                self._map += b"".join(frame for frame in alike if is_map(frame))
         batches, self._batches = self._batches, []
         return batches
 

@@ -70,7 +70,7 @@ class Recording:
                 *(len(split), some_of(split)),
             )
         areas = _group(sensors.rows, area_map)
-        self.area_names = dict(zip(_area_ids(list(areas)), areas, strict=True))
+        self.area_names = dict(zip(area_ids(list(areas)), areas, strict=True))
         self.area_ids = sorted(self.area_names)
         self._rows = {area: areas[name] for area, name in self.area_names.items()}
         self._parts = {area: _by_source(rows) for area, rows in self._rows.items()}
@@ -304,12 +304,14 @@ def _group(rows: list[_Row], mapping: dict[str, str] | None) -> dict[str, list[_
     """A map may name a station, a column or a whole file."""
     areas: dict[str, list[_Row]] = defaultdict(list)
     unmapped = []
-    noted = {} if mapping else noted_areas({row.path for row in rows})
+    has_areas = bool(mapping) or any(row.sensor.area for row in rows)
+    noted = {} if has_areas else noted_areas({row.path for row in rows})
     stations = {row.station for row in rows}
     for row in rows:
         # One replay may name a station's stream, and another not.
         own = plain if (plain := without_stream(row.station)) in stations else row.station
-        if area := _mapped(row, mapping) if mapping else noted.get(row.path, own):
+        told = (mapping and _mapped(row, mapping)) or row.sensor.area
+        if area := told if has_areas else noted.get(row.path, own):
             areas[area].append(row)
         else:
             unmapped.append(row.station)
@@ -334,7 +336,7 @@ def _mapped(row: _Row, mapping: dict[str, str]) -> str | None:
     return by_station or first_of(row.path.name, plain_name(row.path).stem)
 
 
-def _area_ids(names: list[str]) -> list[int]:
+def area_ids(names: list[str]) -> list[int]:
     """Areas whose names are all numbers keep them. Otherwise they count from 0."""
     if all(re.fullmatch(r"[0-9]{1,9}", name) for name in names):
         ids = [int(name) for name in names]

@@ -10,6 +10,7 @@ from functools import partial
 
 from swingwatch.config import Stream
 from swingwatch.phasor.clock import JUMP_FRAMES, ClockCheck
+from swingwatch.phasor.codec.configuration import map_frames
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind, encode_command, idcode_of
 from swingwatch.phasor.decoder import StreamDecoder
@@ -56,6 +57,7 @@ class StreamReader:
         self._links = [StreamLink(s, self._ports) for s in streams if s.name not in self.shared]
         self._inboxes = [*self._links, *self.shared.values()]
         self.meters = {stream.name: DeliveryMeter(stream.name) for stream in streams}
+        self._maps = {s.name: map_frames(s.idcode, s.signal_map) for s in streams}
         self._clock = ClockCheck()
 
     async def run(self) -> None:
@@ -79,7 +81,9 @@ class StreamReader:
     def take(self, now_s: float) -> list[RawRun]:
         """What has been read, as having arrived by that time."""
         batches = [
-            (inbox.name, *batch) for inbox in self._inboxes for batch in inbox.take_batches()
+            (inbox.name, configuration + self._maps[inbox.name], frames)
+            for inbox in self._inboxes
+            for configuration, frames in inbox.take_batches()
         ]
         runs = self._clock.stamp(batches, now_s)
         for run in runs:

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.phasor.codec.data import LEAP_OCCURRED, LEAP_PENDING, TIME_QUALITY_AT, Layout
-from swingwatch.phasor.codec.voltages import out_of_turn
+from swingwatch.phasor.codec.voltages import with_spares
 from swingwatch.phasor.frequency import SNAP_TOLERANCE, believable, resampled_hz
 from swingwatch.phasor.power import believable_terminals, power_of
 from swingwatch.phasor.resample import columns_of, first_index
@@ -53,8 +53,8 @@ class Track:
         self._last_read: tuple[tuple[float, float], Flags] | None = None  # and what was usable
         self._modified = np.zeros((len(self.keys), self._slots), np.bool_)
         self._values = np.zeros((2, len(self.keys), self._slots), np.float32)  # Hz, and rad
-        self._power = np.zeros((4, len(layout.terminal_names), self._slots), np.float32)
-        self._voltage_rows = np.zeros(self._power.shape[1:], np.uint16)
+        self._power = np.zeros((4, len(layout.power_stations), self._slots), np.float32)
+        self._unread_at_s = np.full(len(layout.terminal_names), -math.inf)
 
     def add(self, frames: bytes) -> None:
         size, times_s = self.layout.frame_bytes, self.layout.stamps_s(frames)
@@ -73,7 +73,7 @@ class Track:
         slots = indexes % self._slots
         slots = slots[np.frombuffer(self._index, np.int64)[slots] == indexes]
         self._values[:, np.flatnonzero(frequency)[:, None], slots] = np.nan
-        terminals = np.flatnonzero(power[self.layout.terminal_stations])
+        terminals = np.flatnonzero(power[self.layout.power_stations])
         self._power[:, terminals[:, None], slots] = np.nan
 
     def newest_faults(self) -> NDArray[np.uint8]:
@@ -106,11 +106,13 @@ class Track:
 
     def terminals(self, start_s: float, end_s: float) -> Floats:
         """[4, terminal, sample] at RATE_HZ, as `power_of` orders them."""
-        power = self._held(self._power, start_s, end_s, self.layout.terminal_stations)
-        chosen = _along(self._voltage_rows, self._span(start_s, end_s))
-        power[:, out_of_turn(chosen, np.isfinite(power[0]))] = np.nan
-        readings = believable_terminals(power, self.rate)
+        power = self._held(self._power, start_s, end_s, self.layout.power_stations)
+        readings = believable_terminals(with_spares(power, self.layout.spared), self.rate)
         return readings[..., columns_of(start_s, end_s)]
+
+    def unread_since(self, time_s: float) -> Flags:
+        """The terminals whose current has come without a voltage to read it with."""
+        return self._unread_at_s > time_s
 
     def _held(
         self,
@@ -166,9 +168,10 @@ class Track:
         deviation_hz = measured.frequency_hz - layout.nominal_hz[:, None]
         angle_rad = measured.angle_rad
         slots = np.array([*self._undecoded])
+        self._unread_at_s[layout.unread(measured)] = self.newest_s
         if np.count_nonzero(found := faults(measured, layout.time_quality(frames))):
             deviation_hz[found != 0] = np.nan
-            measured.terminal_v[found[layout.terminal_stations] > SampleFault.NO_VOLTAGE] = np.nan
+            measured.terminal_v[found[layout.power_stations] > SampleFault.NO_VOLTAGE] = np.nan
         angle_rad[np.isinf(angle_rad)] = np.nan
         self._values[:, :, slots] = deviation_hz, angle_rad
         if np.count_nonzero(modified := measured.status & STAT_MODIFIED):
@@ -179,7 +182,6 @@ class Track:
             self._power[:, :, slots] = power_of(
                 measured.terminal_v, measured.terminal_rad, measured.current_a, measured.current_rad
             )
-            self._voltage_rows[:, slots] = measured.voltage_rows
         self._undecoded.clear()
 
     def _continuous_from(self, span: range, usable: Flags, clashed: Flags) -> int:

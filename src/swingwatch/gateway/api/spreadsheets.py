@@ -12,7 +12,7 @@ from swingwatch.events.words import source_words
 from swingwatch.gateway.api.downloads import download
 from swingwatch.gateway.api.routes import Routes, Second, check_span
 from swingwatch.gateway.service import Gateway
-from swingwatch.phasor.export import spreadsheet_text
+from swingwatch.phasor.names import spreadsheet_text
 from swingwatch.record import Mode, Notice, Record, Series, Withheld
 
 routes = Routes()

@@ -1,5 +1,6 @@
 """Array types and helpers, and the time base that every part shares."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -47,6 +48,18 @@ class Readings:
     voltage_kv: Floats | None  # or per unit
     mw: Floats
     mvar: Floats
+
+    def of(self, stations: Sequence[int], terminals: Sequence[int]) -> "Readings":
+        hz, angle_rad, voltage_kv = (
+            None if own is None else own.take(stations, axis=0)
+            for own in (self.hz, self.angle_rad, self.voltage_kv)
+        )
+        names = (
+            tuple(self.stations[n] for n in stations),
+            tuple(self.terminals[n] for n in terminals),
+        )
+        power = self.mw[list(terminals)], self.mvar[list(terminals)]
+        return Readings(self.rate, *names, hz, angle_rad, voltage_kv, *power)
 
 
 def bridged(values: Floats, known: Flags) -> Floats:

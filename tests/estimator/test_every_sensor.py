@@ -15,8 +15,8 @@ from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import AMPLITUDE_MHZ, HZ
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.nodes.area_late import LateWatch
-from swingwatch.phasor.frequency import in_absolute_hz
 from swingwatch.phasor.recording import open_recording
+from swingwatch.resampling import resample
 
 MEASURED = Path(__file__).parents[3] / "shared" / "data" / "measured"
 
@@ -171,7 +171,7 @@ def burst(rate, jump_rad, at_s):
     """What a PMU's filter makes of a jump of the angle, in Hz."""
     samples = np.arange(70 * rate) - (at_s + 0.01) * rate
     ripples = np.sinc(0.4 * samples) * 0.4 * np.exp(-((samples / 3) ** 2))
-    return in_absolute_hz(60 + jump_rad * rate / (2 * np.pi) * ripples[None], None, rate) - 60
+    return resample(jump_rad * rate / (2 * np.pi) * ripples[None], rate)
 
 
 @pytest.mark.parametrize("rate", [10, 25, 30])

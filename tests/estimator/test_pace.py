@@ -1,7 +1,6 @@
 """A sensor speaks if it really measures five times a second, whatever fills its rows."""
 
 from dataclasses import replace
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,12 +12,13 @@ from support.swings import TIMES_S, assert_finds, between, swings, tone
 
 from bench.detection.signals import ambient_mhz
 from swingwatch.estimator.area.ambient.trace import make_piece
+from swingwatch.estimator.area.detection.envelope import UNKNOWN, SeenSwing
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.mending import mend
 from swingwatch.estimator.area.monitor import Monitor, _without_images
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.frequency import deviation_from_angle_alone, in_absolute_hz
-from swingwatch.phasor.resample import resample
+from swingwatch.resampling import resample
 
 
 def sparse(hz, rows):
@@ -157,10 +157,14 @@ def test_nor_is_one_with_a_regular_pulse(case, disturbances):
 
 def test_a_slow_source_keeps_a_swing_that_lies_at_no_image():
     """A pulse can still pass for a slow source's corners, so the rate is given here."""
-    mended = replace(mend(swings({}, sensors=1)), slow_rates_hz=np.array([1.0]))
+    mended = replace(mend(swings({}, sensors=1)), rates_hz=np.array([1.0]))
     sizes_mhz = {0.3: 40, 0.7: 9, 1.2: 25, 1.3: 5}
-    seen = [SimpleNamespace(row=0, hz=hz, mhz=mhz) for hz, mhz in sizes_mhz.items()]
-    assert [swing.hz for swing in _without_images(seen, mended)] == [0.3, 1.2]
+    others = dict.fromkeys(["mw", "mvar", "voltage_pct", "over_ambient"], np.nan)
+    seen = [
+        SeenSwing(row=0, hz=hz, width_hz=0.05, mhz=mhz, trend=UNKNOWN, **others)
+        for hz, mhz in sizes_mhz.items()
+    ]
+    assert [swing.hz for swing in _without_images(seen, [], mended, RATE)] == [0.3, 1.2]
 
 
 def test_a_pulsing_sensor_reports_its_own_swing_beside_a_slower_one():

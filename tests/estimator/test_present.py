@@ -13,8 +13,8 @@ from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import LocalFit
 from swingwatch.nodes.area_samples import AreaSamples
-from swingwatch.phasor.resample import resample
 from swingwatch.protocol.messages import Subject
+from swingwatch.resampling import resample
 
 
 def stopped(samples, from_s):

@@ -105,9 +105,13 @@ def test_a_bad_station_is_blanked_counted_and_named(name, bad, good, words):
     assert words in problem and "PMU 1" in problem
 
 
-@pytest.mark.parametrize("status", [0x0800, 0x0400, 0x0200, 0x01C0, 0x2000 | 3 << 6 | 0x10])
+@pytest.mark.parametrize("status", [0x0800, 0x0400, 0x0200, 0x0180, 0x2000 | 3 << 6 | 0x10])
 def test_harmless_status_bits_are_no_fault(status):
     assert_close(window(status=status), TRUTH)
+
+
+def test_os12_a_time_error_of_over_10_ms_is_a_fault_though_sync_is_claimed():
+    assert np.isnan(window(status=0x01C0)).all()
 
 
 def test_a_failed_clock_blanks_the_stream_and_holdover_does_not():

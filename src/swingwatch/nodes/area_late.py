@@ -62,6 +62,9 @@ def _was_told(swing: Swings, told: Swings) -> bool:
     return any(
         same_swing(float(swing["hz"]), float(old["hz"]))
         and swing["kind"] <= old["kind"]
-        and not any(swing[size] > NOTABLY_LARGER * old[size] for size in ("mhz", "mw"))
+        and not any(
+            swing[size] > NOTABLY_LARGER * old[size]
+            for size in ("mhz", "mw", "mvar", "voltage_pct")
+        )
         for old in told
     )

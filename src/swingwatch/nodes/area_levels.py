@@ -8,7 +8,7 @@ from swingwatch.files import open_private, read_at_most
 from swingwatch.nodes.side_writer import SideWriter
 
 SAVE_EVERY_S = 30
-MAX_FILE_BYTES = 4 << 20  # 2 KiB for each terminal that can be watched
+MAX_FILE_BYTES = 8 << 20  # 1 KiB for each signal that can be watched
 
 
 class LevelsFile:

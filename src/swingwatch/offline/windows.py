@@ -48,7 +48,8 @@ class _Share:
         span = area, window.start - LEAD_S, window.end
         samples, terminals = self._recording.samples(*span), self._recording.terminals(*span)
         in_turn = partial(self._turns[area].fit, window.end, samples)
-        fit = self._monitors[area].observe(window.end, samples, terminals, in_turn)
+        readings = self._recording.readings(*span)
+        fit = self._monitors[area].observe(window.end, samples, terminals, in_turn, readings)
         self._monitors[area].detector.learn()  # or every area would keep its window's signals
         self._ahead.append((area, Participant(fit) if fit else None))
         return True

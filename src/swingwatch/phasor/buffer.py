@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from swingwatch.arrays import LATE_S, RATE_HZ, Floats, Terminals
+from swingwatch.arrays import LATE_S, RATE_HZ, Floats, Readings, Terminals
 from swingwatch.phasor.clock import AGREEMENT_S, EARLY_S
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
@@ -24,9 +24,10 @@ from swingwatch.phasor.quality import (
     usual_noise_hz,
 )
 from swingwatch.phasor.raw import RawRun
-from swingwatch.phasor.resample import first_index, reach_s
+from swingwatch.phasor.resample import first_index
 from swingwatch.phasor.track import SensorKey, Track, renames
 from swingwatch.phasor.unconfirmed import Doubt
+from swingwatch.resampling import reach_s
 
 MAX_CONFIGURATIONS = 4  # kept for one stream
 LIVE_S = 3.0  # a stream this far behind the others is not waited for
@@ -123,6 +124,10 @@ class SampleBuffer:
             return None
         keys, readings = _merged(parts)
         return keys, Terminals(tuple([name for _, (name, _) in keys]), *readings)
+
+    def readings(self, start_s: float, end_s: float) -> list[Readings]:
+        """Of each stream and configuration that has a frame in the span."""
+        return [track.readings(start_s, end_s) for _, track in self._tracks_in(start_s, end_s)]
 
     def terminal_names(self) -> list[str]:
         return [name for feed in self._feeds.values() for name in feed.layout.terminal_names]

@@ -5,15 +5,15 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints
-from swingwatch.phasor.resample import in_long_runs, resample
+from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged
+from swingwatch.pace import LEAST_RATE, beats, made_up, steps_of
+from swingwatch.resampling import in_long_runs, resample
 
 MIN_RATE = 10
 MAX_STREAM_RATE = 240
 PLAUSIBLE_HZ = 5.0  # from nominal. Dead PMUs report 0 or 65.536 Hz with a good status
 COARSE_STEP_HZ = 0.001
 TWO_DECIMALS_HZ = 0.01
-STRAIGHT_HZ = 2e-5  # what five decimals and single precision bend a line by
 HELD_S, FROZEN_S = 0.1, 1
 SELDOM_STILL = 1 / 3  # of a phasor's samples
 SINGLE_SHARE = 3e-7  # of the largest angle: the most that single precision bends a line
@@ -82,24 +82,23 @@ def in_absolute_hz(frequency_hz: Floats, angle_rad: Floats | None, rate: int) ->
 
 def resampled_hz(deviation_hz: Floats, rate: int, nominal_hz: Floats) -> Floats:
     """[sensor, sample] deviations over whole seconds, in absolute Hz at RATE_HZ."""
-    resampled = resample(deviation_hz, rate)
-    if 2 * rate <= RATE_HZ:
-        _keep_corners(deviation_hz, resampled)
+    if rate == RATE_HZ:
+        return deviation_hz + nominal_hz[:, None]
+    # Resampling blurs the steps and corners by which filled rows are known, so they are found here.
+    known = np.isfinite(deviation_hz) & ~made_up(deviation_hz, rate)
+    whole = deviation_hz if known.all() else bridged(deviation_hz, known)
+    resampled = resample(whole if known.all() else np.where(known, whole, np.nan), rate)
+    for row in np.flatnonzero(2 * np.count_nonzero(np.diff(whole), axis=1) < whole.shape[1]):
+        if step_hz := steps_of(deviation_hz[row : row + 1])[0]:  # a coarse sensor stays coarse
+            level_hz = whole[row, -1]
+            resampled[row] = level_hz + np.rint((resampled[row] - level_hz) / step_hz) * step_hz
+    rates, corners_s = beats(whole, rate)
+    given_s, wanted_s = np.arange(whole.shape[1]) / rate, np.arange(resampled.shape[1]) / RATE_HZ
+    for row in np.flatnonzero(rates < LEAST_RATE):
+        at_s = np.arange(corners_s[row] % (1 / rates[row]), given_s[-1], 1 / rates[row])
+        lines = np.interp(wanted_s, at_s, np.interp(at_s, given_s, whole[row]))
+        np.copyto(resampled[row], lines, where=np.isfinite(resampled[row]))
     return resampled + nominal_hz[:, None]
-
-
-def _keep_corners(given: Floats, resampled: Floats) -> None:
-    """Rows that were filled from a slower source stay held, or straight, between its values.
-
-    From so few rows, the filter would round off the corners by which an area knows such a source.
-    """
-    is_held = (np.diff(given) == 0).mean(axis=1) > 1 / 2
-    is_straight = (np.abs(np.diff(given, 2)) < STRAIGHT_HZ).mean(axis=1) > 1 / 2
-    places = np.linspace(0, given.shape[1], resampled.shape[1], endpoint=False)
-    for row in np.flatnonzero(is_held | is_straight):
-        at = np.rint(places) if is_held[row] else places
-        kept = np.interp(at, np.arange(given.shape[1]), given[row])
-        np.copyto(resampled[row], kept, where=np.isfinite(resampled[row] + kept))
 
 
 def deviation_from_angle(angle_rad: Floats, rate: int) -> Floats:

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Floats, Terminals
+from swingwatch.arrays import RATE_HZ, Floats, Readings, Terminals
 from swingwatch.errors import UserError
 from swingwatch.phasor.area_notes import noted_areas
 from swingwatch.phasor.readers.line_ends import LineEnds
@@ -94,12 +94,12 @@ class Recording:
         part.start_s, part.end_s = max(self.start_s, from_s), min(self.end_s, to_s)
         return part
 
-    def _bounded(self, values: Floats, start_s: float, end_s: float) -> Floats:
+    def _bounded(self, values: Floats, start_s: float, end_s: float, rate: int = RATE_HZ) -> Floats:
         from_s, to_s = (min(max(bound_s, start_s), end_s) for bound_s in self._bounds)
         if (from_s, to_s) == (start_s, end_s):
             return values
         at = np.arange(values.shape[-1])
-        is_inside = (_count(start_s, from_s) <= at) & (at < _count(start_s, to_s))
+        is_inside = (_count(start_s, from_s, rate) <= at) & (at < _count(start_s, to_s, rate))
         return np.where(is_inside, values, np.nan)
 
     def samples(self, area: int, start_s: float, end_s: float) -> Floats:
@@ -138,6 +138,21 @@ class Recording:
             values = source.terminals(rows, start_s, end_s)
             merged[:, places] = np.where(np.isnan(merged[0, places]), values, merged[:, places])
         return Terminals(names, *self._bounded(merged, start_s, end_s))
+
+    def readings(self, area: int, start_s: float, end_s: float) -> list[Readings]:
+        """Of each of the area's sources that has samples in the span."""
+        found = []
+        for source, (_, rows) in self._parts[area].items():
+            is_there = _shared_s(_extent(source), (start_s, end_s)) > 0
+            if is_there and (own := source.readings(rows, start_s, end_s)):
+                span = math.floor(start_s), math.ceil(end_s)
+                bounded = {
+                    name: self._bounded(values, *span, own.rate)
+                    for name, values in vars(own).items()
+                    if isinstance(values, np.ndarray)
+                }
+                found.append(replace(own, **bounded))  # type: ignore[arg-type]
+        return found
 
     def describe(self) -> list[str]:
         """What was understood, for a user to check."""
@@ -199,8 +214,8 @@ def _check_date_order(sources: Collection[SensorSource]) -> None:
             )
 
 
-def _count(start_s: float, end_s: float) -> int:
-    return first_index(end_s, RATE_HZ) - first_index(start_s, RATE_HZ)
+def _count(start_s: float, end_s: float, rate: int = RATE_HZ) -> int:
+    return first_index(end_s, rate) - first_index(start_s, rate)
 
 
 def _extent(source: SensorSource) -> Span:

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.arrays import Flags, Floats, Ints, Readings
 from swingwatch.phasor.codec.data import LEAP_OCCURRED, LEAP_PENDING, TIME_QUALITY_AT, Layout
 from swingwatch.phasor.codec.voltages import with_spares
 from swingwatch.phasor.frequency import SNAP_TOLERANCE, believable, resampled_hz
@@ -52,7 +52,7 @@ class Track:
         self._undecoded: dict[int, bytes] = {}  # by slot
         self._last_read: tuple[tuple[float, float], Flags] | None = None  # and what was usable
         self._modified = np.zeros((len(self.keys), self._slots), np.bool_)
-        self._values = np.zeros((2, len(self.keys), self._slots), np.float32)  # Hz, and rad
+        self._values = np.zeros((3, len(self.keys), self._slots), np.float32)  # Hz, rad and kV
         self._power = np.zeros((4, len(layout.power_stations), self._slots), np.float32)
         self._unread_at_s = np.full(len(layout.terminal_names), -math.inf)
 
@@ -92,7 +92,7 @@ class Track:
 
     def deviations(self, start_s: float, end_s: float) -> Floats:
         """[station, sample] at the stream's rate, over the whole seconds that cover the span."""
-        deviation_hz, angle_rad = self._held(self._values, start_s, end_s)
+        deviation_hz, angle_rad = self._held(self._values[:2], start_s, end_s)
         return believable(deviation_hz, angle_rad, self.rate, self.layout.nominal_hz)
 
     def sent_hz(self, start_s: float, end_s: float) -> Floats:
@@ -109,6 +109,14 @@ class Track:
         power = self._held(self._power, start_s, end_s, self.layout.power_stations)
         readings = believable_terminals(with_spares(power, self.layout.spared), self.rate)
         return readings[..., columns_of(start_s, end_s)]
+
+    def readings(self, start_s: float, end_s: float) -> Readings:
+        """In single precision, as frames hold them."""
+        layout, names = self.layout, tuple([name for (_, name, _, _), _ in self.keys])
+        values: NDArray[Any] = self._held(self._values, start_s, end_s)
+        power = self._held(self._power, start_s, end_s, layout.power_stations)
+        mw, mvar, *_ = with_spares(power, layout.spared)
+        return Readings(self.rate, names, layout.terminal_names, values[0], values[1], values[2], mw, mvar)
 
     def unread_since(self, time_s: float) -> Flags:
         """The terminals whose current has come without a voltage to read it with."""
@@ -166,14 +174,14 @@ class Track:
         layout, frames = self.layout, b"".join(self._undecoded.values())
         measured = layout.decode(frames)
         deviation_hz = measured.frequency_hz - layout.nominal_hz[:, None]
-        angle_rad = measured.angle_rad
+        angle_rad, kv = measured.angle_rad, measured.magnitude_v / 1000
         slots = np.array([*self._undecoded])
         self._unread_at_s[layout.unread(measured)] = self.newest_s
         if np.count_nonzero(found := faults(measured, layout.time_quality(frames))):
-            deviation_hz[found != 0] = np.nan
+            deviation_hz[found != 0] = kv[found != 0] = np.nan
             measured.terminal_v[found[layout.power_stations] > SampleFault.NO_VOLTAGE] = np.nan
         angle_rad[np.isinf(angle_rad)] = np.nan
-        self._values[:, :, slots] = deviation_hz, angle_rad
+        self._values[:, :, slots] = deviation_hz, angle_rad, kv
         if np.count_nonzero(modified := measured.status & STAT_MODIFIED):
             self._modified_at_s = self.newest_s
         if self._modified_at_s > -math.inf:

@@ -38,11 +38,10 @@ def faults(measured: Measurements, time_quality: NDArray[np.uint8]) -> NDArray[n
 
 
 def status_faults(status: NDArray[np.uint16]) -> NDArray[np.uint8]:
-    """A trigger is no fault, nor is lost sync while the time error is known to be small."""
+    """A trigger is no fault, nor is lost sync while the time error is known to be under 10 ms."""
     found = np.zeros(status.shape, np.uint8)
     time_error = status & STAT_TIME_ERROR
-    unbounded = (time_error == 0) | (time_error == STAT_TIME_ERROR)
-    adrift = (status & STAT_SYNC_LOST != 0) & unbounded
+    adrift = ((status & STAT_SYNC_LOST != 0) & (time_error == 0)) | (time_error == STAT_TIME_ERROR)
     found[adrift | (status & STAT_SORTED_BY_ARRIVAL != 0)] = SampleFault.CLOCK
     found[status & STAT_INVALID != 0] = SampleFault.INVALID
     return found

@@ -3,16 +3,16 @@
 from dataclasses import dataclass
 
 import numpy as np
+from scipy.ndimage import maximum_filter1d, minimum_filter1d
 
 from swingwatch.arrays import RATE_HZ, Flags, Floats, bridged
 from swingwatch.estimator.area import kernels
 from swingwatch.estimator.area.channels import frames
-from swingwatch.estimator.area.pace import SAME_HZ, covered, filled_lines, slow_rates_hz
 from swingwatch.estimator.tuning import fit as tuning
+from swingwatch.pace import LEAST_RATE, SAME, made_up, value_rates
 
 PLAUSIBLE_HZ = (40.0, 70.0)  # a dead sensor often reads 0
-HELD_CHANCE = 1e-9  # a sensor that repeats itself for less likely a time has stopped measuring
-LEAST_HELD = 3  # repeats in a row
+LONGEST_STEP = int(RATE_HZ / LEAST_RATE)  # rows from one value to the next
 
 
 @dataclass(frozen=True)
@@ -24,7 +24,12 @@ class Mended:
     known: Flags
     bends_hz: Floats  # twice each inner sample's distance from the line between its neighbours
     measured: Flags  # known, or in a gap that is too short to hide a swing
-    slow_rates_hz: Floats  # [sensor]: values a second, if those are too few. Or else infinite
+    rates_hz: Floats  # [sensor]: the values that it really gives in a second
+
+    @property
+    def slow_rates_hz(self) -> Floats:
+        """The same where those are too few for a fit, and infinite elsewhere."""
+        return np.where(self.rates_hz < LEAST_RATE, self.rates_hz, np.inf)
 
     def of(self, sensors: Flags) -> "Mended":
         return Mended(*(part[sensors] for part in vars(self).values()))
@@ -34,63 +39,36 @@ class Mended:
 
         One that has never moved may have frozen before these samples begin, and so has none.
         """
-        moves = (abs(self.deviations_hz) > SAME_HZ).any(1)
+        moves = (abs(self.deviations_hz) > SAME).any(1)
         return np.asarray(moves * self.measured[:, -last_s * RATE_HZ :].sum(1) / RATE_HZ)
 
 
 def mend(samples: Floats) -> Mended:
     known = (samples > PLAUSIBLE_HZ[0]) & (samples < PLAUSIBLE_HZ[1])
-    with np.errstate(invalid="ignore", over="ignore"):
-        lines = filled_lines(samples)
-    _drop_held(samples, known)
-    known &= ~lines
+    known &= ~made_up(samples if known.all() else np.where(known, samples, np.nan), RATE_HZ)
     if not known.all():
         samples = bridged(samples, known)
     deviations = samples - samples[:, -1:]
     bends, sums, largest, _ = kernels.bends(deviations)
     rough = largest > tuning.SPIKE / bends.shape[1] * sums
-    given_bends = bends.copy() if rough.any() else bends
+    rates_hz = value_rates(deviations, RATE_HZ)
     if rough.any():
         deviations[rough] = _without_spikes(deviations[rough], bends[rough], known[rough])
         bends[rough] = bends_of(deviations[rough])
-    rates_hz = slow_rates_hz(given_bends, bends, known)
-    return Mended(deviations, samples[:, -1], known, bends, covered(known), rates_hz)
+    return Mended(deviations, samples[:, -1], known, bends, _covered(known), rates_hz)
 
 
 def bends_of(deviations: Floats) -> Floats:
     return kernels.bends(deviations).sizes
 
 
-def _drop_held(samples: Floats, known: Flags) -> None:
-    """Marks as unknown each run of repeats that the sensor's earlier samples make too unlikely.
-
-    A noisy sensor hardly ever repeats a value. A coarse or noiseless one often does.
-    """
-    values = samples.ravel() if known.all() else samples[known]  # so that a gap ends no run
-    repeats = abs(np.diff(values)) < SAME_HZ
-    if not (runs := np.flatnonzero(repeats[2:] & repeats[1:-1] & repeats[:-2])).size:
-        return
-    ends = np.count_nonzero(known, axis=1).cumsum()
-    for row in np.flatnonzero(np.diff(runs.searchsorted(ends), prepend=0)):
-        given = np.flatnonzero(known[row])
-        known[row, given[_held(samples[row, given])]] = False
-
-
-def _held(values: Floats) -> Flags:
-    repeats, held, dropped = abs(np.diff(values)) < SAME_HZ, np.zeros(len(values), np.bool_), 0
-    edges = np.flatnonzero(np.diff(repeats, prepend=False, append=False)).reshape(-1, 2)
-    changes = (~repeats).cumsum()
-    for start, end in edges[edges[:, 1] - edges[:, 0] >= LEAST_HELD].tolist():
-        # The share of its samples that repeat must make it unlikely: so far, and lately too.
-        if (1 - changes[start] / (start + 1 - dropped)) ** (end - start) >= HELD_CHANCE:
-            continue
-        before = slice(max(start - RATE_HZ, 0), start)
-        is_unlikely = (np.count_nonzero(repeats[before]) / RATE_HZ) ** (end - start) < HELD_CHANCE
-        # One that only flickered between two values has come to rest on one of them.
-        if is_unlikely and len(np.unique(values[before][~held[before]])) > 2:
-            held[start + 1 : end + 1] = True
-            dropped += end - start
-    return held
+def _covered(known: Flags) -> Flags:
+    """The known samples, and the rows between two that are close enough together."""
+    if known.all():
+        return known
+    padded = np.pad(known, ((0, 0), (LONGEST_STEP, LONGEST_STEP)))
+    closed = minimum_filter1d(maximum_filter1d(padded, LONGEST_STEP), LONGEST_STEP, origin=-1)
+    return np.asarray(closed[:, LONGEST_STEP:-LONGEST_STEP])
 
 
 def _without_spikes(deviations: Floats, bends: Floats, known: Flags) -> Floats:

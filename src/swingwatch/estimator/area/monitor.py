@@ -1,39 +1,55 @@
 """All that an area says about one window: questions 1 to 3, asked in turn."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
 
-from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Flags, Floats, Terminals, hann
+from swingwatch.arrays import (
+    LEAD_S,
+    RATE_HZ,
+    STEP_S,
+    WINDOW_S,
+    Flags,
+    Floats,
+    Readings,
+    Terminals,
+    hann,
+)
+from swingwatch.estimator.area.algebra import lower_median
 from swingwatch.estimator.area.conditioning import (
     MIN_KNOWN,
+    NEWEST_S,
     WINDOW,
     Conditioned,
     choose_current,
     is_current,
 )
-from swingwatch.estimator.area.detection.detector import HISTORY_S, Detector, SeenSwing
+from swingwatch.estimator.area.detection.detector import HISTORY_S, Detector
+from swingwatch.estimator.area.detection.envelope import SeenSwing
+from swingwatch.estimator.area.detection.fast import TOP_SHARE, folded_hz, look_fast
 from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.detection.signals import MAX_SENSORS
+from swingwatch.estimator.area.detection.voltage import voltages_of
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.mending import Mended, mend
-from swingwatch.estimator.area.pace import filled_rate_hz, has_stalled
-from swingwatch.estimator.model import DAMPING_PCT, SUSTAINED, LocalFit, Swings
+from swingwatch.estimator.model import DAMPING_PCT, OSCILLATING, SUSTAINED, LocalFit, Swings, Watch
 from swingwatch.estimator.tuning.detection import (
     DEFAULT_AMBIENT_MHZ,
     FULL_COVERAGE,
     MEAN_S,
     SWING_OVER_AMBIENT,
 )
-from swingwatch.swing import POORLY_DAMPED_PCT
+from swingwatch.pace import has_stalled
+from swingwatch.swing import FAST_ABOVE_HZ, POORLY_DAMPED_PCT
 
 MEAN_TAPER = hann(MEAN_S) / hann(MEAN_S).sum()
 SECOND_TAPS = np.full(RATE_HZ, 1 / RATE_HZ)
 MOVED_MHZ = 2 * SWING_OVER_AMBIENT * DEFAULT_AMBIENT_MHZ  # a swing's, from peak to peak
+DOUBTFUL_RATE_HZ, LEAKED_SHARE = 24, 0.01
 CALM_FIT_S = 10  # all areas fit the same calm windows, so that their votes can certify a mode
 
 
@@ -79,6 +95,7 @@ class Monitor:
         self.detector = Detector(stored_levels)
         self._classifier = Classifier(areas)
         self._prelude, self._moved_end = _Prelude(), 0
+        self._is_first = True
 
     def observe(
         self,
@@ -86,25 +103,43 @@ class Monitor:
         samples: Floats,
         terminals: Terminals | None,
         fit: Callable[[Conditioned], LocalFit] = fit_conditioned,
+        readings: Sequence[Readings] = (),
     ) -> LocalFit | None:
-        """Samples and terminals are for the window with its lead. None: too few new samples.
+        """All that is given is for the window with its lead. None: too few new samples.
 
-        `fit` is called once at most, and seldom while the grid is calm.
+        `fit` is called once at most, and seldom while the grid is calm. Without the streams' own
+        `readings`, neither fast swings nor voltages are watched.
         """
         if not samples.size:
             return None
         mended = mend(samples)
         window = _Fitting(mended, fit)
-        seen_swings, stirred, unwatched = self.detector.look(
-            end, mended, terminals, lambda: window.fitted.state == "disturbance_in_progress"
+        slow_swings, stirred, unwatched, slow_watch = self.detector.look(
+            end,
+            mended,
+            terminals,
+            lambda: window.fitted.state == "disturbance_in_progress",
+            voltages_of(readings),
         )
-        seen_swings = _without_images(seen_swings, mended)
+        fast_swings, fast_watch = look_fast(readings)
+        if self._is_first and readings:  # no earlier window has told what came and went in this one
+            past = (look_fast(readings, by_s).swings for by_s in range(STEP_S, WINDOW_S, STEP_S))
+            fast_swings = fast_swings or [
+                replace(each, kind=OSCILLATING) for each in next(filter(None, past), [])
+            ]
+        self._is_first = False
+        rate_hz = min(
+            lower_median(mended.rates_hz), max((own.rate for own in readings), default=RATE_HZ)
+        )
+        seen_swings = _without_images(slow_swings, fast_swings, mended, rate_hz)
         seconds_hz = _by_second(mended.deviations_hz) + mended.last_hz[:, None]
         known = _by_second(mended.known)
-        if not seen_swings and not _can_tell_quiet(mended):
+        has_frequency = not readings or any(own.hz is not None for own in readings)
+        can_tell_quiet = _can_tell_quiet(mended) if has_frequency else _has_new_values(readings)
+        if not (seen_swings or can_tell_quiet):
             return None
         found = LocalFit("quiet")
-        moves = stirred or seen_swings or _has_moved(seconds_hz, known)
+        moves = stirred or slow_swings or _has_moved(seconds_hz, known)
         # A fit can find a fainter mode than detection does. Around holes it invents them, too.
         is_due = end % CALM_FIT_S == 0 or end <= self._moved_end + CALM_FIT_S
         if moves or (is_due and _is_whole(window.conditioned) and len(window.fitted.modes)):
@@ -118,34 +153,81 @@ class Monitor:
             means_hz=_means_hz(seconds_hz, known),
             flows=flows,
             tones_hz=self._prelude.tones_hz(end, found, swings),
-            unwatched=unwatched,
+            unwatched=unwatched if has_frequency else 0,
+            watch=_watch(slow_watch, fast_watch, rate_hz),
         )
 
 
 def _can_tell_quiet(mended: Mended) -> bool:
     """Having seen no swing counts only if some sensor has watched the window, up to its end."""
     watching = is_current(mended) & (mended.live_s(WINDOW_S) >= MIN_KNOWN / RATE_HZ)
-    return bool(watching.any()) and not has_stalled(mended.deviations_hz[watching])
+    return bool(watching.any()) and not has_stalled(mended.deviations_hz[watching], RATE_HZ)
 
 
-def _without_images(swings: list[SeenSwing], mended: Mended) -> list[SeenSwing]:
-    """The filling of a source's rows mirrors each swing about every multiple of its rate.
+def _has_new_values(readings: Sequence[Readings]) -> bool:
+    """The like for files that have no frequency."""
+    signals = ((own.rate, each) for own in readings for each in (own.mw, own.mvar, own.voltage_kv))
+    return any(
+        (abs(np.diff(values[:, -NEWEST_S * rate :])) > 0).any()
+        for rate, values in signals
+        if values is not None
+    )
 
-    A swing is dropped only where a slower and larger one has such an image.
+
+def _without_images(
+    slow: list[SeenSwing], fast: list[SeenSwing], mended: Mended, rate_hz: float
+) -> list[SeenSwing]:
+    """Each swing once. `rate_hz` is how many values a second the area's sensors give.
+
+    Filling or resampling a source's rows mirrors each swing about every multiple of its rate. Such
+    an image, or a harmonic above the slow band, goes only where a larger swing explains it.
     """
-    rates_hz = mended.slow_rates_hz[:MAX_SENSORS]
 
-    def is_image(swing: SeenSwing) -> bool:
-        originals_hz = [each.hz for each in swings if each.hz < swing.hz and each.mhz > swing.mhz]
-        if not originals_hz or swing.row >= len(rates_hz):
-            return False
-        rate_hz = min(rates_hz[swing.row], filled_rate_hz(mended.bends_hz[swing.row]))
-        if swing.hz <= rate_hz / 2:
-            return False
-        own_hz, *others_hz = (abs(math.remainder(hz, rate_hz)) for hz in (swing.hz, *originals_hz))
-        return any(abs(own_hz - hz) < 1 / WINDOW_S for hz in others_hz)
+    def rate_of(swing: SeenSwing) -> float:
+        is_sensor = 0 <= swing.row < min(len(mended.rates_hz), MAX_SENSORS)
+        own_hz = mended.rates_hz[swing.row] if is_sensor else RATE_HZ
+        return float(own_hz if own_hz < RATE_HZ else rate_hz)
 
-    return [swing for swing in swings if not is_image(swing)]
+    def explains(original: SeenSwing, swing: SeenSwing) -> bool:
+        sizes, larger = (np.array([s.mhz, s.mw, s.mvar, s.voltage_pct]) for s in (swing, original))
+        if original is swing or (sizes > larger).any():
+            return False
+        if swing.row < 0 and original.row >= 0:  # a square wave's harmonics fall with their number
+            is_harmonic = folded_hz(swing.hz, original.hz) < swing.width_hz / 2
+            if is_harmonic and not (sizes * swing.hz > 1.5 * larger * original.hz).any():
+                return True
+        rate = rate_of(swing)
+        if original.hz > max(swing.hz, FAST_ABOVE_HZ):  # what resampling leaves of a fast swing
+            is_faint = not (sizes > LEAKED_SHARE * larger).any()
+            return is_faint and abs(folded_hz(original.hz, RATE_HZ) - swing.hz) < swing.width_hz
+        apart_hz = abs(folded_hz(swing.hz, rate) - folded_hz(original.hz, rate))
+        return original.hz < swing.hz and swing.hz > rate / 2 and apart_hz < 1 / WINDOW_S
+
+    # The two bands overlap.
+    slow = [s for s in slow if not any(f.hz > FAST_ABOVE_HZ and _are_one(s, f) for f in fast)]
+    swings = slow + [f for f in fast if not any(_are_one(s, f) for s in slow)]
+    return [
+        replace(swing, image_hz=_image_hz(swing.hz, rate_of(swing))) if swing.row >= 0 else swing
+        for swing in swings
+        if not any(explains(each, swing) for each in swings)
+    ]
+
+
+def _are_one(slow: SeenSwing, fast: SeenSwing) -> bool:
+    return abs(slow.hz - min(fast.hz, fast.image_hz)) < max(slow.width_hz, fast.width_hz)
+
+
+def _image_hz(hz: float, rate_hz: float) -> float:
+    """Of a slow swing. Those of 25 values a second or more lie above the swings of converters."""
+    return abs(rate_hz - hz) if rate_hz < DOUBTFUL_RATE_HZ else math.nan
+
+
+def _watch(slow: Watch, fast: Watch, rate_hz: float) -> Watch:
+    up_to_hz = slow.up_to_hz if math.isnan(fast.up_to_hz) else fast.up_to_hz
+    if rate_hz < RATE_HZ:
+        up_to_hz = min(up_to_hz, TOP_SHARE * rate_hz)
+    least = np.where(np.isnan(slow[2:]), np.nan, np.fmax(slow[2:], fast[2:]))
+    return Watch(slow.from_hz, up_to_hz, *least.tolist())
 
 
 def _driven_hz(swings: Swings, fit: LocalFit) -> list[float]:
@@ -157,7 +239,8 @@ def _driven_hz(swings: Swings, fit: LocalFit) -> list[float]:
     is_ringdown = is_rung and not (fit.modes[:, DAMPING_PCT] < POORLY_DAMPED_PCT).any()
     growths = swings["growth_per_s"]
     may_grow = growths >= 0 if is_ringdown else ~(growths < 0)
-    return list(map(float, swings["hz"][may_grow | (swings["kind"] >= SUSTAINED)]))
+    is_driven = may_grow | (swings["kind"] >= SUSTAINED)
+    return list(map(float, swings["hz"][is_driven & (swings["hz"] <= FAST_ABOVE_HZ)]))
 
 
 def _is_whole(conditioned: Conditioned | None) -> bool:

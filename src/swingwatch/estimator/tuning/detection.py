@@ -7,6 +7,9 @@ SWING_OVER_AMBIENT = 4.0
 STIRRED_OVER_AMBIENT = 3.2
 # Ambient is never taken for less: real PMUs hum and round at a few tenths of a mHz and a MW.
 LEAST_AMBIENT_MHZ, LEAST_AMBIENT_MW = 0.2, 0.5
+LEAST_AMBIENT_VOLTAGE_PCT = 0.03  # loads move a real bus by a few hundredths of a percent
+# Above 5 Hz a PMU shows the images of harmonics, for which its standard allows an error of 5 mHz.
+LEAST_FAST_AMBIENT_MHZ = 1.0
 WANDER_HZ = 0.3  # below it those rise with the period, as load wanders in every real recording
 # Nor for more than this times the spectrum's floor. Load noise on a 2% mode stands about so high.
 MOST_AMBIENT_OVER_FLOOR = 3.0
@@ -16,7 +19,10 @@ AMBIENT_MEMORY_S = 600  # long against a mode's own beats, and short against the
 NOISE_BAND_HZ, QUIETER = 1.2, 2.5
 BURST_OVER_RANGE = 4.0  # of the motion around it. One random ringdown in 1,000 reaches that
 NOISE_MARGIN = 1.5  # on a sensor's noise, which a few seconds measure only roughly
-# A swing must be 3/8 of a coarse sensor's step, which keeps 5 mHz in sight with two decimals.
+# Flickering between two values stirs an area from 0.3 of a coarse sensor's step. It can read as
+# 2 / π of one however faint its cause, so a swing must be more, or be half a step for 12 s.
+FLICKER_STEPS, LASTING_FLICKER_STEPS, FLICKER_S = 0.7, 0.5, 12
+COARSEST_VOLTAGE_PCT = 1.0  # whole kV, or two decimals per unit
 FINE_STEP_MHZ, COARSEST_MHZ, FLICKER_SHARE = 1.5, 10.0, 0.3
 GAP_LEAKAGE = 4.0  # of a swing's size, times the share of samples that are missing
 
@@ -32,6 +38,14 @@ YOUNG_DECAY = 0.25  # over two cycles: a young peak that dies faster waits to be
 # An envelope may stray from one exponential by this much of itself, and of the ambient amplitude.
 ENVELOPE_SHARE, ENVELOPE_AMBIENTS = 0.12, 2.0
 LEAST_TREND_S = 8.0  # a healthy local mode often holds its size for less
+
+# A swing of converters or controls, which is fast or in voltage, needs no more to be a warning than
+# that it lasts. No healthy mode holds such a swing up. journal/fast-and-voltage-swings.md.
+LASTING_FRAMES, GROWING_FRAMES = 5, 9  # they overlap by half, so 3 s or cycles, and 5
+DYING_PER_S = 0.05  # it halves in 14 s
+VOLTAGE_OVER_AMBIENT, VOLTAGE_FROM_HZ = 8.0, 0.2  # a slower one may be the wander of loads
+MODE_MHZ_A_PCT = 10.0  # a mode of the grid moves the frequency by more, for 1% of voltage
+SWITCHING_STEPS = 8.0  # times a voltage's usual change, in a tap change or a switching
 
 SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz
 MEAN_S = 12  # each stretch. A swing leaves under 3% of itself in so long a mean

@@ -13,13 +13,14 @@ import numpy as np
 
 from swingwatch.arrays import STEP_S, Flags, Floats
 from swingwatch.estimator.area.detection.bank import LENGTHS, TURNS
-from swingwatch.estimator.area.detection.signals import FAST, RATES_HZ
+from swingwatch.estimator.area.detection.signals import FAST, RATES_HZ, VOLTAGE
 from swingwatch.estimator.tuning.detection import (
     AMBIENT_MEMORY_S,
     DEFAULT_AMBIENT_MHZ,
     DEFAULT_LOOKS,
     LEAST_AMBIENT_MHZ,
     LEAST_AMBIENT_MW,
+    LEAST_AMBIENT_VOLTAGE_PCT,
     MOST_AMBIENT_OVER_FLOOR,
     NOISE_BAND_HZ,
     QUIETER,
@@ -117,7 +118,8 @@ class AmbientLevel:
         self._most, self._default = most, most.copy()
         at_first = np.maximum(DEFAULT_AMBIENT_MHZ**2, 2 * self._noise_powers)
         self._default[:, :1] = np.minimum(most[:, :1], at_first)
-        least = np.full((len(self.names), 1), LEAST_AMBIENT_MW)
+        is_voltage = [[name.startswith(VOLTAGE)] for name in self.names]
+        least = np.where(is_voltage, LEAST_AMBIENT_VOLTAGE_PCT, LEAST_AMBIENT_MW)
         least[0] = LEAST_AMBIENT_MHZ
         self._least = np.maximum(floor * (looks / MOST_FLOOR_LOOKS) ** 2, (least * _WANDER) ** 2)
 

@@ -3,18 +3,19 @@
 A bank of filters says where to look, spectra place each swing, and its envelope gives the trend.
 """
 
-import math
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, Terminals
+from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Floats, Terminals
 from swingwatch.estimator.area.detection.ambient_level import AmbientLevel
-from swingwatch.estimator.area.detection.bank import TURNS
+from swingwatch.estimator.area.detection.bank import CYCLES, TURNS
 from swingwatch.estimator.area.detection.envelope import (
+    UNKNOWN,
     EnvelopeTrend,
+    SeenSwing,
     SwingEnvelope,
     amplitude_span,
     amplitudes,
@@ -29,16 +30,24 @@ from swingwatch.estimator.area.detection.signals import (
     SAMPLES,
     SLOW,
     SLOWER,
+    Signals,
     Singles,
     SlowHistory,
     channel_names,
 )
+from swingwatch.estimator.area.detection.voltage import Voltages
 from swingwatch.estimator.area.mending import Mended
-from swingwatch.estimator.model import MAX_SWINGS
+from swingwatch.estimator.model import MAX_SWINGS, OSCILLATING, Watch
 from swingwatch.estimator.tuning.detection import (
     BLENDED_S,
+    FLICKER_S,
+    FLICKER_STEPS,
+    LASTING_FLICKER_STEPS,
+    MODE_MHZ_A_PCT,
     STIRRED_OVER_AMBIENT,
     SWING_OVER_AMBIENT,
+    VOLTAGE_FROM_HZ,
+    VOLTAGE_OVER_AMBIENT,
 )
 from swingwatch.swing import same_swing
 
@@ -47,22 +56,11 @@ FINE_EVERY_S = 10  # a fine spectrum takes about so long to show a new swing
 HISTORY_S = SAMPLES * SLOWER // RATE_HZ
 
 
-@dataclass(frozen=True)
-class SeenSwing:
-    hz: float
-    width_hz: float
-    mhz: float  # amplitudes are the loudest sensor's or terminal's
-    mw: float  # NaN without currents
-    mvar: float
-    over_ambient: float
-    trend: EnvelopeTrend
-    row: int  # the signal that it was found in
-
-
 class Sighting(NamedTuple):
     swings: list[SeenSwing]
     stirred: bool  # something was above ambient in the window's later half
     unwatched: int  # sensors
+    watch: Watch
 
 
 class _Measure(NamedTuple):
@@ -87,24 +85,36 @@ class Detector:
         mended: Mended,
         terminals: Terminals | None,
         is_disturbed: Callable[[], bool],
+        voltages: Voltages | None = None,
     ) -> Sighting:
         """Only a new window teaches. An old one is a revision, unless the clock was put right."""
         self.learn()
         is_new = self._end is None or not 0 <= self._end - end < HISTORY_S
-        if (names := channel_names(terminals)) != self._level.names:
+        if (names := channel_names(terminals, voltages)) != self._level.names:
             self._slow.keep(self._level.follow(names))
-        signals = self._slow.signals(end, mended, terminals, is_new)
+        signals = self._slow.signals(end, mended, terminals, voltages, is_new)
         reading = BankReading(signals, self._level)
         if is_new and reading.is_stirred[FAST] and is_disturbed():
             self._disturbed_end = end
         stirred = reading.grid_is_stirred
         is_fine = self._end is None or end % FINE_EVERY_S == 0
         found = _Search(reading, self._followed, abs(end - self._disturbed_end)).swings(is_fine)
+        past = self._before_first(signals, found) if self._end is None else []
         if is_new:
             self._end, self._stirred_end = end, end if stirred else self._stirred_end
             self._followed, self._untaught = found, reading
         stirred = stirred or 0 <= end - self._stirred_end < WINDOW_S / 2
-        return Sighting(found, stirred, signals.unwatched)
+        return Sighting(found + past, stirred, signals.unwatched, reading.watch())
+
+    def _before_first(self, signals: Signals, found: list[SeenSwing]) -> list[SeenSwing]:
+        """The swings that came and went in the first window, which no earlier one has told."""
+        past: list[SeenSwing] = []
+        for by_s in range(WINDOW_S - 2 * STEP_S, 0, -STEP_S):
+            reading = BankReading(signals.earlier(by_s), self._level)
+            for swing in _Search(reading, [], HISTORY_S).swings(is_fine=False):
+                if all(abs(swing.hz - own.hz) > swing.width_hz for own in found + past):
+                    past.append(replace(swing, trend=UNKNOWN, kind=OSCILLATING))
+        return past
 
     def learn(self) -> None:
         """From the last look. The next one needs it, and an area has time for it before then."""
@@ -157,8 +167,7 @@ class _Search:
         changes, other_turns = self._signals.changes[view], other.hz / RATES_HZ[view]
         apart = np.minimum(sizes, amplitudes_beside(changes, turns, other_turns, length))
         apart[swing.row] = sizes[swing.row]
-        mhz, mw, mvar = self._loudest(apart, swing.row, self._reading.noise_at(view, swing.hz))
-        return replace(swing, mhz=mhz, mw=mw, mvar=mvar)
+        return replace(swing, **self._loudest(apart, view, swing.row, swing.hz))  # type: ignore[arg-type]
 
     def _found_hz(self) -> list[float]:
         return [swing.hz for swing in self._found]
@@ -201,12 +210,35 @@ class _Search:
             most = min(round(1.5 / peak.width), SAMPLES - int(known.argmax()))
             length = amplitude_span(peak.turns, rate_hz, most)
             sizes = amplitudes(self._signals.changes[view], peak.turns, length)
+            if self._may_be_flicker(view, row, peak.turns, sizes[row]):
+                continue
             self._measures.append(_Measure(view, peak.turns, length, sizes))
             over_ambient = float(sizes[row]) / self._reading.usual_at(view, row, hz)
-            mhz, mw, mvar = self._loudest(sizes, row, self._reading.noise_at(view, hz))
+            loudest = self._loudest(sizes, view, row, hz)
             if trend.span_s > 1 / width_hz:  # the peak comes from a shorter span
                 hz = trend.hz
-            self._found.append(SeenSwing(hz, width_hz, mhz, mw, mvar, over_ambient, trend, row))
+            is_in_voltage = MODE_MHZ_A_PCT * loudest["voltage_pct"] > loudest["mhz"]
+            is_in_voltage &= hz >= VOLTAGE_FROM_HZ and over_ambient >= VOLTAGE_OVER_AMBIENT
+            kind = envelope.lasting_kind(ambient) if is_in_voltage else OSCILLATING
+            self._found.append(
+                SeenSwing(
+                    hz=hz,
+                    width_hz=width_hz,
+                    over_ambient=over_ambient,
+                    trend=trend,
+                    row=row,
+                    kind=kind or None,
+                    **loudest,
+                )
+            )
+
+    def _may_be_flicker(self, view: int, row: int, turns: float, size: float) -> bool:
+        """Any faint motion can flip a coarse signal between two values, but not for long."""
+        if size >= FLICKER_STEPS * (step := self._signals.coarse_step(row)):
+            return False
+        length = min(round(max(FLICKER_S * RATES_HZ[view], 2 * CYCLES / turns)), SAMPLES)
+        lasting = amplitudes(self._signals.changes[view, row : row + 1], turns, length)[0]
+        return bool(lasting < LASTING_FLICKER_STEPS * step)
 
     def _trend(
         self, view: int, row: int, hz: float, envelope: SwingEnvelope, ambient: float
@@ -220,13 +252,16 @@ class _Search:
         slow = SwingEnvelope(changes, known, hz / RATES_HZ[SLOW], RATES_HZ[SLOW])
         return min(trend, slow.trend(ambient, self._calm_s), key=lambda own: own.error_per_s)
 
-    def _loudest(self, sizes: Floats, row: int, noise_mhz: Floats) -> tuple[float, float, float]:
-        """In mHz, MW and Mvar, from each row's size. NaN for what is not metered."""
-        mhz, power = sizes[: len(noise_mhz)], sizes[len(noise_mhz) :]
-        clear = mhz >= SWING_OVER_AMBIENT * noise_mhz
+    def _loudest(self, sizes: Floats, view: int, row: int, hz: float) -> dict[str, float]:
+        """In each quantity, from each row's size. NaN for what is not measured."""
+        sensors, first_voltage = self._signals.sensors, self._signals.first_voltage
+        clear = sizes[:sensors] >= SWING_OVER_AMBIENT * self._reading.noise_at(view, hz)
         clear[row : row + 1] = True
-        mw, mvar = power.reshape(2, -1).max(1).tolist() if len(power) else (math.nan, math.nan)
-        return float((mhz * clear).max()), mw, mvar
+        others = np.where(self._signals.known[view].any(1), sizes, np.nan)
+        _, *parts = np.split(others, [sensors, (sensors + first_voltage) // 2, first_voltage])
+        mw, mvar, voltage_pct = (float(np.fmax.reduce(own, initial=np.nan)) for own in parts)
+        mhz = float((sizes[:sensors] * clear).max())
+        return {"mhz": mhz, "mw": mw, "mvar": mvar, "voltage_pct": voltage_pct}
 
 
 def _may_be_a_blend(changes: Singles, rate_hz: float, peak: SpectralPeak, ambient: float) -> bool:

@@ -2,6 +2,7 @@
 
 import cmath
 import math
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -9,14 +10,19 @@ import numpy as np
 from swingwatch.arrays import Complexes, Flags, Floats, Ints, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, gain
 from swingwatch.estimator.area.detection.signals import Singles
+from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
 from swingwatch.estimator.tuning.detection import (
+    DYING_PER_S,
     ENVELOPE_AMBIENTS,
     ENVELOPE_SHARE,
+    GROWING_FRAMES,
+    LASTING_FRAMES,
     LEAST_AMPLITUDE_S,
     LEAST_FRAME_S,
     LEAST_TREND_S,
     YOUNG_DECAY,
 )
+from swingwatch.estimator.tuning.warnings import STEADY_CHANGE
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 MOST_FRAMES = 28
@@ -38,6 +44,38 @@ class EnvelopeTrend(NamedTuple):
 
 
 UNKNOWN = EnvelopeTrend(math.nan, math.inf, 0.0)
+
+
+@dataclass(frozen=True, kw_only=True)
+class SeenSwing:
+    hz: float
+    width_hz: float
+    mhz: float  # amplitudes are the loudest sensor's or terminal's
+    mw: float  # NaN where it is not measured, like the next two
+    mvar: float
+    voltage_pct: float
+    over_ambient: float
+    trend: EnvelopeTrend
+    row: int = -1  # the slow signal that it was found in
+    image_hz: float = math.nan
+    kind: int | None = None  # of one that can be no healthy mode, by `lasting_kind`
+
+
+def lasting_kind(sizes: Floats, hop_s: float, ambient: float) -> int:
+    """From its amplitude in each frame, newest first. It may beat and wander, but must not die."""
+    level = np.fmax.reduce(sizes[: LASTING_FRAMES - 1], initial=0)
+    is_on = sizes > max(ENVELOPE_AMBIENTS * ambient, level / 8)
+    sizes = sizes[: np.flatnonzero(is_on).max(initial=0)]  # the oldest holds its start
+    sizes = sizes[np.isfinite(sizes)]
+    if len(sizes) < LASTING_FRAMES or sizes[:2].max() < level / 2:
+        return OSCILLATING
+    half = len(sizes) // 2
+    change = math.log(np.linalg.norm(sizes[:half]) / np.linalg.norm(sizes[-half:]))
+    if change < -DYING_PER_S * hop_s * (len(sizes) - half):
+        return OSCILLATING
+    rises = -np.diff(np.log([part.mean() for part in np.array_split(sizes, 4)]))
+    is_rising = rises.min() > max(STEADY_CHANGE / 4, rises.max() / 3)
+    return GROWING if is_rising and len(sizes) >= GROWING_FRAMES else SUSTAINED
 
 
 def amplitude_span(turns: float, rate_hz: float, most: int) -> int:
@@ -108,6 +146,9 @@ class SwingEnvelope:
         return len(recent) > 2 * CYCLES and bool(
             abs(np.convolve(recent, SMOOTHINGS[1], "valid")).max() < least
         )
+
+    def lasting_kind(self, ambient: float) -> int:
+        return lasting_kind(np.abs(self._phasors[: 2 * GROWING_FRAMES]), self._hop_s, ambient)
 
     def trend(self, ambient: float, most_s: float) -> EnvelopeTrend:
         """A stretch must be two of its frames long, so that a jump within it shows in full."""

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import ndtri
 
-from swingwatch.estimator.area.detection.detector import SeenSwing
+from swingwatch.estimator.area.detection.envelope import SeenSwing
 from swingwatch.estimator.model import (
     DAMPING_PCT,
     ERROR_PCT,
@@ -78,19 +78,10 @@ class Classifier:
             if warning and warning.judgement.kind != OSCILLATING:
                 standing.append(warning)
                 kind, damping_pct = warning.judgement
-            growth_per_s = swing.trend.growth_per_s
             sizes = swing.mhz, swing.mw, swing.mvar, swing.over_ambient
+            trend = swing.trend.growth_per_s, damping_pct, kind
             rows.append(
-                (
-                    swing.hz,
-                    swing.width_hz,
-                    *sizes,
-                    growth_per_s,
-                    damping_pct,
-                    kind,
-                    math.nan,
-                    math.nan,
-                )
+                (swing.hz, swing.width_hz, *sizes, *trend, swing.voltage_pct, swing.image_hz)
             )
         if all(end >= warning.end for warning in self._warnings):  # and so is no revision
             self._warnings = standing
@@ -107,6 +98,8 @@ class Classifier:
 
     def _judge(self, swing: SeenSwing, fit: LocalFit) -> _Judgement | None:
         """None if neither the envelope nor the area's fit can tell."""
+        if swing.kind is not None:
+            return _Judgement(swing.kind, math.nan)
         fitted = _fitted(swing.hz, fit)
         if fitted and fitted.is_over(POORLY_DAMPED_PCT):
             return _HEALTHY  # two healthy modes can beat into a rising envelope

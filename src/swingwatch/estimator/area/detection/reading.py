@@ -1,5 +1,6 @@
 """The bank's reading of one window against the ambient level, and where it says to search."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -9,6 +10,7 @@ from swingwatch.estimator.area.detection import bank
 from swingwatch.estimator.area.detection.ambient_level import FILTERS_HZ, AmbientLevel
 from swingwatch.estimator.area.detection.signals import (
     FAST,
+    RATES_HZ,
     SAMPLES,
     SLOW,
     SLOWER,
@@ -16,7 +18,7 @@ from swingwatch.estimator.area.detection.signals import (
     Signals,
     Singles,
 )
-from swingwatch.estimator.model import SWING_BAND_HZ
+from swingwatch.estimator.model import SWING_BAND_HZ, Watch
 from swingwatch.estimator.tuning.detection import (
     APART_SHARE,
     BAND_MARGIN,
@@ -36,6 +38,8 @@ _NOISE_POWERS = np.array([bank.WHITE_POWERS, bank.WHITE_POWERS / SLOWER])[:, Non
 # [view, filter]: the oldest stretch whose noise counts. One alone measures it too roughly.
 _STRETCHES = (np.outer([1, SLOWER], bank.LENGTHS) // STEP).clip(1, SAMPLES // STEP - 1)
 _OCTAVE = int(np.searchsorted(bank.TURNS, 2 * bank.TURNS[0]))  # filters
+_WATCH_FILTERS = FILTERS_HZ[FAST, 0] > 0.2  # as `record.Watched` says
+WATCHED_CYCLES = 3  # a swing needs two, in samples that have no edge
 _BIN_TURNS = np.arange(1, bank.REACH // 4) / bank.REACH
 _NEAREST_FILTERS = abs(np.log(_BIN_TURNS[:, None] / bank.TURNS)).argmin(1)
 
@@ -78,12 +82,34 @@ class BankReading:
 
     @property
     def grid_is_stirred(self) -> bool:
-        """One sensor's leap stirs its slow view for minutes, so there it takes half of them."""
-        if self.is_stirred[FAST] or not self.is_stirred[SLOW]:
-            return self.is_stirred[FAST]
-        rows, sensors = self._stirred[SLOW].any(1), self.signals.sensors
-        return bool(
-            2 * rows[:sensors].sum() >= self._seen[SLOW, :sensors].sum() or rows[sensors:].any()
+        """One sensor's leap stirs its slow view for minutes, so there it takes half of them.
+
+        Voltages do not count, as every switching stirs them.
+        """
+        fast, slow = self._stirred[:, : self.signals.first_voltage].any(2)
+        if fast.any() or not slow.any():
+            return bool(fast.any())
+        sensors = self.signals.sensors
+        is_most = 2 * slow[:sensors].sum() >= max(self._seen[SLOW, :sensors].sum(), 1)
+        return bool(is_most or slow[sensors:].any())
+
+    def watch(self) -> Watch:
+        """Of the median signal of each quantity."""
+        signals, ambient = self.signals, self._ambient[FAST][:, _WATCH_FILTERS].max(1)
+        mw_end = (signals.sensors + signals.first_voltage) // 2
+        sizes = []
+        for rows in (
+            np.s_[: signals.sensors],
+            np.s_[signals.sensors : mw_end],
+            np.s_[signals.first_voltage :],
+        ):
+            seen = np.sort(ambient[rows][self._seen[FAST, rows]])
+            sizes.append(
+                SWING_OVER_AMBIENT * math.sqrt(seen[len(seen) // 2]) if len(seen) else math.nan
+            )
+        known_s = max(signals.known[view].sum(1).max() / RATES_HZ[view] for view in (FAST, SLOW))
+        return Watch(
+            max(WATCHED_CYCLES / max(known_s, 1), SWING_BAND_HZ[0]), SWING_BAND_HZ[1], *sizes
         )
 
     def ambient(self, view: int, row: int) -> Floats:

@@ -1,10 +1,10 @@
-"""The signals that are watched: each sensor's frequency, then each terminal's MW and Mvar.
+"""The signals that are watched: each sensor's frequency, each terminal's MW and Mvar, each voltage.
 
 They are seen at two speeds. The fast view is the window with its lead. The slow view has as many
 samples at a tenth of the rate, so one set of filters, in cycles a sample, serves 0.02 to 5 Hz.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -24,9 +24,11 @@ from swingwatch.arrays import (
     hann,
 )
 from swingwatch.estimator.area.algebra import lower_median
+from swingwatch.estimator.area.detection.voltage import Voltages
 from swingwatch.estimator.area.mending import Mended
 from swingwatch.estimator.tuning.detection import (
     COARSEST_MHZ,
+    COARSEST_VOLTAGE_PCT,
     FINE_STEP_MHZ,
     FLICKER_SHARE,
     LAG_COST,
@@ -41,6 +43,7 @@ SLOWER = 10
 FAST, SLOW = range(2)
 RATES_HZ = RATE_HZ, RATE_HZ / SLOWER  # of each view
 MAX_SENSORS, MAX_TERMINALS = 1000, 2000  # in one area; any more count as unwatched
+VOLTAGE = "kV "  # the name of such a channel starts with this
 STRETCH = round(LEAST_AMPLITUDE_S * RATE_HZ)
 LATEST = LATE_S * RATE_HZ + STRETCH  # a row with nothing in so many samples has stopped
 STEP = STEP_S * RATE_HZ
@@ -66,14 +69,30 @@ class Signals:
     A channel has one ambient level.
     """
 
-    changes: Singles  # [view, row, sample], from each sample to the next, in mHz, MW or Mvar
+    changes: Singles  # [view, row, sample], from each sample to the next, in mHz, MW, Mvar or %
     known: Flags  # the same; the changes across a gap are those of a straight line
     sensors: int
+    first_voltage: int  # its row
     # [sensor, stretch]: the variance of its noise beyond most sensors', in mHz², over the newest
     # stretch of 2 s, then over the newest two, and so on.
     excess_noise: Floats
     leaps_mhz: Floats  # [sensor]: what its own steps can feign, if it is frozen at times or coarse
+    steps_mhz: Floats  # [sensor]: of a coarse one, which flickers between two values
     unwatched: int
+
+    def earlier(self, by_s: int) -> "Signals":
+        """As they were so many seconds before, without the slow view."""
+        changes, known = np.zeros_like(self.changes), np.zeros_like(self.known)
+        for now, then in (self.changes, changes), (self.known, known):
+            _copy_shifted(now[FAST], then[FAST], -by_s * RATE_HZ)
+        return replace(self, changes=changes, known=known)
+
+    def coarse_step(self, row: int) -> float:
+        """Of a frequency or a voltage that mostly rests, as far as rounding explains it."""
+        if row < self.sensors:
+            return float(self.steps_mhz[row])
+        step = float(_coarse_steps(self.changes[FAST, row : row + 1], self.known[FAST, row])[0])
+        return min(step, COARSEST_VOLTAGE_PCT) if row >= self.first_voltage else 0
 
     def channel_of(self, row: int) -> int:
         return max(row - self.sensors + 1, 0)
@@ -84,9 +103,10 @@ class Signals:
         return np.concatenate([loudest, sizes[..., self.sensors :, :]], axis=-2)
 
 
-def channel_names(terminals: Terminals | None) -> tuple[str, ...]:
+def channel_names(terminals: Terminals | None, voltages: Voltages | None) -> tuple[str, ...]:
     metered = terminals.names[:MAX_TERMINALS] if terminals else ()
-    return "frequency", *(f"{unit} {name}" for unit in ("MW", "Mvar") for name in metered)
+    power = (f"{unit} {name}" for unit in ("MW", "Mvar") for name in metered)
+    return "frequency", *power, *(VOLTAGE + name for name in (voltages.names if voltages else ()))
 
 
 class SlowHistory:
@@ -98,7 +118,12 @@ class SlowHistory:
         self._sensors, self._end = 1, 0
 
     def signals(
-        self, end: int, mended: Mended, terminals: Terminals | None, is_new: bool
+        self,
+        end: int,
+        mended: Mended,
+        terminals: Terminals | None,
+        voltages: Voltages | None,
+        is_new: bool,
     ) -> Signals:
         """Takes in the window that ends at `end`. An old one is only read."""
         sensors = min(len(mended.known), MAX_SENSORS)
@@ -107,12 +132,19 @@ class SlowHistory:
         self._match_sensors(sensors)
         changes = np.zeros((2, *self._changes.shape), np.float32)
         known = np.zeros(changes.shape, np.bool_)
+        first_voltage = changes.shape[1] - len(voltages.names if voltages else ())
+        if voltages:
+            changes[FAST, first_voltage:], known[FAST, first_voltage:] = voltages[1:]
         _fill_fast_view(changes[FAST], known[FAST], mended, sensors, terminals)
         stretches_mhz = _noise_mhz(mended.bends_hz[:sensors])
         noise_mhz = stretches_mhz.max(1)
         watched = (noise_mhz > STILL_MHZ) & np.isinf(mended.slow_rates_hz[:sensors])
         leaps_mhz = _leaps_mhz(changes[FAST, :sensors], mended.known[:sensors], stretches_mhz)
-        leaps_mhz = np.maximum(leaps_mhz, _flickers_mhz(changes[FAST, :sensors]))
+        steps_mhz = np.minimum(
+            _coarse_steps(changes[FAST, :sensors], mended.known[:sensors]), COARSEST_MHZ
+        )
+        steps_mhz *= steps_mhz > FINE_STEP_MHZ
+        leaps_mhz = np.maximum(leaps_mhz, FLICKER_SHARE * steps_mhz)
         most_mhz = NOISE_MARGIN * lower_median(noise_mhz[watched]) if watched.any() else 0.0
         if len(rough := np.flatnonzero(noise_mhz > most_mhz)):
             changes[FAST, rough] = _without_bursts(changes[FAST, rough])
@@ -132,7 +164,9 @@ class SlowHistory:
             lately = _recent_noise(changes[FAST, rough], known[FAST, rough]) * NOISE_MARGIN**2
             excess[rough] = np.fmin(excess[rough], np.maximum(lately - usual_mhz**2, 0))
         unwatched = beyond + sensors - int(watched.sum())
-        return Signals(changes, known, sensors, excess, leaps_mhz, unwatched)
+        return Signals(
+            changes, known, sensors, first_voltage, excess, leaps_mhz, steps_mhz, unwatched
+        )
 
     def keep(self, places: list[int | None]) -> None:
         """Follows a change of channels: each new one's old place, if it had one."""
@@ -160,10 +194,11 @@ def _fill_fast_view(
     known[:sensors] = mended.known[:sensors]
     if terminals is not None:
         power = np.concatenate([terminals.mw[:MAX_TERMINALS], terminals.mvar[:MAX_TERMINALS]])
-        known[sensors:] = metered = np.isfinite(power)
+        rows = slice(sensors, sensors + len(power))
+        known[rows] = metered = np.isfinite(power)
         if not metered.all():
             power = bridged(power, metered)
-        changes[sensors:, 1:] = power[:, 1:] - power[:, :-1]
+        changes[rows, 1:] = power[:, 1:] - power[:, :-1]
     if not known.all():  # a line across a sample or two is as good as a measurement
         known[:, 1:-2] |= known[:, :-3] & known[:, 3:]
         known[:, 1:-1] |= known[:, :-2] & known[:, 2:]
@@ -236,13 +271,13 @@ def _leaps_mhz(changes: Singles, known: Flags, noise_mhz: Floats) -> Floats:
     return leaps_mhz
 
 
-def _flickers_mhz(changes: Singles) -> Floats:
-    """[sensor]: the like for a coarse one, which flickers between two values as the grid drifts."""
-    moves, steps_mhz = abs(changes) > STILL_MHZ, np.zeros(len(changes))
+def _coarse_steps(changes: Singles, known: Flags) -> Floats:
+    """[row]: the usual move of each that mostly rests."""
+    moves, steps = (abs(changes) > STILL_MHZ) & known, np.zeros(len(changes))
     counts = np.count_nonzero(moves, axis=1)
-    for row in np.flatnonzero((counts > 0) & (2 * counts < SAMPLES)):
-        steps_mhz[row] = lower_median(abs(changes[row, moves[row]]))
-    return FLICKER_SHARE * np.minimum(steps_mhz, COARSEST_MHZ) * (steps_mhz > FINE_STEP_MHZ)
+    for row in np.flatnonzero((counts > 0) & (2 * counts < np.count_nonzero(known, axis=-1))):
+        steps[row] = lower_median(abs(changes[row, moves[row]]))
+    return steps
 
 
 def _decimated(changes: Singles) -> Singles:

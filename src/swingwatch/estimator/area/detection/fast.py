@@ -1,0 +1,259 @@
+"""Swings from 5 Hz up to half of each stream's own rate, in frequency, voltage, MW and Mvar.
+
+No mode of the grid lies there, so the noise beside a peak is its ambient level, and nothing has to
+be learnt. A fault, a step or a spike lifts a peak and that noise alike.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+from scipy import fft
+
+from swingwatch.arrays import LATE_S, Floats, Readings, bridged, hann
+from swingwatch.estimator.area.detection.bank import gain
+from swingwatch.estimator.area.detection.envelope import UNKNOWN, SeenSwing, lasting_kind
+from swingwatch.estimator.area.detection.signals import Singles
+from swingwatch.estimator.model import FASTEST_SWING_HZ, Watch
+from swingwatch.estimator.tuning import detection as tuning
+from swingwatch.pace import steps_of, value_rates
+from swingwatch.swing import FAST_ABOVE_HZ
+
+FROM_HZ = FAST_ABOVE_HZ / tuning.BAND_MARGIN
+TOP_SHARE = 0.48  # of the rate. Nearer to half of it, a swing can be sampled at its zeros
+SPAN_S, TREND_S = 4, 12
+PADDING = 4  # of a spectrum that places a peak
+BAND_HZ, BAND_SHARE = 0.6, 0.03  # to each side of a peak: what is one swing
+NOISE_HZ, NOISE_QUANTILE = 4.0, 0.7  # so high a rank takes a train of spikes for noise
+NOISE_LOOKS = 2.0  # ambient is what a look of 1 s reads, which is twice what one of 4 s does
+MOST_ROWS, MOST_SWINGS = 12, 2  # that are searched in a stream, and found in an area
+IMAGE_MARGIN = 0.15  # within which an angle tells a frequency
+MHZ, VOLTAGE, MW, MVAR = range(4)
+LEAST_AMBIENT = np.array(
+    [
+        tuning.LEAST_FAST_AMBIENT_MHZ,
+        tuning.LEAST_AMBIENT_VOLTAGE_PCT,
+        *[tuning.LEAST_AMBIENT_MW] * 2,
+    ]
+)
+FARTHEST_HZ = 5.0  # from its usual value. A dead sensor often reads 0
+
+
+class FastSighting(NamedTuple):
+    swings: list[SeenSwing]
+    watch: Watch  # of the area's median sensor
+
+
+def look_fast(readings: Sequence[Readings], back_s: int = 0) -> FastSighting:
+    """At the newest samples, or at those of so many seconds before."""
+    streams = [_Stream(own, end) for own in readings if (end := _end_of(own, back_s))]
+    # A faster stream goes first, as it can tell which swing a slower one shows the image of.
+    streams.sort(key=lambda stream: -stream.rate)
+    found: list[SeenSwing] = []
+    for swing, rate in (each for stream in streams for each in stream.swings()):
+        same = (at for at, own in enumerate(found) if _is_seen_at(own.hz, swing.hz, rate))
+        if (at := next(same, None)) is None:
+            found.append(swing)
+        else:
+            found[at] = _joined(found[at], swing)
+    found.sort(key=lambda swing: (-(swing.kind or 0), -swing.over_ambient))
+    watches = [stream.watch() for stream in streams]
+    counts = np.cumsum([len(stream.readings.stations) for stream in streams])
+    usual = watches[int(counts.searchsorted(counts[-1] / 2, "right"))] if streams else Watch()
+    return FastSighting(found[:MOST_SWINGS], usual)
+
+
+def folded_hz(hz: float, rate: float) -> float:
+    """Where so many values a second show a swing."""
+    return abs(math.remainder(hz, rate))
+
+
+def _is_seen_at(hz: float, seen_hz: float, rate: float) -> bool:
+    return abs(folded_hz(hz, rate) - folded_hz(seen_hz, rate)) < max(BAND_HZ, BAND_SHARE * seen_hz)
+
+
+def _joined(first: SeenSwing, other: SeenSwing) -> SeenSwing:
+    names = "mhz", "mw", "mvar", "voltage_pct", "over_ambient"
+    sizes = {name: float(np.fmax(getattr(first, name), getattr(other, name))) for name in names}
+    return replace(first, kind=max(first.kind or 0, other.kind or 0), **sizes)  # type: ignore[arg-type]
+
+
+def _quantities(own: Readings) -> list[Floats]:
+    hz, kv = (own.mw[:0] if each is None else each for each in (own.hz, own.voltage_kv))
+    return [hz, kv, own.mw, own.mvar]
+
+
+def _end_of(own: Readings, back_s: int) -> int:
+    """The column after its newest sample. 0 if that is too old, or there are too few before it."""
+    end = own.mw.shape[1] - back_s * own.rate
+    if not any(np.isfinite(values[:, end - 1]).any() for values in _quantities(own)):
+        first = max(end - LATE_S * own.rate, 0)
+        given = np.isfinite(np.concatenate([each[:, first:end] for each in _quantities(own)]))
+        end = first + int(np.flatnonzero(given.any(0))[-1]) + 1 if given.any() else 0
+    return end if end > SPAN_S * own.rate else 0
+
+
+class _Stream:
+    """Its rows are each station's frequency, then each voltage, MW and Mvar."""
+
+    def __init__(self, readings: Readings, end: int) -> None:
+        self.readings, self.rate, self._end = readings, readings.rate, end
+        parts = _quantities(readings)
+        self._quantities = np.repeat(np.arange(len(parts)), [len(part) for part in parts])
+        self._values, shares = self._recent(SPAN_S)
+        self._is_seen = (shares > tuning.LEAST_COVERAGE) & (np.ptp(self._values, axis=1) > 0)
+        self._changes = np.diff(self._values) * self._is_seen[:, None]
+        self._hz, self._powers = _spectra(self._changes, self.rate, 1)
+
+    def _recent(self, seconds: int) -> tuple[Singles, Floats]:
+        """In mHz, percent, MW or Mvar, with a line across each gap; and each row's known share."""
+        span = np.s_[:, max(self._end - seconds * self.rate - 1, 0) : self._end]
+        hz, kv, mw, mvar = (part[span] for part in _quantities(self.readings))
+        with np.errstate(all="ignore"):
+            hz = hz - _middle(hz)
+            parts = [1000 * hz, 100 * kv / _middle(kv), mw, mvar]
+            values = np.concatenate(parts, dtype=np.float32)
+            is_lost = (mw == 0) & ~(abs(mvar) > 0)  # senders fill a lost current with zeros
+            known = np.concatenate([abs(hz) < FARTHEST_HZ, kv > 0, ~is_lost, ~is_lost])
+            known &= abs(values) < 1e6
+        if known.all():
+            return values, np.ones(len(values))
+        return bridged(values, known).astype(np.float32), known.mean(1)  # type: ignore[arg-type]
+
+    def watch(self) -> Watch:
+        least, rate = np.full(MVAR, np.nan), float(self.rate)
+        for quantity in MHZ, VOLTAGE, MW:
+            if len(rows := np.flatnonzero(self._is_seen & (self._quantities == quantity))):
+                noise = np.sort(self._powers[rows].mean(1))[len(rows) // 2] if len(self._hz) else 0
+                ambient = max(LEAST_AMBIENT[quantity], NOISE_LOOKS * math.sqrt(noise))
+                least[quantity] = tuning.SWING_OVER_AMBIENT * ambient
+        if len(rows := np.flatnonzero(self._is_seen)):
+            rate = self._rate_of(self._values[rows[0]])
+        top_hz = min(TOP_SHARE * rate, FASTEST_SWING_HZ)
+        return Watch(up_to_hz=top_hz, mhz=least[MHZ], mw=least[MW], voltage_pct=least[VOLTAGE])
+
+    def _rate_of(self, values: Singles) -> float:
+        """Its rows may be filled from a slower source."""
+        return float(value_rates(values[None].astype(np.float64), self.rate, FAST_ABOVE_HZ)[0])
+
+    def swings(self) -> list[tuple[SeenSwing, float]]:
+        """Each with the rate of the values that show it."""
+        # A swing that wanders spreads over several bins.
+        least = LEAST_AMBIENT[self._quantities] * (tuning.SWING_OVER_AMBIENT / 2)
+        peaks = self._powers.max(1, initial=0)
+        if not len(rows := np.flatnonzero(peaks > least**2)):
+            return []
+        hz, powers = _spectra(self._changes, self.rate, PADDING)
+        # Noisy sensors must not use up the searches.
+        floors = np.median(self._powers[rows], axis=1) * NOISE_LOOKS**2
+        ratios = peaks[rows] / np.maximum(LEAST_AMBIENT[self._quantities[rows]] ** 2, floors)
+        found: list[tuple[SeenSwing, float]] = []
+        for row in rows[np.argsort(-ratios)][:MOST_ROWS].tolist():
+            left = powers[row].copy()
+            for swing, rate in found:
+                left[_band(hz, folded_hz(swing.hz, rate))] = 0
+            if len(found) <= MOST_SWINGS and (each := self._swing(row, hz, powers, left)):
+                found.append(each)
+        return found
+
+    def _swing(
+        self, row: int, hz: Floats, powers: Singles, left: Singles
+    ) -> tuple[SeenSwing, float] | None:
+        """At the highest peak that is `left` of the row's spectrum."""
+        peak_hz = float(hz[at := int(left.argmax())])
+        band = _band(hz, peak_hz)
+        if left[at] < powers[row, band].max():
+            return None  # it is the flank of another
+        ambient = self._ambient(row, peak_hz)
+        sizes = np.sqrt(powers[:, band].sum(1) / (1.5 * PADDING))  # a Hann window's width in bins
+        if sizes[row] < tuning.SWING_OVER_AMBIENT * ambient:
+            return None
+        values = self._recent(TREND_S)[0][row]
+        rate, step = self._rate_of(values), float(steps_of(values[None].astype(np.float64))[0])
+        if (
+            peak_hz > rate / 2 + BAND_HZ
+            or sizes[row] < tuning.FLICKER_STEPS * step < np.ptp(values) / 1.5
+        ):
+            return None  # it comes from the filling of the rows, or from their rounding
+        peak_hz = float(hz[band] @ powers[row, band] / powers[row, band].sum())
+        kind = lasting_kind(_envelope(values, peak_hz, self.rate), 0.5, ambient)
+        # Another row's noise is no part of the swing.
+        floors = np.median(self._powers, axis=1)
+        clear = np.where(
+            sizes**2 > (tuning.SWING_OVER_AMBIENT * NOISE_LOOKS) ** 2 * floors, sizes, 0
+        )
+        clear[row] = sizes[row]
+        mhz, voltage_pct, mw, mvar = (
+            float(clear[own].max())
+            if (own := self._is_seen & (self._quantities == quantity)).any()
+            else math.nan
+            for quantity in range(len(LEAST_AMBIENT))
+        )
+        frequencies_hz = [peak_hz, rate - peak_hz]
+        if self._is_image(peak_hz, rate, sizes, clear):
+            frequencies_hz.reverse()
+        swing = SeenSwing(
+            hz=frequencies_hz[0],
+            width_hz=1 / SPAN_S,
+            mhz=np.nan_to_num(mhz),
+            mw=mw,
+            mvar=mvar,
+            voltage_pct=voltage_pct,
+            over_ambient=float(sizes[row]) / ambient,
+            trend=UNKNOWN,
+            image_hz=frequencies_hz[1],
+            kind=kind,
+        )
+        return swing, rate
+
+    def _ambient(self, row: int, peak_hz: float) -> float:
+        """From the spectrum of its changes, in which a step is level, down to below the band."""
+        count = self._changes.shape[1]
+        powers = abs(fft.rfft(self._changes[row] * hann(count)) * (4 / (count + 1))) ** 2
+        hz = fft.rfftfreq(count, 1 / self.rate)
+        near = (abs(hz - peak_hz) < NOISE_HZ) & ~_band(hz, peak_hz) & (hz > FROM_HZ / 2)
+        floor = np.quantile(powers[near], NOISE_QUANTILE) / -math.log(1 - NOISE_QUANTILE)
+        noise = math.sqrt(floor) / float(gain(peak_hz / self.rate))
+        return max(float(LEAST_AMBIENT[self._quantities[row]]), NOISE_LOOKS * noise)
+
+    def _is_image(self, hz: float, rate: float, sizes: Floats, clear: Floats) -> bool:
+        """A swing of A Hz at f Hz turns the angle by A / f rad, wherever the samples show it."""
+        stations = clear[self._quantities == MHZ]
+        if self.readings.angle_rad is None or not stations.any():
+            return False
+        row, count = int(stations.argmax()), self._changes.shape[1]
+        turns = np.diff(self.readings.angle_rad[row, self._end - count - 1 : self._end])
+        turns = np.nan_to_num((turns + np.pi) % (2 * np.pi) - np.pi)
+        bins_hz, powers = _spectra(turns[None].astype(np.float32), self.rate, PADDING)
+        rad = math.sqrt(powers[0, _band(bins_hz, hz)].sum() / (1.5 * PADDING))
+        told_hz = sizes[row] / 1000 / (rad + 1e-12)
+        return bool(abs(told_hz - (rate - hz)) < IMAGE_MARGIN * (rate - hz) < told_hz - hz)
+
+
+def _middle(values: Floats) -> Floats:
+    """[row, 1]: a value that few of its samples can spoil."""
+    some = np.sort(values[:, :: max(values.shape[1] // 7, 1)])
+    return np.take_along_axis(some, np.isfinite(some).sum(1, keepdims=True) // 2, axis=1)
+
+
+def _spectra(changes: Singles, rate: int, padding: int) -> tuple[Floats, Singles]:
+    """The band's frequencies, and [row, frequency]: the square of the amplitude."""
+    count = changes.shape[1]
+    hz = fft.rfftfreq(padding * count, 1 / rate)
+    band = slice(*hz.searchsorted([FROM_HZ, FASTEST_SWING_HZ]).tolist())
+    bins = fft.rfft(changes * hann(count).astype(np.float32), padding * count)[:, band]
+    scale = (4 / (count + 1) / gain(hz[band] / rate)) ** 2
+    return hz[band], (bins.real**2 + bins.imag**2) * scale.astype(np.float32)
+
+
+def _band(hz: Floats, peak_hz: float) -> np.ndarray:
+    return np.asarray(abs(hz - peak_hz) <= max(BAND_HZ, BAND_SHARE * peak_hz))
+
+
+def _envelope(values: Singles, hz: float, rate: int) -> Floats:
+    """The swing's amplitude in each second, newest first, at hops of half a second."""
+    changes, taps = np.diff(values)[::-1], hann(rate) * 4 / (rate + 1) / gain(hz / rate)
+    turned = changes * np.exp(2j * np.pi * hz / rate * np.arange(len(changes)))
+    return np.asarray(abs(np.convolve(turned, taps, "valid")[:: rate // 2]))

@@ -1,0 +1,229 @@
+"""What a signal really measures: how finely, how often, and in which of its rows.
+
+Whatever fills in for a measurement holds a value or draws a line. So a row is made up if it lies
+in a stretch that is too straight for its signal, and a source is slow if it bends only to a beat.
+Arrays are [signal, row], at any rate. journal/pace.md has the trials behind the constants.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import fft
+from scipy.ndimage import maximum_filter1d, uniform_filter1d
+
+from swingwatch.arrays import Flags, Floats, Ints
+
+SAME = 1e-9  # the rounding of a resampled constant
+FINEST = 1e-5  # no step counts as less: it is what single precision and five decimals leave in Hz
+LEAST_RATE = 4.6  # values a second. With fewer, the images of the grid's modes fall among them
+LEAST_ROWS, CHANCE = 3, 1e-9  # of a stretch that is made up; and that a live signal has it
+LINE_S, LINE_STEPS, CORNER_SHARE = 1.5, 5, 1 / 6  # a ramp that no grid follows
+LEAST_RISE = 2e-4  # a simulation without noise can be straight while it drifts by less
+FINE, COARSE = 1.5e-3, 2.5e-3  # steps in Hz. Load noise keeps a sensor with fine ones moving
+STALL_S, COARSE_STALL_S = 3, 8
+# A beat holds this share of the bending, where a sine has a third. Its evidence is the log of the
+# odds against chance. Its corners differ by so much, as those of a pulse do not.
+BEAT_DEPTH, BEAT_EVIDENCE, UNLIKE = 0.5, 10.0, 0.2
+BLURRED = 1 / 12  # of the sharpest corner: what resampling leaves between corners
+
+
+def steps_of(values: Floats) -> Floats:
+    """[signal]: the step to which it is rounded, or less. 0 if it never moves by one."""
+    sizes = abs(np.hstack([changes := np.diff(values), np.diff(changes)]))
+    least = np.where(sizes > FINEST, sizes, np.inf).min(1, initial=np.inf)
+    return np.asarray(np.where(np.isfinite(least), least, 0))
+
+
+def made_up(values: Floats, rate: int) -> Flags:
+    """The rows that were held or filled with a line. The values have NaN in their gaps."""
+    found, changes = np.zeros(values.shape, np.bool_), np.diff(values)
+    for row in np.flatnonzero(_has_run(~(abs(changes) >= SAME), LEAST_ROWS)):
+        given = np.flatnonzero(np.isfinite(values[row]))  # so that a gap ends no run
+        found[row, given[_held(values[row, given], rate)]] = True
+    # Noise soon turns a signal back, but neither a line nor its rounding does.
+    if not len(
+        rows := np.flatnonzero(
+            _has_run(changes > -SAME, rate // 2) | _has_run(changes < SAME, rate // 2)
+        )
+    ):
+        return found
+    steps = steps_of(values[rows])[:, None]
+    kept = _has_run(abs(np.diff(changes[rows])) <= _tolerance(steps), rate // 2)
+    rows, steps = rows[kept], steps[kept]
+    for row, starts, step in zip(rows, _starts(values[rows], steps), steps[:, 0], strict=True):
+        found[row] |= _ruled(values[row], starts, step, rate)
+    return found
+
+
+def has_stalled(values: Floats, rate: int) -> bool:
+    """Whether signals with fine steps have all kept straight for twice as long as they did before.
+
+    No one of them shows a freeze so soon, as each often repeats itself.
+    """
+    newest = np.diff(values[:, -STALL_S * rate :])
+    if ((newest.max(1) > SAME) & (newest.min(1) < -SAME)).any():
+        return False
+    steps = steps_of(values)
+    if not FINEST * 2 < (step := steps.min()) <= COARSE:
+        return False
+    at = np.arange(values.shape[1])
+    moved = np.maximum.accumulate(np.r_[False, (abs(np.diff(values)) > SAME).any(0)] * at)
+    for starts in moved, _starts(values, steps[:, None]).max(0):
+        ages, least = at - starts, rate * (STALL_S if step < FINE else COARSE_STALL_S)
+        is_last_long = ages[-1] >= max(least, 2 * ages[: starts[-1] + 1].max())
+        if is_last_long or (step < FINE and 2 * ages.max() > len(at)):
+            return True
+    return False
+
+
+def value_rates(values: Floats, rate: int, least: float = 0.4) -> Floats:
+    """[signal]: its values a second, if those are from `least` to half of the rate. Or else the
+    rate. The values have a line across each gap."""
+    return beats(values, rate, least)[0]
+
+
+def beats(values: Floats, rate: int, least: float = 0.4) -> tuple[Floats, Floats]:
+    """[signal]: as `value_rates`, and the time of a corner in seconds."""
+    rates, corners_s = np.full(len(values), float(rate)), np.zeros(len(values))
+    changes = np.diff(values[:, -10 * rate :])
+    bends = abs(np.diff(changes))
+    least_bends = np.where(bends > FINEST, bends, np.inf).min(1, keepdims=True)
+    rests = bends <= np.maximum(_tolerance(least_bends), BLURRED * bends.max(1, keepdims=True))
+    rests |= abs(changes[:, 1:]) < SAME
+    if not len(rows := np.flatnonzero(np.count_nonzero(rests, axis=1) > 0.45 * rests.shape[1])):
+        return rates, corners_s
+    own: NDArray[Any] = (values[rows] - values[rows, -1:]).astype(np.float32)
+    steps: NDArray[Any] = steps_of(values[rows]).astype(np.float32)[:, None]
+    # A held value shows in the changes. A corner may need several rows to outgrow the rounding.
+    views: list[tuple[Floats, float, float]] = [
+        (abs(np.diff(own)), 0.5, rate / 2),
+        (abs(_bends(own, 1)), 1, rate / 2),
+    ]
+    for lag in sorted({1, rate // 14, rate // 7, rate // 4} - {0}):
+        if (most := rate / (3 * lag)) > least:
+            views.append((np.maximum(abs(_bends(own, lag)) - steps, 0), lag, most))
+    is_pulsed = np.zeros(len(rows), np.bool_)
+    for view, (sizes, first, most) in enumerate(views):
+        for row, beat, corner in _beats(sizes, steps, least / rate, most / rate, rate):
+            if not beat:
+                is_pulsed[row] |= view < 2
+            elif beat * rate < 0.9 * rates[rows[row]]:
+                rates[rows[row]], corners_s[rows[row]] = beat * rate, (first + corner) / rate
+    rates[rows[is_pulsed]] = rate
+    for row, jumps in zip(rows.tolist(), views[0][0], strict=True):
+        at = np.flatnonzero(jumps > SAME)  # too few for a beat, but a coarse signal's are all alike
+        if 1 < len(at) < len(jumps) / rate and np.ptp(jumps[at]) > UNLIKE * jumps[at].max():
+            rates[row] = rate / np.median(np.diff(at))
+            corners_s[row] = (at[0] + 1) / rate
+    return rates, corners_s
+
+
+def _beats(
+    sizes: Floats, steps: Floats, least: float, most: float, rate: int
+) -> list[tuple[int, float, float]]:
+    """Each signal that has a beat, its slowest one in turns a row, and the row of a corner.
+
+    The beat is 0 for a pulse.
+    """
+    count, found = sizes.shape[1], []
+    # Every corner counts alike, in a ringdown as in a calm.
+    even = sizes / (uniform_filter1d(sizes, min(3 * rate, count)) + FINEST / 10)
+    points = fft.next_fast_len(3 * count, real=True)
+    first = int(least * points)
+    sums = fft.rfft(even, points)[:, first : int(most * points) + 2]
+    depths = abs(sums) / (even.sum(1, keepdims=True) + SAME)
+    for row in np.flatnonzero(depths.max(1, initial=0) > BEAT_DEPTH).tolist():
+        own = depths[row]
+        for at in np.flatnonzero((own > BEAT_DEPTH) & (own == maximum_filter1d(own, 7)))[:3]:
+            turns = (first + at) / points
+            corner = float(-np.angle(sums[row, at]) / (2 * np.pi) % 1 / turns)
+            edges = np.ceil(np.arange(corner + 0.5 / turns, count - 1, 1 / turns)).astype(np.int64)
+            shares = np.add.reduceat(even[row], edges)[:-1]
+            peaks = np.maximum.reduceat(sizes[row], edges)[:-1]
+            evidence = (
+                -np.log1p(-(min(own[at], 0.9) ** 2)) * shares.sum() ** 2 / (shares @ shares + SAME)
+            )
+            noise = 10 * np.quantile(sizes[row], 0.7) + 2 * steps[row, 0]
+            is_pulsed = np.median(abs(np.diff(peaks))) < min(UNLIKE * np.median(peaks), noise)
+            if is_pulsed or evidence * (np.median(peaks) > FINEST) > BEAT_EVIDENCE:
+                found.append((row, 0 if is_pulsed else turns, corner))
+                break
+    return found
+
+
+def _tolerance(steps: Floats) -> Floats:
+    """Rounding bends a line by one step at most, at any lag."""
+    return np.maximum(1.5 * steps, FINEST)
+
+
+def _bends(values: Floats, lag: int) -> Floats:
+    return values[:, : -2 * lag] - 2 * values[:, lag:-lag] + values[:, 2 * lag :]
+
+
+def _has_run(flags: Flags, length: int) -> Flags:
+    """[signal]: whether so many are raised in a row."""
+    reach = 1
+    while reach < length and flags.any():
+        lag = min(reach, length - reach)
+        flags, reach = flags[:, lag:] & flags[:, :-lag], reach + lag
+    return np.asarray(flags.any(1))
+
+
+def _starts(values: Floats, steps: Floats) -> Ints:
+    """The first row of the straight stretch that ends at each row."""
+    at, starts, lag = np.arange(values.shape[1]), np.zeros(values.shape, np.int64), 1
+    while 2 * lag < len(at):
+        bends = abs(_bends(values, lag))
+        is_bent = bends > _tolerance(steps) if lag > 1 else ~(bends <= _tolerance(steps))
+        np.maximum(
+            starts[:, 2 * lag :], is_bent * at[1 : 1 - 2 * lag or None], out=starts[:, 2 * lag :]
+        )
+        lag *= 2
+    return np.maximum.accumulate(starts, axis=1)
+
+
+def _is_unlikely(ends: Floats, start: int, length: int, rate: int) -> bool:
+    """Whether a run so long is, by how often runs ended in as long before it, and in the last
+    second too. `ends` is their count up to each row."""
+    firsts = (max(start - max(length, rate), 0), max(start - rate, 0))
+    share = min((ends[start] - ends[first]) / max(start - first, rate) for first in firsts)
+    return bool(max(1 - share, 0) ** length < CHANCE)
+
+
+def _held(values: Floats, rate: int) -> Flags:
+    repeats, held = abs(np.diff(values)) < SAME, np.zeros(len(values), np.bool_)
+    runs = np.flatnonzero(np.diff(repeats, prepend=False, append=False)).reshape(-1, 2)
+    ends = np.r_[0, (~repeats).cumsum()]
+    for start, end in runs[runs[:, 1] - runs[:, 0] >= LEAST_ROWS].tolist():
+        # One that only flickered between two values has come to rest on one of them.
+        # Nor has a simulation frozen that has come to rest little by little.
+        before = values[max(start - rate, 0) : start]
+        if (
+            _is_unlikely(ends, start, end - start, rate)
+            and len(set(before.tolist())) > 2
+            and np.ptp(before) > LINE_STEPS * FINEST
+        ):
+            held[start + 1 : end + 1] = True
+            ends[start + 1 :] += np.minimum(np.arange(1, len(ends) - start), end - start)
+    return held
+
+
+def _ruled(values: Floats, starts: Ints, step: float, rate: int) -> Flags:
+    """The sloping stretches that are too straight, or that begin at a corner, as a ramp's do."""
+    at, ruled = np.arange(len(values)), np.zeros(len(values), np.bool_)
+    ages = at - starts
+    ends = (1 / np.maximum(ages, 1)).cumsum()
+    lasts = np.flatnonzero((np.diff(starts, append=len(at)) > 0) & (ages >= rate // 2))
+    for start, last in zip(starts[lasts].tolist(), lasts.tolist(), strict=True):
+        rise, length = abs(values[last] - values[start]), last - start
+        is_abrupt = not start or ages[start : start + length // 2].min() < CORNER_SHARE * length
+        is_ramp = (
+            rise >= max(LINE_STEPS * step, LEAST_RISE * (length < at[-1]))
+            and step <= COARSE
+            and is_abrupt
+        )
+        is_long = length >= rate * (LINE_S if step < FINE / 10 else STALL_S)
+        if (is_ramp and is_long) or (rise > SAME and _is_unlikely(ends, start, length, rate)):
+            ruled[start + 1 : last + (last == at[-1])] = True
+    return ruled

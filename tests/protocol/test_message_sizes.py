@@ -1,6 +1,9 @@
 import msgspec
+import pytest
 
-from swingwatch.estimator.report import MAX_REPORT_BYTES, REPORT
+from bench.notices.cluster import fit_of
+from swingwatch.estimator.model import SUSTAINED
+from swingwatch.estimator.report import MAX_REPORT_BYTES, LocalEstimates, encode_report, shortened
 from swingwatch.nodes.coordinator import LIMITS_BY_ROLE
 from swingwatch.phasor import delivery
 from swingwatch.protocol import messages
@@ -23,7 +26,11 @@ def test_an_honest_areas_largest_message_does_not_get_it_dropped():
     assert len(sent) <= LIMITS_BY_ROLE["area"].message_bytes
 
 
-def test_all_the_reports_that_an_area_keeps_fit_in_one_message():
-    kept = [(1_800_000_000, True, bytes(REPORT.itemsize))] * messages.MAX_KEPT_REPORTS
-    sent = msgspec.msgpack.encode(messages.HandedOver(kept))
-    assert len(sent) <= LIMITS_BY_ROLE["area"].message_bytes
+@pytest.mark.parametrize(("swings", "fitting"), [(1, 180), (4, 165)])
+def test_the_reports_that_an_area_keeps_fit_in_one_message(swings, fitting):
+    report = shortened(encode_report(fit_of([(19, 30, SUSTAINED)] * swings)))
+    assert LocalEstimates.read([0], {0: report}).swings["hz"].sum() == 19 * swings
+    kept = [(1_800_000_000 + n, True, report) for n in range(messages.MAX_KEPT_REPORTS)]
+    message = messages.handed_over(kept)
+    assert message.reports == kept[-fitting:]
+    assert len(msgspec.msgpack.encode(message)) <= LIMITS_BY_ROLE["area"].message_bytes

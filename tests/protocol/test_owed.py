@@ -98,7 +98,7 @@ def test_a_swing_that_is_12_minutes_late_is_listed_once_with_its_own_time(fault)
 def test_every_window_of_a_swing_that_is_too_long_to_hand_over_is_told(cut_s):
     cluster, ends = swinging({3}, cut_s - 10)
     cut_off(cluster, cut_s)
-    records = run(cluster, cut_s + 380)
+    records = run(cluster, cut_s + 320)
     in_own = {record.window.end for record in records if record.notices}
     later = ends_carried(records)
     assert sorted([*in_own, *later]) == list(ends)

@@ -23,6 +23,7 @@ from swingwatch.estimator.tuning.detection import (
     APART_SHARE,
     BAND_MARGIN,
     COARSEST_MHZ,
+    FLICKER_STEPS,
     FULL_COVERAGE,
     LEAST_COVERAGE,
     PEAK_VALLEY_SHARE,
@@ -96,6 +97,8 @@ class BankReading:
     def watch(self) -> Watch:
         """Of the median signal of each quantity."""
         signals, ambient = self.signals, self._ambient[FAST][:, _WATCH_FILTERS].max(1)
+        flickers = (signals.steps_mhz * (FLICKER_STEPS / SWING_OVER_AMBIENT)) ** 2
+        ambient[: signals.sensors] = np.maximum(ambient[: signals.sensors], flickers)
         mw_end = (signals.sensors + signals.first_voltage) // 2
         sizes = []
         for rows in (
